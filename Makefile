@@ -1,0 +1,5 @@
+.PHONY: build
+
+build:
+	cmake --preset release
+	cmake --build build/release --target haul

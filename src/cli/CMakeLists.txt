@@ -1,0 +1,11 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(haul ${sources})
+target_compile_definitions(haul PRIVATE HAUL_VERSION="${PROJECT_VERSION}")
+
+file(GLOB layer_lists CONFIGURE_DEPENDS ../*/CMakeLists.txt)
+foreach(layer_list IN LISTS layer_lists)
+  cmake_path(GET layer_list PARENT_PATH layer_directory)
+  cmake_path(GET layer_directory FILENAME layer)
+  target_link_libraries(haul PRIVATE $<TARGET_NAME_IF_EXISTS:haul_${layer}>)
+endforeach()
+target_link_libraries(haul PRIVATE nlohmann_json::nlohmann_json spdlog::spdlog)

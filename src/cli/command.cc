@@ -1,0 +1,146 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <type_traits>
+
+namespace haul::cli {
+namespace {
+
+std::vector<void (*)(Command&)>& get_registrations() {
+  static std::vector<void (*)(Command&)> registrations;
+  return registrations;
+}
+
+SocketAddress parse_address_option(const std::string& name, const std::string& text) {
+  const auto address = parse_socket_address(text);
+  if (!address) throw CLI::ValidationError(name, address.error().message);
+  return *address;
+}
+
+// Binds each alternative of OptionTarget to a CLI11 option.
+struct OptionBinder {
+  CLI::App& application;
+  const std::string& name;
+  const std::string& description;
+
+  CLI::Option* operator()(bool* target) const {
+    return application.add_flag(name, *target, description);
+  }
+  CLI::Option* operator()(std::vector<std::string>* target) const {
+    return split_at_commas(application.add_option(name, *target, description));
+  }
+  CLI::Option* operator()(std::vector<SocketAddress>* target) const {
+    const auto assign = [target, option_name = name](const std::vector<std::string>& texts) {
+      target->clear();
+      for (const auto& text : texts) target->push_back(parse_address_option(option_name, text));
+    };
+    return split_at_commas(
+        application.add_option_function<std::vector<std::string>>(name, assign, description)
+            ->type_name("ADDRESS:PORT"));
+  }
+  template <typename Value>
+  CLI::Option* operator()(std::optional<Value>* target) const {
+    return bind_value<Value>(target);
+  }
+  template <typename Value>
+  CLI::Option* operator()(Value* target) const {
+    CLI::Option* option = bind_value<Value>(target);
+    if constexpr (std::is_arithmetic_v<Value> || std::is_same_v<Value, std::string>) {
+      if (*target != Value{}) option->default_str(fmt::format("{}", *target));
+    }
+    return option;
+  }
+
+  CLI::Option* split_at_commas(CLI::Option* option) const {
+    return name.starts_with('-') ? option->delimiter(',')->allow_extra_args(false) : option;
+  }
+
+  template <typename Value, typename Target>
+  CLI::Option* bind_value(Target* target) const {
+    if constexpr (std::is_same_v<Value, SocketAddress>) {
+      const auto assign = [target, option_name = name](const std::string& text) {
+        *target = parse_address_option(option_name, text);
+      };
+      return application.add_option_function<std::string>(name, assign, description)
+          ->type_name("ADDRESS:PORT");
+    } else if constexpr (std::is_same_v<Value, ByteCount>) {
+      const auto assign = [target](std::uint64_t value) { *target = ByteCount{value}; };
+      return application.add_option_function<std::uint64_t>(name, assign, description)
+          ->transform(CLI::AsSizeValue(true).description(""))
+          ->type_name("BYTES");
+    } else {
+      const auto assign = [target](const Value& value) { *target = value; };
+      CLI::Option* option = application.add_option_function<Value>(name, assign, description);
+      if constexpr (std::is_unsigned_v<Value>) {
+        option->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
+      }
+      return option;
+    }
+  }
+};
+
+}  // namespace
+
+Option& Option::require() {
+  option_->required();
+  return *this;
+}
+
+Option& Option::set_choices(const std::vector<std::string>& choices) {
+  option_->check(CLI::IsMember(choices));
+  return *this;
+}
+
+Option& Option::set_range(double minimum, double maximum) {
+  option_->check(CLI::Range(minimum, maximum).description(fmt::format("{}..{}", minimum, maximum)));
+  return *this;
+}
+
+Option& Option::set_value_name(const std::string& value_name) {
+  option_->type_name(value_name);
+  return *this;
+}
+
+Command Command::add_subcommand(const std::string& name, const std::string& description,
+                                const std::string& example) {
+  application_->require_subcommand(1);
+  CLI::App* subcommand = application_->add_subcommand(name, description);
+  subcommand->require_subcommand(0, 1);
+  subcommand->footer("Example:\n  " + example);
+  return {subcommand, selected_action_};
+}
+
+Option Command::add_option(const std::string& name, OptionTarget target,
+                           const std::string& description) {
+  return Option(std::visit(OptionBinder{*application_, name, description}, target));
+}
+
+void Command::set_action(Action action) {
+  application_->callback([selected_action = selected_action_, action = std::move(action)] {
+    *selected_action = action;
+  });
+}
+
+CommandRegistration::CommandRegistration(void (*add_commands)(Command&)) noexcept {
+  get_registrations().push_back(add_commands);
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App application("Durable file uploads over Multipath TCP.", "haul");
+  application.set_version_flag("--version", "haul " HAUL_VERSION);
+  application.footer("Example:\n  haul send --help");
+  Command::Action selected_action;
+  Command root(&application, &selected_action);
+  for (const auto add_commands : get_registrations()) add_commands(root);
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error) == 0 ? 0 : static_cast<int>(ErrorKind::kUsage);
+  }
+  const Expected<> result = selected_action();
+  if (result) return 0;
+  fmt::print(stderr, "haul: {}\n", result.error().message);
+  return static_cast<int>(result.error().kind);
+}
+
+}  // namespace haul::cli

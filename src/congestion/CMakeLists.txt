@@ -1,0 +1,1 @@
+add_layer(congestion DEPENDS haul_base)

@@ -1,0 +1,1 @@
+add_layer(mptcp DEPENDS haul_wire haul_congestion)

@@ -1,0 +1,30 @@
+// The Internet checksum (RFC 1071), shared by IPv4, TCP and the DSS option.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace haul::wire {
+
+// A "sum" is the folded one's-complement sum of big-endian 16-bit words, not yet inverted. An odd
+// last byte is padded with zero.
+std::uint16_t compute_sum(Bytes data);
+
+constexpr std::uint16_t add_sums(std::uint16_t left, std::uint16_t right) {
+  const std::uint32_t total = std::uint32_t{left} + right;
+  return static_cast<std::uint16_t>(total + (total >> 16));
+}
+
+// The sum of a prefix of `prefix_size` bytes followed by a suffix.
+constexpr std::uint16_t append_sum(std::uint16_t prefix_sum, std::size_t prefix_size,
+                                   std::uint16_t suffix_sum) {
+  const auto swapped = static_cast<std::uint16_t>(suffix_sum << 8 | suffix_sum >> 8);
+  return add_sums(prefix_sum, prefix_size % 2 == 0 ? suffix_sum : swapped);
+}
+
+// RFC 8684 section 3.3.1. `data_level_length` includes a DATA_FIN.
+std::uint16_t compute_dss_checksum(std::uint64_t data_sequence, std::uint32_t subflow_sequence,
+                                   std::uint16_t data_level_length, std::uint16_t payload_sum);
+
+}  // namespace haul::wire
