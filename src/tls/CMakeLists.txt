@@ -1,0 +1,1 @@
+add_layer(tls DEPENDS haul_base OpenSSL::SSL)

@@ -1,0 +1,28 @@
+// The operations of `haul credentials` on a CA directory.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "tls/identity.h"
+
+namespace haul::tls {
+
+inline constexpr std::uint64_t kDefaultAuthorityDayCount = 7300;
+inline constexpr std::uint64_t kDefaultCertificateDayCount = 825;
+
+// Creates the directory if needed. Never replaces an existing authority.
+Expected<> initialize_authority(const std::filesystem::path& directory,
+                                std::uint64_t day_count = kDefaultAuthorityDayCount);
+
+// Writes a credentials directory. One that holds the same role and name is renewed; one that holds
+// another identity is refused.
+Expected<Identity> issue_credentials(const std::filesystem::path& directory, Role role,
+                                     const std::string& name,
+                                     const std::filesystem::path& output_directory,
+                                     std::uint64_t day_count = kDefaultCertificateDayCount);
+
+}  // namespace haul::tls

@@ -1,0 +1,47 @@
+// What a certificate of the fleet says about its holder.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/error.h"
+
+namespace haul::tls {
+
+// Stored in the subject's organizational unit.
+enum class Role : std::uint8_t { kTruck, kServer, kOperator };
+
+std::string_view to_string(Role role);
+Expected<Role> parse_role(std::string_view text);
+
+// Seconds since 1970-01-01 UTC.
+using UnixTime = std::int64_t;
+
+// "2030-01-31T23:59:59Z".
+std::string format_unix_time(UnixTime time);
+
+struct WallTime {
+  UnixTime seconds = 0;
+  // The true time is unknown but not earlier than `seconds`. Expiry is still checked; the start of
+  // a validity period cannot be.
+  bool is_lower_bound = false;
+};
+
+WallTime read_system_clock();
+
+// The limit of an X.509 common name (RFC 5280 appendix A.1).
+inline constexpr std::size_t kMaxNameSize = 64;
+
+// A name has 1 to kMaxNameSize bytes of UTF-8 and no control character.
+Expected<> validate_name(std::string_view name);
+
+struct Identity {
+  Role role = Role::kTruck;
+  std::string name;    // The subject's common name.
+  std::string serial;  // Uppercase hexadecimal, as `openssl x509 -serial` prints it.
+  UnixTime not_before = 0;
+  UnixTime not_after = 0;
+};
+
+}  // namespace haul::tls
