@@ -11,6 +11,14 @@ namespace haul::wire {
 // last byte is padded with zero.
 std::uint16_t compute_sum(Bytes data);
 
+// Reduces a plain total of 16-bit or 32-bit words to a sum.
+constexpr std::uint16_t fold_sum(std::uint64_t total) {
+  total = (total & 0xffff'ffff) + (total >> 32);
+  total = (total & 0xffff) + (total >> 16);
+  total = (total & 0xffff) + (total >> 16);
+  return static_cast<std::uint16_t>(total + (total >> 16));
+}
+
 constexpr std::uint16_t add_sums(std::uint16_t left, std::uint16_t right) {
   const std::uint32_t total = std::uint32_t{left} + right;
   return static_cast<std::uint16_t>(total + (total >> 16));
