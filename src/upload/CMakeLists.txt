@@ -1,0 +1,1 @@
+add_layer(upload DEPENDS haul_base)

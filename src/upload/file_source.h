@@ -1,0 +1,46 @@
+// A regular file as an upload source, hashed and read on worker threads.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "base/error.h"
+#include "upload/source.h"
+
+namespace haul::upload {
+
+// Runs `work` on a worker thread, and afterwards `completion` on the calling thread.
+using BlockingExecutor =
+    std::function<void(std::function<void()> work, std::function<void()> completion)>;
+
+// What stat() reports about one version of a file.
+struct FileVersion {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t size = 0;
+  std::int64_t modification_time_ns = 0;
+  std::int64_t change_time_ns = 0;
+  bool operator==(const FileVersion&) const = default;
+};
+
+struct FileSourceOptions {
+  std::string path;
+  std::string name;  // The upload's name.
+  // If set, `path` is relative to this directory, and no component may be a symbolic link.
+  std::string root_directory;
+};
+
+struct OpenedFile {
+  std::shared_ptr<Source> source;
+  FileVersion version;  // Unchanged from before the hashing pass to after it.
+};
+
+// Hashes the file, then calls `handler`. The source checks each block against the hashing pass
+// before returning it, and holds at most 2 MiB of digests and no descriptor between reads.
+// A missing file is ErrorKind::kNotFound; a changed or unreadable one is ErrorKind::kPermanent.
+void open_file_source(FileSourceOptions options, const BlockingExecutor& executor,
+                      std::function<void(Expected<OpenedFile>)> handler);
+
+}  // namespace haul::upload
