@@ -1,0 +1,27 @@
+# Builds NAME_fuzzer from each NAME_fuzzer.cc. In the build of scripts/fuzz.sh these are libFuzzer
+# programs. Other builds only compile the sources, so that they are linted and cannot go stale.
+if(NOT HAUL_BUILD_TESTS)
+  return()
+endif()
+
+set(layers)
+file(GLOB layer_lists CONFIGURE_DEPENDS ../src/*/CMakeLists.txt)
+foreach(layer_list IN LISTS layer_lists)
+  cmake_path(GET layer_list PARENT_PATH layer_directory)
+  cmake_path(GET layer_directory FILENAME layer)
+  list(APPEND layers $<TARGET_NAME_IF_EXISTS:haul_${layer}>)
+endforeach()
+
+add_custom_target(fuzzers)
+file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source IN LISTS fuzzer_sources)
+  cmake_path(GET source STEM fuzzer)
+  if(HAUL_SANITIZERS MATCHES "fuzzer-no-link")
+    add_executable(${fuzzer} ${source})
+    target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${fuzzer} OBJECT ${source})
+  endif()
+  target_link_libraries(${fuzzer} PRIVATE ${layers})
+  add_dependencies(fuzzers ${fuzzer})
+endforeach()
