@@ -1,0 +1,34 @@
+// Settings of the store. The defaults suit production.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace haul::storage {
+
+struct StoreConfig {
+  // Admission. These may change while the store runs.
+  std::uint64_t max_upload_bytes = 1024 * kGibibyte;
+  std::uint64_t truck_quota_bytes = 0;  // Stored and reserved bytes of one truck; 0: no limit.
+  // Kept free for the index; never more than 5% of the disk.
+  std::uint64_t minimum_free_bytes = kGibibyte;
+  // An upload that receives nothing for this long loses its reservation, never its data.
+  Duration reservation_timeout = 10min;
+  // Verifies every stored byte in the background at this rate; 0 disables the scrub.
+  std::uint64_t scrub_bytes_per_second = 8 * kMebibyte;
+
+  // Group commit. The last byte of an upload is always committed at once. Other bytes wait between
+  // the two intervals, longer when more uploads are active.
+  Duration min_commit_interval = 50ms;
+  Duration max_commit_interval = 500ms;
+  std::uint64_t max_buffered_bytes = 192 * kMebibyte;  // Above this, nothing waits.
+  std::uint32_t lane_count = 4;                        // Batches written concurrently.
+
+  // File sizes.
+  std::uint64_t segment_bytes = 256 * kMebibyte;
+  std::uint64_t journal_bytes = 16 * kMebibyte;
+};
+
+}  // namespace haul::storage
