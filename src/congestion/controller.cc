@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "congestion/bbr.h"
+#include "congestion/cubic.h"
 #include "congestion/linked_increase.h"
 
 namespace haul::congestion {
@@ -19,11 +21,37 @@ std::shared_ptr<Group> create_linked_group(RandomSource& /*random*/) {
   return create_linked_increase_group(kRule);
 }
 
+class CubicGroup final : public Group {
+ public:
+  static std::shared_ptr<Group> create(RandomSource& /*random*/) {
+    return std::make_shared<CubicGroup>();
+  }
+  std::unique_ptr<Controller> create_controller(TimePoint /*now*/, const PathInfo& path) override {
+    return create_cubic_controller(path);
+  }
+};
+
+class BbrGroup final : public Group {
+ public:
+  explicit BbrGroup(RandomSource& random) : random_(random) {}
+  static std::shared_ptr<Group> create(RandomSource& random) {
+    return std::make_shared<BbrGroup>(random);
+  }
+  std::unique_ptr<Controller> create_controller(TimePoint now, const PathInfo& path) override {
+    return create_bbr_controller(now, path, random_);
+  }
+
+ private:
+  RandomSource& random_;
+};
+
 constexpr std::array kAlgorithms = {
     Algorithm{"lia", create_linked_group<IncreaseRule::kLia>},
     Algorithm{"olia", create_linked_group<IncreaseRule::kOlia>},
     Algorithm{"balia", create_linked_group<IncreaseRule::kBalia>},
     Algorithm{"reno", create_linked_group<IncreaseRule::kReno>},
+    Algorithm{"cubic", CubicGroup::create},
+    Algorithm{"bbr", BbrGroup::create},
 };
 
 }  // namespace
