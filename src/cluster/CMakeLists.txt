@@ -1,0 +1,1 @@
+add_layer(cluster DEPENDS haul_base haul_storage)

@@ -1,0 +1,56 @@
+// The settings and the statistics of a cluster node.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace haul::cluster {
+
+struct NodeConfig {
+  std::string name;  // As in the cluster map and in the server's certificate.
+  // Limits background repair. Repair that a client waits for is not limited.
+  std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
+  // One peer's changes are merged per interval, so this traffic is linear in the server count.
+  Duration anti_entropy_interval = 1s;
+  // A replica that is further behind gets no more appends, and later repairs itself.
+  std::uint64_t max_peer_unacknowledged_bytes = 32 * kMebibyte;
+  // Appended bytes that wait for this server's disk. Further appends are discarded.
+  std::uint64_t max_replica_buffered_bytes = 256 * kMebibyte;
+  // After this long without progress a query fails as unavailable and a writer must reopen.
+  Duration operation_timeout = 5s;
+  // The second replica exports after this delay if the first has not, and the third after twice it.
+  Duration export_delay = 120s;
+};
+
+// Totals since the process started.
+struct NodeCounters {
+  std::uint64_t sent_message_count = 0;
+  std::uint64_t committed_byte_count = 0;  // Through this server as the entry point.
+  std::uint64_t completion_count = 0;
+  std::uint64_t unavailable_count = 0;  // Operations that timed out.
+  std::uint64_t discarded_append_count = 0;
+  std::uint64_t received_change_count = 0;  // Records that catch-up and anti-entropy examined.
+  std::uint64_t merged_change_count = 0;    // Those that this disk lacked.
+  std::uint64_t repaired_byte_count = 0;
+  std::uint64_t unrepairable_count = 0;
+  std::uint64_t released_upload_count = 0;  // Copies deleted after a handoff.
+  std::uint64_t map_conflict_count = 0;     // Messages under another map of the same version.
+};
+
+struct NodeStatus {
+  std::uint64_t map_version = 0;
+  std::uint64_t partition_count = 0;        // Those that this server is a replica of.
+  std::uint64_t stale_partition_count = 0;  // Those that still await catch-up.
+  std::uint64_t pending_repair_count = 0;
+  std::uint64_t operation_count = 0;
+  std::uint64_t buffered_bytes = 0;
+  bool is_auditing = false;  // The scan for incomplete copies has not ended.
+  NodeCounters counters;
+
+  [[nodiscard]] bool is_caught_up() const { return map_version > 0 && stale_partition_count == 0; }
+};
+
+}  // namespace haul::cluster
