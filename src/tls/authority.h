@@ -12,6 +12,8 @@
 
 namespace haul::tls {
 
+inline constexpr std::string_view kAuthorityKeyFileName = "ca-key.pem";
+
 struct Validity {
   UnixTime not_before = 0;
   UnixTime not_after = 0;
@@ -25,13 +27,13 @@ class Authority {
  public:
   // Keys and serial numbers come from `random`: SecureRandom, except in tests and simulations.
   static Authority generate(RandomSource& random, Validity validity);
-  // `certificate` and `key` are PEM text.
-  static Expected<Authority> parse(const std::string& certificate, const std::string& key);
+  // Takes PEM text, and selects the one of `certificates` that belongs to `key`.
+  static Expected<Authority> parse(const std::string& certificates, const std::string& key);
 
   [[nodiscard]] std::string get_certificate_pem() const;
   [[nodiscard]] std::string get_key_pem() const;
 
-  // Generates a key and its certificate. Fails if validate_name() does.
+  // Generates a key and its certificate. It expires no later than the authority.
   [[nodiscard]] Expected<CredentialFiles> issue(RandomSource& random, Role role,
                                                 const std::string& name, Validity validity) const;
   // A PEM revocation list of the certificates with these serial numbers.

@@ -25,4 +25,18 @@ Expected<Identity> issue_credentials(const std::filesystem::path& directory, Rol
                                      const std::filesystem::path& output_directory,
                                      std::uint64_t day_count = kDefaultCertificateDayCount);
 
+struct IssuedCertificate {
+  Identity identity;
+  bool is_revoked = false;
+};
+
+// Every certificate issued from the directory, ordered by role, name and expiry.
+Expected<std::vector<IssuedCertificate>> list_certificates(const std::filesystem::path& directory);
+
+// Adds to the directory's crl.pem every certificate issued so far that has `name` and `serial`,
+// where an empty argument matches all, and returns them. Fails with kNotFound if there is none.
+Expected<std::vector<Identity>> revoke_certificates(const std::filesystem::path& directory,
+                                                    const std::string& name,
+                                                    const std::string& serial);
+
 }  // namespace haul::tls

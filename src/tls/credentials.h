@@ -21,6 +21,9 @@ inline constexpr std::string_view kCertificateFileName = "certificate.pem";
 inline constexpr std::string_view kAuthoritiesFileName = "ca.pem";
 inline constexpr std::string_view kRevocationsFileName = "crl.pem";  // Optional.
 
+// A revocation list of 120,000 certificates has 6 MB.
+inline constexpr std::size_t kMaxCredentialFileSize = std::size_t{64} << 20;
+
 // PEM text. `authorities` and `revocations` may hold several entries, or none for `revocations`.
 struct CredentialFiles {
   std::string key;
@@ -56,7 +59,7 @@ class Credentials : public std::enable_shared_from_this<Credentials> {
   // SSL_CTX_up_ref). The handshake fails unless the peer has a trusted certificate with one of
   // `peer_roles` that passes check_peer() at the system time. Sessions are not resumed.
   [[nodiscard]] SslContextPtr create_ssl_context(std::initializer_list<Role> peer_roles) const;
-  // The same for a context or a connection that another library created.
+  // The same for a context that another library created.
   void configure_ssl_context(ssl_ctx_st& context, std::initializer_list<Role> peer_roles) const;
 
   // For the handshake of a Session.

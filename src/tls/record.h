@@ -16,6 +16,9 @@ inline constexpr std::size_t kMaxRecordPlaintextSize = 16384;
 inline constexpr std::size_t kRecordOverhead = kRecordHeaderSize + 1 + kRecordTagSize;
 inline constexpr std::size_t kMaxRecordSize = kMaxRecordPlaintextSize + kRecordOverhead;
 
+// The outer content type and the legacy version of every protected record.
+inline constexpr std::array<std::uint8_t, 3> kRecordPrefix{23, 3, 3};
+
 using TrafficSecret = std::array<std::uint8_t, 32>;
 
 // The key and the sequence number of one direction.

@@ -31,8 +31,6 @@ struct Failure {
   Buffer record_bytes;
 };
 
-class Handshake;
-
 // Performs no I/O and has no timer: the owner limits the time of the handshake, and watches the
 // stream's own state. The owner is the stream's observer, and on each event calls process(), then
 // read() until it returns 0 or the owner wants no more. Nothing else may read or write the stream,
@@ -91,32 +89,40 @@ class Session {
 
  private:
   enum class ContentType : std::uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
+  struct HandshakeState;
 
+  // session_handshake.cc
+  void create_handshake(const std::optional<SocketAddress>& server, Role peer_role);
   void start_handshake_step();
   void finish_handshake_step();
-  void establish();
+  void authorize_peer(Role expected_role);
+  void store_ticket(std::size_t record_size);
+
+  // session.cc
   [[nodiscard]] std::optional<std::size_t> find_next_record_size() const;
+  std::size_t read_buffered_plaintext(MutableBytes output);
   std::size_t open_record(std::size_t record_size, std::uint8_t* output);
   void handle_alert(Bytes alert);
-  void handle_post_handshake_message(Bytes message, std::size_t record_size);
+  void handle_post_handshake_messages(Bytes messages, std::size_t record_size);
   void write_record(ContentType type, std::span<const Bytes> parts, std::size_t padding_size = 0);
-  void send_key_update();
+  void write_alert(std::uint8_t description);
+  void update_write_key_if_due();
+  [[nodiscard]] Buffer copy_stream_bytes(std::size_t size) const;
   void consume_stream(std::size_t size);
-  void fail(FailureKind kind, std::string message);
+  void fail(Failure failure);
   void fail_record(std::size_t size, std::string_view cause);
 
   Context& context_;
   mptcp::Stream& stream_;
-  mptcp::StreamObserver* observer_ = nullptr;
-  std::shared_ptr<Handshake> handshake_;  // Released after the handshake and its ticket.
+  std::shared_ptr<HandshakeState> handshake_;  // Released after the handshake and its ticket.
   std::unique_ptr<Failure> failure_;
   Identity peer_;
   RecordCipher read_cipher_;
   RecordCipher write_cipher_;
   Buffer early_writes_;
   Buffer unread_plaintext_;  // Of a record that did not fit the caller's buffer.
-  std::uint32_t unread_offset_ = 0;
   std::uint64_t read_offset_ = 0;
+  std::uint32_t unread_offset_ = 0;
   bool is_established_ = false;
   bool is_resumed_ = false;
   bool has_peer_finished_ = false;

@@ -1,0 +1,114 @@
+// haul credentials init|issue|list|revoke
+#include <memory>
+
+#include "cli/command.h"
+#include "tls/authority_directory.h"
+
+namespace haul::cli {
+namespace {
+
+constexpr double kMaxDayCount = 36'500;
+
+struct Arguments {
+  std::string directory;
+  std::string role;
+  std::string name;
+  std::string serial;
+  std::string output_directory;
+  std::uint64_t authority_day_count = tls::kDefaultAuthorityDayCount;
+  std::uint64_t certificate_day_count = tls::kDefaultCertificateDayCount;
+};
+
+std::string describe_certificate(const tls::Identity& identity) {
+  return fmt::format("{} '{}' (serial {}, expires {})", to_string(identity.role), identity.name,
+                     identity.serial, tls::format_unix_time(identity.not_after));
+}
+
+Expected<> run_init(const Arguments& arguments) {
+  HAUL_TRY(tls::initialize_authority(arguments.directory, arguments.authority_day_count));
+  fmt::print("created a certificate authority in {}\n", arguments.directory);
+  return {};
+}
+
+Expected<> run_issue(const Arguments& arguments) {
+  const auto role = tls::parse_role(arguments.role);
+  HAUL_TRY(role);
+  const auto identity =
+      tls::issue_credentials(arguments.directory, *role, arguments.name, arguments.output_directory,
+                             arguments.certificate_day_count);
+  HAUL_TRY(identity);
+  fmt::print("issued {} to {}\n", describe_certificate(*identity), arguments.output_directory);
+  return {};
+}
+
+Expected<> run_list(const Arguments& arguments) {
+  const auto certificates = tls::list_certificates(arguments.directory);
+  HAUL_TRY(certificates);
+  const tls::UnixTime now = tls::read_system_clock().seconds;
+  static constexpr std::string_view kRow = "{:8}  {:7}  {:20}  {:32}  {}\n";
+  fmt::print(kRow, "ROLE", "STATE", "EXPIRES", "SERIAL", "NAME");
+  for (const auto& [identity, is_revoked] : *certificates) {
+    const std::string_view state = identity.not_after < now ? "expired" : "valid";
+    fmt::print(kRow, to_string(identity.role), is_revoked ? "revoked" : state,
+               tls::format_unix_time(identity.not_after), identity.serial, identity.name);
+  }
+  return {};
+}
+
+Expected<> run_revoke(const Arguments& arguments) {
+  if (arguments.name.empty() && arguments.serial.empty()) {
+    return make_error(ErrorKind::kUsage, "credentials revoke needs --name or --serial");
+  }
+  const auto revoked =
+      tls::revoke_certificates(arguments.directory, arguments.name, arguments.serial);
+  HAUL_TRY(revoked);
+  for (const auto& identity : *revoked) fmt::print("revoked {}\n", describe_certificate(identity));
+  fmt::print("copy {}/crl.pem to the credentials directory of each server, then send it SIGHUP\n",
+             arguments.directory);
+  return {};
+}
+
+void add_commands(Command& root) {
+  const auto arguments = std::make_shared<Arguments>();
+  Command group = root.add_subcommand("credentials", "Manage the fleet's certificate authority",
+                                      "haul credentials init --dir ca");
+  const auto add_action = [&](const std::string& name, const std::string& description,
+                              const std::string& options, Expected<> (*run)(const Arguments&)) {
+    Command command = group.add_subcommand(
+        name, description, fmt::format("haul credentials {} --dir ca{}", name, options));
+    command.add_option("--dir", &arguments->directory, "The CA directory")
+        .set_value_name("CA_DIR")
+        .require();
+    command.set_action([arguments, run] { return run(*arguments); });
+    return command;
+  };
+
+  add_action("init", "Create a certificate authority", "", run_init)
+      .add_option("--days", &arguments->authority_day_count, "Days until the authority expires")
+      .set_range(1, kMaxDayCount);
+
+  Command issue = add_action("issue", "Issue or renew the credentials of one host or person",
+                             " --role truck --name truck-17 --output truck-17", run_issue);
+  issue.add_option("--role", &arguments->role, "What the holder may do")
+      .set_choices({"truck", "server", "operator"})
+      .require();
+  issue.add_option("--name", &arguments->name, "The holder's name, up to 64 bytes").require();
+  issue.add_option("--output", &arguments->output_directory, "The credentials directory to write")
+      .set_value_name("DIR")
+      .require();
+  issue
+      .add_option("--days", &arguments->certificate_day_count, "Days until the certificate expires")
+      .set_range(1, kMaxDayCount);
+
+  add_action("list", "List the issued certificates", "", run_list);
+
+  Command revoke = add_action("revoke", "Add issued certificates to the revocation list",
+                              " --name truck-17", run_revoke);
+  revoke.add_option("--name", &arguments->name, "Revoke the certificates with this name");
+  revoke.add_option("--serial", &arguments->serial, "Revoke the certificate with this serial");
+}
+
+const CommandRegistration kRegistration(add_commands);
+
+}  // namespace
+}  // namespace haul::cli
