@@ -1,7 +1,5 @@
 #include "storage/catalog.h"
 
-#include <absl/strings/escaping.h>
-
 #include <tuple>
 
 namespace haul::storage {
@@ -26,10 +24,8 @@ Expected<CatalogEntry> select_version(const VersionQuery& query,
     if (query.sha256 && entry.identity.sha256 != *query.sha256) continue;
     if (best == nullptr || get_rank(entry) > get_rank(*best)) best = &entry;
   }
-  const std::string description =
-      fmt::format("upload '{}' of truck '{}'{}", absl::Utf8SafeCHexEscape(query.name),
-                  absl::Utf8SafeCHexEscape(query.truck),
-                  query.sha256 ? " with SHA-256 " + to_hex(*query.sha256) : "");
+  const std::string description = describe_upload(query.truck, query.name) +
+                                  (query.sha256 ? " with SHA-256 " + to_hex(*query.sha256) : "");
   if (best == nullptr) return make_error(ErrorKind::kNotFound, "{} does not exist", description);
   if (!best->is_complete() && !query.allow_partial) {
     return make_error(ErrorKind::kNotFound, "{} is incomplete: {} of {} bytes are committed",

@@ -1,5 +1,7 @@
 #include "storage/record.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 namespace haul::storage {
@@ -10,6 +12,7 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
   merged.generation = std::max({left.generation, right.generation, merged.ended_generation});
   for (const UploadState* state : {&left, &right}) {
     if (!merged.is_live() || state->generation != merged.generation) continue;
+    merged.known_size = std::max(merged.known_size, state->known_size);
     merged.completion_sequence = std::max(merged.completion_sequence, state->completion_sequence);
     merged.notified_sequence = std::max(merged.notified_sequence, state->notified_sequence);
     merged.export_record = std::max(merged.export_record, state->export_record);
@@ -19,6 +22,11 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
 
 std::uint64_t UploadRecord::get_committed_offset() const {
   return std::max(stored_size, state.export_record ? state.export_record->size : 0);
+}
+
+std::string describe_upload(const std::string& truck, const std::string& name) {
+  return fmt::format("upload '{}' of truck '{}'", absl::Utf8SafeCHexEscape(name),
+                     absl::Utf8SafeCHexEscape(truck));
 }
 
 }  // namespace haul::storage

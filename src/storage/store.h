@@ -61,7 +61,8 @@ class Store : public Task, public Catalog {
   // Replies go to `sink` and describe this disk only: CompletedReply means is_verified (or fully
   // exported), and takes no completion sequence number. FailedReply has should_reopen if
   // `generation` has ended or is superseded, or if this disk's copy was dropped. A hash mismatch
-  // ends the generation. A damaged copy is dropped on opening.
+  // drops the copy, sets has_hash_mismatch and leaves the generation to the caller. A damaged copy
+  // is dropped on opening.
   virtual void open_replica_writer(WriterId writer_id, UploadIdentity identity,
                                    std::uint64_t generation, IngestReplySink sink) = 0;
 
@@ -74,8 +75,9 @@ class Store : public Task, public Catalog {
   virtual void read_record_data(UploadIdentity identity, std::uint64_t generation,
                                 std::uint64_t offset, Callback<SharedBytes> callback) = 0;
 
-  // Applies merge_states() and returns the result. Data of a superseded or ended generation is
-  // freed and its writers fail. Writes nothing if nothing changes.
+  // Applies merge_states() and returns the result, after committing the bytes already appended.
+  // Data of a superseded or ended generation is freed and its writers fail. Writes nothing if
+  // nothing changes.
   virtual void merge_state(UploadIdentity identity, UploadState state,
                            Callback<UploadRecord> callback) = 0;
   // Frees this disk's copy if `generation` is still the live one, and keeps the state: for eviction

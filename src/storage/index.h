@@ -1,0 +1,98 @@
+// A durable ordered map for the store's metadata: a journal, a table in memory, and sorted tables
+// that are merged in the background (a log-structured merge tree).
+#pragma once
+
+#include "storage/catalog.h"
+#include "storage/index_recovery.h"
+#include "storage/job_queue.h"
+
+namespace haul::storage {
+
+struct IndexPage {
+  std::vector<IndexEntry> entries;      // Without erased keys.
+  std::optional<std::string> last_key;  // Set if more may follow this key.
+};
+
+// Reads see only durable changes. Changes become durable in order, and those made between two calls
+// of process() atomically. A change never fails: after a disk error it is written again, to a new
+// file, and get_failure() is set meanwhile.
+class Index {
+ public:
+  Index(JobQueue& jobs, FileSystem& file_system, RecoveredIndex recovered,
+        std::uint64_t max_journal_bytes);
+
+  void put(std::string key, Buffer value);
+  void erase(std::string key);
+  // Calls `on_durable` once the changes so far are durable.
+  void commit(std::function<void()> on_durable);
+
+  void find(const std::string& key, Callback<std::optional<Buffer>> callback);
+  // Examines at most `limit` keys.
+  void scan(const KeyRange& range, std::size_t limit, Callback<IndexPage> callback);
+  // Blocks, so it is for start-up.
+  [[nodiscard]] Expected<std::vector<IndexEntry>> load_prefix(const std::string& prefix) const;
+
+  void process(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
+  [[nodiscard]] std::uint64_t get_store_id() const { return store_id_; }
+  [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
+  [[nodiscard]] bool is_idle() const { return !unwritten_ && !has_pending_changes(); }
+
+ private:
+  struct UnwrittenRecord {
+    JournalRecord record;
+    Buffer payload;
+    std::vector<std::function<void()>> callbacks;
+  };
+  // A full table in memory, until a file replaces it and its journals.
+  struct FrozenTable {
+    MemoryTable entries;
+    std::uint64_t last_sequence = 0;
+    std::vector<std::uint64_t> journal_numbers;
+  };
+
+  [[nodiscard]] bool has_pending_changes() const {
+    return !pending_changes_.empty() || !pending_callbacks_.empty();
+  }
+  void seal_record();
+  void write_record();
+  void handle_record_written(const Expected<>& result);
+  void freeze_memory_table();
+  void flush_frozen_table();
+  // The index of the oldest table that should be merged with all newer ones.
+  [[nodiscard]] std::optional<std::size_t> select_merge() const;
+  void merge_tables(std::size_t first_index);
+  void delay_maintenance();
+  [[nodiscard]] std::vector<IndexEntry> collect_memory_entries(const KeyRange& range,
+                                                               std::size_t limit) const;
+
+  JobQueue& jobs_;
+  FileSystem& file_system_;
+  std::uint64_t max_journal_bytes_;
+  std::uint64_t store_id_;
+  std::uint64_t durable_sequence_;
+  std::uint64_t next_file_number_;
+
+  absl::btree_map<std::string, std::optional<Buffer>> pending_changes_;
+  std::vector<std::function<void()>> pending_callbacks_;
+  std::optional<UnwrittenRecord> unwritten_;
+  bool is_writing_ = false;
+  std::optional<Error> failure_;
+  TimePoint write_retry_time_;
+  std::uint64_t error_count_ = 0;
+
+  std::shared_ptr<AppendFile> journal_;
+  std::vector<std::uint64_t> journal_numbers_;  // The files behind memory_table_.
+  std::uint64_t journal_bytes_;
+  MemoryTable memory_table_;
+  std::shared_ptr<const FrozenTable> frozen_;
+  TableList tables_;
+  bool is_flushing_ = false;
+  bool is_merging_ = false;
+  TimePoint maintenance_retry_time_ = kNever;
+};
+
+}  // namespace haul::storage
