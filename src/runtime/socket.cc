@@ -38,6 +38,13 @@ Expected<> bind_socket(const FileDescriptor& socket, const SocketAddress& addres
   return make_system_error(ErrorKind::kUsage, "cannot bind {}", address.to_string());
 }
 
+Expected<> bind_to_link(const FileDescriptor& socket, int link_index) {
+  if (link_index == 0 || set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, link_index)) {
+    return {};
+  }
+  return make_system_error(ErrorKind::kTemporary, "cannot bind to link_index={}", link_index);
+}
+
 SocketAddress get_local_address(const FileDescriptor& socket) {
   NativeAddress native{.v6 = {}};
   socklen_t size = sizeof(native);

@@ -37,6 +37,8 @@ bool set_socket_option(const FileDescriptor& socket, int level, int name, const 
 Expected<FileDescriptor> open_socket(int family, int type, int protocol = 0);
 // Fails with ErrorKind::kUsage if the address is in use, not local or not permitted.
 Expected<> bind_socket(const FileDescriptor& socket, const SocketAddress& address);
+// Restricts the socket to one interface, whatever the preferred route is. Index 0 does nothing.
+Expected<> bind_to_link(const FileDescriptor& socket, int link_index);
 SocketAddress get_local_address(const FileDescriptor& socket);
 // Exceeds net.core.rmem_max and net.core.wmem_max only with CAP_NET_ADMIN.
 void request_buffer_size(const FileDescriptor& socket, int byte_count);
