@@ -88,6 +88,7 @@ struct ClientStatus {
   std::optional<SocketAddress> server;
   bool is_multipath = false;
   std::size_t connection_count = 0;
+  std::string last_error;  // Why a connection failed; empty once another is authenticated.
   // One entry per interface, as the active connection sees it. Byte totals cover all connections
   // that the client has had. kStripsOptions and kUnused mark interfaces that cannot join.
   std::vector<mptcp::PathStatus> paths;

@@ -34,7 +34,7 @@ struct FileSourceOptions {
 
 struct OpenedFile {
   std::shared_ptr<Source> source;
-  FileVersion version;  // Unchanged from before the hashing pass to after it.
+  FileVersion version;  // At the start of the hashing pass.
 };
 
 // Hashes the file, then calls `handler`. The source checks each block against the hashing pass

@@ -10,7 +10,7 @@
 #include "base/task.h"
 #include "mptcp/stream.h"
 #include "storage/ingest.h"
-#include "upload/truck_report.h"
+#include "upload/protocol.h"
 
 namespace haul::tls {
 class Context;
@@ -31,16 +31,6 @@ struct ServerConfig {
   Duration handshake_timeout = 30s;
 };
 
-// The replicas of one truck, best first. The truck connects to them in preference to its configured
-// servers.
-struct PreferredServers {
-  std::uint64_t map_version = 0;
-  std::vector<SocketAddress> addresses;
-
-  HAUL_FIELDS(map_version, addresses)
-  bool operator==(const PreferredServers&) const = default;
-};
-
 // Each may be null. They run on the shard's thread and must not call the Server.
 struct ServerHooks {
   // Asked after the handshake and after each open; the truck is told when the answer changes.
@@ -48,6 +38,8 @@ struct ServerHooks {
   // Asked after the handshake and by close_revoked_sessions(), in addition to the TLS context's own
   // revocation check.
   std::function<bool(const std::string& truck)> is_truck_revoked;
+  // An authenticated session started or ended. A truck may have several.
+  std::function<void(const std::string& truck, bool is_open)> handle_session_change;
   // A truck sends one at the start of each session; one session yields at most one a second.
   std::function<void(const std::string& truck, const TruckReport& report)> handle_truck_report;
   // A session ended by an error, such as a refused certificate. `truck` is empty if unknown.

@@ -1,0 +1,1 @@
+add_layer(send DEPENDS haul_runtime haul_tls haul_upload)

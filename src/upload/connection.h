@@ -1,0 +1,65 @@
+// One of a client's connections, with its part in carrying the uploads.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "upload/client_session.h"
+#include "upload/sender.h"
+
+namespace haul::upload {
+
+enum class ConnectionRole : std::uint8_t {
+  kActive,      // Carries the uploads; there is at most one.
+  kStandby,     // Has no open upload.
+  kChallenger,  // Has opened the uploads; takes over if it is answered while the active is not.
+  kSuccessor,   // Has opened the uploads; takes over when it is answered.
+};
+
+struct Connection {
+  Connection(TimePoint now, mptcp::Endpoint& endpoint, tls::Context& tls_context,
+             const mptcp::ConnectOptions& options, mptcp::StreamObserver& observer,
+             UploadQueue& queue)
+      : session(now, endpoint, tls_context, options, observer),
+        sender(queue, session),
+        start_time(now),
+        policy(options.interface_policy) {}
+
+  [[nodiscard]] bool is_connecting() const {
+    return session.get_stream().get_state() == mptcp::StreamState::kConnecting;
+  }
+  [[nodiscard]] bool is_multipath() const { return session.get_status().is_multipath; }
+  [[nodiscard]] bool is_reply_expected() const {
+    return !session.is_authenticated() || sender.has_open_handles();
+  }
+  [[nodiscard]] Health get_health(TimePoint now) const {
+    return is_reply_expected() ? session.get_stall_detector().get_health(now) : Health::kWorking;
+  }
+  [[nodiscard]] mptcp::PathState get_path_state(InterfaceId id) const {
+    const auto& paths = session.get_status().paths;
+    const auto path = std::ranges::find(paths, id, &mptcp::PathStatus::interface_id);
+    return path == paths.end() ? mptcp::PathState::kUnused : path->state;
+  }
+
+  ClientSession session;
+  Sender sender;
+  ConnectionRole role = ConnectionRole::kStandby;
+  TimePoint start_time;
+  mptcp::InterfacePolicy policy;  // As last given to the stream.
+  // Set while a standby's handshake is restricted to these interfaces.
+  std::optional<std::vector<InterfaceId>> handshake_interfaces;
+  bool has_answered = false;  // Its authentication has been acted on.
+  bool has_reported = false;  // It has carried a TruckReport.
+  bool is_closed = false;     // To be destroyed, which aborts the stream.
+
+  // See RateProbe.
+  TimePoint next_probe_time;
+  std::uint32_t lost_probe_count = 0;
+  double measured_rate = 0;
+};
+
+using Connections = std::vector<std::unique_ptr<Connection>>;
+
+}  // namespace haul::upload

@@ -1,0 +1,449 @@
+#include "upload/connection_set.h"
+
+#include "upload/standby_policy.h"
+
+namespace haul::upload {
+namespace {
+
+// An authenticated message after this much silence ends an outage.
+constexpr Duration kMinOutageTime = 2s;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kFinalProbeInterval = 200ms;
+constexpr Duration kFinalProbingTime = 5s;  // Before the deadline.
+constexpr Duration kRaceInterval = 500ms;
+constexpr std::size_t kMaxChallengerCount = 4;
+// How long a connection attempt is protected from replacement.
+constexpr Duration kAttemptTime = 5s;
+// A connection that lasted this long is not part of a failure loop.
+constexpr Duration kMinUsefulLifetime = 5s;
+constexpr Duration kStandbyRetryDelay = 5s;
+constexpr Duration kMoveRetryDelay = 30s;
+// Doubles with each attempt, up to 8 minutes.
+constexpr Duration kFirstMultipathRetryDelay = 30s;
+constexpr std::uint32_t kMaxDoublingCount = 4;
+
+// True if another connection to the same server has no better prospects than `connection`.
+bool is_attempt_viable(TimePoint now, const Connection& connection) {
+  if (connection.is_connecting()) return !connection.handshake_interfaces;
+  if (connection.get_health(now) != Health::kStalled) return true;
+  // The handshake was delivered, so the server is probably overloaded with handshakes.
+  const mptcp::StreamStatus& status = connection.session.get_status();
+  return !connection.session.is_authenticated() && status.acked_offset >= status.written_offset &&
+         now - connection.start_time < kAttemptTime;
+}
+
+void add_path_totals(mptcp::PathStatus& total, const mptcp::PathStatus& path) {
+  total.sent_bytes += path.sent_bytes;
+  total.delivered_bytes += path.delivered_bytes;
+  total.retransmitted_bytes += path.retransmitted_bytes;
+  total.reinjected_bytes += path.reinjected_bytes;
+  total.received_bytes += path.received_bytes;
+}
+
+void demote_to_standby(Connection& connection) {
+  connection.sender.close_all_openings();
+  connection.role = ConnectionRole::kStandby;
+}
+
+}  // namespace
+
+ConnectionSet::ConnectionSet(ClientDriver& driver, const ClientConfig& config, UploadQueue& queue,
+                             mptcp::StreamObserver& observer)
+    : driver_(driver),
+      config_(config),
+      queue_(queue),
+      observer_(observer),
+      servers_(config.servers),
+      policy_(config.interface_policy) {}
+
+void ConnectionSet::receive_replies(TimePoint now) {
+  // The active connection comes first, so that its recovery precedes a challenger's answer.
+  Connection* const previous_active = active_;
+  if (previous_active != nullptr) receive_from(now, *previous_active);
+  for (const auto& connection : connections_) {
+    if (connection.get() != previous_active) receive_from(now, *connection);
+  }
+  remove_closed_connections();
+}
+
+void ConnectionSet::receive_from(TimePoint now, Connection& connection) {
+  ClientSession& session = connection.session;
+  const std::vector<UploadReply> replies = session.receive_replies(now);
+  if (session.get_last_message_time() == now &&
+      now - std::exchange(last_message_time_, now) >= kMinOutageTime) {
+    queue_.extend_deadline(now);
+  }
+  if (session.is_authenticated() && !connection.has_answered) handle_answer(now, connection);
+  if (const auto servers = session.take_preferred_servers()) {
+    servers_.set_preferred_servers(*servers);
+    request_supervision();
+  }
+  for (const UploadReply& reply : replies) {
+    if (!connection.sender.is_expected(reply)) continue;
+    if (connection.role == ConnectionRole::kChallenger && active_ != nullptr &&
+        active_->session.is_authenticated() && active_->get_health(now) == Health::kWorking) {
+      demote_to_standby(connection);
+      break;
+    }
+    if (&connection != active_) promote_connection(now, connection);
+    connection.sender.handle_reply(now, reply);
+  }
+  if (session.get_failure()) handle_failure(now, connection);
+}
+
+void ConnectionSet::handle_answer(TimePoint now, Connection& connection) {
+  connection.has_answered = true;
+  connection.handshake_interfaces.reset();
+  servers_.record_answer(connection.session.get_server());
+  last_error_.clear();
+  request_supervision();
+  // With nothing to open there is no reply to wait for.
+  if (connection.role != ConnectionRole::kStandby && &connection != active_ &&
+      !connection.sender.has_open_handles()) {
+    promote_connection(now, connection);
+  }
+}
+
+void ConnectionSet::handle_failure(TimePoint now, Connection& connection) {
+  const SessionFailure& failure = *connection.session.get_failure();
+  connection.is_closed = true;
+  last_error_ = failure.error.message;
+  counters_.record_failure_count += failure.is_record_failure ? 1 : 0;
+  rewrite_tracker_.record_rewrite(now, failure.rewriting_interfaces);
+  if (connection.role == ConnectionRole::kStandby) {
+    next_standby_time_ = now + (connection.has_answered ? kProbeInterval : kStandbyRetryDelay);
+    return;
+  }
+  const bool was_useful =
+      connection.has_answered && (queue_.get_last_progress_time() > connection.start_time ||
+                                  now - connection.start_time >= kMinUsefulLifetime);
+  const SocketAddress& server = connection.session.get_server();
+  servers_.record_failure(now, server, failure.error, was_useful, driver_.get_random());
+  if (failure.rewriting_interfaces.empty()) servers_.record_stall(server);
+  next_race_time_ = now;
+  if (servers_.is_refused_by_all()) queue_.fail_all_uploads(failure.error);
+}
+
+void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
+  probe_.reset();
+  if (active_ != nullptr) {
+    counters_.takeover_count += active_->has_answered ? 1 : 0;
+    // Closing discards only what is in flight; the server keeps what was delivered.
+    active_->is_closed |= connection.role == ConnectionRole::kChallenger;
+    if (active_->is_closed && active_->get_health(now) == Health::kStalled) {
+      rewrite_tracker_.record_rewrite(now, active_->session.find_incomplete_record_interfaces());
+    }
+    demote_to_standby(*active_);
+  }
+  active_ = &connection;
+  active_->role = ConnectionRole::kActive;
+  request_supervision();
+}
+
+void ConnectionSet::remove_closed_connections() {
+  std::erase_if(connections_, [this](const std::unique_ptr<Connection>& connection) {
+    if (!connection->is_closed) return false;
+    if (connection.get() == active_) active_ = nullptr;
+    if (probe_ && (active_ == nullptr || connection.get() == &probe_->get_standby())) {
+      probe_.reset();
+    }
+    for (const mptcp::PathStatus& path : connection->session.get_stream().get_status().paths) {
+      add_path_totals(closed_path_totals_[path.interface_id], path);
+    }
+    request_supervision();
+    return true;
+  });
+}
+
+void ConnectionSet::close_all_connections() {
+  for (const auto& connection : connections_) connection->is_closed = true;
+  remove_closed_connections();
+  next_supervision_time_ = kNever;
+}
+
+void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
+  // An idle client has no timer, so each of its rare events is a reason to look.
+  if (now < next_supervision_time_ && next_supervision_time_ != kNever) return;
+  for (const auto& connection : connections_) connection->session.refresh_status(now);
+  apply_interface_policy(now);
+  if (active_ == nullptr) replace_missing_connection(now);
+  const Health health = active_ == nullptr ? Health::kStalled : active_->get_health(now);
+  if (health != Health::kWorking) {
+    challenge_active_connection(now, health);
+  } else if (active_->session.is_authenticated()) {
+    withdraw_challengers(now);
+    move_to_preferred_server(now);
+    maintain_standbys(now, is_busy);
+    select_best_connection(now, is_busy);
+  }
+  remove_closed_connections();
+  schedule_supervision(now, is_busy);
+}
+
+void ConnectionSet::schedule_supervision(TimePoint now, bool is_busy) {
+  if (active_ == nullptr) {
+    next_supervision_time_ = std::min(servers_.find_next_retry_time(now), now + kProbeInterval);
+    return;
+  }
+  const bool is_waiting = is_busy || std::ranges::any_of(connections_, [](const auto& connection) {
+                            return connection->is_reply_expected();
+                          });
+  const bool is_simple = connections_.size() == 1 && active_->is_multipath();
+  const Duration interval = is_simple ? kMultipathProgressInterval : kFallbackProgressInterval / 2;
+  next_supervision_time_ = is_waiting ? now + interval : kNever;
+}
+
+void ConnectionSet::apply_interface_policy(TimePoint now) {
+  policy_ = rewrite_tracker_.demote_interfaces(now, config_.interface_policy,
+                                               driver_.get_endpoint().get_interfaces());
+  const bool is_final = queue_.get_deadline() <= now + kFinalProbingTime;
+  for (const auto& connection : connections_) {
+    mptcp::Stream& stream = connection->session.get_stream();
+    stream.set_probe_interval(is_final ? kFinalProbeInterval : kProbeInterval);
+    mptcp::InterfacePolicy policy = make_policy(connection->handshake_interfaces);
+    if (policy == connection->policy) continue;
+    connection->policy = policy;
+    stream.set_interface_policy(std::move(policy));
+  }
+}
+
+void ConnectionSet::replace_missing_connection(TimePoint now) {
+  if (connections_.empty()) {
+    const auto server = servers_.select_server(now, [](const SocketAddress&) { return true; });
+    if (server) promote_connection(now, open_connection(now, *server, ConnectionRole::kActive));
+    return;
+  }
+  // The others, and any new connection, race as challengers.
+  challenge_active_connection(now, Health::kSuspect);
+  const auto& best = std::ranges::min_element(connections_, {}, [&](const auto& connection) {
+    return std::tuple(!connection->has_answered, connection->get_health(now),
+                      !has_preferred_path(*connection, policy_));
+  });
+  ++counters_.takeover_count;
+  promote_connection(now, **best);
+}
+
+void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
+  probe_.reset();
+  for (const auto& connection : connections_) {
+    if (connection->role == ConnectionRole::kStandby) {
+      connection->role = ConnectionRole::kChallenger;
+    }
+  }
+  if (health != Health::kStalled || active_ == nullptr) return;
+  servers_.record_stall(active_->session.get_server());
+  if (now >= next_race_time_) race_new_connection(now);
+}
+
+void ConnectionSet::race_new_connection(TimePoint now) {
+  Connection* replaced = nullptr;
+  if (count_connections(ConnectionRole::kChallenger) >= kMaxChallengerCount) {
+    const auto oldest = std::ranges::find_if(connections_, [now](const auto& connection) {
+      return connection->role == ConnectionRole::kChallenger &&
+             connection->get_health(now) == Health::kStalled &&
+             now - connection->start_time >= kAttemptTime;
+    });
+    if (oldest == connections_.end()) return;
+    replaced = oldest->get();
+  }
+  const auto server = servers_.select_server(now, [&](const SocketAddress& address) {
+    return std::ranges::none_of(connections_, [&](const auto& connection) {
+      return connection->session.get_server() == address && is_attempt_viable(now, *connection);
+    });
+  });
+  if (!server) return;
+  if (replaced != nullptr) replaced->is_closed = true;
+  open_connection(now, *server, ConnectionRole::kChallenger);
+  next_race_time_ = now + kRaceInterval;
+}
+
+void ConnectionSet::withdraw_challengers(TimePoint now) {
+  servers_.record_answer(active_->session.get_server());
+  for (const auto& connection : connections_) {
+    const bool is_failed_successor =
+        connection->role == ConnectionRole::kSuccessor &&
+        connection->get_health(now) == Health::kStalled &&
+        (connection->has_answered || now - connection->start_time >= kAttemptTime);
+    if (connection->role != ConnectionRole::kChallenger && !is_failed_successor) continue;
+    connection->is_closed |= connection->get_health(now) == Health::kStalled ||
+                             (!connection->has_answered && !connection->handshake_interfaces);
+    demote_to_standby(*connection);
+  }
+}
+
+void ConnectionSet::move_to_preferred_server(TimePoint now) {
+  if (servers_.is_preferred(active_->session.get_server()) || now < next_move_time_) return;
+  const auto server = servers_.select_server(
+      now, [this](const SocketAddress& address) { return servers_.is_preferred(address); });
+  if (!server) return;
+  next_move_time_ = now + kMoveRetryDelay;
+  open_connection(now, *server, ConnectionRole::kSuccessor);
+}
+
+void ConnectionSet::maintain_standbys(TimePoint now, bool is_busy) {
+  for (const auto& connection : connections_) {
+    if (connection->role != ConnectionRole::kStandby || connection->is_closed) continue;
+    connection->is_closed = !config_.keeps_standby_connections ||
+                            is_standby_obsolete(now, connections_, *active_, *connection);
+    if (!connection->is_closed || !connection->is_multipath() || !active_->is_multipath()) continue;
+    // The standby shows that an interface no longer strips options.
+    next_standby_time_ = now + kStandbyRetryDelay;
+    for (const mptcp::PathStatus& path : active_->session.get_status().paths) {
+      if (path.state != mptcp::PathState::kStripsOptions) continue;
+      active_->session.get_stream().replace_subflow(path.interface_id);
+    }
+  }
+  if (!is_busy || now < next_standby_time_) return;
+
+  const SocketAddress server = active_->session.get_server();
+  std::vector<InterfaceId> interfaces;
+  for (const NetworkInterface& interface : driver_.get_endpoint().get_interfaces()) {
+    if (interface.address.is_v4() == server.ip.is_v4() &&
+        get_interface_use(policy_, interface.id) != mptcp::InterfaceUse::kDisabled) {
+      interfaces.push_back(interface.id);
+    }
+  }
+  std::vector<InterfaceId> uncovered = find_uncovered_interfaces(connections_, interfaces);
+  if (config_.keeps_standby_connections && !uncovered.empty()) {
+    open_connection(now, server, ConnectionRole::kStandby, std::move(uncovered));
+  } else if (!interfaces.empty()) {
+    retry_multipath(now, interfaces);
+  }
+}
+
+// A plain TCP connection never learns that its path would now pass the options.
+void ConnectionSet::retry_multipath(TimePoint now, const std::vector<InterfaceId>& interfaces) {
+  if (!config_.keeps_standby_connections) return;
+  if (std::ranges::any_of(connections_, [](const auto& connection) {
+        return connection->has_answered && connection->is_multipath();
+      })) {
+    next_multipath_time_ = kNever;
+    multipath_attempt_count_ = 0;
+    return;
+  }
+  if (next_multipath_time_ != kNever) {
+    if (now < next_multipath_time_) return;
+    open_connection(now, active_->session.get_server(), ConnectionRole::kStandby,
+                    {{interfaces[multipath_attempt_count_++ % interfaces.size()]}});
+  }
+  const std::size_t round_count = multipath_attempt_count_ / interfaces.size();
+  next_multipath_time_ = now + kFirstMultipathRetryDelay *
+                                   (1U << std::min<std::size_t>(round_count, kMaxDoublingCount));
+}
+
+void ConnectionSet::select_best_connection(TimePoint now, bool is_busy) {
+  if (!is_busy || queue_.get_unsent_bytes() == 0) return probe_.reset();
+  if (probe_) {
+    const std::optional<bool> is_faster = probe_->evaluate(now);
+    if (!is_faster) return;
+    if (*is_faster) probe_->get_standby().role = ConnectionRole::kSuccessor;
+    probe_.reset();
+  }
+  if (count_connections(ConnectionRole::kSuccessor) > 0) return;
+  for (const auto& standby : connections_) {
+    if (standby->role != ConnectionRole::kStandby || standby->is_closed || !standby->has_answered) {
+      continue;
+    }
+    if (is_standby_superior(*active_, *standby, policy_)) {
+      standby->role = ConnectionRole::kSuccessor;
+      return probe_.reset();
+    }
+    if (!probe_ && config_.selects_faster_connection && has_preferred_path(*standby, policy_) &&
+        RateProbe::is_worthwhile(now, *active_, *standby, queue_.get_unsent_bytes())) {
+      probe_.emplace(now, *active_, *standby);
+    }
+  }
+}
+
+void ConnectionSet::send_uploads(TimePoint now, bool is_paused) {
+  for (const auto& connection : connections_) {
+    Sender& sender = connection->sender;
+    const bool may_open = connection->role != ConnectionRole::kStandby && !is_paused;
+    sender.update_openings(now, may_open);
+    while (connection.get() == active_ && !is_paused) {
+      const std::uint64_t sent_bytes = sender.send_payload(now);
+      counters_.payload_bytes += sent_bytes;
+      if (sent_bytes == 0 || connection->session.get_payload_capacity() == 0) break;
+      sender.update_openings(now, may_open);
+    }
+    connection->session.flush_messages(now);
+  }
+  if (probe_) counters_.padding_bytes += probe_->send_padding(now);
+}
+
+TimePoint ConnectionSet::get_next_deadline() const {
+  return active_ == nullptr ? next_supervision_time_
+                            : std::min(next_supervision_time_, active_->sender.get_next_deadline());
+}
+
+Connection& ConnectionSet::open_connection(TimePoint now, const SocketAddress& server,
+                                           ConnectionRole role,
+                                           std::optional<std::vector<InterfaceId>> interfaces) {
+  const mptcp::ConnectOptions options{.server = server,
+                                      .stream = config_.stream,
+                                      .interface_policy = make_policy(interfaces),
+                                      .congestion_group = config_.congestion_group};
+  Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(
+      now, driver_.get_endpoint(), *config_.tls_context, options, observer_, queue_));
+  connection.role = role;
+  connection.handshake_interfaces = std::move(interfaces);
+  ++counters_.opened_connection_count;
+  return connection;
+}
+
+mptcp::InterfacePolicy ConnectionSet::make_policy(
+    const std::optional<std::vector<InterfaceId>>& interfaces) const {
+  if (!interfaces) return policy_;
+  mptcp::InterfacePolicy policy{.default_use = mptcp::InterfaceUse::kDisabled};
+  for (const InterfaceId id : *interfaces) policy.overrides[id] = get_interface_use(policy_, id);
+  return policy;
+}
+
+std::size_t ConnectionSet::count_connections(ConnectionRole role) const {
+  return std::ranges::count(connections_, role,
+                            [](const auto& connection) { return connection->role; });
+}
+
+void ConnectionSet::summarize(TimePoint now, ClientStatus& status) const {
+  status.counters = counters_;
+  status.connection_count = connections_.size();
+  status.last_error = last_error_;
+  std::map<InterfaceId, mptcp::PathStatus> paths;
+  if (active_ != nullptr) {
+    const mptcp::StreamStatus stream_status = active_->session.get_stream().get_status();
+    for (const mptcp::PathStatus& path : stream_status.paths) paths[path.interface_id] = path;
+    status.is_multipath = stream_status.is_multipath;
+    if (active_->has_answered) status.server = active_->session.get_server();
+  }
+  const auto add_totals = [&](InterfaceId id, const mptcp::PathStatus& path) {
+    const mptcp::PathStatus unused{.interface_id = id, .state = mptcp::PathState::kUnused};
+    add_path_totals(paths.try_emplace(id, unused).first->second, path);
+  };
+  for (const auto& [id, totals] : closed_path_totals_) add_totals(id, totals);
+  for (const auto& connection : connections_) {
+    if (connection.get() == active_) continue;
+    for (const mptcp::PathStatus& path : connection->session.get_stream().get_status().paths) {
+      add_totals(path.interface_id, path);
+    }
+  }
+  for (auto& [id, path] : paths) {
+    if (rewrite_tracker_.is_avoided(now, id)) path.state = mptcp::PathState::kRewrites;
+    status.paths.push_back(path);
+  }
+}
+
+std::string ConnectionSet::describe_stall(TimePoint now) const {
+  if (driver_.get_endpoint().get_interfaces().empty()) {
+    return "no network interface has a route to a server";
+  }
+  if (active_ != nullptr && active_->has_answered && active_->get_health(now) != Health::kStalled) {
+    if (!active_->sender.get_reopen_cause().empty()) return active_->sender.get_reopen_cause();
+    return fmt::format("server {} answers but does not commit",
+                       active_->session.get_server().to_string());
+  }
+  if (!last_error_.empty() || active_ == nullptr) return last_error_;
+  return fmt::format("server {} is unreachable on every path",
+                     active_->session.get_server().to_string());
+}
+
+}  // namespace haul::upload

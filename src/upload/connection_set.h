@@ -1,0 +1,85 @@
+// A client's connections: opens them, decides which one carries the uploads, and closes them.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "upload/client.h"
+#include "upload/connection.h"
+#include "upload/rate_probe.h"
+#include "upload/rewrite_tracker.h"
+#include "upload/server_list.h"
+
+namespace haul::upload {
+
+class ConnectionSet {
+ public:
+  // The arguments must outlive the set, which follows changes of `config.interface_policy`.
+  ConnectionSet(ClientDriver& driver, const ClientConfig& config, UploadQueue& queue,
+                mptcp::StreamObserver& observer);
+
+  // Reads every connection, passes the active one's replies to the queue, and removes the failed.
+  void receive_replies(TimePoint now);
+  // Opens, promotes and closes connections. `is_busy`: there are uploads to send. Does nothing
+  // before get_next_deadline() unless something happened or request_supervision() was called.
+  void supervise_connections(TimePoint now, bool is_busy);
+  void request_supervision() { next_supervision_time_ = TimePoint{}; }
+  void send_uploads(TimePoint now, bool is_paused);
+  void close_all_connections();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] Connection* get_active_connection() const { return active_; }
+  [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
+  // Fills in the fields that concern connections.
+  void summarize(TimePoint now, ClientStatus& status) const;
+  // Why nothing is being committed.
+  [[nodiscard]] std::string describe_stall(TimePoint now) const;
+
+ private:
+  void receive_from(TimePoint now, Connection& connection);
+  void handle_answer(TimePoint now, Connection& connection);
+  void handle_failure(TimePoint now, Connection& connection);
+  void promote_connection(TimePoint now, Connection& connection);
+  void remove_closed_connections();
+
+  void apply_interface_policy(TimePoint now);
+  void replace_missing_connection(TimePoint now);
+  void challenge_active_connection(TimePoint now, Health health);
+  void race_new_connection(TimePoint now);
+  void withdraw_challengers(TimePoint now);
+  void move_to_preferred_server(TimePoint now);
+  void maintain_standbys(TimePoint now, bool is_busy);
+  void retry_multipath(TimePoint now, const std::vector<InterfaceId>& interfaces);
+  void select_best_connection(TimePoint now, bool is_busy);
+  void schedule_supervision(TimePoint now, bool is_busy);
+
+  Connection& open_connection(TimePoint now, const SocketAddress& server, ConnectionRole role,
+                              std::optional<std::vector<InterfaceId>> interfaces = std::nullopt);
+  [[nodiscard]] mptcp::InterfacePolicy make_policy(
+      const std::optional<std::vector<InterfaceId>>& interfaces) const;
+  [[nodiscard]] std::size_t count_connections(ConnectionRole role) const;
+
+  ClientDriver& driver_;
+  const ClientConfig& config_;
+  UploadQueue& queue_;
+  mptcp::StreamObserver& observer_;
+  ServerList servers_;
+  RewriteTracker rewrite_tracker_;
+  mptcp::InterfacePolicy policy_;  // The configured one with the rewriting interfaces demoted.
+  Connections connections_;
+  Connection* active_ = nullptr;
+  std::optional<RateProbe> probe_;
+  ClientCounters counters_;
+  std::map<InterfaceId, mptcp::PathStatus> closed_path_totals_;
+  std::string last_error_;  // Of a connection, since the last authenticated one.
+  TimePoint last_message_time_;
+  TimePoint next_supervision_time_;
+  TimePoint next_race_time_;
+  TimePoint next_standby_time_;
+  TimePoint next_move_time_;
+  TimePoint next_multipath_time_ = kNever;
+  std::uint32_t multipath_attempt_count_ = 0;
+};
+
+}  // namespace haul::upload

@@ -1,0 +1,79 @@
+#include "upload/stall_detector.h"
+
+#include <algorithm>
+
+namespace haul::upload {
+namespace {
+
+constexpr Duration kFallbackSuspicionTime = 3 * kFallbackProgressInterval;
+constexpr Duration kStallTime = 4 * kMultipathProgressInterval;
+// How long an advancing DATA_ACK, which can be forged, excuses the lack of replies.
+constexpr Duration kMaxAckCredit = 1s;
+// A multipath stream that replies but does not advance is the transport's to repair, this long.
+constexpr Duration kMultipathRepairTime = 5s;
+constexpr Duration kMaxRtt = 1s;
+
+Duration find_lowest_rtt(const mptcp::StreamStatus& status) {
+  Duration lowest = Duration::max();
+  for (const mptcp::PathStatus& path : status.paths) {
+    if (path.state == mptcp::PathState::kActive) lowest = std::min(lowest, path.smoothed_rtt);
+  }
+  return lowest;
+}
+
+}  // namespace
+
+void StallDetector::restart(TimePoint now) {
+  last_message_time_ = now;
+  last_advance_time_ = now + rtt_ / 2;
+  unconfirmed_ack_time_ = kNever;
+}
+
+void StallDetector::handle_progress(TimePoint now, const Progress& progress,
+                                    std::uint64_t written_offset) {
+  is_everything_confirmed_ = progress.received_offset >= written_offset;
+  if (progress.received_offset > confirmation_.offset || progress.is_blocked ||
+      is_everything_confirmed_) {
+    last_advance_time_ = std::max(last_advance_time_, now);
+    unconfirmed_ack_time_ = kNever;
+  }
+  confirmation_ = {progress.received_offset, now};
+}
+
+void StallDetector::handle_write(TimePoint now) {
+  // The first confirmation of new bytes takes a whole round trip.
+  if (std::exchange(is_everything_confirmed_, false)) last_advance_time_ = now + rtt_ / 2;
+}
+
+void StallDetector::handle_status(TimePoint now, const mptcp::StreamStatus& status) {
+  is_multipath_ = status.is_multipath;
+  if (const Duration rtt = find_lowest_rtt(status); rtt != Duration::max()) {
+    rtt_ = std::min(rtt, kMaxRtt);
+  }
+  if (status.acked_offset > std::exchange(acked_offset_, status.acked_offset)) last_ack_time_ = now;
+  if (acked_offset_ > confirmation_.offset) {
+    unconfirmed_ack_time_ = std::min(unconfirmed_ack_time_, now);
+  }
+}
+
+Health StallDetector::get_health(TimePoint now) const {
+  const Duration stall_time = kStallTime + rtt_;
+  const Duration time_since_advance = now - last_advance_time_;
+  if (!is_multipath_) {
+    if (time_since_advance >= stall_time) return Health::kStalled;
+    const bool is_suspect = time_since_advance >= kFallbackSuspicionTime + rtt_ / 2;
+    return is_suspect ? Health::kSuspect : Health::kWorking;
+  }
+  const TimePoint silence_start =
+      std::clamp(last_ack_time_, last_message_time_, last_message_time_ + kMaxAckCredit);
+  const bool is_ack_unconfirmed =
+      unconfirmed_ack_time_ <= now - stall_time &&
+      last_message_time_ >= unconfirmed_ack_time_ + rtt_ + kStallTime / 2;
+  if (now - silence_start >= stall_time || is_ack_unconfirmed ||
+      time_since_advance >= kMultipathRepairTime) {
+    return Health::kStalled;
+  }
+  return now - silence_start >= stall_time / 2 ? Health::kSuspect : Health::kWorking;
+}
+
+}  // namespace haul::upload

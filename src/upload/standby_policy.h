@@ -1,0 +1,27 @@
+// Decides which standby connections a client needs: one for each interface that cannot join another
+// of its connections. Every function requires `active` to be authenticated.
+#pragma once
+
+#include <vector>
+
+#include "upload/connection.h"
+
+namespace haul::upload {
+
+// Those of `interfaces` that no connection uses, could join, or is trying.
+std::vector<InterfaceId> find_uncovered_interfaces(const Connections& connections,
+                                                   const std::vector<InterfaceId>& interfaces);
+
+// True if `standby` is broken, or adds no interface to the other connections.
+bool is_standby_obsolete(TimePoint now, const Connections& connections, const Connection& active,
+                         const Connection& standby);
+
+// True if `connection` has a working path on an interface that `policy` makes active.
+bool has_preferred_path(const Connection& connection, const mptcp::InterfacePolicy& policy);
+
+// True if `standby` is better than `active` whatever their rates: it is multipath over the active
+// connection's only interface, or only it has a preferred path.
+bool is_standby_superior(const Connection& active, const Connection& standby,
+                         const mptcp::InterfacePolicy& policy);
+
+}  // namespace haul::upload
