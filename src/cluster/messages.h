@@ -75,7 +75,7 @@ struct UploadReply {
   CopyStatus copy;
   SendPosition position;
   std::uint64_t reply_number = 0;  // Rises within an incarnation.
-  bool is_current = false;         // See CatchUp.
+  bool is_current = false;         // See Currency.
   bool may_commit = false;
   std::array<Incarnation, kReplicaCount> incarnations{};  // As the sender knows them, by rank.
   std::uint64_t highest_completion_sequence = 0;

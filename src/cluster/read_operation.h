@@ -1,0 +1,14 @@
+// Reads stored bytes from whichever replica has them.
+#pragma once
+
+#include "cluster/context.h"
+
+namespace haul::cluster {
+
+enum class ReadSources : std::uint8_t { kAllReplicas, kOtherReplicas };
+
+// Fails with ErrorKind::kNotFound only if every source answered that it lacks the bytes.
+void read_from_replicas(Context& context, ReadRequest request, ReadSources sources,
+                        storage::Callback<SharedBytes> callback);
+
+}  // namespace haul::cluster
