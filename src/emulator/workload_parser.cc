@@ -5,11 +5,10 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <fstream>
 #include <map>
-#include <system_error>
 
 #include "base/bytes.h"
+#include "base/file.h"
 #include "emulator/rate.h"
 #include "emulator/workload_fields.h"
 
@@ -28,26 +27,17 @@ constexpr std::uint64_t kMaxUploadSize = 1'000'000'000'000;
 constexpr std::int64_t kMaxTraceMilliseconds = 86'400'000;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
-Expected<std::string> read_file(const std::filesystem::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text;
-  std::array<char, 65536> block{};
-  while (file && text.size() <= kMaxFileSize) {
-    file.read(block.data(), block.size());
-    text.append(block.data(), file.gcount());
-  }
-  if (text.size() > kMaxFileSize) {
-    return make_error(ErrorKind::kUsage, "the file exceeds the limit of {} bytes", kMaxFileSize);
-  }
-  if (file.eof()) return text;
-  return make_error(ErrorKind::kUsage, "cannot read the file: {}",
-                    std::generic_category().message(errno));
-}
-
-auto name_file_in_error(std::string_view role, const std::filesystem::path& path) {
-  return [role, &path](const Error& error) {
-    return Error{error.kind, fmt::format("{} '{}': {}", role, path.string(), error.message)};
-  };
+template <typename Parser>
+auto load_file(std::string_view role, const std::filesystem::path& path, Parser parse) {
+  return read_file(path, kMaxFileSize)
+      .map_error([&](const Error& error) {
+        return Error{ErrorKind::kUsage, fmt::format("{}: {}", role, error.message)};
+      })
+      .and_then([&](const std::string& text) {
+        return parse(text).map_error([&](const Error& error) {
+          return Error{error.kind, fmt::format("{} '{}': {}", role, path.string(), error.message)};
+        });
+      });
 }
 
 void read_name(ObjectReader& reader, std::string& name) {
@@ -195,15 +185,11 @@ class WorkloadReader {
 }  // namespace
 
 Expected<Workload> load_workload(const std::filesystem::path& path) {
-  const TraceLoader load_trace = [&path](const std::string& relative_path) {
-    const std::filesystem::path trace_path = path.parent_path() / relative_path;
-    return read_file(trace_path)
-        .and_then(parse_trace)
-        .map_error(name_file_in_error("trace", trace_path));
+  const TraceLoader load_trace = [&path](const std::string& trace_path) {
+    return load_file("trace", path.parent_path() / trace_path, parse_trace);
   };
-  return read_file(path)
-      .and_then([&](const std::string& text) { return parse_workload(text, load_trace); })
-      .map_error(name_file_in_error("workload", path));
+  return load_file("workload", path,
+                   [&](std::string_view text) { return parse_workload(text, load_trace); });
 }
 
 Expected<Workload> parse_workload(std::string_view text, const TraceLoader& load_trace) {

@@ -6,6 +6,19 @@
 
 namespace haul::emulator {
 
+FlowKey read_flow(Direction direction, Bytes packet, const wire::PacketLayout& layout) {
+  const auto read_address = [&](std::size_t ip_offset, std::size_t port_offset) {
+    return SocketAddress{
+        IpAddress::from_bytes(packet.subspan(ip_offset, layout.get_address_size())),
+        load_big_endian<std::uint16_t>(&packet[layout.tcp_offset + port_offset])};
+  };
+  const SocketAddress source = read_address(layout.get_source_offset(), wire::kSourcePortOffset);
+  const SocketAddress destination =
+      read_address(layout.get_destination_offset(), wire::kDestinationPortOffset);
+  return direction == Direction::kUplink ? FlowKey{source, destination}
+                                         : FlowKey{destination, source};
+}
+
 wire::Segment make_segment(const FlowKey& flow, Direction direction) {
   if (direction == Direction::kUplink) return {.source = flow.client, .destination = flow.server};
   return {.source = flow.server, .destination = flow.client};
@@ -19,18 +32,6 @@ std::optional<TcpPacket> TcpPacket::parse(Direction direction, Bytes bytes) {
 
 TcpPacket TcpPacket::build(Direction direction, const wire::Segment& segment) {
   return parse(direction, wire::build_packet(segment)).value();
-}
-
-FlowKey TcpPacket::get_flow() const {
-  const auto read_address = [this](std::size_t ip_offset, std::size_t port_offset) {
-    return SocketAddress{
-        IpAddress::from_bytes(Bytes(bytes_).subspan(ip_offset, layout_.get_address_size())),
-        load_field<std::uint16_t>(port_offset)};
-  };
-  const SocketAddress source = read_address(layout_.get_source_offset(), wire::kSourcePortOffset);
-  const SocketAddress destination =
-      read_address(layout_.get_destination_offset(), wire::kDestinationPortOffset);
-  return is_uplink() ? FlowKey{source, destination} : FlowKey{destination, source};
 }
 
 void TcpPacket::set_client_address(const SocketAddress& address) {

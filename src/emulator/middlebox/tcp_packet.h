@@ -24,6 +24,8 @@ struct FlowKey {
   auto operator<=>(const FlowKey&) const = default;
 };
 
+FlowKey read_flow(Direction direction, Bytes packet, const wire::PacketLayout& layout);
+
 // A segment of the flow with only its addresses set.
 wire::Segment make_segment(const FlowKey& flow, Direction direction);
 
@@ -36,7 +38,7 @@ class TcpPacket {
   [[nodiscard]] Direction get_direction() const { return direction_; }
   [[nodiscard]] bool is_uplink() const { return direction_ == Direction::kUplink; }
   [[nodiscard]] std::size_t get_size() const { return bytes_.size(); }
-  [[nodiscard]] FlowKey get_flow() const;
+  [[nodiscard]] FlowKey get_flow() const { return read_flow(direction_, bytes_, layout_); }
   void set_client_address(const SocketAddress& address);
 
   [[nodiscard]] std::uint32_t get_sequence() const {
