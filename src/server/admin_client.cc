@@ -1,0 +1,139 @@
+#include "server/admin_client.h"
+
+#include <curl/curl.h>
+
+#include <future>
+
+namespace haul::server {
+namespace {
+
+constexpr long kConnectTimeoutSeconds = 5;
+constexpr long kSilenceTimeoutSeconds = 15;
+// Above a full page of the longest names, and above storage::kMaxReadSize.
+constexpr std::size_t kMaxResponseSize = 32 * kMebibyte;
+
+}  // namespace
+
+class AdminClient::Connection {
+ public:
+  Connection(const SocketAddress& address, tls::CredentialsPtr credentials)
+      : address_(address.to_string()), credentials_(std::move(credentials)) {
+    set_option(CURLOPT_PROXY, "");
+    set_option(CURLOPT_NOSIGNAL, 1L);
+    set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+    set_option(CURLOPT_LOW_SPEED_LIMIT, 1L);
+    set_option(CURLOPT_LOW_SPEED_TIME, kSilenceTimeoutSeconds);
+    set_option(CURLOPT_BUFFERSIZE, static_cast<long>(512 * kKibibyte));
+    set_option(CURLOPT_ERRORBUFFER, error_text_.data());
+    set_option(CURLOPT_WRITEFUNCTION, append_response);
+    set_option(CURLOPT_WRITEDATA, this);
+    // configure_tls() replaces libcurl's verification with the fleet's: the CA and the role.
+    set_option(CURLOPT_SSL_VERIFYPEER, 0L);
+    set_option(CURLOPT_SSL_VERIFYHOST, 0L);
+    set_option(CURLOPT_CAINFO, nullptr);
+    set_option(CURLOPT_CAPATH, nullptr);
+    set_option(CURLOPT_SSL_CTX_FUNCTION, configure_tls);
+    set_option(CURLOPT_SSL_CTX_DATA, this);
+  }
+
+  Expected<Buffer> post(std::string_view path, Bytes body) {
+    set_option(CURLOPT_URL, fmt::format("https://{}{}", address_, path).c_str());
+    set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
+    set_option(CURLOPT_POSTFIELDS, body.empty() ? "" : to_string_view(body).data());
+    response_.clear();
+    if (const CURLcode code = curl_easy_perform(handle_.get()); code != CURLE_OK) {
+      return describe_failure(code);
+    }
+    long status = 0;
+    curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
+    if (status == kHttpOk) return std::move(response_);
+    return make_error(to_error_kind(status), "{}", to_string_view(response_));
+  }
+
+ private:
+  template <typename Value>
+  void set_option(CURLoption option, Value value) {
+    HAUL_CHECK(curl_easy_setopt(handle_.get(), option, value) == CURLE_OK);
+  }
+
+  static CURLcode configure_tls(CURL* /*handle*/, void* context, void* connection) {
+    static_cast<Connection*>(connection)
+        ->credentials_->configure_ssl_context(*static_cast<ssl_ctx_st*>(context),
+                                              {tls::Role::kServer});
+    return CURLE_OK;
+  }
+
+  static std::size_t append_response(char* data, std::size_t /*one*/, std::size_t size,
+                                     void* connection) {
+    auto& self = *static_cast<Connection*>(connection);
+    curl_off_t total_size = 0;
+    curl_easy_getinfo(self.handle_.get(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &total_size);
+    if (self.response_.size() + size > kMaxResponseSize) return 0;
+    self.response_.reserve(std::clamp<curl_off_t>(total_size, 0, kMaxResponseSize));
+    Encoder(self.response_).write_raw(to_bytes({data, size}));
+    return size;
+  }
+
+  [[nodiscard]] tl::unexpected<Error> describe_failure(CURLcode code) const {
+    const std::string_view detail =
+        error_text_[0] == 0 ? curl_easy_strerror(code) : error_text_.data();
+    if (code == CURLE_PEER_FAILED_VERIFICATION) {
+      return make_error(ErrorKind::kPermanent,
+                        "{} has no valid server certificate from a CA in ca.pem ({})", address_,
+                        detail);
+    }
+    // libcurl reports a TLS alert only as text.
+    if (detail.find("alert") != std::string_view::npos) {
+      return make_error(ErrorKind::kPermanent, "{} refused the operator certificate ({})", address_,
+                        detail);
+    }
+    return make_error(ErrorKind::kTemporary, "cannot reach the admin API at {}: {}", address_,
+                      detail);
+  }
+
+  std::string address_;
+  tls::CredentialsPtr credentials_;
+  std::array<char, CURL_ERROR_SIZE> error_text_{};
+  Buffer response_;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
+};
+
+AdminClient::AdminClient(const SocketAddress& address, tls::CredentialsPtr credentials)
+    : connection_(std::make_unique<Connection>(address, std::move(credentials))) {}
+
+AdminClient::~AdminClient() = default;
+
+Expected<Buffer> AdminClient::post(std::string_view path, Bytes body) {
+  return connection_->post(path, body);
+}
+
+Expected<> AdminClient::download(const storage::VersionQuery& query,
+                                 const std::function<Expected<>(Bytes)>& consume) {
+  const auto entry = call(FindCall{query});
+  HAUL_TRY(entry);
+  Sha256State hash;
+  const auto verify_and_consume = [&](const SharedBytes& block) -> Expected<> {
+    hash.update(block.view);
+    if (hash.byte_count == entry->identity.size &&
+        hash.compute_digest() != entry->identity.sha256) {
+      return make_error(ErrorKind::kPermanent, "the stored bytes have the SHA-256 {}, expected {}",
+                        to_hex(hash.compute_digest()), to_hex(entry->identity.sha256));
+    }
+    return consume(block.view);
+  };
+  std::future<Expected<>> previous_block;
+  for (std::uint64_t offset = 0; offset < entry->committed_offset;) {
+    const auto block = call(ReadCall{*entry, offset});
+    if (previous_block.valid()) HAUL_TRY(previous_block.get());
+    HAUL_TRY(block);
+    if (block->size() == 0 || block->size() > entry->committed_offset - offset) {
+      return make_error(ErrorKind::kPermanent, "the server returned {} bytes at offset {} of {}",
+                        block->size(), offset, entry->committed_offset);
+    }
+    offset += block->size();
+    previous_block = std::async(std::launch::async, verify_and_consume, *block);
+  }
+  return previous_block.valid() ? previous_block.get() : Expected<>();
+}
+
+}  // namespace haul::server

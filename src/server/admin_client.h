@@ -1,0 +1,46 @@
+// A blocking client of one server's admin API.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "server/admin_protocol.h"
+#include "tls/credentials.h"
+
+namespace haul::server {
+
+// Keeps its connection between calls. A server that is unreachable, or silent for 15 s, is
+// ErrorKind::kTemporary; a refused certificate is kPermanent. Not thread-safe.
+class AdminClient {
+ public:
+  AdminClient(const SocketAddress& address, tls::CredentialsPtr credentials);
+  ~AdminClient();
+
+  template <typename Call>
+  Expected<typename Call::Response> call(const Call& request) {
+    using Response = typename Call::Response;
+    auto body = post(Call::kPath, encode(request));
+    HAUL_TRY(body);
+    if constexpr (std::is_void_v<Response>) {
+      return {};
+    } else if constexpr (std::is_same_v<Response, SharedBytes>) {
+      return SharedBytes::take(std::move(*body));
+    } else {
+      if (auto response = decode<Response>(Bytes(*body))) return std::move(*response);
+      return make_error(ErrorKind::kPermanent, "the response to {} is malformed", Call::kPath);
+    }
+  }
+
+  // Passes the selected version to `consume` in order, from another thread, while the next block is
+  // fetched. If the version has all of its bytes and they miss its SHA-256, the last is withheld.
+  Expected<> download(const storage::VersionQuery& query,
+                      const std::function<Expected<>(Bytes)>& consume);
+
+ private:
+  Expected<Buffer> post(std::string_view path, Bytes body);
+
+  class Connection;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace haul::server

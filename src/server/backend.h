@@ -1,0 +1,37 @@
+// What runs on the ingest thread: the store, and whatever replicates and exports its uploads.
+#pragma once
+
+#include <memory>
+
+#include "runtime/event_loop.h"
+#include "server/metrics.h"
+#include "server/settings.h"
+#include "storage/store.h"
+
+namespace haul::server {
+
+// Use it only on the thread of its loop, which must outlive it.
+class Backend {
+ public:
+  // Blocks while the store recovers.
+  static Expected<std::unique_ptr<Backend>> open(runtime::EventLoop& loop, const Settings& settings,
+                                                 storage::IngestReplySink reply_sink);
+
+  void handle_request(storage::IngestRequest request);
+  [[nodiscard]] storage::Catalog& get_catalog() const;
+  void apply_settings(const Settings& settings);
+  // True once everything received is durable.
+  [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
+  // Adds metrics, and a cause if uploads or queries cannot be served.
+  void describe(ServerStatus& status, MetricSet& metrics) const;
+
+ private:
+  Backend() = default;
+
+  SecureRandom random_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<storage::Store> store_;
+  runtime::EventLoop::Registration store_task_;
+};
+
+}  // namespace haul::server

@@ -1,0 +1,223 @@
+#include "server/report.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+
+namespace haul::server {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {}\n";
+constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>20}  {:>5}  {}\n";
+
+std::string dump_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string format_upload_json(const storage::CatalogEntry& entry) {
+  const storage::UploadIdentity& identity = entry.identity;
+  const std::string name = dump_json(identity.name);
+  // JSON cannot hold invalid UTF-8, which dump_json() replaces with U+FFFD.
+  const bool may_be_lossy = name.find("\uFFFD") != std::string::npos;
+  return fmt::format(
+      R"({{"truck":{},"name":{},{}"size":{},"sha256":"{}","committed_offset":{},"complete":{},)"
+      R"("generation":{},"completion_sequence":{},"export_key":{}}})"
+      "\n",
+      dump_json(identity.truck), name,
+      may_be_lossy ? fmt::format(R"("name_hex":"{}",)", to_hex(to_bytes(identity.name))) : "",
+      identity.size, to_hex(identity.sha256), entry.committed_offset, entry.is_complete(),
+      entry.generation, entry.completion_sequence,
+      entry.export_key.empty() ? "null" : dump_json(entry.export_key));
+}
+
+std::string format_upload_row(const storage::CatalogEntry& entry) {
+  const std::string_view complete_state = entry.export_key.empty() ? "complete" : "exported";
+  return fmt::format(kUploadRow, escape_unprintable(entry.identity.truck),
+                     entry.is_complete() ? complete_state : "partial", entry.identity.size,
+                     entry.committed_offset, to_hex(entry.identity.sha256),
+                     escape_unprintable(entry.identity.name));
+}
+
+// The object without its closing brace, so that the trucks can follow.
+std::string format_server_json(const ServerStatus& status) {
+  Json object{{"name", status.name},
+              {"version", status.version},
+              {"listen", status.listen_address.to_string()},
+              {"ready", status.unready_cause.empty()},
+              {"unready_cause", status.unready_cause.empty() ? Json() : Json(status.unready_cause)},
+              {"servers", Json::array()}};
+  for (const MemberStatus& member : status.members) {
+    object["servers"].push_back({{"name", member.name},
+                                 {"zone", member.zone},
+                                 {"listen", member.listen_address.to_string()},
+                                 {"state", member.state}});
+  }
+  for (const Metric& metric : status.metrics) {
+    Json& target = object["metrics"][metric.name];
+    for (const auto& [label_value, value] : metric.samples) {
+      (metric.label_name.empty() ? target : target[label_value]) = value;
+    }
+  }
+  std::string text = dump_json(object);
+  text.pop_back();
+  return text;
+}
+
+std::string format_truck_json(const TruckStatus& truck) {
+  const upload::TruckReport& report = truck.report;
+  Json object{{"name", truck.name},
+              {"last_contact", tls::format_unix_time(truck.last_contact_time)},
+              {"backlog_file_count", report.backlog_file_count},
+              {"backlog_bytes", report.backlog_bytes},
+              {"spool_used_bytes", report.spool_used_bytes},
+              {"spool_capacity_bytes", report.spool_capacity_bytes},
+              {"links", Json::array()},
+              {"fallbacks", Json::object()}};
+  for (const upload::LinkReport& link : report.links) {
+    object["links"].push_back(
+        {{"name", link.name}, {"state", link.state}, {"sent_bytes", link.sent_bytes}});
+  }
+  for (const auto& [cause, count] : report.fallbacks) object["fallbacks"][cause] = count;
+  return dump_json(object);
+}
+
+std::string format_age(tls::UnixTime seconds) {
+  if (seconds < 120) return fmt::format("{} s", std::max<tls::UnixTime>(seconds, 0));
+  if (seconds < 7200) return fmt::format("{} min", seconds / 60);
+  return seconds < 172'800 ? fmt::format("{} h", seconds / 3600)
+                           : fmt::format("{} d", seconds / 86'400);
+}
+
+// Looks metrics up by name; one that the server lacks has no samples.
+class MetricView {
+ public:
+  explicit MetricView(const std::vector<Metric>& metrics) {
+    for (const Metric& metric : metrics) samples_[metric.name] = metric.samples;
+  }
+
+  bool has_metric(const std::string& name) { return !samples_[name].empty(); }
+  std::uint64_t get_value(const std::string& name) {
+    return has_metric(name) ? samples_[name].front().value : 0;
+  }
+  std::string format_bytes(const std::string& name) { return format_byte_count(get_value(name)); }
+  // "3 complete, 1 partial".
+  std::string format_samples(const std::string& name) {
+    std::vector<std::string> parts;
+    for (const auto& [label_value, value] : samples_[name]) {
+      if (value > 0) parts.push_back(fmt::format("{} {}", value, label_value));
+    }
+    return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
+  }
+
+ private:
+  std::map<std::string, std::vector<Metric::Sample>> samples_;
+};
+
+std::string format_server_text(const ServerStatus& status) {
+  MetricView view(status.metrics);
+  std::string text;
+  const auto add_line = [&](std::string_view title, const std::string& value) {
+    text += fmt::format("{:15}{}\n", title, escape_unprintable(value));
+  };
+  add_line("Server",
+           fmt::format("{} on {}, version {}, up {}", status.name,
+                       status.listen_address.to_string(), status.version,
+                       format_age(status.time - view.get_value("start_timestamp_seconds"))));
+  add_line("State", status.unready_cause.empty() ? "ready" : "not ready: " + status.unready_cause);
+  add_line("Certificate", "expires " + tls::format_unix_time(
+                                           view.get_value("certificate_expiry_timestamp_seconds")));
+  add_line("Disk",
+           fmt::format("{} stored, {} reserved, {} free of {}", view.format_bytes("stored_bytes"),
+                       view.format_bytes("reserved_bytes"), view.format_bytes("disk_free_bytes"),
+                       view.format_bytes("disk_capacity_bytes")));
+  add_line("Stored uploads",
+           fmt::format("{}; {} exported, {} damaged", view.format_samples("stored_uploads"),
+                       view.get_value("exported_uploads"), view.get_value("damaged_uploads")));
+  add_line("Connections",
+           fmt::format("{} with {} subflows and {} open uploads", view.get_value("connections"),
+                       view.get_value("subflows"), view.get_value("open_uploads")));
+  add_line("Since start",
+           fmt::format("{} received; uploads: {}", view.format_bytes("received_bytes_total"),
+                       view.format_samples("uploads_total")));
+  add_line("Fallbacks", view.format_samples("fallbacks_total"));
+  add_line("Subflow resets", view.format_samples("subflow_resets_total"));
+  add_line("Refused joins", view.format_samples("refused_joins_total"));
+  for (const MemberStatus& member : status.members) {
+    add_line(&member == &status.members.front() ? "Cluster" : "",
+             fmt::format("{} on {}{}: {}", member.name, member.listen_address.to_string(),
+                         member.zone.empty() ? "" : " in " + member.zone, member.state));
+  }
+  return text + "\n" +
+         fmt::format(kTruckRow, "TRUCK", "LAST CONTACT", "BACKLOG", "SPOOL", "LINKS; FALLBACKS");
+}
+
+std::string format_truck_row(const TruckStatus& truck, tls::UnixTime now) {
+  const upload::TruckReport& report = truck.report;
+  std::vector<std::string> links;
+  std::vector<std::string> fallbacks;
+  links.reserve(report.links.size());
+  fallbacks.reserve(report.fallbacks.size());
+  for (const upload::LinkReport& link : report.links) {
+    links.push_back(
+        fmt::format("{} {} {}", link.name, link.state, format_byte_count(link.sent_bytes)));
+  }
+  for (const auto& [cause, count] : report.fallbacks)
+    fallbacks.push_back(fmt::format("{} {}", count, cause));
+  const std::string spool =
+      report.spool_capacity_bytes == 0
+          ? "-"
+          : fmt::format("{:.0f}%", 100.0 * report.spool_used_bytes / report.spool_capacity_bytes);
+  return fmt::format(
+      kTruckRow, escape_unprintable(truck.name), format_age(now - truck.last_contact_time) + " ago",
+      fmt::format("{} files, {}", report.backlog_file_count,
+                  format_byte_count(report.backlog_bytes)),
+      spool,
+      escape_unprintable(fmt::format("{}{}{}", fmt::join(links, ", "),
+                                     fallbacks.empty() ? "" : "; ", fmt::join(fallbacks, ", "))));
+}
+
+}  // namespace
+
+Expected<> write_upload_list(AdminClient& client, const std::optional<std::string>& truck,
+                             bool is_json, const OutputWriter& write) {
+  ListCall call{{.truck = truck}};
+  std::string text =
+      is_json ? ""
+              : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED", "SHA-256", "NAME");
+  do {
+    auto page = client.call(call);
+    HAUL_TRY(page);
+    for (const storage::CatalogEntry& entry : page->entries) {
+      text += is_json ? format_upload_json(entry) : format_upload_row(entry);
+    }
+    HAUL_TRY(write(text));
+    text.clear();
+    call.query.after = std::move(page->next);
+  } while (call.query.after);
+  return {};
+}
+
+Expected<> write_status(AdminClient& client, bool is_json, const OutputWriter& write) {
+  const auto status = client.call(StatusCall{});
+  HAUL_TRY(status);
+  std::string text =
+      is_json ? format_server_json(*status) + R"(,"trucks":[)" : format_server_text(*status);
+  for (TrucksCall call;;) {
+    const auto page = client.call(call);
+    HAUL_TRY(page);
+    if (page->empty()) return write(text + (is_json ? "]}\n" : ""));
+    for (const TruckStatus& truck : *page) {
+      if (is_json && !call.after.empty()) text += ',';
+      text += is_json ? format_truck_json(truck) : format_truck_row(truck, status->time);
+      call.after = truck.name;
+    }
+    HAUL_TRY(write(text));
+    text.clear();
+  }
+}
+
+}  // namespace haul::server

@@ -1,0 +1,15 @@
+// The `haul serve` process.
+#pragma once
+
+#include "server/settings.h"
+
+namespace haul::server {
+
+// Serves until SIGTERM or SIGINT, and reloads the configuration file and the credentials on SIGHUP.
+// The calling thread becomes the ingest thread, and must be the only one.
+Expected<> run_service(const SettingsSource& source);
+
+// Loads the credentials that `settings` names, and fails if they have expired.
+Expected<> check_credentials(const Settings& settings);
+
+}  // namespace haul::server

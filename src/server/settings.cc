@@ -1,0 +1,109 @@
+#include "server/settings.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "mptcp/steering.h"
+#include "tls/identity.h"
+
+namespace haul::server {
+namespace {
+
+void read_startup(config::Table root, StartupSettings& startup) {
+  root.read("listen", startup.listen);
+  root.read("additional_listen", startup.additional_listen);
+  root.read("admin_listen", startup.admin_listen);
+  root.read("metrics_listen", startup.metrics_listen);
+  root.read("data_dir", startup.data_directory);
+  root.read_choice(
+      "network", startup.network,
+      {{"packet", runtime::NetworkKind::kPacket}, {"udp", runtime::NetworkKind::kUdp}});
+  root.read("threads", startup.thread_count, 1, mptcp::kMaxShardCount);
+  root.read("handshake_threads", startup.handshake_thread_count, 1, 256);
+  root.read_byte_count("receive_buffer", startup.receive_buffer_size, kMinReceiveBufferSize,
+                       kMaxReceiveBufferSize);
+  config::Table limits = root.get_table("limits");
+  limits.read_byte_count("memory", startup.memory_limit, 64 * kMebibyte, 1024 * kGibibyte);
+  limits.read("connections", startup.max_connection_count, 1, 4'000'000);
+  limits.read("handshakes", startup.max_handshake_count, 1, 1'000'000);
+}
+
+void read_access(config::Table access, Settings& settings) {
+  access.read("max_subflows", settings.join_policy.max_subflow_count, 1, 16);
+  access.read("allowed_prefixes", settings.join_policy.allowed_prefixes);
+  access.read("denied_prefixes", settings.join_policy.denied_prefixes);
+  std::vector<std::string> names;
+  access.read("revoked_trucks", names);
+  for (const std::string& name : names) {
+    if (const auto result = tls::validate_name(name); !result) {
+      access.report_error("revoked_trucks", result.error().message);
+    }
+  }
+  settings.revoked_trucks = {names.begin(), names.end()};
+}
+
+void read_storage(config::Table table, storage::StoreConfig& store) {
+  table.read_byte_count("max_upload_size", store.max_upload_bytes, 1);
+  table.read_byte_count("truck_quota", store.truck_quota_bytes);
+  table.read_byte_count("minimum_free_space", store.minimum_free_bytes);
+  table.read("reservation_timeout", store.reservation_timeout, 1s);
+  table.read_byte_count("scrub_bytes_per_second", store.scrub_bytes_per_second);
+}
+
+Expected<> require_setting(bool is_present, std::string_view option, std::string_view key) {
+  if (is_present) return {};
+  return make_error(ErrorKind::kUsage, "{} is required, or the key {} in the --config file", option,
+                    key);
+}
+
+}  // namespace
+
+std::uint64_t get_default_thread_count() {
+  return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+}
+
+Expected<Settings> read_settings_file(const std::filesystem::path& path) {
+  Settings settings;
+  HAUL_TRY(config::read_config_file(path, [&](config::Table root) {
+    read_startup(root, settings.startup);
+    root.read("credentials", settings.credentials_directory);
+    read_access(root.get_table("access"), settings);
+    read_storage(root.get_table("storage"), settings.store);
+    config::read_log_config(root, settings.log);
+  }));
+  return settings;
+}
+
+Expected<Settings> load_settings(const SettingsSource& source) {
+  auto settings = source.config_file ? read_settings_file(*source.config_file) : Settings{};
+  HAUL_TRY(settings);
+  StartupSettings& startup = settings->startup;
+  const auto apply_override = [](const auto& value, auto& target) {
+    if (value) target = *value;
+  };
+  apply_override(source.listen, startup.listen);
+  apply_override(source.admin_listen, startup.admin_listen);
+  apply_override(source.metrics_listen, startup.metrics_listen);
+  apply_override(source.data_directory, startup.data_directory);
+  apply_override(source.credentials_directory, settings->credentials_directory);
+  apply_override(source.network, startup.network);
+  apply_override(source.thread_count, startup.thread_count);
+  apply_override(source.receive_buffer_size, startup.receive_buffer_size);
+
+  HAUL_TRY(require_setting(startup.listen.has_value(), "--listen", "listen"));
+  HAUL_TRY(require_setting(startup.admin_listen.has_value(), "--admin-listen", "admin_listen"));
+  HAUL_TRY(require_setting(!startup.data_directory.empty(), "--data-dir", "data_dir"));
+  HAUL_TRY(
+      require_setting(!settings->credentials_directory.empty(), "--credentials", "credentials"));
+  if (startup.receive_buffer_size < kMinReceiveBufferSize ||
+      startup.receive_buffer_size > kMaxReceiveBufferSize) {
+    return make_error(ErrorKind::kUsage, "--receive-buffer: {} is outside the range {} to {}",
+                      startup.receive_buffer_size, kMinReceiveBufferSize, kMaxReceiveBufferSize);
+  }
+  // The store must start writing before the sessions stop reading.
+  settings->store.max_buffered_bytes =
+      std::min(settings->store.max_buffered_bytes, startup.get_unsynced_memory() / 2);
+  return settings;
+}
+
+}  // namespace haul::server

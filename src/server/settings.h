@@ -1,0 +1,74 @@
+// The settings of `haul serve`, from its configuration file and its command line.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "config/logging.h"
+#include "mptcp/config.h"
+#include "runtime/network_kind.h"
+#include "storage/store_config.h"
+
+namespace haul::server {
+
+// A stream must hold a whole TLS record, and should hold several.
+inline constexpr std::uint64_t kMinReceiveBufferSize = 32 * kKibibyte;
+inline constexpr std::uint64_t kMaxReceiveBufferSize = kGibibyte;
+
+// A quarter of the usable processors, from 1 to 8; the rest do hashing, disk I/O and TLS.
+std::uint64_t get_default_thread_count();
+
+// A change needs a restart.
+struct StartupSettings {
+  std::optional<SocketAddress> listen;
+  std::vector<SocketAddress> additional_listen;  // Announced to trucks with ADD_ADDR.
+  std::optional<SocketAddress> admin_listen;
+  std::optional<SocketAddress> metrics_listen;
+  std::filesystem::path data_directory;
+  runtime::NetworkKind network = runtime::NetworkKind::kPacket;
+  std::uint64_t thread_count = get_default_thread_count();
+  std::uint64_t handshake_thread_count = 2 * get_default_thread_count();
+  std::uint64_t receive_buffer_size = mptcp::StreamConfig{}.receive_buffer_size;
+  std::uint64_t memory_limit = 2 * kGibibyte;
+  std::uint64_t max_connection_count = 262'144;
+  std::uint64_t max_handshake_count = 16'384;
+
+  // How `memory_limit` is divided: out-of-order and unread bytes, and bytes that await the disk.
+  [[nodiscard]] std::uint64_t get_receive_memory() const { return memory_limit / 2; }
+  [[nodiscard]] std::uint64_t get_unsynced_memory() const { return memory_limit / 4; }
+  [[nodiscard]] std::uint64_t divide_among_shards(std::uint64_t limit) const {
+    return (limit + thread_count - 1) / thread_count;
+  }
+  bool operator==(const StartupSettings&) const = default;
+};
+
+struct Settings {
+  StartupSettings startup;
+  // The rest is applied again on SIGHUP.
+  std::filesystem::path credentials_directory;
+  mptcp::JoinPolicy join_policy;
+  std::set<std::string> revoked_trucks;
+  storage::StoreConfig store;
+  config::LogConfig log;
+};
+
+// The command line. A value here overrides the file's.
+struct SettingsSource {
+  std::optional<std::string> config_file;
+  std::optional<SocketAddress> listen;
+  std::optional<SocketAddress> admin_listen;
+  std::optional<SocketAddress> metrics_listen;
+  std::optional<std::string> data_directory;
+  std::optional<std::string> credentials_directory;
+  std::optional<runtime::NetworkKind> network;
+  std::optional<std::uint64_t> thread_count;
+  std::optional<std::uint64_t> receive_buffer_size;
+};
+
+// Each fails with ErrorKind::kUsage. Only load_settings() requires the addresses and directories.
+Expected<Settings> read_settings_file(const std::filesystem::path& path);
+Expected<Settings> load_settings(const SettingsSource& source);
+
+}  // namespace haul::server
