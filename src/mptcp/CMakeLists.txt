@@ -1,1 +1,1 @@
-add_layer(mptcp DEPENDS haul_wire haul_congestion)
+add_layer(mptcp DEPENDS haul_tcp TEST_DEPENDS haul_emulator)

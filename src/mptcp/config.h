@@ -44,7 +44,7 @@ struct JoinPolicy {
 };
 
 struct ListenOptions {
-  // Segments to any of these are accepted; an unspecified IP address matches every address. The
+  // Segments to any of these are accepted; an unspecified IP address or port 0 matches all. The
   // others are announced to each client with ADD_ADDR.
   std::vector<SocketAddress> addresses;
   std::uint16_t mtu = 1500;

@@ -21,9 +21,9 @@ using AcceptHandler = std::function<void(TimePoint now, StreamPtr stream)>;
 // Performs no I/O, reads no clock and is not thread-safe; `now` must not decrease. One turn is:
 //
 //   handle_packet() for each packet of a batch
-//   dispatch_events()      expires timers, then calls accept handlers and observers
+//   dispatch_events()      calls accept handlers and observers
 //   Task::process()        of the applications
-//   transmit()
+//   transmit()             also expires timers
 //
 // The next turn is due when a packet arrives or at get_next_deadline(), which may be in the past.
 class Endpoint {

@@ -1,0 +1,108 @@
+#include "mptcp/receive_buffer.h"
+
+#include "base/error.h"
+
+namespace haul::mptcp {
+namespace {
+
+constexpr std::size_t kMaxOutOfOrderRangeCount = 16384;
+// A reader can always progress with this much: it exceeds a TLS record.
+constexpr std::size_t kMinWindowSize = 32 * kKibibyte;
+// One connection is offered at most this fraction of the free budget.
+constexpr std::size_t kFreeMemoryDivisor = 8;
+
+}  // namespace
+
+ReceiveBuffer::ReceiveBuffer(std::size_t capacity, MemoryBudget& budget)
+    : budget_(budget),
+      capacity_(capacity),
+      window_end_(std::min<std::size_t>(capacity, UINT16_MAX)) {}
+
+ReceiveBuffer::~ReceiveBuffer() {
+  while (!chunks_.empty()) release_first_chunk();
+}
+
+bool ReceiveBuffer::has_memory(bool is_in_order) const {
+  const std::size_t required = budget_.used + 2 * kChunkSize;
+  if (!is_in_order || get_readable_size() >= kMinWindowSize) {
+    return required <= budget_.limit / 4 * 3 &&
+           out_of_order_.get_ranges().size() < kMaxOutOfOrderRangeCount;
+  }
+  // A connection that holds part of a record frees memory by completing it, so it goes first.
+  return required <= (get_readable_size() > 0 ? budget_.limit : budget_.limit / 8 * 7);
+}
+
+void ReceiveBuffer::insert(std::uint64_t offset, Bytes data) {
+  const tcp::Range range{std::max(offset, received_offset_), offset + data.size()};
+  if (range.begin >= range.end) return;
+  for (auto gap = out_of_order_.find_gap(range); gap;
+       gap = out_of_order_.find_gap({gap->end, range.end})) {
+    store(gap->begin, data.subspan(gap->begin - offset, gap->size()));
+  }
+  if (range.begin > received_offset_) {
+    out_of_order_.add(range);
+    return;
+  }
+  received_offset_ = out_of_order_.find(range.end).value_or(range).end;
+  out_of_order_.remove_below(received_offset_);
+}
+
+void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
+  while (!data.empty()) {
+    const std::size_t index = offset / kChunkSize - read_offset_ / kChunkSize;
+    while (chunks_.size() <= index) chunks_.push_back(nullptr);
+    if (!chunks_[index]) {
+      chunks_[index] = std::make_unique_for_overwrite<Chunk>();
+      budget_.used += kChunkSize;
+    }
+    const MutableBytes target = MutableBytes(*chunks_[index]).subspan(offset % kChunkSize);
+    const std::size_t size = std::min(data.size(), target.size());
+    std::memmove(target.data(), data.data(), size);  // g++ inlines memcpy here as a slow rep movsq.
+    offset += size;
+    data = data.subspan(size);
+  }
+}
+
+Bytes ReceiveBuffer::peek(std::size_t offset) const {
+  if (offset >= get_readable_size()) return {};
+  const std::size_t position = read_offset_ % kChunkSize + offset;
+  const Bytes rest = Bytes(*chunks_[position / kChunkSize]).subspan(position % kChunkSize);
+  return rest.first(std::min(rest.size(), get_readable_size() - offset));
+}
+
+void ReceiveBuffer::consume(std::size_t size) {
+  HAUL_CHECK(size <= get_readable_size());
+  for (std::size_t count = (read_offset_ % kChunkSize + size) / kChunkSize; count > 0; --count) {
+    release_first_chunk();
+  }
+  read_offset_ += size;
+  if (get_readable_size() == 0 && out_of_order_.empty()) {
+    if (!chunks_.empty()) release_first_chunk();
+    chunks_.clear();
+  }
+}
+
+void ReceiveBuffer::release_first_chunk() {
+  if (chunks_.front()) budget_.used -= kChunkSize;
+  chunks_.pop_front();
+}
+
+std::uint64_t ReceiveBuffer::get_possible_window_end() const {
+  const std::size_t free_size = budget_.limit - std::min(budget_.limit, budget_.used);
+  const std::size_t size =
+      std::min(capacity_, std::max(kMinWindowSize, free_size / kFreeMemoryDivisor));
+  return std::max(window_end_, read_offset_ + size);
+}
+
+std::uint64_t ReceiveBuffer::advertise_window() {
+  window_end_ = get_possible_window_end();
+  return window_end_ - received_offset_;
+}
+
+bool ReceiveBuffer::is_window_update_due() const {
+  const std::uint64_t growth = get_possible_window_end() - window_end_;
+  return growth >=
+         std::max(window_end_ - received_offset_, std::min(capacity_, kMinWindowSize) / 4);
+}
+
+}  // namespace haul::mptcp

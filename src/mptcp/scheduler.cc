@@ -1,0 +1,73 @@
+#include "mptcp/scheduler.h"
+
+#include <algorithm>
+
+namespace haul::mptcp {
+namespace {
+
+// A listener sends too little to notice a dead subflow, so it follows the opener's choice.
+constexpr Duration kListenerFreshness = 200ms;
+constexpr std::size_t kMinBacklogTarget = 128 * kKibibyte;
+
+double get_bandwidth(const Subflow& subflow) {
+  return subflow.get_sender().get_controller().get_bandwidth_estimate();
+}
+
+// From transmission to arrival; the queue is assumed to be in the sending direction.
+double get_forward_delay(const Subflow& subflow) {
+  return to_seconds(subflow.get_smoothed_rtt() - subflow.get_sender().get_rtt().get_minimum() / 2);
+}
+
+}  // namespace
+
+SubflowSelection select_usable_subflows(const Subflows& subflows, bool is_opener) {
+  TimePoint oldest_receive_time = TimePoint::min();
+  for (const auto& subflow : subflows) {
+    if (is_opener || !subflow->is_working()) continue;
+    oldest_receive_time = std::max(oldest_receive_time,
+                                   subflow->liveness.get_last_receive_time() - kListenerFreshness);
+  }
+  SubflowSelection usable;
+  for (const bool is_backup : {false, true}) {
+    for (const auto& subflow : subflows) {
+      if (subflow->is_working() && subflow->is_backup() == is_backup &&
+          subflow->liveness.get_last_receive_time() >= oldest_receive_time) {
+        usable.insert(std::ranges::upper_bound(usable, subflow->get_smoothed_rtt(), {},
+                                               &Subflow::get_smoothed_rtt),
+                      subflow.get());
+      }
+    }
+    if (!usable.empty()) break;
+  }
+  return usable;
+}
+
+bool should_send_new_data(const Subflow& subflow, const SubflowSelection& usable,
+                          const Backlog& backlog) {
+  // The bytes that faster subflows deliver before a segment sent now on `subflow` arrives, and
+  // those that they send until it is acknowledged.
+  double overtaking_bytes = 0;
+  double window_bytes = 0;
+  for (const Subflow* faster : usable) {
+    if (faster == &subflow) break;
+    const double lead = get_forward_delay(subflow) - get_forward_delay(*faster);
+    overtaking_bytes += get_bandwidth(*faster) * std::max(0.0, lead);
+    window_bytes += get_bandwidth(*faster) * to_seconds(subflow.get_smoothed_rtt());
+  }
+  if (window_bytes == 0) return true;
+  if (!backlog.has_more && static_cast<double>(backlog.unsent_bytes) < overtaking_bytes)
+    return false;
+  return window_bytes + static_cast<double>(subflow.get_sender().get_bytes_in_flight()) <
+         static_cast<double>(backlog.window_size);
+}
+
+std::size_t get_backlog_target(const SubflowSelection& usable) {
+  double bandwidth = 0;
+  for (const Subflow* subflow : usable) bandwidth += get_bandwidth(*subflow);
+  // The floor covers the time for which the application may not run.
+  const Duration horizon =
+      std::max<Duration>(usable.empty() ? 0s : usable.back()->get_smoothed_rtt(), 5ms);
+  return std::max(kMinBacklogTarget, static_cast<std::size_t>(2 * bandwidth * to_seconds(horizon)));
+}
+
+}  // namespace haul::mptcp

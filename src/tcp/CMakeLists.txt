@@ -1,0 +1,1 @@
+add_layer(tcp DEPENDS haul_wire haul_congestion)

@@ -1,0 +1,38 @@
+// Finds the largest segment that a path delivers, without ICMP (RFC 4821).
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace haul::tcp {
+
+// Starts at the negotiated size, steps down when a black hole is suspected, and then searches
+// upward. Sizes are payload bytes.
+class MtuProber {
+ public:
+  explicit MtuProber(std::uint16_t max_size) : max_size_(max_size), size_(max_size) {}
+
+  [[nodiscard]] std::uint16_t get_size() const { return size_; }
+  // The size for the next new segment: larger than get_size() when a probe is due.
+  [[nodiscard]] std::uint16_t get_next_size(TimePoint now) const;
+
+  void handle_probe_enqueued() { next_probe_time_ = kNever; }
+  void handle_probe_loss(TimePoint now, std::uint16_t size);
+  void handle_delivery(TimePoint now, std::uint16_t size);
+  // The oldest segment is being sent again although the peer has answered since its last
+  // transmission. Returns true if get_size() decreased.
+  bool handle_answered_loss(TimePoint now, std::uint16_t size);
+
+ private:
+  void schedule_probe(TimePoint now);
+
+  std::uint16_t max_size_;
+  std::uint16_t size_;
+  std::uint16_t search_limit_ = 0;  // The largest size that is not known to fail.
+  std::uint16_t lost_size_ = 0;
+  std::uint8_t answered_loss_count_ = 0;
+  TimePoint next_probe_time_ = kNever;
+};
+
+}  // namespace haul::tcp

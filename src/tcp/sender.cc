@@ -1,0 +1,148 @@
+// The transmitting half of Sender, with its timers. sender_ack.cc processes acknowledgements.
+#include "tcp/sender.h"
+
+namespace haul::tcp {
+namespace {
+
+// Timers fire on a 1 ms grid and may be late, so the pacer keeps this much unused time.
+constexpr Duration kPacingCredit = 2ms;
+// Covers the delayed ACK of Linux, whose minimum is 40 ms.
+constexpr Duration kDelayedAckAllowance = 50ms;
+// A path that returns must be found soon, so the backoff of RFC 6298 section 5.5 stops here.
+constexpr Duration kMaxBackoff = 1s;
+// The first segment of a multipath connection has this many more option bytes than later ones.
+constexpr std::size_t kSplitMargin = 4;
+
+}  // namespace
+
+Sender::Sender(TimePoint now, const Parameters& parameters, std::uint16_t max_payload_size,
+               std::unique_ptr<congestion::Controller> controller)
+    : controller_(std::move(controller)),
+      rtt_(parameters.handshake_rtt),
+      mtu_prober_(max_payload_size),
+      window_end_(1 + parameters.peer.window),
+      max_window_(parameters.peer.window),
+      next_send_time_(now - kPacingCredit),
+      reorder_window_growth_time_(now),
+      sack_correction_(0 - parameters.offer.initial_sequence),
+      has_sack_(parameters.peer.has_sack) {}
+
+void Sender::enqueue_segment(SharedBytes payload, std::uint16_t payload_sum,
+                             const MappingLabel& label) {
+  if (payload.size() > get_mss()) mtu_prober_.handle_probe_enqueued();
+  SentSegment segment{.offset = enqueued_offset_,
+                      .payload = std::move(payload),
+                      .label = label,
+                      .payload_sum = payload_sum};
+  enqueued_offset_ += segment.get_size();
+  scoreboard_.append(std::move(segment));
+}
+
+void Sender::enqueue_fin() {
+  if (!std::exchange(is_fin_enqueued_, true)) enqueue_segment({}, 0, {});
+}
+
+const SentSegment* Sender::poll_segment(TimePoint now) {
+  const bool is_probe = std::exchange(is_probe_due_, false);
+  if (!scoreboard_.has_sendable()) return nullptr;
+  if (!is_probe && (!has_window_space() || !is_pacing_ready(now))) return nullptr;
+
+  SentSegment& segment = select_segment(now);
+  const std::uint64_t bytes_in_flight = get_bytes_in_flight();
+  if (bytes_in_flight == 0) delivery_.delivery_time = delivery_.delivered_send_time = now;
+  segment.snapshot = delivery_;
+  segment.is_application_limited = application_limited_until_ != 0;
+  controller_->handle_send(now, segment.get_size(), bytes_in_flight);
+  scoreboard_.mark_sent(segment, now);
+  sent_offset_ = std::max(sent_offset_, segment.get_range().end);
+  if (!is_probe) {
+    next_send_time_ =
+        std::max(next_send_time_, now - kPacingCredit) +
+        std::min<Duration>(from_seconds(segment.get_size() / controller_->get_pacing_rate()), 1s);
+    if (timeout_deadline_ == kNever || bytes_in_flight == 0) restart_timer(now);
+  }
+  return &segment;
+}
+
+SentSegment& Sender::select_segment(TimePoint now) {
+  SentSegment& segment = scoreboard_.get_next_sendable();
+  bool must_split = false;
+  if (segment.state == SegmentState::kLost && segment.get_size() > get_mss()) {
+    mtu_prober_.handle_probe_loss(now, segment.get_size());
+    must_split = true;
+  } else if (&segment == &scoreboard_[0] && std::exchange(has_answer_since_head_sent_, false) &&
+             segment.state == SegmentState::kLost) {
+    must_split = mtu_prober_.handle_answered_loss(now, segment.get_size());
+  }
+  if (!must_split) return segment;
+  scoreboard_.split_segments(get_mss() - kSplitMargin);
+  return scoreboard_.get_next_sendable();
+}
+
+void Sender::mark_application_limited() {
+  application_limited_until_ =
+      std::max<std::uint64_t>(1, delivery_.delivered_bytes + get_bytes_in_flight());
+}
+
+void Sender::restart_timer(TimePoint now) {
+  if (scoreboard_.get_sent_count() == 0) {
+    probe_deadline_ = timeout_deadline_ = kNever;
+    return;
+  }
+  timeout_deadline_ = now + rtt_.get_timeout();
+  // RFC 8985 section 7.2. The probe also runs in recovery, where it saves a timeout.
+  const Duration allowance = scoreboard_.get_sent_count() == 1 ? kDelayedAckAllowance : 10ms;
+  probe_deadline_ = now + 2 * rtt_.get_smoothed() + allowance;
+}
+
+TimePoint Sender::get_next_deadline(bool has_more_data) const {
+  const bool is_paced = (has_more_data || scoreboard_.has_sendable()) && has_window_space();
+  return std::min(
+      {reorder_deadline_, probe_deadline_, timeout_deadline_, is_paced ? next_send_time_ : kNever});
+}
+
+void Sender::handle_timeout(TimePoint now) {
+  if (reorder_deadline_ <= now) {
+    congestion::AckSample sample = start_sample(now);
+    detect_losses(sample);
+    if (sample.lost_bytes > 0) finish_sample(sample);
+  }
+  if (timeout_deadline_ <= now) {
+    handle_retransmission_timeout(now);
+  } else if (probe_deadline_ <= now) {
+    probe_deadline_ = kNever;
+    timeout_deadline_ = now + rtt_.get_timeout();
+    is_probe_due_ = true;
+    for (std::size_t count = scoreboard_.get_sent_count(); count > 0; --count) {
+      if (scoreboard_[count - 1].state == SegmentState::kSacked) continue;
+      scoreboard_.set_state(scoreboard_[count - 1], SegmentState::kLost);
+      break;
+    }
+  }
+}
+
+void Sender::handle_retransmission_timeout(TimePoint now) {
+  if (!is_timed_out()) {
+    controller_->handle_timeout(now);
+    first_retransmission_time_ = now;
+    recovery_end_offset_ = sent_offset_;
+  }
+  // A SACKed first segment means that the receiver discarded it (RFC 2018 section 8).
+  const bool has_reneged = scoreboard_[0].state == SegmentState::kSacked;
+  if (has_reneged) sacked_.clear();
+  for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
+    SentSegment& segment = scoreboard_[index];
+    if (segment.state == SegmentState::kInFlight ||
+        (has_reneged && segment.state == SegmentState::kSacked)) {
+      scoreboard_.set_state(segment, SegmentState::kLost);
+    }
+  }
+  duplicate_ack_bytes_ = 0;
+  timeout_count_ = std::min(timeout_count_ + 1, 8);
+  probe_deadline_ = reorder_deadline_ = kNever;
+  timeout_deadline_ =
+      now + std::min<Duration>(rtt_.get_timeout() * (1 << timeout_count_), kMaxBackoff);
+  is_probe_due_ = true;
+}
+
+}  // namespace haul::tcp
