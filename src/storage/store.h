@@ -57,7 +57,8 @@ class Store : public Task, public Catalog {
   virtual void handle_request(IngestRequest request) = 0;
 
   // A replica: opens a writer on `generation`, which durably supersedes any older one. Continue
-  // with handle_request(AppendRequest or CloseRequest); `writer_id` shares that number space.
+  // with handle_request(AppendRequest or CloseRequest); `writer_id` shares that number space,
+  // and an append after the writer has ended is released through the sink of set_reply_sink().
   // Replies go to `sink` and describe this disk only: CompletedReply means is_verified (or fully
   // exported), and takes no completion sequence number. FailedReply has should_reopen if
   // `generation` has ended or is superseded, or if this disk's copy was dropped. A hash mismatch

@@ -1,0 +1,58 @@
+#include "storage/data_batch.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "storage/frame.h"
+
+namespace haul::storage {
+namespace {
+
+constexpr std::size_t kHugePageSize = 2 * kMebibyte;
+
+void grow_buffer(AlignedBuffer& buffer, std::size_t size) {
+  if (buffer.get_bytes().size() >= size) return;
+  if (size < kHugePageSize / 2) {
+    buffer = AlignedBuffer(std::bit_ceil(size));
+    return;
+  }
+  // The kernel pins every page of a direct write, which costs less with huge pages.
+  buffer = AlignedBuffer(std::bit_ceil(size), kHugePageSize);
+  ::madvise(buffer.get_bytes().data(), buffer.get_bytes().size(), MADV_HUGEPAGE);
+}
+
+// `output` is the piece's range of the batch, padding included.
+void copy_piece(BatchPiece& piece, MutableBytes output, Extent location) {
+  std::uint8_t* end = output.data();
+  for (const SharedBytes& chunk : piece.chunks) end = std::ranges::copy(chunk.view, end).out;
+  piece.chunks.clear();
+  std::ranges::fill(output.subspan(piece.size), 0);
+  for (Bytes rest = output.first(piece.size); !rest.empty(); rest = rest.subspan(location.size)) {
+    location.size = static_cast<std::uint32_t>(std::min(rest.size(), kMaxExtentSize));
+    location.crc32c = compute_crc32c(rest.first(location.size));
+    piece.extents.push_back(location);
+    location.position += location.size;
+  }
+}
+
+}  // namespace
+
+Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
+                       AppendFile& segment) {
+  std::size_t batch_size = 0;
+  for (const BatchPiece& piece : pieces) batch_size += round_up(piece.size);
+  grow_buffer(buffer, batch_size);
+
+  // The checksums and the hash are both computed from the bytes that the disk receives.
+  std::size_t position = 0;
+  for (BatchPiece& piece : pieces) {
+    const MutableBytes output = buffer.get_bytes().subspan(position, round_up(piece.size));
+    copy_piece(piece, output, {segment.get_number(), segment.get_size() + position});
+    piece.hash_state.update(output.first(piece.size));
+    position += output.size();
+  }
+  return segment.append_and_sync(buffer.get_bytes().first(batch_size));
+}
+
+}  // namespace haul::storage

@@ -1,0 +1,211 @@
+#include "storage/data_log.h"
+
+#include <algorithm>
+
+#include "storage/extent_io.h"
+#include "storage/file_names.h"
+
+namespace haul::storage {
+namespace {
+
+constexpr std::size_t kMaxExtentsPerRead = 64;
+constexpr std::size_t kMaxExtentsPerReclaim = 4096;
+// Lets neighbouring garbage accumulate, so that one call frees it.
+constexpr Duration kReclaimInterval = 20ms;
+constexpr Duration kReclaimRetryInterval = 5s;
+
+KeyRange make_extent_range(std::uint64_t copy_id, std::uint64_t offset) {
+  return {make_key(KeyKind::kExtent, {copy_id, offset + 1}),
+          make_key(KeyKind::kExtent, {copy_id + 1})};
+}
+
+struct ReadPlan {
+  std::vector<Extent> extents;
+  std::size_t skipped_size = 0;  // Of the first extent.
+};
+
+// Selects consecutive extents, the first of which contains `offset`.
+Expected<ReadPlan> plan_read(const IndexPage& page, std::uint64_t offset) {
+  ReadPlan plan;
+  std::uint64_t next_offset = offset;
+  for (const IndexEntry& entry : page.entries) {
+    const auto extent = decode_index_value<Extent>(entry.get_bytes());
+    HAUL_TRY(extent);
+    const std::uint64_t end = parse_last_number(entry.key);
+    const std::uint64_t start = end - extent->size;
+    if (start > next_offset || end - offset > kMaxReadSize) break;
+    if (plan.extents.empty()) plan.skipped_size = offset - start;
+    plan.extents.push_back(*extent);
+    next_offset = end;
+  }
+  if (plan.extents.empty()) {
+    return make_error(ErrorKind::kPermanent, "the index has no extent for offset {}", offset);
+  }
+  return plan;
+}
+
+}  // namespace
+
+DataLog::DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config)
+    : jobs_(jobs),
+      file_system_(file_system),
+      index_(index),
+      max_segment_bytes_(config.segment_bytes),
+      lanes_(std::max(config.lane_count, 1U)) {}
+
+Expected<> DataLog::load() {
+  HAUL_TRY(load_values<std::uint64_t>(
+      index_, KeyKind::kSegment,
+      [&](const std::string& key, auto count) { extent_counts_[parse_last_number(key)] = count; }));
+  HAUL_TRY(load_values<std::uint64_t>(index_, KeyKind::kGarbage,
+                                      [&](const std::string&, auto id) { reclaim_copy(id); }));
+  const auto names = file_system_.list_files();
+  HAUL_TRY(names);
+  if (!extent_counts_.empty()) next_segment_number_ = extent_counts_.rbegin()->first + 1;
+  for (const std::uint64_t number : find_file_numbers(*names, kSegmentPrefix)) {
+    next_segment_number_ = std::max(next_segment_number_, number + 1);
+    if (!extent_counts_.contains(number)) {
+      file_system_.remove_file(make_file_name(kSegmentPrefix, number));
+    }
+  }
+  return {};
+}
+
+void DataLog::write(std::vector<BatchPiece> pieces, std::function<void(BatchResult)> callback) {
+  Lane& lane = *std::ranges::find(lanes_, false, &Lane::is_busy);
+  lane.is_busy = true;
+  ++busy_lane_count_;
+  if (!lane.segment) {
+    lane.segment =
+        std::make_shared<AppendFile>(file_system_, kSegmentPrefix, next_segment_number_++);
+  }
+  jobs_.submit(
+      [&file_system = file_system_, segment = lane.segment, buffer = lane.buffer,
+       pieces = std::move(pieces)]() mutable {
+        Expected<> status = write_batch(pieces, *buffer, *segment);
+        BatchResult result{std::move(pieces), std::move(status)};
+        if (const auto space = file_system.get_space()) result.space = *space;
+        return result;
+      },
+      [this, &lane, callback = std::move(callback)](BatchResult result) {
+        lane.is_busy = false;
+        --busy_lane_count_;
+        const bool has_failed = !result.status;
+        callback(std::move(result));
+        if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane);
+      });
+}
+
+void DataLog::seal_segment(Lane& lane) {
+  const std::uint64_t number = std::exchange(lane.segment, nullptr)->get_number();
+  if (!extent_counts_.contains(number)) set_extent_count(number, 0);
+}
+
+void DataLog::add_extents(std::uint64_t copy_id, std::uint64_t offset,
+                          const std::vector<Extent>& extents) {
+  if (extents.empty()) return;
+  for (const Extent& extent : extents) {
+    offset += extent.size;
+    index_.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode(extent));
+  }
+  const std::uint64_t number = extents.front().segment_number;
+  set_extent_count(number, extent_counts_[number] + extents.size());
+}
+
+void DataLog::set_extent_count(std::uint64_t segment_number, std::uint64_t count) {
+  const std::string key = make_key(KeyKind::kSegment, {segment_number});
+  if (count > 0) {
+    extent_counts_[segment_number] = count;
+    return index_.put(key, encode(count));
+  }
+  extent_counts_.erase(segment_number);
+  index_.erase(key);
+  if (is_segment_open(segment_number)) return;
+  // Only garbage refers to the file, so removing it before the index is durable loses nothing.
+  jobs_.submit(
+      [&file_system = file_system_, name = make_file_name(kSegmentPrefix, segment_number)] {
+        return file_system.remove_file(name);
+      },
+      [](const Expected<>&) {});
+}
+
+bool DataLog::is_segment_open(std::uint64_t segment_number) const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return lane.segment && lane.segment->get_number() == segment_number;
+  });
+}
+
+void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback) {
+  index_.scan(make_extent_range(copy_id, offset), kMaxExtentsPerRead,
+              [this, offset, callback = std::move(callback)](const Expected<IndexPage>& page) {
+                auto plan =
+                    page.and_then([&](const auto& found) { return plan_read(found, offset); });
+                if (!plan) return callback(make_unexpected(plan.error()));
+                jobs_.submit(
+                    [&file_system = file_system_, plan = std::move(*plan)] {
+                      return read_extents(file_system, plan.extents).map([&](const auto& bytes) {
+                        return bytes.slice(plan.skipped_size);
+                      });
+                    },
+                    callback);
+              });
+}
+
+void DataLog::process(TimePoint now) {
+  if (now < get_next_deadline()) return;
+  is_reclaiming_ = true;
+  collect_garbage(std::make_shared<Garbage>());
+}
+
+TimePoint DataLog::get_next_deadline() const {
+  return is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_;
+}
+
+void DataLog::collect_garbage(const std::shared_ptr<Garbage>& garbage) {
+  const auto next =
+      garbage_copy_ids_.upper_bound(garbage->copy_ids.empty() ? 0 : garbage->copy_ids.back());
+  if (next == garbage_copy_ids_.end() || garbage->keys.size() >= kMaxExtentsPerReclaim) {
+    return free_garbage(garbage);
+  }
+  const std::uint64_t copy_id = *next;
+  index_.scan(make_extent_range(copy_id, 0), SIZE_MAX,
+              [this, garbage, copy_id](const Expected<IndexPage>& page) {
+                if (!page) return finish_reclaim(true);
+                for (const IndexEntry& entry : page->entries) {
+                  const auto extent = decode_index_value<Extent>(entry.get_bytes());
+                  if (extent) garbage->extents.push_back(*extent);
+                  garbage->keys.push_back(entry.key);
+                }
+                garbage->keys.push_back(make_key(KeyKind::kGarbage, {copy_id}));
+                garbage->copy_ids.push_back(copy_id);
+                collect_garbage(garbage);
+              });
+}
+
+// The space is freed before the index forgets it, so a crash repeats the work and leaks nothing.
+void DataLog::free_garbage(const std::shared_ptr<Garbage>& garbage) {
+  jobs_.submit([&file_system = file_system_,
+                extents = garbage->extents] { return punch_extents(file_system, extents); },
+               [this, garbage](const Expected<>& result) {
+                 if (!result) return finish_reclaim(true);
+                 erase_garbage(*garbage);
+               });
+}
+
+void DataLog::erase_garbage(const Garbage& garbage) {
+  for (const std::string& key : garbage.keys) index_.erase(key);
+  absl::btree_map<std::uint64_t, std::uint64_t> freed_counts;
+  for (const Extent& extent : garbage.extents) ++freed_counts[extent.segment_number];
+  for (const auto& [number, count] : freed_counts) {
+    set_extent_count(number, extent_counts_[number] - count);
+  }
+  for (const std::uint64_t copy_id : garbage.copy_ids) garbage_copy_ids_.erase(copy_id);
+  finish_reclaim(false);
+}
+
+void DataLog::finish_reclaim(bool has_failed) {
+  is_reclaiming_ = false;
+  reclaim_time_ = jobs_.get_time() + (has_failed ? kReclaimRetryInterval : kReclaimInterval);
+}
+
+}  // namespace haul::storage

@@ -1,0 +1,70 @@
+// The segment files that hold upload data. Each lane appends batches to a segment of its own, so a
+// failed sync affects exactly one batch. The space of dropped copies is freed in the background.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "storage/data_batch.h"
+#include "storage/index.h"
+
+namespace haul::storage {
+
+class DataLog {
+ public:
+  DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config);
+  // Blocks; call it once, first. Removes the segments that no extent refers to.
+  Expected<> load();
+
+  [[nodiscard]] bool has_free_lane() const { return busy_lane_count_ < lanes_.size(); }
+  [[nodiscard]] std::size_t get_busy_lane_count() const { return busy_lane_count_; }
+  // Precondition: has_free_lane(). `callback` calls add_extents() for the pieces that it keeps.
+  void write(std::vector<BatchPiece> pieces, std::function<void(BatchResult)> callback);
+  // Puts the extents, which start at `offset` of the copy, in the index.
+  void add_extents(std::uint64_t copy_id, std::uint64_t offset, const std::vector<Extent>& extents);
+
+  // Returns between 1 and kMaxReadSize bytes at `offset`. Damage is ErrorKind::kPermanent, but so
+  // is a copy that was dropped meanwhile.
+  void read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback);
+
+  // Call when the record that dropped the copy is durable.
+  void reclaim_copy(std::uint64_t copy_id) { garbage_copy_ids_.insert(copy_id); }
+
+  void process(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  struct Lane {
+    std::shared_ptr<AppendFile> segment;
+    std::shared_ptr<AlignedBuffer> buffer = std::make_shared<AlignedBuffer>();
+    bool is_busy = false;
+  };
+  // Extents of garbage copies, and the keys to erase once their space is free.
+  struct Garbage {
+    std::vector<Extent> extents;
+    std::vector<std::string> keys;
+    std::vector<std::uint64_t> copy_ids;
+  };
+
+  void seal_segment(Lane& lane);
+  void set_extent_count(std::uint64_t segment_number, std::uint64_t count);
+  [[nodiscard]] bool is_segment_open(std::uint64_t segment_number) const;
+  void collect_garbage(const std::shared_ptr<Garbage>& garbage);
+  void free_garbage(const std::shared_ptr<Garbage>& garbage);
+  void erase_garbage(const Garbage& garbage);
+  void finish_reclaim(bool has_failed);
+
+  JobQueue& jobs_;
+  FileSystem& file_system_;
+  Index& index_;
+  std::uint64_t max_segment_bytes_;
+  std::vector<Lane> lanes_;
+  std::size_t busy_lane_count_ = 0;
+  std::uint64_t next_segment_number_ = 1;
+  absl::btree_map<std::uint64_t, std::uint64_t> extent_counts_;  // By segment; never 0.
+  absl::btree_set<std::uint64_t> garbage_copy_ids_;
+  bool is_reclaiming_ = false;
+  TimePoint reclaim_time_;
+};
+
+}  // namespace haul::storage

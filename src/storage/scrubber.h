@@ -1,0 +1,33 @@
+// Reads every stored byte at a limited rate, so that damage is found while it can be repaired.
+#pragma once
+
+#include "storage/copy_reader.h"
+
+namespace haul::storage {
+
+// Its position is saved now and then, so restarts do not keep it from the end of the store.
+class Scrubber {
+ public:
+  Scrubber(const StoreParts& parts, CopyReader& reader) : parts_(parts), reader_(reader) {}
+
+  // Call it once, after the records are loaded.
+  void start(TimePoint now);
+  void process(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  void scan_next_page();
+  void read_next_bytes();
+  void schedule_next_step(std::uint64_t byte_count);
+
+  StoreParts parts_;
+  CopyReader& reader_;
+  TimePoint step_time_ = kNever;  // kNever during a step.
+  TimePoint save_time_;
+  std::optional<UploadIdentity> position_;  // Of the next page.
+  bool is_pass_finished_ = false;
+  std::deque<UploadRecord> records_;
+  std::uint64_t offset_ = 0;  // In records_.front().
+};
+
+}  // namespace haul::storage

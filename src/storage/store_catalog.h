@@ -1,0 +1,24 @@
+// A single server's answers to operator queries, built on the replica-level operations.
+#pragma once
+
+#include "storage/store.h"
+
+namespace haul::storage {
+
+class StoreCatalog : public Store {
+ public:
+  void find_version(VersionQuery query, Callback<CatalogEntry> callback) final;
+  void read_data(CatalogEntry entry, std::uint64_t offset, Callback<SharedBytes> callback) final;
+  void list_uploads(ListQuery query, Callback<ListPage> callback) final;
+  void remove_upload(std::string truck, std::string name, Sha256Digest sha256,
+                     Callback<> callback) final;
+
+ private:
+  // Adds the best version in each page to `candidates`, so memory does not grow with their count.
+  void find_version_from(VersionQuery query, std::optional<UploadIdentity> after,
+                         std::vector<CatalogEntry> candidates, Callback<CatalogEntry> callback);
+  void remove_matches(const VersionQuery& query, const std::optional<UploadIdentity>& removed,
+                      Callback<> callback);
+};
+
+}  // namespace haul::storage

@@ -1,0 +1,94 @@
+// A store on a simulated disk, with blocking calls for tests.
+#pragma once
+
+#include <map>
+
+#include "storage/simulated_disk.h"
+#include "storage/store.h"
+
+namespace haul::storage::testing {
+
+struct TestFile {
+  UploadIdentity identity;
+  SharedBytes content;
+};
+
+TestFile make_test_file(std::string name, std::size_t size, std::uint64_t seed = 1,
+                        std::string truck = "truck");
+
+// Everything that one writer has been told.
+struct WriterLog {
+  std::optional<OpenedReply> opened;
+  std::uint64_t committed_offset = 0;
+  bool is_completed = false;
+  std::optional<FailedReply> failure;
+  std::uint64_t unreleased_bytes = 0;
+
+  [[nodiscard]] bool is_ended() const { return is_completed || failure; }
+};
+
+class StoreHarness {
+ public:
+  explicit StoreHarness(std::uint64_t seed = 1, const StoreConfig& config = {});
+
+  Expected<> open_store();
+  void close_store() { store_.reset(); }
+  void restart_after_power_loss();
+  Store& get_store() { return *store_; }
+  SimulatedDisk& get_disk() { return disk_; }
+  [[nodiscard]] TimePoint get_time() const { return now_; }
+  // Also drives these, for a component built on the store.
+  void set_extra_tasks(std::vector<Task*> tasks) { extra_tasks_ = std::move(tasks); }
+
+  // Advances to the next deadline, if it is not after `limit`.
+  bool run_step(TimePoint limit);
+  void run_for(Duration duration);
+  bool run_until(const std::function<bool()>& is_done, Duration timeout = 60s);
+
+  // Calls `start` with a callback, and returns the callback's argument.
+  template <typename Value>
+  Expected<Value> wait_for_result(const std::function<void(Callback<Value>)>& start) {
+    const auto result = std::make_shared<std::optional<Expected<Value>>>();
+    start([result](Expected<Value> value) { *result = std::move(value); });
+    run_until([&] { return result->has_value(); });
+    return result->value_or(make_error(ErrorKind::kTemporary, "the callback did not run"));
+  }
+
+  WriterId open_writer(const OpenRequest& request);
+  WriterId open_replica_writer(const UploadIdentity& identity, std::uint64_t generation);
+  void append_range(WriterId writer_id, const TestFile& file, std::uint64_t begin,
+                    std::uint64_t end);
+  void close_writer(WriterId writer_id) { store_->handle_request({writer_id, CloseRequest{}}); }
+  const WriterLog& get_log(WriterId writer_id) { return logs_[writer_id]; }
+  // Sends the first `size` bytes, waits until they are committed or the writer ends, and closes it.
+  WriterLog upload_prefix(const TestFile& file, std::uint64_t size);
+  WriterLog upload_file(const TestFile& file) { return upload_prefix(file, file.identity.size); }
+
+  UploadRecord find_record(const UploadIdentity& identity);
+  Expected<UploadRecord> merge_state(const UploadIdentity& identity, const UploadState& state);
+  std::vector<UploadRecord> scan_records(ScanQuery query);
+  Expected<Buffer> read_version(const VersionQuery& query);
+  // The committed prefix.
+  Expected<Buffer> read_file(const TestFile& file);
+  Expected<> remove_file(const TestFile& file);
+
+ private:
+  void record_reply(const IngestReply& reply);
+
+  StoreConfig config_;
+  SeededRandom random_;
+  TimePoint now_{1s};
+  SimulatedDisk disk_;
+  std::unique_ptr<Store> store_;
+  std::vector<Task*> extra_tasks_;
+  std::map<WriterId, WriterLog> logs_;
+  WriterId last_writer_id_ = 0;
+};
+
+// True if `actual` is the first `size` bytes of the file.
+bool is_prefix(const Expected<Buffer>& actual, const TestFile& file, std::uint64_t size);
+inline bool is_content(const Expected<Buffer>& actual, const TestFile& file) {
+  return is_prefix(actual, file, file.identity.size);
+}
+
+}  // namespace haul::storage::testing
