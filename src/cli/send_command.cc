@@ -1,0 +1,148 @@
+// `haul send`: uploads files and exits when they are saved.
+#include <unistd.h>
+
+#include <cstdio>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "cli/command.h"
+#include "cli/network_options.h"
+#include "send/file_uploader.h"
+#include "send/progress_display.h"
+
+namespace haul::cli {
+namespace {
+
+constexpr Duration kRedrawInterval = 200ms;
+
+struct SendOptions {
+  std::vector<std::string> paths;
+  std::vector<SocketAddress> servers;
+  std::string credentials_directory;
+  NetworkOptions network;
+  std::string congestion_control{congestion::kDefaultAlgorithm};
+  bool is_json = false;
+};
+
+void print_text(std::FILE* stream, const std::string& text) {
+  std::fwrite(text.data(), 1, text.size(), stream);
+  std::fflush(stream);
+}
+
+std::string format_json_event(const upload::UploadEvent& event) {
+  nlohmann::ordered_json object{{"event", upload::to_string(event.kind)},
+                                {"name", event.description.name},
+                                {"committed_offset", event.committed_offset}};
+  if (event.id != 0) {
+    object["size"] = event.description.size;
+    object["generation"] = event.generation;
+  }
+  if (event.server != SocketAddress{}) object["server"] = event.server.to_string();
+  if (event.kind == upload::EventKind::kCompleted) {
+    object["sha256"] = to_hex(event.description.sha256);
+  }
+  if (event.kind == upload::EventKind::kFailed) object["error"] = event.error.message;
+  return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+}
+
+// Keeps the progress lines at the bottom of the terminal on stderr.
+class ProgressRegion {
+ public:
+  void draw_lines(const std::vector<std::string>& lines) {
+    // Line wrapping is off while they are drawn, so that each takes one row.
+    std::string text = take_erase_sequence() + "\x1b[?7l";
+    for (const std::string& line : lines) text += line + '\n';
+    print_text(stderr, text + "\x1b[?7h");
+    line_count_ = lines.size();
+  }
+  void erase_lines() { print_text(stderr, take_erase_sequence()); }
+
+ private:
+  std::string take_erase_sequence() {
+    return line_count_ == 0 ? "" : fmt::format("\x1b[{}F\x1b[J", std::exchange(line_count_, 0));
+  }
+
+  std::size_t line_count_ = 0;
+};
+
+std::string describe_failure(const upload::UploadEvent& event) {
+  if (event.id == 0) return send::escape_control_characters(event.error.message);
+  return send::escape_control_characters(
+      fmt::format("cannot save {}: {} (committed_offset={} of {})", event.description.name,
+                  event.error.message, event.committed_offset, event.description.size));
+}
+
+Expected<> send_files(const SendOptions& options) {
+  auto uploader = send::FileUploader::open(
+      {{options.network.get_network_kind(), options.network.interfaces, options.servers},
+       options.credentials_directory,
+       options.congestion_control});
+  HAUL_TRY(uploader);
+
+  const bool shows_progress = !options.is_json && ::isatty(STDERR_FILENO) == 1;
+  std::vector<upload::FileSourceOptions> files;
+  std::vector<std::uint64_t> sizes;
+  for (const std::string& path : options.paths) {
+    files.push_back({path, std::filesystem::path(path).filename()});
+    std::error_code error;  // The hashing pass reports it.
+    const std::uint64_t size = shows_progress ? std::filesystem::file_size(path, error) : 0;
+    sizes.push_back(error ? 0 : size);
+  }
+  send::ProgressDisplay display(files.size(),
+                                std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0}));
+  ProgressRegion region;
+  runtime::EventLoop::Registration redraw_timer;
+  if (shows_progress) {
+    redraw_timer = (*uploader)->get_loop().add_timer(kRedrawInterval, [&](TimePoint now) {
+      region.draw_lines(
+          display.format_lines(now, (*uploader)->get_status(), (*uploader)->get_interfaces()));
+    });
+  }
+
+  std::optional<Error> first_error;
+  std::size_t failure_count = 0;
+  (*uploader)->upload_files(files, [&](std::size_t index, const upload::UploadEvent& event) {
+    if (options.is_json) print_text(stdout, format_json_event(event));
+    if (event.kind == upload::EventKind::kCompleted && !options.is_json) {
+      display.record_completion(event.description.size);
+      region.erase_lines();
+      print_text(stdout, fmt::format("saved {} ({}, sha256 {})\n",
+                                     send::escape_control_characters(event.description.name),
+                                     send::format_byte_count(event.description.size),
+                                     to_hex(event.description.sha256)));
+    }
+    if (event.kind != upload::EventKind::kFailed) return;
+    display.record_failure(sizes[index]);
+    if (failure_count++ == 0) first_error = {event.error.kind, describe_failure(event)};
+    region.erase_lines();
+    if (files.size() > 1) print_text(stderr, describe_failure(event) + '\n');
+  });
+  region.erase_lines();
+  if (!first_error) return {};
+  if (files.size() == 1) return make_unexpected(*first_error);
+  return make_error(first_error->kind, "{} of {} files were not saved", failure_count,
+                    files.size());
+}
+
+void add_send_command(Command& root) {
+  auto options = std::make_shared<SendOptions>();
+  Command command =
+      root.add_subcommand("send", "Upload files; running it again resumes them",
+                          "haul send clip.mp4 --server 192.0.2.1:7443 --credentials truck-17");
+  command.add_option("FILE", &options->paths, "Files, each stored under its base name").require();
+  command.add_option("--server", &options->servers, "Ingest servers, tried in order").require();
+  command.add_option("--credentials", &options->credentials_directory, "The truck's credentials")
+      .set_value_name("DIR")
+      .require();
+  options->network.add_network_option(command);
+  options->network.add_interface_option(command);
+  command.add_option("--congestion-control", &options->congestion_control, "Congestion control")
+      .set_choices(congestion::get_algorithm_names());
+  command.add_option("--json", &options->is_json, "Print one JSON event per line on stdout");
+  command.set_action([options] { return send_files(*options); });
+}
+
+const CommandRegistration kRegistration(add_send_command);
+
+}  // namespace
+}  // namespace haul::cli
