@@ -1,0 +1,7 @@
+# Each NAME.cc here is a program for the benchmark scripts; none is installed.
+file(GLOB benchmark_sources CONFIGURE_DEPENDS *.cc)
+foreach(benchmark_source IN LISTS benchmark_sources)
+  cmake_path(GET benchmark_source STEM benchmark)
+  add_executable(${benchmark} ${benchmark_source})
+  target_link_libraries(${benchmark} PRIVATE haul_runtime haul_tls)
+endforeach()
