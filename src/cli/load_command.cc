@@ -1,0 +1,212 @@
+// haul load: many trucks in one process, with real and forged joins.
+#include <thread>
+
+#include "cli/command.h"
+#include "cli/network_options.h"
+#include "load/cluster_file.h"
+#include "load/generator.h"
+#include "load/report.h"
+#include "load/verification.h"
+
+namespace haul::cli {
+namespace {
+
+constexpr double kMaxSeconds = 86'400;
+
+struct LoadArguments {
+  load::Options load{.thread_count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U),
+                     .file_rate = 2};
+  load::VerificationOptions verification;
+  NetworkOptions network;
+  std::string cluster_path;
+  std::string source_prefix;
+  double duration_seconds = 10;
+  double drain_seconds = 30;
+  double round_trip_milliseconds = 0;
+  double truck_megabits = 0;
+  std::optional<ByteCount> file_size;
+  std::optional<double> reconnect_seconds;
+  std::optional<double> outage_seconds;
+  double outage_duration_seconds = 90;
+  bool is_json = false;
+};
+
+Expected<> apply_cluster_file(LoadArguments& arguments) {
+  auto cluster = load::read_cluster_file(arguments.cluster_path);
+  HAUL_TRY(cluster);
+  arguments.load.servers = std::move(cluster->listen_addresses);
+  arguments.load.credentials_directory = std::move(cluster->truck_credentials);
+  arguments.verification.admin_addresses = std::move(cluster->admin_addresses);
+  arguments.verification.credentials_directory = std::move(cluster->operator_credentials);
+  arguments.network.network = arguments.network.network.value_or("udp");
+  return {};
+}
+
+Expected<> resolve_options(LoadArguments& arguments) {
+  load::Options& options = arguments.load;
+  if (arguments.cluster_path.empty() == options.servers.empty()) {
+    return make_error(ErrorKind::kUsage, "exactly one of --cluster and --server is required");
+  }
+  if (!arguments.cluster_path.empty()) HAUL_TRY(apply_cluster_file(arguments));
+  if (options.servers.empty()) return make_error(ErrorKind::kUsage, "the cluster has no server");
+  if (options.credentials_directory.empty() && options.authority_directory.empty()) {
+    return make_error(ErrorKind::kUsage, "--server needs --credentials or --ca-dir");
+  }
+  if (arguments.verification.admin_addresses.empty() !=
+      arguments.verification.credentials_directory.empty()) {
+    return make_error(ErrorKind::kUsage, "--admin and --operator-credentials need each other");
+  }
+  options.network = arguments.network.get_network_kind();
+  if (arguments.source_prefix.empty()) {
+    if (options.network == runtime::NetworkKind::kPacket) {
+      return make_error(ErrorKind::kUsage, "the packet network needs --source-prefix");
+    }
+    arguments.source_prefix = options.servers[0].ip.is_v4() ? "100.64.0.0/10" : "fd00::/64";
+  }
+  const auto prefix = parse_ip_prefix(arguments.source_prefix);
+  HAUL_TRY(prefix);
+  options.source_prefix = *prefix;
+  options.duration = from_seconds(arguments.duration_seconds);
+  options.drain_timeout = from_seconds(arguments.drain_seconds);
+  options.round_trip_time = from_seconds(arguments.round_trip_milliseconds / 1000);
+  options.truck_bytes_per_second = arguments.truck_megabits * 1e6 / 8;
+  if (arguments.file_size) options.file_size = arguments.file_size->value;
+  if (options.file_size > 64 * kGibibyte) {
+    return make_error(ErrorKind::kUsage, "--file-size is {}; the limit is 64 GiB",
+                      *options.file_size);
+  }
+  if (arguments.reconnect_seconds)
+    options.reconnect_time = from_seconds(*arguments.reconnect_seconds);
+  if (arguments.outage_seconds) options.outage_time = from_seconds(*arguments.outage_seconds);
+  options.outage_duration = from_seconds(arguments.outage_duration_seconds);
+  return {};
+}
+
+void print_line(const std::string& line) {
+  fmt::print("{}", line);
+  std::fflush(stdout);
+}
+
+Expected<> run_load(LoadArguments& arguments) {
+  HAUL_TRY(resolve_options(arguments));
+  const load::Options& options = arguments.load;
+  const auto format = arguments.is_json ? load::Format::kJson : load::Format::kText;
+  const auto statistics = load::generate_load(
+      options, {[&](Duration duration) {
+                  print_line(load::format_connected(format, options.connection_count, duration));
+                },
+                [&](Duration elapsed, const load::Counts& counts) {
+                  print_line(load::format_progress(format, elapsed, counts));
+                }});
+  HAUL_TRY(statistics);
+  const auto verified_count =
+      arguments.verification.admin_addresses.empty()
+          ? 0
+          : load::verify_saved_files(arguments.verification, statistics->saved_files);
+  if (!statistics->first_error.empty()) {
+    fmt::print(stderr, "the first failed upload: {}\n", statistics->first_error);
+  }
+  print_line(
+      load::format_summary(format, options.duration, *statistics, verified_count.value_or(0)));
+  HAUL_TRY(verified_count);
+  if (statistics->counts.attached_forged_join_count == 0) return {};
+  return make_error(ErrorKind::kPermanent, "the server attached {} forged joins",
+                    statistics->counts.attached_forged_join_count);
+}
+
+void add_target_options(Command& command, LoadArguments& arguments) {
+  command.add_option("--cluster", &arguments.cluster_path, "cluster.json from `haul cluster up`")
+      .set_value_name("FILE");
+  command.add_option("--server", &arguments.load.servers, "Servers, instead of --cluster");
+  command
+      .add_option("--credentials", &arguments.load.credentials_directory,
+                  "One truck's credentials, for all connections")
+      .set_value_name("DIR");
+  command
+      .add_option("--ca-dir", &arguments.load.authority_directory,
+                  "Issue --trucks certificates from this CA instead, in memory")
+      .set_value_name("DIR");
+  command.add_option("--trucks", &arguments.load.truck_count, "Distinct trucks, with --ca-dir")
+      .set_range(1, 1'000'000);
+  command.add_option("--truck-prefix", &arguments.load.truck_name_prefix,
+                     "Start of their names; give each generator its own");
+  command.add_option("--admin", &arguments.verification.admin_addresses,
+                     "Admin addresses for reading saved files back");
+  command
+      .add_option("--operator-credentials", &arguments.verification.credentials_directory,
+                  "Credentials for --admin")
+      .set_value_name("DIR");
+  command.add_option("--verify", &arguments.verification.max_file_count,
+                     "Saved files to read back and hash");
+  arguments.network.add_network_option(command);
+  command
+      .add_option("--source-prefix", &arguments.source_prefix,
+                  "The trucks' addresses, 1,024 per thread. The packet network needs a prefix that "
+                  "is routed to this host and not assigned to it")
+      .set_value_name("PREFIX");
+}
+
+void add_fleet_options(Command& command, LoadArguments& arguments) {
+  load::Options& options = arguments.load;
+  command.add_option("--threads", &options.thread_count, "Generator threads").set_range(1, 64);
+  command.add_option("--connections", &options.connection_count, "Connections to open")
+      .set_range(1, 1'000'000);
+  command.add_option("--paths", &options.path_count, "Subflows per connection").set_range(1, 4);
+  command.add_option("--rtt-ms", &arguments.round_trip_milliseconds, "Added round-trip time")
+      .set_range(0, 10'000);
+  command
+      .add_option("--truck-mbit", &arguments.truck_megabits,
+                  "Each connection's rate in Mbit/s (default: unlimited)")
+      .set_range(0.01, 1e6);
+}
+
+void add_schedule_options(Command& command, LoadArguments& arguments) {
+  load::Options& options = arguments.load;
+  command.add_option("--duration", &arguments.duration_seconds, "Seconds for which the rates apply")
+      .set_range(0.1, kMaxSeconds);
+  command
+      .add_option("--drain", &arguments.drain_seconds,
+                  "Seconds that scheduled files may take after the duration")
+      .set_range(0, kMaxSeconds);
+  command.add_option("--join-rate", &options.join_rate, "Subflows replaced per second")
+      .set_range(0, 1e7);
+  command.add_option("--forged-join-rate", &options.forged_join_rate, "Forged joins per second")
+      .set_range(0, 1e7);
+  command
+      .add_option("--file-rate", &options.file_rate,
+                  "Files queued per second, at random and unevenly over the connections")
+      .set_range(0, 1e6);
+  command.add_option("--busy-connections", &options.busy_connection_count,
+                     "Connections that always have a file to send");
+  command.add_option("--file-size", &arguments.file_size,
+                     "Size of every file (default: a mix from 10 kB to 80 MB, mean 9 MB)");
+  command.add_option("--size-scale", &options.size_scale, "Factor on the sizes of the mix")
+      .set_range(1e-4, 100);
+  command
+      .add_option("--reconnect-at", &arguments.reconnect_seconds,
+                  "Second at which every connection is reset")
+      .set_range(0, kMaxSeconds);
+  command
+      .add_option("--outage-at", &arguments.outage_seconds,
+                  "Second at which a third of the trucks lose all links")
+      .set_range(0, kMaxSeconds);
+  command.add_option("--outage-duration", &arguments.outage_duration_seconds, "Its seconds")
+      .set_range(0, kMaxSeconds);
+}
+
+void add_load_command(Command& root) {
+  const auto arguments = std::make_shared<LoadArguments>();
+  Command command = root.add_subcommand(
+      "load", "Load servers with many trucks, files, joins and forged joins",
+      "haul load --cluster cluster/cluster.json --connections 2000 --join-rate 900 --duration 10");
+  add_target_options(command, *arguments);
+  add_fleet_options(command, *arguments);
+  add_schedule_options(command, *arguments);
+  command.add_option("--json", &arguments->is_json, "Print JSON lines; the last is the summary");
+  command.set_action([arguments] { return run_load(*arguments); });
+}
+
+const CommandRegistration kRegistration(add_load_command);
+
+}  // namespace
+}  // namespace haul::cli
