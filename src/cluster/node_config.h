@@ -18,7 +18,7 @@ struct NodeConfig {
   // A replica that is further behind gets no more appends, and later repairs itself.
   std::uint64_t max_peer_unacknowledged_bytes = 32 * kMebibyte;
   // Appended bytes that wait for this server's disk. Further appends are discarded.
-  std::uint64_t max_replica_buffered_bytes = 256 * kMebibyte;
+  std::uint64_t max_replica_buffered_bytes = 512 * kMebibyte;
   // After this long without progress a query fails as unavailable and a writer must reopen.
   Duration operation_timeout = 5s;
   // The second replica exports after this delay if the first has not, and the third after twice it.

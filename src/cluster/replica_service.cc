@@ -34,7 +34,21 @@ void ReplicaService::handle_request(ServerId sender, OperationId operation_id,
                      add_subscriber(copy.subscribers, {sender, operation_id, request.position,
                                                        context_.now + kSubscriptionLifetime});
                      apply_request(copy, request);
+                     if (request.data && should_open_window(sender, request.position))
+                       mark_changed(copy);
                    });
+}
+
+// While memory is plentiful, receipt is acknowledged without waiting for the group commit.
+bool ReplicaService::should_open_window(ServerId sender, const SendPosition& position) {
+  std::uint64_t& acknowledged_count = acknowledged_byte_counts_[sender];
+  if (copies_.get_buffered_bytes() > context_.config.max_replica_buffered_bytes / 2 ||
+      position.peer_byte_count - acknowledged_count <
+          context_.config.max_peer_unacknowledged_bytes / 8) {
+    return false;
+  }
+  acknowledged_count = position.peer_byte_count;
+  return true;
 }
 
 void ReplicaService::apply_request(LocalCopy& copy, const UploadRequest& request) {

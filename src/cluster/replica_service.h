@@ -28,6 +28,7 @@ class ReplicaService {
 
  private:
   void apply_request(LocalCopy& copy, const UploadRequest& request);
+  [[nodiscard]] bool should_open_window(ServerId sender, const SendPosition& position);
   [[nodiscard]] std::optional<UploadReply> build_reply(const LocalCopy& copy);
 
   Context& context_;
@@ -36,6 +37,7 @@ class ReplicaService {
   LocalCopies& copies_;
   RepairQueue& repairs_;
   std::set<storage::UploadIdentity> changed_uploads_;
+  std::map<ServerId, std::uint64_t> acknowledged_byte_counts_;
   std::uint64_t reply_count_ = 0;
 };
 

@@ -85,6 +85,8 @@ void WriteOperation::resend_requests() {
   }
   for (Follower& follower : followers_) follower.is_paused = false;
   send_appends();
+  // A group commit may take a few hundred milliseconds.
+  if (retry_count_ < 2 && get_second_highest(&UploadReply::accepted_size) >= window_end_) return;
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     if (followers_[rank].sent_offset < get_window_start() || window_end_ == identity_.size) {
       request_repair(rank, /*is_urgent=*/true);

@@ -1,0 +1,120 @@
+#include "cluster_runtime/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster_runtime/etcd_agent.h"
+#include "cluster_runtime/map_json.h"
+#include "cluster_runtime/peer_transport.h"
+
+namespace haul::cluster_runtime {
+
+Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime::EventLoop& loop,
+                                                  storage::Store& store,
+                                                  const tls::CredentialsPtr& credentials) {
+  if (config.map_file.empty() == config.etcd.endpoints.empty()) {
+    return make_error(ErrorKind::kUsage, "a cluster needs either a map file or etcd endpoints");
+  }
+  if (config.map_file.empty() && !config.peer_listen_address) {
+    return make_error(ErrorKind::kUsage, "a server that uses etcd needs a peer listen address");
+  }
+  config.node.name = credentials->get_identity().name;
+  std::unique_ptr<Service> owner(new Service);
+  Service& service = *owner;
+  auto node =
+      cluster::Node::create(config.node, store, service.random_, runtime::read_clock(),
+                            [&service](cluster::ServerId recipient, cluster::PeerMessage message) {
+                              service.send_message(recipient, std::move(message));
+                            });
+  HAUL_TRY(node);
+  service.node_ = std::move(*node);
+  if (!config.map_file.empty()) HAUL_TRY(service.apply_static_map(config));
+
+  auto transport =
+      PeerTransport::start(loop, *config.peer_listen_address, config.peer_thread_count, credentials,
+                           [&service](cluster::ServerId sender, cluster::PeerMessage message) {
+                             service.node_->handle_peer_message(sender, std::move(message));
+                           });
+  HAUL_TRY(transport);
+  service.transport_ = std::move(*transport);
+  if (config.map_file.empty()) service.start_etcd_agent(config, loop);
+  service.registration_ = loop.add_task(service);
+  return owner;
+}
+
+Service::~Service() = default;
+
+Expected<> Service::apply_static_map(ServiceConfig& config) {
+  const Expected<cluster::ClusterMap> map = read_map_file(config.map_file);
+  HAUL_TRY(map);
+  const cluster::ServerEntry* server = map->find_server(config.node.name);
+  if (server == nullptr) {
+    return make_error(ErrorKind::kUsage,
+                      "cluster map {} has no server named {:?}, the name in the certificate",
+                      config.map_file, config.node.name);
+  }
+  const std::shared_ptr<const cluster::Placement> stored = node_->get_placement();
+  if (map->find_handoff_server() != nullptr || (stored && stored->get_map().epoch != map->epoch)) {
+    return make_error(ErrorKind::kUsage,
+                      "cluster map {} has a running handoff or another epoch than the stored map; "
+                      "membership changes need etcd",
+                      config.map_file);
+  }
+  if (!config.peer_listen_address) config.peer_listen_address = server->peer_address;
+  return node_->update_map(*map);
+}
+
+void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& loop) {
+  etcd_agent_ = std::make_unique<EtcdAgent>(
+      config.etcd, config.node.name, config.replacement_timeout, node_->get_placement(),
+      [this, &loop](cluster::ClusterMap map) {
+        loop.post([this, map = std::move(map)] {
+          if (const Expected<> result = node_->update_map(map); !result) {
+            spdlog::error("refusing the cluster map in etcd: {}", result.error().message);
+          }
+        });
+      });
+}
+
+ServiceStatus Service::get_status() const {
+  ServiceStatus status{node_->get_status(), node_->get_placement()};
+  if (etcd_agent_) {
+    EtcdStatus etcd = etcd_agent_->get_status();
+    status.is_etcd_reachable = etcd.is_reachable;
+    status.missing_servers = std::move(etcd.missing_servers);
+  }
+  return status;
+}
+
+void Service::set_credentials(const tls::CredentialsPtr& credentials) {
+  transport_->set_credentials(credentials);
+}
+
+void Service::send_message(cluster::ServerId recipient, cluster::PeerMessage message) {
+  const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
+  const cluster::ServerEntry* server = placement ? placement->find_server(recipient) : nullptr;
+  transport_->send_message(recipient,
+                           server != nullptr ? std::optional(server->peer_address) : std::nullopt,
+                           std::move(message));
+}
+
+std::shared_ptr<const cluster::Placement> Service::get_published_placement() const {
+  const std::scoped_lock lock(placement_mutex_);
+  return placement_;
+}
+
+void Service::process(TimePoint now) {
+  node_->process(now);
+  const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
+  if (placement == placement_ && node_->get_finished_epoch() == finished_epoch_) return;
+  finished_epoch_ = node_->get_finished_epoch();
+  if (etcd_agent_) etcd_agent_->set_node_state(placement, finished_epoch_);
+  if (placement == placement_) return;
+  spdlog::info("using cluster map version={} with {} servers", placement->get_map().version,
+               placement->get_map().servers.size());
+  const std::scoped_lock lock(placement_mutex_);
+  placement_ = placement;
+}
+
+TimePoint Service::get_next_deadline() const { return node_->get_next_deadline(); }
+
+}  // namespace haul::cluster_runtime

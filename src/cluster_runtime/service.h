@@ -1,0 +1,87 @@
+// Runs a cluster node in a server process: its peer transport and its source of maps.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/node.h"
+#include "cluster_runtime/etcd_client.h"
+#include "runtime/event_loop.h"
+#include "tls/credentials.h"
+
+namespace haul::cluster_runtime {
+
+class EtcdAgent;
+class PeerTransport;
+
+struct ServiceConfig {
+  cluster::NodeConfig node;  // The name is taken from the certificate.
+  // Default: this server's peer address in `map_file`.
+  std::optional<SocketAddress> peer_listen_address;
+  // Exactly one of these two.
+  std::string map_file;
+  EtcdConfig etcd;
+  // With etcd, a server that is missing for this long has its replicas moved to the others.
+  Duration replacement_timeout = 10min;
+  std::size_t peer_thread_count = 2;
+
+  [[nodiscard]] bool is_enabled() const { return !map_file.empty() || !etcd.endpoints.empty(); }
+};
+
+struct ServiceStatus {
+  cluster::NodeStatus node;
+  std::shared_ptr<const cluster::Placement> placement;  // Null until a map is known.
+  std::optional<bool> is_etcd_reachable;                // Empty with a static map.
+  std::vector<std::string> missing_servers;             // According to etcd.
+};
+
+// Create, use and destroy it on the thread of `loop`, or while that loop is not running. The loop
+// must not run afterwards. Block signals first: it starts threads.
+class Service final : private Task {
+ public:
+  // Adds the node to `loop` as a task. The caller adds the store, which must outlive the service.
+  static Expected<std::unique_ptr<Service>> start(ServiceConfig config, runtime::EventLoop& loop,
+                                                  storage::Store& store,
+                                                  const tls::CredentialsPtr& credentials);
+  ~Service() override;
+
+  [[nodiscard]] cluster::Node& get_node() { return *node_; }
+  [[nodiscard]] ServiceStatus get_status() const;
+  void set_credentials(const tls::CredentialsPtr& credentials);
+
+  // Thread-safe. Returns upload::PreferredServers: the truck's replicas, best first.
+  template <typename PreferredServers>
+  [[nodiscard]] PreferredServers find_preferred_servers(std::string_view truck) const {
+    const std::shared_ptr<const cluster::Placement> placement = get_published_placement();
+    if (!placement) return {};
+    PreferredServers preferred{placement->get_map().version};
+    for (const cluster::ServerId server : placement->get_replicas(truck).servers) {
+      preferred.addresses.push_back(placement->find_server(server)->listen_address);
+    }
+    return preferred;
+  }
+
+ private:
+  Service() = default;
+  Expected<> apply_static_map(ServiceConfig& config);
+  void start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& loop);
+  void send_message(cluster::ServerId recipient, cluster::PeerMessage message);
+  [[nodiscard]] std::shared_ptr<const cluster::Placement> get_published_placement() const;
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+
+  SecureRandom random_;
+  std::unique_ptr<cluster::Node> node_;
+  std::unique_ptr<PeerTransport> transport_;
+  std::unique_ptr<EtcdAgent> etcd_agent_;
+  std::uint64_t finished_epoch_ = 0;
+  mutable std::mutex placement_mutex_;
+  std::shared_ptr<const cluster::Placement> placement_;  // Written under placement_mutex_.
+  runtime::EventLoop::Registration registration_;
+};
+
+}  // namespace haul::cluster_runtime
