@@ -1,0 +1,44 @@
+"""Fixtures and markers of the system tests."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from harness import Testbed
+from harness.namespaces import find_missing_kernel_mptcp, find_missing_namespace_support
+
+SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:", "internal invariant failed")
+
+
+def pytest_runtest_setup(item: pytest.Item) -> None:
+    needs_mptcp = item.get_closest_marker("kernel_mptcp")
+    if needs_mptcp or item.get_closest_marker("privileged"):
+        if reason := find_missing_namespace_support():
+            pytest.skip(reason)
+    if needs_mptcp and (reason := find_missing_kernel_mptcp()):
+        pytest.skip(reason)
+
+
+@pytest.fixture
+def testbed(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Testbed]:
+    """Fails the test if a process reported a sanitizer error or a failed invariant."""
+    previous_failure_count = request.session.testsfailed
+    instance = Testbed(tmp_path)
+    with instance:
+        yield instance
+    for process in instance.processes:
+        stderr = process.read_stderr()
+        if any(marker in stderr for marker in SANITIZER_REPORT_MARKERS):
+            pytest.fail(f"{process.command}:\n{stderr[-20000:]}")
+        if stderr:
+            print(process.describe())
+    if request.session.testsfailed == previous_failure_count:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture(params=["udp", pytest.param("packet", marks=pytest.mark.privileged)])
+def network(request: pytest.FixtureRequest) -> str:
+    """Runs the test once on each network."""
+    return str(request.param)

@@ -1,0 +1,26 @@
+"""Port numbers that no other test process uses."""
+
+import random
+import socket
+
+# Below Linux's ephemeral range, so that no outgoing connection takes a reserved port.
+PORT_RANGE = range(12000, 32000)
+
+_reservations: list[socket.socket] = []
+
+
+def reserve_port() -> int:
+    """Returns a port that is free for TCP and UDP, and reserved until this process exits."""
+    for port in random.SystemRandom().sample(PORT_RANGE, 1000):
+        reservation = socket.socket(socket.AF_UNIX)
+        try:
+            reservation.bind(f"\0haul-test-port-{port}")
+            for socket_type in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                with socket.socket(socket.AF_INET, socket_type) as probe:
+                    probe.bind(("127.0.0.1", port))
+        except OSError:
+            reservation.close()
+            continue
+        _reservations.append(reservation)
+        return port
+    raise RuntimeError(f"no free port in {PORT_RANGE}")
