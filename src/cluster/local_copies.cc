@@ -13,12 +13,8 @@ constexpr Duration kReopenDelay = 500ms;
 // Beyond this, reads wait for the repair of bytes that this disk never acknowledged.
 constexpr std::size_t kMaxUnacknowledgedCount = 65536;
 
-bool is_fully_exported(const UploadRecord& record) {
-  return record.state.export_record && record.state.export_record->size == record.identity.size;
-}
-
 bool holds_verified_copy(const UploadRecord& record) {
-  return (record.is_verified && !record.is_damaged) || is_fully_exported(record);
+  return (record.is_verified && !record.is_damaged) || record.is_fully_exported();
 }
 
 std::uint64_t get_held_size(const UploadRecord& record) {
@@ -29,7 +25,7 @@ std::uint64_t get_held_size(const UploadRecord& record) {
 
 // Where a new writer would continue.
 std::uint64_t get_append_offset(const UploadRecord& record) {
-  if (is_fully_exported(record)) return record.identity.size;
+  if (record.is_fully_exported()) return record.identity.size;
   return record.is_damaged ? 0 : record.stored_size;
 }
 
@@ -46,7 +42,16 @@ bool needs_repair(const UploadRecord& record) {
 }
 
 LocalCopies::LocalCopies(Context& context, CopyHandler change_handler)
-    : context_(context), change_handler_(std::move(change_handler)) {}
+    : context_(context), change_handler_(std::move(change_handler)) {
+  // Receives the releases of appends that reach the store after their writer has ended.
+  context_.store.set_reply_sink(make_writer_sink());
+}
+
+storage::IngestReplySink LocalCopies::make_writer_sink() {
+  return [this](storage::IngestReply reply) {
+    context_.post_event([this, reply = std::move(reply)] { handle_writer_reply(reply); });
+  };
+}
 
 void LocalCopies::use_copy(const storage::UploadIdentity& identity, CopyHandler handler,
                            std::function<void()> failure_handler) {
@@ -179,11 +184,8 @@ void LocalCopies::apply_record(Entry& entry, const UploadRecord& record) {
 void LocalCopies::open_writer(Entry& entry) {
   entry.writer_id = ++last_writer_id_;
   writers_.emplace(last_writer_id_, &entry);
-  context_.store.open_replica_writer(
-      last_writer_id_, entry.copy.record.identity, entry.copy.write_generation,
-      [this](storage::IngestReply reply) {
-        context_.post_event([this, reply = std::move(reply)] { handle_writer_reply(reply); });
-      });
+  context_.store.open_replica_writer(last_writer_id_, entry.copy.record.identity,
+                                     entry.copy.write_generation, make_writer_sink());
 }
 
 void LocalCopies::close_writer(Entry& entry) {

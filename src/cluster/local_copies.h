@@ -78,6 +78,7 @@ class LocalCopies {
   void finish_loading(const storage::UploadIdentity& identity,
                       const Expected<storage::UploadRecord>& record);
   void apply_record(Entry& entry, const storage::UploadRecord& record);
+  storage::IngestReplySink make_writer_sink();
   void open_writer(Entry& entry);
   void close_writer(Entry& entry);
   void handle_writer_reply(const storage::IngestReply& reply);

@@ -17,7 +17,8 @@ using PeerSink = std::function<void(ServerId recipient, PeerMessage message)>;
 
 // Sans-I/O and single-threaded; the store is a separate Task on the same thread. Inputs are queued,
 // and sinks and callbacks run inside process(). The store must outlive the node and must not be
-// processed after the node's destruction. Until a map is known, everything is unavailable.
+// processed after the node's destruction. The node sets the store's reply sink. Until a map is
+// known, everything is unavailable.
 class Node final : public Task, public storage::Catalog {
  public:
   // Starts a new incarnation, so `random` must not repeat an earlier run's values. Fails if the

@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "cluster/node.h"
-#include "cluster_runtime/etcd_client.h"
+#include "cluster_runtime/service_config.h"
+#include "cluster_runtime/service_status.h"
 #include "runtime/event_loop.h"
 #include "tls/credentials.h"
 
@@ -16,27 +17,6 @@ namespace haul::cluster_runtime {
 
 class EtcdAgent;
 class PeerTransport;
-
-struct ServiceConfig {
-  cluster::NodeConfig node;  // The name is taken from the certificate.
-  // Default: this server's peer address in `map_file`.
-  std::optional<SocketAddress> peer_listen_address;
-  // Exactly one of these two.
-  std::string map_file;
-  EtcdConfig etcd;
-  // With etcd, a server that is missing for this long has its replicas moved to the others.
-  Duration replacement_timeout = 10min;
-  std::size_t peer_thread_count = 2;
-
-  [[nodiscard]] bool is_enabled() const { return !map_file.empty() || !etcd.endpoints.empty(); }
-};
-
-struct ServiceStatus {
-  cluster::NodeStatus node;
-  std::shared_ptr<const cluster::Placement> placement;  // Null until a map is known.
-  std::optional<bool> is_etcd_reachable;                // Empty with a static map.
-  std::vector<std::string> missing_servers;             // According to etcd.
-};
 
 // Create, use and destroy it on the thread of `loop`, or while that loop is not running. The loop
 // must not run afterwards. Block signals first: it starts threads.
