@@ -81,6 +81,13 @@ const SeededFile& FileLibrary::add_file(SeededFile file) {
   return files_.try_emplace(identity, std::move(file)).first->second;
 }
 
+std::vector<const SeededFile*> FileLibrary::list_files() const {
+  std::vector<const SeededFile*> files;
+  files.reserve(files_.size());
+  for (const auto& [identity, file] : files_) files.push_back(&file);
+  return files;
+}
+
 const SeededFile* FileLibrary::find_file(const storage::UploadIdentity& identity) const {
   const auto found = files_.find(identity);
   return found == files_.end() ? nullptr : &found->second;

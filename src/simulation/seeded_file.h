@@ -32,6 +32,7 @@ class SeededFile {
 class FileLibrary {
  public:
   const SeededFile& add_file(SeededFile file);
+  [[nodiscard]] std::vector<const SeededFile*> list_files() const;
   [[nodiscard]] const SeededFile* find_file(const storage::UploadIdentity& identity) const;
   [[nodiscard]] std::vector<const SeededFile*> find_versions(const std::string& truck,
                                                              const std::string& name) const;

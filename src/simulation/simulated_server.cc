@@ -85,12 +85,14 @@ Expected<> SimulatedServer::start_process() {
       tls::kSimulatedWallTime.seconds + (now.time_since_epoch() + wall_clock_offset_) / 1s;
   auto store = storage::Store::open(config_.store, disk_, random_, now, unix_seconds);
   HAUL_TRY(store);
-  process_ = std::make_unique<Process>(random_);
-  process_->store = std::move(*store);
-  process_->backend = config_.create_backend(*process_->store, [this](storage::IngestReply reply) {
+  auto backend = config_.create_backend(**store, [this](storage::IngestReply reply) {
     inspect_reply(reply);
     process_->server->handle_reply(std::move(reply));
   });
+  HAUL_TRY(backend);
+  process_ = std::make_unique<Process>(random_);
+  process_->store = std::move(*store);
+  process_->backend = std::move(*backend);
   process_->server.emplace(
       upload::ServerConfig{.tls_context =
                                std::make_shared<tls::Context>(tls::create_simulated_context(

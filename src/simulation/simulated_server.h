@@ -23,7 +23,7 @@ class IngestBackend : public Task {
   virtual upload::ServerHooks create_hooks() { return {}; }
 };
 
-using BackendFactory = std::function<std::unique_ptr<IngestBackend>(
+using BackendFactory = std::function<Expected<std::unique_ptr<IngestBackend>>(
     storage::Store& store, storage::IngestReplySink reply_sink)>;
 
 struct SimulatedServerConfig {
@@ -63,6 +63,7 @@ class SimulatedServer final : private Task {
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // Schedules a turn, because the caller may change the disk's conditions.
   storage::SimulatedDisk& get_disk();
+  [[nodiscard]] const storage::SimulatedDisk& get_disk() const { return disk_; }
   // Each is null while no process runs.
   [[nodiscard]] const mptcp::Endpoint* get_endpoint() const;
   [[nodiscard]] const upload::Server* get_upload_server() const;

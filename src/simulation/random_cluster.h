@@ -1,0 +1,19 @@
+// One seeded run of a cluster under load and faults.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace haul::simulation {
+
+struct ClusterRunResult {
+  std::string log;  // The cluster, its faults and the size of the history.
+  std::size_t observation_count = 0;
+  std::vector<std::string> violations;
+};
+
+// Runs ClusterLoad and ClusterFaults for 20 s of virtual time, then audit_cluster().
+ClusterRunResult run_random_cluster(std::uint64_t seed);
+
+}  // namespace haul::simulation
