@@ -1,0 +1,97 @@
+// haul stress: random fault scenarios in virtual time.
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "cli/command.h"
+#include "simulation/random_cluster.h"
+#include "simulation/random_scenario.h"
+#include "simulation/scenario_runner.h"
+#include "simulation/seed_runner.h"
+#include "simulation/summary.h"
+
+namespace haul::cli {
+namespace {
+
+struct StressOptions {
+  simulation::SeedRange range;
+  simulation::OutputPaths output_paths;
+};
+
+Expected<> check_seed_range(const simulation::SeedRange& range, const std::string& command,
+                            const simulation::SeedCheck& check) {
+  const auto failure_count = simulation::run_seeds(range, command, check);
+  HAUL_TRY(failure_count);
+  if (*failure_count > 0) {
+    return make_error(ErrorKind::kPermanent, "{} of {} seeds failed", *failure_count,
+                      range.seed_count);
+  }
+  fmt::print("{} seeds passed, from {} on\n", range.seed_count, range.first_seed);
+  return {};
+}
+
+Expected<> check_violations(const std::vector<std::string>& violations) {
+  if (violations.empty()) return {};
+  return make_error(ErrorKind::kPermanent, "{}", violations.front());
+}
+
+Expected<> stress_transport(const StressOptions& options) {
+  if (options.range.seed_count > 1) {
+    if (options.output_paths.report || options.output_paths.pcap) {
+      return make_error(ErrorKind::kUsage, "--report and --pcap need --count 1");
+    }
+    return check_seed_range(options.range, "haul stress transport", [](std::uint64_t seed) {
+      return simulation::UploadSimulation(simulation::draw_scenario(seed)).run().violations;
+    });
+  }
+  const simulation::Scenario scenario = simulation::draw_scenario(options.range.first_seed);
+  fmt::print("{}", describe_scenario(scenario));
+  std::fflush(stdout);
+  const auto result = simulation::run_scenario(scenario, options.output_paths);
+  HAUL_TRY(result);
+  fmt::print("{}", format_summary(scenario, *result));
+  return check_violations(result->violations);
+}
+
+Expected<> stress_cluster(const simulation::SeedRange& range) {
+  if (range.seed_count > 1) {
+    return check_seed_range(range, "haul stress cluster", [](std::uint64_t seed) {
+      return simulation::run_random_cluster(seed).violations;
+    });
+  }
+  const simulation::ClusterRunResult result = simulation::run_random_cluster(range.first_seed);
+  fmt::print("{}", result.log);
+  return check_violations(result.violations);
+}
+
+void add_seed_options(Command& command, simulation::SeedRange& range) {
+  command.add_option("--seed", &range.first_seed, "The first seed");
+  command.add_option("--count", &range.seed_count, "Seeds to run; a single one is described")
+      .set_range(1, 1e12);
+  command.add_option("--jobs", &range.job_count, "Processes to run them in").set_range(1, 1024);
+}
+
+const CommandRegistration kRegistration([](Command& root) {
+  auto options = std::make_shared<StressOptions>();
+  Command stress =
+      root.add_subcommand("stress", "Check the guarantees under random faults in virtual time",
+                          "haul stress transport --count 10000 --jobs 8");
+  Command transport = stress.add_subcommand(
+      "transport", "One truck and one server: middleboxes, outages, crashes and forged joins",
+      "haul stress transport --seed 17 --report seed17.html");
+  add_seed_options(transport, options->range);
+  transport.add_option("--report", &options->output_paths.report, "Write an HTML page with plots")
+      .set_value_name("FILE.html");
+  transport.add_option("--pcap", &options->output_paths.pcap, "Write the truck's packets")
+      .set_value_name("FILE");
+  transport.set_action([options] { return stress_transport(*options); });
+
+  Command cluster = stress.add_subcommand(
+      "cluster", "Replicated servers: crashes, partitions, disk faults and membership changes",
+      "haul stress cluster --count 1000 --jobs 8");
+  add_seed_options(cluster, options->range);
+  cluster.set_action([options] { return stress_cluster(options->range); });
+});
+
+}  // namespace
+}  // namespace haul::cli

@@ -1,0 +1,38 @@
+// A sample of the random simulations, for the sanitizers. tests/test_stress.py runs many more seeds.
+#include <gmock/gmock.h>
+
+#include "simulation/random_cluster.h"
+#include "simulation/random_scenario.h"
+#include "simulation/summary.h"
+
+namespace haul::simulation {
+namespace {
+
+std::string run_transport_seed(std::uint64_t seed) {
+  const Scenario scenario = draw_scenario(seed);
+  const UploadResult result = UploadSimulation(scenario).run();
+  EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress transport --seed " << seed;
+  return format_summary_json(scenario, result);
+}
+
+TEST(RandomRunTest, TransportSeedsKeepThePromises) {
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) run_transport_seed(seed);
+}
+
+TEST(RandomRunTest, ClusterSeedsKeepThePromises) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    const ClusterRunResult result = run_random_cluster(seed);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress cluster --seed " << seed;
+    EXPECT_GT(result.observation_count, 100U);
+  }
+}
+
+TEST(RandomRunTest, OneSeedReproducesARun) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    EXPECT_EQ(run_transport_seed(seed), run_transport_seed(seed));
+  }
+  EXPECT_EQ(run_random_cluster(1).log, run_random_cluster(1).log);
+}
+
+}  // namespace
+}  // namespace haul::simulation
