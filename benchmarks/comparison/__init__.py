@@ -1,0 +1,1 @@
+"""Runs haul and the kernel's transports through the same emulated links."""

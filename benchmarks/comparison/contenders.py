@@ -1,0 +1,108 @@
+"""The implementations that can upload a workload's file."""
+
+import dataclasses
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from harness import Process, Testbed, open_route
+from harness.kernel import KernelNetwork, open_kernel_network
+
+
+@dataclasses.dataclass
+class Setup:
+    testbed: Testbed
+    workload: dict[str, Any]  # With absolute trace paths.
+    upload_path: Path
+    receive_buffer_bytes: int | None
+
+
+@dataclasses.dataclass
+class ReadyUpload:
+    network: KernelNetwork
+    start_client: Callable[[], Process]
+    fetch_sha256: Callable[[Process], str]  # Of what the server holds, given the finished client.
+
+
+@dataclasses.dataclass(frozen=True)
+class HaulContender:
+    binary: Path
+    send_arguments: tuple[str, ...] = ()
+
+    def prepare_upload(self, setup: Setup) -> ReadyUpload:
+        setup.testbed.binary = self.binary
+        size = setup.receive_buffer_bytes
+        route = open_route(setup.testbed, "packet", setup.workload,
+                           ["--receive-buffer", size] if size else [])
+        assert route.client_namespace and route.server.namespace and route.emulator
+        setup.testbed.get_credentials("truck")
+        return ReadyUpload(
+            KernelNetwork(setup.testbed, route.client_namespace, route.server.namespace,
+                          route.emulator),
+            lambda: route.start_send(setup.upload_path, *self.send_arguments),
+            lambda _: route.server.fetch_sha256(setup.upload_path.name))
+
+
+@dataclasses.dataclass(frozen=True)
+class KernelContender:
+    """Without TLS or fsync. Plain TCP uses the path whose ideal time alone is the shortest."""
+
+    is_multipath: bool
+    algorithm: str
+    sysctls: dict[str, object] = dataclasses.field(default_factory=dict)
+
+    def prepare_upload(self, setup: Setup) -> ReadyUpload:
+        network = open_kernel_network(setup.testbed, setup.workload)
+        sysctls = dict(self.sysctls)
+        if size := setup.receive_buffer_bytes:
+            sysctls["net.ipv4.tcp_rmem"] = f"4096 {size} {size}"
+        if sysctls:
+            network.client.set_sysctls(sysctls)
+            network.server.set_sysctls(sysctls)
+        if self.is_multipath:
+            network.enable_subflows()
+        network.start_receiver(self.is_multipath)
+        interface = "" if self.is_multipath else select_best_path(setup)
+        return ReadyUpload(
+            network,
+            lambda: network.start_upload(setup.upload_path, self.is_multipath, self.algorithm,
+                                         interface),
+            lambda client: str(client.wait_for_event("completed")["sha256"]))
+
+
+def select_best_path(setup: Setup) -> str:
+    def compute_ideal_seconds(path: dict[str, Any]) -> float:
+        flows = [flow for flow in setup.workload.get("competing_flows") or []
+                 if flow["path"] == path["name"]]
+        workload = setup.workload | {"paths": [path], "competing_flows": flows}
+        result = setup.testbed.run_haul("emulate", setup.testbed.write_workload(workload),
+                                        "--check", "--json")
+        return float(json.loads(result.stdout)["ideal_seconds"] or "inf")
+    return str(min(setup.workload["paths"], key=compute_ideal_seconds)["name"])
+
+
+COMMON_TUNING: dict[str, object] = {
+    "net.mptcp.stale_loss_cnt": 1,
+    "net.ipv4.tcp_rmem": "4096 16777216 67108864",
+    "net.ipv4.tcp_mtu_probing": 1,
+    "net.ipv4.tcp_mtu_probe_floor": 1200,
+}
+# tcp_rto_max_ms needs Linux 6.15.
+TIMER_TUNING = COMMON_TUNING | {"net.ipv4.tcp_rto_max_ms": 1000, "net.ipv4.tcp_retries2": 60}
+BUFFER_TUNING = COMMON_TUNING | {"net.ipv4.tcp_wmem": "4096 8388608 33554432"}
+
+KERNEL_CONTENDERS = {
+    "mptcp-bbr": KernelContender(True, "bbr"),
+    "mptcp-bbr-timers": KernelContender(True, "bbr", TIMER_TUNING),
+    "mptcp-bbr-buffers": KernelContender(True, "bbr", BUFFER_TUNING),
+    "mptcp-cubic": KernelContender(True, "cubic"),
+    "mptcp-cubic-timers": KernelContender(True, "cubic", TIMER_TUNING),
+    "mptcp-cubic-buffers": KernelContender(True, "cubic", BUFFER_TUNING),
+    "mptcp-reno": KernelContender(True, "reno"),
+    "tcp-bbr": KernelContender(False, "bbr"),
+    "tcp-cubic": KernelContender(False, "cubic"),
+    "tcp-reno": KernelContender(False, "reno"),
+}
+
+Contender = HaulContender | KernelContender
