@@ -86,9 +86,10 @@ struct StatusCall {
 
 struct TruckStatus {
   std::string name;
-  tls::UnixTime last_contact_time = 0;
+  tls::UnixTime last_contact_time = 0;  // The present while the truck is connected.
+  std::uint32_t connection_count = 0;
   upload::TruckReport report;
-  HAUL_FIELDS(name, last_contact_time, report)
+  HAUL_FIELDS(name, last_contact_time, connection_count, report)
 };
 
 // Returns the next trucks by name; none after the last.

@@ -131,7 +131,7 @@ TEST_F(AdminTest, ListKeepsEachNameOnOneLine) {
 TEST_F(AdminTest, StatusListsEveryPageOfTrucks) {
   const std::size_t truck_count = 2 * TruckRegistry::kPageSize + 1;
   for (std::size_t index = 0; index < truck_count; ++index) {
-    trucks_.record_report(std::to_string(index), {.links = {{.name = "@"}}}, 0);
+    trucks_.record_report(std::to_string(index), {.links = {{.name = "@"}}});
   }
   AdminClient client = connect();
   ASSERT_TRUE(write_status(client, false, write_));

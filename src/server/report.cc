@@ -71,6 +71,7 @@ std::string format_truck_json(const TruckStatus& truck) {
   const upload::TruckReport& report = truck.report;
   Json object{{"name", truck.name},
               {"last_contact", tls::format_unix_time(truck.last_contact_time)},
+              {"connection_count", truck.connection_count},
               {"backlog_file_count", report.backlog_file_count},
               {"backlog_bytes", report.backlog_bytes},
               {"spool_used_bytes", report.spool_used_bytes},
@@ -172,7 +173,8 @@ std::string format_truck_row(const TruckStatus& truck, tls::UnixTime now) {
           ? "-"
           : fmt::format("{:.0f}%", 100.0 * report.spool_used_bytes / report.spool_capacity_bytes);
   return fmt::format(
-      kTruckRow, escape_unprintable(truck.name), format_age(now - truck.last_contact_time) + " ago",
+      kTruckRow, escape_unprintable(truck.name),
+      truck.connection_count > 0 ? "connected" : format_age(now - truck.last_contact_time) + " ago",
       fmt::format("{} files, {}", report.backlog_file_count,
                   format_byte_count(report.backlog_bytes)),
       spool,

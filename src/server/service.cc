@@ -20,16 +20,6 @@ struct Configuration {
   tls::CredentialsPtr credentials;
 };
 
-Expected<tls::CredentialsPtr> load_credentials(const Settings& settings) {
-  auto credentials = tls::Credentials::load(settings.credentials_directory, tls::Role::kServer);
-  HAUL_TRY(credentials);
-  const auto result =
-      (*credentials)->check_peer((*credentials)->get_identity(), tls::read_system_clock());
-  if (result) return credentials;
-  return make_error(ErrorKind::kUsage, "{}: {}", settings.credentials_directory.string(),
-                    result.error().message);
-}
-
 Expected<Configuration> load_configuration(const SettingsSource& source) {
   auto settings = load_settings(source);
   HAUL_TRY(settings);
@@ -250,11 +240,6 @@ Expected<> run_service(const SettingsSource& source) {
   Service service(source, std::move(*configuration));
   HAUL_TRY(service.start());
   service.run();
-  return {};
-}
-
-Expected<> check_credentials(const Settings& settings) {
-  HAUL_TRY(load_credentials(settings));
   return {};
 }
 

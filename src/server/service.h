@@ -9,7 +9,4 @@ namespace haul::server {
 // The calling thread becomes the ingest thread, and must be the only one.
 Expected<> run_service(const SettingsSource& source);
 
-// Loads the credentials that `settings` names, and fails if they have expired.
-Expected<> check_credentials(const Settings& settings);
-
 }  // namespace haul::server

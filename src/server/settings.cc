@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "mptcp/steering.h"
-#include "tls/identity.h"
 
 namespace haul::server {
 namespace {
@@ -50,6 +49,13 @@ void read_storage(config::Table table, storage::StoreConfig& store) {
   table.read_byte_count("scrub_bytes_per_second", store.scrub_bytes_per_second);
 }
 
+Expected<Settings> read_settings_file(const std::filesystem::path& path) {
+  Settings settings;
+  HAUL_TRY(
+      config::read_config_file(path, [&](config::Table root) { read_settings(root, settings); }));
+  return settings;
+}
+
 Expected<> require_setting(bool is_present, std::string_view option, std::string_view key) {
   if (is_present) return {};
   return make_error(ErrorKind::kUsage, "{} is required, or the key {} in the --config file", option,
@@ -62,16 +68,29 @@ std::uint64_t get_default_thread_count() {
   return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
 }
 
-Expected<Settings> read_settings_file(const std::filesystem::path& path) {
-  Settings settings;
-  HAUL_TRY(config::read_config_file(path, [&](config::Table root) {
-    read_startup(root, settings.startup);
-    root.read("credentials", settings.credentials_directory);
-    read_access(root.get_table("access"), settings);
-    read_storage(root.get_table("storage"), settings.store);
-    config::read_log_config(root, settings.log);
-  }));
-  return settings;
+void read_settings(config::Table root, Settings& settings) {
+  read_startup(root, settings.startup);
+  root.read("credentials", settings.credentials_directory);
+  read_access(root.get_table("access"), settings);
+  read_storage(root.get_table("storage"), settings.store);
+  config::read_log_config(root, settings.log);
+}
+
+Expected<tls::CredentialsPtr> load_credentials(const Settings& settings) {
+  auto credentials = tls::Credentials::load(settings.credentials_directory, tls::Role::kServer);
+  HAUL_TRY(credentials);
+  const auto result =
+      (*credentials)->check_peer((*credentials)->get_identity(), tls::read_system_clock());
+  if (result) return credentials;
+  return make_error(ErrorKind::kUsage, "{}: {}", settings.credentials_directory.string(),
+                    result.error().message);
+}
+
+Expected<> check_settings_file(const std::filesystem::path& path) {
+  const auto settings = read_settings_file(path);
+  HAUL_TRY(settings);
+  if (!settings->credentials_directory.empty()) HAUL_TRY(load_credentials(*settings));
+  return {};
 }
 
 Expected<Settings> load_settings(const SettingsSource& source) {

@@ -10,6 +10,7 @@
 #include "mptcp/config.h"
 #include "runtime/network_kind.h"
 #include "storage/store_config.h"
+#include "tls/credentials.h"
 
 namespace haul::server {
 
@@ -67,8 +68,13 @@ struct SettingsSource {
   std::optional<std::uint64_t> receive_buffer_size;
 };
 
-// Each fails with ErrorKind::kUsage. Only load_settings() requires the addresses and directories.
-Expected<Settings> read_settings_file(const std::filesystem::path& path);
+void read_settings(config::Table root, Settings& settings);
+
+// Each fails with ErrorKind::kUsage.
 Expected<Settings> load_settings(const SettingsSource& source);
+// Also fails if the certificate is expired or revoked.
+Expected<tls::CredentialsPtr> load_credentials(const Settings& settings);
+// Requires no key, since the command line may supply it.
+Expected<> check_settings_file(const std::filesystem::path& path);
 
 }  // namespace haul::server

@@ -45,15 +45,14 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
 }
 
 upload::ServerHooks Shard::make_hooks(TruckRegistry& trucks) {
-  return {.find_preferred_servers =
-              [this](const std::string& truck) {
-                return finder_ ? finder_(truck) : upload::PreferredServers{};
-              },
-          .handle_truck_report =
-              [&trucks](const std::string& truck, const upload::TruckReport& report) {
-                trucks.record_report(truck, report, tls::read_system_clock().seconds);
-              },
-          .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
+  return {
+      .find_preferred_servers =
+          [this](const std::string& truck) {
+            return finder_ ? finder_(truck) : upload::PreferredServers{};
+          },
+      .handle_session_change = std::bind_front(&TruckRegistry::record_connection_change, &trucks),
+      .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
+      .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
 }
 
 void Shard::log_session_error(const SocketAddress& address, const std::string& truck,

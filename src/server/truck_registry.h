@@ -17,8 +17,8 @@ class TruckRegistry {
   static constexpr std::size_t kMaxTruckCount = 262'144;
   static constexpr std::size_t kPageSize = 256;
 
-  void record_report(const std::string& truck, const upload::TruckReport& report,
-                     tls::UnixTime now);
+  void record_connection_change(const std::string& truck, bool is_open);
+  void record_report(const std::string& truck, const upload::TruckReport& report);
   // Up to kPageSize trucks whose names follow `after`.
   [[nodiscard]] std::vector<TruckStatus> list_trucks(const std::string& after) const;
   [[nodiscard]] std::size_t get_truck_count() const;
@@ -26,8 +26,12 @@ class TruckRegistry {
  private:
   struct Entry {
     tls::UnixTime last_contact_time = 0;
-    Buffer encoded_report;
+    std::uint32_t connection_count = 0;
+    Buffer encoded_report = encode(upload::TruckReport{});
   };
+
+  // Null if the registry is full. The caller holds the mutex.
+  Entry* find_or_add_entry(const std::string& truck);
 
   mutable std::mutex mutex_;
   std::map<std::string, Entry> entries_;

@@ -1,0 +1,81 @@
+# Prometheus alert rules. They expect the scrape job to be named haul.
+groups:
+  - name: haul-servers
+    rules:
+      - alert: HaulServerDown
+        expr: up{job="haul"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: HaulServerNotReady
+        expr: haul_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; `haul status` names the cause."
+      - alert: HaulCommitsStalled
+        expr: haul_unsynced_bytes > 0 and rate(haul_committed_bytes_total[5m]) == 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds received bytes and commits none."
+      - alert: HaulDiskFilling
+        expr: (haul_disk_free_bytes - haul_reserved_bytes) / haul_disk_capacity_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has under 10% of its disk left for new uploads."
+      - alert: HaulDiskErrors
+        expr: increase(haul_disk_errors_total[15m]) > 0 or haul_damaged_uploads > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has disk errors or damaged copies."
+      - alert: HaulUploadsRefused
+        expr: rate(haul_refused_uploads_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses uploads for space, size or quota."
+      - alert: HaulHashMismatch
+        expr: increase(haul_hash_mismatches_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An upload to {{ $labels.instance }} missed its SHA-256 and was restarted."
+      - alert: HaulServerCertificateExpiring
+        expr: haul_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+      - alert: HaulCertificatesRefused
+        expr: rate(haul_handshakes_total{result="certificate_refused"}[15m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Handshakes with {{ $labels.instance }} fail on certificates; its log names the trucks."
+      - alert: HaulReloadFailed
+        expr: haul_config_last_reload_successful == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused its new configuration and runs the previous one."
+
+  - name: haul-trucks
+    rules:
+      # A truck may have reported to several servers. Only its latest report counts.
+      - record: truck:haul_latest_contact:timestamp_seconds
+        expr: topk by (truck) (1, haul_truck_last_contact_timestamp_seconds)
+      - record: truck:haul_spool_used:ratio
+        expr: max by (truck) (haul_truck_spool_used_bytes / haul_truck_spool_capacity_bytes and truck:haul_latest_contact:timestamp_seconds)
+      - record: truck:haul_backlog:bytes
+        expr: max by (truck) (haul_truck_backlog_bytes and truck:haul_latest_contact:timestamp_seconds)
+      - alert: HaulTruckSpoolFilling
+        expr: truck:haul_spool_used:ratio > 0.8 or (truck:haul_spool_used:ratio > 0.5 and predict_linear(truck:haul_spool_used:ratio[2h], 8 * 3600) > 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The spool of {{ $labels.truck }} is {{ $value | humanizePercentage }} full."
+      - alert: HaulTruckSilent
+        expr: time() - max by (truck) (haul_truck_last_contact_timestamp_seconds) > 86400 and truck:haul_backlog:bytes > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.truck }} has unsaved files and no contact for a day."

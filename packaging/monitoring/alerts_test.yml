@@ -1,0 +1,67 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 5m
+group_eval_order: [haul-servers, haul-trucks]
+tests:
+  - name: only the latest report of a truck counts
+    interval: 5m
+    input_series:
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="full",instance="a"}', values: 0+300x40}
+      - {series: 'haul_truck_spool_used_bytes{truck="full",instance="a"}', values: 90x40}
+      - {series: 'haul_truck_spool_capacity_bytes{truck="full",instance="a"}', values: 100x40}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="rising",instance="a"}', values: 0+300x40}
+      - {series: 'haul_truck_spool_used_bytes{truck="rising",instance="a"}', values: 30+1x40}
+      - {series: 'haul_truck_spool_capacity_bytes{truck="rising",instance="a"}', values: 100x40}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="drained",instance="a"}', values: 0x40}
+      - {series: 'haul_truck_spool_used_bytes{truck="drained",instance="a"}', values: 95x40}
+      - {series: 'haul_truck_spool_capacity_bytes{truck="drained",instance="a"}', values: 100x40}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="drained",instance="b"}', values: 1+300x40}
+      - {series: 'haul_truck_spool_used_bytes{truck="drained",instance="b"}', values: 5x40}
+      - {series: 'haul_truck_spool_capacity_bytes{truck="drained",instance="b"}', values: 100x40}
+    alert_rule_test:
+      - eval_time: 150m
+        alertname: HaulTruckSpoolFilling
+        exp_alerts:
+          - exp_labels: {truck: full, severity: warning}
+            exp_annotations: {summary: The spool of full is 90% full.}
+          - exp_labels: {truck: rising, severity: warning}
+            exp_annotations: {summary: The spool of rising is 60% full.}
+
+  - name: a silent truck matters only with a backlog
+    interval: 5m
+    input_series:
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="lost"}', values: 0x300}
+      - {series: 'haul_truck_backlog_bytes{truck="lost"}', values: 1x300}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="parked"}', values: 0x300}
+      - {series: 'haul_truck_backlog_bytes{truck="parked"}', values: 0x300}
+    promql_expr_test:
+      - expr: count by (truck) (ALERTS{alertname="HaulTruckSilent"})
+        eval_time: 25h
+        exp_samples: [{labels: '{truck="lost"}', value: 1}]
+
+  - name: each server alert fires for the failing server alone
+    interval: 5m
+    input_series:
+      - {series: 'up{job="haul",instance="bad"}', values: 0x12}
+      - {series: 'up{job="haul",instance="good"}', values: 1x12}
+      - {series: 'haul_ready{instance="bad"}', values: 0x12}
+      - {series: 'haul_ready{instance="good"}', values: 1x12}
+      - {series: 'haul_unsynced_bytes{instance="bad"}', values: 1x12}
+      - {series: 'haul_unsynced_bytes{instance="good"}', values: 1x12}
+      - {series: 'haul_committed_bytes_total{instance="bad"}', values: 1x12}
+      - {series: 'haul_committed_bytes_total{instance="good"}', values: 1+1x12}
+      - {series: 'haul_disk_free_bytes{instance="bad"}', values: 50x12}
+      - {series: 'haul_reserved_bytes{instance="bad"}', values: 45x12}
+      - {series: 'haul_disk_capacity_bytes{instance="bad"}', values: 100x12}
+      - {series: 'haul_disk_errors_total{instance="bad"}', values: 0+1x12}
+      - {series: 'haul_disk_errors_total{instance="good"}', values: 3x12}
+      - {series: 'haul_refused_uploads_total{instance="bad"}', values: 0+1x12}
+      - {series: 'haul_hash_mismatches_total{instance="bad"}', values: 0+1x12}
+      - {series: 'haul_certificate_expiry_timestamp_seconds{instance="bad"}', values: 86400x12}
+      - {series: 'haul_certificate_expiry_timestamp_seconds{instance="good"}', values: 9000000x12}
+      - {series: 'haul_handshakes_total{instance="bad",result="certificate_refused"}', values: 0+1x12}
+      - {series: 'haul_config_last_reload_successful{instance="bad"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 1h
+        exp_samples: [{labels: '{instance="bad"}', value: 10}]

@@ -1,0 +1,60 @@
+// haul serve
+#include <memory>
+
+#include "cli/command.h"
+#include "cli/network_options.h"
+#include "mptcp/steering.h"
+#include "server/service.h"
+
+namespace haul::cli {
+namespace {
+
+struct Arguments {
+  server::SettingsSource source;
+  NetworkOptions network;
+  std::optional<ByteCount> receive_buffer;
+};
+
+Expected<> run_serve(Arguments& arguments) {
+  if (arguments.network.network) arguments.source.network = arguments.network.get_network_kind();
+  if (arguments.receive_buffer)
+    arguments.source.receive_buffer_size = arguments.receive_buffer->value;
+  return server::run_service(arguments.source);
+}
+
+void add_commands(Command& root) {
+  const auto arguments = std::make_shared<Arguments>();
+  server::SettingsSource& source = arguments->source;
+  Command command = root.add_subcommand(
+      "serve", "Run an ingest server",
+      "haul serve --listen 192.0.2.1:7400 --admin-listen 127.0.0.1:7401 --data-dir data "
+      "--credentials server-1");
+  command.add_option("--listen", &source.listen, "The address for trucks");
+  command.add_option("--admin-listen", &source.admin_listen, "The address for operators");
+  command.add_option("--data-dir", &source.data_directory, "Where uploads are stored")
+      .set_value_name("DIR");
+  command
+      .add_option("--credentials", &source.credentials_directory,
+                  "Credentials with the role server")
+      .set_value_name("DIR");
+  arguments->network.add_network_option(command);
+  command
+      .add_option("--threads", &source.thread_count,
+                  "Packet threads (default: a quarter of the processors, from 1 to 8)")
+      .set_range(1, mptcp::kMaxShardCount);
+  command.add_option("--receive-buffer", &arguments->receive_buffer,
+                     "The limit of each connection's receive buffer (default: 32MiB)");
+  command.add_option("--metrics-listen", &source.metrics_listen,
+                     "An address for /metrics, /healthz and /readyz over plain HTTP");
+  command
+      .add_option(
+          "--config", &source.config_file,
+          "A TOML file, reloaded on SIGHUP; it may replace any option, and options override it")
+      .set_value_name("FILE");
+  command.set_action([arguments] { return run_serve(*arguments); });
+}
+
+const CommandRegistration kRegistration(add_commands);
+
+}  // namespace
+}  // namespace haul::cli
