@@ -2,7 +2,8 @@
 # package. See scripts/build_package.sh.
 include(GNUInstallDirs)
 
-install(TARGETS haul)
+# This directory is added before the one that defines the target.
+cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL install TARGETS haul)
 install(FILES haul.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME haul)
 install(DIRECTORY monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/haul
         PATTERN "*_test.yml" EXCLUDE)

@@ -5,14 +5,14 @@
 set -euo pipefail
 
 build_packages=(
-  cmake g++ make ninja-build pkg-config libabsl-dev libcli11-dev libcpp-httplib-dev
+  cmake g++ make ninja-build pkg-config libabsl-dev libcli11-dev libboost-dev prometheus-cpp-dev zlib1g-dev
   libcurl4-openssl-dev libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libmnl-dev
   libspdlog-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
 )
 if [ "$(uname -m)" = x86_64 ]; then build_packages+=(libipsec-mb-dev); fi
 demo_packages=("${build_packages[@]}" python3)
 test_packages=(
-  "${demo_packages[@]}" etcd-server ethtool iproute2 nftables openssl procps python3-pytest
+  "${demo_packages[@]}" etcd-server ethtool iproute2 nftables openssl procps prometheus python3-pytest
   python3-pytest-xdist tcpdump tshark
 )
 develop_packages=(
