@@ -1,4 +1,4 @@
-add_layer(library DEPENDS haul_runtime haul_tls $<TARGET_NAME_IF_EXISTS:haul_upload>)
+add_layer(library DEPENDS haul_runtime haul_tls haul_send)
 target_include_directories(haul_library PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
 # The installed library. It hides the lower layers, so its users need none of their dependencies.

@@ -1,1 +1,1 @@
-add_layer(upload DEPENDS haul_base haul_congestion haul_mptcp haul_tls)
+add_layer(upload DEPENDS haul_base haul_congestion haul_mptcp haul_tls TEST_DEPENDS haul_emulator)

@@ -65,8 +65,8 @@ struct ClientConfig {
   // Keeps a standby connection on each interface that cannot join the active connection, and moves
   // to it when the active one stalls.
   bool keeps_standby_connections = true;
-  // Measures standby connections with padding, and moves to a faster one. Turn it off if other
-  // clients of the truck already carry files over those interfaces.
+  // Compares each standby with the active connection by briefly sending the same bytes over both,
+  // and moves to a faster one. Turn it off if other clients already use those interfaces.
   bool selects_faster_connection = true;
 };
 

@@ -15,6 +15,7 @@ enum class ConnectionRole : std::uint8_t {
   kActive,      // Carries the uploads; there is at most one.
   kStandby,     // Has no open upload.
   kChallenger,  // Has opened the uploads; takes over if it is answered while the active is not.
+  kDuplicate,   // Sends the same uploads as the active one, for a RateProbe.
   kSuccessor,   // Has opened the uploads; takes over when it is answered.
 };
 

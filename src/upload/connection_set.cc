@@ -16,6 +16,10 @@ constexpr std::size_t kMaxChallengerCount = 4;
 constexpr Duration kAttemptTime = 5s;
 // A connection that lasted this long is not part of a failure loop.
 constexpr Duration kMinUsefulLifetime = 5s;
+// Servers commit at least once a second. The timeout doubles while moving does not help, so that
+// an overloaded cluster is not also flooded with handshakes.
+constexpr Duration kCommitTimeout = 1250ms;
+constexpr Duration kCommitTimeoutMemory = 60s;
 constexpr Duration kStandbyRetryDelay = 5s;
 constexpr Duration kMoveRetryDelay = 30s;
 // Doubles with each attempt, up to 8 minutes.
@@ -81,11 +85,15 @@ void ConnectionSet::receive_from(TimePoint now, Connection& connection) {
   for (const UploadReply& reply : replies) {
     if (!connection.sender.is_expected(reply)) continue;
     if (connection.role == ConnectionRole::kChallenger && active_ != nullptr &&
-        active_->session.is_authenticated() && active_->get_health(now) == Health::kWorking) {
+        active_->session.is_authenticated() && get_active_health(now) == Health::kWorking) {
       demote_to_standby(connection);
       break;
     }
-    if (&connection != active_) promote_connection(now, connection);
+    if (&connection != active_ && connection.role != ConnectionRole::kDuplicate) {
+      // A server that cannot open the upload either is no better than the active one.
+      const auto* failed = std::get_if<Failed>(&reply);
+      if (failed == nullptr || !failed->should_reopen) promote_connection(now, connection);
+    }
     connection.sender.handle_reply(now, reply);
   }
   if (session.get_failure()) handle_failure(now, connection);
@@ -110,7 +118,8 @@ void ConnectionSet::handle_failure(TimePoint now, Connection& connection) {
   last_error_ = failure.error.message;
   counters_.record_failure_count += failure.is_record_failure ? 1 : 0;
   rewrite_tracker_.record_rewrite(now, failure.rewriting_interfaces);
-  if (connection.role == ConnectionRole::kStandby) {
+  if (connection.role == ConnectionRole::kStandby ||
+      connection.role == ConnectionRole::kDuplicate) {
     next_standby_time_ = now + (connection.has_answered ? kProbeInterval : kStandbyRetryDelay);
     return;
   }
@@ -125,8 +134,15 @@ void ConnectionSet::handle_failure(TimePoint now, Connection& connection) {
 }
 
 void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
-  probe_.reset();
+  if (connection.role == ConnectionRole::kDuplicate) probe_.reset();
+  stop_probe();
   if (active_ != nullptr) {
+    if (is_commit_overdue(now)) {
+      const bool is_repeated = now - last_commit_timeout_time_ < kCommitTimeoutMemory;
+      commit_timeout_count_ = is_repeated ? commit_timeout_count_ + 1 : 1;
+      last_commit_timeout_time_ = now;
+      next_move_time_ = now + kMoveRetryDelay;
+    }
     counters_.takeover_count += active_->has_answered ? 1 : 0;
     // Closing discards only what is in flight; the server keeps what was delivered.
     active_->is_closed |= connection.role == ConnectionRole::kChallenger;
@@ -140,13 +156,28 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
   request_supervision();
 }
 
+void ConnectionSet::stop_probe() {
+  if (probe_) demote_to_standby(probe_->get_duplicate());
+  probe_.reset();
+}
+
+Health ConnectionSet::get_active_health(TimePoint now) const {
+  return active_ == nullptr || is_commit_overdue(now) ? Health::kStalled : active_->get_health(now);
+}
+
+bool ConnectionSet::is_commit_overdue(TimePoint now) const {
+  const bool is_repeated = now - last_commit_timeout_time_ < kCommitTimeoutMemory;
+  const Duration timeout =
+      kCommitTimeout * (1U << std::min(is_repeated ? commit_timeout_count_ : 0, kMaxDoublingCount));
+  return servers_.get_server_count() > 1 &&
+         active_->session.get_stall_detector().get_commit_wait_time() <= now - timeout;
+}
+
 void ConnectionSet::remove_closed_connections() {
+  if (probe_ && (active_->is_closed || probe_->get_duplicate().is_closed)) stop_probe();
   std::erase_if(connections_, [this](const std::unique_ptr<Connection>& connection) {
     if (!connection->is_closed) return false;
     if (connection.get() == active_) active_ = nullptr;
-    if (probe_ && (active_ == nullptr || connection.get() == &probe_->get_standby())) {
-      probe_.reset();
-    }
     for (const mptcp::PathStatus& path : connection->session.get_stream().get_status().paths) {
       add_path_totals(closed_path_totals_[path.interface_id], path);
     }
@@ -167,7 +198,10 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
   for (const auto& connection : connections_) connection->session.refresh_status(now);
   apply_interface_policy(now);
   if (active_ == nullptr) replace_missing_connection(now);
-  const Health health = active_ == nullptr ? Health::kStalled : active_->get_health(now);
+  if (active_ != nullptr && !active_->sender.is_commit_expected()) {
+    active_->session.get_stall_detector().handle_commit();
+  }
+  const Health health = get_active_health(now);
   if (health != Health::kWorking) {
     challenge_active_connection(now, health);
   } else if (active_->session.is_authenticated()) {
@@ -224,10 +258,14 @@ void ConnectionSet::replace_missing_connection(TimePoint now) {
 }
 
 void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
-  probe_.reset();
-  for (const auto& connection : connections_) {
-    if (connection->role == ConnectionRole::kStandby) {
-      connection->role = ConnectionRole::kChallenger;
+  // A standby leads to the same server, so it helps only if the fault is on the path.
+  if (active_ == nullptr || active_->get_health(now) != Health::kWorking) {
+    probe_.reset();
+    for (const auto& connection : connections_) {
+      if (connection->role == ConnectionRole::kStandby ||
+          connection->role == ConnectionRole::kDuplicate) {
+        connection->role = ConnectionRole::kChallenger;
+      }
     }
   }
   if (health != Health::kStalled || active_ == nullptr) return;
@@ -332,25 +370,26 @@ void ConnectionSet::retry_multipath(TimePoint now, const std::vector<InterfaceId
 }
 
 void ConnectionSet::select_best_connection(TimePoint now, bool is_busy) {
-  if (!is_busy || queue_.get_unsent_bytes() == 0) return probe_.reset();
+  if (!is_busy) return stop_probe();
   if (probe_) {
     const std::optional<bool> is_faster = probe_->evaluate(now);
     if (!is_faster) return;
-    if (*is_faster) probe_->get_standby().role = ConnectionRole::kSuccessor;
-    probe_.reset();
+    return *is_faster ? promote_connection(now, probe_->get_duplicate()) : stop_probe();
   }
-  if (count_connections(ConnectionRole::kSuccessor) > 0) return;
+  if (queue_.get_unsent_bytes() == 0 || count_connections(ConnectionRole::kSuccessor) > 0) return;
   for (const auto& standby : connections_) {
     if (standby->role != ConnectionRole::kStandby || standby->is_closed || !standby->has_answered) {
       continue;
     }
     if (is_standby_superior(*active_, *standby, policy_)) {
       standby->role = ConnectionRole::kSuccessor;
-      return probe_.reset();
+      return;
     }
-    if (!probe_ && config_.selects_faster_connection && has_preferred_path(*standby, policy_) &&
+    if (config_.selects_faster_connection && has_preferred_path(*standby, policy_) &&
         RateProbe::is_worthwhile(now, *active_, *standby, queue_.get_unsent_bytes())) {
+      standby->role = ConnectionRole::kDuplicate;
       probe_.emplace(now, *active_, *standby);
+      return;
     }
   }
 }
@@ -359,8 +398,10 @@ void ConnectionSet::send_uploads(TimePoint now, bool is_paused) {
   for (const auto& connection : connections_) {
     Sender& sender = connection->sender;
     const bool may_open = connection->role != ConnectionRole::kStandby && !is_paused;
+    const bool may_send = connection->role == ConnectionRole::kActive ||
+                          connection->role == ConnectionRole::kDuplicate;
     sender.update_openings(now, may_open);
-    while (connection.get() == active_ && !is_paused) {
+    while (may_send && !is_paused) {
       const std::uint64_t sent_bytes = sender.send_payload(now);
       counters_.payload_bytes += sent_bytes;
       if (sent_bytes == 0 || connection->session.get_payload_capacity() == 0) break;
@@ -368,7 +409,6 @@ void ConnectionSet::send_uploads(TimePoint now, bool is_paused) {
     }
     connection->session.flush_messages(now);
   }
-  if (probe_) counters_.padding_bytes += probe_->send_padding(now);
 }
 
 TimePoint ConnectionSet::get_next_deadline() const {

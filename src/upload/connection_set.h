@@ -42,6 +42,10 @@ class ConnectionSet {
   void handle_failure(TimePoint now, Connection& connection);
   void promote_connection(TimePoint now, Connection& connection);
   void remove_closed_connections();
+  void stop_probe();
+  // Also kStalled if the server answers but has not committed for a while, and there are others.
+  [[nodiscard]] Health get_active_health(TimePoint now) const;
+  [[nodiscard]] bool is_commit_overdue(TimePoint now) const;
 
   void apply_interface_policy(TimePoint now);
   void replace_missing_connection(TimePoint now);
@@ -80,6 +84,9 @@ class ConnectionSet {
   TimePoint next_move_time_;
   TimePoint next_multipath_time_ = kNever;
   std::uint32_t multipath_attempt_count_ = 0;
+  // Recent moves away from a server that did not commit; each doubles the time allowed to the next.
+  std::uint32_t commit_timeout_count_ = 0;
+  TimePoint last_commit_timeout_time_;
 };
 
 }  // namespace haul::upload

@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::uint64_t kMinBlockSize = 256 * kKibibyte;
 constexpr std::uint64_t kMaxBlockCount = 65'536;
-// Blocks of 64 MiB, of which a source holds two.
+// Blocks of 64 MiB, of which a source holds four.
 constexpr std::uint64_t kMaxFileSize = std::uint64_t{4096} * kGibibyte;
 constexpr std::uint64_t kReadAheadSize = 2 * kMebibyte;
 // One job of the hashing pass; short enough that reads of other files get their turn.
@@ -135,14 +135,10 @@ class FileSource final : public Source, public std::enable_shared_from_this<File
 
   Expected<Bytes> read(std::uint64_t offset) override {
     const std::size_t index = offset / file_->block_size;
-    const std::size_t end =
-        std::min(index + 1 + std::max<std::size_t>(kReadAheadSize / file_->block_size, 1),
-                 file_->chaining_values.size());
-    blocks_.erase(blocks_.begin(), blocks_.lower_bound(index));
-    blocks_.erase(blocks_.lower_bound(end), blocks_.end());
+    const std::size_t end = std::min(index + get_window_size(), file_->chaining_values.size());
     for (std::size_t next = index; next < end; ++next) load_block(next);
-    const std::optional<Expected<SharedBytes>>& block = *blocks_.at(index);
-    is_reader_waiting_ = !block;
+    const Block& block = *blocks_.at(index).block;
+    is_reader_waiting_ |= !block;
     if (!block) return Bytes();
     HAUL_TRY(*block);
     return (*block)->view.subspan(offset % file_->block_size);
@@ -157,25 +153,44 @@ class FileSource final : public Source, public std::enable_shared_from_this<File
  private:
   using Block = std::optional<Expected<SharedBytes>>;  // Empty while it is being read.
 
+  struct CacheEntry {
+    std::shared_ptr<Block> block;
+    std::uint64_t last_use = 0;
+  };
+
+  // The blocks that one reader keeps loaded.
+  [[nodiscard]] std::size_t get_window_size() const {
+    return 1 + std::max<std::size_t>(kReadAheadSize / file_->block_size, 1);
+  }
+
   void load_block(std::size_t index) {
-    std::shared_ptr<Block>& block = blocks_[index];
-    if (block) return;
-    block = std::make_shared<Block>();
+    CacheEntry& entry = blocks_[index];
+    entry.last_use = ++use_count_;
+    if (entry.block) return;
+    const auto block = entry.block = std::make_shared<Block>();
+    // Two connections read at different offsets while their rates are compared.
+    if (blocks_.size() > 2 * get_window_size()) {
+      blocks_.erase(std::ranges::min_element(
+          blocks_, {}, [](const auto& cached) { return cached.second.last_use; }));
+    }
     auto result = std::make_shared<Block>();  // The worker's, until the completion.
-    executor_([file = file_, index, result] { *result = read_verified_block(*file, index); },
-              [source = weak_from_this(), block, result] {
-                *block = std::move(*result);
-                const std::shared_ptr<FileSource> self = source.lock();
-                if (self && self->is_reader_waiting_ && self->ready_handler_)
-                  self->ready_handler_();
-              });
+    executor_(
+        [file = file_, index, result] { *result = read_verified_block(*file, index); },
+        [source = weak_from_this(), block, result] {
+          *block = std::move(*result);
+          const std::shared_ptr<FileSource> self = source.lock();
+          if (self && std::exchange(self->is_reader_waiting_, false) && self->ready_handler_) {
+            self->ready_handler_();
+          }
+        });
   }
 
   SourceDescription description_;
   std::shared_ptr<const FileDigests> file_;
   BlockingExecutor executor_;
   std::function<void()> ready_handler_;
-  std::map<std::size_t, std::shared_ptr<Block>> blocks_;
+  std::map<std::size_t, CacheEntry> blocks_;
+  std::uint64_t use_count_ = 0;
   bool is_reader_waiting_ = false;
 };
 

@@ -30,7 +30,7 @@ inline constexpr std::uint64_t kMaxSpeculativeSize = 256 * kKibibyte;
 inline constexpr Duration kMultipathProgressInterval = 250ms;
 inline constexpr Duration kFallbackProgressInterval = 100ms;
 
-// Names one opening of an upload. The client chooses it, in ascending order on each connection.
+// Names one opening of an upload. The client chooses it, ascending from 1 on each connection.
 using Handle = std::uint64_t;
 
 // The first message of a client. Its encoding is the same in every version.
@@ -57,8 +57,6 @@ struct Data {
   HAUL_FIELDS(handle, offset, size)
 };
 
-// Never opened, so its Data serves as padding.
-inline constexpr Handle kPaddingHandle = 0;
 // The frame of a Data message: the length, the variant index and the fields.
 inline constexpr std::size_t kDataFrameSize = 4 + 1 + 8 + 8 + 4;
 

@@ -1,22 +1,18 @@
 #include "upload/rate_probe.h"
 
-#include <array>
-
 namespace haul::upload {
 namespace {
 
 // The first half of a probe is for slow start, and the second is measured.
-constexpr Duration kMinProbeDuration = 1200ms;
+constexpr Duration kMinProbeDuration = 2s;
 constexpr int kProbeRoundTripCount = 14;
-// A move repeats a round trip of data, and the rates are noisy.
+// Rates over one second are noisy.
 constexpr double kMinRateRatio = 1.2;
 // Doubles with each lost comparison, up to 320 s.
 constexpr Duration kFirstProbeInterval = 20s;
 constexpr std::uint32_t kMaxDoublingCount = 4;
 // The interval when the active connection has fallen far below the standby's last rate.
 constexpr Duration kMinProbeInterval = 3s;
-
-constexpr std::array<std::uint8_t, tls::kMaxRecordPlaintextSize - kDataFrameSize> kPadding{};
 
 Duration compute_probe_duration(const Connection& standby) {
   return std::max(kMinProbeDuration,
@@ -46,37 +42,28 @@ bool RateProbe::is_worthwhile(TimePoint now, const Connection& active, const Con
              2 * active_rate * to_seconds(compute_probe_duration(standby));
 }
 
-RateProbe::RateProbe(TimePoint now, Connection& active, Connection& standby)
+RateProbe::RateProbe(TimePoint now, Connection& active, Connection& duplicate)
     : active_(active),
-      standby_(standby),
+      duplicate_(duplicate),
       start_time_(now),
-      duration_(compute_probe_duration(standby)) {}
-
-std::uint64_t RateProbe::send_padding(TimePoint now) {
-  std::uint64_t sent_bytes = 0;
-  while (const std::size_t capacity = standby_.session.get_payload_capacity()) {
-    const Bytes padding = Bytes(kPadding).first(std::min(capacity, kPadding.size()));
-    standby_.session.send_data(now, kPaddingHandle, 0, padding);
-    sent_bytes += padding.size();
-  }
-  return sent_bytes;
-}
+      duration_(compute_probe_duration(duplicate)) {}
 
 std::optional<bool> RateProbe::evaluate(TimePoint now) {
   const Sample sample = take_sample();
-  if (!first_sample_ && sample.standby.time >= start_time_ + duration_ / 2) first_sample_ = sample;
+  if (!first_sample_ && sample.duplicate.time >= start_time_ + duration_ / 2)
+    first_sample_ = sample;
   const bool is_measured =
-      first_sample_ && sample.standby.time >= first_sample_->standby.time + duration_ / 3;
+      first_sample_ && sample.duplicate.time >= first_sample_->duplicate.time + duration_ / 3;
   if (now < start_time_ + (is_measured ? duration_ : 2 * duration_)) return std::nullopt;
 
   const Sample first = first_sample_.value_or(sample);
   active_.measured_rate = compute_rate(first.active, sample.active);
-  standby_.measured_rate = compute_rate(first.standby, sample.standby);
-  const bool is_faster = standby_.measured_rate > kMinRateRatio * active_.measured_rate;
-  Connection& slower = is_faster ? active_ : standby_;
+  duplicate_.measured_rate = compute_rate(first.duplicate, sample.duplicate);
+  const bool is_faster = duplicate_.measured_rate > kMinRateRatio * active_.measured_rate;
+  Connection& slower = is_faster ? active_ : duplicate_;
   if (slower.next_probe_time != TimePoint{}) ++slower.lost_probe_count;
-  if (is_faster) standby_.lost_probe_count = 0;
-  for (Connection* connection : {&active_, &standby_}) {
+  if (is_faster) duplicate_.lost_probe_count = 0;
+  for (Connection* connection : {&active_, &duplicate_}) {
     connection->next_probe_time = now + compute_probe_interval(*connection);
   }
   return is_faster;
@@ -84,7 +71,7 @@ std::optional<bool> RateProbe::evaluate(TimePoint now) {
 
 RateProbe::Sample RateProbe::take_sample() const {
   return {active_.session.get_stall_detector().get_confirmation(),
-          standby_.session.get_stall_detector().get_confirmation()};
+          duplicate_.session.get_stall_detector().get_confirmation()};
 }
 
 }  // namespace haul::upload

@@ -1,5 +1,6 @@
-// Compares a standby connection's rate with the active one's, by sending padding over the standby
-// while the upload continues. See journal/upload-path-selection.md.
+// Compares the rates of two connections while both send the same uploads. The server keeps
+// whichever copy of a byte arrives first, so the comparison costs no time. See
+// journal/upload-path-selection.md.
 #pragma once
 
 #include <optional>
@@ -10,33 +11,31 @@ namespace haul::upload {
 
 class RateProbe {
  public:
-  // True if `standby` is due for a measurement, and `unsent_bytes` could repay it.
+  // True if `standby` is due for a comparison, and `unsent_bytes` could repay it.
   static bool is_worthwhile(TimePoint now, const Connection& active, const Connection& standby,
                             std::uint64_t unsent_bytes);
 
   // Both connections must outlive the probe.
-  RateProbe(TimePoint now, Connection& active, Connection& standby);
+  RateProbe(TimePoint now, Connection& active, Connection& duplicate);
 
-  // Returns the number of bytes written.
-  std::uint64_t send_padding(TimePoint now);
-  // Returns nullopt until the measurement ends, and then whether the standby is clearly faster.
+  // Returns nullopt until the measurement ends, and then whether the duplicate is clearly faster.
   std::optional<bool> evaluate(TimePoint now);
 
-  [[nodiscard]] Connection& get_standby() const { return standby_; }
+  [[nodiscard]] Connection& get_duplicate() const { return duplicate_; }
 
  private:
   struct Sample {
     StallDetector::Confirmation active;
-    StallDetector::Confirmation standby;
+    StallDetector::Confirmation duplicate;
   };
 
   [[nodiscard]] Sample take_sample() const;
 
   Connection& active_;
-  Connection& standby_;
+  Connection& duplicate_;
   TimePoint start_time_;
   Duration duration_;
-  std::optional<Sample> first_sample_;  // Taken after the standby's slow start.
+  std::optional<Sample> first_sample_;  // Taken after the duplicate's slow start.
 };
 
 }  // namespace haul::upload

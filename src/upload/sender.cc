@@ -54,6 +54,7 @@ void Sender::send_open(TimePoint now, const Upload& upload, Opening& opening) {
   opening.handle = ++last_handle_;
   opening.size = description.size;
   opening.send_offset = 0;
+  opening.is_opened = false;
   // Once a server may hold a prefix, sending from 0 would probably only repeat it.
   const bool is_new = upload.sent_offset == 0 && upload.committed_offset == 0;
   opening.send_limit = is_new ? std::min(description.size, kMaxSpeculativeSize) : 0;
@@ -106,7 +107,7 @@ bool Sender::send_upload(TimePoint now, Upload& upload, Opening& opening,
     session_.send_data(now, *opening.handle, opening.send_offset, block->first(size));
     opening.send_offset += size;
     sent_bytes += size;
-    queue_.set_sent_offset(upload, opening.send_offset);
+    queue_.set_sent_offset(upload, std::max(upload.sent_offset, opening.send_offset));
   }
   if (opening.send_offset < opening.size) return false;
   upload.source->release_buffers();
@@ -127,6 +128,15 @@ void Sender::prefetch_uploads(Openings::const_iterator opening) {
   }
 }
 
+bool Sender::is_commit_expected() const {
+  return std::ranges::any_of(openings_, [this](const auto& entry) {
+    const Upload* upload = queue_.find_upload(entry.first);
+    const Opening& opening = entry.second;
+    return upload != nullptr && (!opening.is_opened || opening.send_offset == opening.size ||
+                                 opening.send_offset > upload->committed_offset);
+  });
+}
+
 bool Sender::is_expected(const UploadReply& reply) const {
   const auto id = upload_ids_.find(get_handle(reply));
   return id != upload_ids_.end() && queue_.find_upload(id->second) != nullptr;
@@ -144,7 +154,8 @@ void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
     reopen_cause_.clear();
     // Another connection of this truck may have supplied bytes that this one has yet to send.
     opening.send_offset = std::max(opening.send_offset, committed->committed_offset);
-    queue_.set_sent_offset(upload, opening.send_offset);
+    queue_.set_sent_offset(upload, std::max(upload.sent_offset, opening.send_offset));
+    session_.get_stall_detector().handle_commit();
     return queue_.record_commit(now, upload, session_.get_server(), committed->generation,
                                 committed->committed_offset);
   }
@@ -152,6 +163,7 @@ void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
   if (const auto* failed = std::get_if<Failed>(&reply)) {
     return handle_failed(now, upload, opening, *failed);
   }
+  session_.get_stall_detector().handle_commit();
   queue_.complete_upload(now, upload, session_.get_server(), std::get<Completed>(reply).generation);
 }
 
@@ -169,6 +181,8 @@ void Sender::handle_opened(TimePoint now, Upload& upload, Opening& opening, cons
   }
   opening.send_offset = std::max(opening.send_offset, opened.resume_offset);
   opening.send_limit = opening.size;
+  opening.is_opened = true;
+  session_.get_stall_detector().handle_commit();
   queue_.set_sent_offset(upload, opening.send_offset);
   queue_.record_opening(now, upload, session_.get_server(), opened.generation, committed_offset);
 }
@@ -177,6 +191,7 @@ void Sender::handle_failed(TimePoint now, Upload& upload, Opening& opening, cons
   Error error = failed.refusal.to_error();
   error.message = fmt::format("server {}: {}", session_.get_server().to_string(), error.message);
   if (!failed.should_reopen) return queue_.fail_upload(upload, session_.get_server(), error);
+  opening.is_opened = false;
   reopen_cause_ = std::move(error.message);
   opening.reopen_time = now + std::min(opening.reopen_count++ * kReopenDelayStep, kMaxReopenDelay);
 }

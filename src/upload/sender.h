@@ -24,6 +24,8 @@ class Sender {
 
   // The server owes a reply.
   [[nodiscard]] bool has_open_handles() const { return !upload_ids_.empty(); }
+  // The server owes an Opened, or a commit of bytes that were sent.
+  [[nodiscard]] bool is_commit_expected() const;
   [[nodiscard]] TimePoint get_next_deadline() const { return next_reopen_time_; }
   // Why the server last asked to open an upload again; cleared by the next commit.
   [[nodiscard]] const std::string& get_reopen_cause() const { return reopen_cause_; }
@@ -37,6 +39,7 @@ class Sender {
     std::uint64_t known_committed_offset = 0;
     TimePoint reopen_time;
     std::uint32_t reopen_count = 0;
+    bool is_opened = false;
   };
   using Openings = std::map<UploadId, Opening>;
 
@@ -54,7 +57,7 @@ class Sender {
   Openings openings_;
   std::map<Handle, UploadId> upload_ids_;
   UploadId last_upload_id_ = 0;
-  Handle last_handle_ = kPaddingHandle;
+  Handle last_handle_ = 0;
   TimePoint next_reopen_time_ = kNever;
   std::string reopen_cause_;
 };

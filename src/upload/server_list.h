@@ -33,6 +33,7 @@ class ServerList {
   // `was_useful`: the connection achieved something, so the first retry is immediate.
   void record_failure(TimePoint now, const SocketAddress& address, const Error& error,
                       bool was_useful, RandomSource& random);
+  [[nodiscard]] std::size_t get_server_count() const { return entries_.size(); }
   // The last attempt on every server ended in a permanent error.
   [[nodiscard]] bool is_refused_by_all() const;
 

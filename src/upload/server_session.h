@@ -88,7 +88,7 @@ class ServerSession final : private mptcp::StreamObserver {
   Buffer output_;
   absl::btree_map<Handle, OpenUpload> uploads_;
   Data pending_data_;  // What is left of the current Data payload.
-  Handle last_handle_ = kPaddingHandle;
+  Handle last_handle_ = 0;
   std::uint64_t unreleased_bytes_ = 0;
   std::uint64_t reported_offset_ = 0;
   std::uint64_t preferred_servers_digest_ = 0;

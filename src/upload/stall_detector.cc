@@ -11,6 +11,9 @@ constexpr Duration kStallTime = 4 * kMultipathProgressInterval;
 constexpr Duration kMaxAckCredit = 1s;
 // A multipath stream that replies but does not advance is the transport's to repair, this long.
 constexpr Duration kMultipathRepairTime = 5s;
+// Two Progress messages that do not confirm a DATA_ACK show that it was forged.
+constexpr Duration kMaxConfirmationDelay = 7 * kMultipathProgressInterval / 4;
+constexpr std::uint64_t kMinCommittableSize = 8 * kKibibyte;
 constexpr Duration kMaxRtt = 1s;
 
 Duration find_lowest_rtt(const mptcp::StreamStatus& status) {
@@ -27,7 +30,10 @@ void StallDetector::restart(TimePoint now) {
   last_message_time_ = now;
   last_advance_time_ = now + rtt_ / 2;
   unconfirmed_ack_time_ = kNever;
+  commit_wait_time_ = kNever;
 }
+
+void StallDetector::handle_commit() { commit_wait_time_ = kNever; }
 
 void StallDetector::handle_progress(TimePoint now, const Progress& progress,
                                     std::uint64_t written_offset) {
@@ -36,6 +42,11 @@ void StallDetector::handle_progress(TimePoint now, const Progress& progress,
       is_everything_confirmed_) {
     last_advance_time_ = std::max(last_advance_time_, now);
     unconfirmed_ack_time_ = kNever;
+  }
+  // Bytes of an incomplete record cannot be committed, and are all that a very slow path delivers.
+  if (is_everything_confirmed_ || progress.is_blocked ||
+      progress.received_offset >= confirmation_.offset + kMinCommittableSize) {
+    commit_wait_time_ = std::min(commit_wait_time_, now);
   }
   confirmation_ = {progress.received_offset, now};
 }
@@ -67,8 +78,7 @@ Health StallDetector::get_health(TimePoint now) const {
   const TimePoint silence_start =
       std::clamp(last_ack_time_, last_message_time_, last_message_time_ + kMaxAckCredit);
   const bool is_ack_unconfirmed =
-      unconfirmed_ack_time_ <= now - stall_time &&
-      last_message_time_ >= unconfirmed_ack_time_ + rtt_ + kStallTime / 2;
+      unconfirmed_ack_time_ <= confirmation_.time - kMaxConfirmationDelay;
   if (now - silence_start >= stall_time || is_ack_unconfirmed ||
       time_since_advance >= kMultipathRepairTime) {
     return Health::kStalled;

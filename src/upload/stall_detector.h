@@ -32,10 +32,14 @@ class StallDetector {
   // `written_offset` is the stream's.
   void handle_progress(TimePoint now, const Progress& progress, std::uint64_t written_offset);
   void handle_write(TimePoint now);
+  // The server's storage answered: an upload was opened, committed or completed.
+  void handle_commit();
   // Call it at least once per progress interval while a reply is expected.
   void handle_status(TimePoint now, const mptcp::StreamStatus& status);
 
   [[nodiscard]] Health get_health(TimePoint now) const;
+  // Since when the server has held bytes without its storage answering, or kNever.
+  [[nodiscard]] TimePoint get_commit_wait_time() const { return commit_wait_time_; }
   [[nodiscard]] const Confirmation& get_confirmation() const { return confirmation_; }
   [[nodiscard]] Duration get_rtt() const { return rtt_; }
 
@@ -46,6 +50,7 @@ class StallDetector {
   TimePoint last_ack_time_;
   // Since when the DATA_ACK has been ahead of `confirmation_`.
   TimePoint unconfirmed_ack_time_ = kNever;
+  TimePoint commit_wait_time_ = kNever;
   std::uint64_t acked_offset_ = 0;
   Duration rtt_{};
   bool is_multipath_ = false;

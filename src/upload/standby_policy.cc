@@ -60,7 +60,7 @@ bool is_standby_obsolete(TimePoint now, const Connections& connections, const Co
 bool has_preferred_path(const Connection& connection, const mptcp::InterfacePolicy& policy) {
   return std::ranges::any_of(
       connection.session.get_status().paths, [&](const mptcp::PathStatus& path) {
-        return path.state == PathState::kActive &&
+        return (path.state == PathState::kActive || path.state == PathState::kSilent) &&
                get_interface_use(policy, path.interface_id) == mptcp::InterfaceUse::kActive;
       });
 }

@@ -16,7 +16,7 @@ std::vector<InterfaceId> find_uncovered_interfaces(const Connections& connection
 bool is_standby_obsolete(TimePoint now, const Connections& connections, const Connection& active,
                          const Connection& standby);
 
-// True if `connection` has a working path on an interface that `policy` makes active.
+// True if `connection` has a subflow on an interface that `policy` makes active.
 bool has_preferred_path(const Connection& connection, const mptcp::InterfacePolicy& policy);
 
 // True if `standby` is better than `active` whatever their rates: it is multipath over the active

@@ -68,7 +68,11 @@ void UploadQueue::record_opening(TimePoint now, Upload& upload, const SocketAddr
 
 void UploadQueue::record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
                                 std::uint64_t generation, std::uint64_t committed_offset) {
-  if (generation == upload.generation && committed_offset <= upload.committed_offset) return;
+  // Two connections may report on one upload, and either may be behind the other.
+  if (std::pair(generation, committed_offset) <=
+      std::pair(upload.generation, upload.committed_offset)) {
+    return;
+  }
   if (set_committed_offset(upload, generation, committed_offset)) restart_deadline(now, upload);
   queue_event(EventKind::kCommitted, upload, server);
 }

@@ -1,0 +1,36 @@
+// Splits arbitrary bytes into upload messages of either direction, which must encode to those
+// bytes.
+#include <algorithm>
+
+#include "upload/protocol.h"
+
+namespace haul::upload {
+namespace {
+
+template <typename Message>
+void read_messages(Bytes bytes, std::size_t chunk_size) {
+  FrameReader<Message> reader;
+  Buffer encoded;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += chunk_size) {
+    Bytes input = bytes.subspan(offset, std::min(chunk_size, bytes.size() - offset));
+    while (!input.empty()) {
+      const auto message = reader.read_message(input);
+      if (!message) return;
+      if (!*message) continue;
+      const std::size_t start = encoded.size();
+      append_frame(encoded, **message);
+      HAUL_CHECK(encoded.size() <= bytes.size());
+      HAUL_CHECK(std::equal(encoded.begin() + start, encoded.end(), bytes.begin() + start));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace haul::upload
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  if (size == 0) return 0;
+  haul::upload::read_messages<haul::upload::ClientMessage>({data + 1, size - 1}, data[0] + 1U);
+  haul::upload::read_messages<haul::upload::ServerMessage>({data + 1, size - 1}, data[0] + 1U);
+  return 0;
+}
