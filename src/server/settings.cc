@@ -73,6 +73,7 @@ void read_settings(config::Table root, Settings& settings) {
   root.read("credentials", settings.credentials_directory);
   read_access(root.get_table("access"), settings);
   read_storage(root.get_table("storage"), settings.store);
+  cluster_runtime::read_service_config(root.get_table("cluster"), settings.cluster);
   config::read_log_config(root, settings.log);
 }
 
@@ -108,7 +109,13 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   apply_override(source.network, startup.network);
   apply_override(source.thread_count, startup.thread_count);
   apply_override(source.receive_buffer_size, startup.receive_buffer_size);
+  apply_override(source.peer_listen, settings->cluster.peer_listen_address);
+  apply_override(source.cluster_map_file, settings->cluster.map_file);
+  if (!source.etcd_endpoints.empty()) settings->cluster.etcd.endpoints = source.etcd_endpoints;
 
+  if (settings->cluster.peer_listen_address && !settings->cluster.is_enabled()) {
+    return make_error(ErrorKind::kUsage, "a peer address needs --cluster-map or --etcd");
+  }
   HAUL_TRY(require_setting(startup.listen.has_value(), "--listen", "listen"));
   HAUL_TRY(require_setting(startup.admin_listen.has_value(), "--admin-listen", "admin_listen"));
   HAUL_TRY(require_setting(!startup.data_directory.empty(), "--data-dir", "data_dir"));

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "cluster_runtime/service_config.h"
 #include "config/logging.h"
 #include "mptcp/config.h"
 #include "runtime/network_kind.h"
@@ -47,7 +48,8 @@ struct StartupSettings {
 
 struct Settings {
   StartupSettings startup;
-  // The rest is applied again on SIGHUP.
+  cluster_runtime::ServiceConfig cluster;  // A change needs a restart.
+                                           // The rest is applied again on SIGHUP.
   std::filesystem::path credentials_directory;
   mptcp::JoinPolicy join_policy;
   std::set<std::string> revoked_trucks;
@@ -66,6 +68,9 @@ struct SettingsSource {
   std::optional<runtime::NetworkKind> network;
   std::optional<std::uint64_t> thread_count;
   std::optional<std::uint64_t> receive_buffer_size;
+  std::optional<SocketAddress> peer_listen;
+  std::optional<std::string> cluster_map_file;
+  std::vector<std::string> etcd_endpoints;
 };
 
 void read_settings(config::Table root, Settings& settings);
