@@ -66,10 +66,11 @@ class Transfer::Sink final : public PacketSink {
   Buffer packet_;
 };
 
-Transfer::Transfer(const std::string& paths, std::uint64_t byte_count, std::uint64_t seed)
+Transfer::Transfer(const std::string& paths, std::uint64_t byte_count, std::uint64_t seed,
+                   EndpointConfig server_config)
     : random(seed),
       client({}, random),
-      server({}, random),
+      server(std::move(server_config), random),
       workload_(make_workload(paths, seed)),
       network_(workload_, *this),
       byte_count_(byte_count) {

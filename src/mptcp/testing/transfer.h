@@ -16,7 +16,8 @@ class Transfer final : emulator::PacketReceiver {
   using Filter = std::function<bool(std::size_t path_index, wire::Segment& segment)>;
 
   // `paths` is the JSON array of a workload file.
-  Transfer(const std::string& paths, std::uint64_t byte_count, std::uint64_t seed = 1);
+  Transfer(const std::string& paths, std::uint64_t byte_count, std::uint64_t seed = 1,
+           EndpointConfig server_config = {});
 
   // Each starts the transfer if necessary, and stops early at `time_limit` since its start.
   bool run_until(const std::function<bool()>& predicate, Duration time_limit = 120s);
