@@ -54,6 +54,7 @@ bool StoredRecord::is_member(RecordSet set) const {
     case RecordSet::kAll:
       return record.state.generation > 0;
     case RecordSet::kUnprocessed:
+      if (record.state.generation > 0 && !record.state.is_live()) return !is_processed;
       return !is_processed && is_complete && (record.is_verified || record.is_fully_exported());
     case RecordSet::kPartial:
       return !is_processed && !is_complete && record.stored_size > 0;
@@ -77,7 +78,7 @@ void StoredRecord::merge_state(const UploadState& state) {
     clear_copy();
     record.has_hash_mismatch = false;
   }
-  if (merged.generation != record.state.generation ||
+  if (merged.generation != record.state.generation || merged.is_live() != record.state.is_live() ||
       merged.completion_sequence != record.state.completion_sequence) {
     is_processed = false;
   }

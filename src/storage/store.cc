@@ -78,6 +78,18 @@ class DiskStore final : public StoreCatalog {
     });
   }
 
+  void find_unprocessed_record(UploadIdentity identity,
+                               Callback<std::optional<UploadRecord>> callback) override {
+    records_.find_record(identity, [callback = std::move(callback)](Expected<StoredRecord> stored) {
+      callback(stored.map([](StoredRecord& found) -> std::optional<UploadRecord> {
+        if (!found.is_member(RecordSet::kUnprocessed) && !found.is_member(RecordSet::kPartial)) {
+          return std::nullopt;
+        }
+        return std::move(found.record);
+      }));
+    });
+  }
+
   void scan_records(ScanQuery query, Callback<ScanPage> callback) override {
     records_.scan_records(query, std::move(callback));
   }
@@ -126,7 +138,8 @@ class DiskStore final : public StoreCatalog {
         record.identity, false,
         [record](const ActiveUpload&, StoredRecord& stored) {
           const UploadRecord& current = stored.record;
-          if (current.state.is_live() && current.state.generation == record.state.generation &&
+          if (current.state.is_live() == record.state.is_live() &&
+              current.state.generation == record.state.generation &&
               current.state.completion_sequence == record.state.completion_sequence &&
               current.stored_size <= record.stored_size) {
             stored.is_processed = true;

@@ -15,7 +15,7 @@ namespace haul::storage {
 // A subset of the records that is indexed by itself, so a scan costs only what it holds.
 enum class RecordSet : std::uint8_t {
   kAll,          // Tombstones included.
-  kUnprocessed,  // Verified and complete, until mark_processed().
+  kUnprocessed,  // Verified and complete, or ended, until mark_processed().
   kPartial,      // Incomplete with stored bytes, until mark_processed().
   kDamaged,
 };
@@ -69,6 +69,9 @@ class Store : public Task, public Catalog {
 
   // An unknown upload has generation 0.
   virtual void find_record(UploadIdentity identity, Callback<UploadRecord> callback) = 0;
+  // Empty unless the record is in kUnprocessed or kPartial.
+  virtual void find_unprocessed_record(UploadIdentity identity,
+                                       Callback<std::optional<UploadRecord>> callback) = 0;
   virtual void scan_records(ScanQuery query, Callback<ScanPage> callback) = 0;
   // Returns between 1 and kMaxReadSize checksummed bytes at `offset` of the live generation, from
   // this disk or else the export target. kNotFound if neither has them. A checksum failure is

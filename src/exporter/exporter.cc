@@ -1,0 +1,82 @@
+#include "exporter/export_queue.h"
+#include "exporter/index_rebuild.h"
+
+namespace haul::exporter {
+namespace {
+
+class StoreExporter final : public Exporter {
+ public:
+  explicit StoreExporter(Context context) : context_(std::move(context)) {
+    context_.store.add_observer(
+        [this](const storage::UploadRecord& record) { queue_.handle_record_change(record); });
+    if (!context_.destinations.target) return;
+    context_.store.set_export_reader(std::bind_front(&StoreExporter::read_export, this));
+  }
+
+  ~StoreExporter() override {
+    if (context_.destinations.cancel_flag) *context_.destinations.cancel_flag = true;
+  }
+
+  void process(TimePoint now) override {
+    context_.jobs.run_callbacks(now);
+    rebuild_.process(now);
+    if (!context_.statistics.is_rebuilding) queue_.process(now);
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    if (context_.jobs.has_callbacks()) return TimePoint{};
+    return context_.statistics.is_rebuilding ? rebuild_.get_next_deadline()
+                                             : queue_.get_next_deadline();
+  }
+
+  [[nodiscard]] ExportStatistics get_statistics() const override { return context_.statistics; }
+
+ private:
+  void read_export(const storage::ExportRecord& record, std::uint64_t offset, std::size_t length,
+                   storage::Callback<SharedBytes> callback) {
+    context_.jobs.submit(
+        [target = context_.destinations.target, record, offset, length]() -> Expected<SharedBytes> {
+          Expected<Buffer> bytes = target->read_range(record.key, offset, length);
+          if (bytes && bytes->size() == length) return SharedBytes::take(std::move(*bytes));
+          // The upload exists, so a missing object must not read as "not found".
+          const bool is_temporary = !bytes && bytes.error().kind == ErrorKind::kTemporary;
+          return make_error(is_temporary ? ErrorKind::kTemporary : ErrorKind::kPermanent,
+                            "cannot read exported object {} at offset {}: {}", record.key, offset,
+                            bytes ? "it is too short" : bytes.error().message);
+        },
+        std::move(callback));
+  }
+
+  Context context_;
+  ExportQueue queue_{context_};
+  IndexRebuild rebuild_{context_};
+};
+
+}  // namespace
+
+Expected<Destinations> open_destinations(const ExportConfig& config,
+                                         const std::filesystem::path& data_directory) {
+  Destinations destinations{.cancel_flag = std::make_shared<std::atomic<bool>>(false)};
+  if (config.directory && config.s3) {
+    return make_error(ErrorKind::kUsage, "export has both a directory and an S3 target");
+  }
+  if (config.directory) {
+    auto target = open_directory_target(*config.directory, data_directory);
+    HAUL_TRY(target);
+    destinations.target = std::move(*target);
+  }
+  if (config.s3) destinations.target = make_s3_target(*config.s3, destinations.cancel_flag);
+  if (config.webhook) {
+    destinations.send_event = make_webhook_sender(*config.webhook, destinations.cancel_flag);
+  }
+  return destinations;
+}
+
+std::unique_ptr<Exporter> Exporter::create(const ExportConfig& config, storage::Store& store,
+                                           Executor& executor, Destinations destinations,
+                                           ReplicaHooks hooks, TimePoint now) {
+  return std::make_unique<StoreExporter>(
+      Context{config, store, {executor, now}, std::move(destinations), std::move(hooks)});
+}
+
+}  // namespace haul::exporter

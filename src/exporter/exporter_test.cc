@@ -1,0 +1,272 @@
+// The exporter on a simulated store, with a target in memory.
+#include "exporter/exporter.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "exporter/keys.h"
+#include "storage/testing/store_harness.h"
+
+namespace haul::exporter {
+namespace {
+
+using namespace storage::testing;
+using ::testing::HasSubstr;
+
+struct MemoryTarget final : Target {
+  struct Writer final : ObjectWriter {
+    Writer(MemoryTarget& owner, std::string object_key)
+        : target(owner), key(std::move(object_key)) {}
+    Expected<> write_part(Bytes data) override {
+      Encoder(content).write_raw(data);
+      return target.check_availability();
+    }
+    Expected<> finish() override {
+      if (target.corrupts_objects && !content.empty()) content[0] ^= 1;
+      target.objects[key] = content;
+      return {};
+    }
+    void abort() override { ++target.abort_count; }
+
+    MemoryTarget& target;
+    std::string key;
+    Buffer content;
+  };
+
+  [[nodiscard]] Expected<> check_availability() const {
+    if (is_down) return make_error(ErrorKind::kTemporary, "the target is down");
+    return {};
+  }
+  Expected<std::unique_ptr<ObjectWriter>> start_object(const std::string& key,
+                                                       std::uint64_t /*size*/) override {
+    return std::make_unique<Writer>(*this, key);
+  }
+  Expected<> read_object(const std::string& key, std::uint64_t offset, std::uint64_t length,
+                         const std::function<void(Bytes)>& consumer) override {
+    HAUL_TRY(check_availability());
+    if (!objects.contains(key)) return make_error(ErrorKind::kNotFound, "no object {}", key);
+    consumer(to_bytes(to_string_view(objects[key]).substr(offset, length)));
+    return {};
+  }
+  // One key per page.
+  Expected<KeyPage> list_keys(const std::string& directory_key,
+                              const std::string& continuation) override {
+    HAUL_TRY(check_availability());
+    const auto next = objects.upper_bound(std::max(directory_key, continuation));
+    if (next == objects.end() || !next->first.starts_with(directory_key)) return KeyPage();
+    return KeyPage{{next->first}, next->first};
+  }
+  bool is_external() override { return is_on_other_device; }
+
+  std::map<std::string, Buffer> objects;
+  bool is_down = false;
+  bool corrupts_objects = false;
+  bool is_on_other_device = true;
+  int abort_count = 0;
+};
+
+class ExporterTest : public ::testing::Test, public StoreHarness {
+ protected:
+  ExporterTest() { spdlog::set_level(spdlog::level::off); }
+
+  void start_exporter() {
+    const auto send_event = [this](const CompletionEvent& event) -> Expected<> {
+      events_.push_back(event);
+      if (is_webhook_down_) return make_error(ErrorKind::kTemporary, "the webhook is down");
+      return {};
+    };
+    exporter_ = Exporter::create(config_, get_store(), get_disk(), {target_, send_event}, hooks_,
+                                 get_time());
+    set_extra_tasks({exporter_.get()});
+  }
+  void restart_exporter() {
+    restart_after_power_loss();
+    start_exporter();
+  }
+  bool is_exported(const TestFile& file) {
+    const auto object = target_->objects.find(make_object_key(file.identity));
+    return object != target_->objects.end() && is_content(object->second, file);
+  }
+  bool is_evicted(const TestFile& file) { return find_record(file.identity).stored_size == 0; }
+  std::size_t count_event_ids() {
+    std::set<std::string> ids;
+    for (const CompletionEvent& event : events_) ids.insert(event.id);
+    return ids.size();
+  }
+
+  ExportConfig config_{.part_bytes = 300'000};
+  ReplicaHooks hooks_;
+  std::shared_ptr<MemoryTarget> target_ = std::make_shared<MemoryTarget>();
+  std::vector<CompletionEvent> events_;
+  bool is_webhook_down_ = false;
+  std::unique_ptr<Exporter> exporter_;
+  TestFile file_ = make_test_file("clips/front.mp4", 1'000'001);
+};
+
+TEST_F(ExporterTest, ExportsEvictsAndStillServesEverySize) {
+  start_exporter();
+  for (const std::size_t size : {0, 1, 300'000, 600'000, 5'000'001}) {
+    const TestFile file = make_test_file("file", size);
+    upload_file(file);
+    run_for(1s);
+    EXPECT_TRUE(is_exported(file) && is_evicted(file)) << size;
+    EXPECT_TRUE(is_content(read_file(file), file)) << size;
+  }
+  EXPECT_EQ(events_.size(), 5U);
+  EXPECT_EQ(exporter_->get_statistics().exported_object_count, 5U);
+  EXPECT_LT(get_disk().get_used_bytes(), 500'000U);
+  EXPECT_TRUE(scan_records({.set = storage::RecordSet::kUnprocessed}).empty());
+}
+
+TEST_F(ExporterTest, ExportsWhatWasSavedBeforeItWasConfigured) {
+  for (int index = 0; index < 1200; ++index) upload_file(make_test_file(std::to_string(index), 1));
+  restart_exporter();
+  run_for(10s);
+  EXPECT_EQ(exporter_->get_statistics().evicted_upload_count, 1200U);
+}
+
+TEST_F(ExporterTest, KeepsTheCopyUntilTheTargetReturnsTheRightBytes) {
+  start_exporter();
+  target_->is_down = true;
+  upload_file(file_);
+  run_for(10min);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("the target is down"));
+  EXPECT_THAT(target_->abort_count, ::testing::AllOf(::testing::Gt(10), ::testing::Lt(40)));
+  target_->is_down = false;
+  target_->corrupts_objects = true;
+  run_for(10min);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("SHA-256"));
+  EXPECT_FALSE(is_evicted(file_));
+  EXPECT_TRUE(events_.empty());
+  target_->corrupts_objects = false;
+  run_for(1min);
+  EXPECT_TRUE(is_exported(file_) && is_evicted(file_));
+}
+
+TEST_F(ExporterTest, DoesNotEvictToTheSameDevice) {
+  target_->is_on_other_device = false;
+  start_exporter();
+  upload_file(file_);
+  run_for(1min);
+  EXPECT_TRUE(is_exported(file_));
+  EXPECT_FALSE(is_evicted(file_));
+}
+
+TEST_F(ExporterTest, EvictsOnlyAfterTwoReplicasHaveTheExportRecord) {
+  bool has_quorum = false;
+  hooks_.replicate_state = [&](const auto&, const auto&, const storage::Callback<>& done) {
+    done(has_quorum ? Expected<>() : make_error(ErrorKind::kTemporary, "no quorum"));
+  };
+  hooks_.get_export_delay = [](const auto&) { return 2min; };
+  start_exporter();
+  upload_file(file_);
+  run_for(100s);
+  EXPECT_FALSE(is_exported(file_));
+  run_for(100s);
+  EXPECT_TRUE(is_exported(file_));
+  restart_exporter();
+  run_for(100s);
+  EXPECT_FALSE(is_evicted(file_));
+  has_quorum = true;
+  run_for(1min);
+  EXPECT_TRUE(is_evicted(file_));
+}
+
+TEST_F(ExporterTest, RepeatsAnEventWithOneIdUntilItIsAccepted) {
+  is_webhook_down_ = true;
+  start_exporter();
+  upload_file(file_);
+  run_for(10s);
+  EXPECT_TRUE(is_evicted(file_));
+  restart_exporter();
+  is_webhook_down_ = false;
+  run_for(1min);
+  const std::size_t attempt_count = events_.size();
+  restart_exporter();
+  run_for(1min);
+  EXPECT_GT(attempt_count, 2U);
+  EXPECT_EQ(events_.size(), attempt_count);
+  EXPECT_EQ(count_event_ids(), 1U);
+  EXPECT_THAT(events_.back().json, HasSubstr(make_object_key(file_.identity)));
+
+  ASSERT_TRUE(upload_file(file_).is_completed);
+  run_for(1s);
+  EXPECT_EQ(count_event_ids(), 2U);
+  EXPECT_EQ(exporter_->get_statistics().exported_object_count, 0U);
+}
+
+TEST_F(ExporterTest, SendsEventsOnceWithoutATarget) {
+  target_.reset();
+  start_exporter();
+  upload_file(file_);
+  run_for(1min);
+  restart_exporter();
+  run_for(1min);
+  EXPECT_EQ(events_.size(), 1U);
+  EXPECT_FALSE(is_evicted(file_));
+}
+
+TEST_F(ExporterTest, ExportsAPrefixAfterSevenIdleDays) {
+  get_store().reload_config({.scrub_bytes_per_second = 0});
+  start_exporter();
+  upload_prefix(file_, 400'000);
+  run_for(3 * 24h);
+  upload_prefix(file_, 500'000);
+  run_for(7 * 24h - 1min);
+  EXPECT_TRUE(target_->objects.empty());
+  run_for(2min);
+  EXPECT_TRUE(is_evicted(file_));
+  EXPECT_TRUE(is_prefix(read_file(file_), file_, 500'000));
+  EXPECT_TRUE(events_.empty());
+  ASSERT_TRUE(upload_file(file_).is_completed);
+  run_for(1s);
+  EXPECT_TRUE(is_exported(file_));
+}
+
+TEST_F(ExporterTest, LosesNothingToAPowerLossAtAnyStep) {
+  start_exporter();
+  for (int step_count = 0; step_count < 80; ++step_count) {
+    const TestFile file = make_test_file("file", 1000, step_count);
+    upload_file(file);
+    for (int step = 0; step < step_count; ++step) run_step(get_time() + 10ms);
+    restart_exporter();
+    ASSERT_TRUE(is_content(read_file(file), file)) << step_count;
+    run_for(2s);
+    ASSERT_TRUE(is_exported(file) && is_evicted(file)) << step_count;
+  }
+  EXPECT_EQ(count_event_ids(), 80U);
+}
+
+TEST_F(ExporterTest, RebuildsVersionsAndRemovalsFromTheTarget) {
+  start_exporter();
+  const TestFile second = make_test_file(file_.identity.name, 100, 2);
+  const TestFile removed = make_test_file("removed", 100);
+  for (const TestFile& file : {file_, second, file_, removed}) {
+    upload_file(file);
+    run_for(1s);
+  }
+  ASSERT_TRUE(remove_file(removed));
+  run_for(1s);
+  target_->objects[make_manifest_key({})] = {1, 2, 3};
+  events_.clear();
+
+  close_store();
+  get_disk().wipe();
+  config_.rebuild_index = true;
+  target_->is_down = true;
+  restart_exporter();
+  run_for(10s);
+  EXPECT_TRUE(exporter_->get_statistics().is_rebuilding);
+  target_->is_down = false;
+  run_for(1min);
+  EXPECT_FALSE(exporter_->get_statistics().is_rebuilding);
+  EXPECT_TRUE(is_content(read_version({"truck", file_.identity.name}), file_));
+  EXPECT_TRUE(is_content(read_file(second), second));
+  EXPECT_EQ(read_file(removed).error().kind, ErrorKind::kNotFound);
+  EXPECT_TRUE(events_.empty());
+}
+
+}  // namespace
+}  // namespace haul::exporter

@@ -1,0 +1,12 @@
+// Copies a stored prefix to the export target, one part at a time, and reads it back.
+#pragma once
+
+#include "exporter/context.h"
+
+namespace haul::exporter {
+
+// Succeeds once the target has an object with the first `destination.size` bytes of `record`.
+void copy_to_target(Context& context, const storage::UploadRecord& record,
+                    const storage::ExportRecord& destination, storage::Callback<> callback);
+
+}  // namespace haul::exporter
