@@ -46,6 +46,12 @@ void add_commands(Command& root) {
                      "The limit of each connection's receive buffer (default: 32MiB)");
   command.add_option("--metrics-listen", &source.metrics_listen,
                      "An address for /metrics, /healthz and /readyz over plain HTTP");
+  command.add_option("--peer-listen", &source.peer_listen,
+                     "In a cluster, the address for other servers (default: from --cluster-map)");
+  command.add_option("--cluster-map", &source.cluster_map_file, "Join the cluster of a fixed map")
+      .set_value_name("FILE");
+  command.add_option("--etcd", &source.etcd_endpoints, "Join the cluster whose map is in etcd")
+      .set_value_name("URL[,...]");
   command
       .add_option(
           "--config", &source.config_file,

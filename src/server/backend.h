@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "cluster_runtime/service.h"
 #include "runtime/event_loop.h"
 #include "server/metrics.h"
 #include "server/settings.h"
@@ -15,11 +16,14 @@ class Backend {
  public:
   // Blocks while the store recovers.
   static Expected<std::unique_ptr<Backend>> open(runtime::EventLoop& loop, const Settings& settings,
+                                                 const tls::CredentialsPtr& credentials,
                                                  storage::IngestReplySink reply_sink);
 
   void handle_request(storage::IngestRequest request);
   [[nodiscard]] storage::Catalog& get_catalog() const;
-  void apply_settings(const Settings& settings);
+  void apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials);
+  // Thread-safe.
+  [[nodiscard]] upload::PreferredServers find_preferred_servers(const std::string& truck) const;
   // True once everything received is durable.
   [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
   // Adds metrics, and a cause if uploads or queries cannot be served.
@@ -32,6 +36,7 @@ class Backend {
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<storage::Store> store_;
   runtime::EventLoop::Registration store_task_;
+  std::unique_ptr<cluster_runtime::Service> cluster_;  // Null on a single server.
 };
 
 }  // namespace haul::server

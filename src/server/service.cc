@@ -55,9 +55,10 @@ class Service {
 
   Expected<> start() {
     const Settings& settings = configuration_.settings;
-    auto backend = Backend::open(loop_, settings, [this](storage::IngestReply reply) {
-      replies_.at(reply.writer_id >> kWriterShardShift)->send(std::move(reply));
-    });
+    auto backend = Backend::open(
+        loop_, settings, configuration_.credentials, [this](storage::IngestReply reply) {
+          replies_.at(reply.writer_id >> kWriterShardShift)->send(std::move(reply));
+        });
     HAUL_TRY(backend);
     backend_ = std::move(*backend);
     admin_.emplace(backend_->get_catalog(), trucks_,
@@ -105,13 +106,12 @@ class Service {
 
   void create_shards() {
     const Settings& settings = configuration_.settings;
-    const Shard::Environment environment{
-        .host = *host_,
-        .ingest_loop = loop_,
-        .handle_request = std::bind_front(&Backend::handle_request, backend_.get()),
-        .handshake_pool =
-            handshake_pool_.emplace(settings.startup.handshake_thread_count, "haul-tls"),
-        .trucks = trucks_};
+    const Shard::Environment environment{.host = *host_,
+                                         .ingest_loop = loop_,
+                                         .backend = *backend_,
+                                         .handshake_pool = handshake_pool_.emplace(
+                                             settings.startup.handshake_thread_count, "haul-tls"),
+                                         .trucks = trucks_};
     for (std::uint32_t index = 0; index < host_->get_shard_count(); ++index) {
       Shard& shard = *shards_.emplace_back(
           std::make_unique<Shard>(index, environment, settings, configuration_.credentials));
@@ -196,7 +196,7 @@ class Service {
     }
     configuration_ = std::move(configuration);
     config::apply_log_config(configuration_.settings.log);
-    backend_->apply_settings(configuration_.settings);
+    backend_->apply_settings(configuration_.settings, configuration_.credentials);
     http_.set_credentials(configuration_.credentials);
     visit_shards([copy = configuration_](
                      Shard& shard) { shard.apply_settings(copy.settings, copy.credentials); },

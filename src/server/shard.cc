@@ -32,11 +32,12 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
       tls_context_(std::make_shared<tls::Context>(
           std::move(credentials), tls::ContextOptions{.executor = make_handshake_executor(
                                                           environment.handshake_pool, loop_)})),
-      requests_(loop_, environment.ingest_loop, environment.handle_request),
+      requests_(loop_, environment.ingest_loop,
+                std::bind_front(&Backend::handle_request, &environment.backend)),
       server_(
           make_upload_config(index, settings.startup, tls_context_),
           [this](storage::IngestRequest request) { requests_.send(std::move(request)); },
-          make_hooks(environment.trucks)),
+          make_hooks(environment)),
       server_task_(loop_.add_task(server_)) {
   tls_context_->set_revoked_trucks(settings.revoked_trucks);
   environment.host.listen(index, [this](TimePoint now, mptcp::StreamPtr stream) {
@@ -44,12 +45,11 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
   });
 }
 
-upload::ServerHooks Shard::make_hooks(TruckRegistry& trucks) {
+upload::ServerHooks Shard::make_hooks(const Environment& environment) {
+  TruckRegistry& trucks = environment.trucks;
   return {
       .find_preferred_servers =
-          [this](const std::string& truck) {
-            return finder_ ? finder_(truck) : upload::PreferredServers{};
-          },
+          std::bind_front(&Backend::find_preferred_servers, &environment.backend),
       .handle_session_change = std::bind_front(&TruckRegistry::record_connection_change, &trucks),
       .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
       .handle_session_error = std::bind_front(&Shard::log_session_error, this)};

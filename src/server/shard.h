@@ -6,14 +6,13 @@
 #include "runtime/channel.h"
 #include "runtime/server_host.h"
 #include "runtime/worker_pool.h"
+#include "server/backend.h"
 #include "server/metrics.h"
 #include "server/settings.h"
 #include "server/truck_registry.h"
 #include "upload/server.h"
 
 namespace haul::server {
-
-using PreferredServerFinder = std::function<upload::PreferredServers(const std::string& truck)>;
 
 // Construct and destroy it while the host's threads are not running. In between, call it only on
 // the thread of get_loop().
@@ -23,7 +22,7 @@ class Shard {
   struct Environment {
     runtime::ServerHost& host;
     runtime::EventLoop& ingest_loop;
-    storage::IngestRequestSink handle_request;  // Called on the thread of `ingest_loop`.
+    Backend& backend;  // Runs on the thread of `ingest_loop`.
     runtime::WorkerPool& handshake_pool;
     TruckRegistry& trucks;
   };
@@ -35,14 +34,13 @@ class Shard {
   void handle_reply(storage::IngestReply reply) { server_.handle_reply(std::move(reply)); }
   // Also closes the sessions that the new settings or credentials revoke.
   void apply_settings(const Settings& settings, tls::CredentialsPtr credentials);
-  void set_preferred_server_finder(PreferredServerFinder finder) { finder_ = std::move(finder); }
   // Refuses new connections and closes the others. Their last requests reach the ingest loop before
   // anything that the caller then posts to it.
   void begin_stop();
   [[nodiscard]] ShardStatistics get_statistics() const;
 
  private:
-  upload::ServerHooks make_hooks(TruckRegistry& trucks);
+  upload::ServerHooks make_hooks(const Environment& environment);
   void log_session_error(const SocketAddress& address, const std::string& truck,
                          const Error& error);
 
@@ -50,7 +48,6 @@ class Shard {
   mptcp::Endpoint& endpoint_;
   std::shared_ptr<tls::Context> tls_context_;
   runtime::Channel<storage::IngestRequest> requests_;
-  PreferredServerFinder finder_;
   TimePoint log_window_end_;
   std::size_t log_window_error_count_ = 0;
   upload::Server server_;
