@@ -37,7 +37,15 @@ Expected<FileDescriptor> reserve_port(SocketAddress& address) {
   if (!address.ip.is_v4()) set_socket_option(*socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   // Ignores the TIME_WAIT sockets of an earlier kernel listener, but not a live listener.
   if (address.port != 0) set_socket_option(*socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  HAUL_TRY(attach_filter(*socket, SOL_SOCKET, SO_ATTACH_FILTER, build_drop_filter()));
+  // The minimum TTL (RFC 5082) makes the kernel discard every segment silently, except those of a
+  // neighbor that sends with the maximum TTL. The filter discards those too, but recent kernels
+  // allow a filter on a TCP socket only with CAP_NET_ADMIN.
+  constexpr int kMaxTtl = 255;
+  if (!set_socket_option(*socket, IPPROTO_IP, IP_MINTTL, kMaxTtl) ||
+      (!address.ip.is_v4() && !set_socket_option(*socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, kMaxTtl))) {
+    return make_system_error(ErrorKind::kPermanent, "cannot set the minimum TTL of a listener");
+  }
+  std::ignore = attach_filter(*socket, SOL_SOCKET, SO_ATTACH_FILTER, build_drop_filter());
   HAUL_TRY(bind_socket(*socket, address));
   if (::listen(socket->get(), 1) != 0) {
     return make_system_error(ErrorKind::kUsage, "cannot listen on {}", address.to_string());

@@ -9,7 +9,7 @@
 
 namespace haul::runtime {
 
-// A TCP listener with a filter that drops everything. It keeps other programs off the port, and the
+// A TCP listener that discards every segment. It keeps other programs off the port, and the
 // kernel from answering the port's segments with a RST. Replaces a port 0 in `address`.
 Expected<FileDescriptor> reserve_port(SocketAddress& address);
 
