@@ -1,0 +1,70 @@
+"""`haul load` against a real server."""
+
+import json
+
+import pytest
+
+
+def write_cluster_file(testbed, server):
+    path = testbed.make_path("cluster.json")
+    path.write_text(json.dumps({
+        "truck_credentials": str(testbed.get_credentials("truck")),
+        "operator_credentials": str(testbed.get_credentials("operator")),
+        "servers": [{"listen": server.address, "admin": server.admin_address}]}))
+    return path
+
+
+def run_load(testbed, *arguments, **options):
+    result = testbed.run_haul("load", "--json", "--threads", 2, *arguments, **options)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout.splitlines()[-1])
+
+
+def test_real_joins_attach_and_forged_joins_do_not(testbed):
+    cluster_path = write_cluster_file(testbed, testbed.start_server())
+    summary = run_load(testbed, "--cluster", cluster_path, "--connections", 200, "--duration", 2,
+                       "--join-rate", 100, "--forged-join-rate", 1000, "--file-rate", 20,
+                       "--size-scale", 0.01, "--ca-dir", testbed.authority_directory)
+    assert summary["live_connection_count"] == 200
+    assert summary["accepted_join_count"] >= 150
+    assert summary["refused_join_count"] == 0
+    assert summary["forged_join_count"] == 2000
+    assert summary["attached_forged_join_count"] == 0
+    assert summary["failed_file_count"] == 0
+    assert summary["verified_file_count"] >= summary["saved_file_count"] > 0
+
+
+def test_busy_trucks_resume_after_a_reset_and_keep_their_rate_limit(testbed):
+    cluster_path = write_cluster_file(testbed, testbed.start_server())
+    summary = run_load(testbed, "--cluster", cluster_path, "--connections", 10, "--duration", 4,
+                       "--busy-connections", 10, "--file-size", "200kB", "--truck-mbit", 2,
+                       "--rtt-ms", 20, "--reconnect-at", 1)
+    assert summary["reopened_connection_count"] >= 10
+    assert summary["resume_max_s"] is not None
+    assert 0 < summary["committed_gbit_per_s"] <= 10 * 0.002 * 1.2
+
+
+@pytest.mark.privileged
+def test_packet_network_sends_from_a_routed_prefix(testbed):
+    client, server_namespace = (testbed.create_namespace(role) for role in ("client", "server"))
+    client.connect_veth("eth0", "10.2.0.1/24", server_namespace, "eth0", "10.2.0.2/24")
+    server = testbed.start_server(network="packet", host="10.2.0.2", namespace=server_namespace,
+                                  thread_count=3)
+    summary = run_load(testbed, "--server", server.address, "--source-prefix", "10.64.0.0/16",
+                       "--credentials", testbed.get_credentials("truck"), "--connections", 50,
+                       "--duration", 2, "--join-rate", 20, "--forged-join-rate", 500,
+                       "--busy-connections", 2, "--file-size", "1MB", "--truck-mbit", 50,
+                       namespace=client)
+    assert summary["live_connection_count"] == 50
+    assert summary["accepted_join_count"] > 0
+    assert summary["refused_join_count"] == summary["attached_forged_join_count"] == 0
+    assert summary["saved_file_count"] > 0
+
+
+@pytest.mark.parametrize("content, message", [("{", "parse error"), ("{}", "truck_credentials")])
+def test_malformed_cluster_file_is_a_usage_error(testbed, content, message):
+    path = testbed.make_path("cluster.json")
+    path.write_text(content)
+    result = testbed.run_haul("load", "--cluster", path)
+    assert result.returncode == 2
+    assert str(path) in result.stderr and message in result.stderr

@@ -1,0 +1,94 @@
+"""`haul pipe` on loopback and through the emulator."""
+
+import re
+import subprocess
+
+import pytest
+
+from harness.files import compute_sha256, write_random_file
+from harness.ports import reserve_port
+from harness.streams import Transfer
+from harness.testbed import Testbed
+
+
+def get_security_arguments(testbed, role, is_plaintext=False):
+    return ["--plaintext"] if is_plaintext else ["--credentials", testbed.get_credentials(role)]
+
+
+def start_listener(testbed, network="udp", is_plaintext=False, arguments=(), **options):
+    """Returns the process and its address."""
+    listener = testbed.start_haul(
+        "pipe", "--network", network, "--listen", "127.0.0.1:0", *arguments,
+        *get_security_arguments(testbed, "server", is_plaintext), **options)
+    match = listener.wait_while_running(
+        lambda: re.search(r"listening on (\S+)\n", listener.read_stderr()), "the address")
+    return listener, match[1]
+
+
+def start_client(testbed, address, network="udp", is_plaintext=False, arguments=(), **options):
+    return testbed.start_haul("pipe", "--network", network, "--server", address, *arguments,
+                              *get_security_arguments(testbed, "truck", is_plaintext), **options)
+
+
+@pytest.mark.parametrize("is_plaintext", [False, True])
+@pytest.mark.parametrize("size", [0, 1, 20_000_000])
+def test_copies_a_file(testbed, network, is_plaintext, size):
+    path = testbed.make_path("input")
+    sha256 = write_random_file(path, size)
+    listener, address = start_listener(testbed, network, is_plaintext)
+    with path.open("rb") as file:
+        assert start_client(testbed, address, network, is_plaintext, stdin=file).wait() == 0
+    assert listener.wait() == 0
+    assert compute_sha256(listener.stdout_path) == sha256
+
+
+def test_listener_refuses_another_authority_and_keeps_waiting(testbed):
+    listener, address = start_listener(testbed)
+    with Testbed(testbed.make_path("other")) as other_testbed:
+        stranger = start_client(other_testbed, address)
+        assert stranger.wait() == 1
+        assert "certificate" in stranger.read_stderr()
+    transfer = Transfer(start_client(testbed, address, stdin=subprocess.PIPE), listener)
+    transfer.send_bytes(1000)
+    transfer.finish()
+
+
+def test_unreachable_listener_is_a_temporary_failure(testbed):
+    client = start_client(testbed, f"127.0.0.1:{reserve_port()}", arguments=["--timeout", 0.5])
+    assert client.wait() == 75
+    assert "no path reached the peer" in client.read_stderr()
+
+
+def test_client_fails_when_the_listener_dies(testbed):
+    listener, address = start_listener(testbed)
+    client = start_client(testbed, address, arguments=["--timeout", 5], stdin=subprocess.PIPE)
+    Transfer(client, listener).send_bytes(1000)
+    listener.kill()
+    client.popen.stdin.write(b"lost")
+    client.popen.stdin.flush()
+    assert client.wait() == 75
+    assert "no progress for 5 s" in client.read_stderr()
+
+
+def test_both_sides_fail_when_the_output_cannot_be_written(testbed):
+    with open("/dev/full", "wb") as full_device:
+        listener, address = start_listener(testbed, stdout=full_device)
+    path = testbed.make_path("input")
+    write_random_file(path, 1000)
+    with path.open("rb") as file:
+        client = start_client(testbed, address, stdin=file)
+    assert listener.wait() == 1
+    assert "No space left on device" in listener.read_stderr()
+    assert client.wait() == 75
+
+
+@pytest.mark.parametrize("arguments, message", [
+    (["--plaintext"], "--listen and --server"),
+    (["--server", "127.0.0.1:1"], "--credentials and --plaintext"),
+    (["--server", "127.0.0.1:1", "--plaintext", "--interface", "a=127.0.0.2"], "udp network"),
+    (["--listen", "192.0.2.1:1", "--plaintext", "--network", "udp"], "cannot bind 192.0.2.1:1"),
+])
+def test_usage_errors_name_the_cause(testbed, arguments, message):
+    result = testbed.run_haul("pipe", *arguments)
+    assert result.returncode == 2
+    assert message in result.stderr
