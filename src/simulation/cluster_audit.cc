@@ -4,12 +4,15 @@
 
 #include <algorithm>
 
+#include "simulation/synced_state.h"
+
 namespace haul::simulation {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kQueryTimeout = 30s;
-constexpr Duration kPollInterval = 1s;
+// A flipped bit in a file that nobody reads is found by the next pass of the scrub.
+constexpr Duration kRepairTimeout = 15min;
 
 class Auditor {
  public:
@@ -26,7 +29,7 @@ class Auditor {
       if (cluster_.get_server(index).is_running() && !read_everything(index)) return;
     }
     std::string deficit;
-    if (!wait_until(kRecoveryTimeout, [&] { return (deficit = find_missing_copy()).empty(); })) {
+    if (!wait_until(kRepairTimeout, [&] { return (deficit = find_missing_copy()).empty(); })) {
       report_timeout(deficit);
     }
   }
@@ -36,8 +39,9 @@ class Auditor {
 
   bool wait_until(Duration timeout, const std::function<bool()>& is_done) {
     const TimePoint deadline = world_.get_time() + timeout;
-    while (!is_done()) {
-      if (world_.get_time() >= deadline || !cluster_.run_for(kPollInterval)) return false;
+    for (Duration interval = 250ms; !is_done(); interval += interval / 2) {
+      const Duration remaining = deadline - world_.get_time();
+      if (remaining <= 0s || !cluster_.run_for(std::min(interval, remaining))) return false;
     }
     return true;
   }
@@ -84,14 +88,19 @@ class Auditor {
   }
 
   std::string find_missing_copy() {
+    std::deque<SyncedState> disks;
+    while (disks.size() < cluster_.get_server_count()) {
+      disks.emplace_back(cluster_.get_server(disks.size()).get_disk());
+    }
     for (const history::ListEntry& entry : world_.get_history().lists.back().entries) {
       if (entry.committed_offset == 0 || replicated_versions_.contains(entry.version)) continue;
       const SeededFile* file =
           world_.get_files().find_file({entry.version.truck, entry.version.name, entry.size,
                                         parse_sha256(entry.version.sha256).value()});
       if (!file) continue;  // The history checker reports it.
-      const std::size_t count =
-          cluster_.count_synced_copies(*file, entry.committed_offset, entry.is_complete);
+      const std::size_t count = std::ranges::count_if(disks, [&](SyncedState& disk) {
+        return disk.find_prefix(*file).covers({entry.committed_offset, entry.is_complete});
+      });
       if (count < cluster::kReplicaCount) {
         return fmt::format("truck={} name={} sha256={} offset={} has only {} copies",
                            entry.version.truck, entry.version.name, entry.version.sha256,

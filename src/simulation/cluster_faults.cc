@@ -247,8 +247,7 @@ void ClusterFaults::cut_map_service(std::size_t index) {
 }
 
 void ClusterFaults::change_membership(std::size_t index) {
-  if (cluster_.get_map_service().is_in_handoff()) return;
-  if (started_server_count_ < cluster_.get_server_count() && random_.draw_bool(0.5)) {
+  if (started_server_count_ < cluster_.get_server_count() && random_.draw_bool(0.5) && !cluster_.get_map_service().is_in_handoff()) {
     HAUL_CHECK(cluster_.add_server(started_server_count_));
     log_event(get_server_name(started_server_count_++) + " joins");
   } else if (cluster_.get_map_service().drain_server(get_server_name(index), false)) {
@@ -258,8 +257,7 @@ void ClusterFaults::change_membership(std::size_t index) {
 
 void ClusterFaults::destroy_server(std::size_t index) {
   index = cluster_.get_damaged_server().value_or(index);
-  if (cluster_.get_map_service().is_in_handoff() ||
-      !cluster_.get_map_service().drain_server(get_server_name(index), random_.draw_bool(0.5))) {
+  if (!cluster_.get_map_service().drain_server(get_server_name(index), random_.draw_bool(0.5))) {
     return;
   }
   cluster_.crash_server(index, CrashKind::kWipe);

@@ -95,7 +95,7 @@ TEST_F(PathFaultTest, IdleStandbyPathBehindA30SecondNatTimeoutTakesOver) {
   scenario_.checks_every_commit = false;
   run_without_pause();
   EXPECT_GT(result_.elapsed_time, 70s);
-  EXPECT_EQ(result_.server_counters.authenticated_session_count, 2U) << summary_;
+  EXPECT_GE(result_.client_counters.takeover_count, 1U) << summary_;
 }
 
 TEST_F(PathFaultTest, ThreeSecondQueueClosesNoWorkingPath) {

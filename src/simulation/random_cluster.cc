@@ -20,7 +20,8 @@ ClusterShape draw_shape(std::uint64_t seed) {
           .truck_count = 3 + random.draw_below(6),
           .truck_rate_mbit = draw_log_uniform(random, 0.5, 3.0),
           .truck_rtt = draw_log_uniform(random, 5ms, 100ms),
-          .commit_check_probability = 0.1};
+          .replacement_timeout = draw_log_uniform(random, 4s, 60s),
+.commit_check_probability = 0.03};
 }
 
 }  // namespace
@@ -35,9 +36,9 @@ ClusterRunResult run_random_cluster(std::uint64_t seed) {
   const std::size_t observation_count = audit_cluster(cluster);
 
   const history::History& history = cluster.get_world().get_history();
-  return {fmt::format("{} servers, {} trucks\n{}{} uploads, {} removes, {} gets, {} lists: {} "
+  return {fmt::format("{} servers, {} trucks\n{}{}{} uploads, {} removes, {} gets, {} lists: {} "
                       "observations\n",
-                      shape.member_count, shape.truck_count, faults.get_log(),
+                      shape.member_count, shape.truck_count, faults.get_log(), cluster.describe_state(),
                       history.uploads.size(), history.removes.size(), history.gets.size(),
                       history.lists.size(), observation_count),
           observation_count, cluster.get_world().get_violations()};

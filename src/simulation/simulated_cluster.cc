@@ -74,7 +74,7 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
       random_(world_.draw_seed()),
       commit_check_probability_(shape.commit_check_probability),
       peer_network_(world_, std::bind_front(&SimulatedCluster::deliver_peer_message, this)),
-      map_service_(make_map(shape)),
+      map_service_(make_map(shape), shape.replacement_timeout),
       operator_(world_) {
   for (std::size_t index = 0; index < shape.member_count + shape.spare_count; ++index) {
     server_indexes_[cluster::compute_server_id(get_server_name(index))] = index;
@@ -225,14 +225,31 @@ bool SimulatedCluster::is_healthy() const {
          });
 }
 
-std::size_t SimulatedCluster::count_synced_copies(const SeededFile& file, std::uint64_t size,
-                                                  bool is_complete) {
-  std::size_t count = 0;
-  for (const Host& host : hosts_) {
-    const auto synced = find_synced_prefix(host.server.get_disk(), file, 0);
-    if (synced && synced->size >= size && (synced->is_complete || !is_complete)) ++count;
+std::string SimulatedCluster::describe_state() const {
+  const cluster::ClusterMap& map = map_service_.get_map();
+  std::string text = fmt::format("map version {}, epoch {}\n", map.version, map.epoch);
+  for (const cluster::ServerEntry& server : map.servers) {
+    text += fmt::format("  {}: {}", server.name, to_string(server.state));
+    if (const auto* node = get_node(server_indexes_.at(cluster::compute_server_id(server.name)))) {
+      const cluster::NodeStatus status = node->get_status();
+      text += fmt::format(
+          ", map_version={} finished_epoch={} stale_partitions={} pending_repairs={} is_auditing={} {}",
+          status.map_version, node->get_finished_epoch(), status.stale_partition_count,
+          status.pending_repair_count, status.is_auditing, node->get_statistics().disk_failure);
+    }
+    text += "\n";
   }
-  return count;
+  for (std::size_t index = 0; index < trucks_.size(); ++index) {
+    const upload::Client* client = trucks_[index].get_client();
+    if (!client || trucks_[index].get_queued_file_count() == 0) continue;
+    const upload::ClientStatus status = client->get_status();
+    const auto replicas = find_replicas(index);
+    text += fmt::format("  truck-{}: replicas {} {} {}, server {}, sent {} and committed {} of {} bytes\n",
+                        index, replicas[0], replicas[1], replicas[2],
+                        status.server ? status.server->to_string() : "none", status.sent_bytes,
+                        status.committed_bytes, status.queued_bytes);
+  }
+  return text;
 }
 
 void SimulatedCluster::deliver_peer_message(std::size_t from, std::size_t to,
@@ -246,7 +263,7 @@ void SimulatedCluster::deliver_peer_message(std::size_t from, std::size_t to,
 void SimulatedCluster::synchronize_map(std::size_t index) {
   if (!hosts_[index].reaches_map_service || get_server(index).is_paused()) return;
   get_server(index).post_action([this, index](IngestBackend& backend) {
-    const auto result = map_service_.synchronize(get_server_name(index), to_node(backend));
+    const auto result = map_service_.synchronize(world_.get_time(), get_server_name(index), to_node(backend));
     if (!result) world_.report_violation("a server refused the map: " + result.error().message);
   });
 }
@@ -267,12 +284,18 @@ void SimulatedCluster::check_commit(const SeededFile& file, std::uint64_t offset
                          &history::Remove::version) > 0) {
     return;
   }
-  const std::size_t copy_count = count_synced_copies(file, offset, is_complete);
-  if (copy_count >= (damaged_server_ ? 1 : 2)) return;
-  world_.report_violation(
-      fmt::format("P7: offset={} is_complete={} of truck={} name={} was reported with {} synced copies",
-                  offset, is_complete, file.get_identity().truck, file.get_identity().name,
-                  copy_count));
+  const std::size_t required_count = damaged_server_ ? 1 : 2;
+  std::size_t copy_count = 0;
+  std::string copies;
+  for (std::size_t index = 0; index < hosts_.size() && copy_count < required_count; ++index) {
+    const SyncedPrefix prefix = SyncedState(hosts_[index].server.get_disk()).find_prefix(file);
+    if (prefix.covers({offset, is_complete})) ++copy_count;
+    copies += fmt::format(" {}{}", prefix.size, prefix.is_complete ? " (complete)" : "");
+  }
+  if (copy_count >= required_count) return;
+  world_.report_violation(fmt::format(
+      "P7: offset={} is_complete={} of truck={} name={} was reported, but the disks have synced{}",
+      offset, is_complete, file.get_identity().truck, file.get_identity().name, copies));
 }
 
 }  // namespace haul::simulation

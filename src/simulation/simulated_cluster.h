@@ -21,6 +21,7 @@ struct ClusterShape {
   std::size_t truck_count = 1;
   double truck_rate_mbit = 2;
   Duration truck_rtt = 20ms;
+  Duration replacement_timeout = 10min;
   // The share of commits after which the disks are searched for two synced copies.
   double commit_check_probability = 1;
 };
@@ -74,8 +75,8 @@ class SimulatedCluster {
   // What an operator checks before the next repair: no handoff runs, and every member is running,
   // has caught up and has nothing to repair.
   [[nodiscard]] bool is_healthy() const;
-  // The disks that have synced the first `size` bytes of `file`, or its completion.
-  std::size_t count_synced_copies(const SeededFile& file, std::uint64_t size, bool is_complete);
+  // The map, each server and each busy truck, for the diagnosis of a failure.
+  [[nodiscard]] std::string describe_state() const;
 
  private:
   struct Host {

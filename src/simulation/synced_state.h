@@ -1,19 +1,40 @@
-// Finds what a server would still have after a power loss that keeps no unsynced write.
+// What a server would still have after a power loss that keeps no unsynced write.
 #pragma once
 
+#include <memory>
+
+#include "base/random.h"
 #include "simulation/seeded_file.h"
 #include "storage/simulated_disk.h"
+#include "storage/store.h"
 
 namespace haul::simulation {
 
 struct SyncedPrefix {
   std::uint64_t size = 0;  // Of the leading bytes that can be read and are right.
   bool is_complete = false;
+
+  [[nodiscard]] bool covers(const SyncedPrefix& other) const {
+    return size >= other.size && (is_complete || !other.is_complete);
+  }
 };
 
-// Recovers a second store from a snapshot of `disk`, and reads `file` back from `first_offset` on.
-// Earlier bytes are taken as right. Fails if the store cannot be opened.
-Expected<SyncedPrefix> find_synced_prefix(const storage::SimulatedDisk& disk,
-                                          const SeededFile& file, std::uint64_t first_offset);
+// A second store, recovered from a snapshot of the disk. If recovery fails, it holds nothing.
+class SyncedState {
+ public:
+  explicit SyncedState(const storage::SimulatedDisk& disk);
+
+  // Reads `file` back from `first_offset` on. Earlier bytes are taken as right.
+  SyncedPrefix find_prefix(const SeededFile& file, std::uint64_t first_offset = 0);
+
+ private:
+  template <typename Value, typename Start>
+  Expected<Value> await_result(Start start);
+
+  TimePoint now_{};
+  SeededRandom random_{0};
+  storage::SimulatedDisk disk_{0};
+  std::unique_ptr<storage::Store> store_;
+};
 
 }  // namespace haul::simulation

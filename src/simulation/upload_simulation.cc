@@ -128,17 +128,13 @@ void UploadSimulation::check_commit(const SeededFile& file, std::uint64_t offset
                                     bool is_complete) {
   if (offset == 0 && !is_complete) return;
   std::uint64_t& verified_offset = verified_offsets_[&file];
-  const auto synced = find_synced_prefix(server_.get_disk(), file, verified_offset);
-  if (!synced) {
-    world_.report_violation("P4: the synced state cannot be recovered: " + synced.error().message);
-  } else if (synced->size < offset || (is_complete && !synced->is_complete)) {
-    world_.report_violation(fmt::format(
-        "P4: the server reported offset={} is_complete={} of {}, but has synced offset={} "
-        "is_complete={}",
-        offset, is_complete, file.get_identity().name, synced->size, synced->is_complete));
-  } else {
-    verified_offset = synced->size;
-  }
+  const SyncedPrefix synced = SyncedState(server_.get_disk()).find_prefix(file, verified_offset);
+  verified_offset = synced.size;
+  if (synced.covers({offset, is_complete})) return;
+  world_.report_violation(fmt::format(
+      "P4: the server reported offset={} is_complete={} of {}, but has synced offset={} "
+      "is_complete={}",
+      offset, is_complete, file.get_identity().name, synced.size, synced.is_complete));
 }
 
 void UploadSimulation::set_fault_active(const Fault& fault, bool is_active) {
