@@ -61,6 +61,7 @@ Expected<> stress_cluster(const simulation::SeedRange& range) {
   }
   const simulation::ClusterRunResult result = simulation::run_random_cluster(range.first_seed);
   fmt::print("{}", result.log);
+  std::fflush(stdout);
   return check_violations(result.violations);
 }
 

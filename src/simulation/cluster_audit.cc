@@ -78,8 +78,8 @@ class Auditor {
       const storage::UploadIdentity& identity = file->get_identity();
       storage::VersionQuery query{identity.truck, identity.name};
       if (turn == 0) query = {identity.truck, identity.name, identity.sha256, true};
-      if (!require_answer(fmt::format("get of truck={} name={} on {}", identity.truck, identity.name,
-                                      server_name),
+      if (!require_answer(fmt::format("get of truck={} name={} on {}", identity.truck,
+                                      identity.name, server_name),
                           [&](auto done) { reader.get_file(server, query, done); })) {
         return false;
       }
@@ -98,13 +98,16 @@ class Auditor {
           world_.get_files().find_file({entry.version.truck, entry.version.name, entry.size,
                                         parse_sha256(entry.version.sha256).value()});
       if (!file) continue;  // The history checker reports it.
-      const std::size_t count = std::ranges::count_if(disks, [&](SyncedState& disk) {
-        return disk.find_prefix(*file).covers({entry.committed_offset, entry.is_complete});
-      });
+      std::size_t count = 0;
+      std::string copies;
+      for (SyncedState& disk : disks) {
+        const SyncedPrefix prefix = disk.find_prefix(*file);
+        if (prefix.covers({entry.committed_offset, entry.is_complete})) ++count;
+        copies += " " + prefix.to_string();
+      }
       if (count < cluster::kReplicaCount) {
-        return fmt::format("truck={} name={} sha256={} offset={} has only {} copies",
-                           entry.version.truck, entry.version.name, entry.version.sha256,
-                           entry.committed_offset, count);
+        return fmt::format("truck={} name={} offset={} lacks a copy: the disks have synced{}",
+                           entry.version.truck, entry.version.name, entry.committed_offset, copies);
       }
       replicated_versions_.insert(entry.version);
     }

@@ -56,7 +56,8 @@ emulator::Workload make_workload(const ClusterShape& shape) {
 
 cluster::ServerEntry make_server_entry(std::size_t index) {
   const SocketAddress address = get_listen_address(index);
-  return {.name = get_server_name(index), .listen_address = address, .peer_address = {address.ip, 1}};
+  return {
+      .name = get_server_name(index), .listen_address = address, .peer_address = {address.ip, 1}};
 }
 
 cluster::ClusterMap make_map(const ClusterShape& shape) {
@@ -118,7 +119,8 @@ void SimulatedCluster::add_truck(const ClusterShape& shape) {
   for (std::size_t offset = 0; offset < shape.member_count; ++offset) {
     config.client.servers.push_back(get_listen_address((index + offset) % shape.member_count));
   }
-  const auto handle_event = [this, index](const SeededFile& file, const upload::UploadEvent& event) {
+  const auto handle_event = [this, index](const SeededFile& file,
+                                          const upload::UploadEvent& event) {
     if (event.kind == upload::EventKind::kCompleted && completion_handler_) {
       completion_handler_(index);
     } else if (event.kind == upload::EventKind::kFailed) {
@@ -200,10 +202,9 @@ bool SimulatedCluster::run_for(Duration duration) {
 }
 
 bool SimulatedCluster::run_until(Duration timeout, const std::function<bool()>& is_done) {
-  return world_.get_scheduler().run_until(
-             world_.get_time() + timeout,
-             [&] { return !world_.get_violations().empty() || is_done(); }) &&
-         world_.get_violations().empty();
+  return world_.get_scheduler().run_until(world_.get_time() + timeout, [&] {
+    return !world_.get_violations().empty() || is_done();
+  }) && world_.get_violations().empty();
 }
 
 bool SimulatedCluster::are_trucks_idle() const {
@@ -227,13 +228,15 @@ bool SimulatedCluster::is_healthy() const {
 
 std::string SimulatedCluster::describe_state() const {
   const cluster::ClusterMap& map = map_service_.get_map();
-  std::string text = fmt::format("map version {}, epoch {}\n", map.version, map.epoch);
+  std::string text = fmt::format("map version {}, epoch {}, has_interrupted_handoff={}\n",
+                                 map.version, map.epoch, map.has_interrupted_handoff);
   for (const cluster::ServerEntry& server : map.servers) {
     text += fmt::format("  {}: {}", server.name, to_string(server.state));
     if (const auto* node = get_node(server_indexes_.at(cluster::compute_server_id(server.name)))) {
       const cluster::NodeStatus status = node->get_status();
       text += fmt::format(
-          ", map_version={} finished_epoch={} stale_partitions={} pending_repairs={} is_auditing={} {}",
+          ", map_version={} finished_epoch={} stale_partitions={} pending_repairs={} "
+          "is_auditing={} {}",
           status.map_version, node->get_finished_epoch(), status.stale_partition_count,
           status.pending_repair_count, status.is_auditing, node->get_statistics().disk_failure);
     }
@@ -244,10 +247,10 @@ std::string SimulatedCluster::describe_state() const {
     if (!client || trucks_[index].get_queued_file_count() == 0) continue;
     const upload::ClientStatus status = client->get_status();
     const auto replicas = find_replicas(index);
-    text += fmt::format("  truck-{}: replicas {} {} {}, server {}, sent {} and committed {} of {} bytes\n",
-                        index, replicas[0], replicas[1], replicas[2],
-                        status.server ? status.server->to_string() : "none", status.sent_bytes,
-                        status.committed_bytes, status.queued_bytes);
+    text += fmt::format(
+        "  truck-{}: replicas {} {} {}, server {}, sent {} and committed {} of {} bytes\n", index,
+        replicas[0], replicas[1], replicas[2], status.server ? status.server->to_string() : "none",
+        status.sent_bytes, status.committed_bytes, status.queued_bytes);
   }
   return text;
 }
@@ -263,7 +266,8 @@ void SimulatedCluster::deliver_peer_message(std::size_t from, std::size_t to,
 void SimulatedCluster::synchronize_map(std::size_t index) {
   if (!hosts_[index].reaches_map_service || get_server(index).is_paused()) return;
   get_server(index).post_action([this, index](IngestBackend& backend) {
-    const auto result = map_service_.synchronize(world_.get_time(), get_server_name(index), to_node(backend));
+    const auto result =
+        map_service_.synchronize(world_.get_time(), get_server_name(index), to_node(backend));
     if (!result) world_.report_violation("a server refused the map: " + result.error().message);
   });
 }
@@ -276,7 +280,8 @@ void SimulatedCluster::poll_map_service() {
   world_.get_scheduler().call_after(kMapPollInterval, [this] { poll_map_service(); });
 }
 
-// A damaged server may have lost its copy after acknowledging it, and a removal may have freed both.
+// A damaged server may have lost its copy after acknowledging it, and a removal may have freed
+// both.
 void SimulatedCluster::check_commit(const SeededFile& file, std::uint64_t offset,
                                     bool is_complete) {
   if ((offset == 0 && !is_complete) || !random_.draw_bool(commit_check_probability_) ||
@@ -286,13 +291,15 @@ void SimulatedCluster::check_commit(const SeededFile& file, std::uint64_t offset
   }
   const std::size_t required_count = damaged_server_ ? 1 : 2;
   std::size_t copy_count = 0;
+  std::size_t completion_count = is_complete ? 0 : required_count;
   std::string copies;
-  for (std::size_t index = 0; index < hosts_.size() && copy_count < required_count; ++index) {
-    const SyncedPrefix prefix = SyncedState(hosts_[index].server.get_disk()).find_prefix(file);
-    if (prefix.covers({offset, is_complete})) ++copy_count;
-    copies += fmt::format(" {}{}", prefix.size, prefix.is_complete ? " (complete)" : "");
+  for (const Host& host : hosts_) {
+    const SyncedPrefix prefix = SyncedState(host.server.get_disk()).find_prefix(file);
+    if (prefix.size >= offset) ++copy_count;
+    if (prefix.is_complete) ++completion_count;
+    if (std::min(copy_count, completion_count) >= required_count) return;
+    copies += " " + prefix.to_string();
   }
-  if (copy_count >= required_count) return;
   world_.report_violation(fmt::format(
       "P7: offset={} is_complete={} of truck={} name={} was reported, but the disks have synced{}",
       offset, is_complete, file.get_identity().truck, file.get_identity().name, copies));

@@ -89,8 +89,7 @@ Json summarize(const Scenario& scenario, const UploadResult& result) {
                {"connection_count", result.client_counters.opened_connection_count},
                {"takeover_count", result.client_counters.takeover_count},
                {"record_failure_count", result.client_counters.record_failure_count},
-               {"payload_bytes", result.client_counters.payload_bytes},
-               {"padding_bytes", result.client_counters.padding_bytes}};
+               {"payload_bytes", result.client_counters.payload_bytes}};
   for (std::size_t index = 0; index < result.paths.size(); ++index) {
     summary["paths"].push_back(summarize_path(workload.paths[index], result.paths[index]));
   }

@@ -11,9 +11,12 @@
 namespace haul::simulation {
 
 struct SyncedPrefix {
-  std::uint64_t size = 0;  // Of the leading bytes that can be read and are right.
-  bool is_complete = false;
+  std::uint64_t size = 0;    // Of the leading bytes that can be read and are right.
+  bool is_complete = false;  // The completion is recorded, whether or not all bytes are there.
 
+  [[nodiscard]] std::string to_string() const {
+    return std::to_string(size) + (is_complete ? " (complete)" : "");
+  }
   [[nodiscard]] bool covers(const SyncedPrefix& other) const {
     return size >= other.size && (is_complete || !other.is_complete);
   }
