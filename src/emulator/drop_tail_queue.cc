@@ -14,15 +14,15 @@ DropTailQueue::DropTailQueue(const QueueConfig& config)
 }
 
 std::optional<Duration> DropTailQueue::enqueue_packet(Duration now, std::size_t packet_size) {
-  for (; !packets_.is_empty() && packets_.get_front().departure_time <= now;
-       packets_.remove_front()) {
-    byte_count_ -= packets_.get_front().size;
+  for (; !packets_.empty() && packets_.front().departure_time <= now;
+       packets_.pop_front()) {
+    byte_count_ -= packets_.front().size;
   }
   if (policer_ && !policer_->take_tokens(now, packet_size)) return std::nullopt;
   if (byte_count_ > 0 && byte_count_ + packet_size > max_byte_count_) return std::nullopt;
   last_departure_time_ =
       config_.trace ? transmit_on_trace(now, packet_size) : transmit_at_rate(now, packet_size);
-  packets_.append_slot() = {last_departure_time_, packet_size};
+  packets_.push_back({last_departure_time_, packet_size});
   byte_count_ += packet_size;
   return last_departure_time_;
 }

@@ -3,8 +3,8 @@
 
 #include <optional>
 
+#include "base/ring_queue.h"
 #include "emulator/rate.h"
-#include "emulator/ring_queue.h"
 
 namespace haul::emulator {
 

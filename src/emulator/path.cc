@@ -124,19 +124,24 @@ void Path::append_packet(EventSource link, Duration send_time, Duration arrival_
                          Bytes packet) {
   DelayLine& line = delay_lines_[static_cast<int>(link)];
   line.last_arrival_time = std::max(line.last_arrival_time, arrival_time);
-  if (line.packets.is_empty()) driver_.schedule_event(line.last_arrival_time, index_, link);
-  PacketInFlight& slot = line.packets.append_slot();
-  slot.send_time = send_time;
-  slot.arrival_time = line.last_arrival_time;
-  slot.packet.assign(packet.begin(), packet.end());
+  if (line.packets.empty()) driver_.schedule_event(line.last_arrival_time, index_, link);
+  Buffer buffer;
+  if (!spare_buffers_.empty()) {
+    buffer = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
+  }
+  buffer.assign(packet.begin(), packet.end());
+  line.packets.push_back({send_time, line.last_arrival_time, std::move(buffer)});
 }
 
 void Path::receive_from_link(Duration now, EventSource link) {
   RingQueue<PacketInFlight>& packets = delay_lines_[static_cast<int>(link)].packets;
   const Direction direction = get_direction(link);
-  // The slot is removed last, so that a packet which the receiver sends cannot overwrite it.
-  const Bytes packet = packets.get_front().packet;
-  if (!drop_in_outage(direction, packets.get_front().send_time, now)) {
+  PacketInFlight arrived = std::move(packets.front());
+  packets.pop_front();
+  if (!packets.empty()) driver_.schedule_event(packets.front().arrival_time, index_, link);
+  const Bytes packet = arrived.packet;
+  if (!drop_in_outage(direction, arrived.send_time, now)) {
     if (link == get_last_link(direction)) {
       DirectionStatistics& statistics = get_access_link(direction).statistics;
       ++statistics.delivered_packet_count;
@@ -147,8 +152,7 @@ void Path::receive_from_link(Duration now, EventSource link) {
       schedule_middlebox_timer();
     }
   }
-  packets.remove_front();
-  if (!packets.is_empty()) driver_.schedule_event(packets.get_front().arrival_time, index_, link);
+  spare_buffers_.push_back(std::move(arrived.packet));
 }
 
 void Path::schedule_middlebox_timer() {

@@ -76,6 +76,7 @@ class Path {
   PathDriver& driver_;
   std::array<AccessLink, 2> access_links_;  // By Direction.
   std::array<DelayLine, 4> delay_lines_;    // By EventSource.
+  std::vector<Buffer> spare_buffers_;
   std::unique_ptr<MiddleboxChain> middleboxes_;
   Duration middlebox_timer_ = Duration::max();
 };

@@ -1,0 +1,61 @@
+"""Uploads of real files through emulated links, on both networks."""
+
+import tarfile
+
+import pytest
+
+from harness import REPOSITORY_ROOT, compute_sha256, open_route, run_upload, write_random_file
+
+THREE_PATHS = {"paths": [{"name": "modem1", "rate_mbit": 20, "rtt_ms": 40},
+                         {"name": "modem2", "rate_mbit": 15, "rtt_ms": 60},
+                         {"name": "wifi", "rate_mbit": 40, "rtt_ms": 8}]}
+FAST_PATHS = {"paths": [{"name": name, "rate_mbit": 200, "rtt_ms": 4, "queue_ms": 20}
+                        for name in ("modem1", "modem2", "wifi")]}
+
+
+def test_small_files_and_an_archive_are_saved(testbed, network):
+    paths = [testbed.directory / name for name in ("empty", "one byte", "sources.tar.gz")]
+    paths[0].write_bytes(b"")
+    paths[1].write_bytes(b"x")
+    with tarfile.open(paths[2], "w:gz") as archive:
+        archive.add(REPOSITORY_ROOT / "src", "src")
+    route = open_route(testbed, network, THREE_PATHS)
+    client = route.start_send(*paths)
+    assert client.wait() == 0
+    reported = {event["name"]: event["sha256"] for event in client.read_events("completed")}
+    assert reported == {path.name: compute_sha256(path) for path in paths}
+    assert reported == {path.name: route.server.fetch_sha256(path.name) for path in paths}
+
+
+@pytest.mark.threaded
+def test_every_path_carries_data(testbed, network):
+    path = testbed.directory / "video.bin"
+    sha256 = write_random_file(path, 20_000_000)
+    result = run_upload(open_route(testbed, network, THREE_PATHS), path, sha256)
+    assert result.is_intact
+    assert min(result.get_path_bytes().values()) > 1_000_000
+
+
+def test_memory_does_not_grow_with_the_file_size(testbed, network):
+    peaks = []
+    for size in (50_000_000, 300_000_000):
+        path = testbed.make_path("video.bin")
+        sha256 = write_random_file(path, size)
+        route = open_route(testbed, network, FAST_PATHS)
+        result = run_upload(route, path, sha256)
+        assert result.is_intact
+        peaks.append((result.client.get_peak_memory(), route.server.process.get_peak_memory()))
+    for small_file_peak, large_file_peak in zip(*peaks):
+        assert 0 < large_file_peak < small_file_peak + 80_000_000
+
+
+@pytest.mark.privileged
+def test_packet_network_uses_every_ethernet_interface(testbed):
+    path = testbed.directory / "video.bin"
+    sha256 = write_random_file(path, 50_000_000)
+    route = open_route(testbed, "packet")
+    assert route.start_send(path).wait() == 0
+    assert route.server.fetch_sha256(path.name) == sha256
+    for index in range(3):
+        counter_path = f"/sys/class/net/eth{index}/statistics/tx_bytes"
+        assert int(route.client_namespace.run_command("cat", counter_path)) > 100_000

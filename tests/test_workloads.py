@@ -1,0 +1,62 @@
+"""Example workloads on real TCP segments, through TUN devices."""
+
+import json
+
+import pytest
+
+from harness import REPOSITORY_ROOT, run_workload, write_random_file
+from harness.kernel import CompetingFlows, open_kernel_network
+
+MAX_DELIVERY_GAP_S = 2
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("name", [
+    "underpass", "leaving_depot", "carrier_nat", "strict_firewalls", "resegmentation",
+    "options_stripped", "options_stripped_late", "proxies", "corrupting_path",
+])
+def test_upload_continues_through_faults(testbed, name):
+    result = run_workload(testbed, REPOSITORY_ROOT / f"workloads/{name}.json", "packet")
+    statistics = result.statistics
+    assert result.is_intact
+    # The emulator's lateness shows for how long an overloaded machine suspended processes.
+    assert statistics["longest_gap_s"] < MAX_DELIVERY_GAP_S + 10 * statistics["max_lateness_s"]
+    fault_count = sum(
+        path["uplink"]["outage_drops"] + sum(box["actions"] for box in path["middleboxes"])
+        for path in statistics["paths"])
+    assert fault_count > 0
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("middleboxes", [
+    [{"type": "nat"}, {"type": "rewrite_sequence"}, {"type": "split"}, {"type": "merge"},
+     {"type": "drop_unseen_ack"}, {"type": "duplicate"}, {"type": "reorder"}],
+    [{"type": "clamp_mss"}, {"type": "clamp_window"}, {"type": "block_after_hole"},
+     {"type": "replay_cache"}, {"type": "proactive_ack"}],
+    [{"type": "terminating_proxy", "buffer_bytes": 100_000}, {"type": "policer"}],
+], ids=lambda middleboxes: middleboxes[0]["type"])
+def test_kernel_tcp_crosses_stream_preserving_middleboxes(testbed, middleboxes):
+    network = open_kernel_network(testbed, {"paths": [
+        {"name": "modem", "rtt_ms": 10, "loss": 0.005, "middleboxes": middleboxes}]})
+    path = testbed.make_path("upload.bin")
+    sha256 = write_random_file(path, 1_000_000)
+    network.start_receiver(is_multipath=False)
+    upload = network.start_upload(path, is_multipath=False)
+    assert upload.wait_for_event("completed")["sha256"] == sha256
+    assert network.emulator.stop()["delivered_bytes"] >= 1_000_000
+
+
+@pytest.mark.kernel_mptcp
+def test_kernel_mptcp_uses_every_path_beside_a_competing_flow(testbed):
+    workload = json.loads((REPOSITORY_ROOT / "workloads/three_paths.json").read_text())
+    network = open_kernel_network(testbed, workload)
+    network.enable_subflows()
+    competitors = CompetingFlows(network, [{"path": "wifi", "congestion_control": "reno"}], False)
+    path = testbed.make_path("upload.bin")
+    sha256 = write_random_file(path, 15_000_000)
+    network.start_receiver(is_multipath=True)
+    upload = network.start_upload(path, is_multipath=True)
+    assert upload.wait_for_event("completed")["sha256"] == sha256
+    assert competitors.get_acknowledged_bytes()[0] > 100_000
+    assert network.server.read_counters()["MPTcpExtMPJoinAckRx"] == 2
+    assert network.emulator.stop()["delivered_bytes"] == pytest.approx(15_000_000, abs=100)
