@@ -72,10 +72,11 @@ struct ServerStatus {
   std::string version;
   SocketAddress listen_address;
   tls::UnixTime time = 0;
-  std::string unready_cause;  // Empty if the server is ready.
+  std::string unready_cause;          // Empty if the server is ready.
+  std::vector<std::string> warnings;  // Failures that do not prevent uploads.
   std::vector<Metric> metrics;
   std::vector<MemberStatus> members;  // The cluster map; empty on a single server.
-  HAUL_FIELDS(name, version, listen_address, time, unready_cause, metrics, members)
+  HAUL_FIELDS(name, version, listen_address, time, unready_cause, warnings, metrics, members)
 };
 
 struct StatusCall {

@@ -20,6 +20,18 @@ void describe_cluster(const cluster_runtime::ServiceStatus& cluster, ServerStatu
   }
 }
 
+void describe_export(const exporter::ExportStatistics& statistics, ServerStatus& status,
+                     MetricSet& metrics) {
+  add_export_metrics(statistics, metrics);
+  if (status.unready_cause.empty() && statistics.is_rebuilding) {
+    status.unready_cause = "rebuilding the index from the export target";
+  }
+  if (!statistics.export_failure.empty())
+    status.warnings.push_back("export: " + statistics.export_failure);
+  if (!statistics.webhook_failure.empty())
+    status.warnings.push_back("webhook: " + statistics.webhook_failure);
+}
+
 }  // namespace
 
 Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const Settings& settings,
@@ -43,7 +55,27 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   } else {
     backend->store_->set_reply_sink(std::move(reply_sink));
   }
+  if (settings.startup.export_config.is_enabled())
+    HAUL_TRY(backend->start_exporter(loop, settings.startup));
   return backend;
+}
+
+Expected<> Backend::start_exporter(runtime::EventLoop& loop, const StartupSettings& startup) {
+  const exporter::ExportConfig& config = startup.export_config;
+  auto destinations = exporter::open_destinations(config, startup.data_directory);
+  HAUL_TRY(destinations);
+  exporter::ReplicaHooks hooks;
+  if (cluster_) {
+    hooks = {std::bind_front(&cluster::Node::replicate_state, &cluster_->get_node()),
+             std::bind_front(&cluster::Node::get_export_delay, &cluster_->get_node())};
+  }
+  export_executor_ = runtime::make_thread_executor(
+      loop, exporter::Exporter::get_thread_count(config), "haul-export");
+  exporter_ =
+      exporter::Exporter::create(config, *store_, *export_executor_, std::move(*destinations),
+                                 std::move(hooks), runtime::read_clock());
+  exporter_task_ = loop.add_task(*exporter_);
+  return {};
 }
 
 void Backend::handle_request(storage::IngestRequest request) {
@@ -71,6 +103,7 @@ void Backend::describe(ServerStatus& status, MetricSet& metrics) const {
   add_storage_metrics(statistics, metrics);
   status.unready_cause = statistics.disk_failure;
   if (cluster_) describe_cluster(cluster_->get_status(), status, metrics);
+  if (exporter_) describe_export(exporter_->get_statistics(), status, metrics);
 }
 
 }  // namespace haul::server

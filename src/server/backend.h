@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cluster_runtime/service.h"
+#include "exporter/exporter.h"
 #include "runtime/event_loop.h"
 #include "server/metrics.h"
 #include "server/settings.h"
@@ -31,12 +32,16 @@ class Backend {
 
  private:
   Backend() = default;
+  Expected<> start_exporter(runtime::EventLoop& loop, const StartupSettings& startup);
 
   SecureRandom random_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<storage::Store> store_;
   runtime::EventLoop::Registration store_task_;
   std::unique_ptr<cluster_runtime::Service> cluster_;  // Null on a single server.
+  std::unique_ptr<Executor> export_executor_;
+  std::unique_ptr<exporter::Exporter> exporter_;  // Null without an [export] destination.
+  runtime::EventLoop::Registration exporter_task_;
 };
 
 }  // namespace haul::server

@@ -171,6 +171,27 @@ void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& m
   metrics.add("disk_errors_total", "Failed reads, writes and syncs.", storage.disk_error_count);
 }
 
+void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet& metrics) {
+  metrics.add("exported_objects_total", "Objects exported by this server.",
+              statistics.exported_object_count);
+  metrics.add("exported_bytes_total", "Bytes exported by this server.",
+              statistics.exported_byte_count);
+  metrics.add("evicted_uploads_total", "Local copies freed after their export.",
+              statistics.evicted_upload_count);
+  metrics.add("export_failures_total", "Failed attempts to export.",
+              statistics.export_failure_count);
+  metrics.add("export_failing", "1 if the last attempt to export failed.",
+              !statistics.export_failure.empty());
+  metrics.add("webhook_events_total", "Completion events delivered.",
+              statistics.webhook_event_count);
+  metrics.add("webhook_failures_total", "Failed attempts to deliver an event.",
+              statistics.webhook_failure_count);
+  metrics.add("webhook_failing", "1 if the last attempt to deliver an event failed.",
+              !statistics.webhook_failure.empty());
+  metrics.add("restored_manifests_total", "Records restored from the export target.",
+              statistics.restored_manifest_count);
+}
+
 void add_process_metrics(MetricSet& metrics) {
   std::uint64_t virtual_page_count = 0;
   std::uint64_t resident_page_count = 0;

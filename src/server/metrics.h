@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "exporter/exporter.h"
 #include "mptcp/counters.h"
 #include "server/admin_protocol.h"
 #include "server/truck_registry.h"
@@ -34,6 +35,7 @@ struct ShardStatistics {
 
 void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics);
 void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& metrics);
+void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet& metrics);
 void add_process_metrics(MetricSet& metrics);
 
 // The Prometheus text format, with series for each truck.

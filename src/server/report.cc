@@ -49,6 +49,7 @@ std::string format_server_json(const ServerStatus& status) {
               {"listen", status.listen_address.to_string()},
               {"ready", status.unready_cause.empty()},
               {"unready_cause", status.unready_cause.empty() ? Json() : Json(status.unready_cause)},
+              {"warnings", status.warnings},
               {"servers", Json::array()}};
   for (const MemberStatus& member : status.members) {
     object["servers"].push_back({{"name", member.name},
@@ -129,6 +130,7 @@ std::string format_server_text(const ServerStatus& status) {
                        status.listen_address.to_string(), status.version,
                        format_age(status.time - view.get_value("start_timestamp_seconds"))));
   add_line("State", status.unready_cause.empty() ? "ready" : "not ready: " + status.unready_cause);
+  for (const std::string& warning : status.warnings) add_line("Warning", warning);
   add_line("Certificate", "expires " + tls::format_unix_time(
                                            view.get_value("certificate_expiry_timestamp_seconds")));
   add_line("Disk",

@@ -191,7 +191,7 @@ class Service {
     }
     if (configuration.settings.startup != configuration_.settings.startup) {
       spdlog::warn(
-          "changed addresses, directories, thread counts and limits apply after a restart");
+          "changed addresses, directories, threads, [limits] and [export] apply after a restart");
       configuration.settings.startup = configuration_.settings.startup;
     }
     configuration_ = std::move(configuration);

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "mptcp/steering.h"
+#include "server/export_settings.h"
 
 namespace haul::server {
 namespace {
@@ -25,6 +26,7 @@ void read_startup(config::Table root, StartupSettings& startup) {
   limits.read_byte_count("memory", startup.memory_limit, 64 * kMebibyte, 1024 * kGibibyte);
   limits.read("connections", startup.max_connection_count, 1, 4'000'000);
   limits.read("handshakes", startup.max_handshake_count, 1, 1'000'000);
+  read_export_config(root.get_table("export"), startup.export_config);
 }
 
 void read_access(config::Table access, Settings& settings) {

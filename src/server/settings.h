@@ -8,6 +8,7 @@
 
 #include "cluster_runtime/service_config.h"
 #include "config/logging.h"
+#include "exporter/config.h"
 #include "mptcp/config.h"
 #include "runtime/network_kind.h"
 #include "storage/store_config.h"
@@ -36,6 +37,7 @@ struct StartupSettings {
   std::uint64_t memory_limit = 2 * kGibibyte;
   std::uint64_t max_connection_count = 262'144;
   std::uint64_t max_handshake_count = 16'384;
+  exporter::ExportConfig export_config;
 
   // How `memory_limit` is divided: out-of-order and unread bytes, and bytes that await the disk.
   [[nodiscard]] std::uint64_t get_receive_memory() const { return memory_limit / 2; }
@@ -49,7 +51,8 @@ struct StartupSettings {
 struct Settings {
   StartupSettings startup;
   cluster_runtime::ServiceConfig cluster;  // A change needs a restart.
-                                           // The rest is applied again on SIGHUP.
+
+  // The rest is applied again on SIGHUP.
   std::filesystem::path credentials_directory;
   mptcp::JoinPolicy join_policy;
   std::set<std::string> revoked_trucks;
