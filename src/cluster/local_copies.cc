@@ -23,13 +23,12 @@ std::uint64_t get_held_size(const UploadRecord& record) {
   return std::max(exported_size, record.is_damaged ? 0 : record.stored_size);
 }
 
-// Where a new writer would continue.
+}  // namespace
+
 std::uint64_t get_append_offset(const UploadRecord& record) {
   if (record.is_fully_exported()) return record.identity.size;
   return record.is_damaged ? 0 : record.stored_size;
 }
-
-}  // namespace
 
 std::uint64_t get_expected_size(const UploadRecord& record) {
   return record.state.is_complete() ? record.identity.size : record.state.known_size;
@@ -206,7 +205,7 @@ void LocalCopies::handle_writer_reply(const storage::IngestReply& reply) {
   if (released != nullptr) {
     copy.unreleased_bytes -= released->byte_count;
   } else if (const auto* opened = std::get_if<storage::OpenedReply>(&reply.body)) {
-    copy.refusal.clear();
+    copy.refusal.reset();
     if (opened->resume_offset <= copy.accepted_size) return;
     copy.accepted_size = opened->resume_offset;
   } else if (const auto* failed = std::get_if<storage::FailedReply>(&reply.body)) {
@@ -214,7 +213,7 @@ void LocalCopies::handle_writer_reply(const storage::IngestReply& reply) {
     copy.write_generation = get_open_generation(copy.record.state);
     copy.accepted_size = get_append_offset(copy.record);
     if (!failed->should_reopen) {
-      copy.refusal = failed->error.message;
+      copy.refusal = failed->error;
       entry.next_open_time = context_.now + kReopenDelay;
     }
   } else {
@@ -226,7 +225,7 @@ void LocalCopies::handle_writer_reply(const storage::IngestReply& reply) {
 void LocalCopies::expire_copies() {
   for (auto position = entries_.begin(); position != entries_.end();) {
     Entry& entry = position->second;
-    if (context_.now >= entry.next_open_time) entry.copy.refusal.clear();
+    if (context_.now >= entry.next_open_time) entry.copy.refusal.reset();
     if (entry.is_loaded && context_.now - entry.use_time >= kIdleTimeout) {
       close_writer(entry);
       position = entries_.erase(position);

@@ -10,6 +10,8 @@ namespace haul::cluster {
 
 // The longest prefix that `record`'s disk should hold.
 std::uint64_t get_expected_size(const storage::UploadRecord& record);
+// Where a new writer would continue.
+std::uint64_t get_append_offset(const storage::UploadRecord& record);
 // True if bytes are missing, or all are stored and not yet verified.
 bool needs_repair(const storage::UploadRecord& record);
 
@@ -25,7 +27,7 @@ struct LocalCopy {
   std::uint64_t write_generation = 0;  // The record's open generation, or a later unsynced one.
   std::uint64_t accepted_size = 0;     // Of write_generation; includes unsynced bytes.
   std::uint64_t unreleased_bytes = 0;
-  std::string refusal;
+  std::optional<Error> refusal;
   bool is_unrepairable = false;
   std::vector<Subscriber> subscribers;
 };

@@ -83,8 +83,10 @@ struct UploadReply {
   std::uint64_t accepted_size = 0;     // Where the next append must start.
   std::uint64_t released_size = 0;     // The accepted prefix that has left memory.
   std::string refusal;                 // Why its disk rejects the appends; empty if it does not.
+  bool is_refusal_permanent = false;
   HAUL_FIELDS(copy, position, reply_number, is_current, may_commit, incarnations,
-              highest_completion_sequence, write_generation, accepted_size, released_size, refusal)
+              highest_completion_sequence, write_generation, accepted_size, released_size, refusal,
+              is_refusal_permanent)
 };
 
 // A position in another server's changes.

@@ -12,6 +12,9 @@
 
 namespace haul::cluster {
 
+// The store's metadata has this key if, and only if, it belongs to a cluster.
+inline constexpr const char* kMetadataKey = "cluster";
+
 // May drop messages. Never receives one for this server itself.
 using PeerSink = std::function<void(ServerId recipient, PeerMessage message)>;
 

@@ -1,9 +1,10 @@
 #include "cluster/node_metadata.h"
 
+#include "cluster/node.h"
+
 namespace haul::cluster {
 namespace {
 
-constexpr const char* kMetadataKey = "cluster";
 constexpr std::size_t kMaxStartCount = 64;
 // A start merges again what changed in this much time before the stop.
 constexpr Duration kCursorWriteInterval = 10s;

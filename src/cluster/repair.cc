@@ -119,7 +119,7 @@ void RepairQueue::run_step(Position repair, LocalCopy& copy) {
     // Opening a writer verifies a copy that has all its bytes.
     copies_.append_data(copy, generation, offset, {});
     commit_data(repair, /*has_advanced=*/false);
-  } else if (!copy.refusal.empty()) {
+  } else if (copy.refusal) {
     retry_repair(repair);
   } else {
     read_from_replicas(context_, {record.identity, generation, offset}, ReadSources::kOtherReplicas,
@@ -144,7 +144,7 @@ void RepairQueue::store_data(Position repair, std::uint64_t generation, std::uin
     }
     copies_.append_data(*copy, generation, offset, *data);
     commit_data(repair, /*has_advanced=*/copy->accepted_size > offset);
-  } else if (copy->write_generation != generation || copy->record.stored_size != offset) {
+  } else if (copy->write_generation != generation || get_append_offset(copy->record) != offset) {
     // The answer concerned another state of this copy than its durable one.
     repair->second.size = std::min(repair->second.size, offset);
     repair->second.generation = std::min(repair->second.generation, copy->write_generation);

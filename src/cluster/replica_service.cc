@@ -143,15 +143,17 @@ std::optional<UploadReply> ReplicaService::build_reply(const LocalCopy& copy) {
   const PartitionIndex partition = context_.placement->get_partition(copy.record.identity.truck);
   const ReplicaSet& replicas = context_.placement->get_partitions()[partition];
   if (!replicas.contains(context_.self)) return std::nullopt;
-  UploadReply reply{.copy = copies_.describe_copy(copy.record, copy.is_unrepairable),
-                    .reply_number = ++reply_count_,
-                    .is_current = currency_.is_current(partition),
-                    .may_commit = currency_.may_commit(partition),
-                    .highest_completion_sequence = context_.store.get_highest_completion_sequence(),
-                    .write_generation = copy.write_generation,
-                    .accepted_size = copy.accepted_size,
-                    .released_size = copy.accepted_size - copy.unreleased_bytes,
-                    .refusal = copy.refusal};
+  UploadReply reply{
+      .copy = copies_.describe_copy(copy.record, copy.is_unrepairable),
+      .reply_number = ++reply_count_,
+      .is_current = currency_.is_current(partition),
+      .may_commit = currency_.may_commit(partition),
+      .highest_completion_sequence = context_.store.get_highest_completion_sequence(),
+      .write_generation = copy.write_generation,
+      .accepted_size = copy.accepted_size,
+      .released_size = copy.accepted_size - copy.unreleased_bytes,
+      .refusal = copy.refusal ? copy.refusal->message : "",
+      .is_refusal_permanent = copy.refusal && copy.refusal->kind != ErrorKind::kTemporary};
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     reply.incarnations[rank] = incarnations_.get_incarnation(replicas.servers[rank]);
   }

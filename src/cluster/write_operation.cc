@@ -164,8 +164,9 @@ void WriteOperation::report_open() {
 
 void WriteOperation::advance_upload(std::size_t rank) {
   if (quorum_.count_replies([](const auto& reply) { return !reply.refusal.empty(); }) >= 2) {
-    const std::string& refusal = quorum_.get_reply(rank)->refusal;
-    fail_writer({ErrorKind::kTemporary, "two replicas refuse the upload: " + refusal},
+    const UploadReply& reply = *quorum_.get_reply(rank);
+    fail_writer({reply.is_refusal_permanent ? ErrorKind::kPermanent : ErrorKind::kTemporary,
+                 "two replicas refuse the upload: " + reply.refusal},
                 /*should_reopen=*/false);
     return;
   }

@@ -1,0 +1,1 @@
+add_layer(local_cluster DEPENDS haul_cluster_runtime haul_server)
