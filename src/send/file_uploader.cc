@@ -6,6 +6,7 @@
 namespace haul::send {
 namespace {
 
+constexpr std::size_t kWorkerCount = 3;
 constexpr std::size_t kMaxHashingCount = 32;
 // Enough to keep a connection's window of open uploads full.
 constexpr std::size_t kMaxQueuedCount = 2 * upload::kMaxOpenUploadCount;
@@ -20,6 +21,9 @@ Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions
   auto host = runtime::ClientHost::open(uploader->loop_, options.host);
   HAUL_TRY(host);
   uploader->host_ = std::move(*host);
+  // After the network's sockets: once threads exist, each growth of the descriptor table waits for
+  // an RCU grace period.
+  uploader->workers_.emplace(kWorkerCount, "haul-read");
   RandomSource& random = uploader->host_->get_random();
   const auto group = congestion::create_group(options.congestion_control, random);
   HAUL_TRY(group);
@@ -63,7 +67,7 @@ void FileUploader::cancel_uploads() {
 
 void FileUploader::start_hashing() {
   const upload::BlockingExecutor executor = [this](auto work, auto completion) {
-    workers_.submit(loop_, std::move(work), std::move(completion));
+    workers_->submit(loop_, std::move(work), std::move(completion));
   };
   auto& hashed_files = batch_->hashed_files;
   while (hashed_files.size() < kMaxHashingCount &&

@@ -63,7 +63,7 @@ class FileUploader {
   void fail_remaining_files(const Error& error);
 
   runtime::EventLoop loop_;
-  runtime::WorkerPool workers_{3, "haul-read"};
+  std::optional<runtime::WorkerPool> workers_;
   std::unique_ptr<runtime::ClientHost> host_;
   std::unique_ptr<upload::ClientDriver> driver_;
   runtime::EventLoop::Registration driver_registration_;

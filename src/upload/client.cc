@@ -165,7 +165,9 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     Connection* active = connections_.get_active_connection();
     if (active == nullptr || !active->has_answered) return;
     if (active->has_reported && !is_report_stale_) return;
-    if (active->has_reported && now < next_report_time_) {
+    // The end of a backlog is reported at once, since the connection may close next.
+    const bool is_drained = truck_report_ ? truck_report_->backlog_file_count == 0 : queue_.is_empty();
+    if (active->has_reported && now < next_report_time_ && !(is_drained && has_reported_backlog_)) {
       report_deadline_ = next_report_time_;
       return;
     }
@@ -179,6 +181,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     active->session.flush_messages(now);
     active->has_reported = true;
     is_report_stale_ = false;
+    has_reported_backlog_ = !is_drained;
     next_report_time_ = now + kReportInterval;
   }
 
@@ -197,6 +200,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   bool is_paused_ = false;
   bool was_busy_ = false;
   bool is_report_stale_ = false;
+  bool has_reported_backlog_ = false;
 };
 
 Client::Client(ClientDriver& driver, ClientConfig config, EventHandler handler)

@@ -112,7 +112,7 @@ class Client {
   // priority is paused while one of higher priority has uploads.
   void set_paused(bool is_paused);
   // Replaces what the client reports about the truck; it is sent on each connection and after a
-  // change, at most every 10 s. The client fills in `fallbacks`, and `links` if that is empty.
+  // change, at most every 10 s unless the backlog has ended. The client fills in `fallbacks`, and `links` if that is empty.
   // Without a call, the backlog is the client's own queue.
   void set_truck_report(TruckReport report);
 

@@ -154,7 +154,12 @@ std::vector<InterfaceId> ClientSession::find_used_interfaces() const {
   return interfaces;
 }
 
-std::vector<InterfaceId> ClientSession::find_incomplete_record_interfaces() const {
+std::vector<InterfaceId> ClientSession::find_stall_suspects() const {
+  if (stall_detector_.is_ack_forged()) {
+    const auto interfaces =
+        stream_->find_sending_interfaces(stall_detector_.get_confirmation().offset, 1);
+    return interfaces.empty() ? find_used_interfaces() : interfaces;
+  }
   if (!tls_.is_established()) return {};
   const std::optional<std::uint64_t> offset = tls_.get_incomplete_record_offset();
   if (!offset) return {};

@@ -39,8 +39,9 @@ class ClientSession {
   [[nodiscard]] const mptcp::StreamStatus& get_status() const { return status_; }
   // Payload bytes per second over the working paths.
   [[nodiscard]] double get_bandwidth_estimate() const { return bandwidth_estimate_; }
-  // The interfaces that delivered the header of a record whose end has not arrived.
-  [[nodiscard]] std::vector<InterfaceId> find_incomplete_record_interfaces() const;
+  // After a stall: the interfaces that carried bytes that were acknowledged but never arrived, or
+  // the header of a record whose end never arrived. Empty if the server simply fell silent.
+  [[nodiscard]] std::vector<InterfaceId> find_stall_suspects() const;
 
   // Keeps the first failure.
   void fail(SessionFailure failure);

@@ -282,6 +282,17 @@ TEST_F(ClientTest, MovesToAPreferredServerAndFailsOverWithinTheLearnedList) {
   EXPECT_EQ(events_.back().server, servers_[1].address);
 }
 
+TEST_F(ClientTest, ReportsTheEndOfItsBacklogAtOnce) {
+  std::vector<std::uint64_t> file_counts;
+  server_hooks_.handle_truck_report = [&](const std::string&, const TruckReport& report) {
+    file_counts.push_back(report.backlog_file_count);
+  };
+  start_two_paths();
+  enqueue_file("file", 100'000);
+  run_until(1s);
+  EXPECT_THAT(file_counts, testing::ElementsAre(1, 0));
+}
+
 TEST_F(ClientTest, ReportsItsLinksAndSpool) {
   std::vector<TruckReport> reports;
   server_hooks_.handle_truck_report = [&](const std::string& truck, const TruckReport& report) {

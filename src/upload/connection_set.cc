@@ -147,7 +147,7 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
     // Closing discards only what is in flight; the server keeps what was delivered.
     active_->is_closed |= connection.role == ConnectionRole::kChallenger;
     if (active_->is_closed && active_->get_health(now) == Health::kStalled) {
-      rewrite_tracker_.record_rewrite(now, active_->session.find_incomplete_record_interfaces());
+      rewrite_tracker_.record_rewrite(now, active_->session.find_stall_suspects());
     }
     demote_to_standby(*active_);
   }
@@ -482,6 +482,10 @@ std::string ConnectionSet::describe_stall(TimePoint now) const {
                        active_->session.get_server().to_string());
   }
   if (!last_error_.empty() || active_ == nullptr) return last_error_;
+  if (last_message_time_ != TimePoint{} && now - last_message_time_ < kAttemptTime) {
+    return fmt::format("server {} answers, but every connection to it stalls",
+                       active_->session.get_server().to_string());
+  }
   return fmt::format("server {} is unreachable on every path",
                      active_->session.get_server().to_string());
 }

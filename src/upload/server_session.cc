@@ -15,6 +15,7 @@ constexpr std::uint32_t kMinLargeDataSize = 1024;
 // the second.
 constexpr std::uint64_t kMaxUnackedProgressBytes = 16 * kKibibyte;
 constexpr std::uint64_t kMaxUnackedReplyBytes = 2 * kMebibyte;
+// On average; two reports may follow each other at once.
 constexpr Duration kMinReportInterval = 1s;
 
 // Copies the payloads if they would keep a much larger buffer alive, so that the limits on
@@ -229,7 +230,7 @@ void ServerSession::handle_close(const Close& close, Requests& requests) {
 Expected<> ServerSession::handle_truck_report(TimePoint now, const TruckReport& report) {
   HAUL_TRY(validate_truck_report(report));
   if (now < next_report_time_ || !shard_.hooks.handle_truck_report) return {};
-  next_report_time_ = now + kMinReportInterval;
+  next_report_time_ = std::max(next_report_time_, now - kMinReportInterval) + kMinReportInterval;
   shard_.hooks.handle_truck_report(tls_.get_peer().name, report);
   return {};
 }

@@ -92,7 +92,7 @@ class ServerSession final : private mptcp::StreamObserver {
   std::uint64_t unreleased_bytes_ = 0;
   std::uint64_t reported_offset_ = 0;
   std::uint64_t preferred_servers_digest_ = 0;
-  TimePoint next_report_time_;
+  TimePoint next_report_time_ = TimePoint::min();
   std::uint32_t small_message_count_ = 0;  // Since the last progress timer.
   bool is_ready_ = false;
   bool is_authenticated_ = false;

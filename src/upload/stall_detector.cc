@@ -67,6 +67,10 @@ void StallDetector::handle_status(TimePoint now, const mptcp::StreamStatus& stat
   }
 }
 
+bool StallDetector::is_ack_forged() const {
+  return unconfirmed_ack_time_ <= confirmation_.time - kMaxConfirmationDelay;
+}
+
 Health StallDetector::get_health(TimePoint now) const {
   const Duration stall_time = kStallTime + rtt_;
   const Duration time_since_advance = now - last_advance_time_;
@@ -77,9 +81,7 @@ Health StallDetector::get_health(TimePoint now) const {
   }
   const TimePoint silence_start =
       std::clamp(last_ack_time_, last_message_time_, last_message_time_ + kMaxAckCredit);
-  const bool is_ack_unconfirmed =
-      unconfirmed_ack_time_ <= confirmation_.time - kMaxConfirmationDelay;
-  if (now - silence_start >= stall_time || is_ack_unconfirmed ||
+  if (now - silence_start >= stall_time || is_ack_forged() ||
       time_since_advance >= kMultipathRepairTime) {
     return Health::kStalled;
   }

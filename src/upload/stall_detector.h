@@ -38,6 +38,8 @@ class StallDetector {
   void handle_status(TimePoint now, const mptcp::StreamStatus& status);
 
   [[nodiscard]] Health get_health(TimePoint now) const;
+  // The server goes on replying, but does not confirm bytes that were acknowledged in its name.
+  [[nodiscard]] bool is_ack_forged() const;
   // Since when the server has held bytes without its storage answering, or kNever.
   [[nodiscard]] TimePoint get_commit_wait_time() const { return commit_wait_time_; }
   [[nodiscard]] const Confirmation& get_confirmation() const { return confirmation_; }
