@@ -84,6 +84,10 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     request_processing();
   }
 
+  void set_selects_faster_connection(bool is_enabled) {
+    config_.selects_faster_connection = is_enabled;
+  }
+
   void set_paused(bool is_paused) {
     if (std::exchange(is_paused_, is_paused) != is_paused) request_processing();
   }
@@ -100,6 +104,12 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     queue_.summarize(status);
     connections_.summarize(last_process_time_, status);
     return status;
+  }
+
+  [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const {
+    const Connection* active = connections_.get_active_connection();
+    if (active == nullptr) return std::nullopt;
+    return active->session.get_server_unix_seconds(now);
   }
 
   [[nodiscard]] mptcp::Stream* get_active_stream() const {
@@ -166,7 +176,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     if (active == nullptr || !active->has_answered) return;
     if (active->has_reported && !is_report_stale_) return;
     // The end of a backlog is reported at once, since the connection may close next.
-    const bool is_drained = truck_report_ ? truck_report_->backlog_file_count == 0 : queue_.is_empty();
+    const bool is_drained =
+        truck_report_ ? truck_report_->backlog_file_count == 0 : queue_.is_empty();
     if (active->has_reported && now < next_report_time_ && !(is_drained && has_reported_backlog_)) {
       report_deadline_ = next_report_time_;
       return;
@@ -219,6 +230,10 @@ void Client::set_interface_policy(mptcp::InterfacePolicy policy) {
   implementation_->set_interface_policy(std::move(policy));
 }
 
+void Client::set_selects_faster_connection(bool is_enabled) {
+  implementation_->set_selects_faster_connection(is_enabled);
+}
+
 void Client::set_paused(bool is_paused) { implementation_->set_paused(is_paused); }
 
 void Client::set_truck_report(TruckReport report) {
@@ -226,6 +241,10 @@ void Client::set_truck_report(TruckReport report) {
 }
 
 ClientStatus Client::get_status() const { return implementation_->get_status(); }
+
+std::optional<std::int64_t> Client::get_server_unix_seconds(TimePoint now) const {
+  return implementation_->get_server_unix_seconds(now);
+}
 
 mptcp::Stream* Client::get_active_stream() const { return implementation_->get_active_stream(); }
 

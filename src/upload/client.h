@@ -108,15 +108,20 @@ class Client {
   void cancel_upload(UploadId id);
 
   void set_interface_policy(mptcp::InterfacePolicy policy);
+  // See ClientConfig::selects_faster_connection.
+  void set_selects_faster_connection(bool is_enabled);
   // While paused the client sends no file content and its deadline does not run. A client of lower
   // priority is paused while one of higher priority has uploads.
   void set_paused(bool is_paused);
   // Replaces what the client reports about the truck; it is sent on each connection and after a
-  // change, at most every 10 s unless the backlog has ended. The client fills in `fallbacks`, and `links` if that is empty.
-  // Without a call, the backlog is the client's own queue.
+  // change, at most every 10 s unless the backlog has ended. The client fills in `fallbacks`, and
+  // `links` if that is empty. Without a call, the backlog is the client's own queue.
   void set_truck_report(TruckReport report);
 
   [[nodiscard]] ClientStatus get_status() const;
+  // The wall clock of the active connection's server at `now`; nullopt until the server has told
+  // it.
+  [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const;
   // The stream that carries the uploads, or null. Valid until the next turn of the driver.
   [[nodiscard]] mptcp::Stream* get_active_stream() const;
 

@@ -11,6 +11,7 @@ namespace {
 constexpr double kMinFullRecordBandwidth = 128 * kKibibyte;
 constexpr std::size_t kSmallRecordSize = 4 * kKibibyte;
 constexpr std::size_t kMaxRecordsPerMessage = 16;
+constexpr std::int64_t kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
 
 // Compares the evidence with what was sent. Empty if the history no longer has the record.
 std::vector<InterfaceId> locate_rewrite(const mptcp::Stream& stream,
@@ -82,7 +83,9 @@ void ClientSession::handle_message(TimePoint now, ServerMessage message,
     replies.push_back(std::move(*reply));
   } else if (const auto* progress = std::get_if<Progress>(&message)) {
     handle_progress(now, *progress);
-  } else if (std::holds_alternative<Welcome>(message)) {
+  } else if (const auto* welcome = std::get_if<Welcome>(&message)) {
+    welcome_time_ = now;
+    welcome_unix_seconds_ = std::clamp<std::int64_t>(welcome->unix_seconds, 0, kMaxUnixSeconds);
     is_authenticated_ = true;
     refresh_status(now);
     stall_detector_.restart(now);

@@ -48,6 +48,10 @@ class ClientSession {
   [[nodiscard]] const std::optional<SessionFailure>& get_failure() const { return failure_; }
   // The server has accepted the truck.
   [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
+  [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const {
+    if (welcome_unix_seconds_ == 0) return std::nullopt;
+    return welcome_unix_seconds_ + (now - welcome_time_) / 1s;
+  }
   [[nodiscard]] std::optional<TimePoint> get_last_message_time() const {
     return last_message_time_;
   }
@@ -77,6 +81,8 @@ class ClientSession {
   std::optional<PreferredServers> preferred_servers_;
   std::optional<SessionFailure> failure_;
   std::optional<TimePoint> last_message_time_;
+  TimePoint welcome_time_;
+  std::int64_t welcome_unix_seconds_ = 0;
   int handshake_step_count_ = 0;
   bool is_authenticated_ = false;
 };

@@ -293,6 +293,14 @@ TEST_F(ClientTest, ReportsTheEndOfItsBacklogAtOnce) {
   EXPECT_THAT(file_counts, testing::ElementsAre(1, 0));
 }
 
+TEST_F(ClientTest, LearnsTheWallClockOfTheServer) {
+  start_two_paths();
+  enqueue_file("file", 1000);
+  EXPECT_EQ(client_->get_server_unix_seconds(now_), std::nullopt);
+  run_until(20500ms);
+  EXPECT_EQ(client_->get_server_unix_seconds(now_), tls::kSimulatedWallTime.seconds + 20);
+}
+
 TEST_F(ClientTest, ReportsItsLinksAndSpool) {
   std::vector<TruckReport> reports;
   server_hooks_.handle_truck_report = [&](const std::string& truck, const TruckReport& report) {

@@ -86,7 +86,8 @@ struct Goodbye {
 // Answers Hello: the server accepted the truck's certificate and this version.
 struct Welcome {
   std::uint16_t version = kProtocolVersion;
-  HAUL_FIELDS(version)
+  std::int64_t unix_seconds = 0;  // The server's wall clock; 0 if unknown.
+  HAUL_FIELDS(version, unix_seconds)
 };
 
 // The replicas of one truck, best first. The truck connects to them in preference to its configured

@@ -175,7 +175,8 @@ Expected<> ServerSession::handle_hello(const Hello& hello) {
                       hello.version, kProtocolVersion);
   }
   has_hello_ = true;
-  queue_message(Welcome{});
+  const tls::WallTime wall_time = tls_context_->get_options().wall_clock();
+  queue_message(Welcome{.unix_seconds = wall_time.is_lower_bound ? 0 : wall_time.seconds});
   send_preferred_servers();
   return {};
 }
