@@ -17,10 +17,30 @@ check_python_types() {
 
 check_shell_scripts() { list_files '*.sh' .ci/run | xargs -0 shellcheck; }
 
+run_clang_tidy() {
+  clang-tidy-16 --quiet --extra-arg=-Wno-unknown-warning-option "$@" 2>&1 |
+    sed '/ warnings* generated\.$/d'
+  return "${PIPESTATUS[0]}"
+}
+
+# Most of clang-tidy's time goes to the headers, so it first tries several files as one source.
+# Names in unnamed namespaces can collide there; only a finding in a single file counts.
+check_unity_source() {
+  local files
+  if [[ $1 != */Unity/* ]]; then
+    run_clang_tidy -p build/lint-unity "$1"
+  elif ! run_clang_tidy -p build/lint-unity --checks=-bugprone-suspicious-include "$1" > /dev/null; then
+    mapfile -t files < <(sed -n 's/^#include "\(.*\)"$/\1/p' "$1")
+    run_clang_tidy -p build/lint "${files[@]}"
+  fi
+}
+export -f run_clang_tidy check_unity_source
+
 check_cpp() {
-  cmake --preset release > /dev/null &&
-    list_files '*.cc' | xargs -0 -P "${JOBS:-$(nproc)}" -n 1 clang-tidy-16 -p build/release \
-      --quiet --extra-arg=-Wno-unknown-warning-option 2>&1 | sed '/ warnings* generated\.$/d'
+  cmake --preset release -B build/lint > /dev/null &&
+    cmake --preset release -B build/lint-unity -DCMAKE_UNITY_BUILD=ON > /dev/null &&
+    sed -n 's/^ *"file": "\(.*\)",*$/\1/p' build/lint-unity/compile_commands.json |
+    xargs -d '\n' -P "${JOBS:-$(nproc)}" -n 1 bash -c 'check_unity_source "$@"' bash
 }
 
 exit_code=0
