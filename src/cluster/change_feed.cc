@@ -31,7 +31,7 @@ void ChangeFeed::add_page(ServerId recipient, const storage::ScanPage& page,
   const auto is_shared = [&](const std::string& truck) {
     const ReplicaSet& replicas = context_.placement->get_replicas(truck);
     return replicas.contains(recipient) &&
-           (replicas.contains(context_.self) || replicas.departing == context_.self);
+           (replicas.contains(context_.self) || replicas.is_departing(context_.self));
   };
   const std::string* truck = nullptr;
   bool is_truck_shared = false;

@@ -25,7 +25,7 @@ std::vector<ServerId> Currency::adopt_placement(std::shared_ptr<const Placement>
     Partition& partition = partitions_[index];
     partition.current_sources.reset();
     if (!replicas.contains(self_)) {
-      if (replicas.departing != self_) partition = {};
+      if (!replicas.has_complete_departing || !replicas.is_departing(self_)) partition = {};
       continue;
     }
     own_partitions_.push_back(index);
@@ -74,14 +74,11 @@ bool Currency::has_merged_enough(PartitionIndex partition) const {
   const Partition& state = partitions_[partition];
   const bool has_other_replicas = has_merged_other_replicas(replicas);
   if (state.needs_recovery && !has_other_replicas) return false;
-  if (!replicas.gaining || !replicas.departing) return true;
-
-  // Every replica of the previous map has been merged, or its data was declared lost.
-  const bool has_departing =
-      placement_->find_server(*replicas.departing)->state == ServerState::kLost ||
-      state.current_sources[kDepartingIndex] ||
-      (is_merged(*replicas.departing) && !placement_->get_map().has_interrupted_handoff);
-  if (has_other_replicas && has_departing) return true;
+  if (!replicas.gaining) return true;
+  // Every server that may have acknowledged a commit has been merged, or was declared lost.
+  if (has_other_replicas &&
+      std::ranges::all_of(replicas.departing, [&](ServerId server) { return is_merged(server); }))
+    return true;
   if (replicas.gaining == self_) return state.current_sources.count() >= 2;
   // A current new replica has taken the place of the departing one.
   return state.current_sources[get_source_index(replicas, *replicas.gaining)];

@@ -74,6 +74,24 @@ TEST_F(HandoffTest, AbandonsAJoiningServerThatDies) {
   expect_placed_files({0, 1, 2, 3});
 }
 
+TEST_F(HandoffTest, InterruptedHandoffStillReadsFromTheFirstDepartingReplica) {
+  // Only the departing server-0 and server-1, which is then wiped, hold these files.
+  cluster_.isolate_servers({0, 1});
+  for (std::size_t index = 0; index < 24; ++index) {
+    const TestFile file = make_test_file("late", 20'000, index, fmt::format("truck-{}", index));
+    if (cluster_.upload_file(0, file).is_completed) files_.push_back(file);
+  }
+  ASSERT_GT(files_.size(), 24U);
+  cluster_.cut_power(4);
+  cluster_.publish_map(plan_addition());
+  cluster_.publish_map(interrupt_handoff(cluster_.get_map(), "server-4", false).value());
+  cluster_.wipe_server(1);
+  cluster_.start_server(4);
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 1, 2, 3});
+}
+
 TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
   cluster_.cut_power(1);
   cluster_.wipe_server(2);

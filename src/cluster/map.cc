@@ -75,6 +75,14 @@ const ServerEntry* ClusterMap::find_handoff_server() const {
   return server == servers.end() ? nullptr : &*server;
 }
 
+bool ClusterMap::is_leaving(std::string_view name) const {
+  const auto is_match = [&](const ServerEntry& server) {
+    return server.name == name && server.state == ServerState::kLeaving;
+  };
+  return std::ranges::any_of(servers, is_match) ||
+         std::ranges::any_of(interrupted_handoffs, is_match);
+}
+
 Expected<> validate_map(const ClusterMap& map) {
   if (map.version == 0 || map.epoch == 0) {
     return make_error(ErrorKind::kUsage, "version={} and epoch={} must be at least 1", map.version,
@@ -107,6 +115,15 @@ Expected<> validate_map(const ClusterMap& map) {
   if (std::ranges::count_if(map.servers, &ServerEntry::is_in_handoff) > 1) {
     return make_error(ErrorKind::kUsage, "more than one server is joining or leaving");
   }
+  for (const ServerEntry& server : map.interrupted_handoffs) {
+    if (!server.is_in_handoff() || map.find_server(server.name) == nullptr ||
+        map.find_handoff_server() == nullptr ||
+        map.interrupted_handoffs.size() > map.servers.size()) {
+      return make_error(ErrorKind::kUsage,
+                        "the interrupted handoff of server {:?} does not match the servers",
+                        server.name);
+    }
+  }
   return {};
 }
 
@@ -126,15 +143,21 @@ Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server) {
 Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is_lost) {
   auto server = require_server(map, name);
   HAUL_TRY(server);
-  ServerState& state = (*server)->state;
-  if (state != ServerState::kLeaving || !is_lost) {
-    HAUL_TRY(require_no_handoff(map));
-    if (state == ServerState::kDrained) {
-      return make_error(ErrorKind::kUsage, "server {} is already drained", name);
+  if (is_lost && map.is_leaving(name)) {
+    for (auto* entries : {&map.servers, &map.interrupted_handoffs}) {
+      for (ServerEntry& entry : *entries) {
+        if (entry.name == name && entry.state == ServerState::kLeaving)
+          entry.state = ServerState::kLost;
+      }
     }
-    ++map.epoch;
+    return raise_version(std::move(map));
   }
-  state = is_lost ? ServerState::kLost : ServerState::kLeaving;
+  HAUL_TRY(require_no_handoff(map));
+  if ((*server)->state == ServerState::kDrained) {
+    return make_error(ErrorKind::kUsage, "server {} is already drained", name);
+  }
+  (*server)->state = is_lost ? ServerState::kLost : ServerState::kLeaving;
+  ++map.epoch;
   return raise_version(std::move(map));
 }
 
@@ -145,6 +168,9 @@ Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name) {
     return make_error(ErrorKind::kTemporary, "server {} is {}, not drained", name,
                       to_string((*server)->state));
   }
+  if (std::ranges::count(map.interrupted_handoffs, name, &ServerEntry::name) > 0) {
+    HAUL_TRY(require_no_handoff(map));
+  }
   std::erase_if(map.servers, [&](const ServerEntry& entry) { return entry.name == name; });
   return raise_version(std::move(map));
 }
@@ -153,14 +179,16 @@ ClusterMap finish_handoff(ClusterMap map) {
   for (ServerEntry& server : map.servers) {
     server.state = server.is_member() ? ServerState::kActive : ServerState::kDrained;
   }
-  map.has_interrupted_handoff = false;
+  map.interrupted_handoffs.clear();
   ++map.version;
   return map;
 }
 
 Expected<ClusterMap> interrupt_handoff(ClusterMap map, std::string_view name, bool is_lost) {
-  return drain_server(finish_handoff(std::move(map)), name, is_lost).map([](ClusterMap next) {
-    next.has_interrupted_handoff = true;
+  std::vector<ServerEntry> interrupted = map.interrupted_handoffs;
+  interrupted.insert(interrupted.begin(), *map.find_handoff_server());
+  return drain_server(finish_handoff(std::move(map)), name, is_lost).map([&](ClusterMap next) {
+    next.interrupted_handoffs = std::move(interrupted);
     return next;
   });
 }

@@ -52,14 +52,17 @@ struct ClusterMap {
   std::uint64_t version = 1;  // Raised by every change. 0 means that no map is known.
   std::uint64_t epoch = 1;    // Raised when a handoff starts.
   std::uint32_t partition_count = kDefaultPartitionCount;  // Fixed for the life of a cluster.
-  // The running handoff removes a server that had not finished the previous handoff.
-  bool has_interrupted_handoff = false;
   std::vector<ServerEntry> servers;
+  // The handoffs that were interrupted on the way to the running one, the latest first: the server
+  // of each, in the state that it had then.
+  std::vector<ServerEntry> interrupted_handoffs;
 
-  HAUL_FIELDS(version, epoch, partition_count, has_interrupted_handoff, servers)
+  HAUL_FIELDS(version, epoch, partition_count, servers, interrupted_handoffs)
   [[nodiscard]] const ServerEntry* find_server(std::string_view name) const;
   // The server that joins or leaves, or null if no handoff is running.
   [[nodiscard]] const ServerEntry* find_handoff_server() const;
+  // True if it is leaving in the running handoff, or was in an interrupted one, and is not lost.
+  [[nodiscard]] bool is_leaving(std::string_view name) const;
   bool operator==(const ClusterMap&) const = default;
 };
 
@@ -69,7 +72,7 @@ Expected<> validate_map(const ClusterMap& map);
 // Each returns the next version. They fail with ErrorKind::kTemporary while a handoff is running,
 // because a handoff may move only one of a partition's replicas.
 Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server);
-// With `is_lost`, also applies to the server that is already leaving.
+// With `is_lost`, also applies to a server that is already leaving.
 Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is_lost);
 // The server must be drained.
 Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name);

@@ -60,11 +60,56 @@ std::optional<ServerId> find_difference(const Replicas& included, const Replicas
   return std::nullopt;
 }
 
+// The membership before the handoff of `server`, given the one after it.
+Zones undo_handoff(Zones zones, const ServerEntry& server) {
+  const ServerId id = compute_server_id(server.name);
+  std::vector<ServerId>& servers = zones[server.zone];
+  if (std::erase(servers, id) == 0) servers.push_back(id);
+  if (servers.empty()) zones.erase(server.zone);
+  return zones;
+}
+
+struct Handoff {
+  Zones previous_zones;
+  bool is_lost = false;
+};
+
+// The running handoff, then those that it interrupted.
+std::vector<Handoff> list_handoffs(const ClusterMap& map, Zones zones) {
+  const ServerEntry* running = map.find_handoff_server();
+  if (running == nullptr) return {};
+  std::vector<Handoff> handoffs;
+  const auto add_handoff = [&](const ServerEntry& server) {
+    zones = undo_handoff(std::move(zones), server);
+    handoffs.push_back({zones, server.state == ServerState::kLost});
+  };
+  add_handoff(*running);
+  std::ranges::for_each(map.interrupted_handoffs, add_handoff);
+  return handoffs;
+}
+
+// Follows the moved replica back until a server that had received the partition fully.
+void trace_moved_replica(const std::vector<Handoff>& handoffs, PartitionIndex partition,
+                         ReplicaSet& replicas) {
+  Replicas later = replicas.servers;
+  std::optional<ServerId> departed;
+  for (const Handoff& handoff : handoffs) {
+    const Replicas earlier = select_replicas(handoff.previous_zones, partition);
+    const std::optional<ServerId> gained = find_difference(later, earlier);
+    if (!gained || (departed && gained != departed)) return;
+    if (!departed) replicas.gaining = gained;
+    replicas.has_complete_departing = !departed && !handoff.is_lost;
+    departed = find_difference(earlier, later);
+    if (!handoff.is_lost && !replicas.contains(*departed)) replicas.departing.push_back(*departed);
+    later = earlier;
+  }
+}
+
 }  // namespace
 
 std::vector<ServerId> ReplicaSet::list_sources(ServerId self) const {
   std::vector<ServerId> sources(servers.begin(), servers.end());
-  if (departing) sources.push_back(*departing);
+  sources.insert(sources.end(), departing.begin(), departing.end());
   std::erase(sources, self);
   return sources;
 }
@@ -72,23 +117,18 @@ std::vector<ServerId> ReplicaSet::list_sources(ServerId self) const {
 Placement::Placement(ClusterMap map)
     : map_(std::move(map)), fingerprint_(hash_bytes(encode(map_))) {
   Zones zones;
-  Zones previous_zones;
   for (std::size_t index = 0; index < map_.servers.size(); ++index) {
     const ServerEntry& server = map_.servers[index];
     const ServerId id = compute_server_id(server.name);
     server_indexes_[id] = index;
     if (server.is_member()) zones[server.zone].push_back(id);
-    if (server.is_member() != server.is_in_handoff()) previous_zones[server.zone].push_back(id);
   }
-  const bool has_handoff = map_.find_handoff_server() != nullptr;
+  const std::vector<Handoff> handoffs = list_handoffs(map_, zones);
   partitions_.resize(map_.partition_count);
   for (PartitionIndex partition = 0; partition < map_.partition_count; ++partition) {
     ReplicaSet& replicas = partitions_[partition];
     replicas.servers = select_replicas(zones, partition);
-    if (!has_handoff) continue;
-    const Replicas previous = select_replicas(previous_zones, partition);
-    replicas.gaining = find_difference(replicas.servers, previous);
-    replicas.departing = find_difference(previous, replicas.servers);
+    trace_moved_replica(handoffs, partition, replicas);
   }
 }
 

@@ -17,9 +17,13 @@ using PartitionIndex = std::uint32_t;
 
 struct ReplicaSet {
   std::array<ServerId, kReplicaCount> servers{};  // In order of preference.
-  // Both are set if the running handoff moves this partition. `gaining` is one of `servers`.
+  // Set if the running handoff moves this partition; one of `servers`.
   std::optional<ServerId> gaining;
-  std::optional<ServerId> departing;
+  // The former replicas that may hold what `gaining` lacks. There are several if one of them was
+  // still gaining when it left. Excludes those that were declared lost.
+  std::vector<ServerId> departing;
+  // The only departing replica left in the running handoff, and had received the partition fully.
+  bool has_complete_departing = false;
 
   [[nodiscard]] std::optional<std::size_t> find_rank(ServerId server) const {
     const auto* position = std::ranges::find(servers, server);
@@ -27,7 +31,10 @@ struct ReplicaSet {
     return static_cast<std::size_t>(position - servers.begin());
   }
   [[nodiscard]] bool contains(ServerId server) const { return find_rank(server).has_value(); }
-  // The servers other than `self` that may hold the partition's data, the departing one last.
+  [[nodiscard]] bool is_departing(ServerId server) const {
+    return std::ranges::count(departing, server) > 0;
+  }
+  // The servers other than `self` that may hold the partition's data, the departing ones last.
   [[nodiscard]] std::vector<ServerId> list_sources(ServerId self) const;
 };
 

@@ -50,7 +50,7 @@ TEST(PlacementTest, OneChangeMovesAtMostOneReplicaOfAPartition) {
       for (PartitionIndex index = 0; index < map.partition_count; ++index) {
         ReplicaSet replicas = after.get_partitions()[index];
         if (replicas.gaining) {
-          std::ranges::replace(replicas.servers, *replicas.gaining, replicas.departing.value());
+          std::ranges::replace(replicas.servers, *replicas.gaining, replicas.departing.at(0));
         }
         ASSERT_TRUE(
             std::ranges::is_permutation(replicas.servers, before.get_partitions()[index].servers));

@@ -23,9 +23,6 @@ class ReadOperation final : public Operation {
     if (source_kind_ == ReadSources::kAllReplicas && replicas.contains(context_.self)) {
       sources_.insert(sources_.begin(), context_.self);
     }
-    std::erase_if(sources_, [&](ServerId server) {
-      return context_.placement->find_server(server)->state == ServerState::kLost;
-    });
     std::ranges::stable_partition(
         sources_, [&](ServerId server) { return !context_.silent_peers.contains(server); });
     absent_sources_.clear();

@@ -60,22 +60,39 @@ Expected<ServerEntry> convert_server(const Json& object) {
                      *listen_address, *peer_address, *state};
 }
 
+Expected<> read_servers(const Json& object, const char* key, std::vector<ServerEntry>& servers) {
+  for (const Json& entry : object.value(key, Json::array())) {
+    Expected<ServerEntry> server = convert_server(entry);
+    if (!server) {
+      return make_error(ErrorKind::kUsage, "{}[{}]: {}", key, servers.size(),
+                        server.error().message);
+    }
+    servers.push_back(std::move(*server));
+  }
+  return {};
+}
+
+Json format_servers(const std::vector<ServerEntry>& servers) {
+  Json entries = Json::array();
+  for (const ServerEntry& server : servers) {
+    entries.push_back({{"name", server.name},
+                       {"zone", server.zone},
+                       {"listen", server.listen_address.to_string()},
+                       {"peer", server.peer_address.to_string()},
+                       {"state", to_string(server.state)}});
+  }
+  return entries;
+}
+
 Expected<ClusterMap> convert_map(const Json& object) {
-  HAUL_TRY(check_keys(
-      object, {"version", "epoch", "partition_count", "has_interrupted_handoff", "servers"}));
+  HAUL_TRY(check_keys(object,
+                      {"version", "epoch", "partition_count", "servers", "interrupted_handoffs"}));
   ClusterMap map;
   HAUL_TRY(read_count(object, "version", map.version));
   HAUL_TRY(read_count(object, "epoch", map.epoch));
   HAUL_TRY(read_count(object, "partition_count", map.partition_count));
-  map.has_interrupted_handoff = object.value("has_interrupted_handoff", false);
-  for (const Json& entry : object.at("servers")) {
-    Expected<ServerEntry> server = convert_server(entry);
-    if (!server) {
-      return make_error(ErrorKind::kUsage, "servers[{}]: {}", map.servers.size(),
-                        server.error().message);
-    }
-    map.servers.push_back(std::move(*server));
-  }
+  HAUL_TRY(read_servers(object, "servers", map.servers));
+  HAUL_TRY(read_servers(object, "interrupted_handoffs", map.interrupted_handoffs));
   HAUL_TRY(validate_map(map));
   return map;
 }
@@ -98,19 +115,11 @@ Expected<ClusterMap> read_map_file(const std::filesystem::path& path) {
 }
 
 std::string format_map(const ClusterMap& map) {
-  Json servers = Json::array();
-  for (const ServerEntry& server : map.servers) {
-    servers.push_back({{"name", server.name},
-                       {"zone", server.zone},
-                       {"listen", server.listen_address.to_string()},
-                       {"peer", server.peer_address.to_string()},
-                       {"state", to_string(server.state)}});
-  }
   const Json object{{"version", map.version},
                     {"epoch", map.epoch},
                     {"partition_count", map.partition_count},
-                    {"has_interrupted_handoff", map.has_interrupted_handoff},
-                    {"servers", std::move(servers)}};
+                    {"servers", format_servers(map.servers)},
+                    {"interrupted_handoffs", format_servers(map.interrupted_handoffs)}};
   return object.dump(2) + '\n';
 }
 

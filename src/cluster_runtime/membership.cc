@@ -9,7 +9,6 @@ namespace {
 
 using cluster::ClusterMap;
 using cluster::ServerReports;
-using cluster::ServerState;
 
 constexpr Duration kPollInterval = 250ms;
 
@@ -52,8 +51,7 @@ Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
   return registry.change_map(
       [&](const ClusterMap& map, const ServerReports& reports) -> Expected<ClusterMap> {
         const cluster::ServerEntry* server = map.find_server(name);
-        if (server != nullptr && !server->is_member() &&
-            !(is_lost && server->state == ServerState::kLeaving)) {
+        if (server != nullptr && !server->is_member() && !(is_lost && map.is_leaving(name))) {
           return map;
         }
         if (is_lost && is_alive(reports, name)) {

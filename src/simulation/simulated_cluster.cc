@@ -228,8 +228,8 @@ bool SimulatedCluster::is_healthy() const {
 
 std::string SimulatedCluster::describe_state() const {
   const cluster::ClusterMap& map = map_service_.get_map();
-  std::string text = fmt::format("map version {}, epoch {}, has_interrupted_handoff={}\n",
-                                 map.version, map.epoch, map.has_interrupted_handoff);
+  std::string text = fmt::format("map version {}, epoch {}, interrupted_handoff_count={}\n",
+                                 map.version, map.epoch, map.interrupted_handoffs.size());
   for (const cluster::ServerEntry& server : map.servers) {
     text += fmt::format("  {}: {}", server.name, to_string(server.state));
     if (const auto* node = get_node(server_indexes_.at(cluster::compute_server_id(server.name)))) {
