@@ -29,7 +29,7 @@ void Admission::reserve(const UploadIdentity& identity, std::uint64_t byte_count
   waiting_requests_.emplace_back([this, identity, byte_count, callback = std::move(callback)] {
     callback(try_reserve(identity, byte_count));
   });
-  refresh_space();
+  measure_space();
 }
 
 Expected<> Admission::try_reserve(const UploadIdentity& identity, std::uint64_t byte_count) {
@@ -66,6 +66,10 @@ void Admission::set_space(DiskSpace space) {
 }
 
 void Admission::refresh_space() {
+  if (jobs_.get_time() - space_time_ > kMaxSpaceAge) measure_space();
+}
+
+void Admission::measure_space() {
   if (std::exchange(is_refreshing_, true)) return;
   jobs_.submit([&file_system = file_system_] { return file_system.get_space(); },
                [this](const Expected<DiskSpace>& space) {

@@ -19,13 +19,14 @@ class Admission {
   void release(const std::string& truck, std::uint64_t byte_count);
 
   void set_space(DiskSpace space);
-  // Measures the free space in the background.
+  // Measures the free space in the background, if the last figure is old.
   void refresh_space();
   [[nodiscard]] DiskSpace get_space() const { return space_; }
   [[nodiscard]] std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
  private:
   Expected<> try_reserve(const UploadIdentity& identity, std::uint64_t byte_count);
+  void measure_space();
 
   JobQueue& jobs_;
   FileSystem& file_system_;

@@ -64,7 +64,8 @@ Expected<> DataLog::load() {
   if (!extent_counts_.empty()) next_segment_number_ = extent_counts_.rbegin()->first + 1;
   for (const std::uint64_t number : find_file_numbers(*names, kSegmentPrefix)) {
     next_segment_number_ = std::max(next_segment_number_, number + 1);
-    if (!extent_counts_.contains(number)) {
+    // Until the index has written a record, a later recovery may still find more records.
+    if (!extent_counts_.contains(number) && index_.is_idle()) {
       file_system_.remove_file(make_file_name(kSegmentPrefix, number));
     }
   }
@@ -99,6 +100,9 @@ void DataLog::write(std::vector<BatchPiece> pieces, std::function<void(BatchResu
 void DataLog::seal_segment(Lane& lane) {
   const std::uint64_t number = std::exchange(lane.segment, nullptr)->get_number();
   if (!extent_counts_.contains(number)) set_extent_count(number, 0);
+  if (const auto deferred = deferred_copy_ids_.extract(number)) {
+    garbage_copy_ids_.insert(deferred.mapped().begin(), deferred.mapped().end());
+  }
 }
 
 void DataLog::add_extents(std::uint64_t copy_id, std::uint64_t offset,
@@ -163,44 +167,71 @@ TimePoint DataLog::get_next_deadline() const {
 
 void DataLog::collect_garbage(const std::shared_ptr<Garbage>& garbage) {
   const auto next =
-      garbage_copy_ids_.upper_bound(garbage->copy_ids.empty() ? 0 : garbage->copy_ids.back());
-  if (next == garbage_copy_ids_.end() || garbage->keys.size() >= kMaxExtentsPerReclaim) {
+      garbage_copy_ids_.upper_bound(garbage->copies.empty() ? 0 : garbage->copies.back().copy_id);
+  if (next == garbage_copy_ids_.end() || garbage->key_count >= kMaxExtentsPerReclaim) {
     return free_garbage(garbage);
   }
   const std::uint64_t copy_id = *next;
   index_.scan(make_extent_range(copy_id, 0), SIZE_MAX,
               [this, garbage, copy_id](const Expected<IndexPage>& page) {
                 if (!page) return finish_reclaim(true);
+                GarbageCopy& copy = garbage->copies.emplace_back(GarbageCopy{copy_id});
                 for (const IndexEntry& entry : page->entries) {
                   const auto extent = decode_index_value<Extent>(entry.get_bytes());
-                  if (extent) garbage->extents.push_back(*extent);
-                  garbage->keys.push_back(entry.key);
+                  if (extent) copy.extents.push_back(*extent);
+                  copy.keys.push_back(entry.key);
                 }
-                garbage->keys.push_back(make_key(KeyKind::kGarbage, {copy_id}));
-                garbage->copy_ids.push_back(copy_id);
+                copy.keys.push_back(make_key(KeyKind::kGarbage, {copy_id}));
+                garbage->key_count += copy.keys.size();
                 collect_garbage(garbage);
               });
 }
 
 // The space is freed before the index forgets it, so a crash repeats the work and leaks nothing.
 void DataLog::free_garbage(const std::shared_ptr<Garbage>& garbage) {
-  jobs_.submit([&file_system = file_system_,
-                extents = garbage->extents] { return punch_extents(file_system, extents); },
-               [this, garbage](const Expected<>& result) {
-                 if (!result) return finish_reclaim(true);
-                 erase_garbage(*garbage);
-               });
+  std::vector<Extent> extents;
+  absl::btree_set<std::uint64_t> sealed_segments;
+  for (GarbageCopy& copy : garbage->copies) {
+    for (const Extent& extent : copy.extents) {
+      extents.push_back(extent);
+      if (is_segment_open(extent.segment_number)) {
+        copy.open_segment = extent.segment_number;
+      } else {
+        sealed_segments.insert(extent.segment_number);
+      }
+    }
+  }
+  jobs_.submit(
+      [&file_system = file_system_, extents = std::move(extents),
+       sealed_segments = std::move(sealed_segments)]() -> Expected<> {
+        HAUL_TRY(punch_extents(file_system, extents));
+        for (const std::uint64_t number : sealed_segments) {
+          HAUL_TRY(sync_segment(file_system, number));
+        }
+        return {};
+      },
+      [this, garbage](const Expected<>& result) {
+        if (result) erase_garbage(*garbage);
+        finish_reclaim(!result);
+      });
 }
 
 void DataLog::erase_garbage(const Garbage& garbage) {
-  for (const std::string& key : garbage.keys) index_.erase(key);
   absl::btree_map<std::uint64_t, std::uint64_t> freed_counts;
-  for (const Extent& extent : garbage.extents) ++freed_counts[extent.segment_number];
+  for (const GarbageCopy& copy : garbage.copies) {
+    if (!copy.open_segment) {
+      for (const std::string& key : copy.keys) index_.erase(key);
+      for (const Extent& extent : copy.extents) ++freed_counts[extent.segment_number];
+    } else if (is_segment_open(*copy.open_segment)) {
+      deferred_copy_ids_[*copy.open_segment].push_back(copy.copy_id);
+    } else {
+      continue;  // Sealed meanwhile, so the next round can sync it.
+    }
+    garbage_copy_ids_.erase(copy.copy_id);
+  }
   for (const auto& [number, count] : freed_counts) {
     set_extent_count(number, extent_counts_[number] - count);
   }
-  for (const std::uint64_t copy_id : garbage.copy_ids) garbage_copy_ids_.erase(copy_id);
-  finish_reclaim(false);
 }
 
 void DataLog::finish_reclaim(bool has_failed) {

@@ -39,11 +39,16 @@ class DataLog {
     std::shared_ptr<AlignedBuffer> buffer = std::make_shared<AlignedBuffer>();
     bool is_busy = false;
   };
-  // Extents of garbage copies, and the keys to erase once their space is free.
-  struct Garbage {
+  // A dropped copy, and the keys to erase once its space is durably free.
+  struct GarbageCopy {
+    std::uint64_t copy_id = 0;
     std::vector<Extent> extents;
     std::vector<std::string> keys;
-    std::vector<std::uint64_t> copy_ids;
+    std::optional<std::uint64_t> open_segment;  // One that holds some of the extents.
+  };
+  struct Garbage {
+    std::vector<GarbageCopy> copies;
+    std::size_t key_count = 0;
   };
 
   void seal_segment(Lane& lane);
@@ -63,6 +68,9 @@ class DataLog {
   std::uint64_t next_segment_number_ = 1;
   absl::btree_map<std::uint64_t, std::uint64_t> extent_counts_;  // By segment; never 0.
   absl::btree_set<std::uint64_t> garbage_copy_ids_;
+  // By open segment. Only its lane may sync a segment, since a sync can consume a write error, so
+  // the holes of these copies are not durable yet and are punched again after it is sealed.
+  absl::btree_map<std::uint64_t, std::vector<std::uint64_t>> deferred_copy_ids_;
   bool is_reclaiming_ = false;
   TimePoint reclaim_time_;
 };

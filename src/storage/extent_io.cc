@@ -75,4 +75,11 @@ Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents) {
   return {};
 }
 
+Expected<> sync_segment(FileSystem& file_system, std::uint64_t segment_number) {
+  const auto file = file_system.open_file(make_file_name(kSegmentPrefix, segment_number));
+  if (!file && file.error().kind == ErrorKind::kNotFound) return {};
+  HAUL_TRY(file);
+  return (*file)->sync();
+}
+
 }  // namespace haul::storage

@@ -10,5 +10,7 @@ Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Ex
 
 // Returns the extents' blocks to the file system. A missing segment is not an error.
 Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents);
+// Makes the holes of a sealed segment durable. A missing segment is not an error.
+Expected<> sync_segment(FileSystem& file_system, std::uint64_t segment_number);
 
 }  // namespace haul::storage

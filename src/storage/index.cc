@@ -121,7 +121,7 @@ std::vector<IndexEntry> Index::collect_memory_entries(const KeyRange& range,
 }
 
 void Index::process(TimePoint now) {
-  if (!unwritten_ && !frozen_ && !memory_table_.empty() &&
+  if (!unwritten_ && !frozen_ &&
       (journal_bytes_ >= max_journal_bytes_ || journal_numbers_.size() > kMaxJournalCount)) {
     freeze_memory_table();
   }
@@ -171,6 +171,7 @@ void Index::handle_record_written(const Expected<>& result) {
     if (write_retry_time_ != TimePoint{}) failure_ = result.error();
     write_retry_time_ = jobs_.get_time() + (failure_ ? kWriteRetryInterval : 1ns);
     ++error_count_;
+    if (journal_->get_size() == 0) journal_numbers_.pop_back();
     journal_.reset();
     return;
   }

@@ -1,6 +1,7 @@
 #include "storage/index_recovery.h"
 
 #include <algorithm>
+#include <map>
 
 #include "storage/file_names.h"
 
@@ -61,52 +62,59 @@ Expected<> open_tables(FileSystem& file_system, const std::vector<std::uint64_t>
   return {};
 }
 
-// Returns the payload of the last record that it applied; empty if none.
-Expected<Buffer> replay_journal(FileSystem& file_system, const std::string& name,
-                                RecoveredIndex& index) {
+using PayloadMap = std::map<std::uint64_t, Buffer>;  // By sequence.
+
+// A file overrides the earlier ones from its first record on: a record whose write failed can be
+// invisible at one start, have its sequence number reused, and appear after a power loss.
+Expected<> read_journal(FileSystem& file_system, const std::string& name, std::uint64_t salt,
+                        PayloadMap& payloads) {
   const auto file = file_system.open_file(name);
   HAUL_TRY(file);
   const auto size = (*file)->get_size();
   HAUL_TRY(size);
   const AlignedBuffer buffer(*size / kDiskBlockSize * kDiskBlockSize);
   HAUL_TRY((*file)->read(0, buffer.get_bytes()));
-  Bytes last_payload;
+  std::uint64_t last_sequence = 0;
   for (std::size_t offset = 0; offset < buffer.get_bytes().size(); offset += kDiskBlockSize) {
-    const auto frame = parse_frame(index.store_id, buffer.get_bytes().subspan(offset));
+    const auto frame = parse_frame(salt, buffer.get_bytes().subspan(offset));
     std::uint64_t sequence = 0;
-    if (!frame || !Decoder(frame->payload).read(sequence) || sequence <= index.last_sequence) {
-      continue;
-    }
-    auto record = decode<JournalRecord>(frame->payload);
+    if (!frame || !Decoder(frame->payload).read(sequence) || sequence <= last_sequence) continue;
+    payloads.erase(payloads.lower_bound(sequence), payloads.end());
+    payloads[sequence].assign(frame->payload.begin(), frame->payload.end());
+    last_sequence = sequence;
+  }
+  return {};
+}
+
+Expected<> replay_journals(FileSystem& file_system, RecoveredIndex& index) {
+  PayloadMap payloads;
+  for (const std::uint64_t number : index.journal_numbers) {
+    HAUL_TRY(read_journal(file_system, make_file_name(kJournalPrefix, number), index.store_id,
+                          payloads));
+  }
+  for (auto& [sequence, payload] : payloads) {
+    if (sequence <= index.last_sequence) continue;
+    auto record = decode<JournalRecord>(Bytes(payload));
     if (!record || sequence != index.last_sequence + 1) {
-      return make_gap_error(index.last_sequence, fmt::format("offset {} of {}", offset, name));
+      return make_gap_error(index.last_sequence, "the end of the journal");
     }
     for (IndexEntry& entry : record->entries) {
       index.memory_table[std::move(entry.key)] = std::move(entry.value);
     }
     index.last_sequence = sequence;
-    index.journal_bytes += 2 * get_frame_size(frame->payload.size());
-    last_payload = frame->payload;
-  }
-  return Buffer(last_payload.begin(), last_payload.end());
-}
-
-Expected<> replay_journals(FileSystem& file_system, RecoveredIndex& index) {
-  for (const std::uint64_t number : index.journal_numbers) {
-    auto payload = replay_journal(file_system, make_file_name(kJournalPrefix, number), index);
-    HAUL_TRY(payload);
-    if (!payload->empty()) index.last_payload = std::move(*payload);
+    index.journal_bytes += 2 * get_frame_size(payload.size());
+    index.last_payload = std::move(payload);
   }
   return {};
 }
 
-// The last record may have been read from a cache that a killed process never synced. In an empty
-// index this writes record 1, which precedes all data: data without a record means a deleted index.
+// Starts a journal, which makes the result of this recovery final. It repeats the last record,
+// since that may have been read from a cache that a killed process never synced. An empty index
+// gets record 1 before any data, so data without a record means that the index was deleted.
 Expected<> rewrite_last_record(FileSystem& file_system, RecoveredIndex& index) {
-  if (index.last_sequence == 0) {
+  if (index.last_payload.empty()) {
     index.last_payload = encode(JournalRecord{.sequence = ++index.last_sequence});
   }
-  if (index.last_payload.empty()) return {};
   index.journal = std::make_shared<AppendFile>(file_system, kJournalPrefix, index.next_file_number);
   index.journal_numbers.push_back(index.next_file_number++);
   return index.journal->append_and_sync(

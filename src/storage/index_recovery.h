@@ -9,7 +9,7 @@ namespace haul::storage {
 
 // The payload of a journal frame: one atomic change.
 struct JournalRecord {
-  std::uint64_t sequence = 0;  // Consecutive, from 1. A record may be repeated, never altered.
+  std::uint64_t sequence = 0;  // Consecutive, from 1. A later file may repeat a record.
   std::vector<IndexEntry> entries;
 
   HAUL_FIELDS(sequence, entries)

@@ -164,7 +164,7 @@ void UploadTable::attach_writer(const std::shared_ptr<Writer>& writer, ActiveUpl
   }
 }
 
-void UploadTable::end_writer(std::shared_ptr<Writer> writer,
+void UploadTable::end_writer(const std::shared_ptr<Writer>& writer,
                              std::optional<decltype(IngestReply::body)> reply) {
   if (reply) send_reply(writer, std::move(*reply));
   for (const AppendRequest& request : std::exchange(writer->early_appends, {})) {
@@ -179,7 +179,7 @@ void UploadTable::end_writer(std::shared_ptr<Writer> writer,
 
 void UploadTable::fail_writers(ActiveUpload& upload, const FailedReply& reply) {
   HAUL_CHECK(upload.is_busy);
-  while (!upload.writers.empty()) end_writer(upload.writers.back(), reply);
+  for (const auto& writer : decltype(upload.writers)(upload.writers)) end_writer(writer, reply);
 }
 
 void UploadTable::send_reply(const std::shared_ptr<Writer>& writer,

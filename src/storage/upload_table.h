@@ -47,7 +47,8 @@ class UploadTable {
   [[nodiscard]] std::shared_ptr<Writer> find_writer(WriterId id) const;
   void attach_writer(const std::shared_ptr<Writer>& writer, ActiveUpload& upload);
   // Sends `reply`, if any, as the writer's last one apart from ReleasedReply.
-  void end_writer(std::shared_ptr<Writer> writer, std::optional<decltype(IngestReply::body)> reply);
+  void end_writer(const std::shared_ptr<Writer>& writer,
+                  std::optional<decltype(IngestReply::body)> reply);
   void fail_writers(ActiveUpload& upload, const FailedReply& reply);
   void send_reply(const std::shared_ptr<Writer>& writer, decltype(IngestReply::body) reply);
 
