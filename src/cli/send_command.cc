@@ -40,6 +40,7 @@ std::string format_json_event(const upload::UploadEvent& event) {
   if (event.server != SocketAddress{}) object["server"] = event.server.to_string();
   if (event.kind == upload::EventKind::kCompleted) {
     object["sha256"] = to_hex(event.description.sha256);
+    object["open_count"] = event.open_count;
   }
   if (event.kind == upload::EventKind::kFailed) object["error"] = event.error.message;
   return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';

@@ -43,6 +43,9 @@ struct UploadEvent {
   std::uint64_t committed_offset = 0;
   SocketAddress server;  // That sent the reply; unspecified for a local failure.
   Error error;
+  // Open messages sent so far, on all connections. One left on an abandoned connection may still
+  // take effect after this event.
+  std::uint64_t open_count = 0;
 };
 
 // Runs inside ClientDriver::process(). May call any method of any client, but not destroy this one.

@@ -77,6 +77,8 @@ TEST_F(ClientTest, ResumesAfterAServerRestart) {
   expect_all_saved();
   const TimedEvent reopening = find_events(EventKind::kOpened).back();
   EXPECT_GT(committed_offset, 0U);
+  EXPECT_EQ(events_.front().open_count, 1U);
+  EXPECT_GE(events_.back().open_count, 2U);
   EXPECT_GE(reopening.committed_offset, committed_offset);
   EXPECT_THAT(reopening.time, AllOf(Ge(5s), Le(6500ms)));
 }
@@ -112,7 +114,8 @@ TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
 
 TEST_F(ClientTest, ReportsTheServersRefusal) {
   start_two_paths();
-  servers_[0].ingest->open_failure = {{ErrorKind::kTemporary, "the disk is full"}};
+  servers_[0].ingest->open_failure =
+      storage::FailedReply{{ErrorKind::kTemporary, "the disk is full"}};
   enqueue_file("file", 1'000'000);
   const TimedEvent failure = run_to_failure();
   EXPECT_EQ(failure.error.kind, ErrorKind::kTemporary);

@@ -26,7 +26,7 @@ void Sender::update_openings(TimePoint now, bool may_open) {
   next_reopen_time_ = kNever;
   for (auto entry = openings_.begin(); entry != openings_.end();) {
     auto& [id, opening] = *entry;
-    const Upload* upload = queue_.find_upload(id);
+    Upload* upload = queue_.find_upload(id);
     if (upload == nullptr) {
       entry = close_opening(entry);
       continue;
@@ -39,7 +39,7 @@ void Sender::update_openings(TimePoint now, bool may_open) {
   }
   while (may_open && openings_.size() < kMaxOpenUploadCount && unsent_bytes < kMaxUnsentOpenBytes &&
          unsent_count < kMaxUnsentOpenCount) {
-    const Upload* upload = queue_.find_next_upload(last_upload_id_);
+    Upload* upload = queue_.find_next_upload(last_upload_id_);
     if (upload == nullptr) break;
     last_upload_id_ = upload->id;
     send_open(now, *upload, openings_[upload->id]);
@@ -48,9 +48,10 @@ void Sender::update_openings(TimePoint now, bool may_open) {
   }
 }
 
-void Sender::send_open(TimePoint now, const Upload& upload, Opening& opening) {
+void Sender::send_open(TimePoint now, Upload& upload, Opening& opening) {
   if (upload_ids_.empty()) session_.get_stall_detector().restart(now);
   const SourceDescription& description = upload.source->get_description();
+  ++upload.open_count;
   opening.handle = ++last_handle_;
   opening.size = description.size;
   opening.send_offset = 0;

@@ -43,7 +43,7 @@ class Sender {
   };
   using Openings = std::map<UploadId, Opening>;
 
-  void send_open(TimePoint now, const Upload& upload, Opening& opening);
+  void send_open(TimePoint now, Upload& upload, Opening& opening);
   Openings::iterator close_opening(Openings::iterator opening);
   // Returns false if the following uploads must wait for this one.
   bool send_upload(TimePoint now, Upload& upload, Opening& opening, std::uint64_t& sent_bytes);

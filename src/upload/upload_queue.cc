@@ -151,7 +151,7 @@ void UploadQueue::restart_deadline(TimePoint now, const Upload& upload) {
 void UploadQueue::queue_event(EventKind kind, const Upload& upload, const SocketAddress& server,
                               Error error) {
   events_.push_back({kind, upload.id, upload.source->get_description(), upload.generation,
-                     upload.committed_offset, server, std::move(error)});
+                     upload.committed_offset, server, std::move(error), upload.open_count});
 }
 
 void UploadQueue::remove_upload(Upload& upload) {

@@ -16,6 +16,7 @@ struct Upload {
   std::uint64_t committed_offset = 0;
   std::uint64_t highest_committed_offset = 0;  // Within `generation`.
   std::uint64_t sent_offset = 0;
+  std::uint64_t open_count = 0;
   std::uint32_t restart_count = 0;  // Generations that ended after a commit.
 
   [[nodiscard]] std::uint64_t get_size() const { return source->get_description().size; }
