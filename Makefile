@@ -21,7 +21,7 @@ test:
 demo:
 	scripts/install_packages.sh demo
 	$(MAKE) build
-	PYTHONPATH=tests $(PYTHON) scripts/demo.py
+	PYTHONPATH=tests $(PYTHON) -u scripts/demo.py
 
 lint:
 	scripts/install_packages.sh develop

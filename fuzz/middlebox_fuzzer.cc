@@ -26,7 +26,7 @@ struct Input {
     return bytes;
   }
   std::uint8_t take_byte() { return remaining.empty() ? 0 : take_bytes(1)[0]; }
-  std::int8_t take_offset() { return static_cast<std::int8_t>(take_byte()); }
+  int take_offset() { return take_byte() - 128; }
   bool take_flag() { return take_byte() % 2 == 1; }
 
   Bytes remaining;

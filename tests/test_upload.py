@@ -1,5 +1,6 @@
 """Uploads of real files through emulated links, on both networks."""
 
+import os
 import tarfile
 
 import pytest
@@ -9,8 +10,11 @@ from harness import REPOSITORY_ROOT, compute_sha256, open_route, run_upload, wri
 THREE_PATHS = {"paths": [{"name": "modem1", "rate_mbit": 20, "rtt_ms": 40},
                          {"name": "modem2", "rate_mbit": 15, "rtt_ms": 60},
                          {"name": "wifi", "rate_mbit": 40, "rtt_ms": 8}]}
-FAST_PATHS = {"paths": [{"name": name, "rate_mbit": 200, "rtt_ms": 4, "queue_ms": 20}
-                        for name in ("modem1", "modem2", "wifi")]}
+# Set it to 8,000,000,000 to wrap the 32-bit sequence numbers of the connection and of one subflow.
+LARGE_FILE_BYTES = int(os.environ.get("HAUL_LARGE_FILE_BYTES", 300_000_000))
+FAST_PATHS = {"timeout_s": 120 + LARGE_FILE_BYTES / 5e6,
+              "paths": [{"name": name, "rate_mbit": rate_mbit, "rtt_ms": 4, "queue_ms": 20}
+                        for name, rate_mbit in (("modem1", 60), ("modem2", 60), ("wifi", 500))]}
 
 
 def test_small_files_and_an_archive_are_saved(testbed, network):
@@ -38,13 +42,15 @@ def test_every_path_carries_data(testbed, network):
 
 def test_memory_does_not_grow_with_the_file_size(testbed, network):
     peaks = []
-    for size in (50_000_000, 300_000_000):
+    for size in (50_000_000, LARGE_FILE_BYTES):
         path = testbed.make_path("video.bin")
         sha256 = write_random_file(path, size)
         route = open_route(testbed, network, FAST_PATHS)
         result = run_upload(route, path, sha256)
         assert result.is_intact
         peaks.append((result.client.get_peak_memory(), route.server.process.get_peak_memory()))
+        print(f"{size} bytes in {result.seconds:.1f} s, per path {result.get_path_bytes()}, "
+              f"peak memory of the client and the server {peaks[-1]}")
     for small_file_peak, large_file_peak in zip(*peaks):
         assert 0 < large_file_peak < small_file_peak + 80_000_000
 

@@ -64,6 +64,7 @@ void Reporter::report_workload() const {
 void Reporter::report_ready(const Attachment& attachment) const {
   std::vector<std::string> servers;
   std::vector<std::string> interfaces;
+  servers.reserve(attachment.server_addresses.size());
   for (const SocketAddress& server : attachment.server_addresses) {
     servers.push_back(server.port == 0 ? server.ip.to_string() : server.to_string());
   }
