@@ -1,4 +1,4 @@
-// haul credentials init|issue|list|revoke
+// haul credentials init|issue|renew|list|revoke|retire
 #include <memory>
 
 #include "cli/command.h"
@@ -11,7 +11,8 @@ constexpr double kMaxDayCount = 36'500;
 
 struct Arguments {
   std::string directory;
-  std::string role;
+  std::string previous_directory;
+std::string role;
   std::string name;
   std::string serial;
   std::string output_directory;
@@ -25,16 +26,18 @@ std::string describe_certificate(const tls::Identity& identity) {
 }
 
 Expected<> run_init(const Arguments& arguments) {
-  HAUL_TRY(tls::initialize_authority(arguments.directory, arguments.authority_day_count));
+  HAUL_TRY(arguments.previous_directory.empty() ? tls::initialize_authority(arguments.directory, arguments.authority_day_count)
+: tls::initialize_successor(arguments.directory, arguments.previous_directory, arguments.authority_day_count));
   fmt::print("created a certificate authority in {}\n", arguments.directory);
   return {};
 }
 
+template <decltype(&tls::issue_credentials) WriteCredentials>
 Expected<> run_issue(const Arguments& arguments) {
   const auto role = tls::parse_role(arguments.role);
   HAUL_TRY(role);
   const auto identity =
-      tls::issue_credentials(arguments.directory, *role, arguments.name, arguments.output_directory,
+      WriteCredentials(arguments.directory, *role, arguments.name, arguments.output_directory,
                              arguments.certificate_day_count);
   HAUL_TRY(identity);
   fmt::print("issued {} to {}\n", describe_certificate(*identity), arguments.output_directory);
@@ -45,13 +48,21 @@ Expected<> run_list(const Arguments& arguments) {
   const auto certificates = tls::list_certificates(arguments.directory);
   HAUL_TRY(certificates);
   const tls::UnixTime now = tls::read_system_clock().seconds;
-  static constexpr std::string_view kRow = "{:8}  {:7}  {:20}  {:32}  {}\n";
-  fmt::print(kRow, "ROLE", "STATE", "EXPIRES", "SERIAL", "NAME");
-  for (const auto& [identity, is_revoked] : *certificates) {
+static constexpr std::string_view kRow = "{:8}  {:7}  {:8}  {:20}  {:32}  {}\n";
+  fmt::print(kRow, "ROLE", "STATE", "ISSUER", "EXPIRES", "SERIAL", "NAME");
+  for (const tls::IssuedCertificate& certificate : *certificates) {
+    const tls::Identity& identity = certificate.identity;
     const std::string_view state = identity.not_after < now ? "expired" : "valid";
-    fmt::print(kRow, to_string(identity.role), is_revoked ? "revoked" : state,
+    fmt::print(kRow, to_string(identity.role), certificate.is_revoked ? "revoked" : state,
+               certificate.has_previous_issuer ? "previous" : "current",
                tls::format_unix_time(identity.not_after), identity.serial, identity.name);
   }
+  return {};
+}
+
+Expected<> run_retire(const Arguments& arguments) {
+  HAUL_TRY(tls::retire_previous_authorities(arguments.directory));
+  fmt::print("copy {}/ca.pem to the credentials directory of each host, then send it SIGHUP\n", arguments.directory);
   return {};
 }
 
@@ -83,22 +94,24 @@ void add_commands(Command& root) {
     return command;
   };
 
-  add_action("init", "Create a certificate authority", "", run_init)
-      .add_option("--days", &arguments->authority_day_count, "Days until the authority expires")
-      .set_range(1, kMaxDayCount);
+Command init = add_action("init", "Create a certificate authority", "", run_init);
+  init.add_option("--days", &arguments->authority_day_count, "Days until the authority expires").set_range(1, kMaxDayCount);
+  init.add_option("--previous", &arguments->previous_directory, "Start a rotation: keep trusting this authority until `haul credentials retire`").set_value_name("CA_DIR");
 
-  Command issue = add_action("issue", "Issue or renew the credentials of one host or person",
-                             " --role truck --name truck-17 --output truck-17", run_issue);
-  issue.add_option("--role", &arguments->role, "What the holder may do")
+  const std::string holder = " --role truck --name truck-17 --output truck-17";
+  for (Command command : {add_action("issue", "Create the key and the certificate of one host or person", holder, run_issue<tls::issue_credentials>),
+        add_action("renew", "Write a new certificate for a holder's existing key", holder, run_issue<tls::renew_credentials>)}) {
+  command.add_option("--role", &arguments->role, "What the holder may do")
       .set_choices({"truck", "server", "operator"})
       .require();
-  issue.add_option("--name", &arguments->name, "The holder's name, up to 64 bytes").require();
-  issue.add_option("--output", &arguments->output_directory, "The credentials directory to write")
+  command.add_option("--name", &arguments->name, "The holder's name, up to 64 bytes").require();
+  command.add_option("--output", &arguments->output_directory, "The credentials directory to write")
       .set_value_name("DIR")
       .require();
-  issue
+  command
       .add_option("--days", &arguments->certificate_day_count, "Days until the certificate expires")
       .set_range(1, kMaxDayCount);
+  }
 
   add_action("list", "List the issued certificates", "", run_list);
 
@@ -106,6 +119,8 @@ void add_commands(Command& root) {
                               " --name truck-17", run_revoke);
   revoke.add_option("--name", &arguments->name, "Revoke the certificates with this name");
   revoke.add_option("--serial", &arguments->serial, "Revoke the certificate with this serial");
+
+add_action("retire", "End a rotation: stop trusting the previous authorities", "", run_retire);
 }
 
 const CommandRegistration kRegistration(add_commands);

@@ -57,7 +57,8 @@ class Service {
     const Settings& settings = configuration_.settings;
     auto backend = Backend::open(
         loop_, settings, configuration_.credentials, [this](storage::IngestReply reply) {
-          replies_.at(reply.writer_id >> kWriterShardShift)->send(std::move(reply));
+          const std::size_t shard_index = reply.writer_id >> kWriterShardShift;
+          replies_.at(shard_index)->send(std::move(reply));
         });
     HAUL_TRY(backend);
     backend_ = std::move(*backend);

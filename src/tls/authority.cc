@@ -65,6 +65,28 @@ void sign_certificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key,
 struct Authority::Material {
   KeyPtr key;
   CertificatePtr certificate;
+
+  // Returns PEM text.
+  Expected<std::string> certify_key(RandomSource& random, EVP_PKEY& subject_key, Role role,
+                                    const std::string& name, Validity validity) const {
+    const UnixTime authority_end = to_unix_time(X509_get0_notAfter(certificate.get()));
+    if (authority_end < validity.not_before) {
+      return make_error(ErrorKind::kPermanent, "the authority expired at {}",
+                        format_unix_time(authority_end));
+    }
+    validity.not_after = std::min(validity.not_after, authority_end);
+    const CertificatePtr issued =
+        create_certificate(random, subject_key, to_string(role), name, validity);
+    std::vector<std::pair<int, const char*>> extensions{
+        {NID_basic_constraints, "critical,CA:FALSE"},
+        {NID_key_usage, "critical,digitalSignature"},
+        {NID_ext_key_usage, role == Role::kServer ? "serverAuth,clientAuth" : "clientAuth"},
+        {NID_authority_key_identifier, "keyid"}};
+    // For HTTPS clients that insist on a host name, such as curl and Prometheus.
+    if (role == Role::kServer) extensions.emplace_back(NID_subject_alt_name, "DNS:haul-server");
+    sign_certificate(*issued, *certificate, *key, extensions);
+    return to_pem(*issued);
+  }
 };
 
 Authority Authority::generate(RandomSource& random, Validity validity) {
@@ -98,29 +120,28 @@ Expected<Authority> Authority::parse(const std::string& certificates, const std:
 std::string Authority::get_certificate_pem() const { return to_pem(*material_->certificate); }
 std::string Authority::get_key_pem() const { return to_pem(*material_->key); }
 
+bool Authority::is_issuer_of(const Identity& identity) const {
+  return identity.issuer_hash == hash_name(X509_get_subject_name(material_->certificate.get()));
+}
+
 Expected<CredentialFiles> Authority::issue(RandomSource& random, Role role, const std::string& name,
                                            Validity validity) const {
   HAUL_TRY(validate_name(name));
-  const UnixTime authority_end = to_unix_time(X509_get0_notAfter(material_->certificate.get()));
-  if (authority_end < validity.not_before) {
-    return make_error(ErrorKind::kPermanent, "the authority expired at {}",
-                      format_unix_time(authority_end));
-  }
-  validity.not_after = std::min(validity.not_after, authority_end);
   const KeyPtr key = generate_key(random);
-  const CertificatePtr certificate =
-      create_certificate(random, *key, to_string(role), name, validity);
-  std::vector<std::pair<int, const char*>> extensions{
-      {NID_basic_constraints, "critical,CA:FALSE"},
-      {NID_key_usage, "critical,digitalSignature"},
-      {NID_ext_key_usage, role == Role::kServer ? "serverAuth,clientAuth" : "clientAuth"},
-      {NID_authority_key_identifier, "keyid"}};
-  // For HTTPS clients that insist on a host name, such as curl and Prometheus.
-  if (role == Role::kServer) extensions.emplace_back(NID_subject_alt_name, "DNS:haul-server");
-  sign_certificate(*certificate, *material_->certificate, *material_->key, extensions);
-  return CredentialFiles{.key = to_pem(*key),
-                         .certificate = to_pem(*certificate),
-                         .authorities = get_certificate_pem()};
+  const auto certificate = material_->certify_key(random, *key, role, name, validity);
+  HAUL_TRY(certificate);
+  return CredentialFiles{
+      .key = to_pem(*key), .certificate = *certificate, .authorities = get_certificate_pem()};
+}
+
+Expected<std::string> Authority::renew(RandomSource& random, const std::string& certificate,
+                                       Validity validity) const {
+  const auto parsed = parse_certificates(certificate, kCertificateFileName);
+  HAUL_TRY(parsed);
+  const auto identity = read_identity(*parsed->front());
+  HAUL_TRY(identity);
+  return material_->certify_key(random, *X509_get0_pubkey(parsed->front().get()), identity->role,
+                                identity->name, validity);
 }
 
 std::string Authority::sign_revocations(const std::set<std::string>& serials, UnixTime now) const {

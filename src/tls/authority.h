@@ -32,10 +32,14 @@ class Authority {
 
   [[nodiscard]] std::string get_certificate_pem() const;
   [[nodiscard]] std::string get_key_pem() const;
+  [[nodiscard]] bool is_issuer_of(const Identity& identity) const;
 
   // Generates a key and its certificate. It expires no later than the authority.
   [[nodiscard]] Expected<CredentialFiles> issue(RandomSource& random, Role role,
                                                 const std::string& name, Validity validity) const;
+  // A new certificate for the key, the role and the name of `certificate`, which is PEM text.
+  [[nodiscard]] Expected<std::string> renew(RandomSource& random, const std::string& certificate,
+                                            Validity validity) const;
   // A PEM revocation list of the certificates with these serial numbers.
   [[nodiscard]] std::string sign_revocations(const std::set<std::string>& serials,
                                              UnixTime now) const;

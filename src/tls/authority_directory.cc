@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cstring>
+#include <map>
+#include <optional>
 
 #include "base/file.h"
+#include "base/sha256.h"
 #include "tls/authority.h"
 #include "tls/openssl.h"
 
@@ -84,33 +86,111 @@ Expected<LoadedAuthority> load_authority(const fs::path& directory) {
                     directory.string(), loaded.error().message);
 }
 
-Expected<Identity> parse_identity(const std::string& pem, const fs::path& path) {
+Expected<IssuedCertificate> parse_certificate(const std::string& pem, const fs::path& path) {
   const auto certificates = parse_certificates(pem, path.string());
   HAUL_TRY(certificates);
-  return read_identity(*certificates->front());
+  const auto identity = read_identity(*certificates->front());
+  HAUL_TRY(identity);
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificates->front().get());
+  return IssuedCertificate{*identity, pem, {key->data, key->data + key->length}};
 }
 
-Expected<Identity> load_identity(const fs::path& path) {
+Expected<IssuedCertificate> load_certificate(const fs::path& path) {
   const auto pem = read_file(path, kMaxCredentialFileSize);
   HAUL_TRY(pem);
-  return parse_identity(*pem, path);
+  return parse_certificate(*pem, path);
 }
 
-Expected<> check_replaceable(const fs::path& output_directory, Role role, const std::string& name) {
+// One directory for each name, so that a renewal does not read the whole fleet's certificates.
+fs::path get_issued_directory(const fs::path& directory, const std::string& name) {
+  const fs::path root = directory / kIssuedDirectoryName;
+  return name.empty() ? root : root / to_hex(compute_sha256(to_bytes(name))).substr(0, 32);
+}
+
+// Those with `name`, or all if it is empty.
+Expected<std::vector<IssuedCertificate>> find_certificates(const fs::path& directory,
+                                                           const LoadedAuthority& loaded,
+                                                           const std::string& name) {
+  std::vector<IssuedCertificate> certificates;
+  const fs::path root = get_issued_directory(directory, name);
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(root, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != ".pem") continue;
+    auto certificate = load_certificate(entry->path());
+    HAUL_TRY(certificate);
+    certificate->write_time = entry->last_write_time(error);
+    certificate->is_revoked = loaded.revoked_serials.contains(certificate->identity.serial);
+    certificate->has_previous_issuer = !loaded.authority.is_issuer_of(certificate->identity);
+    certificates.push_back(std::move(*certificate));
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return make_error(ErrorKind::kPermanent, "cannot list {}: {}", root.string(), error.message());
+  }
+  std::ranges::sort(certificates, {}, [](const IssuedCertificate& certificate) {
+    const Identity& identity = certificate.identity;
+    return std::tie(identity.role, identity.name, identity.not_before, certificate.write_time);
+  });
+  return certificates;
+}
+
+// Returns the certificate that `output_directory` holds. Fails if it has another holder.
+Expected<std::optional<Identity>> inspect_output(const fs::path& output_directory, Role role,
+                                                 const std::string& name) {
   std::error_code error;
   if (fs::exists(output_directory / kAuthorityKeyFileName, error)) {
     return make_error(ErrorKind::kUsage, "the output directory {} is a CA directory",
                       output_directory.string());
   }
-  const auto existing = load_identity(output_directory / kCertificateFileName);
-  if (!existing || (existing->role == role && existing->name == name)) return {};
+  const auto existing = load_certificate(output_directory / kCertificateFileName);
+  if (!existing) return std::nullopt;
+  const Identity& identity = existing->identity;
+  if (identity.role == role && identity.name == name) return identity;
   return make_error(ErrorKind::kUsage, "{} already holds the credentials of {} '{}'",
-                    output_directory.string(), to_string(existing->role), existing->name);
+                    output_directory.string(), to_string(identity.role), identity.name);
 }
 
-}  // namespace
+Expected<> record_certificate(const fs::path& directory, const IssuedCertificate& certificate) {
+  const fs::path issued_directory = get_issued_directory(directory, certificate.identity.name);
+  HAUL_TRY(ensure_directory(issued_directory));
+  return write_file_atomically(issued_directory / (certificate.identity.serial + ".pem"),
+                               certificate.pem, kPublicMode);
+}
 
-Expected<> initialize_authority(const fs::path& directory, std::uint64_t day_count) {
+// Writes no key if `key` is empty.
+Expected<Identity> write_credentials(const fs::path& directory, const LoadedAuthority& loaded,
+                                     const std::string& key, const std::string& pem,
+                                     const fs::path& output_directory) {
+  const auto certificate = parse_certificate(pem, kCertificateFileName);
+  HAUL_TRY(certificate);
+  // Recorded first, so that no certificate exists that cannot be revoked.
+  HAUL_TRY(record_certificate(directory, *certificate));
+  HAUL_TRY(ensure_directory(output_directory));
+  HAUL_TRY(write_file_atomically(output_directory / kAuthoritiesFileName, loaded.authorities,
+                                 kPublicMode));
+  HAUL_TRY(write_file_atomically(output_directory / kRevocationsFileName, loaded.revocations,
+                                 kPublicMode));
+  if (!key.empty())
+    HAUL_TRY(write_file_atomically(output_directory / kKeyFileName, key, kPrivateMode));
+  HAUL_TRY(write_file_atomically(output_directory / kCertificateFileName, pem, kPublicMode));
+  return certificate->identity;
+}
+
+Expected<> write_revocations(const fs::path& directory, const Authority& authority,
+                             const std::set<std::string>& serials) {
+  return write_file_atomically(directory / kRevocationsFileName,
+                               authority.sign_revocations(serials, read_system_clock().seconds),
+                               kPublicMode);
+}
+
+struct Inheritance {
+  std::string authorities;
+  std::set<std::string> revoked_serials;
+  std::vector<IssuedCertificate> certificates;
+};
+
+Expected<> create_authority(const fs::path& directory, std::uint64_t day_count,
+                            const Inheritance& inheritance) {
   HAUL_TRY(ensure_directory(directory));
   const DirectoryLock lock(directory);
   for (const std::string_view name : {kAuthorityKeyFileName, kAuthoritiesFileName}) {
@@ -121,57 +201,107 @@ Expected<> initialize_authority(const fs::path& directory, std::uint64_t day_cou
   }
   SecureRandom random;
   const Authority authority = Authority::generate(random, compute_validity(day_count));
+  for (const IssuedCertificate& certificate : inheritance.certificates) {
+    HAUL_TRY(record_certificate(directory, certificate));
+  }
+  if (!inheritance.revoked_serials.empty()) {
+    HAUL_TRY(write_revocations(directory, authority, inheritance.revoked_serials));
+  }
   HAUL_TRY(write_file_atomically(directory / kAuthorityKeyFileName, authority.get_key_pem(),
                                  kPrivateMode));
-  return write_file_atomically(directory / kAuthoritiesFileName, authority.get_certificate_pem(),
+  return write_file_atomically(directory / kAuthoritiesFileName,
+                               authority.get_certificate_pem() + inheritance.authorities,
                                kPublicMode);
+}
+
+}  // namespace
+
+Expected<> initialize_authority(const fs::path& directory, std::uint64_t day_count) {
+  return create_authority(directory, day_count, {});
+}
+
+Expected<> initialize_successor(const fs::path& directory, const fs::path& previous_directory,
+                                std::uint64_t day_count) {
+  const auto previous = load_authority(previous_directory);
+  HAUL_TRY(previous);
+  auto certificates = find_certificates(previous_directory, *previous, {});
+  HAUL_TRY(certificates);
+  return create_authority(
+      directory, day_count,
+      {previous->authorities, previous->revoked_serials, std::move(*certificates)});
+}
+
+Expected<> retire_previous_authorities(const fs::path& directory) {
+  const DirectoryLock lock(directory);
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  const auto certificates = find_certificates(directory, *loaded, {});
+  HAUL_TRY(certificates);
+  const UnixTime now = read_system_clock().seconds;
+  std::map<std::pair<Role, std::string>, bool> has_current_certificate;
+  for (const IssuedCertificate& certificate : *certificates) {
+    const Identity& identity = certificate.identity;
+    if (certificate.is_revoked || identity.not_after < now) continue;
+    has_current_certificate[{identity.role, identity.name}] |= !certificate.has_previous_issuer;
+  }
+  std::erase_if(has_current_certificate, [](const auto& entry) { return entry.second; });
+  if (!has_current_certificate.empty()) {
+    const auto& [role, name] = has_current_certificate.begin()->first;
+    return make_error(
+        ErrorKind::kPermanent,
+        "{} '{}' and {} other holders depend on a previous authority; renew or revoke them first",
+        to_string(role), name, has_current_certificate.size() - 1);
+  }
+  return write_file_atomically(directory / kAuthoritiesFileName,
+                               loaded->authority.get_certificate_pem(), kPublicMode);
 }
 
 Expected<Identity> issue_credentials(const fs::path& directory, Role role, const std::string& name,
                                      const fs::path& output_directory, std::uint64_t day_count) {
   const auto loaded = load_authority(directory);
   HAUL_TRY(loaded);
-  HAUL_TRY(check_replaceable(output_directory, role, name));
+  HAUL_TRY(inspect_output(output_directory, role, name));
   SecureRandom random;
   const auto files = loaded->authority.issue(random, role, name, compute_validity(day_count));
   HAUL_TRY(files);
-  auto identity = parse_identity(files->certificate, kCertificateFileName);
-  HAUL_TRY(identity);
-  // Recorded first, so that no certificate exists that cannot be revoked.
-  HAUL_TRY(ensure_directory(directory / kIssuedDirectoryName));
-  HAUL_TRY(write_file_atomically(directory / kIssuedDirectoryName / (identity->serial + ".pem"),
-                                 files->certificate, kPublicMode));
-  HAUL_TRY(ensure_directory(output_directory));
-  HAUL_TRY(write_file_atomically(output_directory / kAuthoritiesFileName, loaded->authorities,
-                                 kPublicMode));
-  HAUL_TRY(write_file_atomically(output_directory / kRevocationsFileName, loaded->revocations,
-                                 kPublicMode));
-  HAUL_TRY(write_file_atomically(output_directory / kKeyFileName, files->key, kPrivateMode));
-  HAUL_TRY(write_file_atomically(output_directory / kCertificateFileName, files->certificate,
-                                 kPublicMode));
-  return identity;
+  return write_credentials(directory, *loaded, files->key, files->certificate, output_directory);
+}
+
+Expected<Identity> renew_credentials(const fs::path& directory, Role role, const std::string& name,
+                                     const fs::path& output_directory, std::uint64_t day_count) {
+  HAUL_TRY(validate_name(name));
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  const auto existing = inspect_output(output_directory, role, name);
+  HAUL_TRY(existing);
+  const auto certificates = find_certificates(directory, *loaded, name);
+  HAUL_TRY(certificates);
+  const auto current = std::find_if(
+      certificates->rbegin(), certificates->rend(), [&](const IssuedCertificate& certificate) {
+        return certificate.identity.role == role &&
+               (!*existing || (*existing)->serial == certificate.identity.serial);
+      });
+  if (current == certificates->rend()) {
+    return make_error(ErrorKind::kNotFound, "{} issued no certificate to {} '{}'{}",
+                      directory.string(), to_string(role), name,
+                      *existing ? " with the serial " + (*existing)->serial : "");
+  }
+  if (current->is_revoked) {
+    return make_error(
+        ErrorKind::kPermanent,
+        "the key of {} '{}' is revoked (serial={}); `haul credentials issue` creates a new key",
+        to_string(role), name, current->identity.serial);
+  }
+  SecureRandom random;
+  const auto pem = loaded->authority.renew(random, current->pem, compute_validity(day_count));
+  HAUL_TRY(pem);
+  return write_credentials(directory, *loaded, {}, *pem, output_directory);
 }
 
 Expected<std::vector<IssuedCertificate>> list_certificates(const fs::path& directory) {
   const auto loaded = load_authority(directory);
   HAUL_TRY(loaded);
-  std::vector<IssuedCertificate> certificates;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(directory / kIssuedDirectoryName, error)) {
-    if (entry.path().extension() != ".pem") continue;
-    const auto identity = load_identity(entry.path());
-    HAUL_TRY(identity);
-    certificates.push_back({*identity, loaded->revoked_serials.contains(identity->serial)});
-  }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    return make_error(ErrorKind::kPermanent, "cannot list {}: {}",
-                      (directory / kIssuedDirectoryName).string(), error.message());
-  }
-  std::ranges::sort(certificates, {}, [](const IssuedCertificate& certificate) {
-    const Identity& identity = certificate.identity;
-    return std::tie(identity.role, identity.name, identity.not_after, identity.serial);
-  });
-  return certificates;
+  return find_certificates(directory, *loaded, {});
 }
 
 Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
@@ -180,24 +310,25 @@ Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
   const DirectoryLock lock(directory);
   auto loaded = load_authority(directory);
   HAUL_TRY(loaded);
-  const auto certificates = list_certificates(directory);
+  const auto certificates = find_certificates(directory, *loaded, name);
   HAUL_TRY(certificates);
-  std::vector<Identity> matches;
-  for (const auto& [identity, is_revoked] : *certificates) {
-    if ((name.empty() || identity.name == name) &&
-        (serial.empty() || absl::EqualsIgnoreCase(identity.serial, serial))) {
-      matches.push_back(identity);
-      loaded->revoked_serials.insert(identity.serial);
+  std::set<std::string> revoked_keys;
+  for (const IssuedCertificate& certificate : *certificates) {
+    if (serial.empty() || absl::EqualsIgnoreCase(certificate.identity.serial, serial)) {
+      revoked_keys.insert(certificate.public_key);
     }
   }
-  if (matches.empty()) {
+  if (revoked_keys.empty()) {
     return make_error(ErrorKind::kNotFound, "{} issued no certificate with name='{}' serial='{}'",
                       directory.string(), name, serial);
   }
-  HAUL_TRY(write_file_atomically(
-      directory / kRevocationsFileName,
-      loaded->authority.sign_revocations(loaded->revoked_serials, read_system_clock().seconds),
-      kPublicMode));
+  std::vector<Identity> matches;
+  for (const IssuedCertificate& certificate : *certificates) {
+    if (!revoked_keys.contains(certificate.public_key)) continue;
+    matches.push_back(certificate.identity);
+    loaded->revoked_serials.insert(certificate.identity.serial);
+  }
+  HAUL_TRY(write_revocations(directory, loaded->authority, loaded->revoked_serials));
   return matches;
 }
 

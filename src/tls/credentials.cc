@@ -26,6 +26,7 @@ struct Credentials::Material {
   KeyPtr key;
   CertificatePtr certificate;
   std::vector<CertificatePtr> authorities;
+  std::set<std::uint32_t> authority_hashes;
   std::set<std::string> revoked_serials;
   Identity identity;
   SslContextPtr session_context;
@@ -112,6 +113,9 @@ Expected<CredentialsPtr> Credentials::parse(const CredentialFiles& files) {
                .authorities = std::move(*authorities),
                .identity = std::move(*identity),
                .session_context = {SSL_CTX_new(TLS_method()), SSL_CTX_free}});
+  for (const CertificatePtr& authority : material->authorities) {
+    material->authority_hashes.insert(hash_name(X509_get_subject_name(authority.get())));
+  }
   HAUL_TRY(material->load_revocations(files.revocations));
   if (X509_check_private_key(material->certificate.get(), material->key.get()) != 1 ||
       !material->configure(*material->session_context)) {
@@ -134,6 +138,10 @@ Expected<> Credentials::check_peer(const Identity& peer, WallTime time) const {
   };
   if (material_->revoked_serials.contains(peer.serial)) {
     return refuse(fmt::format("is revoked (serial={})", peer.serial));
+  }
+  // Ends the sessions that an authority admitted before a reload removed it.
+  if (!material_->authority_hashes.contains(peer.issuer_hash)) {
+    return refuse(fmt::format("was issued by a CA that is not in {}", kAuthoritiesFileName));
   }
   if (time.seconds > peer.not_after) {
     return refuse(fmt::format("expired at {}; this host's time is {}",

@@ -51,8 +51,8 @@ class Credentials : public std::enable_shared_from_this<Credentials> {
   ~Credentials();
 
   [[nodiscard]] const Identity& get_identity() const;
-  // Fails if `peer` is revoked, expired or not yet valid. A time before the start of this host's
-  // own certificate is treated as a lower bound at that start.
+  // Fails if `peer` is revoked, expired, not yet valid or from an authority that is not trusted. A
+  // time before the start of this host's own certificate is treated as a lower bound at that start.
   [[nodiscard]] Expected<> check_peer(const Identity& peer, WallTime time) const;
 
   // For TLS 1.3 over kernel sockets, in either direction (Boost.Asio takes ownership, so call

@@ -42,6 +42,8 @@ struct Identity {
   std::string serial;  // Uppercase hexadecimal, as `openssl x509 -serial` prints it.
   UnixTime not_before = 0;
   UnixTime not_after = 0;
+  std::uint32_t issuer_hash =
+      0;  // Of the issuer's name. It selects an authority and proves nothing.
 };
 
 }  // namespace haul::tls

@@ -140,6 +140,10 @@ std::set<std::string> list_revoked_serials(X509_CRL& revocation_list) {
   return serials;
 }
 
+std::uint32_t hash_name(const X509_NAME* name) {
+  return X509_NAME_hash_ex(name, nullptr, nullptr, nullptr);
+}
+
 Expected<Identity> read_identity(const X509& certificate) {
   const auto role =
       read_subject_attribute(certificate, NID_organizationalUnitName).and_then(parse_role);
@@ -151,7 +155,8 @@ Expected<Identity> read_identity(const X509& certificate) {
                   .name = std::move(*name),
                   .serial = format_serial(X509_get0_serialNumber(&certificate)),
                   .not_before = to_unix_time(X509_get0_notBefore(&certificate)),
-                  .not_after = to_unix_time(X509_get0_notAfter(&certificate))};
+                  .not_after = to_unix_time(X509_get0_notAfter(&certificate)),
+                  .issuer_hash = hash_name(X509_get_issuer_name(&certificate))};
 }
 
 ScopedSimulatedRandom::ScopedSimulatedRandom(std::uint64_t seed) : random_(seed) {

@@ -47,6 +47,7 @@ std::string to_pem(const X509_CRL& revocation_list);
 
 UnixTime to_unix_time(const ASN1_TIME* time);
 std::set<std::string> list_revoked_serials(X509_CRL& revocation_list);
+std::uint32_t hash_name(const X509_NAME* name);
 Expected<Identity> read_identity(const X509& certificate);
 
 // While it exists, OpenSSL draws this thread's random bytes from a generator with `seed`.
