@@ -6,3 +6,6 @@ add_layer(server DEPENDS haul_cluster_runtime haul_config haul_exporter haul_run
 target_link_libraries(haul_server PRIVATE Boost::boost CURL::libcurl nlohmann_json::nlohmann_json
                                           prometheus-cpp::core)
 target_compile_definitions(haul_server PRIVATE HAUL_VERSION="${PROJECT_VERSION}")
+# One thread runs every Asio handler, so the fences around them order nothing, and ThreadSanitizer
+# does not support them.
+target_compile_definitions(haul_server PRIVATE BOOST_ASIO_DISABLE_FENCED_BLOCK)
