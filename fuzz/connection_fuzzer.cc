@@ -47,11 +47,11 @@ class ConnectionFuzzer {
  public:
   explicit ConnectionFuzzer(Bytes input) : input_(input) {
     set_interfaces(0b011);
-    server_.endpoint.listen({.addresses = {kServerAddress},
-                             .stream = {.receive_buffer_size = kReceiveBufferSize}},
-                            [this](TimePoint, mptcp::StreamPtr stream) {
-                              if (!server_.stream) server_.stream = std::move(stream);
-                            });
+    server_.endpoint.listen(
+        {.addresses = {kServerAddress}, .stream = {.receive_buffer_size = kReceiveBufferSize}},
+        [this](TimePoint, mptcp::StreamPtr stream) {
+          if (!server_.stream) server_.stream = std::move(stream);
+        });
     client_.stream = client_.endpoint.connect(
         now_, {.server = kServerAddress, .offers_multipath = read<std::uint8_t>() < 240});
     run_turn();
@@ -83,7 +83,8 @@ class ConnectionFuzzer {
     if (command == 6 && host.stream) write_stream(host);
     if (command < 7 || host.sent_packets.empty()) return;
 
-    const auto position = host.sent_packets.begin() + read<std::uint8_t>() % host.sent_packets.size();
+    const auto position =
+        host.sent_packets.begin() + read<std::uint8_t>() % host.sent_packets.size();
     Packet packet = *position;
     if (command != 7) host.sent_packets.erase(position);  // Otherwise it is delivered twice.
     if (command == 8) return;
@@ -114,7 +115,8 @@ class ConnectionFuzzer {
     std::vector<NetworkInterface> interfaces;
     for (InterfaceId id = 0; id < 3; ++id) {
       if ((mask >> id & 1) == 0) continue;
-      interfaces.push_back({id, std::to_string(id), IpAddress::from_v4(0x0a00'0001 + id + (mask & 8))});
+      interfaces.push_back(
+          {id, std::to_string(id), IpAddress::from_v4(0x0a00'0001 + id + (mask & 8))});
     }
     client_.endpoint.set_interfaces(std::move(interfaces));
   }
@@ -177,7 +179,8 @@ class ConnectionFuzzer {
   }
 
   void remember_keys(const wire::Options& options) {
-    if (options.mp_capable && options.mp_capable->sender_key) key_ = *options.mp_capable->sender_key;
+    if (options.mp_capable && options.mp_capable->sender_key)
+      key_ = *options.mp_capable->sender_key;
     if (options.dss && options.dss->mapping) mapping_ = *options.dss->mapping;
   }
 
@@ -206,7 +209,8 @@ class ConnectionFuzzer {
     if (field == 14 && options.dss && options.dss->data_ack) options.dss->data_ack->value += value;
     if (field < 15) return;
     if (!options.dss) options.dss.emplace();
-    wire::DssMapping& mapping = options.dss->mapping.emplace(options.dss->mapping.value_or(mapping_));
+    wire::DssMapping& mapping =
+        options.dss->mapping.emplace(options.dss->mapping.value_or(mapping_));
     if (field == 15) mapping.data_sequence.value += value;
     if (field == 16) mapping.subflow_sequence += value;
     if (field == 17) mapping.data_level_length = value;

@@ -33,8 +33,8 @@ Expected<std::vector<simulation::Scenario>> load_scenarios(const SimulateOptions
     if (options.upload_bytes) workload->upload_bytes = options.upload_bytes->value;
     if (workload->upload_bytes > simulation::kMaxUploadBytes) {
       return make_error(ErrorKind::kUsage,
-                        "{}: upload_bytes={} exceeds {}; the simulated disk is held in memory", path,
-                        workload->upload_bytes, simulation::kMaxUploadBytes);
+                        "{}: upload_bytes={} exceeds {}; the simulated disk is held in memory",
+                        path, workload->upload_bytes, simulation::kMaxUploadBytes);
     }
     scenarios.push_back({.workload = std::move(*workload),
                          .file_count = options.file_count,
@@ -47,7 +47,8 @@ Expected<std::vector<simulation::Scenario>> load_scenarios(const SimulateOptions
 Expected<> simulate_workloads(const SimulateOptions& options) {
   const std::uint64_t total_run_count = options.workload_paths.size() * options.run_count;
   if (total_run_count > 1 && (options.output_paths.report || options.output_paths.pcap)) {
-    return make_error(ErrorKind::kUsage, "--report and --pcap describe one run, but {} are requested",
+    return make_error(ErrorKind::kUsage,
+                      "--report and --pcap describe one run, but {} are requested",
                       total_run_count);
   }
   auto scenarios = load_scenarios(options);

@@ -192,8 +192,9 @@ class Checker {
   void add_list_entry(const List& list, const ListEntry& entry, bool is_unique) {
     const auto found = versions_.find(entry.version);
     if (found == versions_.end()) {
-      report(Rule::kPhantomData, entry.version,
-             fmt::format("list at {} shows a version that no client sent", describe(list.interval)));
+      report(
+          Rule::kPhantomData, entry.version,
+          fmt::format("list at {} shows a version that no client sent", describe(list.interval)));
       return;
     }
     const bool is_offset_valid = entry.is_complete ? entry.committed_offset == entry.size

@@ -13,12 +13,12 @@
 namespace haul::history {
 
 enum class Rule : std::uint8_t {
-  kWrongBytes,    // A get returned anything but the requested version or an allowed prefix of it.
-  kInvalidAnswer, // An offset beyond the size, a duplicate entry, or another truck's entry.
-  kPhantomData,   // An answer shows data that no client had begun to upload.
-  kLostData,      // An answer shows less than an earlier one, with no removal between them.
-  kResurrection,  // An answer shows data that was removed and not uploaded again.
-  kStaleVersion,  // A get returned a version that an earlier answer showed to be superseded.
+  kWrongBytes,     // A get returned anything but the requested version or an allowed prefix of it.
+  kInvalidAnswer,  // An offset beyond the size, a duplicate entry, or another truck's entry.
+  kPhantomData,    // An answer shows data that no client had begun to upload.
+  kLostData,       // An answer shows less than an earlier one, with no removal between them.
+  kResurrection,   // An answer shows data that was removed and not uploaded again.
+  kStaleVersion,   // A get returned a version that an earlier answer showed to be superseded.
 };
 
 std::string_view to_string(Rule rule);

@@ -25,14 +25,17 @@ ClusterFaults::ClusterFaults(SimulatedCluster& cluster, const ClusterShape& shap
   // Each run uses a random subset of the kinds, so that rare combinations repeat within it.
   using Self = ClusterFaults;
   while (injectors_.size() < 2) {
-    for (const Injector injector :
-         {&Self::crash_server, &Self::crash_server, &Self::cut_all_power, &Self::restart_in_turn,
-          &Self::pause_server, &Self::partition_servers, &Self::partition_servers, &Self::cut_link,
-          &Self::hide_from_trucks, &Self::degrade_peer_network, &Self::degrade_disk,
-          &Self::degrade_disk, &Self::jump_clock, &Self::wipe_disk, &Self::wipe_disk,
-          &Self::restore_old_disk, &Self::flip_bits, &Self::cut_map_service,
-          &Self::change_membership, &Self::change_membership, &Self::destroy_server,
-          &Self::kill_truck}) {
+    for (const Injector injector : {&Self::crash_server,      &Self::crash_server,
+                                    &Self::cut_all_power,     &Self::restart_in_turn,
+                                    &Self::pause_server,      &Self::partition_servers,
+                                    &Self::partition_servers, &Self::cut_link,
+                                    &Self::hide_from_trucks,  &Self::degrade_peer_network,
+                                    &Self::degrade_disk,      &Self::degrade_disk,
+                                    &Self::jump_clock,        &Self::wipe_disk,
+                                    &Self::wipe_disk,         &Self::restore_old_disk,
+                                    &Self::flip_bits,         &Self::cut_map_service,
+                                    &Self::change_membership, &Self::change_membership,
+                                    &Self::destroy_server,    &Self::kill_truck}) {
       if (random_.draw_bool(0.4)) injectors_.push_back(injector);
     }
   }
@@ -50,6 +53,10 @@ void ClusterFaults::heal_everything() {
     cluster_.get_server(index).set_paused(false);
     cluster_.get_server(index).get_disk().get_conditions() = {};
     restart_server(index);
+  }
+  // The cluster waits for a server that may hold the only copy until an operator declares it lost.
+  for (const std::size_t index : destroyed_servers_) {
+    cluster_.get_map_service().drain_server(get_server_name(index), true);
   }
   for (std::size_t index = 0; index < truck_count_; ++index) {
     cluster_.get_truck(index).start_process();
@@ -152,10 +159,10 @@ void ClusterFaults::partition_servers(std::size_t index) {
   };
   const LinkState state = draw_choice(random_, {LinkState::kDropping, LinkState::kHolding});
   set_links(state);
-  begin_fault(fmt::format("partition of servers {} and {} (outgoing={} incoming={}), {}",
-                          *side.begin(), *side.rbegin(), cuts_outgoing, cuts_incoming,
-                          to_string(state)),
-              [set_links] { set_links(LinkState::kUp); });
+  begin_fault(
+      fmt::format("partition of servers {} and {} (outgoing={} incoming={}), {}", *side.begin(),
+                  *side.rbegin(), cuts_outgoing, cuts_incoming, to_string(state)),
+      [set_links] { set_links(LinkState::kUp); });
 }
 
 void ClusterFaults::cut_link(std::size_t index) {
@@ -163,8 +170,9 @@ void ClusterFaults::cut_link(std::size_t index) {
       (index + 1 + random_.draw_below(started_server_count_ - 1)) % started_server_count_;
   const LinkState state = draw_choice(random_, {LinkState::kDropping, LinkState::kHolding});
   cluster_.get_peer_network().set_link_state(index, other, state);
-  begin_fault(fmt::format("the link from server {} to {} is {}", index, other, to_string(state)),
-              [=, this] { cluster_.get_peer_network().set_link_state(index, other, LinkState::kUp); });
+  begin_fault(
+      fmt::format("the link from server {} to {} is {}", index, other, to_string(state)),
+      [=, this] { cluster_.get_peer_network().set_link_state(index, other, LinkState::kUp); });
 }
 
 void ClusterFaults::hide_from_trucks(std::size_t index) {
@@ -209,7 +217,8 @@ void ClusterFaults::jump_clock(std::size_t index) {
 void ClusterFaults::wipe_disk(std::size_t index) {
   index = select_damaged_server(index);
   cluster_.crash_server(index, CrashKind::kWipe);
-  begin_fault(get_server_name(index) + " is wiped and down", [this, index] { restart_server(index); });
+  begin_fault(get_server_name(index) + " is wiped and down",
+              [this, index] { restart_server(index); });
 }
 
 void ClusterFaults::restore_old_disk(std::size_t index) {
@@ -247,7 +256,8 @@ void ClusterFaults::cut_map_service(std::size_t index) {
 }
 
 void ClusterFaults::change_membership(std::size_t index) {
-  if (started_server_count_ < cluster_.get_server_count() && random_.draw_bool(0.5) && !cluster_.get_map_service().is_in_handoff()) {
+  if (started_server_count_ < cluster_.get_server_count() && random_.draw_bool(0.5) &&
+      !cluster_.get_map_service().is_in_handoff()) {
     HAUL_CHECK(cluster_.add_server(started_server_count_));
     log_event(get_server_name(started_server_count_++) + " joins");
   } else if (cluster_.get_map_service().drain_server(get_server_name(index), false)) {

@@ -58,7 +58,8 @@ class ClusterFaults {
   std::vector<Injector> injectors_;
   std::map<std::size_t, std::vector<std::shared_ptr<const storage::DiskImage>>> snapshots_;
   std::set<std::size_t> destroyed_servers_;
-  bool has_latent_damage_ = false;  // A flipped bit may stay undetected while the cluster is healthy.
+  bool has_latent_damage_ =
+      false;  // A flipped bit may stay undetected while the cluster is healthy.
   bool is_healed_ = false;
   std::string log_;
 };

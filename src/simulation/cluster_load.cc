@@ -57,11 +57,13 @@ void ClusterLoad::run_query() {
   } else if (kind < 0.05) {
     reader.list_files(server, {});
   } else if (kind < 0.25) {
-    reader.list_files(server, {.truck = identity.truck, .limit = draw_choice(random_, {3U, 1000U})});
+    reader.list_files(server,
+                      {.truck = identity.truck, .limit = draw_choice(random_, {3U, 1000U})});
   } else if (kind < 0.6) {
     reader.get_file(server, {identity.truck, identity.name});
   } else {
-    reader.get_file(server, {identity.truck, identity.name, identity.sha256, random_.draw_bool(0.7)});
+    reader.get_file(server,
+                    {identity.truck, identity.name, identity.sha256, random_.draw_bool(0.7)});
   }
 }
 

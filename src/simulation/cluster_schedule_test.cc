@@ -55,7 +55,8 @@ class ClusterScheduleTest : public testing::Test {
   }
   Outcome get_latest(std::size_t server_index) {
     return await_outcome([&](auto done) {
-      cluster_.get_operator().get_file(cluster_.get_server(server_index), {"truck-0", "clip"}, done);
+      cluster_.get_operator().get_file(cluster_.get_server(server_index), {"truck-0", "clip"},
+                                       done);
     });
   }
   Outcome remove_file(std::size_t server_index, const SeededFile& file) {
@@ -100,8 +101,13 @@ TEST_F(ClusterScheduleTest, ReplicaAcknowledgesAndIsWipedBeforeTheSecondSync) {
   cluster_.set_reachable_by_trucks(second_, false);
   cluster_.get_server(first_).get_disk().get_conditions().sync_latency = 300ms;
   cluster_.get_truck(0).enqueue_file(file_x_);
-  ASSERT_TRUE(cluster_.run_until(
-      30s, [&] { return cluster_.get_server(second_).get_backend()->get_catalog().get_statistics().stored_bytes >= 400'000; }));
+  ASSERT_TRUE(cluster_.run_until(30s, [&] {
+    return cluster_.get_server(second_)
+               .get_backend()
+               ->get_catalog()
+               .get_statistics()
+               .stored_bytes >= 400'000;
+  }));
   cluster_.get_server(first_).get_disk().get_conditions().is_blocked = true;
   cluster_.run_for(100ms);
   ASSERT_FALSE(cluster_.are_trucks_idle());
@@ -197,7 +203,8 @@ TEST_F(HandoffScheduleTest, ServerCutOffFromEtcdWritesUnderTheOldMap) {
   cluster_.get_truck(0).enqueue_file(file_x_);
   cluster_.run_for(4s / 5);
 
-  // first_ hears nothing, and its writes under the old map reach the others after the handoff began.
+  // first_ hears nothing, and its writes under the old map reach the others after the handoff
+  // began.
   cluster_.set_peer_links(first_, LinkState::kHolding);
   ASSERT_TRUE(cluster_.get_map_service().drain_server(get_server_name(first_), false));
   cluster_.run_for(4s);

@@ -18,10 +18,9 @@ void PeerNetwork::send_message(std::size_t from, std::size_t to, SharedBytes mes
   if (random_.draw_bool(conditions_.loss_probability)) return;
   if (random_.draw_bool(conditions_.duplicate_probability)) send_message(from, to, message);
   Link& link = links_[{from, to}];
-  link.last_arrival_time =
-      std::max(link.last_arrival_time,
-               world_.get_time() +
-                   draw_log_uniform(random_, conditions_.min_delay, conditions_.max_delay));
+  link.last_arrival_time = std::max(
+      link.last_arrival_time,
+      world_.get_time() + draw_log_uniform(random_, conditions_.min_delay, conditions_.max_delay));
   TimePoint arrival_time = link.last_arrival_time;
   if (random_.draw_bool(conditions_.reorder_probability)) {
     arrival_time += draw_log_uniform(random_, 1ms, 2s);
@@ -47,7 +46,8 @@ void PeerNetwork::handle_arrival(std::size_t from, std::size_t to, const SharedB
   Link& link = links_[{from, to}];
   if (link.state == LinkState::kUp) {
     receiver_(from, to, message);
-  } else if (link.state == LinkState::kHolding && link.held_messages.size() < kMaxHeldMessageCount) {
+  } else if (link.state == LinkState::kHolding &&
+             link.held_messages.size() < kMaxHeldMessageCount) {
     link.held_messages.push_back(message);
   }
 }

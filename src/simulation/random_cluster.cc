@@ -21,7 +21,7 @@ ClusterShape draw_shape(std::uint64_t seed) {
           .truck_rate_mbit = draw_log_uniform(random, 0.5, 3.0),
           .truck_rtt = draw_log_uniform(random, 5ms, 100ms),
           .replacement_timeout = draw_log_uniform(random, 4s, 60s),
-.commit_check_probability = 0.03};
+          .commit_check_probability = 0.03};
 }
 
 }  // namespace
@@ -38,9 +38,9 @@ ClusterRunResult run_random_cluster(std::uint64_t seed) {
   const history::History& history = cluster.get_world().get_history();
   return {fmt::format("{} servers, {} trucks\n{}{}{} uploads, {} removes, {} gets, {} lists: {} "
                       "observations\n",
-                      shape.member_count, shape.truck_count, faults.get_log(), cluster.describe_state(),
-                      history.uploads.size(), history.removes.size(), history.gets.size(),
-                      history.lists.size(), observation_count),
+                      shape.member_count, shape.truck_count, faults.get_log(),
+                      cluster.describe_state(), history.uploads.size(), history.removes.size(),
+                      history.gets.size(), history.lists.size(), observation_count),
           observation_count, cluster.get_world().get_violations()};
 }
 

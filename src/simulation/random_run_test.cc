@@ -1,4 +1,5 @@
-// A sample of the random simulations, for the sanitizers. tests/test_stress.py runs many more seeds.
+// A sample of the random simulations, for the sanitizers. tests/test_stress.py runs many more
+// seeds.
 #include <gmock/gmock.h>
 
 #include "simulation/random_cluster.h"

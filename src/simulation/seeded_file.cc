@@ -76,9 +76,8 @@ std::shared_ptr<upload::Source> SeededFile::create_source() const {
   return std::make_shared<SeededSource>(*this);
 }
 
-const SeededFile& FileLibrary::add_file(SeededFile file) {
-  const storage::UploadIdentity identity = file.get_identity();
-  return files_.try_emplace(identity, std::move(file)).first->second;
+const SeededFile& FileLibrary::add_file(const SeededFile& file) {
+  return files_.try_emplace(file.get_identity(), file).first->second;
 }
 
 std::vector<const SeededFile*> FileLibrary::list_files() const {

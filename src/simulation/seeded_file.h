@@ -31,7 +31,7 @@ class SeededFile {
 // Every file of one run. References to its files stay valid.
 class FileLibrary {
  public:
-  const SeededFile& add_file(SeededFile file);
+  const SeededFile& add_file(const SeededFile& file);
   [[nodiscard]] std::vector<const SeededFile*> list_files() const;
   [[nodiscard]] const SeededFile* find_file(const storage::UploadIdentity& identity) const;
   [[nodiscard]] std::vector<const SeededFile*> find_versions(const std::string& truck,

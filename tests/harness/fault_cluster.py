@@ -1,0 +1,263 @@
+"""A cluster of real processes with etcd, and the faults that tests inject into it."""
+
+import contextlib
+import functools
+import json
+import random
+import shutil
+import signal
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from harness.namespaces import Namespace, run_checked
+from harness.ports import reserve_port
+from harness.processes import Process, wait_until
+from harness.testbed import Testbed
+
+TIMEOUT_S = 120
+# Slow links keep uploads in progress while the faults happen.
+TRUCK_RATE_MBIT = 40
+ROUTER_HOST = "10.3.0.1"
+CONFIG = """
+[cluster]
+replacement_timeout = "{replacement_timeout_s}s"
+"""
+BUSY_METRICS = ("cluster_handoff_running", "cluster_pending_repairs", "cluster_audit_running")
+
+
+class Member:
+    """One server. Its process may be absent."""
+
+    def __init__(self, testbed: Testbed, name: str, host: str,
+                 namespace: Namespace | None) -> None:
+        self.testbed = testbed
+        self.name = name
+        self.host = host
+        self.namespace = namespace
+        self.listen, self.admin, self.peer = (f"{host}:{reserve_port()}" for _ in range(3))
+        self.advertised = self.listen
+        self.disk_directory = testbed.make_path(f"{name}-disk")
+        self.disk_directory.mkdir()
+        self.data_directory = self.disk_directory / "data"
+        self.arguments: list[object] = [
+            "--listen", self.listen, "--admin-listen", self.admin, "--peer-listen", self.peer,
+            "--data-dir", self.data_directory, "--threads", 1,
+            "--credentials", testbed.get_credentials("server", name)]
+        self.process: Process
+
+    def start(self) -> None:
+        self.process = self.testbed.start_haul("serve", *self.arguments, namespace=self.namespace)
+
+    @contextlib.contextmanager
+    def end_process(self, signal_number: int = signal.SIGKILL) -> Iterator[None]:
+        """The server is down inside the block, and starts again after it."""
+        assert self.process.is_running(), self.process.describe()
+        self.process.send_signal(signal_number)
+        exit_code = self.process.wait()
+        assert exit_code == (0 if signal_number == signal.SIGTERM else -signal_number)
+        yield
+        self.start()
+
+    @contextlib.contextmanager
+    def pause_process(self) -> Iterator[None]:
+        self.process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.process.send_signal(signal.SIGCONT)
+
+    def copy_disk(self) -> Path:
+        """Precondition: the process has ended."""
+        return Path(shutil.copytree(self.data_directory, self.testbed.make_path("old-disk")))
+
+    def replace_disk(self, old_disk: Path | None = None) -> None:
+        """Precondition: the process has ended. Without `old_disk`, the new disk is empty."""
+        if self.data_directory.exists():
+            shutil.rmtree(self.data_directory)
+        if old_disk:
+            shutil.copytree(old_disk, self.data_directory)
+
+    def flip_bits(self, prefix: str, count: int, generator: random.Random) -> None:
+        """Flips bits in the files named `prefix`*, except in their preallocated ends."""
+        paths = sorted(self.data_directory.glob(f"{prefix}*"))
+        sizes = [len(path.read_bytes().rstrip(b"\0")) for path in paths]
+        for index in generator.choices(range(len(paths)), sizes, k=count):
+            with paths[index].open("r+b") as file:
+                offset = file.seek(generator.randrange(sizes[index]))
+                byte = file.read(1)[0] ^ 1 << generator.randrange(8)
+                file.seek(offset)
+                file.write(bytes([byte]))
+
+    @contextlib.contextmanager
+    def fill_disk(self) -> Iterator[None]:
+        """Precondition: the cluster is isolated, which gives each server a small file system."""
+        assert self.disk_directory.is_mount()
+        path = self.disk_directory / "filler"
+        with path.open("wb", buffering=0) as file, contextlib.suppress(OSError):
+            while file.write(bytes(1 << 20)):
+                pass
+        yield
+        path.unlink()
+
+
+class FaultCluster:
+    """Starts `member_count` servers, and prepares `spare_count` more.
+
+    An isolated cluster needs root. It runs on the packet network, and each of its servers has its
+    own namespace and file system. Any other cluster runs on loopback, behind the emulator.
+    """
+
+    def __init__(self, testbed: Testbed, member_count: int, spare_count: int = 0,
+                 is_isolated: bool = False, replacement_timeout_s: int = 600) -> None:
+        self.testbed = testbed
+        self.router = testbed.create_namespace("router") if is_isolated else None
+        self.client_namespace: Namespace | None = None
+        self.client_arguments: list[object] = []
+        self.servers = [self._create_member(index) for index in range(member_count + spare_count)]
+        self.members = self.servers[:member_count]
+        self.spares = self.servers[member_count:]
+        self._connect_trucks()
+
+        self._etcd_peer_url = f"http://127.0.0.1:{reserve_port()}"
+        self.etcd_url = f"http://{ROUTER_HOST if is_isolated else '127.0.0.1'}:{reserve_port()}"
+        self.etcd = self._start_etcd()
+        map_path = testbed.make_path("map.json")
+        map_path.write_text(json.dumps({"servers": [
+            {"name": member.name, "listen": member.advertised, "peer": member.peer}
+            for member in self.members]}))
+        wait_until(lambda: self.start_map_command("init", "--map", map_path).wait() == 0, "etcd")
+
+        config_path = testbed.make_path("server.toml")
+        config_path.write_text(CONFIG.format(replacement_timeout_s=replacement_timeout_s))
+        for server in self.servers:
+            server.arguments += ["--network", "packet" if is_isolated else "udp",
+                                 "--etcd", self.etcd_url, "--config", config_path]
+        for member in self.members:
+            member.start()
+        self.wait_until_healthy()
+
+    def get_client_program(self) -> list[object]:
+        program: list[object] = [self.testbed.binary]
+        return self.client_namespace.wrap_command(program) if self.client_namespace else program
+
+    def start_map_command(self, *arguments: object) -> Process:
+        return self.testbed.start_haul("cluster", *arguments, "--etcd", self.etcd_url,
+                                       namespace=self.router)
+
+    def wait_until_healthy(self) -> None:
+        """Waits until every member has caught up and has nothing to repair or hand off."""
+        for member in self.members:
+            member.process.wait_while_running(functools.partial(self._is_healthy, member),
+                                              f"{member.name} to be healthy", TIMEOUT_S)
+
+    def wait_for_state(self, server: Member, state: str) -> None:
+        def has_state() -> bool:
+            command = self.start_map_command("show", "--json")
+            return command.wait() == 0 and any(
+                entry["name"] == server.name and entry["state"] == state
+                for entry in json.loads(command.read_stdout())["servers"])
+        wait_until(has_state, f"{server.name} to be {state}", TIMEOUT_S)
+
+    @contextlib.contextmanager
+    def add_server(self) -> Iterator[Member]:
+        """The handoff begins before the block, and is awaited after it."""
+        member = self.spares.pop(0)
+        member.start()
+        arguments = ["add", member.name, "--listen", member.advertised, "--peer", member.peer]
+        with self._change_map(arguments):
+            yield member
+        self.members.append(member)
+
+    @contextlib.contextmanager
+    def remove_server(self, member: Member, *arguments: object) -> Iterator[None]:
+        """As add_server(). The server's disk is gone afterwards."""
+        self.members.remove(member)
+        with self._change_map(["remove", member.name, *arguments]):
+            yield
+        member.process.kill()
+        member.replace_disk()
+
+    @contextlib.contextmanager
+    def kill_etcd(self) -> Iterator[None]:
+        self.etcd.kill()
+        yield
+        self.etcd = self._start_etcd()
+        wait_until(lambda: self.start_map_command("show").wait() == 0, "etcd")
+
+    @contextlib.contextmanager
+    def drop_packets(self, sources: Sequence[str], destinations: Sequence[str]) -> Iterator[None]:
+        """Drops one direction between these hosts. Precondition: the cluster is isolated."""
+        assert self.router is not None
+        rules = [f"from {source} to {destination} priority 10 blackhole"
+                 for source in sources for destination in destinations if source != destination]
+        for rule in rules:
+            self.router.run_ip(f"rule add {rule}")
+        yield
+        for rule in rules:
+            self.router.run_ip(f"rule delete {rule}")
+
+    @contextlib.contextmanager
+    def _change_map(self, arguments: Sequence[object]) -> Iterator[None]:
+        command = self.start_map_command(*arguments)
+        yield
+        # A fault inside the block may interrupt the command, and an operator then repeats it.
+        for _ in range(10):
+            if command.wait(TIMEOUT_S) != 75:
+                break
+            command = self.start_map_command(*arguments)
+        assert command.wait(TIMEOUT_S) == 0, command.describe()
+
+    def _is_healthy(self, member: Member) -> bool:
+        result = self.testbed.run_haul(
+            "status", "--json", "--admin", member.admin,
+            "--credentials", self.testbed.get_credentials("operator"), namespace=member.namespace)
+        if result.returncode != 0:
+            return False
+        status = json.loads(result.stdout)
+        return status["ready"] and not any(status["metrics"][name] for name in BUSY_METRICS)
+
+    def _create_routed_namespace(self, role: str, subnet: int) -> Namespace:
+        assert self.router is not None
+        namespace = self.testbed.create_namespace(role)
+        namespace.connect_veth("eth0", f"10.3.{subnet}.2/24", self.router, f"link{subnet}",
+                               f"10.3.{subnet}.1/24")
+        namespace.run_ip(f"route add default via 10.3.{subnet}.1")
+        return namespace
+
+    def _create_member(self, index: int) -> Member:
+        name = f"server-{index}"
+        if not self.router:
+            return Member(self.testbed, name, "127.0.0.1", None)
+        member = Member(self.testbed, name, f"10.3.{index + 1}.2",
+                        self._create_routed_namespace("server", index + 1))
+        run_checked(["mount", "-t", "tmpfs", "-o", "size=512m", "haul", member.disk_directory])
+        self.testbed.callback(run_checked, ["umount", "--lazy", member.disk_directory])
+        return member
+
+    def _connect_trucks(self) -> None:
+        if self.router:
+            self.router.set_sysctls({"net.ipv4.ip_forward": 1, "net.ipv4.conf.all.rp_filter": 0})
+            # The rules of drop_packets() must precede local delivery, to cut servers off from etcd.
+            self.router.run_ip("rule add priority 100 table local")
+            self.router.run_ip("rule delete priority 0")
+            self.client_namespace = self._create_routed_namespace("client", 0)
+            self.client_namespace.run_command(
+                *f"tc qdisc add dev eth0 root tbf rate {TRUCK_RATE_MBIT}mbit burst 64k "
+                "latency 50ms".split())
+            return
+        paths = [{"name": name, "rate_mbit": TRUCK_RATE_MBIT / 2, "rtt_ms": rtt_ms}
+                 for name, rtt_ms in (("modem_a", 5), ("modem_b", 15))]
+        emulator = self.testbed.start_udp_emulator({"upload_bytes": 0, "paths": paths},
+                                                   [server.listen for server in self.servers])
+        for server, address in zip(self.servers, emulator.servers):
+            server.advertised = address
+        self.client_arguments = ["--network", "udp", "--interface", emulator.get_udp_interfaces()]
+
+    def _start_etcd(self) -> Process:
+        return self.testbed.start_process("etcd", [
+            "etcd", "--data-dir", self.testbed.directory / "etcd", "--logger", "zap",
+            "--log-level", "error", "--heartbeat-interval", 20, "--election-timeout", 100,
+            "--listen-client-urls", self.etcd_url, "--advertise-client-urls", self.etcd_url,
+            "--listen-peer-urls", self._etcd_peer_url,
+            "--initial-advertise-peer-urls", self._etcd_peer_url,
+            "--initial-cluster", f"default={self._etcd_peer_url}"], self.router)
