@@ -1,5 +1,7 @@
 #include "emulator/json_reader.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <cmath>
@@ -135,8 +137,15 @@ std::optional<std::size_t> ObjectReader::find_choice(std::string_view field,
   const json* value = find_field(field);
   if (value == nullptr) return std::nullopt;
   if (value->is_string()) {
-    const auto name = std::ranges::find(names, value->get_ref<const std::string&>());
-    if (name != names.end()) return name - names.begin();
+    const auto& text = value->get_ref<const std::string&>();
+    const auto exact_match = std::ranges::find(names, text);
+    if (exact_match != names.end()) return exact_match - names.begin();
+    const auto is_similar = [&text](std::string_view name) {
+      return absl::EqualsIgnoreCase({name.data(), name.size()}, absl::StripAsciiWhitespace(text));
+    };
+    if (std::ranges::count_if(names, is_similar) == 1) {
+      return std::ranges::find_if(names, is_similar) - names.begin();
+    }
   }
   report_mismatch(field, fmt::format("one of [{}]", fmt::join(names, ", ")), *value);
   return std::nullopt;

@@ -47,6 +47,7 @@ class ObjectReader {
                    Enumeration& target) {
     if (const auto index = find_choice(field, names)) target = static_cast<Enumeration>(*index);
   }
+  // Ignores letter case and surrounding whitespace, unless that makes several names match.
   std::optional<std::size_t> find_choice(std::string_view field,
                                          const std::vector<std::string_view>& names);
 

@@ -46,11 +46,13 @@ TEST(WorkloadParserTest, ReadsEveryField) {
                                 .value();
   EXPECT_EQ(workload.seed, UINT64_MAX);
   EXPECT_EQ(workload.upload_bytes, 8'000'000'000U);
-  EXPECT_EQ(std::pair(workload.upload_delay, workload.timeout), std::pair(2'000'000'000ns, 1'500'000'000ns));
+  EXPECT_EQ(std::pair(workload.upload_delay, workload.timeout),
+            std::pair(2'000'000'000ns, 1'500'000'000ns));
   EXPECT_EQ(workload.expectation, Expectation::kFailExplicitly);
   EXPECT_EQ(workload.competing_flows.at(0).path_index, 1U);
   EXPECT_EQ(workload.competing_flows.at(0).algorithm, CompetitorAlgorithm::kBbr);
-  const QueueConfig& cell = workload.bottlenecks.at(workload.paths[0].bottleneck_index.value()).queue;
+  const QueueConfig& cell =
+      workload.bottlenecks.at(workload.paths[0].bottleneck_index.value()).queue;
   EXPECT_THAT(cell.trace->opportunities, ElementsAre(4ms));
   EXPECT_EQ(cell.max_delay, 7ms);
   EXPECT_EQ(cell.policer.value().rate_mbit, 3);
@@ -75,8 +77,19 @@ TEST(WorkloadParserTest, ReadsEveryField) {
 
 TEST(WorkloadParserTest, AcceptsAByteOrderMarkAndCrlf) {
   EXPECT_TRUE(parse_text("\xef\xbb\xbf{\"name\": \"w\",\r\n\"paths\": [{\"name\": \"p\"}]} \r\n"));
-  EXPECT_THAT(parse_trace("\xef\xbb\xbf" "0\r\n\r\n 3 \r\n3").value().opportunities,
+  EXPECT_THAT(parse_trace("\xef\xbb\xbf"
+                          "0\r\n\r\n 3 \r\n3")
+                  .value()
+                  .opportunities,
               ElementsAre(0ms, 3ms, 3ms));
+}
+
+TEST(WorkloadParserTest, IgnoresCaseAndWhitespaceInAChoiceUnlessItIsAmbiguous) {
+  const auto workload = parse_text(wrap_path_fields(R"("middleboxes": [{"type": " NAT "}])"));
+  EXPECT_EQ(workload.value().paths.at(0).middleboxes.at(0).get_type(), "nat");
+  EXPECT_THAT(get_error(R"({"name": "w", "paths": [{"name": "Ab"}, {"name": "aB"}],
+                            "competing_flows": [{"path": "aB"}, {"path": "ab"}]})"),
+              HasSubstr("competing_flows[1].path: expected one of [Ab, aB]"));
 }
 
 TEST(WorkloadParserTest, NamesTheFieldAndTheCause) {
