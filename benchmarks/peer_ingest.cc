@@ -225,7 +225,8 @@ void run_senders(const SocketAddress& server, SSL_CTX* context, std::size_t conn
 int main(int argument_count, char** arguments) {
   using namespace haul;
   if (argument_count != 5 && argument_count != 6) {
-    fmt::print(stderr, "usage: peer_ingest serve|send|idle ADDRESS:PORT CREDENTIALS_DIR ARGUMENT\n");
+    fmt::print(stderr,
+               "usage: peer_ingest serve|send|idle ADDRESS:PORT CREDENTIALS_DIR ARGUMENT\n");
     return 2;
   }
   std::signal(SIGPIPE, SIG_IGN);

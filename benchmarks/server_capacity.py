@@ -11,6 +11,7 @@ import dataclasses
 import json
 import os
 import re
+import subprocess
 import sys
 import tempfile
 import time
@@ -35,6 +36,7 @@ class CpuSample:
     time_s: float
     idle_s: float  # Of the server's processors.
     thread_s: dict[str, float]  # Of the server process, by thread name.
+    packet_counts: list[int]  # Received and sent by the server.
 
 
 class Bench:
@@ -44,8 +46,8 @@ class Bench:
         self.testbed = testbed
         self.options = options
         processors = sorted(os.sched_getaffinity(0))
-        self.server_cpus = processors[-options.cores:]
-        self.client_cpus = processors[:-options.cores] or processors
+        self.server_cpus = processors[options.first_cpu or -options.cores:][:options.cores]
+        self.client_cpus = [cpu for cpu in processors if cpu < self.server_cpus[0]] or processors
         self.client = testbed.create_namespace("client")
         self.server = testbed.create_namespace("server")
         self.client.connect_veth("eth0", "10.2.0.1/24", self.server, "eth0", f"{SERVER_HOST}/24")
@@ -55,7 +57,25 @@ class Bench:
                 "sh", "-c", f"echo {format_mask(cpus)} > /sys/class/net/eth0/queues/rx-0/rps_cpus")
             namespace.set_sysctls({"net.mptcp.checksum_enabled": 1})
             namespace.run_ip("mptcp limits set subflows 8")
+        if options.moderation_us:
+            self.moderate_interrupts()
         self.process: Process
+
+    def moderate_interrupts(self) -> None:
+        """Delivers packets in batches, as a NIC does; veth alone interrupts for each packet.
+
+        A NAPI thread on a processor of its own polls each end, merges nothing, and hands its
+        batch to RPS.
+        """
+        for namespace in (self.client, self.server):
+            namespace.run_command("ethtool", "-K", "eth0", "gro", "on")
+            namespace.run_ip("link set eth0 gro_max_size 1500")
+            previous_ids = find_napi_threads()
+            for name, value in (("gro_flush_timeout", self.options.moderation_us * 1000),
+                                ("napi_defer_hard_irqs", 1000), ("threaded", 1)):
+                namespace.run_command("sh", "-c", f"echo {value} > /sys/class/net/eth0/{name}")
+            for thread_id in find_napi_threads() - previous_ids:
+                os.sched_setaffinity(thread_id, [self.client_cpus.pop()])
 
     def start_on(self, is_server: bool, name: str, *command: object) -> Process:
         cpus = ",".join(map(str, self.server_cpus if is_server else self.client_cpus))
@@ -97,7 +117,8 @@ class Bench:
             self.client.run_ip(f"mptcp endpoint add {address} subflow")
 
     def sample_cpu(self) -> CpuSample:
-        rows = {line.split()[0]: line.split() for line in Path("/proc/stat").read_text().splitlines()}
+        lines = Path("/proc/stat").read_text().splitlines()
+        rows = {line.split()[0]: line.split() for line in lines}
         idle_ticks = sum(int(rows[f"cpu{cpu}"][4]) + int(rows[f"cpu{cpu}"][5])
                          for cpu in self.server_cpus)
         thread_s: dict[str, float] = {}
@@ -105,7 +126,9 @@ class Bench:
             name = re.sub(r"-?\d+$", "", (task / "comm").read_text().strip())
             seconds = int((task / "schedstat").read_text().split()[0]) / 1e9
             thread_s[name] = thread_s.get(name, 0) + seconds
-        return CpuSample(time.monotonic(), idle_ticks / TICKS_PER_SECOND, thread_s)
+        link = Path(f"/proc/{self.process.pid}/net/dev").read_text().split("eth0:")[1].split()
+        return CpuSample(time.monotonic(), idle_ticks / TICKS_PER_SECOND, thread_s,
+                         [int(link[1]), int(link[9])])
 
     def get_busy_seconds(self, start: CpuSample, end: CpuSample) -> float:
         return (end.time_s - start.time_s) * len(self.server_cpus) - (end.idle_s - start.idle_s)
@@ -115,6 +138,8 @@ class Bench:
         threads = {name: round((seconds - start.thread_s.get(name, 0)) / duration_s, 2)
                    for name, seconds in end.thread_s.items()}
         return {"busy_cores": self.get_busy_seconds(start, end) / duration_s,
+                "packets_in_out_per_s": [round((last - first) / duration_s) for first, last
+                                         in zip(start.packet_counts, end.packet_counts)],
                 "thread_cores": {name: cores for name, cores in threads.items() if cores}}
 
     def measure_interval(self, reporter: Process, counter: str) -> tuple[float, float, Event]:
@@ -126,11 +151,12 @@ class Bench:
 
         events = reporter.read_events("progress")
         first, start = sample_at((events[-1]["elapsed_s"] if events else 0) + WARM_UP_S - 0.5)
-        if self.options.profile:
-            self.testbed.start_process("perf", [
-                "perf", "record", "-g", "-F", 2000, "-C", ",".join(map(str, self.server_cpus)),
-                "-o", self.options.profile, "sleep", self.options.seconds - 1])
+        profiler = self.options.profile and self.testbed.start_process("perf", [
+            "perf", "record", "-g", "-F", 2000, "-C", ",".join(map(str, self.server_cpus)),
+            "-o", self.options.profile, "sleep", self.options.seconds - 1])
         last, end = sample_at(first["elapsed_s"] + self.options.seconds - 0.5)
+        if profiler:
+            profiler.wait()
         rate = (last[counter] - first[counter]) / (last["elapsed_s"] - first["elapsed_s"])
         cpu = self.describe_cpu(start, end)
         return rate, rate / cpu["busy_cores"], cpu
@@ -141,6 +167,11 @@ class Bench:
 
 def get_peer_binary() -> Path:
     return get_default_binary().with_name("peer_ingest")
+
+
+def find_napi_threads() -> set[int]:
+    return {int(word) for word in subprocess.run(["pgrep", "^napi/eth0"], text=True, check=False,
+                                                 capture_output=True).stdout.split()}
 
 
 def format_mask(cpus: Sequence[int]) -> str:
@@ -274,12 +305,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--systems", default="haul", help="haul, peer or both, run alternately")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--cores", type=int, default=1)
+    parser.add_argument("--first-cpu", type=int, help="of the server (default: it gets the last)")
     parser.add_argument("--threads", type=int, help="packet threads (default: one per core)")
     parser.add_argument("--connections", type=int, default=4)
     parser.add_argument("--truck-mbit", type=float, help="the rate of each connection")
     parser.add_argument("--join-rate", type=int, default=9000)
     parser.add_argument("--forged-join-rate", type=int, default=100_000)
     parser.add_argument("--seconds", type=int, default=5, help="the measured interval")
+    parser.add_argument("--moderation-us", type=int, default=0,
+                        help="the interval of emulated interrupt moderation (default: none)")
     parser.add_argument("--load-threads", type=int, default=4)
     parser.add_argument("--server-binary", type=Path, default=get_default_binary())
     parser.add_argument("--server-arguments", type=str.split, default=[])

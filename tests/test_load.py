@@ -1,6 +1,7 @@
 """`haul load` against a real server."""
 
 import json
+import time
 
 import pytest
 
@@ -42,6 +43,21 @@ def test_busy_trucks_resume_after_a_reset_and_keep_their_rate_limit(testbed):
     assert summary["reopened_connection_count"] >= 10
     assert summary["resume_max_s"] is not None
     assert 0 < summary["committed_gbit_per_s"] <= 10 * 0.002 * 1.2
+
+
+def test_interval_starts_at_the_given_time_and_records_each_file(testbed):
+    cluster_path = write_cluster_file(testbed, testbed.start_server())
+    record_path = testbed.make_path("records.jsonl")
+    start_time = time.time() + 2
+    summary = run_load(testbed, "--cluster", cluster_path, "--connections", 4, "--duration", 1,
+                       "--file-rate", 30, "--file-size", 10_000, "--truck-mbit", 8,
+                       "--start-at", start_time, "--record", record_path)
+    assert time.time() >= start_time + 1
+    records = [json.loads(line) for line in record_path.read_text().splitlines()]
+    files = [record for record in records if record["event"] == "file"]
+    assert len(files) == summary["small_file_count"] > 0
+    assert all(0 <= file["arrival_s"] <= 1 and file["saved_s"] > 0 and file["ideal_s"] >= 0.0099
+               for file in files)
 
 
 @pytest.mark.privileged

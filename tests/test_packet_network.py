@@ -1,5 +1,7 @@
 """The packet network while interfaces and addresses change, over veth links."""
 
+import os
+import re
 import subprocess
 
 import pytest
@@ -104,6 +106,21 @@ def test_cap_net_raw_is_sufficient_and_the_kernel_stays_silent(testbed, host):
     transfer.send_bytes(2 * MEGABYTE)
     for namespace in (topology.client, topology.server):
         assert namespace.read_counters()["TcpOutSegs"] == 0
+    transfer.finish()
+
+
+@pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6),
+                    reason="tcx needs Linux 6.6")
+@pytest.mark.parametrize("host", [SERVER_V4, SERVER_V6])
+def test_privileged_listener_keeps_only_its_packets_from_the_ip_layer(testbed, host):
+    topology = Topology(testbed, link_count=1, has_ipv6=host == SERVER_V6)
+    transfer = start_transfer(topology, host=host)
+    transfer.send_bytes(2 * MEGABYTE)
+    assert topology.server.read_counters()["TcpInSegs"] == 0
+    other_client = testbed.start_haul("pipe", "--plaintext", "--server", format_address(host) + "1",
+                                      namespace=topology.client, stdin=subprocess.PIPE)
+    assert other_client.wait() == 75
+    assert topology.server.read_counters()["TcpInSegs"] > 0
     transfer.finish()
 
 

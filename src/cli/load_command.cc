@@ -1,4 +1,5 @@
 // haul load: many trucks in one process, with real and forged joins.
+#include <fstream>
 #include <thread>
 
 #include "cli/command.h"
@@ -7,11 +8,13 @@
 #include "load/generator.h"
 #include "load/report.h"
 #include "load/verification.h"
+#include "runtime/file_descriptor.h"
 
 namespace haul::cli {
 namespace {
 
 constexpr double kMaxSeconds = 86'400;
+constexpr double kMaxUnixSeconds = 9e9;
 
 struct LoadArguments {
   load::Options load{.thread_count = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U),
@@ -20,6 +23,8 @@ struct LoadArguments {
   NetworkOptions network;
   std::string cluster_path;
   std::string source_prefix;
+  std::string record_path;
+  double start_unix_seconds = 0;
   double duration_seconds = 10;
   double drain_seconds = 30;
   double round_trip_milliseconds = 0;
@@ -66,6 +71,7 @@ Expected<> resolve_options(LoadArguments& arguments) {
   const auto prefix = parse_ip_prefix(arguments.source_prefix);
   HAUL_TRY(prefix);
   options.source_prefix = *prefix;
+  options.earliest_start_time += from_seconds(arguments.start_unix_seconds);
   options.duration = from_seconds(arguments.duration_seconds);
   options.drain_timeout = from_seconds(arguments.drain_seconds);
   options.round_trip_time = from_seconds(arguments.round_trip_milliseconds / 1000);
@@ -87,18 +93,27 @@ void print_line(const std::string& line) {
   std::fflush(stdout);
 }
 
+Expected<> write_records(const std::string& path, const load::Statistics& statistics) {
+  if (path.empty()) return {};
+  if (std::ofstream(path) << load::format_records(statistics) << std::flush) return {};
+  return runtime::make_system_error(ErrorKind::kUsage, "cannot write the record file {:?}", path);
+}
+
 Expected<> run_load(LoadArguments& arguments) {
   HAUL_TRY(resolve_options(arguments));
+  HAUL_TRY(write_records(arguments.record_path, {}));  // A bad path fails before the run.
   const load::Options& options = arguments.load;
   const auto format = arguments.is_json ? load::Format::kJson : load::Format::kText;
   const auto statistics = load::generate_load(
-      options, {[&](Duration duration) {
-                  print_line(load::format_connected(format, options.connection_count, duration));
-                },
-                [&](Duration elapsed, const load::Counts& counts) {
-                  print_line(load::format_progress(format, elapsed, counts));
-                }});
+      options,
+      {[&](Duration duration, auto start_time) {
+         print_line(load::format_connected(format, options.connection_count, duration, start_time));
+       },
+       [&](Duration elapsed, const load::Counts& counts) {
+         print_line(load::format_progress(format, elapsed, counts));
+       }});
   HAUL_TRY(statistics);
+  HAUL_TRY(write_records(arguments.record_path, *statistics));
   const auto verified_count =
       arguments.verification.admin_addresses.empty()
           ? 0
@@ -162,6 +177,10 @@ void add_fleet_options(Command& command, LoadArguments& arguments) {
 
 void add_schedule_options(Command& command, LoadArguments& arguments) {
   load::Options& options = arguments.load;
+  command
+      .add_option("--start-at", &arguments.start_unix_seconds,
+                  "Unix time before which the rates do not apply")
+      .set_range(0, kMaxUnixSeconds);
   command.add_option("--duration", &arguments.duration_seconds, "Seconds for which the rates apply")
       .set_range(0.1, kMaxSeconds);
   command
@@ -202,6 +221,10 @@ void add_load_command(Command& root) {
   add_target_options(command, *arguments);
   add_fleet_options(command, *arguments);
   add_schedule_options(command, *arguments);
+  command
+      .add_option("--record", &arguments->record_path,
+                  "Write a JSON line for each scheduled file and each commit gap above 0.2 s")
+      .set_value_name("FILE");
   command.add_option("--json", &arguments->is_json, "Print JSON lines; the last is the summary");
   command.set_action([arguments] { return run_load(*arguments); });
 }

@@ -26,10 +26,9 @@ struct PipeOptions {
 };
 
 [[noreturn]] void throw_system_error(const char* operation) {
-  throw Exception(Exception::Kind::kPermanent,
-                  runtime::make_system_error(ErrorKind::kPermanent, "cannot {}", operation)
-                      .value()
-                      .message);
+  throw Exception(
+      Exception::Kind::kPermanent,
+      runtime::make_system_error(ErrorKind::kPermanent, "cannot {}", operation).value().message);
 }
 
 void copy_to_output(Stream& stream) {

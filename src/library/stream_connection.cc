@@ -42,11 +42,11 @@ void StreamConnection::process(TimePoint now) {
   if (const auto result = check_failure(); !result) {
     error_ = result.error();
   } else if (wait_start_time_ && now >= *wait_start_time_ + progress_timeout_) {
-    error_ = Error{ErrorKind::kTemporary,
-                   fmt::format("{} for {} s; acknowledged_offset={}",
-                               is_established() ? "the stream made no progress"
-                                                : "no path reached the peer",
-                               to_seconds(progress_timeout_), status.acked_offset)};
+    error_ = Error{
+        ErrorKind::kTemporary,
+        fmt::format("{} for {} s; acknowledged_offset={}",
+                    is_established() ? "the stream made no progress" : "no path reached the peer",
+                    to_seconds(progress_timeout_), status.acked_offset)};
   }
 }
 
@@ -118,6 +118,8 @@ std::size_t StreamConnection::get_write_capacity() const {
   return session_ ? session_->get_write_capacity() : stream_->get_write_capacity();
 }
 
-void StreamConnection::write(Bytes data) { session_ ? session_->write(data) : stream_->write(data); }
+void StreamConnection::write(Bytes data) {
+  session_ ? session_->write(data) : stream_->write(data);
+}
 
 }  // namespace haul::library

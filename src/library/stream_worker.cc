@@ -224,7 +224,8 @@ void StreamWorker::exchange_data(TimePoint now, library::StreamConnection& conne
     connection.write(Bytes(sending_).subspan(sending_offset_, size));
     sending_offset_ += size;
   }
-  if (shared_.is_close_requested && shared_.outgoing.empty() && sending_offset_ == sending_.size()) {
+  if (shared_.is_close_requested && shared_.outgoing.empty() &&
+      sending_offset_ == sending_.size()) {
     connection.close_write();
   }
   if (shared_.is_discarding_input) shared_.incoming.clear();

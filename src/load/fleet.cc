@@ -92,7 +92,7 @@ void Fleet::open_connections() {
 }
 
 void Fleet::start_interval(TimePoint start_time) {
-  start_time_ = next_file_time_ = start_time;
+  start_time_ = next_file_time_ = truck_context_.start_time = start_time;
   truck_context_.end_time = start_time + options_.duration;
   network_.get_join_monitor().set_interval(start_time, truck_context_.end_time + kTickInterval);
   initial_connection_count_ = count_opened_connections();

@@ -167,7 +167,9 @@ Expected<Statistics> generate_load(Options options, const ProgressHandlers& hand
   }
   HAUL_TRY(wait_until_connected(threads, options.connection_count));
   wait_until_idle(threads, kInitialJoinTimeout);
-  handlers.handle_connected(runtime::read_clock() - connect_time);
+  const auto start_time = std::max(std::chrono::system_clock::now(), options.earliest_start_time);
+  handlers.handle_connected(runtime::read_clock() - connect_time, start_time);
+  std::this_thread::sleep_until(start_time);
 
   run_interval(threads, options.duration, handlers);
   wait_until_idle(threads, std::max<Duration>(options.drain_timeout, 1s));

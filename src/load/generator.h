@@ -12,7 +12,8 @@ namespace haul::load {
 // Each handler runs on the calling thread.
 struct ProgressHandlers {
   // All connections are open, and the interval starts when this returns.
-  std::function<void(Duration connect_duration)> handle_connected;
+  std::function<void(Duration connect_duration, std::chrono::system_clock::time_point start_time)>
+      handle_connected;
   // Once a second, and at the end of the interval.
   std::function<void(Duration elapsed, const Counts& counts)> handle_progress;
 };

@@ -31,6 +31,8 @@ struct Options {
   Duration round_trip_time{};
   double truck_bytes_per_second = 0;  // Shared evenly by a connection's paths; 0 is unlimited.
 
+  // The interval waits for this time, so that generators on several hosts start together.
+  std::chrono::system_clock::time_point earliest_start_time;
   Duration duration = 10s;
   // How long scheduled files and joins may take to finish after `duration`.
   Duration drain_timeout = 30s;

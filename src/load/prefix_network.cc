@@ -1,5 +1,7 @@
 #include "load/prefix_network.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "runtime/packet_socket.h"
 #include "runtime/receive_batch.h"
 #include "runtime/udp_network.h"
@@ -9,29 +11,66 @@ namespace {
 
 constexpr std::uint16_t kLinkMtu = 1500;
 
+// Sends through the kernel's routes until a server has answered, and then directly to the link
+// address of that answer, which takes half the CPU time.
 class RawPrefixNetwork final : public runtime::Network {
  public:
   RawPrefixNetwork(runtime::EventLoop& loop, runtime::FileDescriptor socket,
-                   std::unique_ptr<Network> sender, runtime::PacketHandler handler)
-      : socket_(std::move(socket)), sender_(std::move(sender)) {
+                   std::unique_ptr<Network> routed_sender, std::unique_ptr<Network> link_sender,
+                   runtime::PacketHandler handler)
+      : socket_(std::move(socket)),
+        routed_sender_(std::move(routed_sender)),
+        link_sender_(std::move(link_sender)) {
+    // A replaced server or gateway has another link address.
+    expiry_timer_ = loop.add_timer(1s, [this](TimePoint) { routes_.clear(); });
     watch_ =
         loop.watch_descriptor(socket_.get(), EPOLLIN, [this, handler = std::move(handler)](auto) {
           for (const mmsghdr& message : receive_batch_.receive_messages(socket_)) {
+            learn_route(message);
             handler({}, runtime::ReceiveBatch::get_data(message), wire::ChecksumMode::kVerify);
           }
         });
   }
 
-  MutableBytes reserve_packet(const Route& route, std::size_t size) override {
-    return sender_->reserve_packet(route, size);
+  ~RawPrefixNetwork() override {
+    watch_.reset();
+    runtime::close_in_background(std::move(socket_));
   }
-  void commit_packet() override { sender_->commit_packet(); }
-  void flush() override { sender_->flush(); }
+
+  MutableBytes reserve_packet(const Route&, std::size_t size) override {
+    packet_.resize(size);
+    return packet_;
+  }
+  void commit_packet() override {
+    const auto route = routes_.find(runtime::get_packet_destination(packet_).ip);
+    const bool is_known = route != routes_.end();
+    Network& sender = is_known ? *link_sender_ : *routed_sender_;
+    std::ranges::copy(
+        packet_, sender.reserve_packet(is_known ? route->second : Route{}, packet_.size()).begin());
+    sender.commit_packet();
+  }
+  void flush() override {
+    routed_sender_->flush();
+    link_sender_->flush();
+  }
 
  private:
+  void learn_route(const mmsghdr& message) {
+    const Bytes packet = runtime::ReceiveBatch::get_data(message);
+    const Route route =
+        runtime::make_reply_route(runtime::ReceiveBatch::get_source<sockaddr_ll>(message));
+    if (runtime::get_reply_link_type(route) == runtime::LinkType::kLoopback) return;
+    routes_[IpAddress::from_bytes(runtime::is_v4_packet(packet) ? packet.subspan(12, 4)
+                                                                : packet.subspan(8, 16))] = route;
+  }
+
   runtime::FileDescriptor socket_;
-  std::unique_ptr<Network> sender_;
+  std::unique_ptr<Network> routed_sender_;
+  std::unique_ptr<Network> link_sender_;
+  absl::flat_hash_map<IpAddress, Route> routes_;  // By server.
+  Buffer packet_;
   runtime::ReceiveBatch receive_batch_;
+  runtime::EventLoop::Registration expiry_timer_;
   runtime::EventLoop::Registration watch_;
 };
 
@@ -54,14 +93,17 @@ Expected<PrefixNetwork> open_prefix_network(runtime::EventLoop& loop, runtime::N
   }
   auto sender = runtime::RoutedSender::open(any_address, 0);
   HAUL_TRY(sender);
+  auto link_sender = runtime::LinkSender::open();
+  HAUL_TRY(link_sender);
   auto socket = runtime::open_packet_socket();
   HAUL_TRY(socket);
   HAUL_TRY(runtime::attach_filter(*socket, SOL_SOCKET, SO_ATTACH_FILTER,
                                   runtime::build_destination_filter(is_v4, {prefix}, {})));
   HAUL_TRY(runtime::start_receiving(*socket, is_v4));
-  return PrefixNetwork{std::make_unique<RawPrefixNetwork>(loop, std::move(*socket),
-                                                          std::move(*sender), std::move(handler)),
-                       kLinkMtu};
+  return PrefixNetwork{
+      std::make_unique<RawPrefixNetwork>(loop, std::move(*socket), std::move(*sender),
+                                         std::move(*link_sender), std::move(handler)),
+      kLinkMtu};
 }
 
 IpAddress add_offset(const IpAddress& address, std::uint32_t offset) {

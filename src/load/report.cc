@@ -43,12 +43,39 @@ std::string format_object(Format format, const Json& object, std::string_view se
 
 }  // namespace
 
-std::string format_connected(Format format, std::uint64_t connection_count, Duration duration) {
-  return format_object(format,
-                       {{"event", "connected"},
-                        {"connection_count", connection_count},
-                        {"connect_s", round_to_thousandths(to_seconds(duration))}},
-                       " ");
+std::string format_connected(Format format, std::uint64_t connection_count, Duration duration,
+                             std::chrono::system_clock::time_point start_time) {
+  return format_object(
+      format,
+      {{"event", "connected"},
+       {"connection_count", connection_count},
+       {"connect_s", round_to_thousandths(to_seconds(duration))},
+       {"start_unix_s", round_to_thousandths(to_seconds(start_time.time_since_epoch()))}},
+      " ");
+}
+
+std::string format_records(const Statistics& statistics) {
+  std::string text;
+  for (const FileRecord& file : statistics.file_records) {
+    text += format_object(Format::kJson,
+                          {{"event", "file"},
+                           {"truck", file.truck},
+                           {"size", file.size},
+                           {"arrival_s", file.arrival_seconds},
+                           {"saved_s", file.saved_seconds},
+                           {"ideal_s", file.ideal_seconds}},
+                          "");
+  }
+  for (const GapRecord& gap : statistics.gap_records) {
+    text += format_object(Format::kJson,
+                          {{"event", "gap"},
+                           {"truck", gap.truck},
+                           {"start_s", gap.start_seconds},
+                           {"gap_s", gap.gap_seconds},
+                           {"server", gap.server.to_string()}},
+                          "");
+  }
+  return text;
 }
 
 std::string format_progress(Format format, Duration elapsed, const Counts& counts) {

@@ -40,6 +40,8 @@ void Statistics::merge(Statistics other) {
   commit_gap_seconds.merge(other.commit_gap_seconds);
   resume_seconds.merge(other.resume_seconds);
   std::ranges::move(other.saved_files, std::back_inserter(saved_files));
+  std::ranges::move(other.file_records, std::back_inserter(file_records));
+  std::ranges::move(other.gap_records, std::back_inserter(gap_records));
   if (first_error.empty()) first_error = std::move(other.first_error);
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/address.h"
 #include "base/sha256.h"
 #include "base/time.h"
 
@@ -30,6 +31,24 @@ struct SavedFile {
   std::uint64_t size = 0;
   Sha256Digest sha256{};
 };
+
+// Times are seconds from the start of the interval.
+struct FileRecord {
+  std::string truck;
+  std::uint64_t size = 0;
+  double arrival_seconds = 0;
+  double saved_seconds = 0;  // From the arrival; infinite if the file was not saved.
+  double ideal_seconds = 0;  // 0 for trucks without a rate limit.
+};
+
+// A wait of more than kMinRecordedGap for the next commit.
+struct GapRecord {
+  std::string truck;
+  double start_seconds = 0;
+  double gap_seconds = 0;
+  SocketAddress server;  // That the truck used when the gap began.
+};
+inline constexpr Duration kMinRecordedGap = 200ms;
 
 // Under 1 MB, under 10 MB, and larger.
 inline constexpr std::array kSizeClassNames{"small", "medium", "large"};
@@ -64,6 +83,8 @@ struct Statistics {
   Samples commit_gap_seconds;  // Each connection's longest wait for a commit while it had files.
   Samples resume_seconds;      // From the reset of a busy connection to the reopening of its file.
   std::vector<SavedFile> saved_files;
+  std::vector<FileRecord> file_records;  // Of the scheduled files.
+  std::vector<GapRecord> gap_records;
   std::string first_error;
 
   void merge(Statistics other);

@@ -27,6 +27,8 @@ Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
       static_cast<std::uint64_t>(draw_file_size(context_.random) * options.size_scale));
   auto source = context_.content.create_source(
       context_.random, fmt::format("{}{}", context_.file_name_prefix, context_.file_count++), size);
+  if (files_.empty() && !is_busy_)
+    last_progress_server_ = get_status().server.value_or(SocketAddress{});
   if (files_.empty()) last_progress_time_ = arrival_time;
   return files_.emplace_back(
       File{.id = client_.enqueue_upload(source), .source = source, .arrival_time = arrival_time});
@@ -45,8 +47,8 @@ void Truck::enqueue_scheduled_file(TimePoint arrival_time) {
 }
 
 void Truck::start_busy_files(TimePoint now) {
-  is_busy_ = true;
   refill_busy_files(now);
+  is_busy_ = true;
 }
 
 void Truck::refill_busy_files(TimePoint now) {
@@ -79,6 +81,7 @@ void Truck::handle_event(TimePoint now, const upload::UploadEvent& event) {
     if (is_in_interval) statistics.counts.committed_bytes += byte_count;
     file->committed_offset = event.committed_offset;
     record_progress(now);
+    last_progress_server_ = event.server;
   }
   if (event.kind == upload::EventKind::kOpened && reset_time_) {
     statistics.resume_seconds.add(to_seconds(now - *std::exchange(reset_time_, std::nullopt)));
@@ -104,14 +107,24 @@ void Truck::handle_event(TimePoint now, const upload::UploadEvent& event) {
 }
 
 void Truck::record_progress(TimePoint now) {
-  longest_commit_gap_ = std::max(longest_commit_gap_.value_or(0s), now - last_progress_time_);
+  const Duration gap = now - last_progress_time_;
+  longest_commit_gap_ = std::max(longest_commit_gap_.value_or(0s), gap);
+  if (gap > kMinRecordedGap) {
+    context_.statistics.gap_records.push_back(
+        {name_, to_seconds(last_progress_time_ - context_.start_time), to_seconds(gap),
+         last_progress_server_});
+  }
   last_progress_time_ = now;
 }
 
 void Truck::record_time_to_saved(const File& file, double seconds) {
   if (!file.is_scheduled) return;
   --context_.scheduled_file_count;
-  const std::size_t size_class = get_size_class(file.source->get_description().size);
+  const std::uint64_t size = file.source->get_description().size;
+  context_.statistics.file_records.push_back({name_, size,
+                                              to_seconds(file.arrival_time - context_.start_time),
+                                              seconds, to_seconds(file.ideal_duration)});
+  const std::size_t size_class = get_size_class(size);
   context_.statistics.saved_seconds[size_class].add(seconds);
   if (file.ideal_duration > 0s) {
     context_.statistics.saved_ratios[size_class].add(seconds / to_seconds(file.ideal_duration));

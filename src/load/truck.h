@@ -17,7 +17,8 @@ struct TruckContext {
   std::string file_name_prefix;  // Unique to the run and the thread.
   std::uint64_t file_count = 0;
   std::uint64_t scheduled_file_count = 0;  // Unfinished files, without those of busy trucks.
-  TimePoint end_time = kNever;             // Of the interval; later commits are not counted.
+  TimePoint start_time;
+  TimePoint end_time = kNever;  // Of the interval; later commits are not counted.
 };
 
 class Truck {
@@ -28,7 +29,7 @@ class Truck {
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   [[nodiscard]] upload::ClientStatus get_status() const { return client_.get_status(); }
 
-  // `arrival_time` is when the schedule wanted the file, so a slow generator hides no delay.
+  // `arrival_time` is the scheduled time of the file, so a slow generator hides no delay.
   void enqueue_scheduled_file(TimePoint arrival_time);
   // Keeps files queued until stop_busy_files().
   void start_busy_files(TimePoint now);
@@ -59,6 +60,7 @@ class Truck {
   bool is_busy_ = false;
   TimePoint ideal_idle_time_;  // When the truck's rate would have sent all scheduled files.
   TimePoint last_progress_time_;
+  SocketAddress last_progress_server_;
   std::optional<Duration> longest_commit_gap_;
   std::optional<TimePoint> reset_time_;
   upload::Client client_;

@@ -16,6 +16,13 @@ class PacketClientNetwork final : public ClientNetwork {
   PacketClientNetwork(EventLoop& loop, PacketHandler handler)
       : loop_(loop), handler_(std::move(handler)) {}
 
+  ~PacketClientNetwork() override {
+    for (Receiver& receiver : receivers_) {
+      receiver.watch.reset();
+      close_in_background(std::move(receiver.socket));
+    }
+  }
+
   Expected<> open_sockets() {
     for (const bool is_v4 : {true, false}) HAUL_TRY(open_receiver(is_v4));
     const bool has_ipv6 = open_socket(AF_INET6, SOCK_STREAM).has_value();

@@ -19,6 +19,15 @@ constexpr std::size_t kRingSize = std::size_t{kBlockSize} * kBlockCount;
 // Bounds the time between a packet and its ACK, and keeps a turn's data in the cache.
 constexpr int kMaxBlocksPerTurn = 4;
 
+// A frame that waited in the ring has left the cache.
+void prefetch_frame(const std::uint8_t* frame) {
+  constexpr std::size_t kCacheLineSize = 64;
+  constexpr std::size_t kFrameSize = 1600;
+  for (std::size_t offset = 0; offset < kFrameSize; offset += kCacheLineSize) {
+    __builtin_prefetch(frame + offset);
+  }
+}
+
 }  // namespace
 
 Expected<std::unique_ptr<PacketRing>> PacketRing::open(FileDescriptor socket) {
@@ -54,6 +63,7 @@ void PacketRing::receive_packets(const PacketHandler& handler) {
       const auto& header = *reinterpret_cast<const tpacket3_hdr*>(frame);
       const auto& source =
           *reinterpret_cast<const sockaddr_ll*>(frame + TPACKET_ALIGN(sizeof(tpacket3_hdr)));
+      if (index + 1 < block_header.num_pkts) prefetch_frame(frame + header.tp_next_offset);
       handler(make_reply_route(source), Bytes(frame + header.tp_net, header.tp_snaplen),
               get_checksum_mode(header.tp_status));
       frame += header.tp_next_offset;

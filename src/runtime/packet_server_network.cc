@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/ip_bypass.h"
 #include "runtime/netlink.h"
 #include "runtime/packet_network.h"
 #include "runtime/packet_ring.h"
@@ -38,6 +39,43 @@ SocketFilter build_listen_filter(bool is_v4, const std::vector<SocketAddress>& a
   return build_destination_filter(is_v4, destinations, ports);
 }
 
+// The addresses of `link` that a listen address covers, with that address's port.
+std::vector<SocketAddress> select_link_addresses(const Link& link,
+                                                 const std::vector<SocketAddress>& addresses) {
+  std::vector<SocketAddress> selected;
+  for (const LinkAddress& local : link.addresses) {
+    const IpAddress& ip = local.prefix.ip;
+    for (const SocketAddress& address : addresses) {
+      const bool is_covered =
+          address.ip == ip || (address.ip.is_unspecified() && covers_family(address, ip.is_v4()));
+      if (is_covered && selected.size() < kMaxFilterAddressCount) {
+        selected.push_back({ip, address.port});
+      }
+    }
+  }
+  return selected;
+}
+
+// The bypass only saves CPU time, so a failure is no error. See journal/server-packet-io.md.
+std::vector<FileDescriptor> attach_ip_bypasses(const std::vector<SocketAddress>& addresses,
+                                               const std::vector<Link>& links) {
+  std::vector<FileDescriptor> attachments;
+  for (const Link& link : links) {
+    const auto selected = select_link_addresses(link, addresses);
+    if (selected.empty() || link.type == LinkType::kLoopback) continue;
+    auto attachment = attach_ip_bypass(link.index, selected);
+    if (attachment) {
+      attachments.push_back(std::move(*attachment));
+    } else {
+      spdlog::debug(
+          "packets on {:?} also cross the kernel's IP layer; the bypass needs CAP_BPF, "
+          "CAP_NET_ADMIN and Linux 6.6: {}",
+          link.name, attachment.error().message);
+    }
+  }
+  return attachments;
+}
+
 // The sockets of one address family that share its packets, numbered in the order of joining.
 class FanoutGroup {
  public:
@@ -64,7 +102,9 @@ class PacketServerNetwork final : public Network {
                       std::shared_ptr<const std::vector<FileDescriptor>> reservations)
       : input_(input), addresses_(std::move(addresses)), reservations_(std::move(reservations)) {}
 
-  Expected<> open_sockets(std::array<FanoutGroup, 2>& fanout_groups, std::uint32_t shard_count) {
+  Expected<> open_sockets(std::array<FanoutGroup, 2>& fanout_groups, std::uint32_t shard_index,
+                          std::uint32_t shard_count) {
+    owns_ip_bypass_ = shard_index == 0;
     auto sender = LinkSender::open();
     HAUL_TRY(sender);
     link_sender_ = std::move(*sender);
@@ -127,14 +167,15 @@ class PacketServerNetwork final : public Network {
 
   Expected<> track_local_addresses() {
     const auto is_wildcard = [](const auto& address) { return address.ip.is_unspecified(); };
-    if (std::ranges::none_of(addresses_, is_wildcard)) return update_filters({});
-    auto watch = watch_links(input_.loop, RouteQuery::kOmit, [this](const auto& links) {
-      if (const auto result = update_filters(links); !result) {
-        spdlog::warn("{}", result.error().message);
-      }
-    });
-    HAUL_TRY(watch);
-    link_watch_ = std::move(*watch);
+    if (std::ranges::any_of(addresses_, is_wildcard)) {
+      auto watch = watch_links(input_.loop, RouteQuery::kOmit, [this](const auto& links) {
+        if (const auto result = update_filters(links); !result) {
+          spdlog::warn("{}", result.error().message);
+        }
+      });
+      HAUL_TRY(watch);
+      link_watch_ = std::move(*watch);
+    }
     const auto links = read_links(RouteQuery::kOmit);
     HAUL_TRY(links);
     return update_filters(*links);
@@ -146,6 +187,7 @@ class PacketServerNetwork final : public Network {
       HAUL_TRY(attach_filter(families_[is_v4].ring->get_socket(), SOL_SOCKET, SO_ATTACH_FILTER,
                              build_listen_filter(is_v4, addresses_, links)));
     }
+    if (owns_ip_bypass_) ip_bypasses_ = attach_ip_bypasses(addresses_, links);
     return {};
   }
 
@@ -155,6 +197,8 @@ class PacketServerNetwork final : public Network {
   std::unique_ptr<LinkSender> link_sender_;
   std::array<Family, 2> families_;  // Indexed by is_v4.
   EventLoop::Registration link_watch_;
+  bool owns_ip_bypass_ = false;
+  std::vector<FileDescriptor> ip_bypasses_;
   bool is_reserved_on_loopback_ = false;
   Buffer loopback_packet_;
 };
@@ -173,7 +217,7 @@ Expected<ShardNetworks> open_packet_server_networks(std::vector<SocketAddress>& 
   ShardNetworks networks;
   for (const ShardInput& shard : shards) {
     auto network = std::make_unique<PacketServerNetwork>(shard, addresses, reservations);
-    HAUL_TRY(network->open_sockets(fanout_groups, shards.size()));
+    HAUL_TRY(network->open_sockets(fanout_groups, networks.size(), shards.size()));
     networks.push_back(std::move(network));
   }
   return networks;

@@ -42,7 +42,8 @@ Expected<FileDescriptor> reserve_port(SocketAddress& address) {
   // allow a filter on a TCP socket only with CAP_NET_ADMIN.
   constexpr int kMaxTtl = 255;
   if (!set_socket_option(*socket, IPPROTO_IP, IP_MINTTL, kMaxTtl) ||
-      (!address.ip.is_v4() && !set_socket_option(*socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, kMaxTtl))) {
+      (!address.ip.is_v4() &&
+       !set_socket_option(*socket, IPPROTO_IPV6, IPV6_MINHOPCOUNT, kMaxTtl))) {
     return make_system_error(ErrorKind::kPermanent, "cannot set the minimum TTL of a listener");
   }
   std::ignore = attach_filter(*socket, SOL_SOCKET, SO_ATTACH_FILTER, build_drop_filter());
@@ -62,6 +63,26 @@ Expected<> start_receiving(const FileDescriptor& socket, bool is_v4) {
     return {};
   }
   return make_system_error(ErrorKind::kPermanent, "cannot bind a packet socket");
+}
+
+// The last reference is left in the queue of a Unix socket that only that queue refers to, so the
+// kernel's garbage collector releases it on a worker thread. If a step fails, the close just
+// blocks.
+void close_in_background(FileDescriptor socket) {
+  std::array<int, 2> pair{};
+  if (::socketpair(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0, pair.data()) != 0) return;
+  const FileDescriptor sender(pair[0]);
+  const FileDescriptor receiver(pair[1]);
+  const std::array descriptors{receiver.get(), socket.get()};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(descriptors))> control{};
+  msghdr message{.msg_control = control.data(), .msg_controllen = control.size()};
+  cmsghdr* header = CMSG_FIRSTHDR(&message);
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  header->cmsg_len = CMSG_LEN(sizeof(descriptors));
+  std::memcpy(CMSG_DATA(header), descriptors.data(), sizeof(descriptors));
+  ::sendmsg(sender.get(), &message, 0);
+  socket.reset();
 }
 
 Route make_reply_route(const sockaddr_ll& source) {

@@ -18,6 +18,9 @@ Expected<FileDescriptor> open_packet_socket();
 // Receives one IP family from all interfaces, after bridges, bonds and VLANs have been resolved.
 Expected<> start_receiving(const FileDescriptor& socket, bool is_v4);
 
+// Closes a packet socket without waiting for the RCU grace period that its release takes.
+void close_in_background(FileDescriptor socket);
+
 // How a packet with this tp_status is to be checked.
 inline wire::ChecksumMode get_checksum_mode(std::uint32_t status) {
   return (status & (TP_STATUS_CSUMNOTREADY | TP_STATUS_CSUM_VALID)) != 0
@@ -33,6 +36,7 @@ LinkType get_reply_link_type(const Route& route);
 class LinkSender final : public Network {
  public:
   explicit LinkSender(FileDescriptor socket);
+  ~LinkSender() override { close_in_background(std::move(socket_)); }
   static Expected<std::unique_ptr<LinkSender>> open();
 
   // `route` is a reply route, or has only the link index as its interface_id for a raw-IP link.

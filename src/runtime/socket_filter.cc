@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "mptcp/steering.h"
+#include "runtime/ip_bypass.h"
 #include "runtime/socket.h"
 #include "wire/segment.h"
 
@@ -99,9 +100,14 @@ void emit_option_step(Assembler& assembler, Assembler::Label& found, Assembler::
 SocketFilter build_destination_filter(bool is_v4, const std::vector<IpPrefix>& destinations,
                                       const std::vector<std::uint16_t>& ports) {
   Assembler assembler;
+  Assembler::Label for_host;
   assembler.emit(BPF_LD | BPF_W | BPF_ABS, SKF_AD_OFF + SKF_AD_PKTTYPE);
-  assembler.emit_unless(BPF_JEQ, PACKET_HOST);
+  assembler.emit_if(BPF_JEQ, PACKET_HOST);
+  assembler.emit_jump(for_host);
+  assembler.emit(BPF_LD | BPF_W | BPF_ABS, SKF_AD_OFF + SKF_AD_MARK);
+  assembler.emit_unless(BPF_JEQ, kIpBypassMark);
   assembler.emit_return(0);
+  assembler.bind_label(for_host);
   assembler.emit(BPF_LD | BPF_B | BPF_ABS, is_v4 ? 9 : 6);
   assembler.emit_unless(BPF_JEQ, IPPROTO_TCP);
   assembler.emit_return(0);

@@ -4,7 +4,6 @@ MODE `listen` copies one client to stdout, `echo` returns it, and `connect` send
 `-tcp` selects plain TCP.
 """
 
-import shutil
 import socket
 import sys
 
@@ -36,12 +35,14 @@ def main(mode: str, host: str, port: int) -> None:
             sys.exit(0 if endpoint.recv(1) == b"" else 1)
         endpoint.bind((host, port))
         endpoint.listen()
-        with endpoint.accept()[0] as client, open(1, "wb", buffering=0) as output:
+        with endpoint.accept()[0] as client, open(1, "wb") as output:
             report_connection(client)
-            if mode == "listen":
-                shutil.copyfileobj(client.makefile("rb", buffering=0), output)
             while block := client.recv(BLOCK_SIZE):
-                client.sendall(block)
+                if mode == "listen":
+                    output.write(block)
+                    output.flush()
+                else:
+                    client.sendall(block)
 
 
 if __name__ == "__main__":
