@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kAckDelay = 40ms;
 constexpr Duration kMinimumTimeout = 200ms;
+constexpr Duration kPacingCredit = 500us;
 constexpr int kMaxBackoffShift = 8;
 
 }  // namespace
@@ -49,7 +50,8 @@ std::optional<std::uint64_t> BulkSender::poll_packet(TimePoint now) {
   sent_packets_.push_back({now, interval_send_time_, interval_ack_time_, last_ack_.received_count});
   // A paced sender transmits two packets at a time, as segmentation offload does.
   if (is_paced_ && !std::exchange(starts_burst_, !starts_burst_)) {
-    next_send_time_ = now + from_seconds(2 * mss_ / controller_->get_pacing_rate());
+    next_send_time_ = std::max(next_send_time_, now - kPacingCredit) +
+                      from_seconds(2 * mss_ / controller_->get_pacing_rate());
   }
   return last_ack_.next_packet_number + sent_packets_.size() - 1;
 }

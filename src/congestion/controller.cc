@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "congestion/adaptive.h"
 #include "congestion/bbr.h"
 #include "congestion/cubic.h"
 #include "congestion/linked_increase.h"
@@ -46,6 +47,7 @@ class BbrGroup final : public Group {
 };
 
 constexpr std::array kAlgorithms = {
+    Algorithm{"adaptive", [](RandomSource& /*random*/) { return create_adaptive_group(); }},
     Algorithm{"lia", create_linked_group<IncreaseRule::kLia>},
     Algorithm{"olia", create_linked_group<IncreaseRule::kOlia>},
     Algorithm{"balia", create_linked_group<IncreaseRule::kBalia>},

@@ -47,7 +47,7 @@ class Controller {
   // `bytes_in_flight` excludes this segment; 0 means a start from idle.
   virtual void handle_send(TimePoint now, std::uint32_t size, std::uint64_t bytes_in_flight) = 0;
   virtual void handle_ack(const AckSample& sample) = 0;
-  // The first retransmission timeout of a silence. Everything in flight now counts as lost but is
+  // The first retransmission timeout of a silence. What was in flight and turns out lost is
   // not reported in `lost_bytes`. The sender sends only probes until the next handle_ack(), and the
   // subflow takes no part in coupling until then.
   virtual void handle_timeout(TimePoint now) = 0;
@@ -75,7 +75,7 @@ class Group {
   virtual std::unique_ptr<Controller> create_controller(TimePoint now, const PathInfo& path) = 0;
 };
 
-inline constexpr std::string_view kDefaultAlgorithm = "lia";
+inline constexpr std::string_view kDefaultAlgorithm = "adaptive";
 
 std::vector<std::string> get_algorithm_names();
 

@@ -1,16 +1,12 @@
 #include "congestion/cubic.h"
 
 #include <algorithm>
-#include <cmath>
 
+#include "congestion/cubic_function.h"
 #include "congestion/window_controller.h"
 
 namespace haul::congestion {
 namespace {
-
-constexpr double kCubicScale = 0.4;
-constexpr double kDecreaseFactor = 0.7;
-constexpr double kRenoFriendlyIncrease = 3 * (1 - kDecreaseFactor) / (1 + kDecreaseFactor);
 
 // HyStart (Ha and Rhee, 2011), with the thresholds that Linux uses.
 class HybridSlowStart {
@@ -46,10 +42,7 @@ class CubicController final : public WindowController {
       : WindowController(path), min_rtt_(path.handshake_rtt) {}
 
   void handle_send(TimePoint now, std::uint32_t size, std::uint64_t bytes_in_flight) override {
-    // Idle time does not count toward the cubic function (section 5.8).
-    if (bytes_in_flight == 0 && epoch_start_time_) {
-      epoch_start_time_ = std::min(now, *epoch_start_time_ + (now - last_send_time_));
-    }
+    if (bytes_in_flight == 0) function_.skip_time(now, now - last_send_time_);
     last_send_time_ = now;
     WindowController::handle_send(now, size, bytes_in_flight);
   }
@@ -65,43 +58,24 @@ class CubicController final : public WindowController {
 
   void handle_timeout(TimePoint now) override {
     WindowController::handle_timeout(now);
-    max_window_ = 0;  // Section 4.8.
+    function_ = {};  // Section 4.8.
   }
 
  private:
   double compute_increase(TimePoint now, double acked_segment_count) override {
     const double window = get_segment_window();
-    if (!epoch_start_time_) {
-      epoch_start_time_ = now;
-      reno_window_ = window;
-      origin_window_ = std::max(max_window_, window);
-      origin_seconds_ = std::cbrt((origin_window_ - window) / kCubicScale);
-    }
-    reno_window_ += kRenoFriendlyIncrease * acked_segment_count / window;
-    const double offset = to_seconds(now - *epoch_start_time_ + min_rtt_) - origin_seconds_;
-    const double cubic_window = origin_window_ + kCubicScale * offset * offset * offset;
-    double increase = std::max(cubic_window, reno_window_) - window;
+    double increase = function_.compute_increase(now, window, acked_segment_count, min_rtt_, {});
     // Before the first loss Linux grows by at least 5% per round trip.
-    if (max_window_ == 0) increase = std::max(increase, window / 20);
-    return std::clamp(increase, 0.01, window / 2) * acked_segment_count / window;
+    if (!function_.has_seen_loss()) increase = std::max(increase, window / 20);
+    return increase * acked_segment_count / window;
   }
 
-  double start_loss_episode() override {
-    const double window = get_segment_window();
-    epoch_start_time_.reset();
-    // Fast convergence (section 4.7).
-    max_window_ = window < max_window_ ? window * (1 + kDecreaseFactor) / 2 : window;
-    return window * kDecreaseFactor;
-  }
+  double start_loss_episode() override { return function_.handle_loss(get_segment_window()); }
 
   HybridSlowStart slow_start_;
+  CubicFunction function_;
   Duration min_rtt_;
   TimePoint last_send_time_;
-  std::optional<TimePoint> epoch_start_time_;
-  double max_window_ = 0;
-  double origin_window_ = 0;
-  double origin_seconds_ = 0;
-  double reno_window_ = 0;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "congestion/linked_increase.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -117,7 +118,9 @@ class LinkedController final : public WindowController {
     return !member.is_timed_out() && member.last_ack_time_ + idle_timeout >= last_ack_time_;
   }
 
-  [[nodiscard]] double get_coupled_window() const { return std::max(get_used_window(), 1.0); }
+  [[nodiscard]] double get_coupled_window() const {
+    return std::max(std::floor(get_used_window()), 1.0);
+  }
   [[nodiscard]] double get_rate() const { return get_coupled_window() / get_rtt_seconds(); }
   // OLIA's l / RTT^2, proportional to the square of the rate that Reno would reach on this path.
   [[nodiscard]] double get_quality() const {

@@ -115,7 +115,7 @@ void Connection::close_subflow(Subflow& subflow, CloseCause cause) {
     fail(cause == CloseCause::kRewrites ? StreamFailure::kChecksumFailure : StreamFailure::kReset);
     return;
   }
-  sender_.get_reinjector().reinject_subflow(
+  sender_.get_reinjector().handle_subflow_closed(
       subflow, cause == CloseCause::kStripsOptions || cause == CloseCause::kRewrites);
   // The RST may not reach the peer, which would count the subflow against its limit.
   if (is_opener()) address_signals_.enqueue_remove_address(subflow.identity.local_address_id);

@@ -43,7 +43,12 @@ void Connection::handle_segment(TimePoint now, Subflow* subflow, const Route& ro
   const tcp::Arrival arrival = subflow->flow.handle_segment(now, segment);
   if (arrival.verdict == tcp::Verdict::kChallenged)
     ++context_.counters[Counter::kChallengeAcksSent];
-  if (arrival.verdict == tcp::Verdict::kReset) handle_reset(*subflow, options);
+  // The key authenticates a fast close, whose sequence number is not the next one after a loss.
+  if (arrival.verdict == tcp::Verdict::kReset ||
+      (segment.has_flag(wire::kRst) && !has_fallen_back() &&
+       options.mp_fastclose_key == local_key_.value)) {
+    handle_reset(*subflow, options);
+  }
   if (arrival.verdict != tcp::Verdict::kAccept) return;
 
   last_receive_time_ = now;
@@ -172,7 +177,7 @@ void Connection::track_liveness(TimePoint now, Subflow& subflow, const wire::Seg
   }
   if (!arrival.is_answer) return;
   if (subflow.liveness.is_silent()) {
-    sender_.get_reinjector().cancel_subflow(subflow);
+    sender_.get_reinjector().handle_subflow_resumed(subflow);
     raise_event();
   }
   subflow.liveness.record_answer(now);

@@ -11,6 +11,16 @@ namespace {
 constexpr std::size_t kFirstMappingExtraSize = 4;
 constexpr std::size_t kWritableThreshold = 32 * kKibibyte;
 
+// Silly window avoidance (RFC 9293 section 3.8.6.2.1).
+tl::expected<tcp::Range, FillResult> fit_window(const tcp::Sender& sender, tcp::Range range,
+                                                std::uint64_t window_space) {
+  if (window_space < std::min<std::uint64_t>(range.size(), sender.get_mss()) &&
+      (window_space == 0 || !sender.get_scoreboard().empty())) {
+    return tl::unexpected(FillResult::kWindowBlocked);
+  }
+  return tcp::Range{range.begin, std::min(range.end, range.begin + window_space)};
+}
+
 }  // namespace
 
 DataSender::DataSender(const StreamConfig& config, std::uint64_t first_data_sequence)
@@ -52,39 +62,47 @@ void DataSender::handle_data_ack(std::uint64_t offset, std::uint64_t window,
   history_.discard_below(history_offset);
 }
 
-FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
-                                    SendMode mode) {
+DataSender::Selection DataSender::select_new_data(const Subflow& subflow,
+                                                  const SubflowSelection& usable,
+                                                  SendMode mode) const {
+  tcp::Range range{sent_offset_, get_written_offset()};
+  if (range.size() == 0) return tl::unexpected(FillResult::kNoData);
   const tcp::Sender& sender = subflow.get_sender();
-  const auto reinjection = mode == SendMode::kMultipath
-                               ? reinjector_.select_range(subflow, usable, acked_offset_)
-                               : std::nullopt;
-  tcp::Range range = reinjection.value_or(tcp::Range{sent_offset_, get_written_offset()});
-  if (range.size() == 0) return FillResult::kNoData;
-
   std::uint64_t window_space = sender.get_window_space();
   if (mode == SendMode::kFirstMapping) {
-    if (sent_offset_ > 0) return FillResult::kDeclined;
+    if (sent_offset_ > 0) return tl::unexpected(FillResult::kDeclined);
     range.end = std::min<std::uint64_t>(range.end, sender.get_mss() - kFirstMappingExtraSize);
-  } else if (mode != SendMode::kFallback && !reinjection) {
+  } else if (mode != SendMode::kFallback) {
     const Backlog backlog{
         .unsent_bytes = range.size(),
         .has_more = is_write_blocked_,
         .window_size = std::min(window_end_ - acked_offset_, config_.send_buffer_size)};
-    if (!should_send_new_data(subflow, usable, backlog)) return FillResult::kDeclined;
+    if (!should_send_new_data(subflow, usable, backlog))
+      return tl::unexpected(FillResult::kDeclined);
     window_space = std::min(window_space, window_end_ - std::min(window_end_, sent_offset_));
   }
-  // Silly window avoidance (RFC 9293 section 3.8.6.2.1).
-  if (window_space < std::min<std::uint64_t>(range.size(), sender.get_mss()) &&
-      (window_space == 0 || !sender.get_scoreboard().empty())) {
-    return FillResult::kWindowBlocked;
-  }
-  range.end = std::min(range.end, range.begin + window_space);
+  return fit_window(sender, range, window_space);
+}
 
-  range = enqueue_mapping(now, subflow, range);
+FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
+                                    SendMode mode) {
+  Selection selection = select_new_data(subflow, usable, mode);
+  const auto reinjection =
+      mode == SendMode::kMultipath
+          ? reinjector_.select_range(subflow, usable, acked_offset_, selection.has_value())
+          : std::nullopt;
+  if (reinjection) {
+    const tcp::Sender& sender = subflow.get_sender();
+    selection = fit_window(sender, *reinjection, sender.get_window_space());
+  }
+  if (!selection) return selection.error();
+
+  const tcp::Range range = enqueue_mapping(now, subflow, *selection);
   if (reinjection) {
     reinjector_.handle_range_sent(range);
     subflow.totals.reinjected_bytes += range.size();
   } else {
+    reinjector_.handle_new_data_sent(range.size());
     sent_offset_ = range.end;
   }
   subflow.carried.add(range);

@@ -45,6 +45,10 @@ class DataSender {
   [[nodiscard]] const InterfaceHistory& get_history() const { return history_; }
 
  private:
+  using Selection = tl::expected<tcp::Range, FillResult>;
+
+  [[nodiscard]] Selection select_new_data(const Subflow& subflow, const SubflowSelection& usable,
+                                          SendMode mode) const;
   [[nodiscard]] std::size_t compute_write_capacity() const;
   // Returns the part of `range` that was enqueued.
   tcp::Range enqueue_mapping(TimePoint now, Subflow& subflow, tcp::Range range);

@@ -6,8 +6,18 @@ namespace haul::mptcp {
 namespace {
 
 constexpr Duration kMinCheckInterval = 10ms;
-// Data that has blocked the stream this long is late, even though its subflow still answers.
+constexpr Duration kMaxCheckInterval = 100ms;
+// The stream is stalled if it takes this long to deliver a TLS record. A copy then still arrives
+// within the 2 s failover limit on a path with an RTT of up to 1 s.
+constexpr Duration kStallTime = 600ms;
+constexpr std::uint64_t kProgressSize = 16 * kKibibyte;
+constexpr std::uint64_t kBlockingSize = 32 * kKibibyte;
+// A retransmission is repeated no sooner than this, so that one burst does not drop both.
+constexpr Duration kMinCopySpacing = 50ms;
+// Beyond the two round trips that the recovery of a lost segment takes.
 constexpr Duration kLateDataAge = 1s;
+constexpr std::uint64_t kNewBytesPerDeferredByte = 3;
+constexpr std::uint64_t kDeferredBurstSize = 32 * kKibibyte;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
 constexpr std::uint8_t kLongMappingSegmentCount = 4;
 constexpr std::uint64_t kLostMappingBurstSize = 64 * kKibibyte;
@@ -16,63 +26,104 @@ tcp::Range get_mapping_range(const tcp::SentSegment& segment) {
   return {segment.label.data_offset, segment.label.data_offset + segment.label.size};
 }
 
-// The unacknowledged segment of `subflow` on which the delivery of `offset` depends.
-const tcp::SentSegment* find_holding_segment(const Subflow& subflow, std::uint64_t offset) {
-  if (subflow.state == SubflowState::kClosed || !subflow.carried.find(offset)) return nullptr;
+// True if the delivery of `offset` depends on an unacknowledged segment of `subflow`.
+bool holds_offset(const Subflow& subflow, std::uint64_t offset) {
+  if (!subflow.carried.find(offset)) return false;
   const tcp::Scoreboard& scoreboard = subflow.get_sender().get_scoreboard();
   for (std::size_t index = 0; index < scoreboard.size(); ++index) {
-    if (get_mapping_range(scoreboard[index]).contains(offset)) return &scoreboard[index];
+    if (get_mapping_range(scoreboard[index]).contains(offset)) return true;
   }
-  return nullptr;
+  return false;
 }
 
-}  // namespace
-
-void Reinjector::reinject_subflow(const Subflow& subflow, bool is_untrusted) {
+void add_subflow_data(const Subflow& subflow, bool is_untrusted, tcp::RangeSet& queue) {
   if (is_untrusted || subflow.has_plain_acks) {
-    for (const tcp::Range range : subflow.carried.get_ranges()) queue_.add(range);
+    for (const tcp::Range range : subflow.carried.get_ranges()) queue.add(range);
     return;
   }
   // SACKed data is included: Linux delivers none of it until the gap before it is filled.
   const tcp::Scoreboard& scoreboard = subflow.get_sender().get_scoreboard();
   for (std::size_t index = 0; index < scoreboard.size(); ++index) {
-    queue_.add(get_mapping_range(scoreboard[index]));
+    queue.add(get_mapping_range(scoreboard[index]));
   }
 }
 
-void Reinjector::cancel_subflow(const Subflow& subflow) {
-  for (const tcp::Range range : subflow.carried.get_ranges()) queue_.remove(range);
+// The RTT of the fastest subflow that does not carry `offset`.
+Duration get_copy_rtt(const SubflowSelection& usable, std::uint64_t offset) {
+  for (const Subflow* subflow : usable) {
+    if (!subflow->carried.find(offset)) return subflow->get_smoothed_rtt();
+  }
+  return Duration::max();
+}
+
+std::optional<tcp::Range> select_from_queue(tcp::RangeSet& queue, const Subflow& subflow,
+                                            const SubflowSelection& usable) {
+  while (!queue.empty()) {
+    tcp::Range range = queue.front();
+    const Duration copy_rtt = get_copy_rtt(usable, range.begin);
+    if (copy_rtt != Duration::max()) {
+      const bool is_too_slow = subflow.get_smoothed_rtt() > 2 * copy_rtt + kMinCheckInterval;
+      if (is_too_slow || subflow.carried.find(range.begin)) break;
+      return subflow.carried.find_gap(range);
+    }
+    // Every usable subflow has its own copy, which it retransmits until it arrives.
+    for (const Subflow* other : usable) {
+      range.end = std::min(range.end, other->carried.find(range.begin)->end);
+    }
+    queue.remove(range);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Reinjector::handle_subflow_closed(const Subflow& subflow, bool is_untrusted) {
+  add_subflow_data(subflow, is_untrusted, urgent_);
+}
+
+void Reinjector::handle_subflow_silent(const Subflow& subflow) {
+  add_subflow_data(subflow, false, deferred_);
+}
+
+void Reinjector::handle_subflow_resumed(const Subflow& subflow) {
+  for (const tcp::Range range : subflow.carried.get_ranges()) deferred_.remove(range);
 }
 
 bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflows& subflows,
                                 const SubflowSelection& usable, const Subflow* idle_subflow) {
+  if (unacked.size() == 0) {
+    urgent_.clear();
+    deferred_.clear();
+    progress_time_ = kNever;
+  }
   if (unacked.size() == 0 || usable.empty()) {
     next_check_time_ = kNever;
-    if (unacked.size() == 0) queue_.clear();
     return false;
   }
   const bool is_due = next_check_time_ <= now;
   if (is_due || next_check_time_ == kNever) {
-    next_check_time_ = now + std::max(kMinCheckInterval, usable.front()->get_smoothed_rtt() / 2);
+    next_check_time_ = now + std::clamp(usable.front()->get_smoothed_rtt() / 2, kMinCheckInterval,
+                                        kMaxCheckInterval);
   }
   if (!is_due) return false;
 
-  bool is_held = queue_.find(unacked.begin).has_value();
+  const bool is_stalled = detect_stall(now, unacked.begin);
+  bool is_held = urgent_.find(unacked.begin) || deferred_.find(unacked.begin);
+  bool has_retransmission = false;
   for (const auto& subflow : subflows) {
-    if (const tcp::SentSegment* head = find_holding_segment(*subflow, unacked.begin)) {
-      is_held = is_held || subflow->is_working();
-      reinject_late_data(now, *subflow, *head, usable);
-    }
-    if (idle_subflow != nullptr && subflow.get() != idle_subflow && subflow->is_working()) {
-      copy_to_idle_subflow(now, *subflow, *idle_subflow);
-    }
+    if (subflow->state != SubflowState::kOpen) continue;
+    if (is_stalled) has_retransmission |= copy_blocking_data(now, *subflow, unacked.begin, usable);
+    if (!subflow->is_working()) continue;
+    is_held = is_held || holds_offset(*subflow, unacked.begin);
+    copy_late_data(now, *subflow, usable);
+    if (idle_subflow != nullptr) copy_to_idle_subflow(now, *subflow, *idle_subflow);
   }
   if (is_held) {
     unheld_time_ = kNever;
   } else {
     recover_lost_mapping(now, unacked, subflows);
   }
-  return !queue_.empty();
+  return has_retransmission || !urgent_.empty() || !deferred_.empty();
 }
 
 // The oldest data was acknowledged on its subflow, but no DATA_ACK covers it (RFC 8684
@@ -90,73 +141,111 @@ void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked, const S
     if (subflow->has_plain_acks && now - unheld_time_ < subflow->get_end_to_end_rtt() + 100ms)
       return;
     if (std::exchange(subflow->segments_per_mapping, kLongMappingSegmentCount) == 1) {
-      reinject_subflow(*subflow, true);
+      add_subflow_data(*subflow, true, urgent_);
       subflow->carried.clear();
     }
     lost.end = std::min(lost.end, carried->end);
     subflow->carried.remove(lost);
   }
-  queue_.add(lost);
+  urgent_.add(lost);
   unheld_time_ = kNever;
 }
 
-void Reinjector::reinject_late_data(TimePoint now, Subflow& holder, const tcp::SentSegment& head,
-                                    const SubflowSelection& usable) {
-  if (head.state == tcp::SegmentState::kUnsent || now - head.first_send_time < kLateDataAge) return;
-  const bool has_alternative = std::ranges::any_of(usable, [&](const Subflow* other) {
-    return other != &holder && other->get_smoothed_rtt() < now - head.first_send_time;
-  });
-  if (!has_alternative) return;
-  tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
-  for (std::size_t index = 0; index < scoreboard.get_sent_count(); ++index) {
-    if (now - scoreboard[index].first_send_time < kLateDataAge) break;
-    reinject_segment(scoreboard[index]);
-  }
+bool Reinjector::detect_stall(TimePoint now, std::uint64_t acked_offset) {
+  const bool has_progress =
+      progress_time_ == kNever || acked_offset >= progress_offset_ + kProgressSize;
+  if (!has_progress && now - progress_time_ < kStallTime) return false;
+  progress_time_ = now;
+  progress_offset_ = acked_offset;
+  return !has_progress;
 }
 
-// At the end of the stream, or when the receive window blocks, a copy costs no capacity.
-void Reinjector::copy_to_idle_subflow(TimePoint now, Subflow& holder, const Subflow& idle_subflow) {
-  const Duration copy_rtt = idle_subflow.get_smoothed_rtt() * 3 / 2 + kMinCheckInterval;
-  if (holder.get_smoothed_rtt() < idle_subflow.get_smoothed_rtt()) return;
+bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_t acked_offset,
+                                    const SubflowSelection& usable) {
+  const tcp::Range blocking{acked_offset, acked_offset + kBlockingSize};
   tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
-  for (std::size_t index = 0; index < scoreboard.get_sent_count(); ++index) {
+  bool has_retransmission = false;
+  for (std::size_t index = 0; index < scoreboard.size(); ++index) {
     tcp::SentSegment& segment = scoreboard[index];
-    const bool is_slow = holder.get_smoothed_rtt() > 2 * copy_rtt ||
-                         segment.send_time + holder.get_smoothed_rtt() > now + copy_rtt;
-    if (is_slow || segment.is_retransmitted || segment.state == tcp::SegmentState::kLost) {
-      reinject_segment(segment);
+    const tcp::Range range = get_mapping_range(segment);
+    if (segment.state == tcp::SegmentState::kSacked || !range.overlaps(blocking)) continue;
+    // A late segment is expected to take as long again as it has taken so far.
+    const Duration age =
+        segment.state == tcp::SegmentState::kUnsent ? kStallTime : now - segment.first_send_time;
+    if (get_copy_rtt(usable, std::max(range.begin, acked_offset)) < age) {
+      urgent_.add(range);
+    } else if (holder.is_working() && segment.is_retransmitted &&
+               segment.state == tcp::SegmentState::kInFlight &&
+               now - segment.send_time > kMinCopySpacing) {
+      holder.get_sender().request_retransmission(segment);
+      has_retransmission = true;
+    }
+  }
+  return has_retransmission;
+}
+
+// A link whose rate has collapsed still answers, but holds back everything after its queue.
+void Reinjector::copy_late_data(TimePoint now, const Subflow& holder,
+                                const SubflowSelection& usable) {
+  const Duration late_age = kLateDataAge + 2 * holder.get_sender().get_rtt().get_minimum();
+  const tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
+  for (std::size_t index = 0; index < scoreboard.get_sent_count(); ++index) {
+    const tcp::SentSegment& segment = scoreboard[index];
+    const Duration age = now - segment.first_send_time;
+    if (age < late_age) break;
+    const tcp::Range range = get_mapping_range(segment);
+    const bool has_copy = std::ranges::any_of(usable, [&](const Subflow* other) {
+      return other != &holder && other->carried.find(range.begin);
+    });
+    if (segment.state != tcp::SegmentState::kSacked && !has_copy &&
+        get_copy_rtt(usable, range.begin) < age / 2) {
+      deferred_.add(range);
     }
   }
 }
 
-void Reinjector::reinject_segment(tcp::SentSegment& segment) {
-  if (segment.state != tcp::SegmentState::kSacked && !std::exchange(segment.is_reinjected, true)) {
-    queue_.add(get_mapping_range(segment));
+// At the end of the stream, or when the receive window blocks, a copy costs no capacity.
+void Reinjector::copy_to_idle_subflow(TimePoint now, const Subflow& holder,
+                                      const Subflow& idle_subflow) {
+  if (&holder == &idle_subflow) return;
+  const Duration rtt = holder.get_smoothed_rtt();
+  const Duration copy_rtt = idle_subflow.get_smoothed_rtt() * 3 / 2 + kMinCheckInterval;
+  const tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
+  for (std::size_t index = 0; index < scoreboard.get_sent_count(); ++index) {
+    const tcp::SentSegment& segment = scoreboard[index];
+    const tcp::Range range = get_mapping_range(segment);
+    if (segment.state == tcp::SegmentState::kSacked || idle_subflow.carried.find(range.begin)) {
+      continue;
+    }
+    const Duration age = now - segment.first_send_time;
+    const bool is_slow = rtt > 2 * copy_rtt || rtt - age > copy_rtt;
+    const bool is_overdue = age > std::max(rtt * 5 / 4, copy_rtt);
+    if (is_slow || is_overdue) deferred_.add(range);
   }
 }
 
 std::optional<tcp::Range> Reinjector::select_range(const Subflow& subflow,
                                                    const SubflowSelection& usable,
-                                                   std::uint64_t acked_offset) {
-  queue_.remove_below(acked_offset);
-  while (!queue_.empty()) {
-    tcp::Range range = queue_.front();
-    const auto is_candidate = [&](const Subflow* other) {
-      return !other->carried.find(range.begin);
-    };
-    const auto* fastest = std::ranges::find_if(usable, is_candidate);
-    if (fastest != usable.end()) {
-      const Duration max_rtt = 2 * (*fastest)->get_smoothed_rtt() + kMinCheckInterval;
-      if (!is_candidate(&subflow) || subflow.get_smoothed_rtt() > max_rtt) break;
-      return subflow.carried.find_gap(range);
-    }
-    // Every usable subflow has its own copy, which it retransmits until it arrives.
-    for (const Subflow* other : usable) {
-      range.end = std::min(range.end, other->carried.find(range.begin)->end);
-    }
-    queue_.remove(range);
+                                                   std::uint64_t acked_offset, bool has_new_data) {
+  urgent_.remove_below(acked_offset);
+  deferred_.remove_below(acked_offset);
+  if (const auto range = select_from_queue(urgent_, subflow, usable)) return range;
+  if (has_new_data && deferred_debt_ >= kNewBytesPerDeferredByte * kDeferredBurstSize) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  return select_from_queue(deferred_, subflow, usable);
+}
+
+void Reinjector::handle_range_sent(tcp::Range range) {
+  urgent_.remove(range);
+  deferred_.remove(range);
+  if (deferred_debt_ < kNewBytesPerDeferredByte * kDeferredBurstSize) {
+    deferred_debt_ += kNewBytesPerDeferredByte * range.size();
+  }
+}
+
+void Reinjector::handle_new_data_sent(std::size_t size) {
+  deferred_debt_ -= std::min<std::uint64_t>(deferred_debt_, size);
 }
 
 }  // namespace haul::mptcp

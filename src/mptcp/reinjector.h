@@ -7,14 +7,15 @@
 
 namespace haul::mptcp {
 
-// All offsets are data offsets.
+// All offsets are data offsets. Data that is certainly needed is urgent. Data that its own subflow
+// may still deliver is deferred: it takes a small part of the capacity while there is new data.
 class Reinjector {
  public:
-  // Queues the data of a subflow that became silent or closed. With `is_untrusted`, that includes
-  // data that the subflow has acknowledged.
-  void reinject_subflow(const Subflow& subflow, bool is_untrusted);
+  // With `is_untrusted`, data that the subflow has acknowledged is reinjected too.
+  void handle_subflow_closed(const Subflow& subflow, bool is_untrusted);
+  void handle_subflow_silent(const Subflow& subflow);
   // A silent subflow answered, and will deliver its own data.
-  void cancel_subflow(const Subflow& subflow);
+  void handle_subflow_resumed(const Subflow& subflow);
 
   // Looks for lost mappings and late data. `idle_subflow`, if not null, has room but nothing to
   // send. Returns true if it has data to send.
@@ -22,20 +23,29 @@ class Reinjector {
                       const SubflowSelection& usable, const Subflow* idle_subflow);
   [[nodiscard]] TimePoint get_next_check_time() const { return next_check_time_; }
 
-  // The range that `subflow` should send next, if any.
+  // The range that `subflow` should send next, if any. `has_new_data` says that it could send new
+  // data instead.
   std::optional<tcp::Range> select_range(const Subflow& subflow, const SubflowSelection& usable,
-                                         std::uint64_t acked_offset);
-  void handle_range_sent(tcp::Range range) { queue_.remove(range); }
+                                         std::uint64_t acked_offset, bool has_new_data);
+  void handle_range_sent(tcp::Range range);
+  void handle_new_data_sent(std::size_t size);
 
  private:
   void recover_lost_mapping(TimePoint now, tcp::Range unacked, const Subflows& subflows);
-  void reinject_late_data(TimePoint now, Subflow& holder, const tcp::SentSegment& head,
+  bool detect_stall(TimePoint now, std::uint64_t acked_offset);
+  // Returns true if `holder` has to retransmit.
+  bool copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_t acked_offset,
                           const SubflowSelection& usable);
-  void copy_to_idle_subflow(TimePoint now, Subflow& holder, const Subflow& idle_subflow);
-  void reinject_segment(tcp::SentSegment& segment);
+  void copy_late_data(TimePoint now, const Subflow& holder, const SubflowSelection& usable);
+  void copy_to_idle_subflow(TimePoint now, const Subflow& holder, const Subflow& idle_subflow);
 
-  tcp::RangeSet queue_;
+  tcp::RangeSet urgent_;
+  tcp::RangeSet deferred_;
+  std::uint64_t deferred_debt_ = 0;  // New bytes to send in return for the deferred ones sent.
   TimePoint next_check_time_ = kNever;
+  // When the DATA_ACK last passed a milestone, or a stall was last handled.
+  TimePoint progress_time_ = kNever;
+  std::uint64_t progress_offset_ = 0;
   // Since when no subflow has held the unacknowledged offset `unheld_offset_`.
   TimePoint unheld_time_ = kNever;
   std::uint64_t unheld_offset_ = 0;

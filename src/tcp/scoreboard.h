@@ -39,7 +39,6 @@ struct SentSegment {
   SegmentState state = SegmentState::kUnsent;
   bool is_retransmitted = false;
   bool is_application_limited = false;
-  bool is_reinjected = false;  // For the use of the layer above.
 
   [[nodiscard]] std::uint32_t get_size() const { return std::max<std::size_t>(payload.size(), 1); }
   [[nodiscard]] Range get_range() const { return {offset, offset + get_size()}; }

@@ -121,22 +121,23 @@ void Sender::handle_timeout(TimePoint now) {
   }
 }
 
+// Only the first segment counts as lost, because a stalled radio link delivers its queue later. The
+// answer shows what else is missing (as in RFC 9002 section 6.2).
 void Sender::handle_retransmission_timeout(TimePoint now) {
   if (!is_timed_out()) {
     controller_->handle_timeout(now);
     first_retransmission_time_ = now;
     recovery_end_offset_ = sent_offset_;
   }
+  last_timeout_time_ = now;
   // A SACKed first segment means that the receiver discarded it (RFC 2018 section 8).
-  const bool has_reneged = scoreboard_[0].state == SegmentState::kSacked;
-  if (has_reneged) sacked_.clear();
-  for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
-    SentSegment& segment = scoreboard_[index];
-    if (segment.state == SegmentState::kInFlight ||
-        (has_reneged && segment.state == SegmentState::kSacked)) {
-      scoreboard_.set_state(segment, SegmentState::kLost);
+  if (scoreboard_[0].state == SegmentState::kSacked) {
+    sacked_.clear();
+    for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
+      scoreboard_.set_state(scoreboard_[index], SegmentState::kLost);
     }
   }
+  scoreboard_.set_state(scoreboard_[0], SegmentState::kLost);
   duplicate_ack_bytes_ = 0;
   timeout_count_ = std::min(timeout_count_ + 1, 8);
   probe_deadline_ = reorder_deadline_ = kNever;

@@ -55,6 +55,10 @@ class Sender {
   const SentSegment* poll_segment(TimePoint now);
   // The congestion window is unused for lack of data, so rate samples understate the path.
   void mark_application_limited();
+  // Sends an in-flight segment of the scoreboard again, without a congestion signal.
+  void request_retransmission(SentSegment& segment) {
+    scoreboard_.set_state(segment, SegmentState::kLost);
+  }
 
   [[nodiscard]] std::uint64_t get_acked_offset() const { return acked_offset_; }
   [[nodiscard]] std::uint64_t get_sent_offset() const { return sent_offset_; }
@@ -87,9 +91,13 @@ class Sender {
   void record_foreign_block(wire::SackBlock block);
   void record_delivery(const SentSegment& segment, AckResult& result);
   void recover_without_sack(const Ack& ack, AckResult& result);
-  void undo_spurious_loss(TimePoint now);
+  void learn_sack_correction(std::uint64_t released_bytes);
+  void record_arrival(TimePoint now, TimePoint send_time, std::uint64_t end_offset);
   void add_rate_sample(AckResult& result);
 
+  [[nodiscard]] bool has_usable_sack() const {
+    return has_sack_ && lowest_foreign_block_.begin == lowest_foreign_block_.end;
+  }
   [[nodiscard]] Duration get_reorder_window() const;
   void detect_losses(congestion::AckSample& sample);
   void mark_lost(SentSegment& segment, congestion::AckSample& sample);
@@ -122,6 +130,7 @@ class Sender {
 
   TimePoint probe_deadline_ = kNever;
   TimePoint timeout_deadline_ = kNever;
+  TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint last_echo_time_ = TimePoint::min();
   std::uint64_t recovery_end_offset_ = 0;         // In recovery while acked_offset_ is below it.
   TimePoint first_retransmission_time_ = kNever;  // Of an episode that may still be spurious.
@@ -133,7 +142,7 @@ class Sender {
   wire::SackBlock lowest_foreign_block_;
 
   std::uint16_t partial_ack_loss_count_ = 0;
-  std::uint8_t reorder_window_multiplier_ = 1;
+  std::uint8_t reorder_window_multiplier_ = 0;  // 0 until reordering is seen.
   std::uint8_t timeout_count_ = 0;
   bool has_sack_;
   bool is_fin_enqueued_ = false;

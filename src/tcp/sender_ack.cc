@@ -4,21 +4,24 @@
 namespace haul::tcp {
 namespace {
 
-constexpr int kDuplicateAckThreshold = 3;
+constexpr std::uint32_t kDuplicateAckThreshold = 3;
 constexpr std::uint8_t kMaxReorderWindowMultiplier = 16;
 // The reordering window returns to its initial size after this long without a D-SACK.
 constexpr Duration kReorderWindowLifetime = 10s;
+constexpr Duration kInitialReorderWindow = 4ms;
+constexpr Duration kTimestampResolution = 1ms;
 
 }  // namespace
 
 // What one ACK newly reported.
 struct Sender::AckResult {
   congestion::AckSample sample;
+  std::optional<TimePoint> echo_time;
+  TimePoint prior_rack_send_time;
   std::optional<DeliverySnapshot> newest_snapshot;
   bool has_advanced = false;
   bool has_cumulative_retransmission = false;
-  bool is_newest_retransmitted = false;
-  bool has_foreign_block = false;
+  bool is_newest_ambiguous = false;  // It was retransmitted, and either copy may have arrived.
 };
 
 congestion::AckSample Sender::start_sample(TimePoint now) const {
@@ -45,7 +48,9 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
   }
   if (scoreboard_.get_sent_count() == 0) return is_answer;
 
-  AckResult result{.sample = start_sample(now)};
+  AckResult result{.sample = start_sample(now),
+                   .echo_time = ack.echo_time,
+                   .prior_rack_send_time = rack_send_time_};
   apply_cumulative_ack(ack, result);
   apply_sack_blocks(ack, result);
   const bool has_progress = result.has_advanced || result.sample.acked_bytes > 0;
@@ -54,18 +59,22 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
   const bool was_timed_out = std::exchange(timeout_count_, 0) > 0;
 
   // After a timeout, the sample may include an outage in which the ACKs were lost.
-  if (result.newest_snapshot && !result.is_newest_retransmitted && !was_timed_out &&
-      !result.has_cumulative_retransmission) {
+  if (result.newest_snapshot && !result.is_newest_ambiguous && !was_timed_out &&
+      (has_usable_sack() || !result.has_cumulative_retransmission)) {
     result.sample.rtt = now - result.sample.acked_send_time;
     rtt_.add_sample(*result.sample.rtt);
   }
+  // The echoed segment has arrived, even if it was a keepalive or a duplicate.
+  if (was_timed_out && ack.is_pure && ack.echo_time) record_arrival(now, *ack.echo_time, 0);
   if (result.has_advanced && first_retransmission_time_ != kNever) {
     // RFC 3522: an ACK that echoes an earlier time answers the original, not the retransmission.
-    if (ack.echo_time && *ack.echo_time + 1ms <= first_retransmission_time_)
-      undo_spurious_loss(now);
+    if (ack.echo_time && *ack.echo_time + kTimestampResolution <= first_retransmission_time_) {
+      recovery_end_offset_ = 0;
+      controller_->handle_spurious_loss(now);
+    }
     first_retransmission_time_ = kNever;
   }
-  if (!has_sack_ || result.has_foreign_block) recover_without_sack(ack, result);
+  if (!has_usable_sack()) recover_without_sack(ack, result);
   add_rate_sample(result);
   detect_losses(result.sample);
   if (was_timed_out || result.sample.acked_bytes > 0 || result.sample.lost_bytes > 0) {
@@ -77,6 +86,9 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
 
 void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
   if (ack.offset <= acked_offset_) return;
+  const std::uint64_t released_bytes =
+      ack.offset - std::min(ack.offset, scoreboard_[0].get_range().end);
+  const bool fills_hole = scoreboard_[0].is_retransmitted;
   acked_offset_ = ack.offset;
   result.has_advanced = true;
   std::uint64_t bytes_after_retransmission = 0;
@@ -97,15 +109,17 @@ void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
   duplicate_ack_bytes_ =
       acked_offset_ < recovery_end_offset_ ? duplicate_ack_bytes_ - counted_bytes : 0;
 
-  // This ACK jumped over exactly the lowest foreign block, which reveals the middlebox's offset.
-  if (bytes_after_retransmission > 0 && result.has_cumulative_retransmission &&
-      lowest_foreign_block_.end - lowest_foreign_block_.begin == bytes_after_retransmission) {
+  if (fills_hole && released_bytes > 0) learn_sack_correction(released_bytes);
+  if (ack.sack_blocks.empty()) lowest_foreign_block_ = {};
+}
+
+// A retransmission that releases exactly the size of the lowest foreign block reveals the shift.
+void Sender::learn_sack_correction(std::uint64_t released_bytes) {
+  if (lowest_foreign_block_.end - lowest_foreign_block_.begin == released_bytes) {
     sack_correction_ = static_cast<std::uint32_t>(acked_offset_) - lowest_foreign_block_.end;
     duplicate_ack_bytes_ = 0;
-    lowest_foreign_block_ = {};
-  } else if (bytes_after_retransmission > 0) {
-    lowest_foreign_block_ = {};
   }
+  lowest_foreign_block_ = {};
 }
 
 void Sender::apply_sack_blocks(const Ack& ack, AckResult& result) {
@@ -117,18 +131,20 @@ void Sender::apply_sack_blocks(const Ack& ack, AckResult& result) {
     const Range range{begin, begin + (block.end - block.begin)};
     if (-distance > static_cast<std::int64_t>(std::min(max_window_, acked_offset_ - 1)) ||
         range.end > sent_offset_) {
-      result.has_foreign_block = true;
       record_foreign_block(block);
     } else if (range.end > ack.offset) {
       apply_sack_range({std::max(range.begin, acked_offset_), range.end}, result);
     } else if (now - reorder_window_growth_time_ > rtt_.get_smoothed()) {
       // A D-SACK: a retransmission was unnecessary (RFC 8985 section 6.2, step 4).
-      reorder_window_multiplier_ =
-          std::min<int>(reorder_window_multiplier_ + 1, kMaxReorderWindowMultiplier);
+      if (reorder_window_multiplier_ > 0 &&
+          reorder_window_multiplier_ < kMaxReorderWindowMultiplier)
+        ++reorder_window_multiplier_;
       reorder_window_growth_time_ = now;
     }
   }
-  if (now - reorder_window_growth_time_ > kReorderWindowLifetime) reorder_window_multiplier_ = 1;
+  if (now - reorder_window_growth_time_ > kReorderWindowLifetime) {
+    reorder_window_multiplier_ = std::min<int>(reorder_window_multiplier_, 1);
+  }
 }
 
 void Sender::apply_sack_range(Range range, AckResult& result) {
@@ -146,7 +162,7 @@ void Sender::apply_sack_range(Range range, AckResult& result) {
 }
 
 // A foreign block lies outside the sent data, because a middlebox shifts sequence numbers but not
-// SACK blocks. apply_cumulative_ack() learns the shift from the lowest one.
+// SACK blocks. learn_sack_correction() finds the shift from the lowest one.
 void Sender::record_foreign_block(wire::SackBlock block) {
   const std::int64_t distance = get_wrapped_distance(lowest_foreign_block_.begin, block.begin);
   if (lowest_foreign_block_.begin == lowest_foreign_block_.end || distance <= 0) {
@@ -158,21 +174,33 @@ void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
   congestion::AckSample& sample = result.sample;
   sample.acked_bytes += segment.get_size();
   mtu_prober_.handle_delivery(sample.now, segment.get_size());
-  const Duration rtt = sample.now - segment.send_time;
-  // Too early for the retransmission, so the original arrived (RFC 8985 section 6.2, step 2).
-  if (segment.is_retransmitted && rtt < rtt_.get_minimum()) return;
+  const bool is_cumulative = segment.get_range().end <= acked_offset_;
+  const bool has_echo = is_cumulative && result.echo_time;
+  // The ACK came too early for the latest copy, or echoes an earlier one (RFC 8985 section 6.2).
+  const bool is_earlier_copy =
+      segment.is_retransmitted &&
+      (sample.now - segment.send_time < rtt_.get_minimum() ||
+       (has_echo && *result.echo_time + kTimestampResolution <= segment.send_time));
+  const TimePoint send_time = is_earlier_copy ? segment.first_send_time : segment.send_time;
+  if (reorder_window_multiplier_ == 0 && send_time < result.prior_rack_send_time &&
+      (!is_earlier_copy || (has_echo && *result.echo_time <= send_time))) {
+    reorder_window_multiplier_ = 1;
+  }
+  if (is_earlier_copy) return;
   if (!result.newest_snapshot || segment.send_time >= sample.acked_send_time) {
     result.newest_snapshot = segment.snapshot;
-    result.is_newest_retransmitted = segment.is_retransmitted;
+    result.is_newest_ambiguous = segment.is_retransmitted && !has_echo;
     sample.acked_send_time = segment.send_time;
     sample.is_application_limited = segment.is_application_limited;
   }
-  if (std::pair(segment.send_time, segment.get_range().end) >
-      std::pair(rack_send_time_, rack_end_offset_)) {
-    rack_send_time_ = segment.send_time;
-    rack_end_offset_ = segment.get_range().end;
-    rack_rtt_ = rtt;
-  }
+  record_arrival(sample.now, segment.send_time, segment.get_range().end);
+}
+
+void Sender::record_arrival(TimePoint now, TimePoint send_time, std::uint64_t end_offset) {
+  if (std::pair(send_time, end_offset) <= std::pair(rack_send_time_, rack_end_offset_)) return;
+  rack_send_time_ = send_time;
+  rack_end_offset_ = end_offset;
+  rack_rtt_ = now - send_time;
 }
 
 // NewReno (RFC 6582), except that each further partial ACK doubles the retransmission.
@@ -191,23 +219,18 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
       loss_count = partial_ack_loss_count_ = 1;
     }
   }
+  // Duplicate ACKs that outlast a retransmission's round trip show that it was lost too.
+  SentSegment& head = scoreboard_[0];
+  if (head.is_retransmitted && head.state == SegmentState::kInFlight &&
+      result.sample.now - head.send_time > rtt_.get_smoothed() * 3 / 2) {
+    mark_lost(head, result.sample);
+  }
   for (std::size_t index = 0; index < std::min(loss_count, scoreboard_.get_sent_count()); ++index) {
     SentSegment& segment = scoreboard_[index];
     if (segment.state == SegmentState::kInFlight && !segment.is_retransmitted) {
       mark_lost(segment, result.sample);
     }
   }
-}
-
-void Sender::undo_spurious_loss(TimePoint now) {
-  for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
-    SentSegment& segment = scoreboard_[index];
-    if (segment.state == SegmentState::kLost && !segment.is_retransmitted) {
-      scoreboard_.set_state(segment, SegmentState::kInFlight);
-    }
-  }
-  recovery_end_offset_ = 0;
-  controller_->handle_spurious_loss(now);
 }
 
 void Sender::add_rate_sample(AckResult& result) {
@@ -226,6 +249,8 @@ void Sender::add_rate_sample(AckResult& result) {
 }
 
 Duration Sender::get_reorder_window() const {
+  if (reorder_window_multiplier_ == 0)
+    return std::min(kInitialReorderWindow, rtt_.get_minimum() / 4);
   return std::min(reorder_window_multiplier_ * rtt_.get_minimum() / 4, rtt_.get_smoothed());
 }
 
@@ -237,6 +262,7 @@ void Sender::detect_losses(congestion::AckSample& sample) {
         std::pair(rack_send_time_, rack_end_offset_)) {
       return;
     }
+    if (!has_usable_sack() && segment->send_time >= last_timeout_time_) return;
     const TimePoint deadline = segment->send_time + rack_rtt_ + get_reorder_window();
     if (deadline > sample.now) {
       reorder_deadline_ = deadline;
@@ -248,7 +274,8 @@ void Sender::detect_losses(congestion::AckSample& sample) {
 
 void Sender::mark_lost(SentSegment& segment, congestion::AckSample& sample) {
   scoreboard_.set_state(segment, SegmentState::kLost);
-  if (segment.get_size() > get_mss()) return;  // A lost MTU probe does not indicate congestion.
+  // A lost MTU probe does not indicate congestion, and a timeout was reported already.
+  if (segment.get_size() > get_mss() || segment.send_time <= last_timeout_time_) return;
   sample.lost_bytes += segment.get_size();
   sample.lost_send_time = segment.send_time;
   if (acked_offset_ >= recovery_end_offset_) {

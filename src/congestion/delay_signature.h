@@ -1,0 +1,31 @@
+// Shared bottleneck detection.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace haul::congestion {
+
+// The RTT of one link over the last five seconds, by send time. Packets that enter one queue at the
+// same time wait equally long, so the signatures of links that share a queue differ by a constant.
+// This decides in under a second; the statistics of RFC 8382 need 21 s.
+class DelaySignature {
+ public:
+  void add_sample(TimePoint send_time, double rtt);
+  // nullopt while the RTTs vary too little, or overlap too briefly, to tell.
+  [[nodiscard]] std::optional<bool> detect_shared_queue(const DelaySignature& other) const;
+
+ private:
+  struct Bin {
+    std::int64_t number = -1;
+    float rtt_sum = 0;
+    float sample_count = 0;
+  };
+
+  std::array<Bin, 128> bins_;
+};
+
+}  // namespace haul::congestion

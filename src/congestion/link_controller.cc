@@ -1,0 +1,396 @@
+#include "congestion/link_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace haul::congestion {
+namespace {
+
+constexpr double kMinimumSegmentCount = 2;
+constexpr Duration kRelationUpdateInterval = 100ms;
+
+constexpr double kPolicerLossRate = 0.15;
+constexpr double kMaxPolicerQueueDelay = 0.005;
+constexpr int kPolicerRoundCount = 3;
+constexpr Duration kPolicerLifetime = 30s;
+// Loss below this fraction of the policed rate shows other flows, which a policer hurts more.
+constexpr double kSharedPolicerFraction = 0.85;
+constexpr double kSharedPolicerDecrease = 0.75;
+
+constexpr double kRepeatedOverflowSeconds = 6;
+constexpr double kVolatileOverflowDecrease = 0.7;
+constexpr double kCompetingPacingGain = 1.25;
+constexpr double kHeldWindowGain = 1.25;
+constexpr double kHeldBandwidthFraction = 0.9;
+constexpr double kCompetingBandwidthFraction = 0.8;
+
+// Competitors count as gone after this long without a queue. A shallow queue is empty for longer
+// after their back-off.
+constexpr double kEmptyQueueSeconds = 0.6;
+constexpr double kShallowEmptyQueueSeconds = 2;
+constexpr double kShallowQueueRttFraction = 1.2;
+constexpr double kMaxShallowLossRate = 0.003;
+// In a queue this short the RTT's slope overstates the competitors' windows.
+constexpr double kMinMeasurableQueueRttFraction = 0.5;
+constexpr double kTrendlessSeconds = 2;
+// Model-based flows queue about one RTT. More than this beyond it shows loss-based ones.
+constexpr double kDeepQueueMargin = 0.045;
+constexpr double kModelQueueMargin = 0.03;
+
+constexpr double kExperimentRttFraction = 0.7;
+constexpr double kExperimentQueueMargin = 0.02;
+constexpr double kSharedExperimentSeconds = 8;
+constexpr double kVolatileExperimentSeconds = 15;
+constexpr double kOwnExperimentSeconds = 1;
+// The share of a queue that is kept until ShareEstimator has measured the competitors.
+constexpr double kInitialShare = 0.27;
+constexpr double kMinMeasurableShare = 0.05;
+
+}  // namespace
+
+LinkController::LinkController(TimePoint now, double handshake_rtt, double mss,
+                               std::vector<LinkController*>& links)
+    : links_(links),
+      relation_update_time_(now),
+      model_(now, handshake_rtt, mss),
+      cycle_(now, model_, conditions_),
+      reduction_time_(now),
+      congestion_time_(now),
+      policer_expiry_time_(now),
+      next_experiment_time_(now) {
+  links_.push_back(this);
+}
+
+LinkController::~LinkController() {
+  std::erase(links_, this);
+  for (LinkController* link : links_) {
+    std::erase_if(link->relations_, [this](const Relation& entry) { return entry.link == this; });
+  }
+}
+
+void LinkController::handle_sample(const LinkSample& sample) {
+  const bool is_rate_reduced = experiment_ ? sample.acked_send_time > experiment_->get_start_time()
+                                           : sample.acked_send_time <= experiment_end_time_;
+  const bool is_round_complete = model_.handle_sample(sample, is_rate_reduced);
+  if (sample.rtt > 0) signature_.add_sample(sample.acked_send_time, sample.rtt);
+  update_relations(sample.now);
+
+  const bool is_overflow = loss_classifier_.handle_sample(sample, model_, is_round_complete);
+  conditions_.random_loss_rate = loss_classifier_.get_random_loss_rate();
+  if (is_overflow || (sample.lost_bytes > 0 && sample.now < policer_expiry_time_)) {
+    handle_overflow(sample);
+  }
+  if (experiment_) {
+    const bool stops_early = mode_ != Mode::kCompete || model_.is_volatile();
+    if (const auto result = experiment_->handle_sample(sample, stops_early)) {
+      finish_experiment(sample.now, *result);
+    }
+  } else if (mode_ == Mode::kCompete) {
+    increase_window(sample);
+  } else if (mode_ == Mode::kModel) {
+    cycle_.handle_sample(sample);
+  }
+  if (is_round_complete && !experiment_) handle_round(sample.now);
+}
+
+void LinkController::handle_timeout(TimePoint now) {
+  experiment_.reset();
+  if (mode_ == Mode::kCompete) reduce_window(now);
+}
+
+void LinkController::handle_spurious_loss() {
+  competing_window_ = std::max(competing_window_, window_before_loss_);
+}
+
+void LinkController::handle_round(TimePoint now) {
+  if (detect_policer(now)) return;
+  const bool was_in_startup = cycle_.is_in_startup();
+  cycle_.handle_round(now);
+  if (was_in_startup) return;
+
+  if (model_.has_standing_queue()) congestion_time_ = now;
+  if (mode_ == Mode::kModel && cycle_.is_probe_due()) {
+    // Links in one queue probe together. Separate probes would converge to one share each.
+    for (LinkController* link : select_sharing_links(now, false)) {
+      if (link->mode_ == Mode::kModel) link->cycle_.start_probe(now);
+    }
+  }
+  if (conditions_.has_competitors || mode_ == Mode::kCompete) correct_share(now);
+  review_contention(now);
+  if (!is_experiment_due(now)) return;
+  for (LinkController* link : select_sharing_links(now, true)) {
+    if (!link->experiment_ && !link->cycle_.is_in_startup()) {
+      link->experiment_.emplace(now, link->model_);
+    }
+  }
+}
+
+// A policer drops without queueing: heavy loss that persists while the RTT stays at its base.
+bool LinkController::detect_policer(TimePoint now) {
+  const Round& round = model_.get_last_round();
+  const bool is_lossy = round.get_loss_rate() > kPolicerLossRate &&
+                        round.lost_bytes >= 3 * model_.get_mss() &&
+                        model_.get_queue_delay() < kMaxPolicerQueueDelay + 2 * model_.get_jitter();
+  lossy_round_count_ = is_lossy ? lossy_round_count_ + 1 : 0;
+  if (lossy_round_count_ < kPolicerRoundCount || mode_ == Mode::kCompete) return false;
+  policer_expiry_time_ = now + kPolicerLifetime;
+  policed_rate_ = model_.get_recent_rate();
+  loss_classifier_ = {};
+  start_competing(now);
+  reduce_window(now);
+  return true;
+}
+
+// Returns to the model when the other flows are gone or are model-based themselves.
+void LinkController::review_contention(TimePoint now) {
+  bool& has_competitors = conditions_.has_competitors;
+  const double empty_seconds = to_seconds(now - congestion_time_);
+  if (mode_ == Mode::kCompete) {
+    const bool is_shallow =
+        overflow_queue_delay_ < kShallowQueueRttFraction * model_.get_base_rtt() &&
+        !model_.is_volatile() && conditions_.random_loss_rate < kMaxShallowLossRate;
+    const double timeout = is_shallow        ? kShallowEmptyQueueSeconds
+                           : has_competitors ? kEmptyQueueSeconds
+                                             : 0;
+    const bool has_model_competitors = has_competitors && share_estimator_.is_trendless() &&
+                                       now - from_seconds(kTrendlessSeconds) > overflow_time_;
+    if (has_model_competitors || (now > policer_expiry_time_ && empty_seconds > timeout)) {
+      resume_model(now);
+    }
+  } else if (mode_ == Mode::kHoldRate) {
+    const bool has_model_queue = model_.get_rtt() < 2 * model_.get_min_rtt() + kModelQueueMargin;
+    if (!has_competitors || (share_estimator_.is_trendless() && has_model_queue)) resume_model(now);
+  }
+  if (empty_seconds > kEmptyQueueSeconds && mode_ != Mode::kCompete) has_competitors = false;
+  if (has_competitors &&
+      model_.get_standing_queue_delay() > model_.get_min_rtt() + kDeepQueueMargin) {
+    hold_rate(now);
+  }
+}
+
+void LinkController::correct_share(TimePoint now) {
+  const Round& round = model_.get_last_round();
+  if (!model_.has_standing_queue() || round.is_application_limited || model_.is_volatile()) {
+    share_estimator_.skip_rounds();
+  }
+  const double window = mode_ == Mode::kCompete ? competing_window_ : model_.get_bytes_in_flight();
+  auto factor = share_estimator_.add_round(round.get_mean_rtt(),
+                                           window / model_.get_mss() / conditions_.rate_share);
+  if (!factor) return;
+  if (mode_ != Mode::kCompete) {
+    factor = std::max(*factor, 1.0);
+  } else if (overflow_queue_delay_ < kMinMeasurableQueueRttFraction * model_.get_base_rtt()) {
+    factor = std::min(*factor, 1.0);
+  }
+  for (LinkController* link : select_coupled_links(now)) {
+    link->hold_rate(now);
+    link->scale_rate(*factor);
+  }
+}
+
+void LinkController::scale_rate(double factor) {
+  model_.scale_rate(factor);
+  held_rate_ *= factor;
+  competing_window_ = std::max(competing_window_ * factor, kMinimumSegmentCount * model_.get_mss());
+  cubic_.scale_windows(factor);
+  share_estimator_.handle_window_change(factor);
+}
+
+void LinkController::handle_overflow(const LinkSample& sample) {
+  if (mode_ == Mode::kModel && !attribute_overflow(sample)) return;
+  congestion_time_ = sample.now;
+  if (sample.lost_send_time <= reduction_time_) return;
+  overflow_time_ = sample.now;
+  overflow_queue_delay_ = model_.get_queue_delay();
+  start_competing(sample.now);
+  for (LinkController* link : select_coupled_links(sample.now)) link->reduce_window(sample.now);
+}
+
+// One overflow is the result of a probe or of a lower link rate. RateCycle then stays within the
+// queue, so a further one shows other flows.
+bool LinkController::attribute_overflow(const LinkSample& sample) {
+  if (cycle_.is_in_startup() && model_.get_current_round().lost_bytes < 4 * sample.mss)
+    return false;
+  const Duration rtt = from_seconds(model_.get_rtt());
+  const bool is_new_episode = sample.lost_send_time - rtt / 2 > overflow_time_;
+  cycle_.record_overflow(sample.now, is_new_episode);
+  overflow_queue_delay_ =
+      std::max(is_new_episode ? 0 : overflow_queue_delay_, model_.get_queue_delay());
+  if (!is_new_episode) return false;
+
+  const Duration repeat_interval = std::max(from_seconds(kRepeatedOverflowSeconds), 10 * rtt);
+  const bool is_repeated = sample.now - repeat_interval < std::exchange(overflow_time_, sample.now);
+  if (conditions_.has_competitors) return true;
+  if (model_.is_volatile()) {
+    model_.reset_bandwidth(
+        std::max(model_.get_recent_rate(), kVolatileOverflowDecrease * model_.get_bandwidth()));
+    return false;
+  }
+  if (is_repeated) return true;
+  if (cycle_.is_cruising()) model_.reset_bandwidth(model_.get_recent_rate());
+  cycle_.start_drain(sample.now);
+  return false;
+}
+
+void LinkController::reduce_window(TimePoint now) {
+  const double mss = model_.get_mss();
+  window_before_loss_ = competing_window_;
+  double segment_count = cubic_.handle_loss(competing_window_ / mss);
+  if (now < policer_expiry_time_ &&
+      window_before_loss_ / model_.get_rtt() < kSharedPolicerFraction * policed_rate_) {
+    segment_count *= kSharedPolicerDecrease;
+    cubic_ = {};
+  }
+  competing_window_ = std::max(segment_count, kMinimumSegmentCount) * mss;
+  share_estimator_.skip_rounds();
+  reduction_time_ = congestion_time_ = now;
+}
+
+void LinkController::increase_window(const LinkSample& sample) {
+  if (sample.is_application_limited || sample.acked_send_time <= reduction_time_) return;
+  CubicFunction::Growth growth;
+  growth.cubic_scale *= conditions_.rate_share;
+  growth.reno_increase *= conditions_.rate_share;
+  const double segment_count = competing_window_ / sample.mss;
+  const double increase =
+      cubic_.compute_increase(sample.now, segment_count, sample.acked_bytes / sample.mss,
+                              from_seconds(model_.get_base_rtt()), growth);
+  competing_window_ += increase * sample.acked_bytes / segment_count;
+}
+
+void LinkController::start_competing(TimePoint now) {
+  for (LinkController* link : select_sharing_links(now, false)) {
+    link->congestion_time_ = now;
+    if (std::exchange(link->mode_, Mode::kCompete) == Mode::kCompete) continue;
+    const PathModel& model = link->model_;
+    const double rate =
+        std::max(model.get_recent_rate(), kCompetingBandwidthFraction * model.get_bandwidth());
+    link->competing_window_ =
+        std::max(rate * model.get_rtt(), kMinimumSegmentCount * model.get_mss());
+    link->cubic_ = {};
+    link->share_estimator_.skip_rounds();
+    link->cycle_.start_cruise(now);
+  }
+}
+
+void LinkController::hold_rate(TimePoint now) {
+  if (mode_ != Mode::kModel) return;
+  mode_ = Mode::kHoldRate;
+  held_rate_ = std::max(model_.get_recent_rate(), kHeldBandwidthFraction * model_.get_bandwidth());
+  cycle_.start_cruise(now);
+}
+
+void LinkController::resume_model(TimePoint now) {
+  mode_ = Mode::kModel;
+  cycle_.start_cruise(now);
+}
+
+bool LinkController::is_experiment_due(TimePoint now) const {
+  const double threshold =
+      mode_ == Mode::kCompete
+          ? 2 * model_.get_target_queue_delay()
+          : kExperimentRttFraction * model_.get_base_rtt() + kExperimentQueueMargin;
+  return now >= next_experiment_time_ && model_.get_standing_queue_delay() > threshold;
+}
+
+void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result result) {
+  using Result = DrainExperiment::Result;
+  const DrainExperiment experiment = *experiment_;
+  experiment_.reset();
+  experiment_end_time_ = now;
+  share_estimator_.skip_rounds();
+  conditions_.has_competitors = result != Result::kOwnQueue;
+  if (result == Result::kOwnQueue) {
+    next_experiment_time_ = now + from_seconds(model_.is_volatile() ? kVolatileExperimentSeconds
+                                                                    : kOwnExperimentSeconds);
+    if (!model_.is_volatile()) model_.reset_bandwidth(model_.get_recent_rate());
+    // The competitors' back-off after an overflow empties a shallow queue too.
+    const bool is_inconclusive =
+        mode_ == Mode::kCompete &&
+        overflow_queue_delay_ <= kShallowQueueRttFraction * model_.get_base_rtt() &&
+        reduction_time_ >= experiment.get_start_time() - from_seconds(model_.get_rtt());
+    if (!is_inconclusive) resume_model(now);
+    return;
+  }
+  next_experiment_time_ =
+      now + from_seconds(std::max(kSharedExperimentSeconds, 10 * experiment.get_min_rtt()));
+  if (result == Result::kLongerRoute && mode_ != Mode::kCompete) {
+    model_.reset_base_rtt(experiment.get_min_rtt());
+    conditions_.has_competitors = false;
+    return resume_model(now);
+  }
+  const double share = experiment.estimate_share();
+  if (share > kMinMeasurableShare && std::exchange(has_startup_share_, false)) {
+    scale_rate(std::min(1.0, kInitialShare / share));
+  }
+  if (has_startup_share_) next_experiment_time_ = now + from_seconds(2 * experiment.get_min_rtt());
+  if (experiment.get_max_rtt() > 2 * model_.get_min_rtt() + kDeepQueueMargin) hold_rate(now);
+}
+
+void LinkController::update_relations(TimePoint now) {
+  if (now - relation_update_time_ < kRelationUpdateInterval) return;
+  relation_update_time_ = now;
+  for (const LinkController* link : links_) {
+    if (link == this) continue;
+    const std::optional<bool> shares_queue = signature_.detect_shared_queue(link->signature_);
+    if (!shares_queue) continue;
+    std::erase_if(relations_, [link](const Relation& entry) { return entry.link == link; });
+    relations_.push_back({link, *shares_queue});
+  }
+  double rate_sum = 0;
+  for (const LinkController* link : select_coupled_links(now)) {
+    rate_sum += link->get_bandwidth_estimate();
+  }
+  conditions_.rate_share = get_bandwidth_estimate() / rate_sum;
+}
+
+std::optional<bool> LinkController::find_relation(const LinkController& other) const {
+  const auto entry = std::ranges::find(relations_, &other, &Relation::link);
+  return entry == relations_.end() ? std::nullopt : std::optional(entry->shares_queue);
+}
+
+LinkController::Links LinkController::select_sharing_links(TimePoint now,
+                                                           bool includes_unknown) const {
+  Links links;
+  for (LinkController* link : links_) {
+    if (link == this ||
+        (link->model_.is_active(now) && find_relation(*link).value_or(includes_unknown))) {
+      links.push_back(link);
+    }
+  }
+  return links;
+}
+
+// Without evidence either way, two links are coupled if both are congested.
+LinkController::Links LinkController::select_coupled_links(TimePoint now) const {
+  Links links;
+  for (LinkController* link : select_sharing_links(now, mode_ == Mode::kCompete)) {
+    if (link == this || link->mode_ == Mode::kCompete || find_relation(*link).has_value()) {
+      links.push_back(link);
+    }
+  }
+  return links;
+}
+
+double LinkController::get_window() const {
+  double window = competing_window_;
+  if (mode_ == Mode::kModel) {
+    window = cycle_.get_window();
+  } else if (mode_ == Mode::kHoldRate) {
+    window =
+        kHeldWindowGain * held_rate_ * model_.get_rtt() + kMinimumSegmentCount * model_.get_mss();
+  }
+  return experiment_ ? std::min(window, experiment_->get_window()) : window;
+}
+
+double LinkController::get_pacing_rate(double bytes_in_flight) const {
+  if (mode_ == Mode::kModel) return cycle_.get_pacing_rate(bytes_in_flight);
+  return mode_ == Mode::kHoldRate ? held_rate_ : kCompetingPacingGain * get_bandwidth_estimate();
+}
+
+double LinkController::get_bandwidth_estimate() const {
+  return mode_ == Mode::kCompete ? competing_window_ / model_.get_rtt()
+                                 : cycle_.get_bandwidth_estimate();
+}
+
+}  // namespace haul::congestion
