@@ -7,7 +7,10 @@ namespace haul::send {
 namespace {
 
 constexpr std::size_t kWorkerCount = 3;
-constexpr std::size_t kMaxHashingCount = 32;
+// More concurrent passes would delay the first file, for which the links are waiting.
+constexpr std::size_t kMaxHashingCount = 2;
+// Beyond this, and beyond the next file, hashing ahead only evicts pages that are about to be sent.
+constexpr std::uint64_t kMaxQueuedBytes = 256 * kMebibyte;
 // Enough to keep a connection's window of open uploads full.
 constexpr std::size_t kMaxQueuedCount = 2 * upload::kMaxOpenUploadCount;
 
@@ -70,6 +73,7 @@ void FileUploader::start_hashing() {
     workers_->submit(loop_, std::move(work), std::move(completion));
   };
   auto& hashed_files = batch_->hashed_files;
+  if (batch_->last_events.size() > 1 && batch_->queued_bytes > kMaxQueuedBytes) return;
   while (hashed_files.size() < kMaxHashingCount &&
          hashed_files.size() + batch_->last_events.size() < kMaxQueuedCount) {
     const std::size_t index = batch_->next_enqueue_index + hashed_files.size();
@@ -95,6 +99,7 @@ void FileUploader::enqueue_hashed_files() {
       continue;
     }
     const upload::UploadId id = client_->enqueue_upload(file->source);
+    batch_->queued_bytes += file->version.size;
     batch_->last_events[id] = {index, {.id = id, .description = file->source->get_description()}};
   }
   start_hashing();
@@ -106,6 +111,7 @@ void FileUploader::handle_event(const upload::UploadEvent& event) {
   batch_->handler(index, event);
   const bool has_failed = event.kind == upload::EventKind::kFailed;
   if (!has_failed && event.kind != upload::EventKind::kCompleted) return;
+  batch_->queued_bytes -= event.description.size;
   batch_->last_events.erase(event.id);
   if (has_failed && event.error.kind == ErrorKind::kTemporary && event.server == SocketAddress{}) {
     batch_->abort_error = event.error;

@@ -52,6 +52,7 @@ class FileUploader {
     // The files from `next_enqueue_index` on whose hashing has started; empty until it ends.
     std::deque<std::optional<Expected<upload::OpenedFile>>> hashed_files;
     std::map<upload::UploadId, std::pair<std::size_t, upload::UploadEvent>> last_events;
+    std::uint64_t queued_bytes = 0;  // The sizes of the files in `last_events`.
     std::optional<Error> abort_error;
   };
 

@@ -67,11 +67,7 @@ Expected<FileVersion> read_version(const FileSourceOptions& options, int descrip
   if (!S_ISREG(status.st_mode)) {
     return make_error(ErrorKind::kPermanent, "cannot read {}: not a regular file", options.path);
   }
-  const auto to_nanoseconds = [](const timespec& time) {
-    return static_cast<std::int64_t>(std::uint64_t{1'000'000'000} * time.tv_sec + time.tv_nsec);
-  };
-  return FileVersion{status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
-                     to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim)};
+  return make_file_version(status);
 }
 
 // A new link or new permissions move the change time but leave the content, so it is not compared.
@@ -265,6 +261,14 @@ class HashingPass : public std::enable_shared_from_this<HashingPass> {
 };
 
 }  // namespace
+
+FileVersion make_file_version(const struct stat& status) {
+  const auto to_nanoseconds = [](const timespec& time) {
+    return static_cast<std::int64_t>(std::uint64_t{1'000'000'000} * time.tv_sec + time.tv_nsec);
+  };
+  return {status.st_dev, status.st_ino, static_cast<std::uint64_t>(status.st_size),
+          to_nanoseconds(status.st_mtim), to_nanoseconds(status.st_ctim)};
+}
 
 void open_file_source(FileSourceOptions options, const BlockingExecutor& executor,
                       std::function<void(Expected<OpenedFile>)> handler) {

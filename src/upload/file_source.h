@@ -1,6 +1,8 @@
 // A regular file as an upload source, hashed and read on worker threads.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -24,6 +26,8 @@ struct FileVersion {
   std::int64_t change_time_ns = 0;
   bool operator==(const FileVersion&) const = default;
 };
+
+FileVersion make_file_version(const struct stat& status);
 
 struct FileSourceOptions {
   std::string path;

@@ -10,6 +10,8 @@ constexpr std::size_t kMaxReadSize = 120 * kKibibyte;
 // Bounds the storage requests that a session causes without the flow control on bytes: messages
 // other than large Data, in one progress interval.
 constexpr std::uint32_t kMaxSmallMessageCount = 2048;
+// A completion refunds its Open and one small Data, so tiny files move at the pace of storage.
+constexpr std::uint32_t kSmallMessagesPerUpload = 2;
 constexpr std::uint32_t kMinLargeDataSize = 1024;
 // Progress is withheld above the first amount of unacknowledged replies, and the session ends above
 // the second.
@@ -253,6 +255,7 @@ void ServerSession::handle_reply(const storage::IngestReply& reply) {
   }
   if (const auto* completed = std::get_if<storage::CompletedReply>(&reply.body)) {
     ++shard_.counters.completed_upload_count;
+    small_message_count_ -= std::min(small_message_count_, kSmallMessagesPerUpload);
     queue_message(Completed{handle, completed->generation});
   } else {
     const auto& failed = std::get<storage::FailedReply>(reply.body);
