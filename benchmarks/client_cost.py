@@ -77,7 +77,7 @@ def measure_send(binary: Path, case: Case, directory: Path, hashes: dict[str, st
         if saved_hashes != hashes or route.server.fetch_sha256(last_name) != hashes[last_name]:
             sys.exit(f"{binary} did not save {case}: exit code {client.returncode}")
         user_s, system_s, peak_memory_kib = map(float, usage_path.read_text().split())
-        return Sample(first_open_s, elapsed_s, user_s + system_s, peak_memory_kib / 1024)
+    return Sample(first_open_s, elapsed_s, user_s + system_s, peak_memory_kib / 1024)
 
 
 def format_row(name: str, binary: Path, samples: list[Sample]) -> str:
