@@ -34,6 +34,11 @@ std::uint64_t get_expected_size(const UploadRecord& record) {
   return record.state.is_complete() ? record.identity.size : record.state.known_size;
 }
 
+bool expects_more(const storage::UploadState& later, const storage::UploadState& earlier) {
+  return later.generation > earlier.generation || later.known_size > earlier.known_size ||
+         later.completion_sequence > earlier.completion_sequence;
+}
+
 bool needs_repair(const UploadRecord& record) {
   if (!record.state.is_live() || holds_verified_copy(record)) return false;
   const std::uint64_t expected_size = get_expected_size(record);
@@ -160,9 +165,9 @@ void LocalCopies::handle_record(const UploadRecord& record) {
 void LocalCopies::apply_record(Entry& entry, const UploadRecord& record) {
   LocalCopy& copy = entry.copy;
   const bool has_shrunk = get_held_size(record) < get_held_size(copy.record);
-  const bool expects_more = get_expected_size(record) > get_expected_size(copy.record) &&
-                            get_expected_size(record) > get_held_size(record);
-  if (has_shrunk || expects_more || !needs_repair(record)) copy.is_unrepairable = false;
+  if (has_shrunk || expects_more(record.state, copy.record.state) || !needs_repair(record)) {
+    copy.is_unrepairable = false;
+  }
   copy.record = record;
   const std::uint64_t generation = get_open_generation(record.state);
   if (generation > copy.write_generation || (has_shrunk && generation == copy.write_generation) ||

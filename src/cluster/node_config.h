@@ -36,6 +36,7 @@ struct NodeCounters {
   std::uint64_t merged_change_count = 0;    // Those that this disk lacked.
   std::uint64_t repaired_byte_count = 0;
   std::uint64_t unrepairable_count = 0;
+  std::uint64_t lost_upload_count = 0;  // Generations ended because no replica held their bytes.
   std::uint64_t released_upload_count = 0;  // Copies deleted after a handoff.
   std::uint64_t map_conflict_count = 0;     // Messages under another map of the same version.
 };

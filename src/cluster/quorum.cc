@@ -75,6 +75,20 @@ std::size_t Quorum::count_covered_requirements() const {
   }));
 }
 
+bool Quorum::is_settled() const {
+  if (count_covered_requirements() < 2) return false;
+  // A completion that followed the first replies can reach a replica before its bytes do.
+  return committed_.completion_sequence == 0 || committed_.is_verified ||
+         is_lost({.generation = committed_.generation, .is_verified = true});
+}
+
+bool Quorum::is_lost(const Progress& progress) const {
+  return count_replies([&](const UploadReply& reply) {
+           return !get_held_progress(reply.copy).covers(progress) &&
+                  !get_required_progress(reply.copy).covers(progress);
+         }) == kReplicaCount;
+}
+
 bool Quorum::is_consistent() const {
   return std::ranges::all_of(requirements_, [&](const auto& required) {
     return !required || committed_.covers(*required);

@@ -44,7 +44,10 @@ class Quorum {
   // What two replicas have held at the same time. Never decreases.
   [[nodiscard]] const Progress& get_committed() const { return committed_; }
   // True if get_committed() includes everything that was committed before the first request.
-  [[nodiscard]] bool is_settled() const { return count_covered_requirements() >= 2; }
+  // A completion in it has two verified copies, or has been shown to have none.
+  [[nodiscard]] bool is_settled() const;
+  // True if all three replicas have replied, and none holds or expects `progress`.
+  [[nodiscard]] bool is_lost(const Progress& progress) const;
   // True if no current replica that has replied requires more than get_committed().
   [[nodiscard]] bool is_consistent() const;
   [[nodiscard]] bool is_state_committed(const storage::UploadState& state) const;

@@ -122,6 +122,7 @@ void RepairQueue::run_step(Position repair, LocalCopy& copy) {
   } else if (copy.refusal) {
     retry_repair(repair);
   } else {
+    repair->second.read_state = record.state;
     read_from_replicas(context_, {record.identity, generation, offset}, ReadSources::kOtherReplicas,
                        [this, repair, generation, offset](const Expected<SharedBytes>& data) {
                          store_data(repair, generation, offset, data);
@@ -132,7 +133,8 @@ void RepairQueue::run_step(Position repair, LocalCopy& copy) {
 void RepairQueue::store_data(Position repair, std::uint64_t generation, std::uint64_t offset,
                              const Expected<SharedBytes>& data) {
   LocalCopy* copy = copies_.find_copy(repair->first);
-  if (copy == nullptr || (!data && data.error().kind != ErrorKind::kNotFound)) {
+  if (copy == nullptr || (!data && (data.error().kind != ErrorKind::kNotFound ||
+                                    expects_more(copy->record.state, repair->second.read_state)))) {
     retry_repair(repair);
   } else if (data) {
     context_.counters.repaired_byte_count += data->size();

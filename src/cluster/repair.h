@@ -41,6 +41,7 @@ class RepairQueue {
     bool is_urgent = false;
     bool is_from_audit = false;
     bool is_running = false;
+    storage::UploadState read_state;  // The local state when the running read began.
     std::uint32_t retry_count = 0;
     TimePoint due_time;
   };

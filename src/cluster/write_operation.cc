@@ -125,14 +125,15 @@ void WriteOperation::try_open() {
     return;
   }
   const Progress& committed = quorum_.get_committed();
-  const bool has_lost_bytes =
-      (committed.generation == known_generation_ && committed.size < known_committed_offset_) ||
-      (committed.completion_sequence > 0 && !committed.is_verified);
-  if (has_lost_bytes) {
+  const Progress known{known_generation_, known_committed_offset_};
+  const bool lacks_known_bytes =
+      committed.generation == known_generation_ && !committed.covers(known);
+  if (!lacks_known_bytes && (committed.completion_sequence == 0 || committed.is_verified)) {
+    report_open();
+  } else if (!lacks_known_bytes || quorum_.is_lost(known)) {
+    ++context_.counters.lost_upload_count;
     end_generation(fmt::format("every copy of {:?} is damaged after offset {}", identity_.name,
                                committed.size));
-  } else {
-    report_open();
   }
 }
 
