@@ -42,6 +42,8 @@ struct TestClusterConfig {
 // Servers are named by their index. Every message is encoded and decoded.
 class TestCluster {
  public:
+  static constexpr TimePoint kStartTime{1s};
+
   // Returns false to drop the message.
   using MessageFilter = std::function<bool(std::size_t from, std::size_t to, const PeerMessage&)>;
 
@@ -128,7 +130,7 @@ class TestCluster {
 
   TestClusterConfig config_;
   SeededRandom random_;
-  TimePoint now_{1s};
+  TimePoint now_ = kStartTime;
   ClusterMap map_;
   std::vector<Server> servers_;
   std::vector<ServerId> ids_;

@@ -1,0 +1,53 @@
+"""A real etcd with one member."""
+
+import shutil
+from pathlib import Path
+
+from harness.namespaces import Namespace, run_checked
+from harness.ports import reserve_port
+from harness.processes import Process
+from harness.testbed import Testbed
+
+
+class Etcd:
+    """Starts at construction. After its process ends, start() runs it again on the same data."""
+
+    def __init__(self, testbed: Testbed, host: str = "127.0.0.1",
+                 namespace: Namespace | None = None) -> None:
+        self.testbed = testbed
+        self.namespace = namespace
+        self.url = f"http://{host}:{reserve_port()}"
+        self.data_directory = testbed.make_path("etcd-data")
+        peer_url = f"http://127.0.0.1:{reserve_port()}"
+        self._peer_url = peer_url
+        self._member_arguments = ["--data-dir", self.data_directory,
+                                  "--initial-advertise-peer-urls", peer_url,
+                                  "--initial-cluster", f"default={peer_url}"]
+        self.process: Process
+        self.start()
+
+    def start(self) -> None:
+        """Returns once it answers linearizable reads."""
+        self.process = self.testbed.start_process("etcd", [
+            "etcd", *self._member_arguments, "--logger", "zap", "--log-level", "error",
+            "--heartbeat-interval", 20, "--election-timeout", 100,
+            "--listen-client-urls", self.url, "--advertise-client-urls", self.url,
+            "--listen-peer-urls", self._peer_url], self.namespace)
+        self.process.wait_while_running(lambda: self._run_etcdctl("get", "absent") == 0, "etcd")
+
+    def save_snapshot(self) -> Path:
+        path = self.testbed.make_path("etcd-snapshot")
+        assert self._run_etcdctl("snapshot", "save", path) == 0
+        return path
+
+    def replace_data(self, snapshot: Path | None) -> None:
+        """Restarts it from `snapshot`, or empty."""
+        self.process.kill()
+        shutil.rmtree(self.data_directory)
+        if snapshot:
+            run_checked(["etcdctl", "snapshot", "restore", snapshot, *self._member_arguments])
+        self.start()
+
+    def _run_etcdctl(self, *arguments: object) -> int:
+        return self.testbed.start_process(
+            "etcdctl", ["etcdctl", "--endpoints", self.url, *arguments], self.namespace).wait()

@@ -1,0 +1,108 @@
+"""`haul cluster up` with a static map, the servers' roles, and export from a cluster."""
+
+import json
+import shutil
+import socket
+import ssl
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from harness import compute_sha256, wait_until
+from harness.local_cluster import LocalCluster
+
+FILE_SIZE = 50_000
+
+
+@pytest.mark.threaded
+def test_every_server_gives_the_same_answers_through_a_kill_and_a_wipe(testbed):
+    cluster = LocalCluster(testbed, 3)
+    first, second, third = cluster.servers
+    cluster.save_files(first, truck_count=3)
+    cluster.kill_server(first)
+    cluster.save_files(second, truck_count=3)
+    cluster.check_saved_files(third)
+
+    shutil.rmtree(first["data_dir"])
+    cluster.restart_server(first)
+    cluster.wait_for_stored_bytes(cluster.servers, 3 * 6 * FILE_SIZE)
+    cluster.kill_server(second)
+    cluster.check_saved_files(first)
+    assert cluster.launcher.is_running()
+
+    cluster.kill_server(third)
+    assert cluster.run_admin(first, "get", "--truck", "truck-0", "absent").returncode == 75
+
+
+def test_second_launcher_is_refused_and_a_later_one_keeps_the_data(testbed):
+    cluster = LocalCluster(testbed, 3)
+    cluster.save_files(cluster.servers[0], truck_count=2)
+    second_launcher = testbed.run_haul(*cluster.arguments)
+    assert second_launcher.returncode == 2
+    assert "another cluster is running" in second_launcher.stderr
+
+    assert cluster.launcher.stop() == 0
+    assert not any(Path(f"/proc/{server['pid']}").exists() for server in cluster.servers)
+    cluster.start()
+    cluster.check_saved_files(cluster.servers[2])
+
+
+def test_only_a_server_certificate_opens_a_replication_connection(testbed):
+    cluster = LocalCluster(testbed, 3)
+    host, _, port = cluster.servers[0]["peer"].partition(":")
+
+    def send_oversized_frame(role):
+        credentials = testbed.get_credentials(role)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname = False
+        context.load_verify_locations(credentials / "ca.pem")
+        context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
+        with context.wrap_socket(socket.create_connection((host, int(port)), 30)) as stream:
+            if role == "server":
+                stream.sendall(b"\xff" * 4)
+            return stream.recv(1)
+
+    assert send_oversized_frame("server") == b""
+    wait_until(lambda: "frame_size=4294967295" in Path(cluster.servers[0]["log"]).read_text(),
+               "the log line")
+    for role in ("truck", "operator"):
+        with pytest.raises(ssl.SSLError, match="ALERT"):
+            send_oversized_frame(role)
+
+
+@pytest.fixture
+def export_directory():
+    """On another device than the data directories, which eviction requires."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+def test_one_replica_exports_and_all_evict(testbed, export_directory):
+    cluster = LocalCluster(testbed, 4, config=f"export.directory = '{export_directory}'")
+    cluster.save_files(cluster.servers[0], truck_count=8)
+    cluster.wait_for_stored_bytes(cluster.servers, 0)
+
+    assert sum(cluster.read_metric(server, "exported_objects_total")
+               for server in cluster.servers) == 8
+    assert sorted(map(compute_sha256, export_directory.glob("truck-*/*"))) == sorted(
+        cluster.saved_files.values())
+    # A wiped server receives the export records, and fetches no bytes.
+    cluster.kill_server(cluster.servers[1])
+    shutil.rmtree(cluster.servers[1]["data_dir"])
+    cluster.restart_server(cluster.servers[1])
+    cluster.check_saved_files(cluster.servers[1])
+    assert cluster.read_metric(cluster.servers[1], "cluster_repaired_bytes_total") == 0
+
+
+def test_another_replica_exports_for_a_dead_one(testbed, export_directory):
+    cluster = LocalCluster(
+        testbed, 3, config=f"export.directory = '{export_directory}'\ncluster.export_delay = '1s'")
+    cluster.kill_server(cluster.servers[0])
+    cluster.save_files(cluster.servers[1], truck_count=8)
+    cluster.wait_for_stored_bytes(cluster.servers[1:], 0)
+
+    listing = cluster.run_admin(cluster.servers[2], "list", "--json").stdout.splitlines()
+    assert [(export_directory / json.loads(line)["export_key"]).is_file()
+            for line in listing] == [True] * 8
+    cluster.check_saved_files(cluster.servers[2])

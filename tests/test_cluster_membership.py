@@ -1,0 +1,104 @@
+"""Map changes through a real etcd, and its loss."""
+
+import json
+
+import pytest
+
+from harness import wait_until
+from harness.etcd import Etcd
+from harness.local_cluster import LocalCluster
+
+TRUCK_COUNT = 8
+REPLICATED_BYTES = 3 * TRUCK_COUNT * 50_000
+
+
+@pytest.fixture
+def etcd(testbed):
+    return Etcd(testbed)
+
+
+def change_map(etcd, *arguments):
+    return etcd.testbed.run_haul("cluster", *arguments, "--etcd", etcd.url)
+
+
+def add_server(etcd, server):
+    return change_map(etcd, "add", server["name"], "--listen", server["listen"],
+                      "--peer", server["peer"])
+
+
+def read_states(etcd):
+    servers = json.loads(change_map(etcd, "show", "--json").stdout or '{"servers": []}')["servers"]
+    return {server["name"]: server["state"] for server in servers}
+
+
+@pytest.mark.threaded
+def test_add_drain_and_remove_move_every_copy(testbed, etcd):
+    cluster = LocalCluster(testbed, 3, "--etcd", etcd.url, "--spare", 1)
+    (spare,), (first, *others) = cluster.spares, cluster.servers
+    cluster.save_files(first, TRUCK_COUNT)
+    refusal = change_map(etcd, "drain", first["name"])
+    assert refusal.returncode == 2 and "needs 3 active servers" in refusal.stderr
+    assert change_map(etcd, "drain", "absent").returncode == 3
+
+    assert add_server(etcd, spare).stdout == f"{spare['name']} is active\n"
+    assert add_server(etcd, spare).returncode == 0
+    cluster.wait_for_stored_bytes([first, *others, spare], REPLICATED_BYTES)
+    assert cluster.read_metric(spare, "stored_bytes") > 0
+
+    assert change_map(etcd, "remove", first["name"], "--lost").returncode == 2
+    assert change_map(etcd, "drain", first["name"]).returncode == 0
+    cluster.wait_for_stored_bytes([first], 0)
+    cluster.check_saved_files(first)
+    assert change_map(etcd, "remove", first["name"]).returncode == 0
+    assert first["name"] not in read_states(etcd)
+    cluster.kill_server(first)
+    cluster.kill_server(others[0])
+    cluster.check_saved_files(spare)
+
+
+def test_server_that_stays_lost_is_replaced_unless_two_are_missing(testbed, etcd):
+    cluster = LocalCluster(testbed, 5, "--etcd", etcd.url,
+                           config="cluster.replacement_timeout = '3s'")
+    lost, returning, *others = cluster.servers
+    cluster.save_files(lost, TRUCK_COUNT)
+    cluster.wait_for_stored_bytes(cluster.servers, REPLICATED_BYTES)
+    with cluster.pause_server(returning):
+        cluster.kill_server(lost)
+        # Each turn at supervision updates this metric, after the leases of both have expired.
+        for server in others:
+            wait_until(lambda: cluster.read_metric(server, "cluster_missing_servers") == 2,
+                       "a turn at supervision")
+        assert set(read_states(etcd).values()) == {"active"}
+
+    wait_until(lambda: read_states(etcd)[lost["name"]] == "drained", "the replacement")
+    cluster.wait_for_stored_bytes([returning, *others], REPLICATED_BYTES)
+    cluster.check_saved_files(returning)
+
+
+def test_uploads_and_restarts_continue_without_etcd(testbed, etcd):
+    cluster = LocalCluster(testbed, 3, "--etcd", etcd.url)
+    first, second, third = cluster.servers
+    etcd.process.kill()
+    cluster.kill_server(first)
+    cluster.save_files(second, TRUCK_COUNT)
+    cluster.restart_server(first)
+    cluster.kill_server(second)
+    cluster.save_files(first, TRUCK_COUNT)
+    cluster.check_saved_files(third)
+    assert change_map(etcd, "show").returncode == 75
+
+
+@pytest.mark.parametrize("has_snapshot", [True, False], ids=["old_snapshot", "empty"])
+def test_servers_write_the_latest_map_back_to_a_restored_etcd(testbed, etcd, has_snapshot):
+    cluster = LocalCluster(testbed, 3, "--etcd", etcd.url, "--spare", 1)
+    (spare,), first = cluster.spares, cluster.servers[0]
+    snapshot = etcd.save_snapshot() if has_snapshot else None
+    assert add_server(etcd, spare).returncode == 0
+    cluster.save_files(spare, TRUCK_COUNT)
+
+    etcd.replace_data(snapshot)
+    wait_until(lambda: read_states(etcd).get(spare["name"]) == "active", "the latest map")
+    assert change_map(etcd, "remove", first["name"]).returncode == 0
+    cluster.kill_server(first)
+    cluster.wait_for_stored_bytes([*cluster.servers[1:], spare], REPLICATED_BYTES)
+    cluster.check_saved_files(spare)
