@@ -15,9 +15,13 @@ void Context::commit_state(const storage::UploadIdentity& identity,
                     });
 }
 
-void Context::record_export_failure(const Error& error) {
+void Context::count_export_failure(const Error& error) {
   ++statistics.export_failure_count;
   statistics.export_failure = error.message;
+}
+
+void Context::record_export_failure(const Error& error) {
+  count_export_failure(error);
   if (export_backoff.record_failure(jobs.get_time())) {
     spdlog::warn("export will be retried: {}", error.message);
   }

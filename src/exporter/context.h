@@ -39,6 +39,8 @@ struct Context {
   // Succeeds once `state` is durable here and, in a cluster, on two replicas.
   void commit_state(const storage::UploadIdentity& identity, const storage::UploadState& state,
                     storage::Callback<> callback);
+  void count_export_failure(const Error& error);
+  // Also delays every export, since the target is probably down.
   void record_export_failure(const Error& error);
 };
 

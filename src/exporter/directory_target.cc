@@ -139,6 +139,8 @@ class DirectoryTarget final : public Target {
     return page;
   }
 
+  [[nodiscard]] bool is_durable_when_visible() const override { return false; }
+
   bool is_external() override {
     struct stat root_status {};
     struct stat data_status {};

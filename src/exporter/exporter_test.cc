@@ -58,6 +58,7 @@ struct MemoryTarget final : Target {
     if (next == objects.end() || !next->first.starts_with(directory_key)) return KeyPage();
     return KeyPage{{next->first}, next->first};
   }
+  [[nodiscard]] bool is_durable_when_visible() const override { return true; }
   bool is_external() override { return is_on_other_device; }
 
   std::map<std::string, Buffer> objects;

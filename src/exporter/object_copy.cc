@@ -49,6 +49,20 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
     if (size_ == record_.identity.size) transfer_->expected_sha256 = record_.identity.sha256;
   }
 
+  // An interrupted export or another replica may have written the object. Writing it again would
+  // add a version to a versioned bucket, and repeat the bucket's notification.
+  void start() {
+    if (!transfer_->expected_sha256 || !transfer_->target->is_durable_when_visible()) {
+      return read_part();
+    }
+    context_.jobs.submit([transfer = transfer_] { return transfer->verify_object(); },
+                         [this, self = shared_from_this()](const Expected<>& result) {
+                           if (result) return callback_({});
+                           read_part();
+                         });
+  }
+
+ private:
   void read_part() {
     if (read_offset_ >= std::min(size_, written_size_ + part_size_)) return write_part();
     context_.store.read_record_data(
@@ -61,7 +75,6 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
         });
   }
 
- private:
   void write_part() {
     const std::uint64_t part_end = std::min(size_, written_size_ + part_size_);
     std::vector<SharedBytes> chunks = std::exchange(chunks_, {});
@@ -106,7 +119,7 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
 
 void copy_to_target(Context& context, const storage::UploadRecord& record,
                     const storage::ExportRecord& destination, storage::Callback<> callback) {
-  std::make_shared<ObjectCopy>(context, record, destination, std::move(callback))->read_part();
+  std::make_shared<ObjectCopy>(context, record, destination, std::move(callback))->start();
 }
 
 }  // namespace haul::exporter

@@ -101,6 +101,7 @@ class S3Target final : public Target {
     return page;
   }
 
+  [[nodiscard]] bool is_durable_when_visible() const override { return true; }
   bool is_external() override { return true; }
 
  private:

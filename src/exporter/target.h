@@ -44,6 +44,8 @@ class Target {
   // The objects below `directory_key`, in its subdirectories too.
   virtual Expected<KeyPage> list_keys(const std::string& directory_key,
                                       const std::string& continuation) = 0;
+  // True if an object that can be read is durable, even if its writer was interrupted.
+  [[nodiscard]] virtual bool is_durable_when_visible() const = 0;
   // True if the objects survive the loss of this server's data disk.
   virtual bool is_external() = 0;
 

@@ -8,6 +8,8 @@
 namespace haul::exporter {
 namespace {
 
+constexpr Duration kCommitRetryInterval = 5s;
+
 class UploadExport : public std::enable_shared_from_this<UploadExport> {
  public:
   UploadExport(Context& context, storage::UploadRecord record,
@@ -52,11 +54,24 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
   auto continue_with(Step step) {
     return [this, self = shared_from_this(), step](const auto& result) {
       if (result) return (this->*step)();
-      context_.record_export_failure(
-          {result.error().kind, fmt::format("{}: {}", storage::describe_upload(record_.identity),
-                                            result.error().message)});
+      context_.record_export_failure(describe_failure(result.error()));
       callback_(context_.export_backoff.get_retry_time());
     };
+  }
+
+  // A quorum is missing only for some trucks, so a failure does not delay the other uploads.
+  void commit_state(Step step) {
+    context_.commit_state(record_.identity, record_.state,
+                          [this, self = shared_from_this(), step](const Expected<>& result) {
+                            if (result) return (this->*step)();
+                            context_.count_export_failure(describe_failure(result.error()));
+                            callback_(get_time() + kCommitRetryInterval);
+                          });
+  }
+
+  [[nodiscard]] Error describe_failure(const Error& cause) const {
+    return {cause.kind,
+            fmt::format("{}: {}", storage::describe_upload(record_.identity), cause.message)};
   }
 
   void copy_object(bool is_partial) {
@@ -70,6 +85,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
   }
 
   void count_object() {
+    is_object_verified_ = true;
     ++context_.statistics.exported_object_count;
     context_.statistics.exported_byte_count += record_.stored_size;
     write_manifest();
@@ -86,10 +102,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
                                               : &UploadExport::mark_processed));
   }
 
-  void commit_export_record() {
-    context_.commit_state(record_.identity, record_.state,
-                          continue_with(&UploadExport::check_eviction));
-  }
+  void commit_export_record() { commit_state(&UploadExport::check_eviction); }
 
   // The record may come from another replica or an earlier configuration, so this server checks
   // that its own target has the object.
@@ -98,9 +111,11 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
     context_.statistics.export_failure.clear();
     if (!context_.config.evict || record_.stored_size == 0) return send_event();
     context_.jobs.submit(
-        [target = target_, object = record_.state.export_record.value_or(
-                               storage::ExportRecord())]() -> Expected<bool> {
+        [target = target_, is_verified = is_object_verified_,
+         object =
+             record_.state.export_record.value_or(storage::ExportRecord())]() -> Expected<bool> {
           if (!target->is_external()) return false;
+          if (is_verified) return true;
           const Expected<Buffer> last_byte = target->read_range(object.key, object.size - 1, 1);
           if (!last_byte && last_byte.error().kind == ErrorKind::kNotFound) return false;
           return last_byte.map([](const Buffer& bytes) { return !bytes.empty(); });
@@ -118,7 +133,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
         [this, self = shared_from_this()](const Expected<storage::UploadRecord>& record) {
           if (record && record->stored_size > 0) return callback_(get_time() + 5s);
           context_.statistics.evicted_upload_count += record ? 1 : 0;
-          continue_with (&UploadExport::send_event)(record);
+          std::invoke(continue_with(&UploadExport::send_event), record);
         });
   }
 
@@ -149,8 +164,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
     context_.statistics.webhook_failure.clear();
     context_.webhook_backoff.record_success();
     record_.state.notified_sequence = record_.state.completion_sequence;
-    context_.commit_state(record_.identity, record_.state,
-                          continue_with(&UploadExport::mark_processed));
+    commit_state(&UploadExport::mark_processed);
   }
 
   // Without a target the upload stays in the queue, so one that is configured later receives it.
@@ -165,6 +179,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
   std::shared_ptr<Target> target_;
   storage::UploadRecord record_;
   std::function<void(TimePoint)> callback_;
+  bool is_object_verified_ = false;
   TimePoint turn_time_;  // Until then the upload is left to another replica, or to its truck.
 };
 

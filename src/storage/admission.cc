@@ -15,7 +15,7 @@ Expected<> Admission::check_identity(const UploadIdentity& identity) const {
                       identity.truck.size(), identity.name.size(), kMaxTruckLength, kMaxNameLength);
   }
   if (identity.size > config_.max_upload_bytes) {
-    return make_error(ErrorKind::kPermanent, "{} has {} bytes, above max_upload_bytes={}",
+    return make_error(ErrorKind::kPermanent, "{} has {} bytes, above max_upload_size={}",
                       describe_upload(identity), identity.size, config_.max_upload_bytes);
   }
   return {};
@@ -46,7 +46,7 @@ Expected<> Admission::try_reserve(const UploadIdentity& identity, std::uint64_t 
   if (config_.truck_quota_bytes > 0 && used_bytes + byte_count > config_.truck_quota_bytes) {
     return make_error(ErrorKind::kTemporary,
                       "the truck's quota is exceeded: {} needs {} bytes, and {} of "
-                      "truck_quota_bytes={} are in use",
+                      "truck_quota={} are in use",
                       describe_upload(identity), byte_count, used_bytes, config_.truck_quota_bytes);
   }
   truck_reserved_bytes += byte_count;

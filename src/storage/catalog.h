@@ -78,7 +78,7 @@ struct StorageStatistics {
   std::uint64_t hash_mismatch_count = 0;
   std::uint64_t checksum_failure_count = 0;
   std::uint64_t disk_error_count = 0;
-  std::string disk_failure;  // Why nothing can be committed now; empty if healthy.
+  std::string disk_failure;  // Why the disk cannot be written or relied on; empty if healthy.
 };
 
 // Errors: kNotFound if certainly absent, kTemporary if unknown now, kPermanent for damaged data.

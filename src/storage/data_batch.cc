@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/frame.h"
+#include "storage/parallel_sha256.h"
 
 namespace haul::storage {
 namespace {
@@ -46,12 +47,14 @@ Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
 
   // The checksums and the hash are both computed from the bytes that the disk receives.
   std::size_t position = 0;
+  std::vector<HashUpdate> hash_updates;
   for (BatchPiece& piece : pieces) {
     const MutableBytes output = buffer.get_bytes().subspan(position, round_up(piece.size));
     copy_piece(piece, output, {segment.get_number(), segment.get_size() + position});
-    piece.hash_state.update(output.first(piece.size));
+    hash_updates.push_back({&piece.hash_state, output.first(piece.size)});
     position += output.size();
   }
+  update_hashes(hash_updates);
   return segment.append_and_sync(buffer.get_bytes().first(batch_size));
 }
 

@@ -75,4 +75,11 @@ Expected<Buffer> read_frame(File& file, const std::string& file_name, std::uint6
                     location.offset, file_name);
 }
 
+bool is_frame_intact(File& file, std::uint64_t salt, FrameLocation location) {
+  const AlignedBuffer buffer(2 * std::size_t{location.frame_size});
+  const MutableBytes bytes = buffer.get_bytes();
+  return file.read(location.offset, bytes) && parse_frame(salt, bytes.first(location.frame_size)) &&
+         parse_frame(salt, bytes.last(location.frame_size));
+}
+
 }  // namespace haul::storage

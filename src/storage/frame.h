@@ -36,5 +36,7 @@ struct FrameLocation {
 // Returns the payload of the first intact copy.
 Expected<Buffer> read_frame(File& file, const std::string& file_name, std::uint64_t salt,
                             FrameLocation location);
+// True if both copies can be read and pass their checksum.
+bool is_frame_intact(File& file, std::uint64_t salt, FrameLocation location);
 
 }  // namespace haul::storage

@@ -120,9 +120,20 @@ std::vector<IndexEntry> Index::collect_memory_entries(const KeyRange& range,
   return entries;
 }
 
+void Index::scrub_files(std::function<void(const IndexScrubResult&)> callback) {
+  is_flush_requested_ = !journal_numbers_.empty();
+  jobs_.submit([&file_system = file_system_, store_id = store_id_,
+                tables = tables_] { return scrub_index_files(file_system, store_id, tables); },
+               [this, callback = std::move(callback)](const IndexScrubResult& result) {
+                 damaged_tables_ = result.damaged_tables;
+                 callback(result);
+               });
+}
+
 void Index::process(TimePoint now) {
   if (!unwritten_ && !frozen_ &&
-      (journal_bytes_ >= max_journal_bytes_ || journal_numbers_.size() > kMaxJournalCount)) {
+      (is_flush_requested_ || journal_bytes_ >= max_journal_bytes_ ||
+       journal_numbers_.size() > kMaxJournalCount)) {
     freeze_memory_table();
   }
   if (!unwritten_ && has_pending_changes()) seal_record();
@@ -192,6 +203,7 @@ void Index::freeze_memory_table() {
       std::exchange(memory_table_, {}), durable_sequence_, std::exchange(journal_numbers_, {})});
   journal_.reset();
   journal_bytes_ = 0;
+  is_flush_requested_ = false;
 }
 
 void Index::flush_frozen_table() {
@@ -220,9 +232,12 @@ void Index::flush_frozen_table() {
 }
 
 std::optional<std::size_t> Index::select_merge() const {
+  for (std::size_t index = unmergeable_table_count_; index < tables_.size(); ++index) {
+    if (std::ranges::count(damaged_tables_, tables_[index]) > 0) return index;
+  }
   std::size_t first_index = tables_.size();
   std::uint64_t newer_entry_count = 0;
-  while (first_index > 0) {
+  while (first_index > unmergeable_table_count_) {
     const std::uint64_t entry_count = tables_[first_index - 1]->get_summary().entry_count;
     if (newer_entry_count > 0 && entry_count > newer_entry_count * 3 / 2) break;
     newer_entry_count += entry_count;
@@ -243,11 +258,19 @@ void Index::merge_tables(std::size_t first_index) {
                                         inputs.back()->get_summary().last_sequence);
         if (!table) return table;
         for (const auto& input : inputs) file_system.remove_file(input->get_name());
+        file_system.sync_directory();  // A damaged input that reappeared would prevent a start.
         return table;
       },
       [this, first, end = std::ssize(tables_)](TableResult table) {
         is_merging_ = false;
+        if (!table && table.error().kind == ErrorKind::kPermanent) {
+          damage_ = table.error();
+          unmergeable_table_count_ = end;
+        }
         if (!table) return delay_maintenance();
+        std::erase_if(damaged_tables_, [&](const auto& damaged) {
+          return std::count(tables_.begin() + first, tables_.begin() + end, damaged) > 0;
+        });
         tables_.insert(tables_.erase(tables_.begin() + first, tables_.begin() + end),
                        std::move(*table));
       });

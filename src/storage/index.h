@@ -4,6 +4,7 @@
 
 #include "storage/catalog.h"
 #include "storage/index_recovery.h"
+#include "storage/index_scrub.h"
 #include "storage/job_queue.h"
 
 namespace haul::storage {
@@ -32,10 +33,16 @@ class Index {
   // Blocks, so it is for start-up.
   [[nodiscard]] Expected<std::vector<IndexEntry>> load_prefix(const std::string& prefix) const;
 
+  // Replaces the journals by a table from memory, verifies the other files and rewrites those with
+  // a damaged copy. `callback` runs after the verification.
+  void scrub_files(std::function<void(const IndexScrubResult&)> callback);
+
   void process(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  // Set once both copies of a table's block are found damaged, which nothing here can repair.
+  [[nodiscard]] const std::optional<Error>& get_damage() const { return damage_; }
   [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
   [[nodiscard]] std::uint64_t get_store_id() const { return store_id_; }
   [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
@@ -90,6 +97,10 @@ class Index {
   MemoryTable memory_table_;
   std::shared_ptr<const FrozenTable> frozen_;
   TableList tables_;
+  TableList damaged_tables_;
+  std::optional<Error> damage_;
+  std::size_t unmergeable_table_count_ = 0;  // The oldest ones, among which damage_ lies.
+  bool is_flush_requested_ = false;
   bool is_flushing_ = false;
   bool is_merging_ = false;
   TimePoint maintenance_retry_time_ = kNever;

@@ -8,8 +8,6 @@
 namespace haul::storage {
 namespace {
 
-constexpr std::uint64_t kFormatFileSalt = 0;
-
 tl::unexpected<Error> make_gap_error(std::uint64_t last_sequence, const std::string& name) {
   return make_error(ErrorKind::kPermanent, "the index is damaged: record {} is missing before {}",
                     last_sequence + 1, name);
@@ -28,9 +26,7 @@ Expected<std::uint64_t> read_store_id(FileSystem& file_system) {
 
 Expected<std::uint64_t> format_directory(FileSystem& file_system, RandomSource& random) {
   const std::uint64_t store_id = random.draw_u64() | 1;
-  HAUL_TRY(write_file_atomically(file_system, std::string(kFormatFileName), [&](File& file) {
-    return file.write(0, encode_frame(kFormatFileSalt, encode(store_id)).get_bytes());
-  }));
+  HAUL_TRY(write_format_file(file_system, store_id));
   return store_id;
 }
 
@@ -44,6 +40,7 @@ Expected<> open_tables(FileSystem& file_system, const std::vector<std::uint64_t>
     HAUL_TRY(table);
     tables.push_back(std::move(*table));
   }
+  std::ranges::reverse(tables);  // A rewritten table precedes the damaged one that it replaces.
   std::ranges::stable_sort(tables, {}, [](const auto& table) {
     return std::pair(table->get_summary().first_sequence, ~table->get_summary().last_sequence);
   });
@@ -122,6 +119,13 @@ Expected<> rewrite_last_record(FileSystem& file_system, RecoveredIndex& index) {
 }
 
 }  // namespace
+
+Expected<> write_format_file(FileSystem& file_system, std::uint64_t store_id) {
+  HAUL_TRY(write_file_atomically(file_system, std::string(kFormatFileName), [&](File& file) {
+    return file.write(0, encode_frame(kFormatFileSalt, encode(store_id)).get_bytes());
+  }));
+  return {};
+}
 
 Expected<RecoveredIndex> recover_index(FileSystem& file_system, RandomSource& random) {
   const auto names = file_system.list_files();

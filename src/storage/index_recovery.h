@@ -7,6 +7,8 @@
 
 namespace haul::storage {
 
+inline constexpr std::uint64_t kFormatFileSalt = 0;
+
 // The payload of a journal frame: one atomic change.
 struct JournalRecord {
   std::uint64_t sequence = 0;  // Consecutive, from 1. A later file may repeat a record.
@@ -30,6 +32,8 @@ struct RecoveredIndex {
   Expected<> rewrite_result;
 };
 
+// Blocks.
+Expected<> write_format_file(FileSystem& file_system, std::uint64_t store_id);
 // Blocks. Formats a directory that has no index and no data.
 Expected<RecoveredIndex> recover_index(FileSystem& file_system, RandomSource& random);
 

@@ -204,6 +204,23 @@ Expected<std::vector<IndexEntry>> IndexTable::read_block(std::size_t block_index
   return entries;
 }
 
+Expected<std::uint64_t> IndexTable::verify_frames() const {
+  std::uint64_t offset = 0;
+  const auto verify_next_frame = [&](std::size_t frame_size) -> Expected<> {
+    if (!is_frame_intact(*file_, salt_, {offset, static_cast<std::uint32_t>(frame_size)})) {
+      return make_malformed_error(name_, offset);
+    }
+    offset += 2 * frame_size;
+    return {};
+  };
+  for (const TableSummary::Block& block : summary_.blocks) {
+    HAUL_TRY(verify_next_frame(block.frame_size));
+  }
+  HAUL_TRY(verify_next_frame(get_frame_size(encode(summary_).size())));
+  HAUL_TRY(verify_next_frame(kDiskBlockSize));
+  return offset;
+}
+
 Expected<> merge_entries(std::vector<IndexEntry> newest_entries, const TableList& tables,
                          const KeyRange& range, const std::function<bool(IndexEntry&)>& visitor) {
   std::vector<Cursor> cursors;  // Newest first.

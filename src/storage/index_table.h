@@ -49,6 +49,8 @@ class IndexTable {
   // Omits the entries outside `range`.
   [[nodiscard]] Expected<std::vector<IndexEntry>> read_block(std::size_t block_index,
                                                              const KeyRange& range) const;
+  // Returns the file's size if both copies of every frame are intact.
+  [[nodiscard]] Expected<std::uint64_t> verify_frames() const;
 
  private:
   std::shared_ptr<File> file_;

@@ -5,6 +5,9 @@ namespace {
 
 constexpr const char* kPositionKey = "scrub-position";
 constexpr Duration kStartDelay = 10s;
+constexpr Duration kIndexStartDelay = 1min;
+// The index is verified at full speed, and then waits for this multiple of its time at the rate.
+constexpr int kIndexPauseFactor = 10;
 constexpr Duration kPassInterval = 10min;
 constexpr Duration kSaveInterval = 10min;
 constexpr std::uint32_t kPageSize = 256;
@@ -16,17 +19,27 @@ constexpr std::uint64_t kMinStepBytes = 64 * kKibibyte;
 void Scrubber::start(TimePoint now) {
   position_ = decode<UploadIdentity>(Bytes(parts_.records.get_metadata(kPositionKey)));
   step_time_ = now + kStartDelay;
+  index_time_ = now + kIndexStartDelay;
   save_time_ = now + kSaveInterval;
 }
 
 TimePoint Scrubber::get_next_deadline() const {
+  return std::min(get_data_deadline(), get_index_deadline());
+}
+
+TimePoint Scrubber::get_index_deadline() const {
+  return parts_.config.scrub_bytes_per_second > 0 ? index_time_ : kNever;
+}
+
+TimePoint Scrubber::get_data_deadline() const {
   const bool has_work =
       parts_.config.scrub_bytes_per_second > 0 && parts_.records.get_totals().stored_bytes > 0;
   return has_work ? step_time_ : kNever;
 }
 
 void Scrubber::process(TimePoint now) {
-  if (now < get_next_deadline()) return;
+  if (now >= get_index_deadline()) scrub_index();
+  if (now < get_data_deadline()) return;
   step_time_ = kNever;
   if (!records_.empty()) return read_next_bytes();
   if (now >= save_time_) {
@@ -38,6 +51,16 @@ void Scrubber::process(TimePoint now) {
     return;
   }
   scan_next_page();
+}
+
+void Scrubber::scrub_index() {
+  index_time_ = kNever;
+  parts_.index.scrub_files([this](const IndexScrubResult& result) {
+    parts_.counters.checksum_failure_count += result.damaged_file_count;
+    index_time_ =
+        parts_.jobs.get_time() +
+        std::max(kPassInterval, kIndexPauseFactor * compute_read_duration(result.byte_count));
+  });
 }
 
 void Scrubber::scan_next_page() {
@@ -71,10 +94,12 @@ void Scrubber::read_next_bytes() {
 }
 
 void Scrubber::schedule_next_step(std::uint64_t byte_count) {
+  step_time_ = parts_.jobs.get_time() + compute_read_duration(std::max(byte_count, kMinStepBytes));
+}
+
+Duration Scrubber::compute_read_duration(std::uint64_t byte_count) const {
   const std::uint64_t rate = std::max<std::uint64_t>(parts_.config.scrub_bytes_per_second, 1);
-  step_time_ = parts_.jobs.get_time() +
-               from_seconds(static_cast<double>(std::max(byte_count, kMinStepBytes)) /
-                            static_cast<double>(rate));
+  return from_seconds(static_cast<double>(byte_count) / static_cast<double>(rate));
 }
 
 }  // namespace haul::storage

@@ -16,13 +16,18 @@ class Scrubber {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  [[nodiscard]] TimePoint get_data_deadline() const;
+  [[nodiscard]] TimePoint get_index_deadline() const;
+  [[nodiscard]] Duration compute_read_duration(std::uint64_t byte_count) const;
+  void scrub_index();
   void scan_next_page();
   void read_next_bytes();
   void schedule_next_step(std::uint64_t byte_count);
 
   StoreParts parts_;
   CopyReader& reader_;
-  TimePoint step_time_ = kNever;  // kNever during a step.
+  TimePoint step_time_ = kNever;   // kNever during a step.
+  TimePoint index_time_ = kNever;  // kNever while the index is verified.
   TimePoint save_time_;
   std::optional<UploadIdentity> position_;  // Of the next page.
   bool is_pass_finished_ = false;

@@ -196,6 +196,7 @@ class DiskStore final : public StoreCatalog {
     statistics.capacity_bytes = admission_.get_space().capacity_bytes;
     statistics.free_bytes = admission_.get_space().free_bytes;
     statistics.disk_error_count += index_.get_error_count();
+    if (const auto& damage = index_.get_damage()) statistics.disk_failure = damage->message;
     if (const auto& failure = index_.get_failure()) statistics.disk_failure = failure->message;
     return statistics;
   }

@@ -193,6 +193,31 @@ TEST(StoreFaultTest, HidesAnyFlippedBitInTheIndex) {
   }
 }
 
+// Without the scrub, the flips add up until both copies of some block are damaged.
+TEST(StoreFaultTest, ScrubRepairsTheIndexOfARunningStore) {
+  StoreHarness harness;
+  Fleet fleet(harness, 8);
+  for (int round = 0; round < 60; ++round) {
+    fleet.send_more(601);
+    harness.run_for(1s);
+    ASSERT_TRUE(harness.get_disk().flip_bit("index-"));
+    harness.run_for(11min);
+  }
+  EXPECT_GT(harness.get_store().get_statistics().checksum_failure_count, 20U);
+  EXPECT_EQ(harness.get_store().get_statistics().disk_failure, "");
+  harness.restart_after_power_loss();
+  fleet.check_reported_bytes();
+}
+
+TEST(StoreFaultTest, ReportsIndexDamageThatCannotBeRepaired) {
+  StoreHarness harness;
+  harness.upload_file(make_test_file("file", 1000));
+  harness.run_for(2min);
+  for (int count = 0; count < 100; ++count) ASSERT_TRUE(harness.get_disk().flip_bit(kTablePrefix));
+  harness.run_for(11min);
+  EXPECT_THAT(harness.get_store().get_statistics().disk_failure, HasSubstr("the index is damaged"));
+}
+
 TEST(StoreFaultTest, RefusesToOpenWithoutItsIndexAndKeepsTheData) {
   for (const std::string_view prefix : {kFormatFileName, kJournalPrefix}) {
     StoreHarness harness;

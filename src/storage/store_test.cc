@@ -205,8 +205,8 @@ TEST_F(StoreTest, AppliesTheQuotaToEachTruckAcrossRestarts) {
   upload_file(make_test_file("first", 6000));
   restart_after_power_loss();
   get_store().reload_config({.max_upload_bytes = 20'000, .truck_quota_bytes = 10'000});
-  expect_refusal(make_test_file("second", 6000), ErrorKind::kTemporary, "truck_quota_bytes=10000");
-  expect_refusal(make_test_file("large", 20'001), ErrorKind::kPermanent, "max_upload_bytes=20000");
+  expect_refusal(make_test_file("second", 6000), ErrorKind::kTemporary, "truck_quota=10000");
+  expect_refusal(make_test_file("large", 20'001), ErrorKind::kPermanent, "max_upload_size=20000");
   expect_refusal(make_test_file(std::string(5000, 'n'), 1), ErrorKind::kPermanent, "5000 bytes");
   EXPECT_TRUE(upload_file(make_test_file("second", 6000, 1, "other")).is_completed);
 }

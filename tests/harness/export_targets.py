@@ -1,0 +1,147 @@
+"""Destinations of the export: a real S3 server, a directory and a webhook receiver."""
+
+import hashlib
+import http.server
+import json
+import os
+import shutil
+import tempfile
+import threading
+from pathlib import Path
+from typing import Any
+
+import boto3
+import botocore.config
+import botocore.exceptions
+
+from harness.files import compute_sha256
+from harness.ports import reserve_port
+from harness.processes import Event, Process
+from harness.testbed import REPOSITORY_ROOT, Testbed
+
+ACCESS_KEY_ID = "haul-test"
+SECRET_ACCESS_KEY = "haul-test-secret"
+BUCKET = "uploads"
+# Has characters that a URL must encode, so every request tests the signature.
+PREFIX = "fleet 1+2/"
+INTERNAL_PREFIX = ".haul/"
+
+
+def find_minio() -> str | None:
+    return shutil.which("minio") or shutil.which("minio", path=REPOSITORY_ROOT / "build/tools/bin")
+
+
+class S3Target:
+    """MinIO with one versioned bucket, so that an object written twice is visible."""
+
+    def __init__(self, testbed: Testbed) -> None:
+        self.testbed = testbed
+        self.address = f"127.0.0.1:{reserve_port()}"
+        self.data_directory = testbed.make_path("minio")
+        self.client = boto3.Session().client(
+            "s3", endpoint_url=f"http://{self.address}", region_name="us-east-1",
+            aws_access_key_id=ACCESS_KEY_ID, aws_secret_access_key=SECRET_ACCESS_KEY,
+            config=botocore.config.Config(retries={"total_max_attempts": 1}))
+        self.process: Process
+        self.start()
+        self.client.create_bucket(Bucket=BUCKET)
+        self.client.put_bucket_versioning(Bucket=BUCKET,
+                                          VersioningConfiguration={"Status": "Enabled"})
+
+    def start(self) -> None:
+        self.process = self.testbed.start_process(
+            "minio", [find_minio(), "server", "--quiet", "--address", self.address,
+                      "--certs-dir", self.testbed.make_path("certificates"), self.data_directory],
+            env=os.environ | {"MINIO_ROOT_USER": ACCESS_KEY_ID, "MINIO_UPDATE": "off",
+                              "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY, "MINIO_BROWSER": "off"})
+        self.process.wait_while_running(self._is_ready, "the S3 API")
+
+    def get_config(self, secret_access_key: str = SECRET_ACCESS_KEY, bucket: str = BUCKET) -> str:
+        """Continues an [export] table."""
+        return (f'[export.s3]\nendpoint = "http://{self.address}"\nbucket = "{bucket}"\n'
+                f'prefix = "{PREFIX}"\naccess_key_id = "{ACCESS_KEY_ID}"\n'
+                f'secret_access_key = "{secret_access_key}"\n')
+
+    def list_keys(self) -> list[str]:
+        """Sorted, with one entry per write of an object, and without the manifests."""
+        pages = self.client.get_paginator("list_object_versions").paginate(Bucket=BUCKET)
+        keys = [version["Key"].removeprefix(PREFIX)
+                for page in pages for version in page.get("Versions", [])]
+        return sorted(key for key in keys if not key.startswith(INTERNAL_PREFIX))
+
+    def fetch_sha256(self, key: str) -> str:
+        body = self.client.get_object(Bucket=BUCKET, Key=PREFIX + key)["Body"]
+        return hashlib.sha256(body.read()).hexdigest()
+
+    def get_part_count(self, key: str) -> int:
+        etag = self.client.head_object(Bucket=BUCKET, Key=PREFIX + key)["ETag"]
+        return int(etag.strip('"').partition("-")[2] or 1)
+
+    def replace_object(self, key: str, content: bytes) -> None:
+        self.client.put_object(Bucket=BUCKET, Key=PREFIX + key, Body=content)
+
+    def _is_ready(self) -> bool:
+        try:
+            self.client.list_buckets()
+        except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
+            return False
+        return True
+
+
+class DirectoryTarget:
+    """By default in /dev/shm, since only another device than the data's allows eviction."""
+
+    def __init__(self, testbed: Testbed, parent: Path = Path("/dev/shm")) -> None:
+        self.directory = Path(testbed.enter_context(
+            tempfile.TemporaryDirectory(prefix="haul-export-", dir=parent)))
+
+    def get_config(self) -> str:
+        """Continues an [export] table."""
+        return f'directory = "{self.directory}"\n'
+
+    def list_keys(self) -> list[str]:
+        """Sorted, and without the manifests."""
+        keys = [str(path.relative_to(self.directory))
+                for path in self.directory.rglob("*") if path.is_file()]
+        return sorted(key for key in keys if not key.startswith(INTERNAL_PREFIX))
+
+    def fetch_sha256(self, key: str) -> str:
+        return compute_sha256(self.directory / key)
+
+    def replace_object(self, key: str, content: bytes) -> None:
+        (self.directory / key).write_bytes(content)
+
+
+class WebhookReceiver:
+    """Answers every event with `status_code`."""
+
+    BEARER_TOKEN = "haul-test-token"
+
+    def __init__(self, testbed: Testbed) -> None:
+        self.status_code = 204
+        self.accepted_events: list[Event] = []
+        self.refused_events: list[Event] = []
+        self.last_headers: dict[str, str] = {}
+        receiver = self
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                event = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+                status_code = receiver.status_code
+                receiver.last_headers = dict(self.headers)
+                (receiver.accepted_events if status_code < 300
+                 else receiver.refused_events).append(event)
+                self.send_response(status_code)
+                self.end_headers()
+
+            def log_message(self, *arguments: Any) -> None:
+                pass
+
+        self._server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=self._server.serve_forever, args=[0.05], daemon=True).start()
+        testbed.callback(self._server.server_close)
+        testbed.callback(self._server.shutdown)
+
+    def get_config(self) -> str:
+        return (f'[export.webhook]\nurl = "http://127.0.0.1:{self._server.server_port}/events"\n'
+                f'bearer_token = "{self.BEARER_TOKEN}"\n')

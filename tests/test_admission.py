@@ -1,0 +1,70 @@
+"""Admission control and quotas, with real servers."""
+
+import pytest
+
+from harness import wait_until, write_random_file
+from harness.export_targets import DirectoryTarget
+from harness.ingest_tier import IngestTier
+from harness.namespaces import run_checked
+
+
+def write_file(testbed, name, size):
+    path = testbed.directory / name
+    return path, write_random_file(path, size, size)
+
+
+def mount_small_disk(testbed):
+    """Returns a data directory on a file system of 24 MiB."""
+    disk = testbed.make_path("disk")
+    disk.mkdir()
+    run_checked(["mount", "-t", "tmpfs", "-o", "size=24m", "haul-test", disk])
+    testbed.callback(run_checked, ["umount", "--lazy", disk])
+    return disk / "data"
+
+
+def check_refusal(client, exit_code, cause):
+    assert client.wait() == exit_code, client.describe()
+    assert cause in client.wait_for_event("failed")["error"]
+
+
+@pytest.mark.privileged
+def test_an_admitted_upload_finishes_while_a_later_one_is_refused(testbed):
+    tier = IngestTier(testbed, "", data_directory=mount_small_disk(testbed))
+    first_path, first_sha256 = write_file(testbed, "first", 14_000_000)
+    second_path, _ = write_file(testbed, "second", 12_000_000)
+    first = tier.start_send([first_path], is_slow=True)
+    first.wait_for_event("committed")
+    check_refusal(tier.start_send([second_path], "truck-2"), 75, "disk is full")
+    assert first.wait() == 0
+    assert tier.servers[0].fetch_sha256("first") == first_sha256
+
+
+@pytest.mark.privileged
+def test_eviction_lets_a_small_disk_pass_on_more_than_it_holds(testbed):
+    target = DirectoryTarget(testbed)
+    tier = IngestTier(testbed, "[export]\n" + target.get_config(),
+                      data_directory=mount_small_disk(testbed))
+    files = dict(write_file(testbed, str(index), 9_000_000 + index) for index in range(8))
+    wait_until(lambda: tier.start_send(files).wait() == 0, "every file to be admitted")
+    tier.wait_for_metric("exported_uploads", len(files))
+    assert [target.fetch_sha256(key) for key in target.list_keys()] == list(files.values())
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_the_quota_limits_one_truck_until_its_data_is_freed(testbed, server_count):
+    tier = IngestTier(testbed, '[storage]\ntruck_quota = "1MB"\nmax_upload_size = "2MB"\n',
+                      server_count)
+    first_path, first_sha256 = write_file(testbed, "first", 600_000)
+    second_path, second_sha256 = write_file(testbed, "second", 500_000)
+    tier.send_files([first_path])
+    tier.wait_for_metric("stored_bytes", server_count * 600_000)
+    check_refusal(tier.start_send([second_path]), 75, "quota")
+    tier.send_files([second_path], "truck-2")
+    check_refusal(tier.start_send([write_file(testbed, "large", 2_000_001)[0]], "truck-2"), 1,
+                  "max_upload_size")
+
+    assert tier.servers[0].run_admin("remove", "--truck", "truck-1", "--sha256", first_sha256,
+                                     "first").returncode == 0
+    # A replica repeats its refusal for a short time without asking its store again.
+    wait_until(lambda: tier.start_send([second_path]).wait() == 0, "the upload to be admitted")
+    assert tier.servers[-1].fetch_sha256("second") == second_sha256

@@ -1,0 +1,283 @@
+"""Export, eviction and the webhook, with real servers and a real S3 server."""
+
+import hashlib
+import os
+import shutil
+import signal
+
+import pytest
+
+from harness import wait_until, write_random_file
+from harness.export_targets import DirectoryTarget, S3Target, WebhookReceiver, find_minio
+from harness.ingest_tier import IngestTier, list_uploads
+
+# Three parts of 5 MiB at most.
+MULTIPART_SIZE = 11_000_000
+MIXED_SIZES = {
+    "empty": 0, "one byte.txt": 1, "-a+b&c=d?#%41~.log": 5000, "..hidden": 70_000,
+    "line\nbreak é.bin": 300_000, "n" * 255: 4096, os.fsdecode(b"latin-\xe9"): 10,
+    "front.mp4": MULTIPART_SIZE}
+
+
+@pytest.fixture
+def s3(testbed):
+    if not find_minio():
+        pytest.skip("minio is not on PATH; conda-forge has it as minio-server")
+    return S3Target(testbed)
+
+
+@pytest.fixture(params=["directory", "s3"])
+def target(request, testbed):
+    return request.getfixturevalue("s3") if request.param == "s3" else DirectoryTarget(testbed)
+
+
+def make_config(target, settings="", webhook=None, export_delay="120s"):
+    return (f'[cluster]\nexport_delay = "{export_delay}"\n'
+            f'[export]\npart_size = "5MiB"\n{settings}\n{target.get_config()}'
+            + (webhook.get_config() if webhook else ""))
+
+
+def write_files(testbed, sizes, seed=0):
+    """Returns the SHA-256 by path."""
+    directory = testbed.make_path("source")
+    return {directory / name: write_random_file(directory / name, size, seed + index)
+            for index, (name, size) in enumerate(sizes.items())}
+
+
+def wait_for_eviction(tier):
+    tier.wait_for_metric("stored_bytes", 0)
+    wait_until(lambda: all(upload["export_key"] for upload in list_uploads(tier.servers[0])),
+               "an export key for every upload")
+
+
+def check_target(target, server, files):
+    """The target holds each file once, under the key that `haul list` shows."""
+    uploads = list_uploads(server)
+    assert sorted(upload["sha256"] for upload in uploads) == sorted(files.values())
+    assert target.list_keys() == sorted(upload["export_key"] for upload in uploads)
+    for upload in uploads:
+        assert target.fetch_sha256(upload["export_key"]) == upload["sha256"]
+
+
+def check_downloads(server, files):
+    for path, sha256 in files.items():
+        assert server.fetch_sha256(path.name) == sha256
+
+
+@pytest.mark.threaded
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_exports_each_file_once_and_serves_it_after_eviction(testbed, target, server_count):
+    webhook = WebhookReceiver(testbed)
+    tier = IngestTier(testbed, make_config(target, webhook=webhook), server_count)
+    files = write_files(testbed, MIXED_SIZES)
+    tier.send_files(files)
+    wait_for_eviction(tier)
+    tier.wait_for_metric("webhook_events_total", len(files))
+    assert tier.sum_metric("exported_objects_total") == len(files)
+    assert tier.sum_metric("export_failures_total") == 0
+    for server in tier.servers:
+        wait_until(lambda: sum(path.stat().st_blocks * 512 for path
+                               in server.data_directory.glob("data-*")) < 100_000, "free space")
+    assert {(bytes.fromhex(event["name_hex"]), target.fetch_sha256(event["export_key"]))
+            for event in webhook.accepted_events} == {
+        (os.fsencode(path.name), sha256) for path, sha256 in files.items()}
+
+    tier.kill()
+    tier.start()
+    tier.send_files(files)
+    assert tier.sum_metric("stored_bytes") == 0
+    check_target(target, tier.servers[-1], files)
+    check_downloads(tier.servers[-1], files)
+
+
+def test_keeps_the_copy_while_s3_is_down(testbed, s3):
+    s3.process.kill()
+    tier = IngestTier(testbed, make_config(s3))
+    server = tier.servers[0]
+    files = write_files(testbed, {"front.mp4": MULTIPART_SIZE})
+    tier.send_files(files)
+    tier.wait_for_warning(s3.address)
+    assert tier.sum_metric("stored_bytes") == MULTIPART_SIZE
+    check_downloads(server, files)
+
+    s3.start()
+    wait_for_eviction(tier)
+    check_target(s3, server, files)
+    [sha256] = files.values()
+    assert s3.get_part_count(f"truck-1/front@{sha256}.mp4") == 3
+
+    s3.process.kill()
+    result = server.run_admin("get", "--truck", "truck-1", "front.mp4")
+    assert result.returncode == 75
+    assert s3.address in result.stderr
+
+
+@pytest.mark.parametrize("setting, cause", [({"secret_access_key": "wrong-secret"}, "Signature"),
+                                            ({"bucket": "absent"}, "NoSuchBucket")])
+def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, setting, cause):
+    tier = IngestTier(testbed, s3.get_config(**setting))
+    files = write_files(testbed, {"log": 1000})
+    tier.send_files(files)
+    tier.wait_for_warning(cause)
+    assert "-secret" not in tier.servers[0].process.read_stderr()
+    assert tier.servers[0].process.stop() == 0
+    tier.config_path.write_text(s3.get_config())
+    tier.start()
+    wait_for_eviction(tier)
+    check_target(s3, tier.servers[0], files)
+
+
+def test_stops_while_s3_does_not_answer_and_exports_after_the_restart(testbed, s3):
+    tier = IngestTier(testbed, make_config(s3))
+    s3.process.send_signal(signal.SIGSTOP)
+    files = write_files(testbed, {"front.mp4": MULTIPART_SIZE})
+    tier.send_files(files)
+    check_downloads(tier.servers[0], files)
+    assert tier.servers[0].process.stop() == 0
+    s3.process.send_signal(signal.SIGCONT)
+    tier.start()
+    wait_for_eviction(tier)
+    check_target(s3, tier.servers[0], files)
+
+
+def test_loses_nothing_when_the_server_is_killed_during_exports(testbed, target):
+    tier = IngestTier(testbed, "")
+    files = write_files(testbed, {f"{index}.bin": index ** 3 * 30 for index in range(60)})
+    tier.send_files(files)
+    tier.config_path.write_text(make_config(target, "concurrency = 1"))
+    for object_count in (1, 20, 40, 55):
+        tier.kill()
+        tier.servers[0].start()
+        wait_until(lambda: len(target.list_keys()) >= object_count, "exported objects")
+    wait_for_eviction(tier)
+    check_target(target, tier.servers[0], files)
+
+
+def test_does_not_evict_to_the_device_of_the_data(testbed):
+    target, webhook = DirectoryTarget(testbed, testbed.directory), WebhookReceiver(testbed)
+    tier = IngestTier(testbed, make_config(target, webhook=webhook))
+    files = write_files(testbed, {"log": 1000})
+    tier.send_files(files)
+    tier.wait_for_metric("webhook_events_total", 1)  # The event follows the eviction.
+    check_target(target, tier.servers[0], files)
+    assert tier.sum_metric("stored_bytes") == 1000
+
+
+def test_get_fails_if_the_exported_object_was_altered(testbed, target):
+    tier = IngestTier(testbed, make_config(target))
+    tier.send_files(write_files(testbed, {"log": 1000}))
+    wait_for_eviction(tier)
+    [key] = target.list_keys()
+    for content, cause in ((bytes(1000), "SHA-256"), (bytes(10), "too short")):
+        target.replace_object(key, content)
+        result = tier.servers[0].run_admin("get", "--truck", "truck-1", "log")
+        assert result.returncode == 1
+        assert cause in result.stderr
+
+
+def test_exports_an_idle_prefix_and_completes_the_upload_later(testbed, target):
+    tier = IngestTier(testbed, make_config(target, 'partial_idle_time = "3s"'))
+    server = tier.servers[0]
+    [(path, sha256)] = write_files(testbed, {"front.mp4": 30_000_000}).items()
+    client = tier.start_send([path], is_slow=True)
+    reported_offset = client.wait_for_event("committed")["committed_offset"]
+    client.kill()
+    [key] = wait_until(target.list_keys, "the partial file")
+    wait_until(lambda: list_uploads(server)[0]["export_key"] == key, "the export record")
+    [upload] = list_uploads(server)
+    assert not upload["complete"] and upload["committed_offset"] >= reported_offset
+    prefix_sha256 = hashlib.sha256(path.read_bytes()[:upload["committed_offset"]]).hexdigest()
+    assert key.startswith(".partial/truck-1/front@") and target.fetch_sha256(key) == prefix_sha256
+
+    tier.kill()  # Ends the session of the killed client, which would delay the eviction.
+    tier.start()
+    wait_for_eviction(tier)
+    assert server.fetch_sha256(path.name, "--partial") == prefix_sha256
+    tier.send_files([path])
+    wait_for_eviction(tier)
+    assert server.fetch_sha256(path.name) == sha256
+
+
+def test_repeats_an_event_with_one_id_across_a_crash(testbed):
+    webhook = WebhookReceiver(testbed)
+    webhook.status_code = 503
+    tier = IngestTier(testbed, webhook.get_config())
+    [(path, sha256)] = write_files(testbed, {"log": 1000}).items()
+    tier.send_files([path])
+    tier.wait_for_warning("HTTP 503")
+    tier.kill()
+    webhook.status_code = 200
+    tier.start()
+    [event] = wait_until(lambda: webhook.accepted_events, "the event")
+    assert event == webhook.refused_events[0]
+    assert (event["truck"], event["name"], event["size"], event["sha256"]) == (
+        "truck-1", "log", 1000, sha256)
+    assert webhook.last_headers["Idempotency-Key"] == event["id"]
+    assert webhook.last_headers["Authorization"] == f"Bearer {webhook.BEARER_TOKEN}"
+
+
+@pytest.mark.parametrize("server_count", [1, 4])
+def test_rebuilds_the_index_after_every_disk_is_lost(testbed, target, server_count):
+    webhook = WebhookReceiver(testbed)
+    tier = IngestTier(testbed, make_config(target, webhook=webhook), server_count)
+    versions = [write_files(testbed, {"log": 1000}, seed) for seed in (1, 2)]
+    [(removed_path, removed_sha256)] = write_files(testbed, {"removed": 10}).items()
+    tier.send_files([removed_path])
+    wait_for_eviction(tier)
+    assert tier.servers[0].run_admin("remove", "--truck", "truck-1", "--sha256", removed_sha256,
+                                     "removed").returncode == 0
+    for files in (versions[0], versions[1], versions[0]):
+        tier.send_files(files)
+    for index in range(2, 6):
+        tier.send_files(write_files(testbed, {"other": 100}, index), f"truck-{index}")
+    wait_until(lambda: len({event["id"] for event in webhook.accepted_events[-4:]
+                            if event["name"] == "other"}) == 4, "the last events")
+    wait_for_eviction(tier)
+    expected_uploads = list_uploads(tier.servers[0])
+
+    tier.kill()
+    webhook.accepted_events.clear()
+    for server in tier.servers:
+        shutil.rmtree(server.data_directory)
+    tier.config_path.write_text(make_config(target, "rebuild_index = true", webhook))
+    tier.start()
+    assert list_uploads(tier.servers[-1]) == expected_uploads
+    check_downloads(tier.servers[-1], versions[0])
+    tier.send_files(versions[1])
+    check_downloads(tier.servers[-1], versions[1])
+    wait_until(lambda: webhook.accepted_events, "the event of the new completion")
+    assert {event["sha256"] for event in webhook.accepted_events} == set(versions[1].values())
+
+
+def test_another_replica_exports_for_a_dead_one(testbed, s3):
+    tier = IngestTier(testbed, make_config(s3, export_delay="3s"), 3)
+    dead_server = tier.servers.pop()
+    dead_server.process.kill()
+    files = {}
+    for index in range(12):
+        truck_files = write_files(testbed, {"log": 50_000}, index)
+        tier.send_files(truck_files, f"truck-{index}")
+        files |= truck_files
+    wait_for_eviction(tier)
+    dead_server.start()
+    tier.servers.append(dead_server)
+    tier.wait_for_metric("exported_uploads", 3 * len(files))
+    tier.wait_for_metric("stored_bytes", 0)
+    check_target(s3, dead_server, files)
+
+
+def test_one_replica_alone_does_not_evict(testbed, s3):
+    tier = IngestTier(testbed, "", 3)
+    files = write_files(testbed, {"log": 50_000})
+    tier.send_files(files)
+    tier.wait_for_metric("stored_bytes", 3 * 50_000)
+    tier.kill()
+    tier.config_path.write_text(make_config(s3, export_delay="1s"))
+    tier.servers[0].start()
+    wait_until(s3.list_keys, "the object")
+    tier.wait_for_warning("export: ")
+    assert tier.sum_metric("stored_bytes") == 50_000
+    for server in tier.servers[1:]:
+        server.start()
+    wait_for_eviction(tier)
+    check_target(s3, tier.servers[1], files)
