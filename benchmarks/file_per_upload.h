@@ -57,7 +57,8 @@ class FilePerUpload final : public Task {
       thread_local AlignedBuffer buffer;
       if (buffer.get_bytes().size() < size) buffer = AlignedBuffer(std::bit_ceil(size));
       std::uint8_t* end = buffer.get_bytes().data();
-      for (const SharedBytes& chunk : chunks) end = std::ranges::copy(chunk.view, end).out;
+      for (const SharedBytes& chunk : chunks)
+        end = std::copy_n(chunk.view.data(), chunk.size(), end);
       const std::uint64_t offset = hash_state.byte_count;
       hash_state.update(buffer.get_bytes().first(size));
       if (!file) file = files.create_file(name).value();

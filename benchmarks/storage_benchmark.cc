@@ -266,6 +266,7 @@ void measure_hashing() {
     const Buffer content(stream_count * kPieceSize, 1);
     std::vector<Sha256State> states(stream_count);
     std::vector<HashUpdate> updates;
+    updates.reserve(stream_count);
     for (Sha256State& state : states) {
       updates.push_back({&state, Bytes(content).subspan(updates.size() * kPieceSize, kPieceSize)});
     }

@@ -26,7 +26,9 @@ void grow_buffer(AlignedBuffer& buffer, std::size_t size) {
 // `output` is the piece's range of the batch, padding included.
 void copy_piece(BatchPiece& piece, MutableBytes output, Extent location) {
   std::uint8_t* end = output.data();
-  for (const SharedBytes& chunk : piece.chunks) end = std::ranges::copy(chunk.view, end).out;
+  // g++ 12 compiles std::ranges::copy of constant bytes to a byte loop; see journal/hashing.md.
+  for (const SharedBytes& chunk : piece.chunks)
+    end = std::copy_n(chunk.view.data(), chunk.size(), end);
   piece.chunks.clear();
   std::ranges::fill(output.subspan(piece.size), 0);
   for (Bytes rest = output.first(piece.size); !rest.empty(); rest = rest.subspan(location.size)) {

@@ -29,7 +29,7 @@ AlignedBuffer encode_frame(std::uint64_t salt, Bytes payload) {
   store_big_endian(&frame[kVersionOffset], kFormatVersion);
   store_big_endian(&frame[kLengthOffset], static_cast<std::uint32_t>(payload.size()));
   store_big_endian(&frame[kSaltOffset], salt);
-  std::ranges::copy(payload, &frame[kFrameHeaderSize]);
+  std::copy_n(payload.data(), payload.size(), &frame[kFrameHeaderSize]);
   std::ranges::fill(frame.subspan(used.size()), 0);
   store_big_endian(&frame[kChecksumOffset], compute_crc32c(used.subspan(kVersionOffset)));
   std::ranges::copy(frame, &buffer.get_bytes()[frame_size]);

@@ -35,7 +35,8 @@ class SimulatedFileSystem::SimulatedFile final : public File {
     static constexpr SimulatedBlock kHole{};
     for (std::size_t position = 0; position < output.size(); position += kDiskBlockSize) {
       const auto block = content.blocks.find((offset + position) / kDiskBlockSize);
-      std::ranges::copy(block == content.blocks.end() ? kHole : *block->second, &output[position]);
+      const SimulatedBlock& source = block == content.blocks.end() ? kHole : *block->second;
+      std::memcpy(&output[position], source.data(), source.size());
     }
     return {};
   }

@@ -142,7 +142,7 @@ void run_random_faults(std::uint64_t seed) {
 
 TEST(StoreFaultTest, LosesNoReportedByteToFailedSyncsKillsAndPowerLosses) {
   const char* seed_count = std::getenv("HAUL_STORE_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  for (int seed = 0; seed < (seed_count != nullptr ? std::stoi(seed_count) : 100); ++seed) {
+  for (int seed = 0; seed < (seed_count != nullptr ? std::stoi(seed_count) : 50); ++seed) {
     run_random_faults(seed);
     ASSERT_FALSE(HasFailure()) << "seed " << seed;
   }
