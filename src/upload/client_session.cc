@@ -9,6 +9,8 @@ namespace {
 // The server can use a record only when all of it has arrived. Below this rate a full record takes
 // over 125 ms, and more than one round trip of an initial window.
 constexpr double kMinFullRecordBandwidth = 128 * kKibibyte;
+// The start of a stream is written before its bandwidth has been measured.
+constexpr std::uint64_t kUnmeasuredPayloadSize = 256 * kKibibyte;
 constexpr std::size_t kSmallRecordSize = 4 * kKibibyte;
 constexpr std::size_t kMaxRecordsPerMessage = 16;
 constexpr std::int64_t kMaxUnixSeconds = 253'402'300'799;  // The end of the year 9999.
@@ -178,7 +180,9 @@ void ClientSession::flush_messages(TimePoint now) {
 std::size_t ClientSession::get_payload_capacity() const {
   const std::size_t capacity = failure_ ? 0 : tls_.get_write_capacity();
   if (capacity == 0) return 0;
-  if (bandwidth_estimate_ < kMinFullRecordBandwidth) return kSmallRecordSize - kDataFrameSize;
+  if (bandwidth_estimate_ < kMinFullRecordBandwidth || payload_bytes_ < kUnmeasuredPayloadSize) {
+    return kSmallRecordSize - kDataFrameSize;
+  }
   const std::size_t record_count =
       std::clamp<std::size_t>(capacity / tls::kMaxRecordSize, 1, kMaxRecordsPerMessage);
   return record_count * tls::kMaxRecordPlaintextSize - kDataFrameSize;
@@ -190,6 +194,7 @@ void ClientSession::send_data(TimePoint now, Handle handle, std::uint64_t offset
   frame.reserve(kDataFrameSize);
   append_frame(frame, Data{handle, offset, static_cast<std::uint32_t>(payload.size())});
   tls_.write({frame, payload});
+  payload_bytes_ += payload.size();
   stall_detector_.handle_write(now);
 }
 

@@ -78,6 +78,7 @@ class ClientSession {
   StallDetector stall_detector_;
   mptcp::StreamStatus status_;
   double bandwidth_estimate_ = 0;
+  std::uint64_t payload_bytes_ = 0;
   std::optional<PreferredServers> preferred_servers_;
   std::optional<SessionFailure> failure_;
   std::optional<TimePoint> last_message_time_;
