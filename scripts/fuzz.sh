@@ -20,7 +20,7 @@ run_fuzzer() {
   local name=$1 seconds=$2 directory=build/fuzz/runs/$1 seed_directories=()
   mkdir -p "$directory/corpus"
   if [ -d "fuzz/seeds/$name" ]; then seed_directories=("fuzz/seeds/$name"); fi
-  if "build/fuzz/${name}_fuzzer" -max_total_time="$seconds" -timeout=25 \
+  if "build/fuzz/${name}_fuzzer" -max_total_time="$seconds" -timeout=25 -len_control=10 \
     -artifact_prefix="$directory/" "$directory/corpus" "${seed_directories[@]}" \
     > "$directory/log" 2>&1; then
     echo "$name: passed $(grep DONE "$directory/log")"

@@ -123,6 +123,7 @@ def test_servers_join_and_leave_while_others_and_etcd_fail(testbed):
             time.sleep(0.5)
         cluster.wait_until_healthy()
         second.process.kill()
+        cluster.wait_for_state(second, "missing")
         with cluster.remove_server(second, "--lost"):
             load.wait_for_uploads(3)
 

@@ -1,11 +1,14 @@
 """The seeded simulations, and the commands that drive them.
 
-A failing seed prints the command that reproduces it. HAUL_FIRST_SEED selects other seeds.
+A failing seed prints the command that reproduces it. HAUL_FIRST_SEED selects other seeds, and
+HAUL_WORKLOAD_DIR other workloads.
 """
 
 import json
+import math
 import os
 import re
+from pathlib import Path
 
 import pytest
 
@@ -15,6 +18,8 @@ FIRST_SEED = int(os.environ.get("HAUL_FIRST_SEED", "1"))
 # Several batches, so that pytest can run them in parallel.
 BATCH_COUNT = 4
 SEED_COUNTS = {"transport": 3000, "cluster": 60}
+WORKLOAD_DIRECTORY = Path(os.environ.get("HAUL_WORKLOAD_DIR", REPOSITORY_ROOT / "workloads"))
+MAX_DELIVERY_GAP_S = 2
 UNDERPASS = REPOSITORY_ROOT / "workloads/underpass.json"
 
 
@@ -34,6 +39,18 @@ def test_one_seed_gives_the_same_run_in_every_process(testbed, suite):
     assert first and first == second
 
 
+@pytest.mark.parametrize("path", sorted(WORKLOAD_DIRECTORY.glob("*.json")), ids=lambda p: p.stem)
+def test_workload_ends_as_expected_without_a_pause(testbed, path):
+    result = testbed.run_haul("simulate", path, "--json")
+    summary = json.loads(result.stdout)
+    assert result.returncode == 0 and summary["meets_expectation"], summary
+    # An upper bound on the time for which every path is down.
+    total_outage_s = min(sum(outage.get("for_s") or math.inf
+                             for outage in link.get("outages", []))
+                         for link in json.loads(path.read_text())["paths"])
+    assert summary["longest_delivery_gap_seconds"] <= total_outage_s + MAX_DELIVERY_GAP_S
+
+
 def test_report_is_self_contained_and_shows_names_as_text(testbed):
     workload = json.loads(UNDERPASS.read_text()) | {"name": "<script>x</script>"}
     report_path = testbed.make_path("report.html")
@@ -41,7 +58,7 @@ def test_report_is_self_contained_and_shows_names_as_text(testbed):
     assert result.returncode == 0, result.stderr
     page = report_path.read_text()
     assert page.count("<svg") >= 4
-    assert "&lt;script&gt;x" in page
+    assert "&#60;script&#62;x" in page
     assert not re.search(r"<script|<link|\b(src|href)=", page)
 
 

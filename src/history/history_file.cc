@@ -8,10 +8,19 @@ namespace {
 
 using nlohmann::json;
 
-TimePoint read_time(const json& value) { return TimePoint(Duration(value.get<std::int64_t>())); }
+// The library would convert a fraction or a negative number.
+std::uint64_t read_count(const json& record, const char* key) {
+  const json& value = record.at(key);
+  if (value.is_number_unsigned() && value.get<std::uint64_t>() <= INT64_MAX) return value;
+  throw std::invalid_argument(fmt::format("{} must be an integer from 0 to {}", key, INT64_MAX));
+}
+
+TimePoint read_time(const json& record, const char* key) {
+  return TimePoint(Duration(read_count(record, key)));
+}
 
 Interval read_interval(const json& record) {
-  return {read_time(record.at("invoked_ns")), read_time(record.at("answered_ns"))};
+  return {read_time(record, "invoked_ns"), read_time(record, "answered_ns")};
 }
 
 Version read_version(const json& record) {
@@ -33,10 +42,10 @@ Outcome read_outcome(const json& record) {
 }
 
 Upload read_upload(const json& record) {
-  Upload upload{read_interval(record), read_version(record), record.at("size"),
+  Upload upload{read_interval(record), read_version(record), read_count(record, "size"),
                 read_outcome(record), record.value("has_abandoned_request", false)};
   for (const json& report : record.at("reports")) {
-    upload.reports.push_back({read_time(report.at("received_ns")), report.at("offset")});
+    upload.reports.push_back({read_time(report, "received_ns"), read_count(report, "offset")});
   }
   return upload;
 }
@@ -48,15 +57,15 @@ Get read_get(const json& record) {
           read_optional_text(record, "sha256"),
           record.value("allows_partial", false),
           read_outcome(record),
-          record.value("returned_size", std::uint64_t{0}),
+          record.contains("returned_size") ? read_count(record, "returned_size") : 0,
           record.value("matching_sha256s", std::vector<std::string>())};
 }
 
 List read_list(const json& record) {
   List list{read_interval(record), read_optional_text(record, "truck")};
   for (const json& entry : record.at("entries")) {
-    list.entries.push_back({read_version(entry), entry.at("size"), entry.at("committed_offset"),
-                            entry.at("is_complete")});
+    list.entries.push_back({read_version(entry), read_count(entry, "size"),
+                            read_count(entry, "committed_offset"), entry.at("is_complete")});
   }
   return list;
 }

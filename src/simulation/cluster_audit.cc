@@ -29,7 +29,10 @@ class Auditor {
       if (cluster_.get_server(index).is_running() && !read_everything(index)) return;
     }
     std::string deficit;
-    if (!wait_until(kRepairTimeout, [&] { return (deficit = find_missing_copy()).empty(); })) {
+    if (!wait_until(kRepairTimeout, [&] {
+          replace_failed_disk();
+          return (deficit = find_missing_copy()).empty();
+        })) {
       report_timeout(deficit);
     }
   }
@@ -85,6 +88,15 @@ class Auditor {
       }
     }
     return true;
+  }
+
+  // What an operator does when the server whose bits were flipped reports an unusable index.
+  void replace_failed_disk() {
+    const std::optional<std::size_t> index = cluster_.get_damaged_server();
+    const cluster::Node* node = index ? cluster_.get_node(*index) : nullptr;
+    if (!node || node->get_statistics().disk_failure.empty()) return;
+    cluster_.crash_server(*index, CrashKind::kWipe);
+    HAUL_CHECK(cluster_.start_server(*index).has_value());
   }
 
   std::string find_missing_copy() {

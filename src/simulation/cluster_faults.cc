@@ -17,7 +17,7 @@ const char* to_string(LinkState state) {
 
 ClusterFaults::ClusterFaults(SimulatedCluster& cluster, const ClusterShape& shape, TimePoint end)
     : cluster_(cluster),
-      truck_count_(shape.truck_count),
+      truck_count_(shape.get_process_count()),
       started_server_count_(shape.member_count),
       end_(end),
       random_(cluster.get_world().draw_seed()),
@@ -25,17 +25,19 @@ ClusterFaults::ClusterFaults(SimulatedCluster& cluster, const ClusterShape& shap
   // Each run uses a random subset of the kinds, so that rare combinations repeat within it.
   using Self = ClusterFaults;
   while (injectors_.size() < 2) {
-    for (const Injector injector : {&Self::crash_server,      &Self::crash_server,
-                                    &Self::cut_all_power,     &Self::restart_in_turn,
-                                    &Self::pause_server,      &Self::partition_servers,
-                                    &Self::partition_servers, &Self::cut_link,
-                                    &Self::hide_from_trucks,  &Self::degrade_peer_network,
-                                    &Self::degrade_disk,      &Self::degrade_disk,
-                                    &Self::jump_clock,        &Self::wipe_disk,
-                                    &Self::wipe_disk,         &Self::restore_old_disk,
-                                    &Self::flip_bits,         &Self::cut_map_service,
-                                    &Self::change_membership, &Self::change_membership,
-                                    &Self::destroy_server,    &Self::kill_truck}) {
+    for (const Injector injector :
+         {&Self::crash_server,      &Self::crash_server,
+          &Self::cut_all_power,     &Self::restart_in_turn,
+          &Self::pause_server,      &Self::partition_servers,
+          &Self::partition_servers, &Self::cut_link,
+          &Self::hide_from_trucks,  &Self::degrade_peer_network,
+          &Self::degrade_disk,      &Self::degrade_disk,
+          &Self::jump_clock,        &Self::wipe_disk,
+          &Self::wipe_disk,         &Self::restore_old_disk,
+          &Self::flip_bits,         &Self::cut_map_service,
+          &Self::change_membership, &Self::change_membership,
+          &Self::destroy_server,    &Self::kill_truck,
+          &Self::stall_links,       &Self::change_membership_in_partition}) {
       if (random_.draw_bool(0.4)) injectors_.push_back(injector);
     }
   }
@@ -168,11 +170,24 @@ void ClusterFaults::partition_servers(std::size_t index) {
 void ClusterFaults::cut_link(std::size_t index) {
   const std::size_t other =
       (index + 1 + random_.draw_below(started_server_count_ - 1)) % started_server_count_;
-  const LinkState state = draw_choice(random_, {LinkState::kDropping, LinkState::kHolding});
-  cluster_.get_peer_network().set_link_state(index, other, state);
-  begin_fault(
-      fmt::format("the link from server {} to {} is {}", index, other, to_string(state)),
-      [=, this] { cluster_.get_peer_network().set_link_state(index, other, LinkState::kUp); });
+  set_link_for_a_period(index, other,
+                        draw_choice(random_, {LinkState::kDropping, LinkState::kHolding}));
+}
+
+void ClusterFaults::set_link_for_a_period(std::size_t from, std::size_t to, LinkState state) {
+  cluster_.get_peer_network().set_link_state(from, to, state);
+  begin_fault(fmt::format("the link from server {} to {} is {}", from, to, to_string(state)),
+              [=, this] { cluster_.get_peer_network().set_link_state(from, to, LinkState::kUp); });
+}
+
+// As TCP connections do after a partition, each resumes at its own time.
+void ClusterFaults::stall_links(std::size_t index) {
+  const bool stalls_outgoing = random_.draw_bool(0.5);
+  for (std::size_t other = 0; other < cluster_.get_server_count(); ++other) {
+    if (other == index) continue;
+    set_link_for_a_period(other, index, LinkState::kHolding);
+    if (stalls_outgoing) set_link_for_a_period(index, other, LinkState::kHolding);
+  }
 }
 
 void ClusterFaults::hide_from_trucks(std::size_t index) {
@@ -263,6 +278,11 @@ void ClusterFaults::change_membership(std::size_t index) {
   } else if (cluster_.get_map_service().drain_server(get_server_name(index), false)) {
     log_event(get_server_name(index) + " is drained");
   }
+}
+
+void ClusterFaults::change_membership_in_partition(std::size_t index) {
+  stall_links(index);
+  change_membership(random_.draw_below(started_server_count_));
 }
 
 void ClusterFaults::destroy_server(std::size_t index) {

@@ -28,6 +28,7 @@ class ClusterFaults {
   // Logs `description` with a random duration, after which `undo` runs.
   void begin_fault(const std::string& description, std::function<void()> undo);
   void restart_server(std::size_t index);
+  void set_link_for_a_period(std::size_t from, std::size_t to, LinkState state);
   // Selects the only server that may lose data now: `candidate`, unless another one already has.
   std::size_t select_damaged_server(std::size_t candidate);
 
@@ -37,6 +38,8 @@ class ClusterFaults {
   void pause_server(std::size_t index);
   void partition_servers(std::size_t index);
   void cut_link(std::size_t index);
+  void stall_links(std::size_t index);
+  void change_membership_in_partition(std::size_t index);
   void hide_from_trucks(std::size_t index);
   void degrade_peer_network(std::size_t index);
   void degrade_disk(std::size_t index);

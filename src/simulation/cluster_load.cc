@@ -6,13 +6,16 @@
 
 namespace haul::simulation {
 
-ClusterLoad::ClusterLoad(SimulatedCluster& cluster, std::size_t truck_count, TimePoint end)
+ClusterLoad::ClusterLoad(SimulatedCluster& cluster, const ClusterShape& shape, TimePoint end)
     : cluster_(cluster),
+      has_second_writers_(shape.has_second_writers),
       end_(end),
       random_(cluster.get_world().draw_seed()),
-      current_versions_(truck_count) {
-  cluster.set_completion_handler([this](std::size_t index) { schedule_upload(index); });
-  for (std::size_t index = 0; index < truck_count; ++index) schedule_upload(index);
+      current_versions_(shape.truck_count) {
+  cluster.set_completion_handler([this](std::size_t index) {
+    if (index < current_versions_.size()) schedule_upload(index);
+  });
+  for (std::size_t index = 0; index < shape.truck_count; ++index) schedule_upload(index);
   run_query();
 }
 
@@ -37,6 +40,18 @@ void ClusterLoad::start_upload(std::size_t truck_index) {
     started_files_.push_back(versions.back());
   }
   cluster_.get_truck(truck_index).enqueue_file(*started_files_.back());
+  if (has_second_writers_ && random_.draw_bool(0.5))
+    schedule_second_writer(truck_index, *started_files_.back());
+}
+
+// Its open races with the first writer's open, commits or completion.
+void ClusterLoad::schedule_second_writer(std::size_t truck_index, const SeededFile& file) {
+  SimulatedTruck& truck = cluster_.get_truck(current_versions_.size() + truck_index);
+  cluster_.get_world().get_scheduler().call_after(
+      draw_log_uniform(random_, 1ms, 1s), [this, &truck, &file] {
+        if (truck.get_queued_file_count() == 0 && cluster_.get_world().get_time() < end_)
+          truck.enqueue_file(file);
+      });
 }
 
 // Prefers recent files, which are the ones that the current faults affect.

@@ -12,14 +12,16 @@ namespace haul::simulation {
 class ClusterLoad {
  public:
   // Starts the traffic, and starts no operation after `end`.
-  ClusterLoad(SimulatedCluster& cluster, std::size_t truck_count, TimePoint end);
+  ClusterLoad(SimulatedCluster& cluster, const ClusterShape& shape, TimePoint end);
 
  private:
   void schedule_upload(std::size_t truck_index);
   void start_upload(std::size_t truck_index);
+  void schedule_second_writer(std::size_t truck_index, const SeededFile& file);
   void run_query();
 
   SimulatedCluster& cluster_;
+  bool has_second_writers_;
   TimePoint end_;
   SeededRandom random_;
   std::vector<std::vector<const SeededFile*>> current_versions_;  // By truck, of its current name.

@@ -18,6 +18,7 @@ ClusterShape draw_shape(std::uint64_t seed) {
           .member_count = draw_choice(random, {3U, 3U, 4U, 4U, 5U}),
           .spare_count = 2,
           .truck_count = 3 + random.draw_below(6),
+          .has_second_writers = random.draw_bool(0.5),
           .truck_rate_mbit = draw_log_uniform(random, 0.5, 3.0),
           .truck_rtt = draw_log_uniform(random, 5ms, 100ms),
           .replacement_timeout = draw_log_uniform(random, 4s, 60s),
@@ -29,7 +30,7 @@ ClusterShape draw_shape(std::uint64_t seed) {
 ClusterRunResult run_random_cluster(std::uint64_t seed) {
   const ClusterShape shape = draw_shape(seed);
   SimulatedCluster cluster(shape);
-  const ClusterLoad load(cluster, shape.truck_count, TimePoint(kFaultPhaseDuration));
+  const ClusterLoad load(cluster, shape, TimePoint(kFaultPhaseDuration));
   ClusterFaults faults(cluster, shape, TimePoint(kFaultPhaseDuration));
   cluster.run_for(kFaultPhaseDuration);
   faults.heal_everything();

@@ -50,7 +50,7 @@ cluster::Node& to_node(IngestBackend& backend) {
 emulator::Workload make_workload(const ClusterShape& shape) {
   return {.seed = shape.seed,
           .paths = std::vector<emulator::PathConfig>(
-              shape.truck_count,
+              shape.get_process_count(),
               {.name = "modem", .uplink = {shape.truck_rate_mbit}, .rtt = shape.truck_rtt})};
 }
 
@@ -84,7 +84,7 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
   for (std::size_t index = 0; index < shape.member_count; ++index) {
     HAUL_CHECK(start_server(index).has_value());
   }
-  while (trucks_.size() < shape.truck_count) add_truck(shape);
+  while (trucks_.size() < shape.get_process_count()) add_truck(shape);
   world_.set_interceptor([this](Bytes packet) {
     if (unreachable_addresses_.empty()) return false;
     const wire::IpAddressPair addresses = wire::read_ip_addresses(packet).value();
@@ -114,7 +114,7 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
 
 void SimulatedCluster::add_truck(const ClusterShape& shape) {
   const std::size_t index = trucks_.size();
-  TruckConfig config{.name = fmt::format("truck-{}", index),
+  TruckConfig config{.name = fmt::format("truck-{}", index % shape.truck_count),
                      .links = {{"modem", index, emulator::get_client_address(index)}}};
   for (std::size_t offset = 0; offset < shape.member_count; ++offset) {
     config.client.servers.push_back(get_listen_address((index + offset) % shape.member_count));

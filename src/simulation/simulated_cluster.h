@@ -19,11 +19,17 @@ struct ClusterShape {
   std::size_t member_count = 3;
   std::size_t spare_count = 0;  // Further servers, which are neither running nor in the map.
   std::size_t truck_count = 1;
+  // Whether truck `truck_count + N` exists, as a second process with the name of truck N.
+  bool has_second_writers = false;
   double truck_rate_mbit = 2;
   Duration truck_rtt = 20ms;
   Duration replacement_timeout = 10min;
   // The share of commits after which the disks are searched for two synced copies.
   double commit_check_probability = 1;
+
+  [[nodiscard]] std::size_t get_process_count() const {
+    return truck_count * (has_second_writers ? 2 : 1);
+  }
 };
 
 // What a server has lost when it starts again.

@@ -95,13 +95,10 @@ void SimulatedTruck::handle_event(const upload::UploadEvent& event) {
   const SeededFile& file = *queued->file;
   history::Upload& record = world_.get_history().uploads[queued->history_index];
   if (event.kind == upload::EventKind::kOpened || event.kind == upload::EventKind::kCommitted) {
-    record.has_abandoned_request |=
-        event.kind == upload::EventKind::kOpened && !record.reports.empty();
     record.reports.push_back({world_.get_time(), event.committed_offset});
   } else {
     record.interval.answered_at = world_.get_time();
-    record.has_abandoned_request |=
-        process_->client->get_status().counters.takeover_count != queued->takeover_count;
+    record.has_abandoned_request = event.open_count != 1;
     if (event.kind == upload::EventKind::kCompleted) record.outcome = history::Outcome::kSucceeded;
     queue_.erase(queued);
   }
@@ -113,7 +110,7 @@ void SimulatedTruck::begin_upload(QueuedFile& queued) {
   queued.history_index = uploads.size();
   uploads.push_back(
       {{world_.get_time()}, queued.file->get_version(), queued.file->get_identity().size});
-  queued.takeover_count = process_->client->get_status().counters.takeover_count;
+
   queued.id = process_->client->enqueue_upload(queued.file->create_source());
   task_.wake();
 }

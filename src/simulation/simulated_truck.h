@@ -55,7 +55,7 @@ class SimulatedTruck final : private Task {
   struct QueuedFile {
     const SeededFile* file = nullptr;
     std::size_t history_index = 0;
-    std::uint64_t takeover_count = 0;  // The client's total when the upload began.
+
     upload::UploadId id = 0;
   };
 

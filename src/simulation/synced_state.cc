@@ -35,7 +35,8 @@ SyncedPrefix SyncedState::find_prefix(const SeededFile& file, std::uint64_t firs
   while (offset < entry->committed_offset) {
     const auto data = await_result<SharedBytes>(
         [&](auto callback) { store_->read_data(*entry, offset, callback); });
-    if (!data || !file.has_bytes(offset, data->view)) break;
+    if (!data) break;
+    if (!file.has_bytes(offset, data->view)) return {offset, entry->is_complete(), true};
     offset += data->size();
   }
   return {offset, entry->is_complete()};

@@ -11,8 +11,10 @@
 namespace haul::simulation {
 
 struct SyncedPrefix {
-  std::uint64_t size = 0;    // Of the leading bytes that can be read and are right.
-  bool is_complete = false;  // The completion is recorded, whether or not all bytes are there.
+  std::uint64_t size = 0;  // Of the leading bytes that can be read and are right.
+  bool is_complete = false;
+  bool ends_at_wrong_bytes = false;  // Not at the end of the copy or at a read error.  // The
+                                     // completion is recorded, whether or not all bytes are there.
 
   [[nodiscard]] std::string to_string() const {
     return std::to_string(size) + (is_complete ? " (complete)" : "");

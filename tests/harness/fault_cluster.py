@@ -4,11 +4,13 @@ import contextlib
 import functools
 import json
 import random
+import re
 import shutil
 import signal
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from harness.etcd import Etcd
 from harness.namespaces import Namespace, run_checked
 from harness.ports import reserve_port
 from harness.processes import Process, wait_until
@@ -118,20 +120,18 @@ class FaultCluster:
         self.spares = self.servers[member_count:]
         self._connect_trucks()
 
-        self._etcd_peer_url = f"http://127.0.0.1:{reserve_port()}"
-        self.etcd_url = f"http://{ROUTER_HOST if is_isolated else '127.0.0.1'}:{reserve_port()}"
-        self.etcd = self._start_etcd()
+        self.etcd = Etcd(testbed, ROUTER_HOST if is_isolated else "127.0.0.1", self.router)
         map_path = testbed.make_path("map.json")
         map_path.write_text(json.dumps({"servers": [
             {"name": member.name, "listen": member.advertised, "peer": member.peer}
             for member in self.members]}))
-        wait_until(lambda: self.start_map_command("init", "--map", map_path).wait() == 0, "etcd")
+        assert self.start_map_command("init", "--map", map_path).wait() == 0
 
         config_path = testbed.make_path("server.toml")
         config_path.write_text(CONFIG.format(replacement_timeout_s=replacement_timeout_s))
         for server in self.servers:
             server.arguments += ["--network", "packet" if is_isolated else "udp",
-                                 "--etcd", self.etcd_url, "--config", config_path]
+                                 "--etcd", self.etcd.url, "--config", config_path]
         for member in self.members:
             member.start()
         self.wait_until_healthy()
@@ -141,7 +141,7 @@ class FaultCluster:
         return self.client_namespace.wrap_command(program) if self.client_namespace else program
 
     def start_map_command(self, *arguments: object) -> Process:
-        return self.testbed.start_haul("cluster", *arguments, "--etcd", self.etcd_url,
+        return self.testbed.start_haul("cluster", *arguments, "--etcd", self.etcd.url,
                                        namespace=self.router)
 
     def wait_until_healthy(self) -> None:
@@ -151,11 +151,11 @@ class FaultCluster:
                                               f"{member.name} to be healthy", TIMEOUT_S)
 
     def wait_for_state(self, server: Member, state: str) -> None:
+        """`state` is a word in the server's row of `haul cluster show`."""
         def has_state() -> bool:
-            command = self.start_map_command("show", "--json")
-            return command.wait() == 0 and any(
-                entry["name"] == server.name and entry["state"] == state
-                for entry in json.loads(command.read_stdout())["servers"])
+            command = self.start_map_command("show")
+            return command.wait() == 0 and bool(
+                re.search(rf"^{server.name} .* {state} ", command.read_stdout(), re.MULTILINE))
         wait_until(has_state, f"{server.name} to be {state}", TIMEOUT_S)
 
     @contextlib.contextmanager
@@ -179,10 +179,9 @@ class FaultCluster:
 
     @contextlib.contextmanager
     def kill_etcd(self) -> Iterator[None]:
-        self.etcd.kill()
+        self.etcd.process.kill()
         yield
-        self.etcd = self._start_etcd()
-        wait_until(lambda: self.start_map_command("show").wait() == 0, "etcd")
+        self.etcd.start()
 
     @contextlib.contextmanager
     def drop_packets(self, sources: Sequence[str], destinations: Sequence[str]) -> Iterator[None]:
@@ -198,7 +197,14 @@ class FaultCluster:
 
     @contextlib.contextmanager
     def _change_map(self, arguments: Sequence[object]) -> Iterator[None]:
-        command = self.start_map_command(*arguments)
+        def start_handoff() -> Process | None:
+            """The command refuses to add a server that has no lease yet."""
+            process = self.start_map_command(*arguments)
+            wait_until(lambda: "waiting for" in process.read_stderr() or not process.is_running(),
+                       "the handoff to begin", TIMEOUT_S)
+            return None if process.popen.poll() == 75 else process
+
+        command = wait_until(start_handoff, f"cluster {arguments}", TIMEOUT_S)
         yield
         # A fault inside the block may interrupt the command, and an operator then repeats it.
         for _ in range(10):
@@ -252,12 +258,3 @@ class FaultCluster:
         for server, address in zip(self.servers, emulator.servers):
             server.advertised = address
         self.client_arguments = ["--network", "udp", "--interface", emulator.get_udp_interfaces()]
-
-    def _start_etcd(self) -> Process:
-        return self.testbed.start_process("etcd", [
-            "etcd", "--data-dir", self.testbed.directory / "etcd", "--logger", "zap",
-            "--log-level", "error", "--heartbeat-interval", 20, "--election-timeout", 100,
-            "--listen-client-urls", self.etcd_url, "--advertise-client-urls", self.etcd_url,
-            "--listen-peer-urls", self._etcd_peer_url,
-            "--initial-advertise-peer-urls", self._etcd_peer_url,
-            "--initial-cluster", f"default={self._etcd_peer_url}"], self.router)

@@ -40,6 +40,10 @@ class LoadOptions:
     seed: int = 1
 
 
+def repeat_until_answered(query: Callable[[], bool]) -> None:
+    wait_until(query, str(query), RECOVERY_TIMEOUT_S)
+
+
 class RecordedLoad:
     """Runs from construction until stop()."""
 
@@ -92,8 +96,7 @@ class RecordedLoad:
             queries.append(functools.partial(self.recorder.get_file, admins[index % len(admins)],
                                              version, is_latest=True))
         with concurrent.futures.ThreadPoolExecutor(self.options.reader_count) as executor:
-            for future in [executor.submit(wait_until, query, str(query), RECOVERY_TIMEOUT_S)
-                           for query in queries]:
+            for future in [executor.submit(repeat_until_answered, query) for query in queries]:
                 future.result()
 
     def _run_truck(self, index: int, credentials: Path) -> None:
