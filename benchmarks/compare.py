@@ -16,7 +16,8 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
-from comparison.contenders import KERNEL_CONTENDERS, Contender, HaulContender  # noqa: E402
+from comparison.contenders import (  # noqa: E402
+    KERNEL_CONTENDERS, Contender, HaulContender, SimulatedContender)
 from comparison.measurement import Measurement, Run, measure_run  # noqa: E402
 from comparison.report import Report  # noqa: E402
 from harness import REPOSITORY_ROOT, find_missing_namespace_support  # noqa: E402
@@ -33,13 +34,21 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--kernel", default="mptcp-bbr,mptcp-bbr-timers,mptcp-bbr-buffers,tcp-bbr",
         help=f"'none', or some of {', '.join(KERNEL_CONTENDERS)} (default: %(default)s)")
+    parser.add_argument("--simulate", action="store_true", help="also run `haul simulate`")
+    parser.add_argument("--patch", type=json.loads, default={}, metavar="JSON",
+                        help="fields to merge into every workload")
+    parser.add_argument("--file-count", type=int, default=1,
+                        help="divides the upload into equal files; needs --kernel none")
     parser.add_argument("--seeds", type=int, default=3, help="runs per cell (default: 3)")
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--receive-buffer", type=int, metavar="BYTES")
     parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 2),
                         help="simultaneous runs (default: half the cores)")
     parser.add_argument("--output-dir", type=Path, default=REPOSITORY_ROOT / "build/comparison")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.file_count != 1 and arguments.kernel != "none":
+        parser.error("--file-count needs --kernel none")
+    return arguments
 
 
 def select_contenders(arguments: argparse.Namespace) -> dict[str, Contender]:
@@ -52,6 +61,8 @@ def select_contenders(arguments: argparse.Namespace) -> dict[str, Contender]:
             name, _, binary = program.rpartition("=")
             contenders[name or specification] = HaulContender(Path(binary).resolve(),
                                                               tuple(send_arguments))
+    if arguments.simulate:
+        contenders["simulated"] = SimulatedContender()
     for name in arguments.kernel.split(","):
         if name in KERNEL_CONTENDERS:
             contenders[name] = KERNEL_CONTENDERS[name]
@@ -86,7 +97,8 @@ def main() -> int:
     output_directory = arguments.output_dir.resolve()
     output_directory.mkdir(parents=True, exist_ok=True)
     # The contenders alternate, so that other load on the machine affects them alike.
-    runs = [Run(path, seed, name, contender, arguments.receive_buffer,
+    runs = [Run(path, seed, name, contender, arguments.receive_buffer, arguments.file_count,
+                arguments.patch,
                 output_directory / "logs" / f"{path.stem}-seed{seed}-contender{index}")
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.seeds)
             for path in arguments.workloads

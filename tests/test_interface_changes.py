@@ -7,8 +7,9 @@ from harness import open_route, write_random_file
 pytestmark = pytest.mark.privileged
 
 PATH_NAMES = ("modem1", "modem2", "wifi")
-WORKLOAD = {"paths": [{"name": name, "rate_mbit": 16, "rtt_ms": 20, "middleboxes": [{"type": "nat"}]}
-                      for name in PATH_NAMES]}
+WORKLOAD = {"paths": [
+    {"name": name, "rate_mbit": 16, "rtt_ms": 20, "middleboxes": [{"type": "nat"}]}
+    for name in PATH_NAMES]}
 
 
 def wait_for_traffic(emulator, client, path_name):

@@ -11,7 +11,9 @@ THREE_PATHS = {"paths": [{"name": "modem1", "rate_mbit": 20, "rtt_ms": 40},
                          {"name": "modem2", "rate_mbit": 15, "rtt_ms": 60},
                          {"name": "wifi", "rate_mbit": 40, "rtt_ms": 8}]}
 # Set it to 8,000,000,000 to wrap the 32-bit sequence numbers of the connection and of one subflow.
-LARGE_FILE_BYTES = int(os.environ.get("HAUL_LARGE_FILE_BYTES", 300_000_000))
+LARGE_FILE_BYTES = int(os.environ.get("HAUL_LARGE_FILE_BYTES", 400_000_000))
+# A slow disk fills the receive buffer (32 MiB), the queue to the store and its write batches.
+MAX_BUFFER_GROWTH_BYTES = 128 << 20
 FAST_PATHS = {"timeout_s": 120 + LARGE_FILE_BYTES / 5e6,
               "paths": [{"name": name, "rate_mbit": rate_mbit, "rtt_ms": 4, "queue_ms": 20}
                         for name, rate_mbit in (("modem1", 60), ("modem2", 60), ("wifi", 500))]}
@@ -52,7 +54,7 @@ def test_memory_does_not_grow_with_the_file_size(testbed, network):
         print(f"{size} bytes in {result.seconds:.1f} s, per path {result.get_path_bytes()}, "
               f"peak memory of the client and the server {peaks[-1]}")
     for small_file_peak, large_file_peak in zip(*peaks):
-        assert 0 < large_file_peak < small_file_peak + 80_000_000
+        assert 0 < large_file_peak < small_file_peak + MAX_BUFFER_GROWTH_BYTES
 
 
 @pytest.mark.privileged

@@ -13,7 +13,9 @@ MAX_DELIVERY_GAP_S = 2
 @pytest.mark.privileged
 @pytest.mark.parametrize("name", [
     "underpass", "leaving_depot", "carrier_nat", "strict_firewalls", "resegmentation",
-    "options_stripped", "options_stripped_late", "proxies", "corrupting_path",
+    "options_stripped", "options_stripped_late", "proxies", "corrupting_path", "mtu_black_hole",
+    "hostile_handshakes", "forged_acknowledgements", "one_way_outage", "resizing_gateway",
+    "traffic_management",
 ])
 def test_upload_continues_through_faults(testbed, name):
     result = run_workload(testbed, REPOSITORY_ROOT / f"workloads/{name}.json", "packet")
@@ -22,9 +24,26 @@ def test_upload_continues_through_faults(testbed, name):
     # The emulator's lateness shows for how long an overloaded machine suspended processes.
     assert statistics["longest_gap_s"] < MAX_DELIVERY_GAP_S + 10 * statistics["max_lateness_s"]
     fault_count = sum(
-        path["uplink"]["outage_drops"] + sum(box["actions"] for box in path["middleboxes"])
+        path["downlink"]["outage_drops"] + path["uplink"]["outage_drops"]
+        + path["uplink"]["mtu_drops"] + sum(box["actions"] for box in path["middleboxes"])
         for path in statistics["paths"])
     assert fault_count > 0
+
+
+@pytest.mark.privileged
+def test_upload_survives_a_total_outage_of_50_seconds(testbed):
+    result = run_workload(testbed, REPOSITORY_ROOT / "workloads/long_outage.json", "packet")
+    assert result.is_intact
+    assert result.statistics["longest_gap_s"] >= 49
+
+
+@pytest.mark.privileged
+def test_permanent_outage_is_a_temporary_failure_with_the_committed_offset(testbed):
+    result = run_workload(testbed, REPOSITORY_ROOT / "workloads/no_coverage.json", "packet")
+    assert result.exit_code == 75
+    assert result.seconds > 60
+    committed_offset = result.client.read_events("committed")[-1]["committed_offset"]
+    assert result.client.read_events("failed")[0]["committed_offset"] == committed_offset > 0
 
 
 @pytest.mark.privileged

@@ -14,7 +14,7 @@ from harness.kernel import KernelNetwork, open_kernel_network
 class Setup:
     testbed: Testbed
     workload: dict[str, Any]  # With absolute trace paths.
-    upload_path: Path
+    upload_paths: list[Path]  # The kernel uploads only one file.
     receive_buffer_bytes: int | None
 
 
@@ -22,7 +22,8 @@ class Setup:
 class ReadyUpload:
     network: KernelNetwork
     start_client: Callable[[], Process]
-    fetch_sha256: Callable[[Process], str]  # Of what the server holds, given the finished client.
+    # Of what the server holds for each upload path, given the finished client.
+    fetch_hashes: Callable[[Process], list[str]]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -40,8 +41,13 @@ class HaulContender:
         return ReadyUpload(
             KernelNetwork(setup.testbed, route.client_namespace, route.server.namespace,
                           route.emulator),
-            lambda: route.start_send(setup.upload_path, *self.send_arguments),
-            lambda _: route.server.fetch_sha256(setup.upload_path.name))
+            lambda: route.start_send(*setup.upload_paths, *self.send_arguments),
+            lambda _: [route.server.fetch_sha256(path.name) for path in setup.upload_paths])
+
+
+@dataclasses.dataclass(frozen=True)
+class SimulatedContender:
+    """`haul simulate`, to check the simulation against real packets."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -63,12 +69,12 @@ class KernelContender:
         if self.is_multipath:
             network.enable_subflows()
         network.start_receiver(self.is_multipath)
+        (upload_path,) = setup.upload_paths
         interface = "" if self.is_multipath else select_best_path(setup)
         return ReadyUpload(
             network,
-            lambda: network.start_upload(setup.upload_path, self.is_multipath, self.algorithm,
-                                         interface),
-            lambda client: str(client.wait_for_event("completed")["sha256"]))
+            lambda: network.start_upload(upload_path, self.is_multipath, self.algorithm, interface),
+            lambda client: [client.wait_for_event("completed")["sha256"]])
 
 
 def select_best_path(setup: Setup) -> str:
@@ -105,4 +111,4 @@ KERNEL_CONTENDERS = {
     "tcp-reno": KernelContender(False, "reno"),
 }
 
-Contender = HaulContender | KernelContender
+Contender = HaulContender | SimulatedContender | KernelContender

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from comparison.contenders import Contender, ReadyUpload, Setup
+from comparison.contenders import Contender, ReadyUpload, Setup, SimulatedContender
 from harness import Testbed, write_random_file
 from harness.kernel import CompetingFlows
 from harness.uploads import wait_for_exit
@@ -21,6 +21,8 @@ class Run:
     contender_name: str
     contender: Contender
     receive_buffer_bytes: int | None
+    file_count: int
+    workload_patch: dict[str, Any]
     directory: Path
 
 
@@ -35,7 +37,7 @@ class Measurement:
     ideal_seconds: float | None
     longest_gap_s: float
     share: float | None  # The upload's bytes over the mean competing flow's, in the same interval.
-    uplink_ratio: float  # IP bytes sent per uploaded byte, competing flows included.
+    uplink_ratio: float | None  # IP bytes sent per uploaded byte, without competing flows only.
     max_lateness_s: float  # Of the emulator; large values mean that the machine was overloaded.
     path_bytes: dict[str, int]
 
@@ -49,25 +51,56 @@ def load_workload(path: Path) -> dict[str, Any]:
     return dict(workload)
 
 
+def merge_fields(fields: dict[str, Any], patch: dict[str, Any]) -> dict[str, Any]:
+    """Merges objects recursively; any other value of `patch` replaces that of `fields`."""
+    return fields | {
+        name: merge_fields(fields.get(name) or {}, value) if isinstance(value, dict) else value
+        for name, value in patch.items()}
+
+
 def measure_run(run: Run) -> Measurement:
     """Keeps the logs in `run.directory` if the outcome is unexpected."""
     shutil.rmtree(run.directory, ignore_errors=True)
     with Testbed(run.directory) as testbed:
-        workload = load_workload(run.workload_path) | {"seed": run.seed}
-        setup = Setup(testbed, workload, testbed.make_path("upload.bin"), run.receive_buffer_bytes)
-        upload = run.contender.prepare_upload(setup)
-        size = upload.network.emulator.workload["upload_bytes"]
-        sha256 = write_random_file(setup.upload_path, size, run.seed)
-        testbed.callback(setup.upload_path.unlink)
-        measurement = time_upload(run, setup, upload, sha256)
+        workload = merge_fields(load_workload(run.workload_path), run.workload_patch)
+        setup = Setup(testbed, workload | {"seed": run.seed},
+                      [testbed.make_path("upload.bin") for _ in range(run.file_count)],
+                      run.receive_buffer_bytes)
+        if isinstance(run.contender, SimulatedContender):
+            measurement = simulate_upload(run, setup)
+        else:
+            measurement = time_upload(run, setup, run.contender.prepare_upload(setup))
     for path in [run.directory] if measurement.is_expected else run.directory.glob("*-data"):
         shutil.rmtree(path)
     return measurement
 
 
-def time_upload(run: Run, setup: Setup, upload: ReadyUpload, sha256: str) -> Measurement:
+def simulate_upload(run: Run, setup: Setup) -> Measurement:
+    size = setup.receive_buffer_bytes
+    result = json.loads(setup.testbed.run_haul(
+        "simulate", setup.testbed.write_workload(setup.workload), "--json", "--file-count",
+        run.file_count, *(["--receive-buffer", size] if size else [])).stdout)
+    return Measurement(
+        result["name"], run.contender_name, run.seed,
+        "complete" if result["outcome"] == "completed" else result["outcome"],
+        result["meets_expectation"], result["elapsed_seconds"], result["ideal_seconds"],
+        result["longest_delivery_gap_seconds"], result["share_of_one_competitor"], None, 0,
+        {path["name"]: path["delivered_bytes"] for path in result["paths"]})
+
+
+def write_upload_files(setup: Setup, total_size: int, seed: int) -> list[str]:
+    """Divides `total_size` among the upload paths, and returns the files' hashes."""
+    count = len(setup.upload_paths)
+    for path in setup.upload_paths:
+        setup.testbed.callback(path.unlink, missing_ok=True)
+    return [write_random_file(path, (total_size + index) // count, seed * count + index)
+            for index, path in enumerate(setup.upload_paths)]
+
+
+def time_upload(run: Run, setup: Setup, upload: ReadyUpload) -> Measurement:
     emulator = upload.network.emulator
     fields = emulator.workload
+    hashes = write_upload_files(setup, fields["upload_bytes"], run.seed)
     delay_s = fields["upload_delay_s"]
     flows = setup.workload.get("competing_flows")
     competitors = CompetingFlows(upload.network, flows, delay_s > 0) if flows else None
@@ -88,14 +121,15 @@ def time_upload(run: Run, setup: Setup, upload: ReadyUpload, sha256: str) -> Mea
         share = fields["upload_bytes"] / max(mean_bytes, 1)
     result = emulator.stop()
     if exit_code == 0:
-        outcome = "complete" if upload.fetch_sha256(client) == sha256 else "wrong bytes"
+        outcome = "complete" if upload.fetch_hashes(client) == hashes else "wrong bytes"
     else:
         outcome = "timeout" if exit_code is None else f"exit {exit_code}"
     is_expected = outcome == "complete" if fields["expect"] == "complete" else (exit_code or 0) > 0
     uplinks = {path["name"]: path["uplink"] for path in result["paths"]}
+    sent_bytes = sum(uplink["sent_bytes"] for uplink in uplinks.values())
     return Measurement(
         fields["name"], run.contender_name, run.seed, outcome, is_expected, seconds,
         fields["ideal_seconds"], result["longest_gap_s"], share,
-        sum(uplink["sent_bytes"] for uplink in uplinks.values()) / max(fields["upload_bytes"], 1),
+        None if competitors else sent_bytes / max(fields["upload_bytes"], 1),
         result["max_lateness_s"],
         {name: uplink["delivered_bytes"] for name, uplink in uplinks.items()})

@@ -23,7 +23,8 @@ class Report:
         return "\n".join([
             self.format_table("Seconds from the first packet to the client's exit", format_time),
             self.format_table("Longest delivery gap, seconds, worst run", format_gap),
-            self.format_table("Upload rate over one competing flow's rate", format_share)])
+            self.format_table("Upload rate over one competing flow's rate", format_share),
+            self.format_table("Uplink IP bytes per file byte, median", format_uplink_ratio)])
 
     def format_table(self, title: str, format_cell: Callable[[Cell], str]) -> str:
         rows = [["Workload", "Ideal", *self.contenders]]
@@ -82,6 +83,12 @@ def format_time(cell: Cell) -> str:
 def format_gap(cell: Cell) -> str:
     gaps = [item.longest_gap_s for item in cell if item.outcome == "complete"]
     return f"{max(gaps):.2f}" if gaps else ""
+
+
+def format_uplink_ratio(cell: Cell) -> str:
+    ratios = [item.uplink_ratio for item in cell
+              if item.uplink_ratio and item.outcome == "complete"]
+    return f"{statistics.median(ratios):.3f}" if ratios else ""
 
 
 def format_share(cell: Cell) -> str:

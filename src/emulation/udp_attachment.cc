@@ -29,7 +29,7 @@ struct RelaySocket {
 
   void send_packet(const SocketAddress& destination, Bytes packet) {
     if (packet.size() > UINT16_MAX) return;
-    std::ranges::copy(packet, send_batch.reserve_packet(packet.size()).begin());
+    std::copy(packet.begin(), packet.end(), send_batch.reserve_packet(packet.size()).begin());
     const NativeAddress address = runtime::to_native_address(destination);
     send_batch.commit_packet(&address, address.get_size());
   }

@@ -103,7 +103,7 @@ void write_headers(const Segment& segment, MutableBytes packet) {
 Buffer build_packet(const Segment& segment) {
   const std::size_t header_size = get_header_size(segment);
   Buffer packet(header_size + segment.payload.size());
-  std::ranges::copy(segment.payload, packet.data() + header_size);
+  std::copy(segment.payload.begin(), segment.payload.end(), packet.data() + header_size);
   write_headers_with_sum(segment, compute_sum(segment.payload), packet);
   return packet;
 }
