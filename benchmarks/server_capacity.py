@@ -83,8 +83,9 @@ class Bench:
                                           self.server if is_server else self.client)
 
     def start_haul_server(self) -> None:
+        limits = ["setpriv", "--bounding-set=-all,+net_raw"] if self.options.net_raw_only else []
         self.process = self.start_on(
-            True, "serve", self.options.server_binary, "serve", "--listen", SERVER_ADDRESS,
+            True, "serve", *limits, self.options.server_binary, "serve", "--listen", SERVER_ADDRESS,
             "--admin-listen", ADMIN_ADDRESS, "--data-dir", self.testbed.make_path("data"),
             "--credentials", self.testbed.get_credentials("server"),
             "--threads", self.options.threads or self.options.cores, *self.options.server_arguments)
@@ -161,6 +162,10 @@ class Bench:
         cpu = self.describe_cpu(start, end)
         return rate, rate / cpu["busy_cores"], cpu
 
+    def get_file_size(self) -> int:
+        """The server reserves disk space for two open files per connection: 12 GB at most."""
+        return min(64_000_000, 6_000_000_000 // int(self.options.connections))
+
     def get_load_duration(self) -> int:
         return int(WARM_UP_S + self.options.seconds + 1)
 
@@ -187,6 +192,7 @@ def read_kilobytes(path: str, field: str) -> float:
 
 def select_fields(load: Process, *names: str) -> Event:
     summary = load.wait_for_event("summary", timeout_s=300)
+    sys.stderr.write(load.read_stderr())
     return {name: summary.get(name) for name in names}
 
 
@@ -201,7 +207,7 @@ def measure_throughput(bench: Bench) -> Event:
         bench.start_haul_server()
         reporter = bench.start_load(
             "--connections", options.connections, "--busy-connections", options.connections,
-            "--duration", bench.get_load_duration(), "--file-size", "64MB",
+            "--duration", bench.get_load_duration(), "--file-size", bench.get_file_size(),
             *(["--truck-mbit", options.truck_mbit] if options.truck_mbit else []))
     rate, efficiency, cpu = bench.measure_interval(reporter, "committed_bytes")
     return {"gbit_per_s": rate * 8e-9, "gbit_per_cpu_s": efficiency * 8e-9, **cpu}
@@ -280,8 +286,10 @@ def measure_reconnect(bench: Bench) -> Event:
     load = bench.start_load(
         "--connections", options.connections, "--busy-connections", options.connections,
         "--trucks", options.connections, "--truck-mbit", options.truck_mbit or 0.5, "--rtt-ms", 55,
-        "--file-size", "64MB", "--reconnect-at", WARM_UP_S, "--duration", bench.get_load_duration())
-    return select_fields(load, "resume_p50_s", "resume_p99_s", "resume_max_s", "failed_file_count")
+        "--file-size", bench.get_file_size(), "--reconnect-at", WARM_UP_S,
+        "--duration", bench.get_load_duration())
+    return select_fields(load, "resume_p50_s", "resume_p99_s", "resume_max_s", "failed_file_count",
+                         "reopened_connection_count")
 
 
 def measure_small_files(bench: Bench) -> Event:
@@ -316,6 +324,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="the interval of emulated interrupt moderation (default: none)")
     parser.add_argument("--load-threads", type=int, default=4)
     parser.add_argument("--server-binary", type=Path, default=get_default_binary())
+    parser.add_argument("--net-raw-only", action="store_true",
+                        help="give the server only CAP_NET_RAW, so that it has no IP bypass")
     parser.add_argument("--server-arguments", type=str.split, default=[])
     parser.add_argument("--directory", type=Path, help="where the data goes; not tmpfs")
     parser.add_argument("--profile", type=Path, help="write perf data of the server's cores here")

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kTickInterval = 500us;
 constexpr Duration kJoinTimeout = 3s;
+// Per server and 10 ms of round-trip time: enough to keep its handshake threads busy.
 constexpr std::size_t kMaxConnectingCount = 64;
 
 }  // namespace
@@ -65,10 +66,11 @@ void Fleet::process(TimePoint now) {
 }
 
 void Fleet::open_connections() {
-  std::erase_if(connecting_trucks_,
-                [](const Truck* truck) { return truck->get_stream() != nullptr; });
+  std::erase_if(connecting_trucks_, std::mem_fn(&Truck::has_server_answered));
   const std::size_t max_connecting_count =
-      kMaxConnectingCount * (1 + options_.round_trip_time / 10ms);
+      std::max<std::size_t>(get_share(kMaxConnectingCount * options_.servers.size() *
+                                      (1 + options_.round_trip_time / 10ms)),
+                            1);
   while (connecting_trucks_.size() < max_connecting_count &&
          trucks_.size() < get_share(options_.connection_count)) {
     const std::size_t index = trucks_.size();

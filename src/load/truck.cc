@@ -12,7 +12,7 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // A busy truck queues two files, or more small ones, so that it never waits for a completion.
 constexpr std::size_t kMinBusyFileCount = 2;
 constexpr std::size_t kMaxBusyFileCount = 32;
-constexpr std::uint64_t kBusyQueueBytes = 256 * kMebibyte;
+constexpr std::uint64_t kBusyQueueBytes = 4 * kMebibyte;
 
 }  // namespace
 

@@ -26,7 +26,10 @@ class Truck {
   Truck(TruckContext& context, upload::ClientDriver& driver, upload::ClientConfig config);
 
   [[nodiscard]] mptcp::Stream* get_stream() const { return client_.get_active_stream(); }
-  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  // The client's side of the handshake ends before the server has verified its certificate.
+  [[nodiscard]] bool has_server_answered() const {
+    return get_stream() != nullptr && get_status().server;
+  }
   [[nodiscard]] upload::ClientStatus get_status() const { return client_.get_status(); }
 
   // `arrival_time` is the scheduled time of the file, so a slow generator hides no delay.
