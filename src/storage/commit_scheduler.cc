@@ -6,13 +6,20 @@ namespace haul::storage {
 namespace {
 
 constexpr std::uint64_t kMaxBatchSize = 12 * kMebibyte;
-// A piece of this size has a negligible fixed cost, so waiting gains nothing.
-constexpr std::uint64_t kFullPieceSize = kMebibyte;
+// A piece of this size does not wait. It is a quarter of what a session may leave unsynced.
+constexpr std::uint64_t kFullPieceSize = 4 * kMebibyte;
 // A smaller piece wastes much of its last block, so it waits for the longest interval.
 constexpr std::uint64_t kSmallPieceSize = 32 * kKibibyte;
-constexpr Duration kIntervalPerWriter = 1ms;
+constexpr Duration kIntervalPerWriter = 2ms;
 // Due times are rounded to this fraction of the interval, so that uploads share batches.
 constexpr int kBatchesPerInterval = 8;
+// A piece of this size is worth hashing beside others, up to the lane count of update_hashes().
+constexpr std::uint64_t kMinParallelHashSize = 128 * kKibibyte;
+constexpr std::size_t kHashLaneCount = 16;
+
+std::uint64_t get_piece_size(const ActiveUpload& upload) {
+  return std::min(upload.pending_size, kMaxPieceSize);
+}
 
 }  // namespace
 
@@ -44,12 +51,26 @@ std::vector<ActiveUpload*> CommitScheduler::take_batch(TimePoint now,
                                                        std::uint64_t buffered_bytes) {
   std::vector<ActiveUpload*> batch;
   std::uint64_t batch_size = 0;
+  std::uint64_t largest_size = 0;
+  const auto take_upload = [&](auto entry) {
+    ActiveUpload& upload = *entry->second;
+    upload.due_time = kNever;
+    batch_size += get_piece_size(upload);
+    largest_size = std::max(largest_size, get_piece_size(upload));
+    batch.push_back(&upload);
+    return queue_.erase(entry);
+  };
   while (batch_size < kMaxBatchSize && get_next_deadline(buffered_bytes) <= now) {
-    ActiveUpload* upload = queue_.begin()->second;
-    queue_.erase(queue_.begin());
-    upload->due_time = kNever;
-    batch_size += std::min(upload->pending_size, kMaxPieceSize);
-    batch.push_back(upload);
+    take_upload(queue_.begin());
+  }
+  if (largest_size < kMinParallelHashSize) return batch;
+
+  // Pieces of a similar size are committed early, to fill the lanes of the hash.
+  auto entry = queue_.begin();
+  for (std::size_t count = 0; count < 2 * kHashLaneCount && entry != queue_.end() &&
+                              batch.size() < kHashLaneCount && batch_size < kMaxBatchSize;
+       ++count) {
+    entry = 4 * entry->second->pending_size >= largest_size ? take_upload(entry) : std::next(entry);
   }
   return batch;
 }

@@ -55,6 +55,19 @@ TEST_F(StoreTest, CommitsTwoThousandSlowUploadsWithinASecondInFewBatches) {
   EXPECT_LT(get_store().get_statistics().batch_count, 10U);
 }
 
+TEST_F(StoreTest, AddsPiecesOfASimilarSizeToADueBatch) {
+  std::vector<WriterId> writer_ids;
+  for (const std::uint64_t size : {10'000, 2'000'000, 4'200'000}) {
+    const TestFile file = make_test_file(std::to_string(size), 5'000'000);
+    writer_ids.push_back(open_writer({file.identity}));
+    append_range(writer_ids.back(), file, 0, size);
+  }
+  run_for(30ms);
+  EXPECT_EQ(get_log(writer_ids[0]).committed_offset, 0U);
+  EXPECT_EQ(get_log(writer_ids[1]).committed_offset, 2'000'000U);
+  EXPECT_EQ(get_store().get_statistics().batch_count, 1U);
+}
+
 TEST_F(StoreTest, ResumesAfterRestartFromTheStoredHashState) {
   const TestFile file = make_test_file("file", 300'001);
   upload_prefix(file, 123'457);
