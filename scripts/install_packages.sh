@@ -12,7 +12,7 @@ build_packages=(
 if [ "$(uname -m)" = x86_64 ]; then build_packages+=(libipsec-mb-dev); fi
 demo_packages=("${build_packages[@]}" python3)
 test_packages=(
-  "${demo_packages[@]}" etcd-server ethtool iproute2 nftables openssl procps prometheus
+  "${demo_packages[@]}" etcd-server ethtool iproute2 libfaketime nftables openssl procps prometheus
   python3-boto3 python3-pytest python3-pytest-xdist tcpdump tshark
 )
 develop_packages=(

@@ -116,8 +116,10 @@ Option Command::add_option(const std::string& name, OptionTarget target,
 }
 
 void Command::set_action(Action action) {
+  application_->require_subcommand(0, 1);
+  // CLI11 calls a subcommand's callback before its parent's.
   application_->callback([selected_action = selected_action_, action = std::move(action)] {
-    *selected_action = action;
+    if (!*selected_action) *selected_action = action;
   });
 }
 

@@ -55,7 +55,8 @@ class Command {
                          const std::string& example);
   // `name` is "--option", or "NAME" for a positional argument.
   Option add_option(const std::string& name, OptionTarget target, const std::string& description);
-  // Runs after parsing. An error is printed to stderr, and its kind is the exit code.
+  // Runs after parsing. An error is printed to stderr, and its kind is the exit code. Called after
+  // add_subcommand(), it makes the subcommands optional.
   void set_action(Action action);
 
  private:

@@ -1,0 +1,371 @@
+#include "agent/service.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include <csignal>
+
+#include "agent/check_in.h"
+#include "agent/control_socket.h"
+#include "agent/dispatcher.h"
+#include "agent/state_store.h"
+#include "agent/thread_spool.h"
+#include "agent/truck_clock.h"
+#include "runtime/client_host.h"
+#include "tls/context.h"
+
+namespace haul::agent {
+namespace {
+
+using runtime::FileDescriptor;
+
+constexpr std::size_t kReaderThreadCount = 4;
+// A link passes its quota by what it carries in this time.
+constexpr Duration kMeterInterval = 20ms;
+constexpr Duration kReportInterval = 1s;
+constexpr Duration kMinSaveInterval = 100ms;
+constexpr Duration kMaxSaveInterval = 60s;
+// Beyond the settle time: how long --once waits for files that are still being written.
+constexpr Duration kWriterWaitTime = 2s;
+
+struct Configuration {
+  Settings settings;
+  tls::CredentialsPtr credentials;
+};
+
+Expected<Configuration> load_configuration(const SettingsSource& source) {
+  Expected<Settings> settings = load_settings(source);
+  HAUL_TRY(settings);
+  const auto credentials =
+      tls::Credentials::load(settings->credentials_directory, tls::Role::kTruck);
+  HAUL_TRY(credentials);
+  return Configuration{std::move(*settings), *credentials};
+}
+
+Expected<FileDescriptor> lock_directory(const std::filesystem::path& path, std::string_view kind) {
+  FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory.is_valid() && ::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
+  if (errno == EWOULDBLOCK) {
+    return make_error(ErrorKind::kUsage, "another agent uses the {} directory {:?}", kind,
+                      path.string());
+  }
+  return runtime::make_system_error(ErrorKind::kUsage, "cannot open the {} directory {:?}", kind,
+                                    path.string());
+}
+
+// Everything that a reload replaces. Uploads then resume at their committed offsets.
+struct Pipeline {
+  Pipeline(runtime::EventLoop& loop, runtime::WorkerPool& readers, upload::ClientDriver& driver,
+           const LinkBudget& budget, const Settings& settings, const upload::ClientConfig& config)
+      : backlog(settings.rules, driver.get_random()),
+        spool(loop, readers, settings.spool,
+              [this, &loop](const ScanReport& report) { handle_report(loop.get_time(), report); }),
+        dispatcher(driver, config, backlog, spool, budget),
+        check_in(runtime::read_clock(), driver, config),
+        registration(loop.add_task(dispatcher)) {}
+
+  void handle_report(TimePoint now, const ScanReport& report) {
+    for (const Observation& observation : report.observations) {
+      backlog.observe_file(now, observation);
+    }
+    dispatcher.request_update();
+    if (!report.finishes_scan) return;
+    backlog.finish_scan();
+    if (report.error && (!scan_error || scan_error->message != report.error->message)) {
+      spdlog::error("{}", report.error->message);
+    }
+    scan_error = report.error;
+    finished_scan_number = report.request_number;
+  }
+
+  Backlog backlog;
+  ThreadSpool spool;
+  Dispatcher dispatcher;
+  CheckIn check_in;
+  std::optional<std::uint64_t> finished_scan_number;
+  std::optional<Error> scan_error;
+  runtime::EventLoop::Registration registration;
+};
+
+class Service final : private Task {
+ public:
+  Service(const SettingsSource& source, Configuration configuration, StateStore store,
+          const AgentState& state)
+      : source_(source),
+        configuration_(std::move(configuration)),
+        store_(std::move(store)),
+        budget_(state.link_usage),
+        clock_(runtime::read_clock(), state.time_lower_bound),
+        is_paused_(state.is_paused) {}
+
+  Expected<> start(int state_directory) {
+    const Settings& settings = configuration_.settings;
+    auto host = runtime::ClientHost::open(
+        loop_, {settings.startup.network, settings.startup.interfaces, settings.servers});
+    HAUL_TRY(host);
+    host_ = std::move(*host);
+    driver_.emplace(host_->get_endpoint(), host_->get_random());
+    registrations_.push_back(loop_.add_task(*this));
+    registrations_.push_back(loop_.add_task(*driver_));
+    registrations_.push_back(loop_.watch_signals({SIGHUP, SIGINT, SIGTERM}, [this](int number) {
+      number == SIGHUP ? reload() : void(is_stopping_ = true);
+    }));
+    auto control = ControlServer::open(loop_, state_directory,
+                                       std::bind_front(&Service::handle_command, this));
+    HAUL_TRY(control);
+    control_ = std::move(*control);
+    start_pipeline();
+    host_->set_interface_handler([this](auto...) { pipeline_->dispatcher.request_update(); });
+    spdlog::info("truck {:?} watches {:?}{}", configuration_.credentials->get_identity().name,
+                 settings.spool.directory.string(),
+                 is_paused_ ? "; uploads are paused until `haul agent resume`" : "");
+    return {};
+  }
+
+  void run_until_stopped() {
+    checks_in_ = true;
+    loop_.run_until([this] { return is_stopping_; });
+  }
+
+  Expected<> run_until_drained() {
+    if (is_paused_) {
+      return make_error(ErrorKind::kTemporary,
+                        "uploads are paused; start the agent without --once and resume it");
+    }
+    TimePoint writer_deadline = kNever;
+    const auto is_drained = [&] {
+      if (pipeline_->finished_scan_number != scan_number_ || !pipeline_->dispatcher.is_drained()) {
+        return false;
+      }
+      if (pipeline_->backlog.get_totals().settling_count == 0) return true;
+      // Each saved file restarts the wait.
+      const std::uint64_t count = pipeline_->dispatcher.get_status().saved_file_count;
+      if (std::exchange(last_saved_file_count_, count) != count || writer_deadline == kNever) {
+        writer_deadline = loop_.get_time() + find_longest_settle_time() + kWriterWaitTime;
+      }
+      return loop_.get_time() >= writer_deadline;
+    };
+    // The second scan finds the files that changed unnoticed, such as through an open descriptor.
+    loop_.run_until([&] { return is_stopping_ || is_drained(); });
+    pipeline_->spool.request_scan(++scan_number_);
+    loop_.run_until([&] { return is_stopping_ || is_drained(); });
+
+    if (is_stopping_)
+      return make_error(ErrorKind::kTemporary, "stopped before the spool was empty");
+    if (const auto count = pipeline_->backlog.get_totals().settling_count; count > 0) {
+      spdlog::warn("skipped {} files that are still being written", count);
+    }
+    const std::optional<Error> failure = pipeline_->dispatcher.find_failure();
+    if (failure) return make_unexpected(*failure);
+    if (pipeline_->scan_error) return make_unexpected(*pipeline_->scan_error);
+    return {};
+  }
+
+  void stop() {
+    read_meters(runtime::read_clock());
+    bool is_saved = false;
+    save_state(runtime::read_clock(), [&](const Expected<>&) { is_saved = true; });
+    pipeline_->dispatcher.set_paused(true);
+    loop_.run_until([&] { return is_saved; });
+  }
+
+ private:
+  void start_pipeline() {
+    const Settings& settings = configuration_.settings;
+    pipeline_.reset();
+    scan_number_ = 0;
+    clock_.set_identity(configuration_.credentials->get_identity());
+    budget_.set_settings(settings.links);
+    budget_.set_time(get_wall_time().seconds);
+    const upload::ClientConfig config{
+        .servers = settings.servers,
+        .tls_context = std::make_shared<tls::Context>(
+            configuration_.credentials,
+            tls::ContextOptions{.wall_clock = [this] { return get_wall_time(); }}),
+        .congestion_group =
+            congestion::create_group(settings.congestion_control, host_->get_random()).value()};
+    pipeline_ = std::make_unique<Pipeline>(loop_, readers_, *driver_, budget_, settings, config);
+    pipeline_->dispatcher.set_paused(is_paused_);
+  }
+
+  void reload() {
+    Expected<Configuration> configuration = load_configuration(source_);
+    if (configuration && configuration->settings.startup != configuration_.settings.startup) {
+      configuration =
+          make_error(ErrorKind::kUsage,
+                     "a change of spool_dir, state_dir, network or interfaces needs a restart");
+    }
+    if (!configuration) {
+      return spdlog::error("keeping the previous configuration: {}", configuration.error().message);
+    }
+    configuration_ = std::move(*configuration);
+    config::apply_log_config(configuration_.settings.log);
+    host_->set_servers(configuration_.settings.servers);
+    start_pipeline();
+    spdlog::info("reloaded the configuration");
+  }
+
+  void handle_command(ControlCommand command, const ControlServer::Reply& reply) {
+    read_meters(loop_.get_time());
+    if (command == ControlCommand::kStatus) return reply(get_status());
+    is_paused_ = command == ControlCommand::kPause;
+    spdlog::info("uploads are {}", is_paused_ ? "paused" : "resumed");
+    pipeline_->dispatcher.set_paused(is_paused_);
+    save_state(loop_.get_time(), [this, reply](const Expected<>& result) {
+      reply(result.map([this] { return get_status(); }));
+    });
+  }
+
+  [[nodiscard]] AgentStatus get_status() const {
+    AgentStatus status = pipeline_->dispatcher.get_status();
+    status.truck = configuration_.credentials->get_identity().name;
+    if (pipeline_->scan_error) status.last_error = pipeline_->scan_error->message;
+    return status;
+  }
+
+  [[nodiscard]] tls::WallTime get_wall_time() const {
+    return clock_.get_time(runtime::read_clock(), tls::read_system_clock().seconds);
+  }
+
+  [[nodiscard]] Duration find_longest_settle_time() const {
+    const RuleSet& rules = configuration_.settings.rules;
+    Duration longest = rules.default_rule.settle_time;
+    for (const Rule& rule : rules.rules) longest = std::max(longest, rule.settle_time);
+    return longest;
+  }
+
+  // Packets cause turns, so the meters need no timer of their own.
+  void process(TimePoint now) override {
+    if (now >= next_report_time_) update_report(now);
+    if (now < next_meter_time_) return;
+    read_meters(now);
+    const Duration elapsed = now - last_save_time_;
+    if (pending_save_count_ == 0 && budget_.has_unsaved_bytes() &&
+        elapsed >= (budget_.needs_saving() ? kMinSaveInterval : kMaxSaveInterval)) {
+      save_state(now, nullptr);
+    }
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const override { return next_report_time_; }
+
+  void read_meters(TimePoint now) {
+    next_meter_time_ = now + kMeterInterval;
+    for (const auto& [name, counts] : host_->get_wire_byte_counts()) {
+      const std::uint64_t total = counts.sent_bytes + counts.received_bytes;
+      const bool was_exhausted = budget_.is_exhausted(name);
+      budget_.add_bytes(name, total - std::exchange(metered_bytes_[name], total));
+      if (was_exhausted || !budget_.is_exhausted(name)) continue;
+      spdlog::warn("link {:?} has used its monthly_quota={}", name,
+                   *budget_.get_settings(name).monthly_quota);
+      pipeline_->dispatcher.request_update();
+    }
+  }
+
+  void update_report(TimePoint now) {
+    next_report_time_ = now + kReportInterval;
+    const upload::TruckReport report = make_report();
+    pipeline_->dispatcher.set_truck_report(report);
+    std::optional<std::int64_t> server_time = pipeline_->dispatcher.find_server_time(now);
+    if (server_time) {
+      pipeline_->check_in.postpone(now);
+    } else if (checks_in_) {
+      server_time =
+          pipeline_->check_in.update(now, report,
+                                     budget_.make_policy(LinkPolicy::kPreferUnmetered,
+                                                         host_->get_endpoint().get_interfaces()));
+    }
+    if (server_time) clock_.set_server_time(now, *server_time, tls::read_system_clock().seconds);
+    budget_.set_time(get_wall_time().seconds);
+  }
+
+  [[nodiscard]] upload::TruckReport make_report() const {
+    const AgentStatus status = pipeline_->dispatcher.get_status();
+    upload::TruckReport report{status.backlog_file_count, status.backlog_bytes};
+    std::error_code error;
+    const auto space = std::filesystem::space(configuration_.settings.spool.directory, error);
+    if (!error) {
+      report.spool_used_bytes = space.capacity - space.available;
+      report.spool_capacity_bytes = space.capacity;
+    }
+    auto counts = host_->get_wire_byte_counts();
+    for (const LinkStatus& link : status.links) {
+      report.links.push_back({link.name, link.state, counts[link.name].sent_bytes});
+    }
+    return report;
+  }
+
+  void save_state(TimePoint now, std::function<void(const Expected<>&)> handler) {
+    last_save_time_ = now;
+    ++pending_save_count_;
+    state_writer_.submit(
+        loop_,
+        [this, state = AgentState{is_paused_, clock_.get_lower_bound(now),
+                                  budget_.take_snapshot()}] { return store_.save_state(state); },
+        [this, handler = std::move(handler)](const Expected<>& result) {
+          --pending_save_count_;
+          if (std::exchange(was_state_saved_, result.has_value()) && !result) {
+            spdlog::error("link usage will not survive a restart: {}", result.error().message);
+          }
+          if (handler) handler(result);
+        });
+  }
+
+  const SettingsSource& source_;
+  Configuration configuration_;
+  StateStore store_;  // Used on the thread of state_writer_.
+  LinkBudget budget_;
+  TruckClock clock_;
+  bool is_paused_;
+  bool is_stopping_ = false;
+  bool checks_in_ = false;
+  bool was_state_saved_ = true;
+  std::size_t pending_save_count_ = 0;
+  std::uint64_t scan_number_ = 0;
+  std::uint64_t last_saved_file_count_ = 0;
+  std::map<std::string, std::uint64_t> metered_bytes_;
+  TimePoint next_meter_time_;
+  TimePoint next_report_time_;
+  TimePoint last_save_time_;
+
+  runtime::EventLoop loop_;
+  runtime::WorkerPool readers_{kReaderThreadCount, "haul-read"};
+  runtime::WorkerPool state_writer_{1, "haul-state"};
+  std::unique_ptr<runtime::ClientHost> host_;
+  std::optional<upload::ClientDriver> driver_;
+  std::unique_ptr<ControlServer> control_;
+  std::unique_ptr<Pipeline> pipeline_;
+  std::vector<runtime::EventLoop::Registration> registrations_;
+};
+
+}  // namespace
+
+Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
+  runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE});
+  Expected<Configuration> configuration = load_configuration(source);
+  HAUL_TRY(configuration);
+  config::apply_log_config(configuration->settings.log);
+  const StartupSettings startup = configuration->settings.startup;
+  const auto spool_lock = lock_directory(startup.spool_directory, "spool");
+  HAUL_TRY(spool_lock);
+  std::error_code error;  // lock_directory() reports it.
+  std::filesystem::create_directories(startup.state_directory, error);
+  const auto state_lock = lock_directory(startup.state_directory, "state");
+  HAUL_TRY(state_lock);
+  StateStore store(startup.state_directory);
+  const Expected<AgentState> state = store.load_state();
+  HAUL_TRY(state);
+
+  Service service(source, std::move(*configuration), std::move(store), *state);
+  HAUL_TRY(service.start(state_lock->get()));
+  Expected<> result;
+  if (exits_when_drained) {
+    result = service.run_until_drained();
+  } else {
+    service.run_until_stopped();
+  }
+  service.stop();
+  return result;
+}
+
+}  // namespace haul::agent

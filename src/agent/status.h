@@ -1,0 +1,55 @@
+// What `haul agent status` shows.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace haul::agent {
+
+struct LinkStatus {
+  std::string name;
+  std::string state;  // A mptcp::PathState, "idle", "absent" or "over_quota".
+  bool is_metered = false;
+  std::uint64_t month_bytes = 0;
+  std::optional<std::uint64_t> monthly_quota;
+
+  HAUL_FIELDS(name, state, is_metered, month_bytes, monthly_quota)
+};
+
+struct ClassStatus {
+  std::uint8_t priority = 0;
+  std::string links;
+  std::string state;   // "sending", "connecting", "waiting", "suspended" or "idle".
+  std::string server;  // Empty without a connection.
+  std::uint64_t connection_count = 0;
+  std::uint64_t committed_bytes = 0;  // Of the unfinished files.
+  std::string error;
+
+  HAUL_FIELDS(priority, links, state, server, connection_count, committed_bytes, error)
+};
+
+struct AgentStatus {
+  std::string truck;
+  bool is_paused = false;
+  std::uint64_t backlog_file_count = 0;
+  std::uint64_t backlog_bytes = 0;
+  std::uint64_t settling_file_count = 0;
+  std::uint64_t failed_file_count = 0;
+  std::uint64_t retained_file_count = 0;
+  // Since the start or the last reload.
+  std::uint64_t saved_file_count = 0;
+  std::uint64_t saved_bytes = 0;
+  std::string last_error;
+  std::vector<ClassStatus> classes;
+  std::vector<LinkStatus> links;
+
+  HAUL_FIELDS(truck, is_paused, backlog_file_count, backlog_bytes, settling_file_count,
+              failed_file_count, retained_file_count, saved_file_count, saved_bytes, last_error,
+              classes, links)
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,145 @@
+// haul agent, and its status, pause and resume subcommands.
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "agent/control_socket.h"
+#include "agent/service.h"
+#include "base/text.h"
+#include "cli/command.h"
+#include "cli/network_options.h"
+
+namespace haul::cli {
+namespace {
+
+using nlohmann::ordered_json;
+
+struct AgentArguments {
+  agent::SettingsSource source;
+  NetworkOptions network;
+  bool exits_when_drained = false;
+};
+
+struct ControlArguments {
+  std::string state_directory = "/var/lib/haul-agent";
+  bool is_json = false;
+};
+
+ordered_json convert_to_json(const agent::AgentStatus& status) {
+  ordered_json object{{"truck", status.truck},
+                      {"paused", status.is_paused},
+                      {"backlog_file_count", status.backlog_file_count},
+                      {"backlog_bytes", status.backlog_bytes},
+                      {"settling_file_count", status.settling_file_count},
+                      {"failed_file_count", status.failed_file_count},
+                      {"retained_file_count", status.retained_file_count},
+                      {"saved_file_count", status.saved_file_count},
+                      {"saved_bytes", status.saved_bytes},
+                      {"last_error", status.last_error},
+                      {"classes", ordered_json::array()},
+                      {"links", ordered_json::array()}};
+  for (const agent::ClassStatus& entry : status.classes) {
+    object["classes"].push_back({{"priority", entry.priority},
+                                 {"links", entry.links},
+                                 {"state", entry.state},
+                                 {"server", entry.server},
+                                 {"connection_count", entry.connection_count},
+                                 {"committed_bytes", entry.committed_bytes},
+                                 {"error", entry.error}});
+  }
+  for (const agent::LinkStatus& link : status.links) {
+    object["links"].push_back(
+        {{"name", link.name},
+         {"state", link.state},
+         {"metered", link.is_metered},
+         {"month_bytes", link.month_bytes},
+         {"monthly_quota", link.monthly_quota ? ordered_json(*link.monthly_quota) : nullptr}});
+  }
+  return object;
+}
+
+void print_status(const agent::AgentStatus& status) {
+  const auto print_line = [](const std::string& line) {
+    fmt::print("{}\n", escape_unprintable(line));
+  };
+  print_line(fmt::format("truck {}: {}", status.truck, status.is_paused ? "paused" : "running"));
+  print_line(fmt::format("backlog: {} files, {} ({} being written, {} failed)",
+                         status.backlog_file_count, format_byte_count(status.backlog_bytes),
+                         status.settling_file_count, status.failed_file_count));
+  print_line(fmt::format("saved: {} files, {} ({} could not be removed)", status.saved_file_count,
+                         format_byte_count(status.saved_bytes), status.retained_file_count));
+  for (const agent::ClassStatus& entry : status.classes) {
+    print_line(fmt::format("priority {}, links {}: {}{}{}", entry.priority, entry.links,
+                           entry.state, entry.server.empty() ? "" : ", server " + entry.server,
+                           entry.error.empty() ? "" : " (" + entry.error + ")"));
+  }
+  for (const agent::LinkStatus& link : status.links) {
+    print_line(
+        fmt::format("link {}: {}, {}, {}{} this month", link.name, link.state,
+                    link.is_metered ? "metered" : "unmetered", format_byte_count(link.month_bytes),
+                    link.monthly_quota ? " of " + format_byte_count(*link.monthly_quota) : ""));
+  }
+  if (!status.last_error.empty()) print_line("last error: " + status.last_error);
+}
+
+void add_control_command(Command& parent, const std::string& name, const std::string& description,
+                         agent::ControlCommand control_command) {
+  const auto arguments = std::make_shared<ControlArguments>();
+  Command command = parent.add_subcommand(
+      name, description, fmt::format("haul agent {} --state-dir /var/lib/haul-agent", name));
+  command.add_option("--state-dir", &arguments->state_directory, "The agent's state directory")
+      .set_value_name("DIR");
+  command.add_option("--json", &arguments->is_json, "Print the status as JSON");
+  command.set_action([arguments, control_command] {
+    return agent::call_agent(arguments->state_directory, control_command)
+        .map([&](const agent::AgentStatus& status) {
+          if (!arguments->is_json) return print_status(status);
+          fmt::print("{}\n", convert_to_json(status).dump(-1, ' ', false,
+                                                          ordered_json::error_handler_t::replace));
+        });
+  });
+}
+
+void add_commands(Command& root) {
+  const auto arguments = std::make_shared<AgentArguments>();
+  agent::SettingsSource& source = arguments->source;
+  Command command = root.add_subcommand(
+      "agent", "Upload the files of a spool directory, and delete each once it is saved",
+      "haul agent --spool-dir spool --state-dir state --server 192.0.2.1:7400 --credentials "
+      "truck-17 --metered wwan0,wwan1");
+  command.add_option("--spool-dir", &source.spool_directory, "Watched recursively")
+      .set_value_name("DIR");
+  command
+      .add_option("--state-dir", &source.state_directory, "For link usage and the control socket")
+      .set_value_name("DIR");
+  command.add_option("--server", &source.servers, "Ingest servers, tried in order");
+  command.add_option("--credentials", &source.credentials_directory, "The truck's credentials")
+      .set_value_name("DIR");
+  arguments->network.add_network_option(command);
+  arguments->network.add_interface_option(command);
+  command.add_option("--metered", &source.metered_links, "Interfaces that rules treat as metered")
+      .set_value_name("NAME[,...]");
+  command.add_option("--congestion-control", &source.congestion_control, "Congestion control")
+      .set_choices(congestion::get_algorithm_names());
+  command.add_option("--once", &arguments->exits_when_drained, "Exit when every file is saved");
+  command
+      .add_option("--config", &source.config_file,
+                  "A TOML file with rules and quotas, reloaded on SIGHUP; options override it")
+      .set_value_name("FILE");
+  add_control_command(command, "status", "Show a running agent's backlog and links",
+                      agent::ControlCommand::kStatus);
+  add_control_command(command, "pause", "Stop uploading until resume, across restarts too",
+                      agent::ControlCommand::kPause);
+  add_control_command(command, "resume", "Continue uploading, and end any backoff",
+                      agent::ControlCommand::kResume);
+  command.set_action([arguments] {
+    if (arguments->network.network)
+      arguments->source.network = arguments->network.get_network_kind();
+    arguments->source.interfaces = arguments->network.interfaces;
+    return agent::run_service(arguments->source, arguments->exits_when_drained);
+  });
+}
+
+const CommandRegistration kRegistration(add_commands);
+
+}  // namespace
+}  // namespace haul::cli

@@ -1,0 +1,73 @@
+"""A `haul agent` with its spool, state directory and configuration file."""
+
+import json
+import os
+import time
+from pathlib import Path
+from typing import Any
+
+from harness.files import write_random_file
+from harness.processes import Process
+from harness.uploads import Route
+
+
+class Agent:
+    """After its process ends, start() runs it again on the same directories."""
+
+    def __init__(self, route: Route, config: str = "", credentials: Path | None = None) -> None:
+        self.route = route
+        self.credentials = credentials
+        self.spool = route.testbed.make_path("spool")
+        self.spool.mkdir()
+        self.state_directory = route.testbed.make_path("state")
+        self.config_path = route.testbed.make_path("agent.toml")
+        self.config_path.write_text(config)
+        self.hashes: dict[str, str] = {}
+        self.process: Process
+
+    def add_file(self, name: str, size: int, age_s: float = 60) -> Path:
+        """Moves a complete file into the spool, and records its hash."""
+        staged_path = self.route.testbed.make_path("staged")
+        self.hashes[name] = write_random_file(staged_path, size, hash(staged_path))
+        os.utime(staged_path, (time.time() - age_s,) * 2)
+        path = self.spool / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        return staged_path.rename(path)
+
+    def start(self, *arguments: object) -> Process:
+        self.process = self.route.start_client(
+            "agent", "--spool-dir", self.spool, "--state-dir", self.state_directory,
+            "--config", self.config_path, *arguments, credentials=self.credentials)
+        return self.process
+
+    def wait_for_log(self, text: str, timeout_s: float = 60) -> None:
+        self.process.wait_while_running(lambda: text in self.process.read_stderr(),
+                                        f"the log line '{text}'", timeout_s)
+
+    def list_files(self) -> set[str]:
+        return {str(Path(directory, name).relative_to(self.spool))
+                for directory, _, names in os.walk(self.spool) for name in names}
+
+    def wait_until_empty(self, timeout_s: float = 90) -> None:
+        self.process.wait_while_running(lambda: not self.list_files(), "an empty spool", timeout_s)
+
+    def run_control(self, command: str = "status") -> dict[str, Any]:
+        """Runs status, pause or resume, and returns the status."""
+        self.wait_for_log("watches")
+        result = self.route.testbed.run_haul("agent", command, "--state-dir", self.state_directory,
+                                             "--json")
+        if result.returncode != 0:
+            raise RuntimeError(f"{result.stderr} from {self.process.describe()}")
+        return dict(json.loads(result.stdout))
+
+    def get_link_bytes(self) -> dict[str, int]:
+        return {link["name"]: link["month_bytes"] for link in self.run_control()["links"]}
+
+    def wait_for_commit(self) -> None:
+        self.process.wait_while_running(
+            lambda: any(entry["committed_bytes"] for entry in self.run_control()["classes"]),
+            "a commit")
+
+    def fetch_stored_hashes(self) -> dict[str, str]:
+        """The server's latest content for each name of add_file()."""
+        return {name: self.route.server.fetch_sha256(name) for name in self.hashes}

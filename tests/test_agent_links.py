@@ -1,0 +1,181 @@
+"""`haul agent` and its links: priorities, policies, quotas, outages and wrong clocks."""
+
+import glob
+import os
+import time
+
+import pytest
+
+from harness import open_route, wait_until
+from harness.agents import Agent
+
+MODEM = {"name": "modem", "rate_mbit": 20, "rtt_ms": 55}
+WIFI = {"name": "wifi", "rate_mbit": 20, "rtt_ms": 10}
+STRIP = {"middleboxes": [{"type": "strip_options"}]}
+HANDSHAKE_BYTES = 50_000
+
+
+def open_agent(testbed, paths, config=""):
+    return Agent(open_route(testbed, "udp", {"paths": paths}), config)
+
+
+def make_policy(links, extra=""):
+    return f'[link.modem]\nmetered = true\n[[rule]]\npattern = "*"\nlinks = "{links}"\n{extra}\n'
+
+
+def test_incident_overtakes_the_backlog(testbed):
+    agent = open_agent(testbed, [MODEM], '[[rule]]\npattern = "incidents/*"\npriority = 9\n')
+    agent.add_file("video", 40_000_000)
+    agent.start()
+    agent.wait_for_commit()
+    before = agent.get_link_bytes()["modem"]
+    agent.add_file("incidents/clip", 5_000_000, age_s=0)
+    agent.wait_for_log('saved "incidents/clip"')
+    # Sharing the link evenly would have sent another 5 MB; 1.5 s of it carry 3.75 MB.
+    assert agent.get_link_bytes()["modem"] - before < 5_300_000 + 3_750_000
+    agent.wait_until_empty()
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_default_uses_every_link_and_counts_wire_bytes(testbed):
+    agent = open_agent(testbed, [MODEM | {"loss": 0.002}, WIFI])
+    agent.add_file("video", 12_000_000)
+    assert agent.start("--once", "--metered", "modem").wait() == 0, agent.process.describe()
+    paths = agent.route.emulator.stop()["paths"]
+    agent.start()
+    counted_bytes = agent.get_link_bytes()
+    for path in paths:
+        assert counted_bytes[path["name"]] > 1_000_000
+        expected = count_wire_bytes(path)
+        assert counted_bytes[path["name"]] == pytest.approx(expected, rel=0.01)
+
+
+def count_wire_bytes(path):
+    """What left or reached the truck, with 28 bytes of outer headers on each packet."""
+    uplink, downlink = path["uplink"], path["downlink"]
+    return (uplink["sent_bytes"] + downlink["delivered_bytes"]
+            + 28 * (uplink["sent_packets"] + downlink["delivered_packets"]))
+
+
+def test_quota_stops_a_link_and_survives_a_kill(testbed):
+    agent = open_agent(testbed, [MODEM, WIFI], '[link.modem]\nmonthly_quota = "2MB"\n')
+    agent.add_file("first", 12_000_000)
+    agent.start()
+    agent.wait_until_empty()
+    used_bytes = agent.get_link_bytes()["modem"]
+    assert 2_000_000 <= used_bytes < 2_500_000
+    agent.process.kill()
+    agent.add_file("second", 2_000_000)
+    agent.start()
+    agent.wait_until_empty()
+    modem = agent.run_control()["links"][0]
+    assert modem["state"] == "over_quota"
+    assert modem["month_bytes"] == pytest.approx(used_bytes, rel=0.01)
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_unmetered_only_waits_for_wifi_and_does_not_block_other_files(testbed):
+    config = ('[link.modem]\nmetered = true\n'
+              '[[rule]]\npattern = "*.mp4"\npriority = 5\nlinks = "unmetered_only"\n')
+    agent = open_agent(testbed, [MODEM, WIFI | {"outages": [{"at_s": 0, "for_s": 8}]}], config)
+    agent.add_file("video.mp4", 3_000_000)
+    agent.add_file("engine.log", 1000)
+    agent.start()
+    agent.wait_until_empty()
+    log = agent.process.read_stderr()
+    assert log.index('saved "engine.log"') < log.index('saved "video.mp4"')
+    assert agent.get_link_bytes()["modem"] < HANDSHAKE_BYTES
+
+
+def test_deadline_allows_a_metered_link(testbed):
+    agent = open_agent(testbed, [MODEM, WIFI | {"outages": [{"at_s": 0, "for_s": None}]}],
+                       make_policy("unmetered_only", 'deadline = "1h"'))
+    agent.add_file("due soon", 1_000_000, age_s=3597)
+    agent.add_file("recent", 1_000_000)
+    agent.start()
+    agent.wait_for_log('saved "due soon"')
+    time.sleep(2)
+    assert agent.list_files() == {"recent"}
+
+
+@pytest.mark.parametrize("wifi_options", [{}, STRIP], ids=["joins", "strips_options"])
+def test_traffic_leaves_the_metered_link_when_wifi_returns(testbed, wifi_options):
+    wifi = WIFI | {"outages": [{"at_s": 0, "for_s": 4}]} | wifi_options
+    agent = open_agent(testbed, [MODEM, wifi], make_policy("prefer_unmetered"))
+    agent.add_file("video", 60_000_000)
+    agent.start()
+    time.sleep(max(0, agent.route.emulator.get_start_time() + 4 + 5 - time.monotonic()))
+    before = agent.get_link_bytes()
+    assert before["modem"] > 1_000_000
+    wait_until(lambda: agent.get_link_bytes()["wifi"] > before["wifi"] + 3_000_000, "Wi-Fi traffic")
+    assert agent.get_link_bytes()["modem"] - before["modem"] < HANDSHAKE_BYTES
+
+
+@pytest.mark.parametrize("wifi_options", [{}, STRIP], ids=["one_strips", "both_strip"])
+def test_link_that_cannot_join_carries_other_files(testbed, wifi_options):
+    agent = open_agent(testbed, [MODEM | STRIP, WIFI | wifi_options])
+    for index in range(20):
+        agent.add_file(str(index), 1_000_000)
+    agent.start()
+    agent.wait_until_empty()
+    link_bytes = agent.get_link_bytes()
+    assert min(link_bytes.values()) > 5_000_000 and sum(link_bytes.values()) < 26_000_000
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_files_return_from_a_side_link_that_fails(testbed):
+    agent = open_agent(testbed, [WIFI, MODEM | STRIP | {"outages": [{"at_s": 2, "for_s": None}]}])
+    for index in range(4):
+        agent.add_file(str(index), 4_000_000)
+    assert agent.start("--once").wait(timeout_s=45) == 0, agent.process.describe()
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_reports_a_long_outage_and_resumes_when_it_ends(testbed):
+    """Runs an agent with --once beside it, to wait for the deadline only once."""
+    outage = {"outages": [{"at_s": 0, "for_s": 64}]}
+    agent, single_run = (open_agent(testbed, [MODEM | outage]) for _ in range(2))
+    for each, arguments in ((agent, []), (single_run, ["--once"])):
+        each.add_file("engine", 100_000)
+        each.start(*arguments)
+    agent.wait_for_log("nothing was committed for 61 s", timeout_s=90)
+    assert single_run.process.wait() == 75
+    assert single_run.list_files() == {"engine"}
+    agent.wait_until_empty()
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+@pytest.mark.privileged
+def test_starts_without_a_link(testbed):
+    agent = Agent(open_route(testbed, "packet"))
+    namespace = agent.route.client_namespace
+    for index in range(3):
+        namespace.run_ip(f"link set eth{index} down")
+    agent.add_file("engine", 100_000)
+    agent.start()
+    agent.wait_for_log("waiting for one")
+    namespace.run_ip("link set eth1 up")
+    namespace.run_ip("route add default via 10.1.1.1")
+    agent.wait_until_empty()
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+@pytest.mark.skipif("HAUL_BINARY" in os.environ, reason="sanitizers allow no preloaded library")
+@pytest.mark.parametrize("date", ["@1970-01-01 00:00:10", "@2090-01-01 00:00:00"])
+def test_wrong_clock_stops_neither_uploads_nor_certificate_checks(testbed, monkeypatch, date):
+    agent = Agent(open_route(testbed))
+    foreign_route = open_route(testbed.enter_context(type(testbed)(testbed.directory / "foreign")))
+    foreign_route.testbed = testbed
+    misled_agent = Agent(foreign_route)
+    for each, exit_code in ((agent, 0), (misled_agent, 1)):
+        each.add_file("engine", 1000)
+        testbed.get_credentials("truck")
+        with monkeypatch.context() as environment:
+            environment.setenv("LD_PRELOAD", glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0])
+            environment.setenv("FAKETIME", date)
+            environment.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+            environment.setenv("NO_FAKE_STAT", "1")
+            each.start("--once")
+        assert each.process.wait() == exit_code, each.process.describe()
+    assert agent.fetch_stored_hashes() == agent.hashes
+    assert misled_agent.list_files() == {"engine"}

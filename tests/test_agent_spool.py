@@ -1,0 +1,224 @@
+"""`haul agent` and the files of its spool: what is uploaded, and what is removed when."""
+
+import hashlib
+import json
+import os
+import random
+import signal
+import time
+
+import pytest
+
+from harness import compute_sha256, open_route, wait_until
+from harness.agents import Agent
+
+SLOW_WORKLOAD = {"paths": [{"name": "a", "rate_mbit": 12}, {"name": "b", "rate_mbit": 6}]}
+SHORT_SETTLE_TIME = '[spool]\nsettle_time = "200ms"\n'
+
+
+def list_complete_hashes(route):
+    result = route.server.run_admin("list", "--json")
+    assert result.returncode == 0, result.stderr
+    entries = [json.loads(line) for line in result.stdout.splitlines()]
+    return sorted(entry["sha256"] for entry in entries if entry["complete"])
+
+
+def test_saves_and_deletes_files_with_unusual_names(testbed, network):
+    agent = Agent(open_route(testbed, network))
+    names = ["empty", "with space", "new\nline", "-dash", os.fsdecode(b"latin\xe9\xff"), "n" * 255,
+             ".hidden", "a/b/c/nested", "a/*[glob]"]
+    for index, name in enumerate(names):
+        agent.add_file(name, index * 70_001)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert agent.list_files() == set()
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_leaves_links_special_files_and_ignored_names(testbed):
+    agent = Agent(open_route(testbed))
+    outside = testbed.directory / "outside"
+    outside.mkdir()
+    (outside / "secret").write_text("secret")
+    (agent.spool / "file_link").symlink_to(outside / "secret")
+    (agent.spool / "directory_link").symlink_to(outside)
+    os.mkfifo(agent.spool / "fifo")
+    (agent.spool / "download.part").write_text("unfinished")
+    agent.add_file("real", 1000)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert list_complete_hashes(agent.route) == [agent.hashes["real"]]
+    assert set(os.listdir(agent.spool)) == {"file_link", "directory_link", "fifo", "download.part"}
+    assert (outside / "secret").read_text() == "secret"
+
+
+@pytest.mark.threaded
+def test_notices_new_files_and_directories_without_a_rescan(testbed):
+    agent = Agent(open_route(testbed), SHORT_SETTLE_TIME + 'rescan_interval = "1h"\n')
+    agent.start()
+    agent.wait_for_log("watches")
+    for name in ("first", "new/directory/second", "new/directory/third"):
+        agent.add_file(name, 50_000, age_s=0)
+        agent.wait_until_empty()
+    (agent.spool / "new").rename(agent.spool / "renamed")
+    agent.add_file("renamed/directory/fourth", 50_000)
+    agent.wait_until_empty()
+    assert agent.fetch_stored_hashes() == agent.hashes
+    assert agent.process.stop() == 0
+
+
+def test_waits_for_a_silent_writer_to_close_its_file(testbed):
+    agent = Agent(open_route(testbed), SHORT_SETTLE_TIME)
+    with (agent.spool / "log").open("wb", buffering=0) as writer:
+        writer.write(b"first half, ")
+        agent.add_file("other", 1000)
+        assert agent.start("--once").wait() == 0, agent.process.describe()
+        assert "skipped 1 files" in agent.process.read_stderr()
+        agent.start()
+        time.sleep(1.5)
+        assert agent.list_files() == {"log"}
+        writer.write(b"second half")
+    agent.wait_until_empty()
+    assert list_complete_hashes(agent.route) == sorted(
+        [agent.hashes["other"], hashlib.sha256(b"first half, second half").hexdigest()])
+
+
+def grow_file(path):
+    with path.open("ab") as file:
+        file.write(b"more")
+
+
+def overwrite_keeping_the_time(path):
+    status = path.stat()
+    with path.open("r+b") as file:
+        file.write(b"other")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def replace_file(path):
+    path.with_suffix(".tmp").write_bytes(b"replacement" * 1000)
+    path.with_suffix(".tmp").rename(path)
+
+
+@pytest.mark.parametrize("change_file", [
+    grow_file, lambda path: os.truncate(path, 100_000), overwrite_keeping_the_time, replace_file,
+    os.unlink], ids=["grow", "shrink", "overwrite", "replace", "delete"])
+def test_stores_only_the_new_version_of_a_file_that_changes_mid_upload(testbed, change_file):
+    agent = Agent(open_route(testbed, "udp", SLOW_WORKLOAD), SHORT_SETTLE_TIME)
+    path = agent.add_file("changing", 8_000_000, age_s=120)
+    agent.add_file("other", 100_000)
+    agent.start("--once")
+    agent.wait_for_commit()
+    agent.process.send_signal(signal.SIGSTOP)
+    change_file(path)
+    expected = [agent.hashes["other"]] + ([compute_sha256(path)] if path.exists() else [])
+    agent.process.send_signal(signal.SIGCONT)
+    assert agent.process.wait() == 0, agent.process.describe()
+    assert agent.list_files() == set()
+    assert list_complete_hashes(agent.route) == sorted(expected)
+
+
+def test_loses_and_duplicates_nothing_when_killed_repeatedly(testbed):
+    agent = Agent(open_route(testbed, "udp", {"paths": [{"name": "a", "rate_mbit": 100}]}))
+    generator = random.Random(1)
+    for index in range(300):
+        agent.add_file(f"{index % 7}/{index}", generator.choice([10, 5000, 400_000]))
+    for state_content in (None, b"", b"corrupt", None, None):
+        for path in agent.state_directory.glob("state.*") if state_content is not None else []:
+            path.write_bytes(state_content)
+        agent.start()
+        agent.process.wait_while_running(
+            lambda: "saved" in agent.process.read_stderr() or not agent.list_files(), "a file")
+        time.sleep(generator.uniform(0, 0.2))
+        agent.process.kill()
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert agent.list_files() == set()
+    assert list_complete_hashes(agent.route) == sorted(agent.hashes.values())
+
+
+def test_recovers_a_file_whose_removal_was_interrupted(testbed):
+    agent = Agent(open_route(testbed), SHORT_SETTLE_TIME)
+    agent.add_file("logs/.haul-removing/interrupted", 1000)
+    agent.hashes["logs/interrupted"] = agent.hashes.pop("logs/.haul-removing/interrupted")
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert os.listdir(agent.spool / "logs") == []
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_moves_saved_files_without_replacing_one(testbed):
+    agent = Agent(open_route(testbed), '[spool]\nsaved_dir = "saved"\n')
+    for suffix in ("", ".1"):
+        agent.add_file("logs/engine", 1000)
+        assert agent.start("--once").wait() == 0, agent.process.describe()
+        assert agent.list_files() == set()
+        moved_path = testbed.directory / "saved" / "logs" / f"engine{suffix}"
+        assert compute_sha256(moved_path) == agent.hashes["logs/engine"]
+
+
+def test_keeps_a_saved_file_that_it_cannot_move_and_uploads_it_once(testbed):
+    agent = Agent(open_route(testbed), SHORT_SETTLE_TIME + 'saved_dir = "not-a-directory"\n')
+    (testbed.directory / "not-a-directory").touch()
+    agent.add_file("engine", 1000)
+    assert agent.start("--once").wait() == 1
+    assert '"engine" is saved but stays in the spool' in agent.process.read_stderr()
+    assert agent.process.read_stderr().count('saved "engine"') == 1
+    assert agent.list_files() == {"engine"}
+
+
+def test_keeps_files_when_the_server_is_not_trusted(testbed):
+    route = open_route(testbed)
+    foreign_ca, credentials = testbed.directory / "foreign-ca", testbed.directory / "foreign"
+    testbed.run_haul("credentials", "init", "--dir", foreign_ca)
+    testbed.run_haul("credentials", "issue", "--dir", foreign_ca, "--role", "truck",
+                     "--name", "truck-1", "--output", credentials)
+    agent = Agent(route, credentials=credentials)
+    for index in range(20):
+        agent.add_file(str(index), 1000)
+    assert agent.start("--once").wait() == 1
+    assert "certificate" in agent.process.read_stderr()
+    assert agent.list_files() == set(agent.hashes)
+
+
+def test_pauses_across_a_restart_and_resumes(testbed):
+    agent = Agent(open_route(testbed))
+    agent.start()
+    assert agent.run_control("pause")["paused"]
+    agent.process.kill()
+    agent.add_file("waiting", 1000)
+    agent.start()
+    wait_until(lambda: agent.run_control()["backlog_file_count"] == 1, "the scan")
+    time.sleep(1)
+    text = testbed.run_haul("agent", "status", "--state-dir", agent.state_directory).stdout
+    assert "truck truck-1: paused" in text and "backlog: 1 files, 1.0 kB" in text
+    assert not agent.run_control("resume")["paused"]
+    agent.wait_until_empty()
+    assert agent.process.stop() == 0
+    assert testbed.run_haul("agent", "status", "--state-dir", agent.state_directory).returncode == 75
+
+
+def test_reloads_a_valid_configuration_and_keeps_running_on_an_invalid_one(testbed):
+    agent = Agent(open_route(testbed), '[spool]\nignore = ["*.log"]\n')
+    agent.add_file("engine.log", 1000)
+    agent.start()
+    agent.wait_for_log("watches")
+    agent.config_path.write_text("[spool]\nignroe = []\n")
+    agent.process.send_signal(signal.SIGHUP)
+    agent.wait_for_log("keeping the previous configuration")
+    assert agent.list_files() == {"engine.log"}
+    agent.config_path.write_text("[spool]\nignore = []\n")
+    agent.process.send_signal(signal.SIGHUP)
+    agent.wait_until_empty()
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_refuses_unsafe_directories(testbed):
+    agent = Agent(open_route(testbed))
+    first_process = agent.start()
+    agent.wait_for_log("watches")
+    assert agent.start().wait() == 2
+    assert "another agent uses" in agent.process.read_stderr()
+    first_process.stop()
+    agent.state_directory = agent.spool / "state"
+    assert agent.start().wait() == 2
+    assert "must lie outside the spool" in agent.process.read_stderr()
+    agent.spool = testbed.directory / "missing"
+    assert agent.start().wait() == 2
+    assert "cannot open the spool directory" in agent.process.read_stderr()
