@@ -19,7 +19,8 @@ class DeliveryMonitorTest : public testing::Test {
     segment.options = options;
     monitor_.record_packet(time, direction, wire::build_packet(segment));
   }
-  void record_data_ack(Duration time, std::uint16_t port, std::uint32_t ack, std::uint32_t data_ack) {
+  void record_data_ack(Duration time, std::uint16_t port, std::uint32_t ack,
+                       std::uint32_t data_ack) {
     record_segment(time, Direction::kDownlink, port, wire::kAck, ack,
                    {.dss = wire::Dss{.data_ack = wire::WireDataSequence{data_ack}}});
   }
@@ -35,7 +36,8 @@ TEST_F(DeliveryMonitorTest, FollowsTheDataAckAcrossSubflows) {
   record_data_ack(1s, 1, 2100, 52'000);
   record_segment(1s, Direction::kUplink, 2, wire::kSyn, 0,
                  {.mp_join_syn = wire::MpJoinSyn{.token = kServerToken}});
-  record_segment(1s, Direction::kDownlink, 2, kSynAck, 7, {.mp_join_syn_ack = wire::MpJoinSynAck{}});
+  record_segment(1s, Direction::kDownlink, 2, kSynAck, 7,
+                 {.mp_join_syn_ack = wire::MpJoinSynAck{}});
   record_data_ack(2s, 2, 90'007, 52'000);  // Only the subflow advances.
   record_data_ack(3s, 2, 90'017, 52'010);  // A keepalive.
   record_data_ack(4s, 1, 5100, 145'000);

@@ -14,8 +14,7 @@ DropTailQueue::DropTailQueue(const QueueConfig& config)
 }
 
 std::optional<Duration> DropTailQueue::enqueue_packet(Duration now, std::size_t packet_size) {
-  for (; !packets_.empty() && packets_.front().departure_time <= now;
-       packets_.pop_front()) {
+  for (; !packets_.empty() && packets_.front().departure_time <= now; packets_.pop_front()) {
     byte_count_ -= packets_.front().size;
   }
   if (policer_ && !policer_->take_tokens(now, packet_size)) return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "emulator/outage_schedule.h"
 #include "emulator/rate.h"
 
 namespace haul::emulator {
@@ -15,6 +16,7 @@ struct UsablePath {
   Duration begin{};             // The end of its handshake.
   Duration completion_delay{};  // From its last byte's departure to the client's confirmation.
   double efficiency = 0;
+  OutageSchedule outages;
 };
 
 // The paths that share one queue.
@@ -42,6 +44,9 @@ std::vector<QueueGroup> group_paths(const Workload& workload) {
          .begin = workload.upload_delay + workload.paths[0].rtt + (index == 0 ? 0s : 2 * path.rtt),
          .completion_delay = (path.rtt + min_rtt) / 2,
          .efficiency = (1 - path.loss) * (1 - kHeaderSize / path.mtu)});
+    for (const Outage& outage : path.outages) {
+      group.paths.back().outages.add_outage(outage.begin, outage.end);
+    }
   }
   for (const CompetingFlow& flow : workload.competing_flows)
     ++get_group(flow.path_index).flow_count;
@@ -50,9 +55,7 @@ std::vector<QueueGroup> group_paths(const Workload& workload) {
 
 bool is_usable(const UsablePath& path, Duration time, Duration completion_time) {
   return path.begin <= time && time < completion_time - path.completion_delay &&
-         std::ranges::none_of(path.config->outages, [time](const Outage& outage) {
-           return outage.begin <= time && time < outage.end;
-         });
+         !path.outages.is_down_during(time, time);
 }
 
 double compute_delivered_size(const QueueGroup& group, Duration completion_time) {
@@ -60,7 +63,8 @@ double compute_delivered_size(const QueueGroup& group, Duration completion_time)
   for (const UsablePath& path : group.paths) {
     boundaries.insert(boundaries.end(), {path.begin, completion_time - path.completion_delay});
     for (const Outage& outage : path.config->outages) {
-      boundaries.insert(boundaries.end(), {outage.begin, outage.end});
+      if (outage.begin < completion_time)
+        boundaries.insert(boundaries.end(), {outage.begin, outage.end});
     }
   }
   std::ranges::sort(boundaries);
@@ -68,8 +72,8 @@ double compute_delivered_size(const QueueGroup& group, Duration completion_time)
   for (std::size_t index = 0; index + 1 < boundaries.size(); ++index) {
     double efficiency = 0;
     for (const UsablePath& path : group.paths) {
-      if (is_usable(path, boundaries[index], completion_time)) {
-        efficiency = std::max(efficiency, path.efficiency);
+      if (path.efficiency > efficiency && is_usable(path, boundaries[index], completion_time)) {
+        efficiency = path.efficiency;
       }
     }
     if (efficiency == 0) continue;
@@ -92,8 +96,12 @@ std::optional<Duration> compute_ideal_time(const Workload& workload) {
     return size > 0 && size >= static_cast<double>(workload.upload_bytes);
   };
   Duration insufficient = 0s;
-  Duration sufficient = kMaxIdealTime;
-  if (!is_sufficient(sufficient)) return std::nullopt;
+  Duration sufficient = 1s;
+  while (!is_sufficient(sufficient)) {
+    if (sufficient == kMaxIdealTime) return std::nullopt;
+    insufficient = sufficient;
+    sufficient = std::min(4 * sufficient, kMaxIdealTime);
+  }
   while (sufficient - insufficient > 1us) {
     const Duration middle = (insufficient + sufficient) / 2;
     (is_sufficient(middle) ? sufficient : insufficient) = middle;

@@ -123,8 +123,8 @@ TEST_F(NetworkTest, QueuesAtLeast3000Bytes) {
 }
 
 TEST_F(NetworkTest, SerializesOnePacketAcrossRateSteps) {
-  start_path({.uplink = {.rate_mbit = 12, .rate_steps = {{500us, 0}, {10ms, 6}, {20ms, 0}}},
-              .rtt = 0ms});
+  start_path(
+      {.uplink = {.rate_mbit = 12, .rate_steps = {{500us, 0}, {10ms, 6}, {20ms, 0}}}, .rtt = 0ms});
   send_packets(0s, 2);
   send_packets(30ms, 1);
   EXPECT_THAT(collect_arrival_times(), ElementsAre(11ms, 13ms));
@@ -251,8 +251,9 @@ TEST_F(NetworkTest, RoutesRepliesByPlannedAndLearnedAddresses) {
   network_->process(kStartTime + 2h);
   network_->send_from_server(kStartTime + 2h, reply);
   network_->send_from_server(
-      kStartTime + 3h, wire::build_packet({.source = {get_server_address(0, IpVersion::kV6)},
-                                           .destination = {get_client_address(1, IpVersion::kV6)}}));
+      kStartTime + 3h,
+      wire::build_packet({.source = {get_server_address(0, IpVersion::kV6)},
+                          .destination = {get_client_address(1, IpVersion::kV6)}}));
   network_->process(kStartTime + 4h);
   ASSERT_EQ(arrivals_.size(), 3U);
   EXPECT_EQ(arrivals_[1].path_index, 2U);

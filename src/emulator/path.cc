@@ -34,6 +34,7 @@ Path::Path(const PathConfig& config, std::size_t index, std::shared_ptr<DropTail
                       SeededRandom(seed + 1)},
                      {make_downlink_queue(config),
                       LossModel(config.loss, config.loss_burst_packets), SeededRandom(seed + 2)}}} {
+  for (const Outage& outage : config.outages) add_outage(outage);
   if (config.middleboxes.empty()) return;
   middleboxes_ = std::make_unique<MiddleboxChain>(
       config.middleboxes, index, seed + 3, [this](Duration now, Direction direction, Bytes packet) {
@@ -59,6 +60,13 @@ void Path::handle_event(Duration now, EventSource source) {
   schedule_middlebox_timer();
 }
 
+void Path::add_outage(const Outage& outage) {
+  for (const Direction direction : {Direction::kUplink, Direction::kDownlink}) {
+    if (!includes_direction(outage.directions, direction)) continue;
+    get_access_link(direction).outages.add_outage(outage.begin, outage.end);
+  }
+}
+
 PathStatistics Path::get_statistics() const {
   return {access_links_[0].statistics, access_links_[1].statistics,
           middleboxes_ ? middleboxes_->get_action_counts() : std::vector<std::uint64_t>()};
@@ -71,11 +79,9 @@ Duration Path::get_link_delay(Duration time) const {
 }
 
 bool Path::drop_in_outage(Direction direction, Duration begin, Duration end) {
-  const bool is_dropped = std::ranges::any_of(config_.outages, [&](const Outage& outage) {
-    return outage.begin <= end && std::max(begin, outage.begin) < outage.end &&
-           includes_direction(outage.directions, direction);
-  });
-  get_access_link(direction).statistics.outage_drop_count += is_dropped ? 1 : 0;
+  AccessLink& link = get_access_link(direction);
+  const bool is_dropped = link.outages.is_down_during(begin, end);
+  link.statistics.outage_drop_count += is_dropped ? 1 : 0;
   return is_dropped;
 }
 

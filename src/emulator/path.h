@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "emulator/drop_tail_queue.h"
 #include "emulator/loss_model.h"
+#include "emulator/outage_schedule.h"
 #include "emulator/statistics.h"
 
 namespace haul::emulator {
@@ -39,7 +40,7 @@ class Path {
 
   void send_packet(Duration now, Direction direction, Bytes packet);
   void handle_event(Duration now, EventSource source);
-  void add_outage(const Outage& outage) { config_.outages.push_back(outage); }
+  void add_outage(const Outage& outage);
   [[nodiscard]] PathStatistics get_statistics() const;
 
  private:
@@ -57,6 +58,7 @@ class Path {
     LossModel loss_model;
     SeededRandom random;
     DirectionStatistics statistics;
+    OutageSchedule outages;
   };
 
   AccessLink& get_access_link(Direction direction) {

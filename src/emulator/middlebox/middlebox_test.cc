@@ -20,7 +20,9 @@ using Segments = std::vector<Segment>;
 constexpr std::uint32_t kClientStart = 0xffff'fffa;  // Of the data, which soon wraps around.
 constexpr std::uint32_t kServerStart = 5000;
 
-std::string get_text(const Segment& segment) { return std::string(to_string_view(segment.payload)); }
+std::string get_text(const Segment& segment) {
+  return std::string(to_string_view(segment.payload));
+}
 
 // Each test runs on IPv4 and IPv6, and verifies the checksums of every packet that leaves.
 class MiddleboxTest : public testing::TestWithParam<IpVersion> {
@@ -69,8 +71,8 @@ class MiddleboxTest : public testing::TestWithParam<IpVersion> {
                         .mp_capable = wire::MpCapable{.sender_key = 9}}};
   }
   static Segment make_data(std::uint32_t offset, std::string_view text) {
-    const wire::DssMapping mapping{{1000 + offset, true}, 1 + offset,
-                                   static_cast<std::uint16_t>(text.size())};
+    const wire::DssMapping mapping{
+        {1000 + offset, true}, 1 + offset, static_cast<std::uint16_t>(text.size())};
     return {.sequence = kClientStart + offset,
             .ack = kServerStart,
             .flags = kAck,
