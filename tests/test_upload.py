@@ -14,8 +14,7 @@ THREE_PATHS = {"paths": [{"name": "modem1", "rate_mbit": 20, "rtt_ms": 40},
 LARGE_FILE_BYTES = int(os.environ.get("HAUL_LARGE_FILE_BYTES", 400_000_000))
 # A slow disk fills the receive buffer (32 MiB), the queue to the store and its write batches.
 MAX_BUFFER_GROWTH_BYTES = 128 << 20
-FAST_PATHS = {"timeout_s": 120 + LARGE_FILE_BYTES / 5e6,
-              "paths": [{"name": name, "rate_mbit": rate_mbit, "rtt_ms": 4, "queue_ms": 20}
+FAST_PATHS = {"paths": [{"name": name, "rate_mbit": rate_mbit, "rtt_ms": 4, "queue_ms": 20}
                         for name, rate_mbit in (("modem1", 60), ("modem2", 60), ("wifi", 500))]}
 
 
@@ -48,11 +47,13 @@ def test_memory_does_not_grow_with_the_file_size(testbed, network):
         path = testbed.make_path("video.bin")
         sha256 = write_random_file(path, size)
         route = open_route(testbed, network, FAST_PATHS)
-        result = run_upload(route, path, sha256)
-        assert result.is_intact
-        peaks.append((result.client.get_peak_memory(), route.server.process.get_peak_memory()))
-        print(f"{size} bytes in {result.seconds:.1f} s, per path {result.get_path_bytes()}, "
-              f"peak memory of the client and the server {peaks[-1]}")
+        client = route.start_send(path)
+        assert client.wait(120 + size / 5e6) == 0
+        peaks.append((client.get_peak_memory(), route.server.process.get_peak_memory()))
+        print(f"{size} bytes: peak memory of the client and the server {peaks[-1]}")
+        assert route.server.fetch_sha256(path.name) == sha256
+        assert all(link["uplink"]["delivered_bytes"] > size / 100
+                   for link in route.emulator.stop()["paths"])
     for small_file_peak, large_file_peak in zip(*peaks):
         assert 0 < large_file_peak < small_file_peak + MAX_BUFFER_GROWTH_BYTES
 
