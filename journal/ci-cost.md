@@ -1,0 +1,50 @@
+# Fitting CI on two cores
+
+## Problem
+
+CI has 90 minutes, perhaps on two cores, and processes every source file five times: release, ASan
+with UBSan, ThreadSanitizer, libFuzzer and clang-tidy. Three typical files (`cluster/repair.cc`,
+`mptcp/endpoint.cc`, `storage/store.cc`) cost, in CPU seconds per file on a fully loaded machine:
+
+| Compiler and flags | Without | With a precompiled header |
+|---|---|---|
+| g++ `-O2` | 6.0 | 4.7 |
+| g++ `-O1`, ASan and UBSan | 9.8 | |
+| g++ `-O0`, ASan and UBSan | 8.6 | |
+| g++ `-O0`, TSan | 6.2 | |
+| clang `-O1`, ASan and UBSan | 8.7 | 6.5 |
+| clang `-O0`, ASan and UBSan | 5.6 | 3.9 |
+| clang-tidy | 11.7 | |
+
+That is about 42 s per file, or 245 CPU-minutes for 350 files.
+
+## Options
+
+- **A precompiled header** of the standard library, fmt and Abseil saves 22 to 30%. It does not reduce
+  template instantiation, and clang-tidy's checks still visit every declaration.
+- **Less optimization** saves 12% with g++ (27% with `-Og` on one JSON-heavy file), and slows the
+  simulation tests, which already take 90 s under ASan.
+- **Fewer checks or files** was not acceptable.
+- **Unity sources** share both parsing and instantiation. Their flaw is that two files may use the
+  same name in an unnamed namespace: 14 of about 55 groups of eight did. Requiring unique names would
+  let a new file break CI in a build that its author never runs.
+
+## Decision
+
+The instrumented builds and clang-tidy use unity sources, and fall back to single files for a group
+that fails (`scripts/compile_unity_source.sh`, `scripts/lint.sh`). A collision then costs time and
+nothing else. The release build stays file by file: it is what users run, and it proves that each file
+has its own includes.
+
+| Stage | Estimate per file, CPU-minutes | Measured with unity sources |
+|---|---|---|
+| lint | 64 | 26 |
+| asan | 54 and the tests | 29 with the tests |
+| fuzz | 25 and the runs | 13 with the runs |
+
+The estimates multiply the three files above by the stage's file count, so they are rough.
+
+## A mistake
+
+A fuzzer that included clang's `FuzzedDataProvider.h` broke the g++ builds, which compile the fuzzers
+too so that they cannot go stale. It now reads its input with a ten-line helper.

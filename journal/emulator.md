@@ -1,0 +1,58 @@
+# One emulator for virtual and real time
+
+## Problem
+
+Congestion control is tuned in simulation, thousands of runs at a time, but the claim is about real
+packets beside Linux. Both need the same links, or a simulated gain means nothing. The development
+kernel has no netem, and netem has no middleboxes.
+
+## Design
+
+`emulator::Network` takes packets and a time and returns packets. The simulation drives it in virtual
+time; `haul emulate` drives it from an event loop between UDP sockets or TUN devices.
+
+- A queue computes a packet's departure time when the packet arrives, so a packet costs one event per
+  link and a stalled queue costs nothing. A path without middleboxes joins its two links into one event.
+- Pauses are measured in the emulator, from the server's DATA_ACKs and ACKs, and not by the endpoints.
+  The same figure then exists for Linux and for haul. A gap ends only after 1 KiB, because keepalives
+  inside TLS would otherwise hide a stall.
+- The emulator reports its own worst lateness. Tests that bound a pause on real packets add ten times
+  that value, so that an overloaded machine does not fail them and a quiet one gets no allowance.
+
+Check against an independent emulator: the reference figures for Linux (Multipath TCP, BBR, default
+sysctls) came from another implementation of the same workload format. One run each:
+
+| Workload | Reference, s | This emulator, s |
+|---|---|---|
+| `clean` | 16.3 | 16.35 |
+| `asymmetric` | 36.2 | 34.43 |
+| `lossy` | 13.6 | 13.21 |
+| `tunnel` | 27.0 | 27.54 |
+| `driving` | 42.1 | 44.43 |
+| `small_file` | 0.27 | 0.27 |
+| `middlebox_inject_reset` | 28.5 | 28.59 |
+| `middlebox_rewrite_sequence` | 17.5 | 18.75 |
+
+## Large inputs
+
+Each documented limit was tried at once. Everything was linear except outages, which were a list that
+every packet scanned, and that the ideal time scanned for every outage boundary in each of 41 bisection
+steps.
+
+| Change | 64 paths with 1,000 outages each, `--check` |
+|---|---|
+| Before | stopped after 20 s |
+| Sorted, merged intervals, with a 1 TB upload so that every boundary counts | 0.83 s |
+| Also ignoring outages after the candidate time, and searching upward from 1 s, with 50 MB | 0.12 s |
+
+Real-time forwarding spends 90% of its CPU time in the kernel and reaches about 900 Mbit/s. The
+fastest reference workload needs about a tenth of that, so multi-queue TUN and offload headers were not
+tried; segmentation offload would also hide the packet boundaries on which the links and middleboxes act.
+
+## Files as people save them
+
+95 variants of two workload files and 11 of a trace (byte order marks, CRLF, blank lines, other key
+orders, numbers as text, comments) gave no crash and no silent misreading, apart from the documented
+rule that `null` selects the default. Two were rejected needlessly: `"Reno"` and `"reno "`. Choices now
+ignore letter case and surrounding whitespace unless that is ambiguous. Comments, trailing commas and
+quoted numbers stay errors, with a line or a field name.
