@@ -14,6 +14,8 @@ constexpr Duration kRaceInterval = 500ms;
 constexpr std::size_t kMaxChallengerCount = 4;
 // How long a connection attempt is protected from replacement.
 constexpr Duration kAttemptTime = 5s;
+// Multiplied by the number of handshakes that are waiting.
+constexpr Duration kQueuedHandshakeTimeout = 5s;
 // A connection that lasted this long is not part of a failure loop.
 constexpr Duration kMinUsefulLifetime = 5s;
 // Servers commit at least once a second. The timeout doubles while moving does not help, so that
@@ -28,12 +30,16 @@ constexpr std::uint32_t kMaxDoublingCount = 4;
 
 // True if another connection to the same server has no better prospects than `connection`.
 bool is_attempt_viable(TimePoint now, const Connection& connection) {
-  if (connection.is_connecting()) return !connection.handshake_interfaces;
-  if (connection.get_health(now) != Health::kStalled) return true;
-  // The handshake was delivered, so the server is probably overloaded with handshakes.
-  const mptcp::StreamStatus& status = connection.session.get_status();
-  return !connection.session.is_authenticated() && status.acked_offset >= status.written_offset &&
-         now - connection.start_time < kAttemptTime;
+  return connection.is_connecting() ? !connection.handshake_interfaces
+                                    : connection.get_health(now) != Health::kStalled;
+}
+
+// True if the server acknowledges the TLS handshake but has not finished it, as under overload.
+bool is_handshake_queued(const Connection& connection) {
+  const auto& paths = connection.session.get_status().paths;
+  return !connection.session.is_authenticated() &&
+         connection.session.get_status().acked_offset > 0 &&
+         std::ranges::count(paths, mptcp::PathState::kActive, &mptcp::PathStatus::state) > 0;
 }
 
 void add_path_totals(mptcp::PathStatus& total, const mptcp::PathStatus& path) {
@@ -274,6 +280,16 @@ void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
 }
 
 void ConnectionSet::race_new_connection(TimePoint now) {
+  // A further handshake would lengthen the queue. See journal/upload-handshake-overload.md.
+  std::uint32_t queued_count = 0;
+  TimePoint last_start_time;
+  for (const auto& connection : connections_) {
+    if (!is_handshake_queued(*connection)) continue;
+    ++queued_count;
+    last_start_time = std::max(last_start_time, connection->start_time);
+  }
+  if (queued_count > 0 && now < last_start_time + kQueuedHandshakeTimeout * queued_count) return;
+
   Connection* replaced = nullptr;
   if (count_connections(ConnectionRole::kChallenger) >= kMaxChallengerCount) {
     const auto oldest = std::ranges::find_if(connections_, [now](const auto& connection) {

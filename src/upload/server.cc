@@ -29,7 +29,9 @@ class Server::Implementation {
       : shard_{std::move(config), std::move(request_sink), std::move(hooks)} {}
 
   void accept_stream(TimePoint now, mptcp::StreamPtr stream) {
-    if (shard_.counters.handshake_count >= shard_.config.max_handshake_count) {
+    if (shard_.counters.handshake_count >= shard_.config.max_handshake_count ||
+        shard_.config.tls_context->get_queued_work_count() >=
+            shard_.config.max_queued_handshake_step_count) {
       ++shard_.counters.refused_session_count;
       return;
     }

@@ -27,6 +27,8 @@ struct ServerConfig {
   std::size_t max_unreleased_bytes = 256 * kMebibyte;
   // Beyond these a new connection is reset, or a new upload fails with a temporary error.
   std::size_t max_handshake_count = 16'384;
+  // Handshake computations that await the TLS executor; about 2 s of work for one core.
+  std::size_t max_queued_handshake_step_count = 4096;
   std::size_t max_open_upload_count = 262'144;
   Duration handshake_timeout = 30s;
 };
