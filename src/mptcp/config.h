@@ -20,8 +20,8 @@ struct StreamConfig {
   // How far behind the acknowledged and read offsets the evidence for Stream::copy_sent_bytes()
   // and find_*_interfaces() is kept.
   std::size_t history_size = 0;
-  // The opener probes an idle subflow this often, to keep its NAT mapping.
-  Duration keepalive_interval = 10s;
+  // The opener probes an idle subflow at least this often, to keep its NAT mapping.
+  Duration keepalive_interval = 15s;
   // Exceeds the upload deadline, so that a join after a long outage still finds its connection.
   Duration idle_timeout = 90s;
 };

@@ -10,7 +10,8 @@ namespace {
 // A listener sends little, so it uses the algorithm with the smallest state.
 constexpr std::string_view kListenerAlgorithm = "lia";
 // An opener that is alive sends at least two keepalives in this time.
-constexpr Duration kStaleSubflowAge = 25s;
+constexpr Duration kStaleSubflowAge = 35s;
+constexpr Duration kIdleAge = 2s;
 
 FlowKey get_flow_key(const Subflow& subflow) {
   const tcp::Offer& offer = subflow.flow.get_parameters().offer;
@@ -34,6 +35,8 @@ Connection::Connection(TimePoint now, Context& context, ConnectOptions options)
     : Connection(now, context, options.stream, derive_key(context.random.draw_u64())) {
   mode_ = SendMode::kFirstMapping;
   congestion_group_ = std::move(options.congestion_group);
+  // Spreads the keepalives of trucks that connected together.
+  config_.keepalive_interval = from_seconds(to_seconds(config_.keepalive_interval) * (1 - context.random.draw_fraction() / 5));
   path_manager_ = std::make_unique<PathManager>(now, context, *this, std::move(options));
 }
 
@@ -68,6 +71,10 @@ Subflow& Connection::add_subflow(TimePoint now, const tcp::Parameters& parameter
       std::make_unique<Subflow>(now, parameters, identity, !has_fallen_back(), *congestion_group_));
   context_.flows[get_flow_key(subflow)] = {this, &subflow};
   ++context_.subflow_count;
+  // On an idle connection, a join needs none of the early keepalives that follow data.
+  if (has_joined_ && now - last_write_time_ > kIdleAge) {
+    subflow.liveness.record_data(now - config_.keepalive_interval);
+  }
   last_receive_time_ = now;
   request_turn();
   raise_event();
@@ -179,6 +186,11 @@ void Connection::handle_interface_change() {
 }
 
 void Connection::request_turn() {
+  full_turn_deadline_ = TimePoint::min();
+  request_ack_turn();
+}
+
+void Connection::request_ack_turn() {
   if (!std::exchange(is_turn_requested_, true)) context_.turn_queue.push_back(this);
 }
 
@@ -269,7 +281,7 @@ void Connection::consume(std::size_t size) {
   for (const auto& subflow : subflows_) {
     if (subflow->is_working()) subflow->flow.get_receiver().request_ack();
   }
-  request_turn();
+  request_ack_turn();
 }
 
 void Connection::abort() { fail(StreamFailure::kReset); }

@@ -39,6 +39,8 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void run_turn(TimePoint now, PacketSink& sink);
   void dispatch_event(TimePoint now);
   void request_turn();
+  // For an expired timer, which often concerns only a delayed ACK.
+  void request_ack_turn();
   // Released, closed and in no queue.
   [[nodiscard]] bool can_be_destroyed() const;
   [[nodiscard]] std::size_t get_table_index() const { return table_index_; }
@@ -88,6 +90,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
     return receive_buffer_.peek(offset);
   }
   void consume(std::size_t size) override;
+  void set_read_threshold(std::uint32_t size) override { read_threshold_ = size; }
   [[nodiscard]] bool has_peer_finished() const override {
     return peer_fin_offset_ == receive_buffer_.get_received_offset();
   }
@@ -112,6 +115,10 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void unregister_token();
 
   // connection_input.cc
+  [[nodiscard]] bool affects_only_receiver(const Subflow& subflow,
+                                           const wire::Segment& segment) const;
+  void process_segment(TimePoint now, Subflow& subflow, const Route& route,
+                       const wire::Segment& segment);
   void handle_reset(Subflow& subflow, const wire::Options& options);
   // Each returns false if the rest of the segment must be ignored.
   bool handle_fourth_ack(TimePoint now, Subflow& subflow, const wire::Options& options);
@@ -140,6 +147,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void insert_data(const Subflow& subflow, std::uint64_t offset, Bytes data);
 
   // connection_output.cc
+  void run_full_turn(TimePoint now, PacketSink& sink);
   void expire_timers(TimePoint now);
   void expire_subflow_timers(TimePoint now, Subflow& subflow);
   [[nodiscard]] TimePoint get_missing_options_deadline(const Subflow& subflow) const;
@@ -149,6 +157,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   TimePoint transmit_data(TimePoint now, PacketSink& sink);
   TimePoint transmit_signals(TimePoint now, PacketSink& sink);
   TimePoint transmit_control(TimePoint now, Subflow& subflow, PacketSink& sink);
+  void transmit_due_acks(TimePoint now, Subflow& subflow, PacketSink& sink, bool sends_priority);
   TimePoint transmit_third_ack(TimePoint now, Subflow& subflow, PacketSink& sink);
   FillResult transmit_subflow_data(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
                                    PacketSink& sink);
@@ -162,30 +171,35 @@ class Connection final : public Stream, public TimerWheel::Timer {
   StreamState state_ = StreamState::kConnecting;
   StreamFailure failure_ = StreamFailure::kNone;
   SendMode mode_;
-  bool is_turn_requested_ = false;
+  bool is_turn_requested_ = false;  // The connection is in the endpoint's turn queue.
   bool is_event_raised_ = false;
   bool is_released_ = false;
   bool has_joined_ = false;
   bool has_sent_data_ack_ = false;
   bool peer_uses_64_bit_sequence_ = false;
   bool is_window_blocked_ = false;
+  bool has_unsent_data_ = false;  // As of the last full turn.
   bool is_write_closed_ = false;
   bool is_data_fin_acked_ = false;
+  std::uint32_t read_threshold_ = 0;
+  // Until then, a turn has nothing to do but to send ACKs.
+  TimePoint full_turn_deadline_ = TimePoint::min();
   TimePoint last_receive_time_;
+  std::shared_ptr<congestion::Group> congestion_group_;  // Outlives the subflows.
+  Subflows subflows_;
+  std::unique_ptr<PathManager> path_manager_;  // Null on a listener.
   std::optional<std::uint64_t> peer_fin_offset_;
   Key local_key_;
   Key remote_key_;
   StreamConfig config_;
   ReceiveBuffer receive_buffer_;
 
-  std::shared_ptr<congestion::Group> congestion_group_;  // Outlives the subflows.
-  Subflows subflows_;
-  std::unique_ptr<PathManager> path_manager_;  // Null on a listener.
   DataSender sender_;
   InterfaceHistory receive_history_;
   AddressSignals address_signals_;
   // The data offset whose segment announces this host's fallback with an infinite mapping.
   std::optional<std::uint64_t> infinite_mapping_offset_;
+  TimePoint last_write_time_;  // Of the last turn with unacknowledged data.
   TimePoint data_fin_deadline_ = kNever;  // Of the next transmission.
   TimePoint linger_deadline_ = kNever;
   SocketAddress first_local_address_;

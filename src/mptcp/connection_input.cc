@@ -34,44 +34,67 @@ CloseCause classify_reset(const Subflow& subflow, const wire::Options& options) 
 
 void Connection::handle_segment(TimePoint now, Subflow* subflow, const Route& route,
                                 const wire::Segment& segment) {
-  request_turn();
   if (subflow == nullptr) {
+    request_turn();
     path_manager_->handle_handshake_reply(now, route, segment);
     return;
   }
+  if (!affects_only_receiver(*subflow, segment)) request_turn();
+  process_segment(now, *subflow, route, segment);
+  if (subflow->options_missing_time != kNever) request_turn();
+  if (is_turn_requested_) return;
+  const TimePoint ack_deadline = subflow->flow.get_receiver().get_ack_deadline();
+  ack_deadline <= now ? request_ack_turn() : context_.timers.arm(*this, now, ack_deadline);
+}
+
+// True for nearly every segment on a server, where a full turn would touch all subflows and miss
+// the cache on each. Such a segment can only postpone the deadlines other than its ACK's.
+bool Connection::affects_only_receiver(const Subflow& subflow, const wire::Segment& segment) const {
   const wire::Options& options = segment.options;
-  const tcp::Arrival arrival = subflow->flow.handle_segment(now, segment);
+  const bool has_signal = options.add_address || options.remove_address ||
+                          options.mp_prio_is_backup ||
+                          (options.dss && options.dss->mapping && options.dss->mapping->has_data_fin);
+  return !is_opener() && !is_write_closed_ && !is_released_ &&
+         (is_confirmed() || has_fallen_back()) && (segment.flags & ~wire::kPsh) == wire::kAck &&
+         !has_signal && subflow.is_working() && !has_unsent_data_ &&
+         subflow.get_sender().get_scoreboard().empty();
+}
+
+void Connection::process_segment(TimePoint now, Subflow& subflow, const Route& route,
+                                 const wire::Segment& segment) {
+  const wire::Options& options = segment.options;
+  const tcp::Arrival arrival = subflow.flow.handle_segment(now, segment);
   if (arrival.verdict == tcp::Verdict::kChallenged)
     ++context_.counters[Counter::kChallengeAcksSent];
   // The key authenticates a fast close, whose sequence number is not the next one after a loss.
   if (arrival.verdict == tcp::Verdict::kReset ||
       (segment.has_flag(wire::kRst) && !has_fallen_back() &&
        options.mp_fastclose_key == local_key_.value)) {
-    handle_reset(*subflow, options);
+    handle_reset(subflow, options);
   }
   if (arrival.verdict != tcp::Verdict::kAccept) return;
 
   last_receive_time_ = now;
   // The next hop of a listener's replies can change, as when a router fails over.
-  if (!is_opener()) subflow->identity.route = route;
-  if (subflow->state == SubflowState::kJoining && !handle_fourth_ack(now, *subflow, options))
+  if (!is_opener()) subflow.identity.route = route;
+  if (subflow.state == SubflowState::kJoining && !handle_fourth_ack(now, subflow, options))
     return;
   if (!has_fallen_back()) {
-    if (!handle_signals(*subflow, options)) return;
+    if (!handle_signals(subflow, options)) return;
     if (options.dss && options.dss->data_ack)
       handle_data_ack(*options.dss->data_ack, arrival.window);
   }
-  receive_segment(now, *subflow, segment, arrival.payload_range);
-  if (subflow->state == SubflowState::kClosed) return;
+  receive_segment(now, subflow, segment, arrival.payload_range);
+  if (subflow.state == SubflowState::kClosed) return;
 
   if (has_fallen_back()) {
-    const std::uint64_t acked_offset = subflow->get_sender().get_acked_offset() - 1;
+    const std::uint64_t acked_offset = subflow.get_sender().get_acked_offset() - 1;
     sender_.handle_data_ack(std::min(acked_offset, sender_.get_sent_offset()), 0, subflows_);
   }
-  track_liveness(now, *subflow, segment, arrival);
+  track_liveness(now, subflow, segment, arrival);
   if (segment.has_flag(wire::kFin))
-    subflow->flow.get_receiver().record_fin(arrival.payload_range.end);
-  if (subflow->flow.get_receiver().has_fin()) handle_subflow_fin(*subflow);
+    subflow.flow.get_receiver().record_fin(arrival.payload_range.end);
+  if (subflow.flow.get_receiver().has_fin()) handle_subflow_fin(subflow);
 }
 
 void Connection::handle_reset(Subflow& subflow, const wire::Options& options) {
@@ -158,6 +181,7 @@ void Connection::handle_data_ack(const wire::WireDataSequence& data_ack, std::ui
     is_data_fin_acked_ = true;
     data_fin_deadline_ = kNever;
   }
+  if (offset > acked_offset) request_turn();
   sender_.handle_data_ack(std::min(offset, sender_.get_sent_offset()), window, subflows_);
 }
 

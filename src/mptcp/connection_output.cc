@@ -20,6 +20,21 @@ constexpr std::uint64_t kMaxShardedSubflowOffset = (1U << (31 - kShardBitCount))
 }  // namespace
 
 void Connection::run_turn(TimePoint now, PacketSink& sink) {
+  if (full_turn_deadline_ <= now) {
+    run_full_turn(now, sink);
+  } else {
+    is_turn_requested_ = false;
+  }
+  TimePoint deadline = full_turn_deadline_;
+  for (const auto& subflow : subflows_) {
+    if (subflow->state != SubflowState::kOpen) continue;
+    transmit_due_acks(now, *subflow, sink, false);
+    deadline = std::min(deadline, subflow->flow.get_receiver().get_ack_deadline());
+  }
+  context_.timers.arm(*this, now, deadline);
+}
+
+void Connection::run_full_turn(TimePoint now, PacketSink& sink) {
   expire_timers(now);
   TimePoint deadline = is_opener() && is_open() ? path_manager_->manage_paths(now) : kNever;
   advance_close(now);
@@ -33,7 +48,9 @@ void Connection::run_turn(TimePoint now, PacketSink& sink) {
     deadline = std::min(deadline, transmit_control(now, *subflow, sink));
   if (state_ == StreamState::kEstablished)
     deadline = std::min(deadline, last_receive_time_ + config_.idle_timeout);
-  context_.timers.arm(*this, now, deadline);
+  if (sender_.get_acked_offset() < sender_.get_written_offset()) last_write_time_ = now;
+  has_unsent_data_ = sender_.get_sent_offset() < sender_.get_written_offset();
+  full_turn_deadline_ = is_turn_requested_ ? now : deadline;
 }
 
 void Connection::expire_timers(TimePoint now) {
@@ -181,9 +198,13 @@ FillResult Connection::transmit_subflow_data(TimePoint now, Subflow& subflow,
       wire::Segment segment = make_ack(now, subflow);
       subflow.flow.attach_data(segment, *data);
       add_mapping_option(segment, subflow, *data);
-      // Asks for an immediate ACK where a delayed one would delay the application or loss recovery.
-      if (data->is_retransmitted || data->get_data_range().end == sender_.get_written_offset()) {
+      // Asks for an immediate ACK where a delayed one would delay the application or loss recovery,
+      // or leave the congestion window idle.
+      subflow.unpushed_bytes += data->payload.size();
+      if (data->is_retransmitted || data->get_data_range().end == sender_.get_written_offset() ||
+          subflow.unpushed_bytes >= std::max<std::uint64_t>(sender.get_controller().get_window() / 2, 2 * mss)) {
         segment.flags |= wire::kPsh;
+        subflow.unpushed_bytes = 0;
       }
       send_segment(subflow, segment, sink);
       subflow.liveness.record_data(now);
@@ -258,11 +279,7 @@ TimePoint Connection::transmit_control(TimePoint now, Subflow& subflow, PacketSi
   if (is_probe_due && mode_ == SendMode::kFirstMapping) receiver.request_ack();
   const bool sends_priority = subflow.pending_priority_count > 0 && is_confirmed();
   if (sends_priority) receiver.request_ack();
-  while (receiver.get_ack_deadline() <= now) {
-    wire::Segment segment = make_ack(now, subflow);
-    if (sends_priority) segment.options.mp_prio_is_backup = subflow.identity.is_backup;
-    send_segment(subflow, segment, sink);
-  }
+  transmit_due_acks(now, subflow, sink, sends_priority);
   if (sends_priority) --subflow.pending_priority_count;
   if (is_probe_due) {
     wire::Segment segment = make_ack(now, subflow);
@@ -270,9 +287,18 @@ TimePoint Connection::transmit_control(TimePoint now, Subflow& subflow, PacketSi
     context_.send_segment(sink, subflow.identity.route, segment);
     subflow.liveness.record_probe(now);
   }
-  return std::min({receiver.get_ack_deadline(), get_missing_options_deadline(subflow),
+  return std::min({get_missing_options_deadline(subflow),
                    subflow.liveness.get_silence_deadline(sender),
                    subflow.liveness.get_probe_deadline(sender, is_opener(), keepalive_interval)});
+}
+
+void Connection::transmit_due_acks(TimePoint now, Subflow& subflow, PacketSink& sink,
+                                   bool sends_priority) {
+  while (subflow.flow.get_receiver().get_ack_deadline() <= now) {
+    wire::Segment segment = make_ack(now, subflow);
+    if (sends_priority) segment.options.mp_prio_is_backup = subflow.identity.is_backup;
+    send_segment(subflow, segment, sink);
+  }
 }
 
 TimePoint Connection::transmit_third_ack(TimePoint now, Subflow& subflow, PacketSink& sink) {

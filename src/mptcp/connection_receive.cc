@@ -203,7 +203,11 @@ void Connection::insert_data(const Subflow& subflow, std::uint64_t offset, Bytes
     receive_history_.record_range({offset, offset + data.size()},
                                   subflow.identity.route.interface_id);
   }
-  if (receive_buffer_.get_received_offset() > received_offset) raise_event();
+  if (receive_buffer_.get_received_offset() == received_offset) return;
+  if (get_readable_size() >= read_threshold_ || peer_fin_offset_ ||
+      received_offset == receive_buffer_.get_read_offset()) {
+    raise_event();
+  }
 }
 
 }  // namespace haul::mptcp

@@ -51,7 +51,7 @@ void Context::enqueue_control_segment(const Route& route, const wire::Segment& s
 void Context::send_segment(PacketSink& sink, const Route& route, const wire::Segment& segment) {
   const std::size_t header_size = wire::get_header_size(segment);
   const MutableBytes packet = sink.reserve_packet(route, header_size + segment.payload.size());
-  std::ranges::copy(segment.payload, packet.subspan(header_size).begin());
+  std::copy(segment.payload.begin(), segment.payload.end(), packet.data() + header_size);
   wire::write_headers(segment, packet);
   sink.commit_packet();
   ++counters[Counter::kPacketsSent];

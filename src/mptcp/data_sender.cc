@@ -144,7 +144,7 @@ bool DataSender::copy_bytes(std::uint64_t offset, MutableBytes output) const {
   while (!output.empty()) {
     const SharedBytes slice = buffer_.get_slice(offset, output.size());
     if (slice.size() == 0) return false;
-    std::ranges::copy(slice.view, output.begin());
+    std::copy(slice.view.begin(), slice.view.end(), output.begin());
     offset += slice.size();
     output = output.subspan(slice.size());
   }

@@ -13,10 +13,11 @@ constexpr std::size_t kMaxReceiveBufferSize = kGibibyte - 64 * kKibibyte;
 // Holds a TLS record, which a reader consumes only when it is whole.
 constexpr std::size_t kMinReceiveBufferSize = 32 * kKibibyte;
 
-// Sending an ACK costs about as much as receiving a segment, so a busy endpoint sends fewer.
+// Sending an ACK costs three times as much as receiving a segment, so a busy endpoint sends fewer.
+// A sender that needs one sooner sets PSH.
 constexpr Duration kLoadInterval = 100ms;
-constexpr std::uint64_t kBusyPacketCount = 5000;  // Per interval: 600 Mbit/s.
-constexpr tcp::AckPolicy kBusyAckPolicy{.segment_count = 16, .delay = 20ms};
+constexpr std::uint64_t kBusyPacketCount = 2000;  // Per interval: 240 Mbit/s.
+constexpr tcp::AckPolicy kBusyAckPolicy{.segment_count = 32, .delay = 25ms};
 
 void clamp_buffer_size(StreamConfig& config) {
   config.receive_buffer_size =
@@ -54,7 +55,9 @@ class Endpoint::Implementation {
 
   void expire_timers(TimePoint now) {
     context.timers.collect_expired(now, expired_timers);
-    for (TimerWheel::Timer* timer : expired_timers) static_cast<Connection*>(timer)->request_turn();
+    for (TimerWheel::Timer* timer : expired_timers) {
+ static_cast<Connection*>(timer)->request_ack_turn();
+}
     expired_timers.clear();
   }
 

@@ -6,6 +6,7 @@ namespace haul::mptcp {
 namespace {
 
 constexpr std::size_t kMaxOutOfOrderRangeCount = 16384;
+constexpr std::size_t kMaxFreeChunkCount = 256;
 // A reader can always progress with this much: it exceeds a TLS record.
 constexpr std::size_t kMinWindowSize = 32 * kKibibyte;
 // One connection is offered at most this fraction of the free budget.
@@ -52,7 +53,11 @@ void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
     const std::size_t index = offset / kChunkSize - read_offset_ / kChunkSize;
     while (chunks_.size() <= index) chunks_.push_back(nullptr);
     if (!chunks_[index]) {
-      chunks_[index] = std::make_unique_for_overwrite<Chunk>();
+      if (budget_.free_chunks.empty()) {
+        budget_.free_chunks.push_back(std::make_unique_for_overwrite<Chunk>());
+      }
+      chunks_[index] = std::move(budget_.free_chunks.back());
+      budget_.free_chunks.pop_back();
       budget_.used += kChunkSize;
     }
     const MutableBytes target = MutableBytes(*chunks_[index]).subspan(offset % kChunkSize);
@@ -83,7 +88,12 @@ void ReceiveBuffer::consume(std::size_t size) {
 }
 
 void ReceiveBuffer::release_first_chunk() {
-  if (chunks_.front()) budget_.used -= kChunkSize;
+  if (chunks_.front()) {
+    budget_.used -= kChunkSize;
+    if (budget_.free_chunks.size() < kMaxFreeChunkCount) {
+      budget_.free_chunks.push_back(std::move(chunks_.front()));
+    }
+  }
   chunks_.pop_front();
 }
 

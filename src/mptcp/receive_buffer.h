@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/ring_queue.h"
@@ -11,10 +12,15 @@
 
 namespace haul::mptcp {
 
+inline constexpr std::size_t kChunkSize = 16 * kKibibyte;
+using Chunk = std::array<std::uint8_t, kChunkSize>;
+
 // Shared by all connections of an endpoint.
 struct MemoryBudget {
   std::size_t limit = 0;
   std::size_t used = 0;
+  // Not counted in `used`. The last one is reused first, while it is still in the cache.
+  std::vector<std::unique_ptr<Chunk>> free_chunks;
 };
 
 class ReceiveBuffer {
@@ -42,9 +48,6 @@ class ReceiveBuffer {
   [[nodiscard]] bool is_window_update_due() const;
 
  private:
-  static constexpr std::size_t kChunkSize = 16 * kKibibyte;
-  using Chunk = std::array<std::uint8_t, kChunkSize>;
-
   void store(std::uint64_t offset, Bytes data);
   void release_first_chunk();
   [[nodiscard]] std::uint64_t get_possible_window_end() const;

@@ -124,6 +124,8 @@ class Stream {
   [[nodiscard]] virtual Bytes peek(std::size_t offset) const = 0;
   // Discards `size` readable bytes and opens the receive window.
   virtual void consume(std::size_t size) = 0;
+  // While fewer than `size` bytes are readable, only the first of them causes an event.
+  virtual void set_read_threshold(std::uint32_t /*size*/) {}
   // The peer ended its direction, and all of its data is readable or was read.
   [[nodiscard]] virtual bool has_peer_finished() const = 0;
 

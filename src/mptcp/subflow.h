@@ -82,6 +82,7 @@ struct Subflow {
   std::uint8_t segments_per_mapping = 1;
   // An ACK without a DATA_ACK arrived, so acknowledged data may not have reached the peer.
   bool has_plain_acks = false;
+  std::uint32_t unpushed_bytes = 0;  // Sent since the last segment with PSH.
   // The arrival of the first segment without options since the last one with them.
   TimePoint options_missing_time = kNever;
   Liveness liveness;
