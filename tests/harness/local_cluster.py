@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 from harness.files import compute_sha256, write_random_file
@@ -71,7 +72,7 @@ class LocalCluster:
 
     def save_files(self, entry: ServerEntry, truck_count: int, size: int = 50_000) -> None:
         """Saves one new file from each of the first `truck_count` trucks."""
-        senders = {}
+        senders: dict[tuple[str, Path], Process] = {}
         for truck in (f"truck-{index}" for index in range(truck_count)):
             path = self.testbed.make_path("file")
             write_random_file(path, size, seed=len(self.saved_files) + len(senders))
