@@ -1,7 +1,7 @@
 #!/bin/bash
 # Installs the missing Debian 12 packages of each GROUP, with sudo unless run as root.
 #
-#   scripts/install_packages.sh GROUP...     GROUP is build, demo, test or develop
+#   scripts/install_packages.sh GROUP...     GROUP is build, demo, test, develop, package or cross
 set -euo pipefail
 
 build_packages=(
@@ -20,13 +20,18 @@ develop_packages=(
   python3-matplotlib shellcheck
 )
 
+packaging_packages=(dpkg-dev file)
+cross_packages=(g++-aarch64-linux-gnu qemu-user)
+
 packages=()
-for group in "${@:?usage: scripts/install_packages.sh build|demo|test|develop...}"; do
+for group in "${@:?usage: scripts/install_packages.sh GROUP...}"; do
   case $group in
     build) packages+=("${build_packages[@]}") ;;
     demo) packages+=("${demo_packages[@]}") ;;
     test) packages+=("${test_packages[@]}") ;;
     develop) packages+=("${develop_packages[@]}") ;;
+    package) packages+=("${packaging_packages[@]}") ;;
+    cross) packages+=("${cross_packages[@]}") ;;
     *) echo "unknown package group '$group'" >&2 && exit 2 ;;
   esac
 done

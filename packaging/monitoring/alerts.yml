@@ -58,6 +58,35 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refused its new configuration and runs the previous one."
+      - alert: HaulExportFailing
+        expr: haul_export_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot export; `haul status` shows the error."
+      - alert: HaulWebhookFailing
+        expr: haul_webhook_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver completion events; `haul status` shows the error."
+      - alert: HaulRepairsStalled
+        expr: haul_cluster_pending_repairs > 0 and rate(haul_cluster_repaired_bytes_total[15m]) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has incomplete copies and repairs none."
+      - alert: HaulUnrepairableUpload
+        expr: increase(haul_cluster_unrepairable_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica has the bytes that {{ $labels.instance }} needs for a repair."
+      - alert: HaulEtcdUnreachable
+        expr: haul_cluster_etcd_reachable == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd. Uploads continue, but no lost server is replaced."
 
   - name: haul-trucks
     rules:

@@ -61,7 +61,16 @@ tests:
       - {series: 'haul_certificate_expiry_timestamp_seconds{instance="good"}', values: 9000000x12}
       - {series: 'haul_handshakes_total{instance="bad",result="certificate_refused"}', values: 0+1x12}
       - {series: 'haul_config_last_reload_successful{instance="bad"}', values: 0x12}
+      - {series: 'haul_export_failing{instance="bad"}', values: 1x12}
+      - {series: 'haul_export_failing{instance="good"}', values: 0x12}
+      - {series: 'haul_webhook_failing{instance="bad"}', values: 1x12}
+      - {series: 'haul_cluster_pending_repairs{instance="bad"}', values: 1x12}
+      - {series: 'haul_cluster_pending_repairs{instance="good"}', values: 1x12}
+      - {series: 'haul_cluster_repaired_bytes_total{instance="bad"}', values: 1x12}
+      - {series: 'haul_cluster_repaired_bytes_total{instance="good"}', values: 1+1x12}
+      - {series: 'haul_cluster_unrepairable_total{instance="bad"}', values: 0+1x12}
+      - {series: 'haul_cluster_etcd_reachable{instance="bad"}', values: 0x12}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 1h
-        exp_samples: [{labels: '{instance="bad"}', value: 10}]
+        exp_samples: [{labels: '{instance="bad"}', value: 15}]

@@ -161,9 +161,20 @@ struct ReadReply {
   HAUL_FIELDS(data, is_absent)
 };
 
+// For cluster_runtime::ServerQueries. These never reach a node.
+struct QueryRequest {
+  SharedBytes payload;
+  HAUL_FIELDS(payload)
+};
+
+struct QueryReply {
+  SharedBytes payload;
+  HAUL_FIELDS(payload)
+};
+
 using MessageBody =
     std::variant<MapRequest, MapReply, ProbeRequest, ProbeReply, UploadRequest, UploadReply,
-                 ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply>;
+                 ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply, QueryRequest, QueryReply>;
 
 struct PeerMessage {
   std::uint8_t format_version = kPeerFormatVersion;

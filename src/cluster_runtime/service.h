@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/node.h"
+#include "cluster_runtime/server_queries.h"
 #include "cluster_runtime/service_config.h"
 #include "cluster_runtime/service_status.h"
 #include "runtime/event_loop.h"
@@ -29,7 +30,8 @@ class Service final : private Task {
   ~Service() override;
 
   [[nodiscard]] cluster::Node& get_node() { return *node_; }
-  [[nodiscard]] ServiceStatus get_status() const;
+  [[nodiscard]] ServerQueries& get_queries() { return *queries_; }
+[[nodiscard]] ServiceStatus get_status() const;
   void set_credentials(const tls::CredentialsPtr& credentials);
 
   // Thread-safe. Returns upload::PreferredServers: the truck's replicas, best first.
@@ -56,7 +58,8 @@ class Service final : private Task {
 
   SecureRandom random_;
   std::unique_ptr<cluster::Node> node_;
-  std::unique_ptr<PeerTransport> transport_;
+  std::optional<ServerQueries> queries_;
+std::unique_ptr<PeerTransport> transport_;
   std::unique_ptr<EtcdAgent> etcd_agent_;
   std::uint64_t finished_epoch_ = 0;
   mutable std::mutex placement_mutex_;

@@ -59,12 +59,22 @@ struct Metric {
   HAUL_FIELDS(name, help, label_name, samples)
 };
 
+struct ServerSummary {
+  std::string version;
+  std::string unready_cause;
+  std::uint64_t connection_count = 0;
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t free_bytes = 0;
+  HAUL_FIELDS(version, unready_cause, connection_count, stored_bytes, free_bytes)
+};
+
 struct MemberStatus {
   std::string name;
   std::string zone;
   SocketAddress listen_address;
   std::string state;
-  HAUL_FIELDS(name, zone, listen_address, state)
+  std::optional<ServerSummary> summary;  // Empty if the server did not answer.
+HAUL_FIELDS(name, zone, listen_address, state, summary)
 };
 
 struct ServerStatus {
@@ -88,17 +98,23 @@ struct StatusCall {
 struct TruckStatus {
   std::string name;
   tls::UnixTime last_contact_time = 0;  // The present while the truck is connected.
-  std::uint32_t connection_count = 0;
-  upload::TruckReport report;
-  HAUL_FIELDS(name, last_contact_time, connection_count, report)
+  std::int64_t report_time_ms = 0;  // Since 1970.
+std::uint32_t connection_count = 0; upload::TruckReport report; HAUL_FIELDS(name, last_contact_time, report_time_ms, connection_count, report)
 };
 
-// Returns the next trucks by name; none after the last.
+// In the order of names.
+struct TruckPage {
+  std::vector<TruckStatus> trucks;
+  std::optional<std::string> next;  // Empty on the last page.
+  HAUL_FIELDS(trucks, next)
+};
+
 struct TrucksCall {
   static constexpr std::string_view kPath = "/v1/trucks";
-  using Response = std::vector<TruckStatus>;
-  std::string after;
-  HAUL_FIELDS(after)
+  using Response = TruckPage;
+std::string after;  // TruckPage::next of the previous page.
+std::vector<std::string> servers;  // The other servers whose trucks to include.
+HAUL_FIELDS(after, servers)
 };
 
 inline constexpr unsigned kHttpOk = 200;

@@ -29,9 +29,7 @@ HttpResponse make_call_response(const Expected<Value>& result) {
 
 }  // namespace
 
-AdminService::AdminService(storage::Catalog& catalog, const TruckRegistry& trucks,
-                           StatusCollector collect_status)
-    : catalog_(catalog), trucks_(trucks), collect_status_(std::move(collect_status)) {}
+
 
 template <typename Call>
 bool AdminService::dispatch_call(const HttpRequest& request, const HttpResponder& respond) {
@@ -70,20 +68,20 @@ void AdminService::handle_monitoring_request(const std::string& path,
                                              const HttpResponder& respond) {
   if (path == "/healthz") {
     // The status passes through every packet thread, so a blocked one prevents the answer.
-    collect_status_(
+    fleet_.collect_local_status(
         [respond](const ServerStatus&) { respond(make_text_response(kHttpOk, "ok\n")); });
   } else if (path == "/readyz") {
-    collect_status_([respond](const ServerStatus& status) {
+    fleet_.collect_local_status([respond](const ServerStatus& status) {
       respond(status.unready_cause.empty()
                   ? make_text_response(kHttpOk, "ready\n")
                   : make_text_response(to_http_status(ErrorKind::kTemporary),
                                        status.unready_cause + "\n"));
     });
   } else if (path == "/metrics") {
-    collect_status_([this, respond](ServerStatus status) {
+    fleet_.collect_local_status([this, respond](ServerStatus status) {
       format_pool_.submit([this, respond, status = std::move(status)] {
         HttpResponse response =
-            make_text_response(kHttpOk, format_prometheus_text(status, trucks_));
+            make_text_response(kHttpOk, format_prometheus_text(status, fleet_.get_local_trucks()));
         response.content_type = "text/plain; version=0.0.4; charset=utf-8";
         respond(std::move(response));
       });
@@ -119,12 +117,11 @@ void AdminService::run_call(RemoveCall call, storage::Callback<> callback) {
 }
 
 void AdminService::run_call(StatusCall /*call*/, const storage::Callback<ServerStatus>& callback) {
-  collect_status_(callback);
+  fleet_.collect_status(callback);
 }
 
 void AdminService::run_call(const TrucksCall& call,
-                            const storage::Callback<std::vector<TruckStatus>>& callback) {
-  callback(trucks_.list_trucks(call.after));
+                            storage::Callback<TruckPage> callback) { fleet_.list_trucks(call, std::move(callback));
 }
 
 }  // namespace haul::server

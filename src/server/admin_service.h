@@ -1,24 +1,20 @@
 // Answers the admin API and the monitoring endpoints.
 #pragma once
 
-#include <functional>
+
 
 #include "runtime/worker_pool.h"
 #include "server/admin_protocol.h"
+#include "server/fleet_view.h"
 #include "server/http_server.h"
-#include "server/truck_registry.h"
 
 namespace haul::server {
 
 // Runs on the thread of the catalog.
 class AdminService {
  public:
-  using StatusCallback = std::function<void(ServerStatus)>;
-  using StatusCollector = std::function<void(StatusCallback)>;
-
-  // `catalog` and `trucks` must outlive the service.
-  AdminService(storage::Catalog& catalog, const TruckRegistry& trucks,
-               StatusCollector collect_status);
+  // Both must outlive the service.
+AdminService(storage::Catalog& catalog, const FleetView& fleet) : catalog_(catalog), fleet_(fleet) {}
 
   void handle_request(const HttpRequest& request, const HttpResponder& respond);
 
@@ -34,11 +30,10 @@ class AdminService {
   void run_call(RemoveCall call, storage::Callback<> callback);
   void run_call(StatusCall call, const storage::Callback<ServerStatus>& callback);
   void run_call(const TrucksCall& call,
-                const storage::Callback<std::vector<TruckStatus>>& callback);
+                storage::Callback<TruckPage> callback);
 
   storage::Catalog& catalog_;
-  const TruckRegistry& trucks_;
-  StatusCollector collect_status_;
+  const FleetView& fleet_;
   runtime::WorkerPool format_pool_{1, "haul-metrics"};  // Formatting must not delay commits.
 };
 

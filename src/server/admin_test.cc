@@ -74,8 +74,8 @@ class AdminTest : public testing::Test {
 
   MemoryCatalog catalog_;
   TruckRegistry trucks_;
-  AdminService service_{catalog_, trucks_,
-                        [](const auto& callback) { callback({.name = "server"}); }};
+  FleetView fleet_{trucks_, [](const auto& callback) { callback({.name = "server"}); }, nullptr};
+AdminService service_{catalog_, fleet_};
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),
                    std::bind_front(&AdminService::handle_request, &service_)};
   std::string output_;

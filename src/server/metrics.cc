@@ -116,6 +116,11 @@ void MetricSet::add(std::string_view name, std::string_view help, std::uint64_t 
   sample->value += value;
 }
 
+std::uint64_t get_metric_value(const std::vector<Metric>& metrics, std::string_view name) {
+  const auto metric = std::ranges::find(metrics, name, &Metric::name);
+  return metric == metrics.end() || metric->samples.empty() ? 0 : metric->samples.front().value;
+}
+
 void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics) {
   const upload::ServerCounters& upload = shard.upload;
   metrics.add("connections", "Open Multipath TCP connections.", shard.connection_count);
@@ -216,11 +221,10 @@ std::string format_prometheus_text(const ServerStatus& status, const TruckRegist
     }
   }
   TruckFamilies truck;
-  for (auto page = trucks.list_trucks({});
-       !page.empty() && truck.contact.metric.size() < kMaxScrapedTruckCount;
-       page = trucks.list_trucks(page.back().name)) {
-    for (const TruckStatus& entry : page) truck.add_truck(entry);
-  }
+for (TruckPage page{.next = ""}; page.next && truck.contact.metric.size() < kMaxScrapedTruckCount;) {
+page = trucks.list_trucks(*page.next);
+for (const TruckStatus& entry : page.trucks) truck.add_truck(entry);
+}
   for (auto* family : {&truck.contact, &truck.files, &truck.bytes, &truck.used, &truck.capacity,
                        &truck.links, &truck.fallbacks}) {
     if (!family->metric.empty()) families.push_back(std::move(*family));

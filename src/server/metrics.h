@@ -24,6 +24,9 @@ class MetricSet {
   std::vector<Metric> metrics_;
 };
 
+// The first sample of the metric; 0 if it is absent.
+std::uint64_t get_metric_value(const std::vector<Metric>& metrics, std::string_view name);
+
 struct ShardStatistics {
   mptcp::Counters transport;
   std::size_t connection_count = 0;

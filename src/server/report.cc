@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "server/metrics.h"
 
 namespace haul::server {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {}\n";
+constexpr std::string_view kMemberRow = "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
 constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>20}  {:>5}  {}\n";
 
 std::string dump_json(const Json& value) {
@@ -42,6 +44,16 @@ std::string format_upload_row(const storage::CatalogEntry& entry) {
                      escape_unprintable(entry.identity.name));
 }
 
+Json make_member_json(const MemberStatus& member) {
+  Json object{{"name", member.name}, {"zone", member.zone}, {"listen", member.listen_address.to_string()}, {"state", member.state},
+  {"reachable", member.summary.has_value()}, {"ready", member.summary && member.summary->unready_cause.empty()}};
+  if (const auto& summary = member.summary) {
+    object.update({{"unready_cause", summary->unready_cause.empty() ? Json() : Json(summary->unready_cause)}, {"version", summary->version}, {"connection_count", summary->connection_count},
+       {"stored_bytes", summary->stored_bytes}, {"free_bytes", summary->free_bytes}});
+  }
+  return object;
+}
+
 // The object without its closing brace, so that the trucks can follow.
 std::string format_server_json(const ServerStatus& status) {
   Json object{{"name", status.name},
@@ -51,12 +63,7 @@ std::string format_server_json(const ServerStatus& status) {
               {"unready_cause", status.unready_cause.empty() ? Json() : Json(status.unready_cause)},
               {"warnings", status.warnings},
               {"servers", Json::array()}};
-  for (const MemberStatus& member : status.members) {
-    object["servers"].push_back({{"name", member.name},
-                                 {"zone", member.zone},
-                                 {"listen", member.listen_address.to_string()},
-                                 {"state", member.state}});
-  }
+  for (const MemberStatus& member : status.members) object["servers"].push_back(make_member_json(member));
   for (const Metric& metric : status.metrics) {
     Json& target = object["metrics"][metric.name];
     for (const auto& [label_value, value] : metric.samples) {
@@ -94,33 +101,34 @@ std::string format_age(tls::UnixTime seconds) {
                            : fmt::format("{} d", seconds / 86'400);
 }
 
-// Looks metrics up by name; one that the server lacks has no samples.
-class MetricView {
- public:
-  explicit MetricView(const std::vector<Metric>& metrics) {
-    for (const Metric& metric : metrics) samples_[metric.name] = metric.samples;
-  }
-
-  bool has_metric(const std::string& name) { return !samples_[name].empty(); }
-  std::uint64_t get_value(const std::string& name) {
-    return has_metric(name) ? samples_[name].front().value : 0;
-  }
-  std::string format_bytes(const std::string& name) { return format_byte_count(get_value(name)); }
-  // "3 complete, 1 partial".
-  std::string format_samples(const std::string& name) {
-    std::vector<std::string> parts;
-    for (const auto& [label_value, value] : samples_[name]) {
+// "3 complete, 1 partial".
+std::string format_samples(const std::vector<Metric>& metrics, std::string_view name) {
+  std::vector<std::string> parts;
+  if (const auto metric = std::ranges::find(metrics, name, &Metric::name); metric != metrics.end()) {
+    for (const auto& [label_value, value] : metric->samples) {
       if (value > 0) parts.push_back(fmt::format("{} {}", value, label_value));
     }
-    return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
   }
+  return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
+}
 
- private:
-  std::map<std::string, std::vector<Metric::Sample>> samples_;
-};
+std::string format_member_table(const std::vector<MemberStatus>& members) {
+  if (members.empty()) return {};
+  std::string text = "\n" + fmt::format(kMemberRow, "SERVER", "ZONE", "LISTEN", "STATE", "VERSION", "CONNECTIONS", "STORED", "FREE", "HEALTH");
+  for (const MemberStatus& member : members) {
+    const ServerSummary summary = member.summary.value_or(ServerSummary{"-", "no answer"});
+    const auto format_known = [&](const std::string& value) { return member.summary ? value : "-"; };
+    text += fmt::format(kMemberRow, escape_unprintable(member.name), member.zone.empty() ? "-" : escape_unprintable(member.zone),
+      member.listen_address.to_string(), member.state, escape_unprintable(summary.version),
+      format_known(std::to_string(summary.connection_count)), format_known(format_byte_count(summary.stored_bytes)), format_known(format_byte_count(summary.free_bytes)),
+      summary.unready_cause.empty() ? "ready" : escape_unprintable(summary.unready_cause));
+  }
+  return text;
+}
 
 std::string format_server_text(const ServerStatus& status) {
-  MetricView view(status.metrics);
+const auto get_value = [&](std::string_view name) { return get_metric_value(status.metrics, name); };
+const auto format_bytes = [&](std::string_view name) { return format_byte_count(get_value(name)); };
   std::string text;
   const auto add_line = [&](std::string_view title, const std::string& value) {
     text += fmt::format("{:15}{}\n", title, escape_unprintable(value));
@@ -128,33 +136,28 @@ std::string format_server_text(const ServerStatus& status) {
   add_line("Server",
            fmt::format("{} on {}, version {}, up {}", status.name,
                        status.listen_address.to_string(), status.version,
-                       format_age(status.time - view.get_value("start_timestamp_seconds"))));
+                       format_age(status.time - get_value("start_timestamp_seconds"))));
   add_line("State", status.unready_cause.empty() ? "ready" : "not ready: " + status.unready_cause);
   for (const std::string& warning : status.warnings) add_line("Warning", warning);
   add_line("Certificate", "expires " + tls::format_unix_time(
-                                           view.get_value("certificate_expiry_timestamp_seconds")));
+                                           get_value("certificate_expiry_timestamp_seconds")));
   add_line("Disk",
-           fmt::format("{} stored, {} reserved, {} free of {}", view.format_bytes("stored_bytes"),
-                       view.format_bytes("reserved_bytes"), view.format_bytes("disk_free_bytes"),
-                       view.format_bytes("disk_capacity_bytes")));
+           fmt::format("{} stored, {} reserved, {} free of {}", format_bytes("stored_bytes"),
+                       format_bytes("reserved_bytes"), format_bytes("disk_free_bytes"),
+                       format_bytes("disk_capacity_bytes")));
   add_line("Stored uploads",
-           fmt::format("{}; {} exported, {} damaged", view.format_samples("stored_uploads"),
-                       view.get_value("exported_uploads"), view.get_value("damaged_uploads")));
+           fmt::format("{}; {} exported, {} damaged", format_samples(status.metrics, "stored_uploads"),
+                       get_value("exported_uploads"), get_value("damaged_uploads")));
   add_line("Connections",
-           fmt::format("{} with {} subflows and {} open uploads", view.get_value("connections"),
-                       view.get_value("subflows"), view.get_value("open_uploads")));
+           fmt::format("{} with {} subflows and {} open uploads", get_value("connections"),
+                       get_value("subflows"), get_value("open_uploads")));
   add_line("Since start",
-           fmt::format("{} received; uploads: {}", view.format_bytes("received_bytes_total"),
-                       view.format_samples("uploads_total")));
-  add_line("Fallbacks", view.format_samples("fallbacks_total"));
-  add_line("Subflow resets", view.format_samples("subflow_resets_total"));
-  add_line("Refused joins", view.format_samples("refused_joins_total"));
-  for (const MemberStatus& member : status.members) {
-    add_line(&member == &status.members.front() ? "Cluster" : "",
-             fmt::format("{} on {}{}: {}", member.name, member.listen_address.to_string(),
-                         member.zone.empty() ? "" : " in " + member.zone, member.state));
-  }
-  return text + "\n" +
+           fmt::format("{} received; uploads: {}", format_bytes("received_bytes_total"),
+                       format_samples(status.metrics, "uploads_total")));
+  add_line("Fallbacks", format_samples(status.metrics, "fallbacks_total"));
+  add_line("Subflow resets", format_samples(status.metrics, "subflow_resets_total"));
+  add_line("Refused joins", format_samples(status.metrics, "refused_joins_total"));
+  return text + format_member_table(status.members) + "\n" +
          fmt::format(kTruckRow, "TRUCK", "LAST CONTACT", "BACKLOG", "SPOOL", "LINKS; FALLBACKS");
 }
 
@@ -210,17 +213,20 @@ Expected<> write_status(AdminClient& client, bool is_json, const OutputWriter& w
   HAUL_TRY(status);
   std::string text =
       is_json ? format_server_json(*status) + R"(,"trucks":[)" : format_server_text(*status);
-  for (TrucksCall call;;) {
+TrucksCall call;
+  for (const MemberStatus& member : status->members) {
+    if (member.summary && member.name != status->name) call.servers.push_back(member.name);
+  }
+  for (std::string_view separator;;) {
     const auto page = client.call(call);
     HAUL_TRY(page);
-    if (page->empty()) return write(text + (is_json ? "]}\n" : ""));
-    for (const TruckStatus& truck : *page) {
-      if (is_json && !call.after.empty()) text += ',';
+    for (const TruckStatus& truck : page->trucks) {
+      if (is_json) text += std::exchange(separator, ",");
       text += is_json ? format_truck_json(truck) : format_truck_row(truck, status->time);
-      call.after = truck.name;
     }
-    HAUL_TRY(write(text));
-    text.clear();
+    if (!page->next) return write(text + (is_json ? "]}\n" : ""));
+    HAUL_TRY(write(std::exchange(text, {})));
+    call.after = *page->next;
   }
 }
 

@@ -13,6 +13,7 @@ namespace {
 
 // How long a stop waits for the disk. Bytes that miss it were never reported as committed.
 constexpr Duration kStopTimeout = 10s;
+constexpr Duration kSnapshotInterval = 5min;
 constexpr int kWriterShardShift = 56;
 
 struct Configuration {
@@ -62,8 +63,12 @@ class Service {
         });
     HAUL_TRY(backend);
     backend_ = std::move(*backend);
-    admin_.emplace(backend_->get_catalog(), trucks_,
-                   std::bind_front(&Service::collect_status, this));
+    if (const auto result = trucks_.load_snapshot(snapshot_path_, start_time_); !result) {
+spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);
+}
+fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this), std::bind_front(&Backend::send_query, backend_.get()));
+backend_->set_query_handler(std::bind_front(&FleetView::answer_query, &*fleet_));
+admin_.emplace(backend_->get_catalog(), *fleet_);
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
     HAUL_TRY(host);
@@ -88,7 +93,10 @@ class Service {
     const auto signals = loop_.watch_signals({SIGHUP, SIGINT, SIGTERM}, [this](int signal_number) {
       signal_number == SIGHUP ? start_reload() : loop_.stop();
     });
-    loop_.run();
+    const auto snapshot_timer = loop_.add_timer(kSnapshotInterval, [this](TimePoint /*now*/) {
+file_pool_.submit([this] { save_truck_snapshot(); });
+});
+loop_.run();
     spdlog::info("stopping");
     is_stopping_ = true;
     // Shared, because the wait below may end before the shards answer.
@@ -98,6 +106,7 @@ class Service {
         loop_.run_until([&] { return *are_sessions_closed && backend_->is_idle(); },
                         runtime::read_clock() + kStopTimeout);
     if (!is_drained) spdlog::warn("stopping with unsynced bytes, which trucks will send again");
+if (is_drained) save_truck_snapshot();
   }
 
  private:
@@ -105,7 +114,14 @@ class Service {
     return configuration_.credentials->get_identity();
   }
 
-  void create_shards() {
+  void save_truck_snapshot() {
+const std::lock_guard lock(snapshot_mutex_);
+if (const auto result = trucks_.save_snapshot(snapshot_path_); !result) {
+spdlog::warn("cannot save the list of trucks: {}", result.error().message);
+}
+}
+
+void create_shards() {
     const Settings& settings = configuration_.settings;
     const Shard::Environment environment{.host = *host_,
                                          .ingest_loop = loop_,
@@ -138,7 +154,7 @@ class Service {
     });
   }
 
-  void collect_status(AdminService::StatusCallback callback) {
+  void collect_status(StatusCallback callback) {
     const auto statistics = std::make_shared<std::vector<ShardStatistics>>();
     visit_shards(
         [=](Shard& shard) { statistics->push_back(shard.get_statistics()); },
@@ -165,13 +181,13 @@ class Service {
     metrics.add("config_reloads_total", "Attempts to reload the configuration.", reload_count_);
     metrics.add("config_last_reload_successful", "0 if the last reload was refused.",
                 !has_reload_failed_);
-    metrics.add("trucks", "Trucks that have reported since the start.", trucks_.get_truck_count());
+    metrics.add("trucks", "Trucks that this server lists.", trucks_.get_truck_count());
     status.metrics = metrics.get_metrics();
     return status;
   }
 
   void start_reload() {
-    reload_pool_.submit(
+    file_pool_.submit(
         loop_, [this] { return load_configuration(source_); },
         [this](Expected<Configuration> loaded) {
           const auto result =
@@ -213,7 +229,9 @@ class Service {
   const SettingsSource source_;
   Configuration configuration_;
   const tls::UnixTime start_time_ = tls::read_system_clock().seconds;
-  std::uint64_t reload_count_ = 0;
+  const std::filesystem::path snapshot_path_ = configuration_.settings.startup.data_directory / "trucks";
+std::mutex snapshot_mutex_;
+std::uint64_t reload_count_ = 0;
   bool has_reload_failed_ = false;
   bool is_stopping_ = false;
 
@@ -226,9 +244,10 @@ class Service {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<std::unique_ptr<runtime::Channel<storage::IngestReply>>> replies_;
   std::unique_ptr<Backend> backend_;
-  std::optional<AdminService> admin_;
+  std::optional<FleetView> fleet_;
+std::optional<AdminService> admin_;
   std::optional<runtime::WorkerPool> handshake_pool_;
-  runtime::WorkerPool reload_pool_{1, "haul-reload"};
+  runtime::WorkerPool file_pool_{1, "haul-files"};
 };
 
 }  // namespace

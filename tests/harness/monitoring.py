@@ -29,12 +29,14 @@ class MonitoredServer(Server):
     """A running server on the udp network, with a configuration file and a metrics listener."""
 
     def __init__(self, testbed: Testbed, config: str = "", *arguments: object,
-                 **options: Any) -> None:
+                 name: str = "server-1", **options: Any) -> None:
         self.config_path = testbed.make_path("server.toml")
         self.config_path.write_text(config)
         self.metrics_address = f"127.0.0.1:{reserve_port()}"
         super().__init__(testbed, ["--config", self.config_path, "--metrics-listen",
                                    self.metrics_address, *arguments], **options)
+        self.arguments[self.arguments.index("--credentials") + 1] = testbed.get_credentials(
+            "server", name)
         self.start()
 
     def fetch_path(self, path: str) -> tuple[int, str]:
@@ -98,3 +100,17 @@ class MonitoredServer(Server):
         """As send_file, but requires success and returns the SHA-256."""
         return str(self.send_file(name, size, seed, credentials)
                    .wait_for_event("completed")["sha256"])
+
+
+def start_monitored_cluster(testbed: Testbed, config: str = "") -> list[MonitoredServer]:
+    """Returns three ready servers with a fixed map."""
+    ports = {f"server-{number}": reserve_port() for number in (1, 2, 3)}
+    map_path = testbed.make_path("map.json")
+    map_path.write_text(json.dumps({"servers": [
+        {"name": name, "listen": f"127.0.0.1:{port}", "peer": f"127.0.0.1:{reserve_port()}"}
+        for name, port in ports.items()]}))
+    servers = [MonitoredServer(testbed, config, "--cluster-map", map_path, name=name, port=port)
+               for name, port in ports.items()]
+    for server in servers:
+        server.wait_for_metric("ready")
+    return servers
