@@ -132,7 +132,7 @@ def test_only_trucks_upload(server, role):
 def test_status_describes_the_server_and_its_trucks(server):
     server.save_file(credentials=server.testbed.get_credentials("truck", "parked"))
     server.start_slow_send(path_count=2)
-    server.wait_for_metric("subflows", 2)
+    server.wait_for_metric('truck_backlog_files{truck="truck-1"}')
     status = server.fetch_status()
     assert (status["name"], status["ready"]) == ("server-1", True)
     assert status["metrics"]["stored_uploads"] == {"complete": 1, "partial": 1}

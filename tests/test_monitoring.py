@@ -116,13 +116,12 @@ def test_every_server_lists_every_truck(testbed):
 
 def test_silent_truck_is_still_listed_after_a_restart(testbed):
     server = MonitoredServer(testbed)
-    server.start_slow_send()
-    assert server.process.stop() == 0
-    for process in testbed.processes:
-        process.kill()
-    server.start()
+    server.save_file()
+    wait_until(lambda: server.fetch_metrics()["connections"] == 0, "the disconnect")
     [truck] = server.fetch_status()["trucks"]
-    assert (truck["connection_count"], truck["backlog_file_count"]) == (0, 1)
+    assert server.process.stop() == 0
+    server.start()
+    assert server.fetch_status()["trucks"] == [truck]
     assert server.process.stop() == 0
     (server.data_directory / "trucks").write_text("damaged")
     server.start()

@@ -1,6 +1,7 @@
 // haul config check
 #include <memory>
 
+#include "agent/settings.h"
 #include "cli/command.h"
 #include "server/settings.h"
 
@@ -25,6 +26,7 @@ void add_commands(Command& root) {
     });
   };
   add_check("server", "serve", server::check_settings_file);
+  add_check("agent", "agent", agent::check_settings_file);
 }
 
 const CommandRegistration kRegistration(add_commands);

@@ -12,7 +12,7 @@ constexpr double kMaxDayCount = 36'500;
 struct Arguments {
   std::string directory;
   std::string previous_directory;
-std::string role;
+  std::string role;
   std::string name;
   std::string serial;
   std::string output_directory;
@@ -26,8 +26,10 @@ std::string describe_certificate(const tls::Identity& identity) {
 }
 
 Expected<> run_init(const Arguments& arguments) {
-  HAUL_TRY(arguments.previous_directory.empty() ? tls::initialize_authority(arguments.directory, arguments.authority_day_count)
-: tls::initialize_successor(arguments.directory, arguments.previous_directory, arguments.authority_day_count));
+  HAUL_TRY(arguments.previous_directory.empty()
+               ? tls::initialize_authority(arguments.directory, arguments.authority_day_count)
+               : tls::initialize_successor(arguments.directory, arguments.previous_directory,
+                                           arguments.authority_day_count));
   fmt::print("created a certificate authority in {}\n", arguments.directory);
   return {};
 }
@@ -38,7 +40,7 @@ Expected<> run_issue(const Arguments& arguments) {
   HAUL_TRY(role);
   const auto identity =
       WriteCredentials(arguments.directory, *role, arguments.name, arguments.output_directory,
-                             arguments.certificate_day_count);
+                       arguments.certificate_day_count);
   HAUL_TRY(identity);
   fmt::print("issued {} to {}\n", describe_certificate(*identity), arguments.output_directory);
   return {};
@@ -48,7 +50,7 @@ Expected<> run_list(const Arguments& arguments) {
   const auto certificates = tls::list_certificates(arguments.directory);
   HAUL_TRY(certificates);
   const tls::UnixTime now = tls::read_system_clock().seconds;
-static constexpr std::string_view kRow = "{:8}  {:7}  {:8}  {:20}  {:32}  {}\n";
+  static constexpr std::string_view kRow = "{:8}  {:7}  {:8}  {:20}  {:32}  {}\n";
   fmt::print(kRow, "ROLE", "STATE", "ISSUER", "EXPIRES", "SERIAL", "NAME");
   for (const tls::IssuedCertificate& certificate : *certificates) {
     const tls::Identity& identity = certificate.identity;
@@ -62,7 +64,8 @@ static constexpr std::string_view kRow = "{:8}  {:7}  {:8}  {:20}  {:32}  {}\n";
 
 Expected<> run_retire(const Arguments& arguments) {
   HAUL_TRY(tls::retire_previous_authorities(arguments.directory));
-  fmt::print("copy {}/ca.pem to the credentials directory of each host, then send it SIGHUP\n", arguments.directory);
+  fmt::print("copy {}/ca.pem to the credentials directory of each host, then send it SIGHUP\n",
+             arguments.directory);
   return {};
 }
 
@@ -94,23 +97,31 @@ void add_commands(Command& root) {
     return command;
   };
 
-Command init = add_action("init", "Create a certificate authority", "", run_init);
-  init.add_option("--days", &arguments->authority_day_count, "Days until the authority expires").set_range(1, kMaxDayCount);
-  init.add_option("--previous", &arguments->previous_directory, "Start a rotation: keep trusting this authority until `haul credentials retire`").set_value_name("CA_DIR");
+  Command init = add_action("init", "Create a certificate authority", "", run_init);
+  init.add_option("--days", &arguments->authority_day_count, "Days until the authority expires")
+      .set_range(1, kMaxDayCount);
+  init.add_option("--previous", &arguments->previous_directory,
+                  "Start a rotation: keep trusting this authority until `haul credentials retire`")
+      .set_value_name("CA_DIR");
 
   const std::string holder = " --role truck --name truck-17 --output truck-17";
-  for (Command command : {add_action("issue", "Create the key and the certificate of one host or person", holder, run_issue<tls::issue_credentials>),
-        add_action("renew", "Write a new certificate for a holder's existing key", holder, run_issue<tls::renew_credentials>)}) {
-  command.add_option("--role", &arguments->role, "What the holder may do")
-      .set_choices({"truck", "server", "operator"})
-      .require();
-  command.add_option("--name", &arguments->name, "The holder's name, up to 64 bytes").require();
-  command.add_option("--output", &arguments->output_directory, "The credentials directory to write")
-      .set_value_name("DIR")
-      .require();
-  command
-      .add_option("--days", &arguments->certificate_day_count, "Days until the certificate expires")
-      .set_range(1, kMaxDayCount);
+  for (Command command :
+       {add_action("issue", "Create the key and the certificate of one host or person", holder,
+                   run_issue<tls::issue_credentials>),
+        add_action("renew", "Write a new certificate for a holder's existing key", holder,
+                   run_issue<tls::renew_credentials>)}) {
+    command.add_option("--role", &arguments->role, "What the holder may do")
+        .set_choices({"truck", "server", "operator"})
+        .require();
+    command.add_option("--name", &arguments->name, "The holder's name, up to 64 bytes").require();
+    command
+        .add_option("--output", &arguments->output_directory, "The credentials directory to write")
+        .set_value_name("DIR")
+        .require();
+    command
+        .add_option("--days", &arguments->certificate_day_count,
+                    "Days until the certificate expires")
+        .set_range(1, kMaxDayCount);
   }
 
   add_action("list", "List the issued certificates", "", run_list);
@@ -120,7 +131,7 @@ Command init = add_action("init", "Create a certificate authority", "", run_init
   revoke.add_option("--name", &arguments->name, "Revoke the certificates with this name");
   revoke.add_option("--serial", &arguments->serial, "Revoke the certificate with this serial");
 
-add_action("retire", "End a rotation: stop trusting the previous authorities", "", run_retire);
+  add_action("retire", "End a rotation: stop trusting the previous authorities", "", run_retire);
 }
 
 const CommandRegistration kRegistration(add_commands);

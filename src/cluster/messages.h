@@ -172,9 +172,9 @@ struct QueryReply {
   HAUL_FIELDS(payload)
 };
 
-using MessageBody =
-    std::variant<MapRequest, MapReply, ProbeRequest, ProbeReply, UploadRequest, UploadReply,
-                 ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply, QueryRequest, QueryReply>;
+using MessageBody = std::variant<MapRequest, MapReply, ProbeRequest, ProbeReply, UploadRequest,
+                                 UploadReply, ChangesRequest, ChangesReply, ListRequest, ListReply,
+                                 ReadRequest, ReadReply, QueryRequest, QueryReply>;
 
 struct PeerMessage {
   std::uint8_t format_version = kPeerFormatVersion;

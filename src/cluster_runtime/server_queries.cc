@@ -4,13 +4,17 @@ namespace haul::cluster_runtime {
 
 ServerQueries::ServerQueries(runtime::EventLoop& loop, cluster::OperationId first_id,
                              MessageSink send_message)
-    : next_id_(first_id), send_message_(std::move(send_message)), registration_(loop.add_task(*this)) {}
+    : next_id_(first_id),
+      send_message_(std::move(send_message)),
+      registration_(loop.add_task(*this)) {}
 
 void ServerQueries::send_query(const std::vector<std::string>& servers, Buffer request,
                                std::function<void(QueryAnswers)> callback) {
   const cluster::OperationId id = next_id_++;
-  Query& query = queries_[id] = {.deadline = runtime::read_clock() + kTimeout, .callback = std::move(callback)};
-  for (const std::string& name : servers) query.pending_servers[cluster::compute_server_id(name)] = name;
+  Query& query = queries_[id] = {.deadline = runtime::read_clock() + kTimeout,
+                                 .callback = std::move(callback)};
+  for (const std::string& name : servers)
+    query.pending_servers[cluster::compute_server_id(name)] = name;
   const cluster::QueryRequest body{SharedBytes::take(std::move(request))};
   for (const auto& [server, name] : query.pending_servers) {
     send_message_(server, {.operation_id = id, .body = body});
@@ -22,7 +26,8 @@ bool ServerQueries::handle_message(cluster::ServerId sender, const cluster::Peer
   if (const auto* request = std::get_if<cluster::QueryRequest>(&message.body)) {
     if (!handler_) return true;
     handler_(request->payload.view, [this, sender, id](Buffer answer) {
-      send_message_(sender, {.operation_id = id, .body = cluster::QueryReply{SharedBytes::take(std::move(answer))}});
+      send_message_(sender, {.operation_id = id,
+                             .body = cluster::QueryReply{SharedBytes::take(std::move(answer))}});
     });
     return true;
   }
@@ -30,7 +35,8 @@ bool ServerQueries::handle_message(cluster::ServerId sender, const cluster::Peer
   if (reply == nullptr) return false;
   if (const auto entry = queries_.find(id); entry != queries_.end()) {
     Query& query = entry->second;
-    if (const auto server = query.pending_servers.extract(sender)) query.answers[server.mapped()] = reply->payload;
+    if (const auto server = query.pending_servers.extract(sender))
+      query.answers[server.mapped()] = reply->payload;
     if (query.pending_servers.empty()) finish_query(id);
   }
   return true;

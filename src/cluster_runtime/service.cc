@@ -29,12 +29,13 @@ Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime:
   service.node_ = std::move(*node);
   if (!config.map_file.empty()) HAUL_TRY(service.apply_static_map(config));
 
-  service.queries_.emplace(loop, service.random_.draw_u64() >> 1, std::bind_front(&Service::send_message, &service));
-auto transport =
+  service.queries_.emplace(loop, service.random_.draw_u64() >> 1,
+                           std::bind_front(&Service::send_message, &service));
+  auto transport =
       PeerTransport::start(loop, *config.peer_listen_address, config.peer_thread_count, credentials,
                            [&service](cluster::ServerId sender, cluster::PeerMessage message) {
                              if (service.queries_->handle_message(sender, message)) return;
-service.node_->handle_peer_message(sender, std::move(message));
+                             service.node_->handle_peer_message(sender, std::move(message));
                            });
   HAUL_TRY(transport);
   service.transport_ = std::move(*transport);

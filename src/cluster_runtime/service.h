@@ -31,7 +31,7 @@ class Service final : private Task {
 
   [[nodiscard]] cluster::Node& get_node() { return *node_; }
   [[nodiscard]] ServerQueries& get_queries() { return *queries_; }
-[[nodiscard]] ServiceStatus get_status() const;
+  [[nodiscard]] ServiceStatus get_status() const;
   void set_credentials(const tls::CredentialsPtr& credentials);
 
   // Thread-safe. Returns upload::PreferredServers: the truck's replicas, best first.
@@ -59,7 +59,7 @@ class Service final : private Task {
   SecureRandom random_;
   std::unique_ptr<cluster::Node> node_;
   std::optional<ServerQueries> queries_;
-std::unique_ptr<PeerTransport> transport_;
+  std::unique_ptr<PeerTransport> transport_;
   std::unique_ptr<EtcdAgent> etcd_agent_;
   std::uint64_t finished_epoch_ = 0;
   mutable std::mutex placement_mutex_;

@@ -74,7 +74,7 @@ struct MemberStatus {
   SocketAddress listen_address;
   std::string state;
   std::optional<ServerSummary> summary;  // Empty if the server did not answer.
-HAUL_FIELDS(name, zone, listen_address, state, summary)
+  HAUL_FIELDS(name, zone, listen_address, state, summary)
 };
 
 struct ServerStatus {
@@ -98,8 +98,10 @@ struct StatusCall {
 struct TruckStatus {
   std::string name;
   tls::UnixTime last_contact_time = 0;  // The present while the truck is connected.
-  std::int64_t report_time_ms = 0;  // Since 1970.
-std::uint32_t connection_count = 0; upload::TruckReport report; HAUL_FIELDS(name, last_contact_time, report_time_ms, connection_count, report)
+  std::int64_t report_time_ms = 0;      // Since 1970.
+  std::uint32_t connection_count = 0;
+  upload::TruckReport report;
+  HAUL_FIELDS(name, last_contact_time, report_time_ms, connection_count, report)
 };
 
 // In the order of names.
@@ -112,9 +114,9 @@ struct TruckPage {
 struct TrucksCall {
   static constexpr std::string_view kPath = "/v1/trucks";
   using Response = TruckPage;
-std::string after;  // TruckPage::next of the previous page.
-std::vector<std::string> servers;  // The other servers whose trucks to include.
-HAUL_FIELDS(after, servers)
+  std::string after;                 // TruckPage::next of the previous page.
+  std::vector<std::string> servers;  // The other servers whose trucks to include.
+  HAUL_FIELDS(after, servers)
 };
 
 inline constexpr unsigned kHttpOk = 200;

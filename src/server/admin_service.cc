@@ -29,8 +29,6 @@ HttpResponse make_call_response(const Expected<Value>& result) {
 
 }  // namespace
 
-
-
 template <typename Call>
 bool AdminService::dispatch_call(const HttpRequest& request, const HttpResponder& respond) {
   if (request.path != Call::kPath) return false;
@@ -120,8 +118,8 @@ void AdminService::run_call(StatusCall /*call*/, const storage::Callback<ServerS
   fleet_.collect_status(callback);
 }
 
-void AdminService::run_call(const TrucksCall& call,
-                            storage::Callback<TruckPage> callback) { fleet_.list_trucks(call, std::move(callback));
+void AdminService::run_call(const TrucksCall& call, storage::Callback<TruckPage> callback) {
+  fleet_.list_trucks(call, std::move(callback));
 }
 
 }  // namespace haul::server

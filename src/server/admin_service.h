@@ -1,8 +1,6 @@
 // Answers the admin API and the monitoring endpoints.
 #pragma once
 
-
-
 #include "runtime/worker_pool.h"
 #include "server/admin_protocol.h"
 #include "server/fleet_view.h"
@@ -14,7 +12,8 @@ namespace haul::server {
 class AdminService {
  public:
   // Both must outlive the service.
-AdminService(storage::Catalog& catalog, const FleetView& fleet) : catalog_(catalog), fleet_(fleet) {}
+  AdminService(storage::Catalog& catalog, const FleetView& fleet)
+      : catalog_(catalog), fleet_(fleet) {}
 
   void handle_request(const HttpRequest& request, const HttpResponder& respond);
 
@@ -29,8 +28,7 @@ AdminService(storage::Catalog& catalog, const FleetView& fleet) : catalog_(catal
   void run_call(ListCall call, storage::Callback<storage::ListPage> callback);
   void run_call(RemoveCall call, storage::Callback<> callback);
   void run_call(StatusCall call, const storage::Callback<ServerStatus>& callback);
-  void run_call(const TrucksCall& call,
-                storage::Callback<TruckPage> callback);
+  void run_call(const TrucksCall& call, storage::Callback<TruckPage> callback);
 
   storage::Catalog& catalog_;
   const FleetView& fleet_;

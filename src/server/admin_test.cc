@@ -75,7 +75,7 @@ class AdminTest : public testing::Test {
   MemoryCatalog catalog_;
   TruckRegistry trucks_;
   FleetView fleet_{trucks_, [](const auto& callback) { callback({.name = "server"}); }, nullptr};
-AdminService service_{catalog_, fleet_};
+  AdminService service_{catalog_, fleet_};
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),
                    std::bind_front(&AdminService::handle_request, &service_)};
   std::string output_;

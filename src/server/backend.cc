@@ -102,7 +102,8 @@ void Backend::set_query_handler(cluster_runtime::QueryHandler handler) {
   if (cluster_) cluster_->get_queries().set_handler(std::move(handler));
 }
 
-void Backend::send_query(const std::vector<std::string>& servers, Buffer request, std::function<void(cluster_runtime::QueryAnswers)> callback) {
+void Backend::send_query(const std::vector<std::string>& servers, Buffer request,
+                         std::function<void(cluster_runtime::QueryAnswers)> callback) {
   if (!cluster_) return callback({});
   cluster_->get_queries().send_query(servers, std::move(request), std::move(callback));
 }

@@ -26,9 +26,10 @@ class Backend {
   // Thread-safe.
   [[nodiscard]] upload::PreferredServers find_preferred_servers(const std::string& truck) const;
   // On a single server, no query arrives and none is answered.
-void set_query_handler(cluster_runtime::QueryHandler handler);
-void send_query(const std::vector<std::string>& servers, Buffer request, std::function<void(cluster_runtime::QueryAnswers)> callback);
-// True once everything received is durable.
+  void set_query_handler(cluster_runtime::QueryHandler handler);
+  void send_query(const std::vector<std::string>& servers, Buffer request,
+                  std::function<void(cluster_runtime::QueryAnswers)> callback);
+  // True once everything received is durable.
   [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
   // Adds metrics, and a cause if uploads or queries cannot be served.
   void describe(ServerStatus& status, MetricSet& metrics) const;

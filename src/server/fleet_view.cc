@@ -61,15 +61,19 @@ TruckPage merge_pages(std::vector<TruckPage> pages) {
 }
 
 template <typename Answer>
-std::optional<Answer> decode_answer(const cluster_runtime::QueryAnswers& answers, const std::string& server) {
+std::optional<Answer> decode_answer(const cluster_runtime::QueryAnswers& answers,
+                                    const std::string& server) {
   const auto answer = answers.find(server);
   return answer == answers.end() ? std::nullopt : decode<Answer>(answer->second);
 }
 
 }  // namespace
 
-FleetView::FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status, QuerySender send_query)
-    : trucks_(trucks), collect_local_status_(std::move(collect_local_status)), send_query_(std::move(send_query)) {}
+FleetView::FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status,
+                     QuerySender send_query)
+    : trucks_(trucks),
+      collect_local_status_(std::move(collect_local_status)),
+      send_query_(std::move(send_query)) {}
 
 void FleetView::collect_status(StatusCallback callback) const {
   collect_local_status_([this, callback = std::move(callback)](ServerStatus status) {
@@ -79,9 +83,12 @@ void FleetView::collect_status(StatusCallback callback) const {
     }
     if (servers.empty()) return callback(std::move(status));
     send_query_(servers, encode(Query(SummaryQuery{})),
-                [callback, status = std::move(status)](const cluster_runtime::QueryAnswers& answers) mutable {
+                [callback,
+                 status = std::move(status)](const cluster_runtime::QueryAnswers& answers) mutable {
                   for (MemberStatus& member : status.members) {
-                    member.summary = member.name == status.name ? summarize_status(status) : decode_answer<ServerSummary>(answers, member.name);
+                    member.summary = member.name == status.name
+                                         ? summarize_status(status)
+                                         : decode_answer<ServerSummary>(answers, member.name);
                   }
                   callback(std::move(status));
                 });
@@ -89,14 +96,18 @@ void FleetView::collect_status(StatusCallback callback) const {
 }
 
 void FleetView::list_trucks(const TrucksCall& call, storage::Callback<TruckPage> callback) const {
-  const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + call.servers.size()), kMinServerPageSize, TruckRegistry::kPageSize);
+  const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + call.servers.size()),
+                                         kMinServerPageSize, TruckRegistry::kPageSize);
   if (call.servers.empty()) return callback(trucks_.list_trucks(call.after, limit));
   send_query_(call.servers, encode(Query(TrucksQuery{call.after, limit})),
-              [this, call, limit, callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
+              [this, call, limit,
+               callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
                 std::vector<TruckPage> pages{trucks_.list_trucks(call.after, limit)};
                 for (const std::string& server : call.servers) {
                   auto page = decode_answer<TruckPage>(answers, server);
-                  if (!page) return callback(make_error(ErrorKind::kTemporary, "server {:?} stopped answering", server));
+                  if (!page)
+                    return callback(
+                        make_error(ErrorKind::kTemporary, "server {:?} stopped answering", server));
                   pages.push_back(std::move(*page));
                 }
                 callback(merge_pages(std::move(pages)));

@@ -19,10 +19,13 @@ class FleetView {
                                          std::function<void(cluster_runtime::QueryAnswers)>)>;
 
   // `trucks` must outlive the view.
-  FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status, QuerySender send_query);
+  FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status,
+            QuerySender send_query);
 
   [[nodiscard]] const TruckRegistry& get_local_trucks() const { return trucks_; }
-  void collect_local_status(StatusCallback callback) const { collect_local_status_(std::move(callback)); }
+  void collect_local_status(StatusCallback callback) const {
+    collect_local_status_(std::move(callback));
+  }
   // Adds the summary of each member that answers.
   void collect_status(StatusCallback callback) const;
   // Fails with kTemporary if one of call.servers does not answer.

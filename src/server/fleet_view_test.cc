@@ -17,7 +17,8 @@ class FleetViewTest : public testing::Test {
     cluster_runtime::QueryAnswers answers;
     for (const std::string& name : servers) {
       if (!registries_.contains(name)) continue;
-      make_view(name).answer_query(request, [&](Buffer answer) { answers[name] = SharedBytes::take(std::move(answer)); });
+      make_view(name).answer_query(
+          request, [&](Buffer answer) { answers[name] = SharedBytes::take(std::move(answer)); });
     }
     callback(answers);
   }
@@ -30,7 +31,8 @@ class FleetViewTest : public testing::Test {
             std::bind_front(&FleetViewTest::send_query, this)};
   }
 
-  std::vector<TruckStatus> list_all(const std::string& name, const std::vector<std::string>& others) {
+  std::vector<TruckStatus> list_all(const std::string& name,
+                                    const std::vector<std::string>& others) {
     std::vector<TruckStatus> trucks;
     for (std::optional<std::string> next = ""; next;) {
       make_view(name).list_trucks({*next, others}, [&](Expected<TruckPage> page) {
@@ -78,13 +80,15 @@ TEST_F(FleetViewTest, ReportsASilentServer) {
   EXPECT_EQ(status.members.at(1).summary.value().version, "b");
   EXPECT_FALSE(status.members.at(2).summary);
   Expected<TruckPage> page;
-  view.list_trucks({"", {"b", "silent"}}, [&](Expected<TruckPage> result) { page = std::move(result); });
+  view.list_trucks({"", {"b", "silent"}},
+                   [&](Expected<TruckPage> result) { page = std::move(result); });
   ASSERT_FALSE(page);
   EXPECT_EQ(page.error().kind, ErrorKind::kTemporary);
 }
 
 TEST_F(FleetViewTest, SnapshotKeepsRecentTrucksAndDetectsDamage) {
-  const std::string path = fmt::format("{}trucks-{}", testing::TempDir(), SecureRandom().draw_u64());
+  const std::string path =
+      fmt::format("{}trucks-{}", testing::TempDir(), SecureRandom().draw_u64());
   const tls::UnixTime now = tls::read_system_clock().seconds;
   EXPECT_TRUE(registries_["a"].load_snapshot(path, now));
   registries_["a"].record_connection_change("truck", true);

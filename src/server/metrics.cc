@@ -221,10 +221,11 @@ std::string format_prometheus_text(const ServerStatus& status, const TruckRegist
     }
   }
   TruckFamilies truck;
-for (TruckPage page{.next = ""}; page.next && truck.contact.metric.size() < kMaxScrapedTruckCount;) {
-page = trucks.list_trucks(*page.next);
-for (const TruckStatus& entry : page.trucks) truck.add_truck(entry);
-}
+  for (TruckPage page{.next = ""};
+       page.next && truck.contact.metric.size() < kMaxScrapedTruckCount;) {
+    page = trucks.list_trucks(*page.next);
+    for (const TruckStatus& entry : page.trucks) truck.add_truck(entry);
+  }
   for (auto* family : {&truck.contact, &truck.files, &truck.bytes, &truck.used, &truck.capacity,
                        &truck.links, &truck.fallbacks}) {
     if (!family->metric.empty()) families.push_back(std::move(*family));

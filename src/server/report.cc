@@ -13,7 +13,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {}\n";
-constexpr std::string_view kMemberRow = "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
+constexpr std::string_view kMemberRow =
+    "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
 constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>20}  {:>5}  {}\n";
 
 std::string dump_json(const Json& value) {
@@ -45,11 +46,19 @@ std::string format_upload_row(const storage::CatalogEntry& entry) {
 }
 
 Json make_member_json(const MemberStatus& member) {
-  Json object{{"name", member.name}, {"zone", member.zone}, {"listen", member.listen_address.to_string()}, {"state", member.state},
-  {"reachable", member.summary.has_value()}, {"ready", member.summary && member.summary->unready_cause.empty()}};
+  Json object{{"name", member.name},
+              {"zone", member.zone},
+              {"listen", member.listen_address.to_string()},
+              {"state", member.state},
+              {"reachable", member.summary.has_value()},
+              {"ready", member.summary && member.summary->unready_cause.empty()}};
   if (const auto& summary = member.summary) {
-    object.update({{"unready_cause", summary->unready_cause.empty() ? Json() : Json(summary->unready_cause)}, {"version", summary->version}, {"connection_count", summary->connection_count},
-       {"stored_bytes", summary->stored_bytes}, {"free_bytes", summary->free_bytes}});
+    object.update(
+        {{"unready_cause", summary->unready_cause.empty() ? Json() : Json(summary->unready_cause)},
+         {"version", summary->version},
+         {"connection_count", summary->connection_count},
+         {"stored_bytes", summary->stored_bytes},
+         {"free_bytes", summary->free_bytes}});
   }
   return object;
 }
@@ -63,7 +72,8 @@ std::string format_server_json(const ServerStatus& status) {
               {"unready_cause", status.unready_cause.empty() ? Json() : Json(status.unready_cause)},
               {"warnings", status.warnings},
               {"servers", Json::array()}};
-  for (const MemberStatus& member : status.members) object["servers"].push_back(make_member_json(member));
+  for (const MemberStatus& member : status.members)
+    object["servers"].push_back(make_member_json(member));
   for (const Metric& metric : status.metrics) {
     Json& target = object["metrics"][metric.name];
     for (const auto& [label_value, value] : metric.samples) {
@@ -104,7 +114,8 @@ std::string format_age(tls::UnixTime seconds) {
 // "3 complete, 1 partial".
 std::string format_samples(const std::vector<Metric>& metrics, std::string_view name) {
   std::vector<std::string> parts;
-  if (const auto metric = std::ranges::find(metrics, name, &Metric::name); metric != metrics.end()) {
+  if (const auto metric = std::ranges::find(metrics, name, &Metric::name);
+      metric != metrics.end()) {
     for (const auto& [label_value, value] : metric->samples) {
       if (value > 0) parts.push_back(fmt::format("{} {}", value, label_value));
     }
@@ -114,40 +125,51 @@ std::string format_samples(const std::vector<Metric>& metrics, std::string_view 
 
 std::string format_member_table(const std::vector<MemberStatus>& members) {
   if (members.empty()) return {};
-  std::string text = "\n" + fmt::format(kMemberRow, "SERVER", "ZONE", "LISTEN", "STATE", "VERSION", "CONNECTIONS", "STORED", "FREE", "HEALTH");
+  std::string text = "\n" + fmt::format(kMemberRow, "SERVER", "ZONE", "LISTEN", "STATE", "VERSION",
+                                        "CONNECTIONS", "STORED", "FREE", "HEALTH");
   for (const MemberStatus& member : members) {
     const ServerSummary summary = member.summary.value_or(ServerSummary{"-", "no answer"});
-    const auto format_known = [&](const std::string& value) { return member.summary ? value : "-"; };
-    text += fmt::format(kMemberRow, escape_unprintable(member.name), member.zone.empty() ? "-" : escape_unprintable(member.zone),
-      member.listen_address.to_string(), member.state, escape_unprintable(summary.version),
-      format_known(std::to_string(summary.connection_count)), format_known(format_byte_count(summary.stored_bytes)), format_known(format_byte_count(summary.free_bytes)),
-      summary.unready_cause.empty() ? "ready" : escape_unprintable(summary.unready_cause));
+    const auto format_known = [&](const std::string& value) {
+      return member.summary ? value : "-";
+    };
+    text += fmt::format(
+        kMemberRow, escape_unprintable(member.name),
+        member.zone.empty() ? "-" : escape_unprintable(member.zone),
+        member.listen_address.to_string(), member.state, escape_unprintable(summary.version),
+        format_known(std::to_string(summary.connection_count)),
+        format_known(format_byte_count(summary.stored_bytes)),
+        format_known(format_byte_count(summary.free_bytes)),
+        summary.unready_cause.empty() ? "ready" : escape_unprintable(summary.unready_cause));
   }
   return text;
 }
 
 std::string format_server_text(const ServerStatus& status) {
-const auto get_value = [&](std::string_view name) { return get_metric_value(status.metrics, name); };
-const auto format_bytes = [&](std::string_view name) { return format_byte_count(get_value(name)); };
+  const auto get_value = [&](std::string_view name) {
+    return get_metric_value(status.metrics, name);
+  };
+  const auto format_bytes = [&](std::string_view name) {
+    return format_byte_count(get_value(name));
+  };
   std::string text;
   const auto add_line = [&](std::string_view title, const std::string& value) {
     text += fmt::format("{:15}{}\n", title, escape_unprintable(value));
   };
-  add_line("Server",
-           fmt::format("{} on {}, version {}, up {}", status.name,
-                       status.listen_address.to_string(), status.version,
-                       format_age(status.time - get_value("start_timestamp_seconds"))));
+  add_line("Server", fmt::format("{} on {}, version {}, up {}", status.name,
+                                 status.listen_address.to_string(), status.version,
+                                 format_age(status.time - get_value("start_timestamp_seconds"))));
   add_line("State", status.unready_cause.empty() ? "ready" : "not ready: " + status.unready_cause);
   for (const std::string& warning : status.warnings) add_line("Warning", warning);
-  add_line("Certificate", "expires " + tls::format_unix_time(
-                                           get_value("certificate_expiry_timestamp_seconds")));
+  add_line("Certificate",
+           "expires " + tls::format_unix_time(get_value("certificate_expiry_timestamp_seconds")));
   add_line("Disk",
            fmt::format("{} stored, {} reserved, {} free of {}", format_bytes("stored_bytes"),
                        format_bytes("reserved_bytes"), format_bytes("disk_free_bytes"),
                        format_bytes("disk_capacity_bytes")));
-  add_line("Stored uploads",
-           fmt::format("{}; {} exported, {} damaged", format_samples(status.metrics, "stored_uploads"),
-                       get_value("exported_uploads"), get_value("damaged_uploads")));
+  add_line(
+      "Stored uploads",
+      fmt::format("{}; {} exported, {} damaged", format_samples(status.metrics, "stored_uploads"),
+                  get_value("exported_uploads"), get_value("damaged_uploads")));
   add_line("Connections",
            fmt::format("{} with {} subflows and {} open uploads", get_value("connections"),
                        get_value("subflows"), get_value("open_uploads")));
@@ -213,7 +235,7 @@ Expected<> write_status(AdminClient& client, bool is_json, const OutputWriter& w
   HAUL_TRY(status);
   std::string text =
       is_json ? format_server_json(*status) + R"(,"trucks":[)" : format_server_text(*status);
-TrucksCall call;
+  TrucksCall call;
   for (const MemberStatus& member : status->members) {
     if (member.summary && member.name != status->name) call.servers.push_back(member.name);
   }

@@ -64,11 +64,12 @@ class Service {
     HAUL_TRY(backend);
     backend_ = std::move(*backend);
     if (const auto result = trucks_.load_snapshot(snapshot_path_, start_time_); !result) {
-spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);
-}
-fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this), std::bind_front(&Backend::send_query, backend_.get()));
-backend_->set_query_handler(std::bind_front(&FleetView::answer_query, &*fleet_));
-admin_.emplace(backend_->get_catalog(), *fleet_);
+      spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);
+    }
+    fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this),
+                   std::bind_front(&Backend::send_query, backend_.get()));
+    backend_->set_query_handler(std::bind_front(&FleetView::answer_query, &*fleet_));
+    admin_.emplace(backend_->get_catalog(), *fleet_);
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
     HAUL_TRY(host);
@@ -94,9 +95,9 @@ admin_.emplace(backend_->get_catalog(), *fleet_);
       signal_number == SIGHUP ? start_reload() : loop_.stop();
     });
     const auto snapshot_timer = loop_.add_timer(kSnapshotInterval, [this](TimePoint /*now*/) {
-file_pool_.submit([this] { save_truck_snapshot(); });
-});
-loop_.run();
+      file_pool_.submit([this] { save_truck_snapshot(); });
+    });
+    loop_.run();
     spdlog::info("stopping");
     is_stopping_ = true;
     // Shared, because the wait below may end before the shards answer.
@@ -106,7 +107,7 @@ loop_.run();
         loop_.run_until([&] { return *are_sessions_closed && backend_->is_idle(); },
                         runtime::read_clock() + kStopTimeout);
     if (!is_drained) spdlog::warn("stopping with unsynced bytes, which trucks will send again");
-if (is_drained) save_truck_snapshot();
+    if (is_drained) save_truck_snapshot();
   }
 
  private:
@@ -115,13 +116,13 @@ if (is_drained) save_truck_snapshot();
   }
 
   void save_truck_snapshot() {
-const std::lock_guard lock(snapshot_mutex_);
-if (const auto result = trucks_.save_snapshot(snapshot_path_); !result) {
-spdlog::warn("cannot save the list of trucks: {}", result.error().message);
-}
-}
+    const std::lock_guard lock(snapshot_mutex_);
+    if (const auto result = trucks_.save_snapshot(snapshot_path_); !result) {
+      spdlog::warn("cannot save the list of trucks: {}", result.error().message);
+    }
+  }
 
-void create_shards() {
+  void create_shards() {
     const Settings& settings = configuration_.settings;
     const Shard::Environment environment{.host = *host_,
                                          .ingest_loop = loop_,
@@ -229,9 +230,10 @@ void create_shards() {
   const SettingsSource source_;
   Configuration configuration_;
   const tls::UnixTime start_time_ = tls::read_system_clock().seconds;
-  const std::filesystem::path snapshot_path_ = configuration_.settings.startup.data_directory / "trucks";
-std::mutex snapshot_mutex_;
-std::uint64_t reload_count_ = 0;
+  const std::filesystem::path snapshot_path_ =
+      configuration_.settings.startup.data_directory / "trucks";
+  std::mutex snapshot_mutex_;
+  std::uint64_t reload_count_ = 0;
   bool has_reload_failed_ = false;
   bool is_stopping_ = false;
 
@@ -245,7 +247,7 @@ std::uint64_t reload_count_ = 0;
   std::vector<std::unique_ptr<runtime::Channel<storage::IngestReply>>> replies_;
   std::unique_ptr<Backend> backend_;
   std::optional<FleetView> fleet_;
-std::optional<AdminService> admin_;
+  std::optional<AdminService> admin_;
   std::optional<runtime::WorkerPool> handshake_pool_;
   runtime::WorkerPool file_pool_{1, "haul-files"};
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "config/required_setting.h"
 #include "mptcp/steering.h"
 #include "server/export_settings.h"
 
@@ -56,12 +57,6 @@ Expected<Settings> read_settings_file(const std::filesystem::path& path) {
   HAUL_TRY(
       config::read_config_file(path, [&](config::Table root) { read_settings(root, settings); }));
   return settings;
-}
-
-Expected<> require_setting(bool is_present, std::string_view option, std::string_view key) {
-  if (is_present) return {};
-  return make_error(ErrorKind::kUsage, "{} is required, or the key {} in the --config file", option,
-                    key);
 }
 
 }  // namespace
@@ -118,11 +113,12 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   if (settings->cluster.peer_listen_address && !settings->cluster.is_enabled()) {
     return make_error(ErrorKind::kUsage, "a peer address needs --cluster-map or --etcd");
   }
-  HAUL_TRY(require_setting(startup.listen.has_value(), "--listen", "listen"));
-  HAUL_TRY(require_setting(startup.admin_listen.has_value(), "--admin-listen", "admin_listen"));
-  HAUL_TRY(require_setting(!startup.data_directory.empty(), "--data-dir", "data_dir"));
+  HAUL_TRY(config::require_setting(startup.listen.has_value(), "--listen", "listen"));
   HAUL_TRY(
-      require_setting(!settings->credentials_directory.empty(), "--credentials", "credentials"));
+      config::require_setting(startup.admin_listen.has_value(), "--admin-listen", "admin_listen"));
+  HAUL_TRY(config::require_setting(!startup.data_directory.empty(), "--data-dir", "data_dir"));
+  HAUL_TRY(config::require_setting(!settings->credentials_directory.empty(), "--credentials",
+                                   "credentials"));
   if (startup.receive_buffer_size < kMinReceiveBufferSize ||
       startup.receive_buffer_size > kMaxReceiveBufferSize) {
     return make_error(ErrorKind::kUsage, "--receive-buffer: {} is outside the range {} to {}",

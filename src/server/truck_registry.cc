@@ -57,8 +57,8 @@ TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_t limit
   for (; position != entries_.end() && page.trucks.size() < limit; ++position) {
     const auto& [name, entry] = *position;
     page.trucks.push_back({name, entry.connection_count > 0 ? now : entry.last_contact_time,
-                      entry.report_time_ms, entry.connection_count,
-                      decode<upload::TruckReport>(Bytes(entry.encoded_report)).value()});
+                           entry.report_time_ms, entry.connection_count,
+                           decode<upload::TruckReport>(Bytes(entry.encoded_report)).value()});
   }
   if (position != entries_.end()) page.next = page.trucks.back().name;
   return page;

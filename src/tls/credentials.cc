@@ -39,7 +39,9 @@ struct Credentials::Material {
     // The peer has the authority's certificate, and would spend 0.2 ms on decoding another copy.
     SSL_CTX_set_mode(&context, SSL_MODE_NO_AUTO_CHAIN);
     SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_OFF);
+    // A host's default may put P-384 first, which OpenSSL 3.0 computes with generic arithmetic.
     return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
+           SSL_CTX_set1_groups_list(&context, "X25519:P-256:P-384") == 1 &&
            SSL_CTX_set_ciphersuites(&context, "TLS_AES_128_GCM_SHA256") == 1 &&
            SSL_CTX_use_certificate(&context, certificate.get()) == 1 &&
            SSL_CTX_use_PrivateKey(&context, key.get()) == 1;
