@@ -191,7 +191,8 @@ def test_pauses_across_a_restart_and_resumes(testbed):
     assert not agent.run_control("resume")["paused"]
     agent.wait_until_empty()
     assert agent.process.stop() == 0
-    assert testbed.run_haul("agent", "status", "--state-dir", agent.state_directory).returncode == 75
+    result = testbed.run_haul("agent", "status", "--state-dir", agent.state_directory)
+    assert result.returncode == 75
 
 
 def test_reloads_a_valid_configuration_and_keeps_running_on_an_invalid_one(testbed):

@@ -211,7 +211,7 @@ void PathManager::close_path(Path& path, bool is_address_usable) {
   cancel_attempt(path.attempt);
   cancel_attempt(path.plain_attempt);
   if (plain_candidate_ && plain_candidate_->identity.route.interface_id == path.interface.id) {
-    plain_candidate_.reset();
+    discard_plain_candidate();
   }
   for (const auto& subflow : connection_.get_subflows()) {
     if (!is_on_interface(*subflow, path.interface.id)) continue;

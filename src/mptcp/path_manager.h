@@ -88,6 +88,7 @@ class PathManager {
   std::unique_ptr<Attempt> create_attempt(TimePoint now, const Path& path, AttemptKind kind);
   void send_syn(TimePoint now, Attempt& attempt);
   void cancel_attempt(std::unique_ptr<Attempt>& attempt);
+  void discard_plain_candidate();
   std::uint8_t allocate_address_id();
 
   void handle_refusal(TimePoint now, Path& path, AttemptKind kind, const wire::Options& options);

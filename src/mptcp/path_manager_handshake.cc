@@ -101,8 +101,13 @@ void PathManager::cancel_attempt(std::unique_ptr<Attempt>& attempt) {
   attempt.reset();
 }
 
-void PathManager::cancel_attempts() {
+void PathManager::discard_plain_candidate() {
+  if (plain_candidate_) context_.flows.erase(get_flow_key(plain_candidate_->parameters.offer));
   plain_candidate_.reset();
+}
+
+void PathManager::cancel_attempts() {
+  discard_plain_candidate();
   for (Path& path : paths_) {
     cancel_attempt(path.attempt);
     cancel_attempt(path.plain_attempt);
@@ -189,7 +194,10 @@ void PathManager::handle_first_syn_ack(TimePoint now, Path& path, const Attempt&
   } else if (plain_candidate_) {
     plain_candidate_->deadline = now;
   }
-  if (!plain_candidate_) plain_candidate_ = std::make_unique<PlainCandidate>(candidate);
+  if (plain_candidate_) return;
+  plain_candidate_ = std::make_unique<PlainCandidate>(candidate);
+  // Without its flow, the SYN/ACK for a repeated SYN would be answered with a RST.
+  context_.flows.emplace(get_flow_key(attempt.offer), FlowOwner{.connection = &connection_});
 }
 
 void PathManager::establish_connection(TimePoint now, const tcp::Parameters& parameters,

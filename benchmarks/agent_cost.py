@@ -1,0 +1,148 @@
+#!/usr/bin/python3
+"""Measures `haul agent` on the packet network, and prints one JSON line per scenario and run.
+
+Needs root: each run has its own network namespaces and a new server.
+"""
+
+import argparse
+import json
+import os
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+
+from harness import Testbed, find_missing_namespace_support, open_route, wait_until  # noqa: E402
+from harness.agents import Agent  # noqa: E402
+
+Figures = dict[str, float]
+
+MODEMS = [{"name": "modem_a", "rate_mbit": 30, "rtt_ms": 55},
+          {"name": "modem_b", "rate_mbit": 15, "rtt_ms": 70}]
+WIFI = {"name": "wifi", "rate_mbit": 60, "rtt_ms": 10}
+SECONDS_PER_DAY = 86_400
+# The agent checks in at most this often.
+CHECK_IN_INTERVAL_S = 0.9 * 3600
+
+
+def read_cpu_seconds(agent: Agent) -> float:
+    fields = Path(f"/proc/{agent.process.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def verify_hashes(agent: Agent) -> None:
+    entries = map(json.loads, agent.route.server.run_admin("list", "--json").stdout.splitlines())
+    if {entry["name"]: entry["sha256"] for entry in entries if entry["complete"]} != agent.hashes:
+        sys.exit(f"the stored hashes differ: {agent.process.describe()}")
+
+
+def measure_backlog(testbed: Testbed, file_count: int) -> Figures:
+    """Queues and then drains files of 100 bytes with names of 47 bytes."""
+    agent = Agent(open_route(testbed, "packet"))
+    for index in range(file_count):
+        agent.add_file(f"telemetry/day-{index // 1000:04}/engine-sample-{index:010}.log", 100)
+    start_time = time.monotonic()
+    agent.start("--once")
+    agent.wait_for_log("saved")
+    first_saved_s = time.monotonic() - start_time
+    agent.process.wait(3600)
+    drain_s = time.monotonic() - start_time
+    verify_hashes(agent)
+    return {"first_saved_s": first_saved_s, "drain_s": drain_s,
+            "peak_memory_mib": agent.process.get_peak_memory() / 2**20}
+
+
+def measure_cpu(testbed: Testbed) -> Figures:
+    """Three links carry 100 Mbit/s of payload."""
+    agent = Agent(open_route(testbed, "packet", {"paths": [*MODEMS, WIFI]}))
+    file_count, file_size = 6, 50_000_000
+    for index in range(file_count):
+        agent.add_file(f"{index}.mp4", file_size)
+    start_time = time.monotonic()
+    agent.start()
+    agent.wait_until_empty()
+    elapsed_s, cpu_s = time.monotonic() - start_time, read_cpu_seconds(agent)
+    verify_hashes(agent)
+    return {"mbit_per_s": file_count * file_size * 8e-6 / elapsed_s,
+            "core_percent": 100 * cpu_s / elapsed_s}
+
+
+def measure_idle_traffic(testbed: Testbed) -> Figures:
+    """One check-in over two metered links and the silence after it, extended to a day."""
+    agent = Agent(open_route(testbed, "packet", {"paths": MODEMS}))
+    agent.start("--metered", "modem_a,modem_b")
+    time.sleep(10)
+    check_in_bytes = max(agent.get_link_bytes().values())
+    silence_s = 40
+    time.sleep(silence_s)
+    later_bytes = max(agent.get_link_bytes().values()) - check_in_bytes
+    return {"check_in_bytes": check_in_bytes, "later_bytes": later_bytes,
+            "bytes_per_day": SECONDS_PER_DAY * (check_in_bytes / CHECK_IN_INTERVAL_S
+                                                + later_bytes / silence_s)}
+
+
+def measure_incident(testbed: Testbed) -> Figures:
+    """From the arrival of a 100 kB clip, behind a backlog that fills both modems, until saved."""
+    agent = Agent(open_route(testbed, "packet", {"paths": MODEMS}),
+                  '[[rule]]\npattern = "incidents/*"\npriority = 9\n')
+    agent.add_file("video.mp4", 200_000_000)
+    agent.start()
+    time.sleep(6)
+    agent.add_file("incidents/clip.mp4", 100_000, age_s=0)
+    start_time = time.monotonic()
+    agent.wait_for_log('saved "incidents/clip.mp4"')
+    return {"saved_s": time.monotonic() - start_time}
+
+
+def measure_wifi_return(testbed: Testbed) -> Figures:
+    """From the end of a Wi-Fi outage until the modems carry under 10 kB in 250 ms."""
+    outage_s = 10
+    wifi = WIFI | {"outages": [{"at_s": 0, "for_s": outage_s}]}
+    agent = Agent(open_route(testbed, "packet", {"paths": [*MODEMS, wifi]}),
+                  '[[rule]]\npattern = "*"\nlinks = "prefer_unmetered"\n')
+    agent.add_file("video.mp4", 200_000_000)
+    agent.start("--metered", "modem_a,modem_b")
+    assert agent.route.emulator is not None
+    return_time = agent.route.emulator.get_start_time() + outage_s
+    time.sleep(max(0, return_time - time.monotonic()))
+
+    def are_modems_idle() -> bool:
+        before = agent.get_link_bytes()
+        time.sleep(0.25)
+        after = agent.get_link_bytes()
+        return sum(after[name] - before[name] for name in ("modem_a", "modem_b")) < 10_000
+
+    wait_until(are_modems_idle, "idle modems")
+    return {"leave_s": time.monotonic() - return_time}
+
+
+SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
+    "backlog-1": lambda testbed: measure_backlog(testbed, 1),
+    "backlog-10000": lambda testbed: measure_backlog(testbed, 10_000),
+    "backlog-100000": lambda testbed: measure_backlog(testbed, 100_000),
+    "cpu": measure_cpu,
+    "idle": measure_idle_traffic,
+    "incident": measure_incident,
+    "wifi-return": measure_wifi_return,
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="default: all")
+    parser.add_argument("--runs", type=int, default=3)
+    arguments = parser.parse_args()
+    if reason := find_missing_namespace_support():
+        sys.exit(reason)
+    for name in arguments.scenario or SCENARIOS:
+        for _ in range(arguments.runs):
+            with tempfile.TemporaryDirectory() as directory, Testbed(Path(directory)) as testbed:
+                figures = {key: round(value, 3) for key, value in SCENARIOS[name](testbed).items()}
+            print(json.dumps({"scenario": name, **figures}), flush=True)
+
+
+if __name__ == "__main__":
+    main()
