@@ -94,6 +94,23 @@ TEST_F(ClientPathTest, LeavesAConnectionWhoseRateCollapses) {
   EXPECT_LT(get_time(), 19s);
 }
 
+TEST_F(ClientPathTest, LeavesASlowConnectionThatHasBufferedTheWholeFile) {
+  start_hosts({make_path(0.1, 20ms), make_path(4, 60ms, {kStrip})});
+  enqueue_file("file", 100'000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 3s);
+}
+
+TEST_F(ClientPathTest, StandbyTakesOverWhenOnlyRepliesStillArrive) {
+  client_config_.selects_faster_connection = false;
+  emulator::PathConfig collapsing = make_path(4, 20ms);
+  collapsing.uplink.rate_steps = {{3s, 0.001}};
+  start_hosts({collapsing, make_path(2, 200ms, {kStrip})});
+  enqueue_file("file", 2'500'000);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
 TEST_F(ClientPathTest, UsesABackupInterfaceOnlyDuringAnOutage) {
   client_config_.interface_policy.overrides[1] = InterfaceUse::kBackup;
   start_hosts({make_path(2, 20ms, {kStrip}), make_path(4, 60ms, {kStrip})});

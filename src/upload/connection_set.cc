@@ -392,12 +392,12 @@ void ConnectionSet::select_best_connection(TimePoint now, bool is_busy) {
     if (!is_faster) return;
     return *is_faster ? promote_connection(now, probe_->get_duplicate()) : stop_probe();
   }
-  if (queue_.get_unsent_bytes() == 0 || count_connections(ConnectionRole::kSuccessor) > 0) return;
+  if (count_connections(ConnectionRole::kSuccessor) > 0) return;
   for (const auto& standby : connections_) {
     if (standby->role != ConnectionRole::kStandby || standby->is_closed || !standby->has_answered) {
       continue;
     }
-    if (is_standby_superior(*active_, *standby, policy_)) {
+    if (queue_.get_unsent_bytes() > 0 && is_standby_superior(*active_, *standby, policy_)) {
       standby->role = ConnectionRole::kSuccessor;
       return;
     }

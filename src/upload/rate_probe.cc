@@ -37,8 +37,11 @@ bool RateProbe::is_worthwhile(TimePoint now, const Connection& active, const Con
   const TimePoint last_probe_time = standby.next_probe_time - compute_probe_interval(standby);
   const bool has_active_slowed =
       2 * active_rate < standby.measured_rate && now >= last_probe_time + kMinProbeInterval;
+  const mptcp::StreamStatus& status = active.session.get_status();
+  const std::uint64_t unacked_bytes =
+      status.written_offset - std::min(status.acked_offset, status.written_offset);
   return (now >= standby.next_probe_time || has_active_slowed) &&
-         static_cast<double>(unsent_bytes) >
+         static_cast<double>(unsent_bytes + unacked_bytes) >
              2 * active_rate * to_seconds(compute_probe_duration(standby));
 }
 

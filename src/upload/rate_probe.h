@@ -11,7 +11,8 @@ namespace haul::upload {
 
 class RateProbe {
  public:
-  // True if `standby` is due for a comparison, and `unsent_bytes` could repay it.
+  // True if `standby` is due for a comparison, and the bytes left could repay it:
+  // `unsent_bytes` and those that `active` has yet to deliver.
   static bool is_worthwhile(TimePoint now, const Connection& active, const Connection& standby,
                             std::uint64_t unsent_bytes);
 

@@ -6,6 +6,7 @@ namespace haul::upload {
 namespace {
 
 constexpr Duration kFallbackSuspicionTime = 3 * kFallbackProgressInterval;
+constexpr Duration kMultipathSuspicionTime = 3 * kMultipathProgressInterval;
 constexpr Duration kStallTime = 4 * kMultipathProgressInterval;
 // How long an advancing DATA_ACK, which can be forged, excuses the lack of replies.
 constexpr Duration kMaxAckCredit = 1s;
@@ -85,7 +86,9 @@ Health StallDetector::get_health(TimePoint now) const {
       time_since_advance >= kMultipathRepairTime) {
     return Health::kStalled;
   }
-  return now - silence_start >= stall_time / 2 ? Health::kSuspect : Health::kWorking;
+  const bool is_suspect = now - silence_start >= stall_time / 2 ||
+                          time_since_advance >= kMultipathSuspicionTime + rtt_ / 2;
+  return is_suspect ? Health::kSuspect : Health::kWorking;
 }
 
 }  // namespace haul::upload
