@@ -28,7 +28,7 @@ also costs a busy server fewer messages.
 | Case | With | Without |
 |---|---|---|
 | Standby: 20 and 10 Mbit/s, both strip options, the first dies at 5 s, 40 MB | 29.12 s, gap 0.45 s | 30.16 s, gap 1.44 s |
-| Standby: 4 Mbit/s at 50 ms and at 700 ms, both strip, the first dies, 6 MB | 16.41 s, gap 1.21 s | never reconnected (see below) |
+| Standby: 4 Mbit/s at 50 ms and at 700 ms, both strip, the first dies, 6 MB | 15.97 s, gap 1.19 s | 19.65 s, gap 4.44 s |
 | Forged DATA_ACK check: 1% forged on the 20 Mbit/s path beside a clean 10 Mbit/s path, 20 MB | 16.65 to 16.70 s, gap 1.1 to 1.4 s | unfinished at 120 s, 350 MB sent |
 | Avoiding the forging interface, same case | the same | 81 to 113 s, 67 to 99 connections |
 
@@ -47,7 +47,7 @@ without a fault, 2.04 s after SIGKILL, 1.93 s after SIGSTOP.
 - **A multipath connection that replied was trusted for 5 s.** In a random scenario its only
   subflow collapsed in the uplink while a standby on a stripping path sat idle. Not advancing for
   0.75 s now raises suspicion; the 5 s apply only to opening new connections.
-- **The run without standbys exposed a transport bug**, not the cost of a handshake. While a plain
+- **The first run without standbys exposed a transport bug**, since fixed. While a plain
   SYN/ACK was held in the hope of a multipath one, its duplicate was answered with a RST, so a truck
   whose only working path stripped options and had a long RTT could never connect. Standbys had hidden it,
   since each one races on its own interfaces only.
