@@ -48,9 +48,9 @@ def measure_queries(tier: IngestTier) -> Event:
 
 
 def measure_export(tier: IngestTier, options: argparse.Namespace) -> Event:
-    target = (S3Target(tier.testbed) if options.target == "s3"
-              else DirectoryTarget(tier.testbed, options.export_directory))
-    tier.config_path.write_text("[export]\n" + target.get_config())
+    config = (S3Target(tier.testbed).get_config() if options.target == "s3"
+              else DirectoryTarget(tier.testbed, options.export_directory).get_config())
+    tier.config_path.write_text("[export]\n" + config)
     tier.kill()
     tier.servers[0].start()
     start = time.monotonic()

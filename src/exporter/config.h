@@ -30,6 +30,9 @@ struct WebhookConfig {
   bool operator==(const WebhookConfig&) const = default;
 };
 
+// A small upload mostly waits for round trips and syncs, so this many share one slot.
+inline constexpr std::uint64_t kSmallUploadsPerSlot = 4;
+
 struct ExportConfig {
   // At most one of these two targets.
   std::optional<std::filesystem::path> directory;
@@ -39,7 +42,8 @@ struct ExportConfig {
   // Frees the local copy after its export, unless the directory is on the data directory's device.
   bool evict = true;
   Duration partial_idle_time = 7 * 24h;
-  std::uint64_t concurrency = 8;              // Uploads exported at once; each holds one part.
+  // Uploads exported at once, each with one part in memory. Small ones count as a fraction.
+  std::uint64_t concurrency = 8;
   std::uint64_t part_bytes = 16 * kMebibyte;  // S3 requires at least 5 MiB.
   // Restores the records of all exported uploads from the target at start-up, after the ingest
   // disks were lost. Off because it reads one object per upload; see journal/export.md.

@@ -35,6 +35,7 @@ struct Context {
   ExportStatistics statistics;
   Backoff export_backoff;
   Backoff webhook_backoff;
+  std::size_t running_event_count = 0;
 
   // Succeeds once `state` is durable here and, in a cluster, on two replicas.
   void commit_state(const storage::UploadIdentity& identity, const storage::UploadState& state,

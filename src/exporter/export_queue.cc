@@ -41,8 +41,14 @@ void ExportQueue::request_scan(RecordSet set, TimePoint time) {
   if (time < scan.start_time) scan.start_time = std::min(scan.start_time, time + kScanGranularity);
 }
 
+std::uint64_t ExportQueue::get_weight(const storage::UploadIdentity& identity) const {
+  const bool is_small = identity.size <= context_.config.part_bytes / kSmallUploadsPerSlot;
+  return is_small ? 1 : kSmallUploadsPerSlot;
+}
+
 bool ExportQueue::can_start_export() const {
-  return !queue_.empty() && running_.size() < context_.config.concurrency;
+  return !queue_.empty() && running_weight_ + get_weight(queue_.front()) <=
+                                context_.config.concurrency * kSmallUploadsPerSlot;
 }
 
 TimePoint ExportQueue::get_page_time(const Scan& scan) const {
@@ -89,6 +95,7 @@ void ExportQueue::start_export(const storage::UploadIdentity& identity) {
     running->second = true;
     return;
   }
+  running_weight_ += get_weight(identity);
   context_.store.find_unprocessed_record(
       identity, [this, identity](const Expected<std::optional<storage::UploadRecord>>& record) {
         if (!record) {
@@ -106,6 +113,7 @@ void ExportQueue::start_export(const storage::UploadIdentity& identity) {
 void ExportQueue::finish_export(const storage::UploadIdentity& identity, RecordSet set,
                                 TimePoint retry_time) {
   const bool has_changed = running_.extract(identity).mapped();
+  running_weight_ -= get_weight(identity);
   if (has_changed) enqueue_upload(identity);
   request_scan(set, retry_time);
 }

@@ -28,6 +28,7 @@ class ExportQueue {
     std::optional<storage::UploadIdentity> position;
   };
 
+  [[nodiscard]] std::uint64_t get_weight(const storage::UploadIdentity& identity) const;
   [[nodiscard]] bool can_start_export() const;
   [[nodiscard]] TimePoint get_page_time(const Scan& scan) const;
   void enqueue_upload(const storage::UploadIdentity& identity);
@@ -43,6 +44,7 @@ class ExportQueue {
   std::deque<storage::UploadIdentity> queue_;
   std::set<storage::UploadIdentity> queued_;
   std::map<storage::UploadIdentity, bool> running_;  // True if its record has changed meanwhile.
+  std::uint64_t running_weight_ = 0;
 };
 
 }  // namespace haul::exporter

@@ -49,7 +49,9 @@ class Exporter : public Task {
                                           Executor& executor, Destinations destinations,
                                           ReplicaHooks hooks, TimePoint now);
   // The additional threads serve reads of evicted uploads.
-  static std::size_t get_thread_count(const ExportConfig& config) { return config.concurrency + 4; }
+  static std::size_t get_thread_count(const ExportConfig& config) {
+    return config.concurrency * kSmallUploadsPerSlot + 4;
+  }
 
   [[nodiscard]] virtual ExportStatistics get_statistics() const = 0;
 };

@@ -198,6 +198,20 @@ TEST_F(ExporterTest, RepeatsAnEventWithOneIdUntilItIsAccepted) {
   EXPECT_EQ(exporter_->get_statistics().exported_object_count, 0U);
 }
 
+TEST_F(ExporterTest, ProbesAFailingWebhookWithOneEventAndKeepsExporting) {
+  is_webhook_down_ = true;
+  start_exporter();
+  for (int index = 0; index < 100; ++index) upload_file(make_test_file(std::to_string(index), 1));
+  run_for(1min);
+  EXPECT_EQ(exporter_->get_statistics().evicted_upload_count, 100U);
+  events_.clear();
+  run_for(5min);
+  EXPECT_LE(events_.size(), 11U);
+  is_webhook_down_ = false;
+  run_for(1min);
+  EXPECT_EQ(exporter_->get_statistics().webhook_event_count, 100U);
+}
+
 TEST_F(ExporterTest, SendsEventsOnceWithoutATarget) {
   target_.reset();
   start_exporter();
@@ -260,6 +274,9 @@ TEST_F(ExporterTest, RebuildsVersionsAndRemovalsFromTheTarget) {
   restart_exporter();
   run_for(10s);
   EXPECT_TRUE(exporter_->get_statistics().is_rebuilding);
+  EXPECT_EQ(read_file(second).error().kind, ErrorKind::kTemporary);
+  EXPECT_THAT(upload_file(second).failure.value_or(storage::FailedReply()).error.message,
+              HasSubstr("rebuilding"));
   target_->is_down = false;
   run_for(1min);
   EXPECT_FALSE(exporter_->get_statistics().is_rebuilding);

@@ -13,6 +13,13 @@ constexpr std::size_t kMaxRunningCount = 128;
 
 }  // namespace
 
+IndexRebuild::IndexRebuild(Context& context) : context_(context) {
+  if (!context.config.rebuild_index || !context.destinations.target) return;
+  context.statistics.is_rebuilding = true;
+  context.store.set_unavailable(
+      Error{ErrorKind::kTemporary, "the server is rebuilding its index from the export target"});
+}
+
 TimePoint IndexRebuild::get_next_deadline() const {
   const bool is_waiting = keys_.empty()
                               ? is_listing_ || (is_listing_finished_ && running_count_ > 0)
@@ -30,6 +37,7 @@ void IndexRebuild::process(TimePoint now) {
       list_manifests();
     } else {
       context_.statistics.is_rebuilding = false;
+      context_.store.set_unavailable(std::nullopt);
       spdlog::info("the index is rebuilt from {} manifests; {} others were damaged",
                    context_.statistics.restored_manifest_count, damaged_count_);
     }

@@ -8,9 +8,7 @@ namespace haul::exporter {
 // Merging is idempotent, so it may run on an index that has records, and again after a crash.
 class IndexRebuild {
  public:
-  explicit IndexRebuild(Context& context) : context_(context) {
-    context.statistics.is_rebuilding = context.config.rebuild_index && context.destinations.target;
-  }
+  explicit IndexRebuild(Context& context);
 
   void process(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -1,5 +1,6 @@
 #include "exporter/keys.h"
 
+#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -15,6 +16,18 @@ TEST(KeysTest, KeepsAnOrdinaryPathAndItsExtension) {
   EXPECT_EQ(make_object_key({"truck-7", "clips/front 1.mp4"}),
             "truck-7/clips/front%201@" + hash + ".mp4");
   EXPECT_EQ(make_object_key({"t.1", "log"}), "t.1/log@" + hash);
+}
+
+// Buckets outlive releases, so these bytes must stay readable.
+TEST(KeysTest, ParsesAManifestOfFormatVersion1) {
+  const std::string bytes = absl::HexStringToBytes(
+      "000000010000000174000000016e00000000000000070900000000000000000000000000"
+      "000000000000000000000000000000000000000000000000000200000000000000010000"
+      "00000000000700000000000000050000000000000000010000000000000007000000016b");
+  const auto manifest = parse_manifest(make_manifest_key(to_bytes(bytes)), to_bytes(bytes));
+  ASSERT_TRUE(manifest);
+  EXPECT_EQ(manifest->identity, (storage::UploadIdentity{"t", "n", 7, {9}}));
+  EXPECT_EQ(manifest->state, (storage::UploadState{2, 1, 7, 5, 0, storage::ExportRecord{7, "k"}}));
 }
 
 TEST(KeysTest, GivesEveryNameADistinctSafePath) {

@@ -47,6 +47,8 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
         transfer_(std::make_shared<Transfer>(Transfer{context.destinations.target, destination})),
         callback_(std::move(callback)) {
     if (size_ == record_.identity.size) transfer_->expected_sha256 = record_.identity.sha256;
+    // On this thread, since the malloc arena of every worker would keep a part.
+    transfer_->part.reserve(std::min(size_, part_size_));
   }
 
   // An interrupted export or another replica may have written the object. Writing it again would

@@ -8,7 +8,7 @@
 namespace haul::exporter {
 namespace {
 
-constexpr Duration kCommitRetryInterval = 5s;
+constexpr Duration kRetryInterval = 5s;
 
 class UploadExport : public std::enable_shared_from_this<UploadExport> {
  public:
@@ -38,6 +38,11 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
     if (is_partial && !is_due) return callback_(turn_time_);
     if (state.export_record && state.export_record->size >= record_.stored_size &&
         (is_partial || record_.is_fully_exported())) {
+      // A backlog that waits only for the webhook makes no requests to the target.
+      const bool needs_eviction = context_.config.evict && record_.stored_size > 0;
+      if (!needs_eviction && is_event_pending() && get_event_time() > get_time()) {
+        return callback_(get_event_time());
+      }
       // The replica that exported the upload has written its manifest.
       return delay > Duration() ? commit_export_record() : write_manifest();
     }
@@ -65,7 +70,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
                           [this, self = shared_from_this(), step](const Expected<>& result) {
                             if (result) return (this->*step)();
                             context_.count_export_failure(describe_failure(result.error()));
-                            callback_(get_time() + kCommitRetryInterval);
+                            callback_(get_time() + kRetryInterval);
                           });
   }
 
@@ -131,19 +136,29 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
     context_.store.drop_data(
         record_.identity, record_.state.generation, true,
         [this, self = shared_from_this()](const Expected<storage::UploadRecord>& record) {
-          if (record && record->stored_size > 0) return callback_(get_time() + 5s);
+          if (record && record->stored_size > 0) return callback_(get_time() + kRetryInterval);
           context_.statistics.evicted_upload_count += record ? 1 : 0;
           std::invoke(continue_with(&UploadExport::send_event), record);
         });
   }
 
+  [[nodiscard]] bool is_event_pending() const {
+    return context_.destinations.send_event &&
+           record_.state.notified_sequence < record_.state.completion_sequence;
+  }
+
+  // One event at a time probes a failing receiver, so one that hangs does not stop the export.
+  [[nodiscard]] TimePoint get_event_time() const {
+    const bool is_probing =
+        !context_.statistics.webhook_failure.empty() && context_.running_event_count > 0;
+    return std::max({turn_time_, context_.webhook_backoff.get_retry_time(),
+                     is_probing ? get_time() + kRetryInterval : TimePoint{}});
+  }
+
   void send_event() {
-    const storage::UploadState& state = record_.state;
-    if (!context_.destinations.send_event || state.notified_sequence >= state.completion_sequence) {
-      return mark_processed();
-    }
-    const TimePoint start_time = std::max(turn_time_, context_.webhook_backoff.get_retry_time());
-    if (get_time() < start_time) return callback_(start_time);
+    if (!is_event_pending()) return mark_processed();
+    if (get_event_time() > get_time()) return callback_(get_event_time());
+    ++context_.running_event_count;
     context_.jobs.submit(
         [send = context_.destinations.send_event, event = make_completion_event(record_)] {
           return send(event);
@@ -152,6 +167,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
   }
 
   void handle_event_sent(const Expected<>& result) {
+    --context_.running_event_count;
     if (!result) {
       ++context_.statistics.webhook_failure_count;
       context_.statistics.webhook_failure = result.error().message;

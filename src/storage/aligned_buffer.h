@@ -1,7 +1,6 @@
 // Memory for O_DIRECT transfers.
 #pragma once
 
-#include <cstdlib>
 #include <memory>
 
 #include "base/disk.h"
@@ -12,25 +11,23 @@ constexpr std::uint64_t round_up(std::uint64_t size, std::uint64_t unit = kDiskB
   return (size + unit - 1) / unit * unit;
 }
 
-// Uninitialized, with its address and size rounded up to `alignment`.
+// Uninitialized, with its address and size rounded up to `alignment`. It avoids aligned_alloc(),
+// since glibc 2.36 does not reuse a freed block for an aligned request of the same size.
 class AlignedBuffer {
  public:
   AlignedBuffer() = default;
   explicit AlignedBuffer(std::size_t size, std::size_t alignment = kDiskBlockSize)
-      : size_(round_up(size, alignment)),
-        data_(static_cast<std::uint8_t*>(std::aligned_alloc(alignment, size_))) {
-    HAUL_CHECK(data_ != nullptr || size_ == 0);
+      : size_(round_up(size, alignment)), memory_(new std::uint8_t[size_ + alignment]) {
+    const auto address = reinterpret_cast<std::uintptr_t>(memory_.get());
+    padding_size_ = round_up(address, alignment) - address;
   }
 
-  [[nodiscard]] MutableBytes get_bytes() const { return {data_.get(), size_}; }
+  [[nodiscard]] MutableBytes get_bytes() const { return {memory_.get() + padding_size_, size_}; }
 
  private:
-  struct Deleter {
-    void operator()(std::uint8_t* data) const { std::free(data); }
-  };
-
   std::size_t size_ = 0;
-  std::unique_ptr<std::uint8_t, Deleter> data_;
+  std::size_t padding_size_ = 0;
+  std::unique_ptr<std::uint8_t[]> memory_;
 };
 
 }  // namespace haul::storage

@@ -32,8 +32,9 @@ Expected<ReadPlan> plan_read(const IndexPage& page, std::uint64_t offset) {
     const auto extent = decode_index_value<Extent>(entry.get_bytes());
     HAUL_TRY(extent);
     const std::uint64_t end = parse_last_number(entry.key);
+    if (extent->size > kMaxExtentSize || extent->size > end) break;
     const std::uint64_t start = end - extent->size;
-    if (start > next_offset || end - offset > kMaxReadSize) break;
+    if (start > next_offset || end <= next_offset || end - offset > kMaxReadSize) break;
     if (plan.extents.empty()) plan.skipped_size = offset - start;
     plan.extents.push_back(*extent);
     next_offset = end;
@@ -140,19 +141,20 @@ bool DataLog::is_segment_open(std::uint64_t segment_number) const {
 }
 
 void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback) {
-  index_.scan(make_extent_range(copy_id, offset), kMaxExtentsPerRead,
-              [this, offset, callback = std::move(callback)](const Expected<IndexPage>& page) {
-                auto plan =
-                    page.and_then([&](const auto& found) { return plan_read(found, offset); });
-                if (!plan) return callback(make_unexpected(plan.error()));
-                jobs_.submit(
-                    [&file_system = file_system_, plan = std::move(*plan)] {
-                      return read_extents(file_system, plan.extents).map([&](const auto& bytes) {
-                        return bytes.slice(plan.skipped_size);
-                      });
-                    },
-                    callback);
+  index_.scan(
+      make_extent_range(copy_id, offset), kMaxExtentsPerRead,
+      [this, offset, callback = std::move(callback)](const Expected<IndexPage>& page) {
+        auto plan = page.and_then([&](const auto& found) { return plan_read(found, offset); });
+        if (!plan) return callback(make_unexpected(plan.error()));
+        const auto buffer = allocate_read_buffer(plan->extents);
+        jobs_.submit(
+            [&file_system = file_system_, buffer, plan = std::move(*plan)] {
+              return read_extents(file_system, plan.extents, buffer).map([&](const auto& bytes) {
+                return bytes.slice(plan.skipped_size);
               });
+            },
+            callback);
+      });
 }
 
 void DataLog::process(TimePoint now) {

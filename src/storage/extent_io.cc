@@ -33,10 +33,14 @@ ExtentRun take_run(std::span<const Extent>& extents) {
 
 }  // namespace
 
-Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Extent>& extents) {
-  std::size_t buffer_size = 0;
-  for (const Extent& extent : extents) buffer_size += round_up(extent.size);
-  const auto buffer = std::make_shared<AlignedBuffer>(buffer_size);
+std::shared_ptr<AlignedBuffer> allocate_read_buffer(const std::vector<Extent>& extents) {
+  std::size_t size = 0;
+  for (const Extent& extent : extents) size += round_up(extent.size);
+  return std::make_shared<AlignedBuffer>(size);
+}
+
+Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Extent>& extents,
+                                   const std::shared_ptr<AlignedBuffer>& buffer) {
   std::uint8_t* const start = buffer->get_bytes().data();
   std::uint8_t* content_end = start;
   std::uint8_t* block = start;

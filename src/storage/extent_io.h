@@ -5,8 +5,11 @@
 
 namespace haul::storage {
 
+// Does not block. Call it on the store's thread: the malloc arena of every worker would keep some.
+std::shared_ptr<AlignedBuffer> allocate_read_buffer(const std::vector<Extent>& extents);
 // Returns the concatenated content. A failed checksum or a missing segment is kPermanent.
-Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Extent>& extents);
+Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Extent>& extents,
+                                   const std::shared_ptr<AlignedBuffer>& buffer);
 
 // Returns the extents' blocks to the file system. A missing segment is not an error.
 Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents);

@@ -123,7 +123,7 @@ std::optional<UploadIdentity> parse_identity_key(const std::string& key) {
 }
 
 std::uint64_t parse_last_number(const std::string& key) {
-  HAUL_CHECK(key.size() > sizeof(std::uint64_t));
+  if (key.size() <= sizeof(std::uint64_t)) return 0;
   return load_big_endian<std::uint64_t>(to_bytes(key).last<sizeof(std::uint64_t)>().data());
 }
 

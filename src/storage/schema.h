@@ -74,7 +74,7 @@ std::string make_key(KeyKind kind, std::initializer_list<std::uint64_t> numbers)
 // Sorts as UploadIdentity does.
 std::string make_key(KeyKind kind, const UploadIdentity& identity);
 std::optional<UploadIdentity> parse_identity_key(const std::string& key);
-// The number at the end of a key.
+// The number at the end of a key; 0 if the key is too short.
 std::uint64_t parse_last_number(const std::string& key);
 KeyRange make_scan_range(const ScanQuery& query);
 

@@ -220,6 +220,7 @@ class DiskStore final : public StoreCatalog {
   }
 
   void handle_body(WriterId id, const OpenRequest& request) {
+    if (const auto& cause = get_unavailability()) return send_reply({id, FailedReply{*cause}});
     opener_.open_writer(std::make_shared<Writer>(Writer{
                             id, [this](IngestReply reply) { send_reply(std::move(reply)); }}),
                         request);

@@ -110,6 +110,9 @@ class Store : public Task, public Catalog {
   // `observer` is called after each durable change of a record, damage found by the scrub included.
   virtual void add_observer(std::function<void(const UploadRecord&)> observer) = 0;
   virtual void set_export_reader(ExportReader reader) = 0;
+  // While `cause` is set, a single server refuses uploads and Catalog calls with it: its index is
+  // incomplete, so "not found" and the order of versions could be wrong.
+  virtual void set_unavailable(std::optional<Error> cause) = 0;
   // False while received bytes or changes are not yet durable; for a graceful stop.
   [[nodiscard]] virtual bool is_idle() const = 0;
 };

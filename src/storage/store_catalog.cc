@@ -13,6 +13,13 @@ std::vector<CatalogEntry> list_live_entries(const ScanPage& page) {
 
 }  // namespace
 
+void StoreCatalog::scan_catalog(ScanQuery query, Callback<ScanPage> callback) {
+  scan_records(std::move(query),
+               [cause = unavailability_, callback = std::move(callback)](Expected<ScanPage> page) {
+                 callback(cause ? make_unexpected(*cause) : std::move(page));
+               });
+}
+
 void StoreCatalog::find_version(VersionQuery query, Callback<CatalogEntry> callback) {
   find_version_from(std::move(query), std::nullopt, {}, std::move(callback));
 }
@@ -21,7 +28,7 @@ void StoreCatalog::find_version_from(VersionQuery query, std::optional<UploadIde
                                      std::vector<CatalogEntry> candidates,
                                      Callback<CatalogEntry> callback) {
   ScanQuery scan{.truck = query.truck, .name = query.name, .after = std::move(after)};
-  scan_records(std::move(scan),
+  scan_catalog(std::move(scan),
                [this, query = std::move(query), candidates = std::move(candidates),
                 callback = std::move(callback)](const Expected<ScanPage>& page) mutable {
                  if (!page) return callback(make_unexpected(page.error()));
@@ -44,7 +51,7 @@ void StoreCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
 }
 
 void StoreCatalog::list_uploads(ListQuery query, Callback<ListPage> callback) {
-  scan_records({.truck = query.truck, .after = query.after, .limit = query.limit},
+  scan_catalog({.truck = query.truck, .after = query.after, .limit = query.limit},
                [callback = std::move(callback)](const Expected<ScanPage>& page) {
                  callback(page.map([](const ScanPage& found) {
                    return ListPage{list_live_entries(found), found.next};

@@ -13,12 +13,21 @@ class StoreCatalog : public Store {
   void remove_upload(std::string truck, std::string name, Sha256Digest sha256,
                      Callback<> callback) final;
 
+  void set_unavailable(std::optional<Error> cause) override { unavailability_ = std::move(cause); }
+
+ protected:
+  [[nodiscard]] const std::optional<Error>& get_unavailability() const { return unavailability_; }
+
  private:
+  // As scan_records(), but fails if the store is unavailable when the scan starts.
+  void scan_catalog(ScanQuery query, Callback<ScanPage> callback);
   // Adds the best version in each page to `candidates`, so memory does not grow with their count.
   void find_version_from(VersionQuery query, std::optional<UploadIdentity> after,
                          std::vector<CatalogEntry> candidates, Callback<CatalogEntry> callback);
   void remove_matches(const VersionQuery& query, const std::optional<UploadIdentity>& removed,
                       Callback<> callback);
+
+  std::optional<Error> unavailability_;
 };
 
 }  // namespace haul::storage
