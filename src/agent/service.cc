@@ -13,6 +13,7 @@
 #include "agent/thread_spool.h"
 #include "agent/truck_clock.h"
 #include "runtime/client_host.h"
+#include "runtime/turn_throttle.h"
 #include "tls/context.h"
 
 namespace haul::agent {
@@ -105,6 +106,7 @@ class Service final : private Task {
         loop_, {settings.startup.network, settings.startup.interfaces, settings.servers});
     HAUL_TRY(host);
     host_ = std::move(*host);
+    throttle_.emplace(loop_);
     driver_.emplace(host_->get_endpoint(), host_->get_random());
     registrations_.push_back(loop_.add_task(*this));
     registrations_.push_back(loop_.add_task(*driver_));
@@ -332,6 +334,7 @@ class Service final : private Task {
   runtime::WorkerPool readers_{kReaderThreadCount, "haul-read"};
   runtime::WorkerPool state_writer_{1, "haul-state"};
   std::unique_ptr<runtime::ClientHost> host_;
+  std::optional<runtime::TurnThrottle> throttle_;
   std::optional<upload::ClientDriver> driver_;
   std::unique_ptr<ControlServer> control_;
   std::unique_ptr<Pipeline> pipeline_;
