@@ -39,11 +39,9 @@ Each documented limit was tried at once. Everything was linear except outages, w
 every packet scanned, and that the ideal time scanned for every outage boundary in each of 41 bisection
 steps.
 
-| Change | 64 paths with 1,000 outages each, `--check` |
-|---|---|
-| Before | stopped after 20 s |
-| Sorted, merged intervals, with a 1 TB upload so that every boundary counts | 0.83 s |
-| Also ignoring outages after the candidate time, and searching upward from 1 s, with 50 MB | 0.12 s |
+With 64 paths of 1,000 outages each, `--check` was stopped after 20 s. With sorted, merged intervals,
+and a search that starts at 1 s and ignores later outages, it takes 0.12 s. With a 1 TB upload, where
+every outage counts and only the intervals help, it takes 0.83 s.
 
 Real-time forwarding spends 90% of its CPU time in the kernel and reaches about 900 Mbit/s. The
 fastest reference workload needs about a tenth of that, so multi-queue TUN and offload headers were not
