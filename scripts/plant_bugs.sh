@@ -1,6 +1,6 @@
 #!/bin/bash
-# Shows that the simulation suites can fail: applies each patch of tests/planted_bugs to a scratch
-# copy of the sources, and expects both a named test and a random seed to fail because of it.
+# Shows that the suites can fail: applies each patch of tests/planted_bugs to a scratch copy of the
+# sources, and expects both a named test and a random seed to fail that pass without the patch.
 #
 #   scripts/plant_bugs.sh [NAME...]     NAME as in tests/planted_bugs/NAME.patch; the default is all
 #
@@ -9,49 +9,67 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 job_count=${JOBS:-$(nproc)}
-scratch_directory=$PWD/build/planted
+max_batch_count=20
 names=("$@")
 if [ ${#names[@]} -eq 0 ]; then
   for path in tests/planted_bugs/*.patch; do names+=("$(basename "$path" .patch)"); done
 fi
 
-# Writes the failing tests and seeds, one per line, to NAME.failures.
-run_suites() {
-  local name=$1 index
-  cmake --build build/release --parallel "$job_count" --target haul simulation_test > "$name.build"
-  for ((index = 0; index < job_count; ++index)); do
-    GTEST_TOTAL_SHARDS=$job_count GTEST_SHARD_INDEX=$index build/release/simulation_test \
-      --gtest_filter=-RandomRunTest.* > "$name.test$index" 2>&1 &
-  done
-  wait
-  {
-    build/release/haul stress transport --count 1000 --jobs "$job_count" || true
-    build/release/haul stress cluster --count 100 --jobs "$job_count" || true
-  } > "$name.seeds" 2> "$name.errors"
-  {
-    sed -nE 's/^\[  FAILED  \] ([^ ,]+\.[^ ,]+).*/test \1/p' "$name".test*
-    sed -nE 's/^FAILED haul stress ([^:]+):.*/seed \1/p' "$name.seeds"
-  } | sort -u > "$name.failures"
+build_programs() {
+  cmake --build build/release --parallel "$job_count" --target haul "${test_programs[@]}" \
+    >> build.log
 }
 
-mkdir -p "$scratch_directory"
-rm -rf "$scratch_directory"/{src,tests}
-git ls-files -z | xargs -0 cp --parents -t "$scratch_directory"
-cd "$scratch_directory"
+# Prints each test of the current build that fails, and passes in the unchanged build.
+find_failing_tests() {
+  local program test
+  for program in "${test_programs[@]}"; do
+    "build/release/$program" --gtest_filter=-RandomRunTest.* > "$name.$program.log" 2>&1 || true
+    sed -nE 's/^\[  FAILED  \] ([^ ,]+\.[^ ,]+).*/\1/p' "$name.$program.log" | sort -u |
+      while read -r test; do
+        if "unchanged/$program" --gtest_filter="$test" > /dev/null; then echo "$test"; fi
+      done
+  done
+}
+
+# The same for the seeds of one batch, with their messages.
+find_failing_seeds() {
+  local suite=$1 first_seed=$2 count=$3 seed message
+  { build/release/haul stress "$suite" --seed "$first_seed" --count "$count" --jobs "$job_count" ||
+    true; } 2> /dev/null | sed -nE 's/^FAILED .* --seed ([0-9]+): /\1 /p' |
+    while read -r seed message; do
+      if unchanged/haul stress "$suite" --seed "$seed" > /dev/null 2>&1; then
+        echo "$seed $message"
+      fi
+    done
+}
+
+mkdir -p build/planted/unchanged
+rm -rf build/planted/{src,tests,fuzz}
+git ls-files -z | xargs -0 cp --parents -t build/planted
+cd build/planted
 cmake --preset release -DHAUL_WARNINGS_AS_ERRORS=OFF > /dev/null
-run_suites unchanged
-echo "unchanged: $(wc -l < unchanged.failures) failures, which are not counted below"
+test_programs=(simulation_test cluster_test)
+build_programs
+cp build/release/haul "${test_programs[@]/#/build/release/}" unchanged
 
 exit_code=0
 for name in "${names[@]}"; do
-  patch --silent -p1 < "tests/planted_bugs/$name.patch"
-  run_suites "$name"
-  patch --silent -p1 --reverse < "tests/planted_bugs/$name.patch"
-  comm -13 unchanged.failures "$name.failures" > "$name.detections"
-  test_count=$(grep -c '^test ' "$name.detections" || true)
-  seed_count=$(grep -c '^seed ' "$name.detections" || true)
+  patch_path=tests/planted_bugs/$name.patch
+  suite=transport batch_size=1000
+  if grep -q '^+++ b/src/cluster/' "$patch_path"; then suite=cluster batch_size=100; fi
+  patch --silent --forward -p1 < "$patch_path"
+  build_programs
+  find_failing_tests > "$name.tests"
+  : > "$name.seeds"
+  for ((batch_count = 0; batch_count < max_batch_count; ++batch_count)); do
+    if [ -s "$name.seeds" ]; then break; fi
+    find_failing_seeds "$suite" $((1 + batch_count * batch_size)) "$batch_size" > "$name.seeds"
+  done
+  patch --silent --reverse -p1 < "$patch_path"
   verdict=detected
-  if [ "$test_count" -eq 0 ] || [ "$seed_count" -eq 0 ]; then verdict=MISSED exit_code=1; fi
-  echo "$name: $verdict, by $test_count named tests and $seed_count of 1100 seeds"
+  if [ ! -s "$name.tests" ] || [ ! -s "$name.seeds" ]; then verdict=MISSED exit_code=1; fi
+  echo "$name: $verdict, by $(wc -l < "$name.tests") named tests and" \
+    "$(wc -l < "$name.seeds") of $((batch_count * batch_size)) $suite seeds"
 done
 exit $exit_code

@@ -28,6 +28,14 @@ TEST_F(PathFaultTest, FirstPathIsDeadFromTheStart) {
   EXPECT_LE(to_seconds(result_.elapsed_time), 2) << summary_;
 }
 
+TEST_F(PathFaultTest, FirstPathIsDeadFromTheStartAndThe700MsPathStripsOptions) {
+  get_path(0).outages = {{0s}};
+  get_path(1).rtt = 700ms;
+  add_middlebox(1, StripOptionsConfig{});
+  scenario_.workload.upload_bytes = 200'000;
+  run_without_pause();
+}
+
 TEST_F(PathFaultTest, EitherPathFailsInEitherDirection) {
   for (const std::size_t index : {0, 1}) {
     for (const auto directions : {Directions::kBoth, Directions::kUplink, Directions::kDownlink}) {

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxDeliveryGap = 2s;
 // A path or host that has just returned gets this long to be found, on top of kMaxDeliveryGap.
 constexpr Duration kDiscoveryTime = 3s;
+// After the truck starts, no path can carry data before its handshakes: a join, or TCP and TLS.
+constexpr int kHandshakeRoundTripCount = 2;
 constexpr Duration kMinFailureTime = 60s;
 // The deadline of 61 s, its one extension of 5 s, and 1 s of tolerance.
 constexpr Duration kMaxFailureTime = 67s;
@@ -66,7 +68,8 @@ ProgressMonitor::ProgressMonitor(World& world, const Scenario& scenario)
         scenario.ipv6_path_indexes.contains(index)) {
       continue;
     }
-    Interruptions& interruptions = reliable_path_interruptions_.emplace_back();
+    reliable_paths_.push_back({workload.paths[index].rtt});
+    Interruptions& interruptions = reliable_paths_.back().interruptions;
     for (const emulator::Outage& outage : workload.paths[index].outages) {
       interruptions.push_back({to_time(outage.begin), to_time(outage.end)});
     }
@@ -79,7 +82,7 @@ ProgressMonitor::ProgressMonitor(World& world, const Scenario& scenario)
 
 void ProgressMonitor::handle_start() {
   is_active_ = true;
-  last_commit_time_ = world_.get_time();
+  start_time_ = last_commit_time_ = world_.get_time();
   last_delivery_time_.reset();
 }
 
@@ -146,7 +149,8 @@ void ProgressMonitor::check_deadlines() {
   // After the last byte is delivered, what remains of the upload is its commit.
   if (checks_delivery_gap_ && last_delivery_time_ &&
       now - std::max(*last_delivery_time_, last_commit_time_) > kMaxDeliveryGap &&
-      has_worked_since(now - kMaxDeliveryGap - kDiscoveryTime)) {
+      has_worked_since(now - kMaxDeliveryGap - kDiscoveryTime,
+                       (now - kMaxDeliveryGap - start_time_) / kHandshakeRoundTripCount)) {
     world_.report_violation(fmt::format("P2: nothing was delivered for {:.3f} s while a path works",
                                         to_seconds(now - *last_delivery_time_)));
   }
@@ -168,14 +172,16 @@ std::uint64_t ProgressMonitor::get_committed_bytes() const {
   return sum;
 }
 
-bool ProgressMonitor::has_worked_since(TimePoint begin) const {
+bool ProgressMonitor::has_worked_since(TimePoint begin, Duration max_rtt) const {
   const auto is_uninterrupted = [&](const Interruptions& interruptions) {
     return std::ranges::none_of(interruptions, [&](const Interruption& interruption) {
       return interruption.begin <= world_.get_time() && interruption.end > begin;
     });
   };
   return is_uninterrupted(host_interruptions_) &&
-         std::ranges::any_of(reliable_path_interruptions_, is_uninterrupted);
+         std::ranges::any_of(reliable_paths_, [&](const ReliablePath& path) {
+           return path.rtt <= max_rtt && is_uninterrupted(path.interruptions);
+         });
 }
 
 }  // namespace haul::simulation

@@ -43,17 +43,22 @@ class ProgressMonitor {
     TimePoint end;
   };
   using Interruptions = std::vector<Interruption>;
+  struct ReliablePath {
+    Duration rtt;
+    Interruptions interruptions;
+  };
 
   // Whether both hosts and one reliable path worked from `begin` until now.
-  [[nodiscard]] bool has_worked_since(TimePoint begin) const;
+  [[nodiscard]] bool has_worked_since(TimePoint begin, Duration max_rtt = Duration::max()) const;
   void check_failure(const SeededFile& file, const upload::UploadEvent& event);
 
   World& world_;
   bool checks_delivery_gap_;
   Duration sufficient_time_;  // For the whole upload over any reliable path.
   Interruptions host_interruptions_;
-  std::vector<Interruptions> reliable_path_interruptions_;
+  std::vector<ReliablePath> reliable_paths_;
   bool is_active_ = false;
+  TimePoint start_time_;
   TimePoint last_commit_time_;
   std::optional<TimePoint> last_delivery_time_;
   Duration longest_gap_{};

@@ -46,8 +46,9 @@ class ScenarioGenerator {
     return static_cast<std::uint64_t>(draw_log_uniform(random_, 1e5, 3e6));
   }
 
-  // One in five falls into the handshakes.
+  // One in ten is the start, and about one in five falls into the handshakes.
   Duration draw_time() {
+    if (random_.draw_bool(0.1)) return {};
     return from_seconds(random_.draw_fraction() *
                         to_seconds(random_.draw_bool(0.2) ? 300ms : horizon_));
   }
