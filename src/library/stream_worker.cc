@@ -130,7 +130,7 @@ Expected<std::size_t> StreamWorker::read(MutableBytes buffer) {
     if (reading_.size() >= kQueueSize) wake_thread();
   }
   const std::size_t size = std::min(buffer.size(), reading_.size() - reading_offset_);
-  std::ranges::copy(Bytes(reading_).subspan(reading_offset_, size), buffer.begin());
+  std::copy_n(reading_.data() + reading_offset_, size, buffer.data());
   reading_offset_ += size;
   return size;
 }

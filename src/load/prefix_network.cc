@@ -25,10 +25,11 @@ class RawPrefixNetwork final : public runtime::Network {
     expiry_timer_ = loop.add_timer(1s, [this](TimePoint) { routes_.clear(); });
     watch_ =
         loop.watch_descriptor(socket_.get(), EPOLLIN, [this, handler = std::move(handler)](auto) {
-          for (const mmsghdr& message : receive_batch_.receive_messages(socket_)) {
-            learn_route(message);
-            handler({}, runtime::ReceiveBatch::get_data(message), wire::ChecksumMode::kVerify);
-          }
+          receive_batch_.drain_messages(
+              socket_, runtime::kMaxClientMessagesPerTurn, [&](const mmsghdr& message) {
+                learn_route(message);
+                handler({}, runtime::ReceiveBatch::get_data(message), wire::ChecksumMode::kVerify);
+              });
         });
   }
 

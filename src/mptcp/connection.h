@@ -34,6 +34,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   // For the endpoint.
   void handle_segment(TimePoint now, Subflow* subflow, const Route& route,
                       const wire::Segment& segment);
+  void prefetch_receive_buffer() const { receive_buffer_.prefetch_tail(); }
   void handle_interface_change();
   // Expires timers, transmits, and arms the next timer.
   void run_turn(TimePoint now, PacketSink& sink);
@@ -199,7 +200,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   AddressSignals address_signals_;
   // The data offset whose segment announces this host's fallback with an infinite mapping.
   std::optional<std::uint64_t> infinite_mapping_offset_;
-  TimePoint last_write_time_;  // Of the last turn with unacknowledged data.
+  TimePoint last_write_time_;             // Of the last turn with unacknowledged data.
   TimePoint data_fin_deadline_ = kNever;  // Of the next transmission.
   TimePoint linger_deadline_ = kNever;
   SocketAddress first_local_address_;

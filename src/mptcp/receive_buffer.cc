@@ -1,12 +1,13 @@
 #include "mptcp/receive_buffer.h"
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace haul::mptcp {
 namespace {
 
 constexpr std::size_t kMaxOutOfOrderRangeCount = 16384;
-constexpr std::size_t kMaxFreeChunkCount = 256;
+constexpr std::size_t kMaxFreeChunkCount = 1024;
 // A reader can always progress with this much: it exceeds a TLS record.
 constexpr std::size_t kMinWindowSize = 32 * kKibibyte;
 // One connection is offered at most this fraction of the free budget.
@@ -66,6 +67,15 @@ void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
     offset += size;
     data = data.subspan(size);
   }
+}
+
+void ReceiveBuffer::prefetch_tail() const {
+  constexpr std::size_t kSegmentSize = 1472;
+  if (chunks_.empty() || !chunks_.back()) return;
+  const std::uint64_t end =
+      out_of_order_.empty() ? received_offset_ : out_of_order_.get_ranges().back().end;
+  const std::size_t position = end % kChunkSize;
+  prefetch_memory(chunks_.back()->data() + position, std::min(kSegmentSize, kChunkSize - position));
 }
 
 Bytes ReceiveBuffer::peek(std::size_t offset) const {

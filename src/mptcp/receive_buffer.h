@@ -39,6 +39,8 @@ class ReceiveBuffer {
   [[nodiscard]] bool has_memory(bool is_in_order) const;
   // Keeps the first copy of each byte. Precondition: the range is in the window.
   void insert(std::uint64_t offset, Bytes data);
+  // Loads into the cache where a segment after the highest received byte will be stored.
+  void prefetch_tail() const;
 
   [[nodiscard]] Bytes peek(std::size_t offset) const;
   void consume(std::size_t size);

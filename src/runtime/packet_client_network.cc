@@ -93,9 +93,8 @@ class PacketClientNetwork final : public ClientNetwork {
     receiver.socket = std::move(*socket);
     receiver.watch =
         loop_.watch_descriptor(receiver.socket.get(), EPOLLIN, [this, &receiver](std::uint32_t) {
-          for (mmsghdr& message : receive_batch_.receive_messages(receiver.socket)) {
-            deliver_packet(message);
-          }
+          receive_batch_.drain_messages(receiver.socket, kMaxClientMessagesPerTurn,
+                                        [&](mmsghdr& message) { deliver_packet(message); });
         });
     return {};
   }

@@ -133,8 +133,8 @@ class PacketServerNetwork final : public Network {
     if (!is_reserved_on_loopback_) return link_sender_->commit_packet();
     // The kernel discards a local source address that AF_PACKET injects into loopback.
     const auto& sender = families_[is_v4_packet(loopback_packet_)].loopback_sender;
-    std::ranges::copy(loopback_packet_,
-                      sender->reserve_packet({}, loopback_packet_.size()).begin());
+    std::copy(loopback_packet_.begin(), loopback_packet_.end(),
+              sender->reserve_packet({}, loopback_packet_.size()).begin());
     sender->commit_packet();
   }
 
@@ -164,9 +164,8 @@ class PacketServerNetwork final : public Network {
     const FileDescriptor& socket = family.ring->get_socket();
     HAUL_TRY(attach_filter(socket, SOL_SOCKET, SO_ATTACH_FILTER, build_drop_filter()));
     HAUL_TRY(start_receiving(socket, is_v4));
-    family.watch = input_.loop.watch_descriptor(socket.get(), EPOLLIN, [this, &family](auto) {
-      family.ring->receive_packets(input_.handler);
-    });
+    family.watch = input_.loop.watch_descriptor(
+        socket.get(), EPOLLIN, [this, &family](auto) { family.ring->receive_packets(input_); });
     return {};
   }
 

@@ -13,6 +13,10 @@
 
 namespace haul::runtime {
 
+// A client receives mostly ACKs, which are cheap. A server's limit also bounds its ACK delay.
+inline constexpr std::size_t kMaxClientMessagesPerTurn = 16'384;
+inline constexpr std::size_t kMaxServerMessagesPerTurn = 1024;
+
 class ReceiveBatch {
  public:
   ReceiveBatch();
@@ -21,6 +25,18 @@ class ReceiveBatch {
 
   // Does not block. The messages are valid until the next call.
   std::span<mmsghdr> receive_messages(const FileDescriptor& socket);
+
+  // Calls `handler` with each queued message, up to `max_message_count`, so that a long turn of
+  // the event loop does not overflow the socket's buffer.
+  template <typename Handler>
+  void drain_messages(const FileDescriptor& socket, std::size_t max_message_count,
+                      Handler handler) {
+    for (std::size_t count = 0; count < max_message_count; count += kMessageCount) {
+      const auto messages = receive_messages(socket);
+      for (mmsghdr& message : messages) handler(message);
+      if (messages.size() < kMessageCount) return;
+    }
+  }
 
   static Bytes get_data(const mmsghdr& message) {
     return {static_cast<const std::uint8_t*>(message.msg_hdr.msg_iov->iov_base), message.msg_len};

@@ -97,9 +97,10 @@ class UdpClientNetwork final : public ClientNetwork {
     auto path = std::unique_ptr<Path>(new Path{local, UdpSocket(std::move(*socket))});
     path->socket.watch = loop_.watch_descriptor(
         path->socket.descriptor.get(), EPOLLIN, [this, &path = *path](std::uint32_t) {
-          for (mmsghdr& message : receive_batch_.receive_messages(path.socket.descriptor)) {
-            deliver_datagrams(message, {.interface_id = path.local.interface.id}, handler_);
-          }
+          receive_batch_.drain_messages(
+              path.socket.descriptor, kMaxClientMessagesPerTurn, [&](mmsghdr& message) {
+                deliver_datagrams(message, {.interface_id = path.local.interface.id}, handler_);
+              });
         });
     return path;
   }
@@ -122,11 +123,12 @@ class UdpServerNetwork final : public Network {
     UdpSocket& socket = *sockets_.emplace_back(std::make_unique<UdpSocket>(std::move(descriptor)));
     socket.watch = input_.loop.watch_descriptor(
         socket.descriptor.get(), EPOLLIN, [this, &socket, index](std::uint32_t) {
-          for (mmsghdr& message : receive_batch_.receive_messages(socket.descriptor)) {
-            const auto source = ReceiveBatch::get_source<NativeAddress>(message);
-            deliver_datagrams(message, make_route(index, from_native_address(source)),
-                              input_.handler);
-          }
+          receive_batch_.drain_messages(
+              socket.descriptor, kMaxServerMessagesPerTurn, [&](mmsghdr& message) {
+                const auto source = ReceiveBatch::get_source<NativeAddress>(message);
+                deliver_datagrams(message, make_route(index, from_native_address(source)),
+                                  input_.handler);
+              });
         });
   }
 
