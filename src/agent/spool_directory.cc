@@ -113,7 +113,7 @@ Expected<> SpoolDirectory::check_file(int directory, const TakenFile& file,
   return make_error(ErrorKind::kTemporary, "it changed");
 }
 
-Expected<> SpoolDirectory::remove_file(const TakenFile& file) const {
+Expected<> SpoolDirectory::remove_file(const TakenFile& file) {
   const FileDescriptor directory = open_directory(get_parent_name(file.name));
   HAUL_TRY(check_file(directory.get(), file, false));
   const char* base_name = get_base_name(file.name);
@@ -122,22 +122,26 @@ Expected<> SpoolDirectory::remove_file(const TakenFile& file) const {
       (errno == ENOSPC || errno == EDQUOT)) {
     return discard_file(directory.get(), file.name);
   }
+  quarantine_parents_.insert(get_parent_name(file.name));
   const FileDescriptor quarantine = open_quarantine(directory.get());
   if (!quarantine.is_valid()) {
     return make_error(ErrorKind::kPermanent, "cannot create {} in its directory", kQuarantineName);
   }
   if (::renameat2(directory.get(), base_name, quarantine.get(), base_name, RENAME_NOREPLACE) != 0) {
     const ErrorKind kind = errno == ENOENT ? ErrorKind::kTemporary : ErrorKind::kPermanent;
-    Expected<> error = make_system_error(kind, "cannot rename it");
-    ::unlinkat(directory.get(), kQuarantineName.data(), AT_REMOVEDIR);
-    return error;
+    return make_system_error(kind, "cannot rename it");
   }
   Expected<> result = check_file(quarantine.get(), file, true).and_then([&] {
     return discard_file(quarantine.get(), file.name);
   });
   if (!result) HAUL_TRY(restore_quarantine(directory.get()));
-  ::unlinkat(directory.get(), kQuarantineName.data(), AT_REMOVEDIR);
   return result;
+}
+
+void SpoolDirectory::delete_quarantines() {
+  for (const std::string& name : std::exchange(quarantine_parents_, {})) {
+    ::unlinkat(open_directory(name).get(), kQuarantineName.data(), AT_REMOVEDIR);
+  }
 }
 
 Expected<> SpoolDirectory::discard_file(int directory, const std::string& name) const {
@@ -156,18 +160,19 @@ Expected<> SpoolDirectory::discard_file(int directory, const std::string& name) 
   return make_system_error(ErrorKind::kPermanent, "cannot move it to {:?}", target.string());
 }
 
-Expected<> SpoolDirectory::restore_quarantine(int directory) {
+Expected<std::size_t> SpoolDirectory::restore_quarantine(int directory) {
+  std::size_t count = 0;
   const FileDescriptor quarantine = open_quarantine(directory);
   std::error_code error;
   for (std::filesystem::directory_iterator entry(get_descriptor_path(quarantine.get()), error), end;
-       entry != end; entry.increment(error)) {
+       entry != end; entry.increment(error), ++count) {
     const std::string base_name = entry->path().filename();
     if (!move_file(quarantine.get(), base_name.c_str(), directory)) {
       return make_system_error(ErrorKind::kPermanent, "cannot restore {:?} from {}", base_name,
                                kQuarantineName);
     }
   }
-  if (::unlinkat(directory, kQuarantineName.data(), AT_REMOVEDIR) == 0) return {};
+  if (::unlinkat(directory, kQuarantineName.data(), AT_REMOVEDIR) == 0) return count;
   return make_system_error(ErrorKind::kPermanent, "cannot delete {}", kQuarantineName);
 }
 

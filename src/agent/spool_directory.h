@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "agent/backlog.h"
@@ -36,9 +37,13 @@ class SpoolDirectory {
   [[nodiscard]] Observation observe_file(const std::string& name) const;
   [[nodiscard]] Expected<> check_ready(const TakenFile& file) const;
   // Deletes or moves a saved file.
-  [[nodiscard]] Expected<> remove_file(const TakenFile& file) const;
+  [[nodiscard]] Expected<> remove_file(const TakenFile& file);
+  // Deletes the empty quarantines that remove_file() leaves for its next call, since freeing a
+  // directory's block can cost more than the removal itself.
+  void delete_quarantines();
   // Returns the files that a power loss left in the quarantine of `directory` to their names.
-  [[nodiscard]] static Expected<> restore_quarantine(int directory);
+  // The result is their count.
+  [[nodiscard]] static Expected<std::size_t> restore_quarantine(int directory);
 
  private:
   [[nodiscard]] Expected<> check_file(int directory, const TakenFile& file,
@@ -46,6 +51,7 @@ class SpoolDirectory {
   [[nodiscard]] Expected<> discard_file(int directory, const std::string& name) const;
 
   SpoolOptions options_;
+  std::set<std::string> quarantine_parents_;
 };
 
 // Describes the entry of `directory` that has the base name of `name`.

@@ -116,9 +116,10 @@ void SpoolScanner::read_next_entry() {
   std::string name = stream_prefix_ + entry->d_name;
   if (base_name == "." || base_name == "..") return;
   if (base_name == kQuarantineName && is_directory(parent, *entry)) {
-    const Expected<> result = SpoolDirectory::restore_quarantine(parent);
-    if (!result) return record_error(result.error());
-    return ::rewinddir(stream_.get());
+    const Expected<std::size_t> count = SpoolDirectory::restore_quarantine(parent);
+    if (!count) return record_error(count.error());
+    if (*count > 0) ::rewinddir(stream_.get());
+    return;
   }
   if (is_ignored(name)) return;
   if (is_directory(parent, *entry)) {

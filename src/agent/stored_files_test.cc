@@ -70,6 +70,7 @@ TEST_F(StoredFilesTest, RemovalSparesAFileThatChangedOrIsOpenForWriting) {
   EXPECT_EQ(spool_.remove_file(take_file("log")).error().kind, ErrorKind::kTemporary);
   writer.reset();
   EXPECT_TRUE(spool_.remove_file(take_file("log")));
+  spool_.delete_quarantines();
   EXPECT_TRUE(std::filesystem::is_empty(directory_));
 }
 

@@ -12,7 +12,10 @@ ThreadSpool::ThreadSpool(runtime::EventLoop& loop, runtime::WorkerPool& readers,
                [this](ScanReport report) { post_report(std::move(report)); }),
       thread_([this] {
         runtime::set_thread_name("haul-spool");
+        const auto timer =
+            spool_loop_.add_timer(1s, [this](TimePoint) { directory_.delete_quarantines(); });
         spool_loop_.run();
+        directory_.delete_quarantines();
       }) {}
 
 // Posted, so that the removals of saved files come first.
