@@ -86,13 +86,12 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
             ? make_partial_key(record_.identity, record_.state.generation, record_.stored_size)
             : make_object_key(record_.identity)};
     record_.state.export_record = destination;
-    copy_to_target(context_, record_, destination, continue_with(&UploadExport::count_object));
+    copy_to_target(context_, record_, destination,
+                   continue_with(&UploadExport::handle_object_verified));
   }
 
-  void count_object() {
+  void handle_object_verified() {
     is_object_verified_ = true;
-    ++context_.statistics.exported_object_count;
-    context_.statistics.exported_byte_count += record_.stored_size;
     write_manifest();
   }
 
@@ -107,7 +106,13 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
                                               : &UploadExport::mark_processed));
   }
 
-  void commit_export_record() { commit_state(&UploadExport::check_eviction); }
+  void commit_export_record() {
+    if (is_object_verified_) {
+      ++context_.statistics.exported_object_count;
+      context_.statistics.exported_byte_count += record_.stored_size;
+    }
+    commit_state(&UploadExport::check_eviction);
+  }
 
   // The record may come from another replica or an earlier configuration, so this server checks
   // that its own target has the object.

@@ -1,4 +1,7 @@
-"""Admission control and quotas, with real servers."""
+"""Admission control, quotas and damaged files, with real servers."""
+
+import re
+from pathlib import Path
 
 import pytest
 
@@ -68,3 +71,45 @@ def test_the_quota_limits_one_truck_until_its_data_is_freed(testbed, server_coun
     # A replica repeats its refusal for a short time without asking its store again.
     wait_until(lambda: tier.start_send([second_path]).wait() == 0, "the upload to be admitted")
     assert tier.servers[-1].fetch_sha256("second") == second_sha256
+
+
+def flip_bit(path, offset):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1
+    path.write_bytes(content)
+
+
+def test_flipped_bits_give_no_wrong_byte_and_sending_again_repairs_the_file(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    path, sha256 = write_file(testbed, "file", 100_000)
+    tier.send_files([path])
+    tier.kill()
+    for index_path in server.data_directory.glob("index-*"):
+        flip_bit(index_path, 25)
+    tier.start()
+    assert server.fetch_sha256("file") == sha256
+
+    flip_bit(server.data_directory / "data-0000000001", 25)
+    result = server.run_admin("get", "--truck", "truck-1", "file")
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "damaged" in result.stderr
+    assert tier.sum_metric("damaged_uploads") == 1
+    tier.send_files([path])
+    assert server.fetch_sha256("file") == sha256
+
+
+def test_only_worker_threads_read_and_write_upload_data(testbed):
+    tier = IngestTier(testbed, "")
+    path, sha256 = write_file(testbed, "file", 20_000_000)
+    tier.send_files([path])
+    assert tier.servers[0].fetch_sha256("file") == sha256
+    byte_counts = {True: 0, False: 0}
+    for thread in Path(f"/proc/{tier.servers[0].process.pid}/task").iterdir():
+        if not (thread / "io").exists():
+            pytest.skip("the kernel has no I/O accounting")
+        is_worker = (thread / "comm").read_text().strip() == "haul-disk"
+        byte_counts[is_worker] += sum(
+            map(int, re.findall(r"^[rw]char: (\d+)", (thread / "io").read_text(), re.MULTILINE)))
+    assert byte_counts[True] >= 40_000_000
+    assert byte_counts[False] < 2_000_000
