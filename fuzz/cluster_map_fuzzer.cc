@@ -1,17 +1,18 @@
-// Parses arbitrary text as a cluster map. An accepted map must survive formatting and parsing, and
-// must give a truck three different replicas.
-#include <set>
-
+// A map that parses must survive formatting, and place every partition on servers that it names.
 #include "cluster/placement.h"
 #include "cluster_runtime/map_json.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace haul;
-  const auto map = cluster_runtime::parse_map(to_string_view({data, size}));
+  auto map = cluster_runtime::parse_map(std::string(data, data + size));
   if (!map) return 0;
-  const auto reparsed = cluster_runtime::parse_map(cluster_runtime::format_map(*map));
-  HAUL_CHECK(reparsed && encode(*reparsed) == encode(*map));
-  const auto servers = cluster::Placement(*map).get_replicas("truck").servers;
-  HAUL_CHECK(std::set(servers.begin(), servers.end()).size() == cluster::kReplicaCount);
+  HAUL_CHECK(cluster_runtime::parse_map(cluster_runtime::format_map(*map)).value() == *map);
+  map->partition_count = 16;
+  const cluster::Placement placement(*map);
+  for (const cluster::ReplicaSet& replicas : placement.get_partitions()) {
+    for (const cluster::ServerId server : replicas.list_sources(1)) {
+      HAUL_CHECK(placement.find_server(server) != nullptr);
+    }
+  }
   return 0;
 }

@@ -32,6 +32,27 @@ Expected<> validate_server(const ServerEntry& server) {
   return {};
 }
 
+// Undoes the handoffs one by one; each must have started from a valid membership.
+Expected<> validate_interrupted_handoffs(const ClusterMap& map) {
+  std::set<std::string_view> members;
+  for (const ServerEntry& server : map.servers) {
+    if (server.is_member() != server.is_in_handoff()) members.insert(server.name);
+  }
+  for (const ServerEntry& entry : map.interrupted_handoffs) {
+    const ServerEntry* server = map.find_server(entry.name);
+    const bool is_undone =
+        entry.is_member() ? members.erase(entry.name) == 1 : members.insert(entry.name).second;
+    if (!is_undone || entry.state > ServerState::kDrained || !entry.is_in_handoff() ||
+        server == nullptr || server->zone != entry.zone || members.size() < kReplicaCount ||
+        map.find_handoff_server() == nullptr) {
+      return make_error(ErrorKind::kUsage,
+                        "the interrupted handoff of server {:?} does not match the servers",
+                        entry.name);
+    }
+  }
+  return {};
+}
+
 Expected<> require_no_handoff(const ClusterMap& map) {
   const ServerEntry* server = map.find_handoff_server();
   if (server == nullptr) return {};
@@ -96,6 +117,10 @@ Expected<> validate_map(const ClusterMap& map) {
     return make_error(ErrorKind::kUsage, "the cluster map has {} servers; the limit is {}",
                       map.servers.size(), kMaxServerCount);
   }
+  if (map.interrupted_handoffs.size() > map.servers.size()) {
+    return make_error(ErrorKind::kUsage,
+                      "the cluster map has more interrupted handoffs than servers");
+  }
   std::set<ServerId> ids;
   std::set<SocketAddress> peer_addresses;
   for (const ServerEntry& server : map.servers) {
@@ -115,16 +140,7 @@ Expected<> validate_map(const ClusterMap& map) {
   if (std::ranges::count_if(map.servers, &ServerEntry::is_in_handoff) > 1) {
     return make_error(ErrorKind::kUsage, "more than one server is joining or leaving");
   }
-  for (const ServerEntry& server : map.interrupted_handoffs) {
-    if (!server.is_in_handoff() || map.find_server(server.name) == nullptr ||
-        map.find_handoff_server() == nullptr ||
-        map.interrupted_handoffs.size() > map.servers.size()) {
-      return make_error(ErrorKind::kUsage,
-                        "the interrupted handoff of server {:?} does not match the servers",
-                        server.name);
-    }
-  }
-  return {};
+  return validate_interrupted_handoffs(map);
 }
 
 Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server) {
