@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from fleet import monitor, report
-from fleet.plan import METRICS_PORT, SINK_PORT, Plan
+from fleet.plan import METRICS_PORT, SINK_PORT, Plan, resolve_address
 from fleet.sink import Sink
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "build/release/haul"
@@ -79,7 +79,8 @@ def run_planned_role(plan: Plan, arguments: argparse.Namespace) -> None:
                                                 arguments.output_dir) + arguments.options)
     elif arguments.role == "sink":
         address = socket.gethostbyname(plan.sinks[arguments.index]), SINK_PORT
-        Sink(address, arguments.keep).serve_forever()
+        peers = [resolve_address(host, SINK_PORT) for host in plan.sinks]
+        Sink(address, arguments.keep, peers).serve_forever()
     else:
         monitor.print_samples(plan.list_addresses(METRICS_PORT, server_count), arguments.interval,
                               arguments.duration)

@@ -6,7 +6,9 @@ sink may have received that object.
 """
 
 import collections
+import contextlib
 import hashlib
+import http.client
 import http.server
 import itertools
 import json
@@ -19,19 +21,31 @@ MAX_KEPT_BYTES = 2 << 30
 
 
 class Sink(http.server.ThreadingHTTPServer):
-    """Prints one JSON line per object. Never discards one whose key contains `kept_text`."""
+    """Prints one JSON line per object.
+
+    Never discards one whose key contains `kept_text`, and asks the `peers` for such an object.
+    """
 
     request_queue_size = 1024
 
-    def __init__(self, address: tuple[str, int], kept_text: str) -> None:
+    def __init__(self, address: tuple[str, int], kept_text: str, peers: list[str]) -> None:
         super().__init__(address, SinkHandler)
         self.objects: dict[str, bytes] = {}
         self.parts: dict[str, list[bytes]] = collections.defaultdict(list)
         self.upload_ids = itertools.count()
         self._kept_text = kept_text
+        self._peers = peers
         self._discard_queue: collections.deque[tuple[str, int]] = collections.deque()
         self._queued_bytes = 0
         self._lock = threading.Lock()
+
+    def fetch_kept_object(self, key: str) -> bytes | None:
+        for peer in self._peers if self._kept_text in key else []:
+            with contextlib.closing(http.client.HTTPConnection(peer)) as connection:
+                connection.request("GET", urllib.parse.quote(key), headers={"Via": "sink"})
+                if (response := connection.getresponse()).status == 200:
+                    return response.read()
+        return None
 
     def store_object(self, key: str, content: bytes) -> None:
         expected = re.search(r"@([0-9a-f]{64})", key)
@@ -76,7 +90,10 @@ class SinkHandler(http.server.BaseHTTPRequestHandler):
         self._send_response(200)
 
     def do_GET(self) -> None:
-        content = self.server.objects.get(self._read_request()[0])
+        key = self._read_request()[0]
+        content = self.server.objects.get(key)
+        if content is None and "Via" not in self.headers:
+            content = self.server.fetch_kept_object(key)
         byte_range = re.fullmatch(r"bytes=(\d+)-(\d+)", self.headers.get("Range", ""))
         if content is not None and byte_range:
             self._send_response(206, content[int(byte_range[1]):int(byte_range[2]) + 1])
