@@ -83,6 +83,7 @@ Expected<> Node::update_map(const ClusterMap& map) {
 void Node::process(TimePoint now) {
   Components& components = *components_;
   components.context.now = now;
+  components.entry.flush_due_appends();
   components.context.run_events();
   if (now >= components.next_periodic_time) components.run_periodic_work();
   components.repairs.start_due_repairs();
@@ -93,7 +94,8 @@ void Node::process(TimePoint now) {
 TimePoint Node::get_next_deadline() const {
   if (components_->has_unsent_messages()) return components_->context.now;
   return std::min({components_->context.get_next_deadline(), components_->next_periodic_time,
-                   components_->repairs.get_next_deadline()});
+                   components_->repairs.get_next_deadline(),
+                   components_->entry.get_next_deadline()});
 }
 
 void Node::find_version(storage::VersionQuery query, Callback<CatalogEntry> callback) {

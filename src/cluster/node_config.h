@@ -15,6 +15,8 @@ struct NodeConfig {
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
   // One peer's changes are merged per interval, so this traffic is linear in the server count.
   Duration anti_entropy_interval = 1s;
+  // How long an append may wait for the next ones; see journal/replication-cost.md.
+  Duration max_append_delay = 100ms;
   // A replica that is further behind gets no more appends, and later repairs itself.
   std::uint64_t max_peer_unacknowledged_bytes = 32 * kMebibyte;
   // Appended bytes that wait for this server's disk. Further appends are discarded.
