@@ -47,14 +47,6 @@ struct SendPosition {
   HAUL_FIELDS(request_number, sent_offset, peer_byte_count)
 };
 
-// The next replica of a chain, and the entry server's position towards it.
-struct Relay {
-  ServerId recipient = 0;
-  SendPosition position;
-
-  HAUL_FIELDS(recipient, position)
-};
-
 // Subscribes to the upload's status for a few seconds, and applies the fields that are set.
 struct UploadRequest {
   storage::UploadIdentity identity;
@@ -64,9 +56,7 @@ struct UploadRequest {
   std::optional<SharedBytes> data;            // To append; it ends at position.sent_offset.
   std::optional<std::uint64_t> repair_size;   // Fetch this prefix from the other replicas.
   bool is_urgent = false;                     // A client waits for that repair.
-  std::optional<Relay> relay;
-  std::optional<ServerId> origin;  // The entry server of a relayed request.
-  HAUL_FIELDS(identity, position, state, generation, data, repair_size, is_urgent, relay, origin)
+  HAUL_FIELDS(identity, position, state, generation, data, repair_size, is_urgent)
 };
 
 // One replica's durable copy of an upload.

@@ -9,9 +9,6 @@
 
 namespace haul::cluster {
 
-// Candidates under measurement; see journal/replication-shape.md.
-enum class ReplicationShape : std::uint8_t { kFanOut, kChain, kDeferred };
-
 struct NodeConfig {
   std::string name;  // As in the cluster map and in the server's certificate.
   // Limits background repair. Repair that a client waits for is not limited.
@@ -28,7 +25,6 @@ struct NodeConfig {
   Duration operation_timeout = 5s;
   // The second replica exports after this delay if the first has not, and the third after twice it.
   Duration export_delay = 120s;
-  ReplicationShape shape = ReplicationShape::kFanOut;
 };
 
 // Totals since the process started.

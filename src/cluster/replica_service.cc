@@ -28,13 +28,6 @@ void add_subscriber(std::vector<Subscriber>& subscribers, Subscriber subscriber)
 void ReplicaService::handle_request(ServerId sender, OperationId operation_id,
                                     UploadRequest request) {
   if (!context_.placement->get_replicas(request.identity.truck).contains(context_.self)) return;
-  if (const std::optional<Relay> relay = std::exchange(request.relay, std::nullopt)) {
-    UploadRequest relayed = request;
-    relayed.position = relay->position;
-    relayed.origin = sender;
-    context_.send_message(relay->recipient, operation_id, std::move(relayed));
-  }
-  sender = request.origin.value_or(sender);
   const storage::UploadIdentity identity = request.identity;
   copies_.use_copy(identity,
                    [this, sender, operation_id, request = std::move(request)](LocalCopy& copy) {

@@ -47,12 +47,8 @@ void WriteOperation::close_writer() {
 
 void WriteOperation::send_appends() {
   if (phase_ != Phase::kAppending) return;
-  const ReplicationShape shape = has_stalled_ ? ReplicationShape::kFanOut : context_.config.shape;
-  const std::size_t last_rank = replicas_[2] == context_.self ? 1 : 2;
-  const std::size_t middle_rank = replicas_[0] == context_.self ? 1 : 0;
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     Follower& follower = followers_[rank];
-    if (shape == ReplicationShape::kDeferred && rank == last_rank) continue;
     if (follower.is_paused || follower.sent_offset < get_window_start()) continue;
     auto append = std::ranges::partition_point(window_, [&](const storage::AppendRequest& entry) {
       return entry.offset + entry.data.size() <= follower.sent_offset;
@@ -60,18 +56,8 @@ void WriteOperation::send_appends() {
     for (; append != window_.end(); ++append) {
       SharedBytes data = append->data.slice(follower.sent_offset - append->offset);
       if (!send_windows_.reserve_bytes(replicas_[rank], data.size(), get_id())) break;
-      Follower& last = followers_[last_rank];
-      std::optional<Relay> relay;
-      if (shape == ReplicationShape::kChain && rank == middle_rank && !last.is_paused &&
-          last.sent_offset == follower.sent_offset &&
-          send_windows_.reserve_bytes(replicas_[last_rank], data.size(), get_id())) {
-        last.sent_offset += data.size();
-        relay = {replicas_[last_rank],
-                 {++last.request_count, last.sent_offset,
-                  send_windows_.get_sent_byte_count(replicas_[last_rank])}};
-      }
       follower.sent_offset += data.size();
-      send_request(rank, {.generation = generation_, .data = std::move(data), .relay = relay});
+      send_request(rank, {.generation = generation_, .data = std::move(data)});
     }
   }
 }
@@ -98,7 +84,6 @@ void WriteOperation::resend_requests() {
     return;
   }
   for (Follower& follower : followers_) follower.is_paused = false;
-  has_stalled_ |= retry_count_ >= 2;
   send_appends();
   // A group commit may take a few hundred milliseconds.
   if (retry_count_ < 2 && get_second_highest(&UploadReply::accepted_size) >= window_end_) return;

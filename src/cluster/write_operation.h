@@ -73,7 +73,6 @@ class WriteOperation final : public UploadOperation {
 
   Phase phase_ = Phase::kOpening;
   bool is_closed_ = false;
-  bool has_stalled_ = false;  // From then on every shape fans out.
   std::uint64_t generation_ = 0;
   std::uint64_t committed_offset_ = 0;
   std::deque<storage::AppendRequest> window_;  // Contiguous, except while opening.

@@ -20,10 +20,6 @@ void read_service_config(config::Table table, ServiceConfig& config) {
   read_path(table, "etcd_certificate", config.etcd.certificate_file);
   read_path(table, "etcd_key", config.etcd.key_file);
   table.read("replacement_timeout", config.replacement_timeout, 3s, 8760h);
-  table.read_choice("shape", config.node.shape,
-                    {{"fan_out", cluster::ReplicationShape::kFanOut},
-                     {"chain", cluster::ReplicationShape::kChain},
-                     {"deferred", cluster::ReplicationShape::kDeferred}});
   table.read("peer_threads", config.peer_thread_count, 1, 64);
   table.read_byte_count("repair_rate", config.node.repair_bytes_per_second, 64 * kKibibyte);
   table.read("export_delay", config.node.export_delay, 0s, 24h);
