@@ -83,7 +83,9 @@ void BulkSender::handle_ack(TimePoint now, const BulkAck& ack) {
           std::max(newest.send_time - newest.interval_send_time, now - newest.interval_ack_time)};
   sent_packets_.erase(sent_packets_.begin(),
                       sent_packets_.begin() + static_cast<std::ptrdiff_t>(resolved_count));
-  timed_out_count_ -= std::min<std::size_t>(timed_out_count_, resolved_count);
+  // A packet from before the timeout has arrived, so the timeout was spurious (RFC 3522).
+  if (timed_out_count_ >= resolved_count) controller_->handle_spurious_loss(now);
+  timed_out_count_ = 0;
   last_ack_ = ack;
   interval_send_time_ = newest.send_time;
   interval_ack_time_ = now;

@@ -16,6 +16,7 @@ class Deviation {
     sum_ += value;
     square_sum_ += value * value;
   }
+  [[nodiscard]] double compute_mean(int count) const { return sum_ / count; }
   [[nodiscard]] double compute(int count) const {
     return std::sqrt(std::max(0.0, square_sum_ / count - sum_ * sum_ / count / count));
   }
@@ -35,7 +36,8 @@ void DelaySignature::add_sample(TimePoint send_time, double rtt) {
   ++bin.sample_count;
 }
 
-std::optional<bool> DelaySignature::detect_shared_queue(const DelaySignature& other) const {
+std::optional<DelaySignature::Comparison> DelaySignature::compare(
+    const DelaySignature& other) const {
   Deviation own_rtt;
   Deviation other_rtt;
   Deviation difference;
@@ -54,8 +56,10 @@ std::optional<bool> DelaySignature::detect_shared_queue(const DelaySignature& ot
   if (bin_count < kMinimumBinCount) return std::nullopt;
   const double signal = std::max(own_rtt.compute(bin_count), other_rtt.compute(bin_count));
   const double noise = difference.compute(bin_count);
-  if (signal > kMinimumDeviation && noise < 0.35 * signal) return true;
-  if (signal > 2 * kMinimumDeviation && noise > 0.7 * signal) return false;
+  if (signal > kMinimumDeviation && noise < 0.35 * signal) {
+    return Comparison{true, difference.compute_mean(bin_count)};
+  }
+  if (signal > 2 * kMinimumDeviation && noise > 0.7 * signal) return Comparison{};
   return std::nullopt;
 }
 

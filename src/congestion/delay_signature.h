@@ -14,9 +14,14 @@ namespace haul::congestion {
 // This decides in under a second; the statistics of RFC 8382 need 21 s.
 class DelaySignature {
  public:
+  struct Comparison {
+    bool shares_queue = false;
+    double rtt_difference = 0;  // The mean of this link's RTT minus the other's.
+  };
+
   void add_sample(TimePoint send_time, double rtt);
   // nullopt while the RTTs vary too little, or overlap too briefly, to tell.
-  [[nodiscard]] std::optional<bool> detect_shared_queue(const DelaySignature& other) const;
+  [[nodiscard]] std::optional<Comparison> compare(const DelaySignature& other) const;
 
  private:
   struct Bin {

@@ -32,11 +32,18 @@ std::optional<DrainExperiment::Result> DrainExperiment::handle_sample(const Link
                                                                       bool stops_early) {
   if (sample.rtt > 0) min_rtt_ = std::min(min_rtt_, sample.rtt);
   max_rtt_ = std::max(max_rtt_, model_.get_rtt());
+  acked_bytes_ += sample.acked_bytes;
+  const double elapsed_seconds = to_seconds(sample.now - start_time_);
+  if (sample.acked_bytes > 0 && sample.acked_send_time <= start_time_ &&
+      elapsed_seconds > model_.get_base_rtt() / 2) {
+    drain_rate_ = acked_bytes_ / elapsed_seconds;
+  }
   if (sample.bytes_in_flight <= window_) drained_time_ = std::min(drained_time_, sample.now);
   const bool is_empty = min_rtt_ - model_.get_base_rtt() < model_.get_target_queue_delay() / 2;
   const bool is_observed =
+      sample.rtt > 0 &&
       sample.acked_send_time - from_seconds(model_.get_base_rtt() * kObservedRttFraction) >=
-      drained_time_;
+          drained_time_;
   if ((is_empty && stops_early) || is_observed) return classify();
   return std::nullopt;
 }

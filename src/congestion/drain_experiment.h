@@ -28,6 +28,8 @@ class DrainExperiment {
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] double get_min_rtt() const { return min_rtt_; }
   [[nodiscard]] double get_max_rtt() const { return max_rtt_; }
+  // The delivery rate of the data that was queued at the start.
+  [[nodiscard]] double get_drain_rate() const { return drain_rate_; }
   // Our fraction of the data in flight through the queue: the RTT's relative fall over the flight
   // size's.
   [[nodiscard]] double estimate_share() const;
@@ -43,6 +45,8 @@ class DrainExperiment {
   double initial_queue_delay_;
   double min_rtt_;
   double max_rtt_;
+  double acked_bytes_ = 0;
+  double drain_rate_ = 0;
   TimePoint start_time_;
   TimePoint drained_time_ = kNever;
 };

@@ -9,6 +9,8 @@ namespace {
 constexpr double kMinimumSegmentCount = 2;
 constexpr Duration kRelationUpdateInterval = 100ms;
 
+constexpr double kBaseRttTolerance = 0.004;
+
 constexpr double kPolicerLossRate = 0.15;
 constexpr double kMaxPolicerQueueDelay = 0.005;
 constexpr int kPolicerRoundCount = 3;
@@ -18,7 +20,7 @@ constexpr double kSharedPolicerFraction = 0.85;
 constexpr double kSharedPolicerDecrease = 0.75;
 
 constexpr double kRepeatedOverflowSeconds = 6;
-constexpr double kVolatileOverflowDecrease = 0.7;
+constexpr double kReentrySeconds = 2;
 constexpr double kCompetingPacingGain = 1.25;
 constexpr double kHeldWindowGain = 1.25;
 constexpr double kHeldBandwidthFraction = 0.9;
@@ -69,8 +71,12 @@ LinkController::~LinkController() {
 }
 
 void LinkController::handle_sample(const LinkSample& sample) {
-  const bool is_rate_reduced = experiment_ ? sample.acked_send_time > experiment_->get_start_time()
-                                           : sample.acked_send_time <= experiment_end_time_;
+  const bool is_rate_reduced = sample.acked_bytes > 0 &&
+                               (experiment_ ? sample.acked_send_time > experiment_->get_start_time()
+                                            : sample.acked_send_time <= experiment_end_time_);
+  // Neither a stall nor an idle period counts toward the growth of the window.
+  if (!model_.is_active(sample.now))
+    cubic_.skip_time(sample.now, sample.now - model_.get_last_sample_time());
   const bool is_round_complete = model_.handle_sample(sample, is_rate_reduced);
   if (sample.rtt > 0) signature_.add_sample(sample.acked_send_time, sample.rtt);
   update_relations(sample.now);
@@ -81,8 +87,7 @@ void LinkController::handle_sample(const LinkSample& sample) {
     handle_overflow(sample);
   }
   if (experiment_) {
-    const bool stops_early = mode_ != Mode::kCompete || model_.is_volatile();
-    if (const auto result = experiment_->handle_sample(sample, stops_early)) {
+    if (const auto result = experiment_->handle_sample(sample, mode_ != Mode::kCompete)) {
       finish_experiment(sample.now, *result);
     }
   } else if (mode_ == Mode::kCompete) {
@@ -115,6 +120,8 @@ void LinkController::handle_round(TimePoint now) {
       if (link->mode_ == Mode::kModel) link->cycle_.start_probe(now);
     }
   }
+  if (const LinkController& leader = select_leader(now); &leader != this)
+    return follow(now, leader);
   if (conditions_.has_competitors || mode_ == Mode::kCompete) correct_share(now);
   review_contention(now);
   if (!is_experiment_due(now)) return;
@@ -123,6 +130,22 @@ void LinkController::handle_round(TimePoint now) {
       link->experiment_.emplace(now, link->model_);
     }
   }
+}
+
+// The links in one queue act as one flow, so the one with the most samples decides for all.
+const LinkController& LinkController::select_leader(TimePoint now) const {
+  return *std::ranges::max(select_sharing_links(now, false), {}, [](const LinkController* link) {
+    return link->cycle_.is_in_startup() ? 0 : link->get_bandwidth_estimate();
+  });
+}
+
+void LinkController::follow(TimePoint now, const LinkController& leader) {
+  conditions_.has_competitors = leader.conditions_.has_competitors;
+  next_experiment_time_ = leader.next_experiment_time_;
+  if (mode_ == leader.mode_) return;
+  if (leader.mode_ == Mode::kCompete) return enter_competition(now);
+  resume_model(now);
+  if (leader.mode_ == Mode::kHoldRate) hold_rate(now);
 }
 
 // A policer drops without queueing: heavy loss that persists while the RTT stays at its base.
@@ -149,10 +172,11 @@ void LinkController::review_contention(TimePoint now) {
     const bool is_shallow =
         overflow_queue_delay_ < kShallowQueueRttFraction * model_.get_base_rtt() &&
         !model_.is_volatile() && conditions_.random_loss_rate < kMaxShallowLossRate;
-    const double timeout = is_shallow        ? kShallowEmptyQueueSeconds
-                           : has_competitors ? kEmptyQueueSeconds
-                                             : 0;
-    const bool has_model_competitors = has_competitors && share_estimator_.is_trendless() &&
+    const double timeout = is_shallow                                ? kShallowEmptyQueueSeconds
+                           : has_competitors || model_.is_volatile() ? kEmptyQueueSeconds
+                                                                     : 0;
+    const bool has_model_competitors = has_competitors && !model_.is_volatile() &&
+                                       share_estimator_.is_trendless() &&
                                        now - from_seconds(kTrendlessSeconds) > overflow_time_;
     if (has_model_competitors || (now > policer_expiry_time_ && empty_seconds > timeout)) {
       resume_model(now);
@@ -220,13 +244,9 @@ bool LinkController::attribute_overflow(const LinkSample& sample) {
 
   const Duration repeat_interval = std::max(from_seconds(kRepeatedOverflowSeconds), 10 * rtt);
   const bool is_repeated = sample.now - repeat_interval < std::exchange(overflow_time_, sample.now);
-  if (conditions_.has_competitors) return true;
-  if (model_.is_volatile()) {
-    model_.reset_bandwidth(
-        std::max(model_.get_recent_rate(), kVolatileOverflowDecrease * model_.get_bandwidth()));
-    return false;
-  }
-  if (is_repeated) return true;
+  // On a volatile link, other flows cannot be told from a change of the rate.
+  if (conditions_.has_competitors || model_.is_volatile()) return true;
+  if (is_repeated && !cycle_.is_in_startup()) return true;
   if (cycle_.is_cruising()) model_.reset_bandwidth(model_.get_recent_rate());
   cycle_.start_drain(sample.now);
   return false;
@@ -247,7 +267,9 @@ void LinkController::reduce_window(TimePoint now) {
 }
 
 void LinkController::increase_window(const LinkSample& sample) {
-  if (sample.is_application_limited || sample.acked_send_time <= reduction_time_) return;
+  if (sample.acked_send_time <= reduction_time_) return;
+  window_before_loss_ = 0;
+  if (sample.is_application_limited) return;
   CubicFunction::Growth growth;
   growth.cubic_scale *= conditions_.rate_share;
   growth.reno_increase *= conditions_.rate_share;
@@ -259,18 +281,24 @@ void LinkController::increase_window(const LinkSample& sample) {
 }
 
 void LinkController::start_competing(TimePoint now) {
-  for (LinkController* link : select_sharing_links(now, false)) {
-    link->congestion_time_ = now;
-    if (std::exchange(link->mode_, Mode::kCompete) == Mode::kCompete) continue;
-    const PathModel& model = link->model_;
-    const double rate =
-        std::max(model.get_recent_rate(), kCompetingBandwidthFraction * model.get_bandwidth());
-    link->competing_window_ =
-        std::max(rate * model.get_rtt(), kMinimumSegmentCount * model.get_mss());
-    link->cubic_ = {};
-    link->share_estimator_.skip_rounds();
-    link->cycle_.start_cruise(now);
+  for (LinkController* link : select_sharing_links(now, false)) link->enter_competition(now);
+}
+
+void LinkController::enter_competition(TimePoint now) {
+  congestion_time_ = now;
+  if (mode_ == Mode::kCompete) return;
+  const double rate =
+      std::max(model_.get_recent_rate(), kCompetingBandwidthFraction * model_.get_bandwidth());
+  double window = std::min(rate * model_.get_rtt(), get_mode_window());
+  // The model must not keep what it took from other flows during a short return to it.
+  if (competing_window_ > 0 && now - from_seconds(kReentrySeconds) < competition_end_time_) {
+    window = std::min(window, competing_window_);
   }
+  competing_window_ = std::max(window, kMinimumSegmentCount * model_.get_mss());
+  mode_ = Mode::kCompete;
+  cubic_ = {};
+  share_estimator_.skip_rounds();
+  cycle_.start_cruise(now);
 }
 
 void LinkController::hold_rate(TimePoint now) {
@@ -281,11 +309,15 @@ void LinkController::hold_rate(TimePoint now) {
 }
 
 void LinkController::resume_model(TimePoint now) {
+  if (mode_ == Mode::kCompete) competition_end_time_ = now;
   mode_ = Mode::kModel;
   cycle_.start_cruise(now);
 }
 
 bool LinkController::is_experiment_due(TimePoint now) const {
+  // The queue that a stall leaves behind drains by itself.
+  if (model_.has_stalled_recently(now)) return false;
+  if (mode_ == Mode::kCompete && model_.is_volatile()) return false;
   const double threshold =
       mode_ == Mode::kCompete
           ? 2 * model_.get_target_queue_delay()
@@ -299,11 +331,13 @@ void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result re
   experiment_.reset();
   experiment_end_time_ = now;
   share_estimator_.skip_rounds();
+  if (&select_leader(now) != this) return;
   conditions_.has_competitors = result != Result::kOwnQueue;
   if (result == Result::kOwnQueue) {
     next_experiment_time_ = now + from_seconds(model_.is_volatile() ? kVolatileExperimentSeconds
                                                                     : kOwnExperimentSeconds);
-    if (!model_.is_volatile()) model_.reset_bandwidth(model_.get_recent_rate());
+    if (!model_.is_volatile())
+      model_.reset_bandwidth(std::max(model_.get_recent_rate(), experiment.get_drain_rate()));
     // The competitors' back-off after an overflow empties a shallow queue too.
     const bool is_inconclusive =
         mode_ == Mode::kCompete &&
@@ -320,8 +354,11 @@ void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result re
     return resume_model(now);
   }
   const double share = experiment.estimate_share();
-  if (share > kMinMeasurableShare && std::exchange(has_startup_share_, false)) {
-    scale_rate(std::min(1.0, kInitialShare / share));
+  if (share > kMinMeasurableShare && has_startup_share_) {
+    for (LinkController* link : select_sharing_links(now, false)) {
+      link->has_startup_share_ = false;
+      link->scale_rate(std::min(1.0, kInitialShare / share));
+    }
   }
   if (has_startup_share_) next_experiment_time_ = now + from_seconds(2 * experiment.get_min_rtt());
   if (experiment.get_max_rtt() > 2 * model_.get_min_rtt() + kDeepQueueMargin) hold_rate(now);
@@ -332,10 +369,15 @@ void LinkController::update_relations(TimePoint now) {
   relation_update_time_ = now;
   for (const LinkController* link : links_) {
     if (link == this) continue;
-    const std::optional<bool> shares_queue = signature_.detect_shared_queue(link->signature_);
-    if (!shares_queue) continue;
+    const auto comparison = signature_.compare(link->signature_);
+    if (!comparison) continue;
     std::erase_if(relations_, [link](const Relation& entry) { return entry.link == link; });
-    relations_.push_back({link, *shares_queue});
+    relations_.push_back({link, comparison->shares_queue});
+    if (!comparison->shares_queue) continue;
+    // A link that joined later may never have seen the queue empty.
+    model_.limit_base_rtt(link->model_.get_base_rtt() + comparison->rtt_difference +
+                          kBaseRttTolerance);
+    if (link->mode_ == Mode::kCompete && cycle_.is_in_startup()) enter_competition(now);
   }
   double rate_sum = 0;
   for (const LinkController* link : select_coupled_links(now)) {
@@ -372,20 +414,22 @@ LinkController::Links LinkController::select_coupled_links(TimePoint now) const 
   return links;
 }
 
+double LinkController::get_mode_window() const {
+  if (mode_ == Mode::kModel) return cycle_.get_window();
+  if (mode_ == Mode::kCompete) return competing_window_;
+  return kHeldWindowGain * held_rate_ * model_.get_rtt() + kMinimumSegmentCount * model_.get_mss();
+}
+
 double LinkController::get_window() const {
-  double window = competing_window_;
-  if (mode_ == Mode::kModel) {
-    window = cycle_.get_window();
-  } else if (mode_ == Mode::kHoldRate) {
-    window =
-        kHeldWindowGain * held_rate_ * model_.get_rtt() + kMinimumSegmentCount * model_.get_mss();
-  }
-  return experiment_ ? std::min(window, experiment_->get_window()) : window;
+  return experiment_ ? std::min(get_mode_window(), experiment_->get_window()) : get_mode_window();
 }
 
 double LinkController::get_pacing_rate(double bytes_in_flight) const {
   if (mode_ == Mode::kModel) return cycle_.get_pacing_rate(bytes_in_flight);
-  return mode_ == Mode::kHoldRate ? held_rate_ : kCompetingPacingGain * get_bandwidth_estimate();
+  if (mode_ == Mode::kHoldRate) return held_rate_;
+  // After a stall, the smoothed RTT understates the rate.
+  if (model_.is_volatile()) return kCompetingPacingGain * competing_window_ / model_.get_base_rtt();
+  return kCompetingPacingGain * get_bandwidth_estimate();
 }
 
 double LinkController::get_bandwidth_estimate() const {

@@ -53,6 +53,8 @@ class LinkController {
   using Links = absl::InlinedVector<LinkController*, 4>;
 
   void handle_round(TimePoint now);
+  [[nodiscard]] const LinkController& select_leader(TimePoint now) const;
+  void follow(TimePoint now, const LinkController& leader);
   bool detect_policer(TimePoint now);
   void review_contention(TimePoint now);
   void correct_share(TimePoint now);
@@ -65,11 +67,14 @@ class LinkController {
   void increase_window(const LinkSample& sample);
 
   void start_competing(TimePoint now);
+  void enter_competition(TimePoint now);
   void hold_rate(TimePoint now);
   void resume_model(TimePoint now);
 
   [[nodiscard]] bool is_experiment_due(TimePoint now) const;
   void finish_experiment(TimePoint now, DrainExperiment::Result result);
+
+  [[nodiscard]] double get_mode_window() const;
 
   void update_relations(TimePoint now);
   [[nodiscard]] std::optional<bool> find_relation(const LinkController& other) const;
@@ -96,6 +101,7 @@ class LinkController {
   bool has_startup_share_ = true;    // Startup takes more than a fair share; corrected once.
   double overflow_queue_delay_ = 0;  // The size of the queue; 0 until it has overflowed.
   TimePoint overflow_time_ = TimePoint::min();
+  TimePoint competition_end_time_ = TimePoint::min();
   TimePoint reduction_time_;
   TimePoint congestion_time_;  // Of the latest queue or overflow.
 

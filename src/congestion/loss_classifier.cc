@@ -44,7 +44,9 @@ bool LossClassifier::handle_sample(const LinkSample& sample, const PathModel& mo
 
   const double noise = kMinimumQueueDelay + 2 * model.get_jitter();
   const double queue_delay = model.get_queue_delay();
-  if (queue_delay > std::max(noise, kFullQueueFraction * queue_delay_.get_max())) {
+  // On a volatile link, the delay of a full queue varies with the rate.
+  const double full_delay = model.is_volatile() ? 0 : kFullQueueFraction * queue_delay_.get_max();
+  if (queue_delay > std::max(noise, full_delay)) {
     full_queue_.add(counts);
     return sample.lost_bytes > 0 && exceeds_background();
   }

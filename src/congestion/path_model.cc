@@ -17,7 +17,9 @@ constexpr double kMaxTargetQueueDelay = 0.03;
 
 // A jump is a rise between consecutive RTT samples that serialization does not explain.
 constexpr double kMinJump = 0.025;
-constexpr double kMaxJumpWeight = 1.5;
+constexpr double kMinStallJump = 0.1;
+constexpr Duration kStallMemory = 2s;
+constexpr double kMaxJumpWeight = 3;
 constexpr double kMaxJumpScore = 6;
 constexpr double kJumpLifetimeSeconds = 5;
 constexpr double kVolatileJumpScore = 1.6;
@@ -69,12 +71,17 @@ void PathModel::add_rate(const LinkSample& sample, bool is_limited) {
     slot_start_time_ = sample.now;
   }
   bandwidth_.add_sample(sample.delivery_rate);
+  peak_bandwidth_ = std::max(peak_bandwidth_, sample.delivery_rate);
   if (!is_limited || sample.delivery_rate > recent_rate_) recent_rate_ = sample.delivery_rate;
   ack_excess_.add_sample(
       aggregation_.measure_excess(sample.now, sample.acked_bytes, get_bandwidth()));
 }
 
 bool PathModel::is_volatile() const { return jump_score_ > kVolatileJumpScore; }
+
+bool PathModel::has_stalled_recently(TimePoint now) const {
+  return now - kStallMemory < stall_time_;
+}
 
 bool PathModel::is_active(TimePoint now) const {
   return to_seconds(now - last_sample_time_) < 2 * rtt_ + kSlotSeconds;
@@ -88,13 +95,20 @@ void PathModel::add_handshake_rtt(double rtt) {
   min_rtt_ = std::min(min_rtt_, std::max(rtt, kMinimumRtt));
 }
 
+void PathModel::limit_base_rtt(double rtt) {
+  add_handshake_rtt(rtt);
+  min_smoothed_rtt_ = std::min(min_smoothed_rtt_, std::max(rtt, kMinimumRtt));
+}
+
 void PathModel::reset_base_rtt(double rtt) {
   min_rtt_ = rtt;
   min_smoothed_rtt_ = rtt;
 }
 
 double PathModel::get_base_rtt() const {
-  return std::min({min_smoothed_rtt_, min_rtt_ + 8 * jitter_, rtt_});
+  // The minimum may be that of a small packet, which a slow link transmits much sooner.
+  const double serialization_time = mss_ / std::max(peak_bandwidth_, mss_);
+  return std::min({min_smoothed_rtt_, min_rtt_ + serialization_time + 8 * jitter_, rtt_});
 }
 
 void PathModel::record_jump(TimePoint now, double rtt) {
@@ -102,6 +116,7 @@ void PathModel::record_jump(TimePoint now, double rtt) {
   rtt_time_ = now;
   const double jump = rtt - latest_rtt_ - kAckedSegmentCount * mss_ / get_bandwidth();
   if (jump <= kMinJump) return;
+  if (jump > kMinStallJump) stall_time_ = now;
   jump_score_ =
       std::min(jump_score_ + std::min(jump / kMinJump / 2, kMaxJumpWeight), kMaxJumpScore);
 }

@@ -54,6 +54,7 @@ class PathModel {
     reset_bandwidth(recent_rate_);
   }
   void reset_ack_excess() { ack_excess_.reset(0); }
+  void limit_base_rtt(double rtt);
   // After a change of route.
   void reset_base_rtt(double rtt);
 
@@ -80,6 +81,7 @@ class PathModel {
   [[nodiscard]] double get_jitter() const { return jitter_; }
   // The RTT jumps often, so the link's rate varies within a round trip, as on a moving vehicle.
   [[nodiscard]] bool is_volatile() const;
+  [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
   // The most bytes that recently arrived ahead of the bandwidth, in a burst of ACKs.
   [[nodiscard]] double get_ack_excess() const { return ack_excess_.get_max(); }
   [[nodiscard]] const Round& get_current_round() const { return round_; }
@@ -101,6 +103,7 @@ class PathModel {
   Round last_round_;
   double mss_;
   double bytes_in_flight_ = 0;
+  double peak_bandwidth_ = 0;
   double recent_rate_ = 0;
   double rtt_;
   double latest_rtt_;
@@ -109,6 +112,7 @@ class PathModel {
   double jitter_ = 0;  // The mean difference between consecutive RTT samples.
   double jump_score_ = 0;
   TimePoint last_sample_time_;
+  TimePoint stall_time_ = TimePoint::min();
   TimePoint rtt_time_;
   TimePoint slot_start_time_;
   int rtt_sample_count_ = 0;

@@ -1,18 +1,19 @@
 #include "congestion/rate_cycle.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace haul::congestion {
 namespace {
 
 // The initial window assumes this rate in bytes per second, so a long path starts with more.
-constexpr double kInitialRate = 200'000;
+constexpr double kInitialRate = 250'000;
 constexpr double kMinInitialSegmentCount = 32;
-constexpr double kMaxInitialSegmentCount = 64;
+constexpr double kMaxInitialSegmentCount = 128;
 constexpr double kStartupGrowth = 2.5;  // Of the window, per round trip.
-constexpr double kStartupWindowGain = 2;
 constexpr double kMaxStartupWindowGain = 4;
 constexpr double kStartupPacingGain = 1.25;
+constexpr double kStartupWindowGain = 2;
 constexpr int kStartupFlatRoundCount = 3;
 
 constexpr double kProbeGain = 1.25;
@@ -31,10 +32,13 @@ constexpr double kLossDetectionRoundCount = 1.25;
 
 constexpr Duration kOverflowLifetime = 30s;
 constexpr double kUsableQueueFraction = 0.6;
+constexpr double kProbeQueueFraction = 0.4;
+constexpr double kMinProbeExcess = 0.02;
 constexpr double kNearOverflowGain = 0.9;
 
 // On a volatile link the window is the control, and a standing queue uses each rise of the rate.
 constexpr double kVolatilePacingGain = 1.5;
+constexpr double kVolatileQueueFraction = 0.8;
 constexpr double kVolatileQueueSeconds = 0.05;
 
 }  // namespace
@@ -152,8 +156,13 @@ double RateCycle::get_window() const {
     window =
         std::max(window, pipe_size + 2 * model_.get_target_queue_delay() * bandwidth + headroom);
     if (model_.is_volatile()) {
-      if (overflow_queue_size_ > 0) window = std::min(window, pipe_size + overflow_queue_size_);
       window += kVolatileQueueSeconds * bandwidth;
+      if (overflow_queue_size_ > 0) {
+        const double rate = std::max(model_.get_recent_rate(), bandwidth / 2);
+        window =
+            std::min(window, rate * model_.get_base_rtt() +
+                                 kVolatileQueueFraction * overflow_queue_size_ + minimum_window);
+      }
     }
   }
   return std::max(window * get_loss_factor(), minimum_window);
@@ -169,13 +178,22 @@ double RateCycle::get_pacing_rate(double bytes_in_flight) const {
   if (is_near_overflow(bytes_in_flight)) return kNearOverflowGain * rate;
   const bool is_underfilled =
       bytes_in_flight < get_target_flight_size() && !conditions_.has_competitors;
-  return (phase_ == Phase::kProbe || is_underfilled ? kProbeGain : kCruiseGain) * rate;
+  return (phase_ == Phase::kProbe || is_underfilled ? get_probe_gain() : kCruiseGain) * rate;
 }
 
 double RateCycle::get_bandwidth_estimate() const {
   if (!is_in_startup()) return std::max(model_.get_recent_rate(), model_.get_mss());
   return std::max(model_.get_bandwidth(),
                   phase_round_count_ < 2 ? initial_window_ / model_.get_rtt() : 0);
+}
+
+// The excess of one round trip must fit the queue. It doubles while a probe finds no queue.
+double RateCycle::get_probe_gain() const {
+  if (overflow_queue_size_ == 0 || conditions_.has_competitors) return kProbeGain;
+  const int doubling_count = phase_ == Phase::kProbe ? std::max(0, phase_round_count_ - 1) : 0;
+  const double excess = std::max(
+      kProbeQueueFraction * overflow_queue_size_ / model_.get_pipe_size(), kMinProbeExcess);
+  return std::min(kProbeGain, 1 + std::ldexp(excess, doubling_count));
 }
 
 double RateCycle::get_loss_factor() const {

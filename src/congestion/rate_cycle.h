@@ -46,6 +46,7 @@ class RateCycle {
   void finish_startup_round(TimePoint now);
   void finish_probe_round(TimePoint now);
 
+  [[nodiscard]] double get_probe_gain() const;
   [[nodiscard]] double get_loss_factor() const;
   [[nodiscard]] double get_target_flight_size() const;
   [[nodiscard]] bool is_near_overflow(double bytes_in_flight) const;

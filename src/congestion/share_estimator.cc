@@ -13,6 +13,8 @@ constexpr double kMaxSlope = 0.12;
 constexpr double kDecay = 0.97;
 constexpr double kStepRoundCount = 8;
 constexpr double kMaxStep = 1.25;
+// CUBIC's convex growth looks like that of flows with tiny windows, so the reductions are limited.
+constexpr double kMinTotalFactor = 0.4;
 // The trend is the sum of the slopes over the sum of their magnitudes.
 constexpr double kMinTrend = 0.85;
 constexpr double kMaxTrendless = 0.65;
@@ -43,7 +45,8 @@ std::optional<double> ShareEstimator::add_round(double mean_rtt, double window) 
   // The others are Reno or CUBIC flows, so any growth between those two is fair.
   const double upper = std::max(1.0, compute_cubic_growth(window, mean_rtt));
   const double factor = std::clamp(growth, 1.0, upper) / growth;
-  return std::clamp(std::sqrt(factor), 1 / kMaxStep, kMaxStep);
+  const double min_step = std::clamp(kMinTotalFactor / total_factor_, 1 / kMaxStep, 1.0);
+  return std::clamp(std::sqrt(factor), min_step, kMaxStep);
 }
 
 bool ShareEstimator::is_trendless() const {
@@ -51,6 +54,7 @@ bool ShareEstimator::is_trendless() const {
 }
 
 void ShareEstimator::handle_window_change(double factor) {
+  total_factor_ = std::min(total_factor_ * factor, 1.0);
   growth_sum_ *= factor;
   absolute_growth_sum_ *= factor;
   round_count_ = 0;

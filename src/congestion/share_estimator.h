@@ -26,6 +26,7 @@ class ShareEstimator {
   double growth_sum_ = 0;
   double absolute_growth_sum_ = 0;
   double weight_sum_ = 0;
+  double total_factor_ = 1;
   int round_count_ = 0;
   int skipped_round_count_ = 0;
 };

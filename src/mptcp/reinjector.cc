@@ -9,15 +9,16 @@ constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMaxCheckInterval = 100ms;
 // The stream is stalled if it takes this long to deliver a TLS record. A copy then still arrives
 // within the 2 s failover limit on a path with an RTT of up to 1 s.
-constexpr Duration kStallTime = 600ms;
-constexpr std::uint64_t kProgressSize = 16 * kKibibyte;
-constexpr std::uint64_t kBlockingSize = 32 * kKibibyte;
+constexpr Duration kStallTime = 700ms;
+constexpr std::uint64_t kProgressSize = 17 * kKibibyte;
+constexpr std::uint64_t kBlockingSize = 20 * kKibibyte;
 // A retransmission is repeated no sooner than this, so that one burst does not drop both.
 constexpr Duration kMinCopySpacing = 50ms;
+constexpr double kMinRepeatBandwidth = 100'000;  // Bytes per second.
 // Beyond the two round trips that the recovery of a lost segment takes.
 constexpr Duration kLateDataAge = 1s;
-constexpr std::uint64_t kNewBytesPerDeferredByte = 3;
-constexpr std::uint64_t kDeferredBurstSize = 32 * kKibibyte;
+constexpr std::uint64_t kNewBytesPerDeferredByte = 7;
+constexpr std::uint64_t kDeferredBurstSize = 20 * kKibibyte;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
 constexpr std::uint8_t kLongMappingSegmentCount = 4;
 constexpr std::uint64_t kLostMappingBurstSize = 64 * kKibibyte;
@@ -121,23 +122,26 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
   if (is_held) {
     unheld_time_ = kNever;
   } else {
-    recover_lost_mapping(now, unacked, subflows);
+    recover_lost_mapping(now, unacked, usable);
   }
   return has_retransmission || !urgent_.empty() || !deferred_.empty();
 }
 
 // The oldest data was acknowledged on its subflow, but no DATA_ACK covers it (RFC 8684
 // section 3.3.6).
-void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked, const Subflows& subflows) {
+void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked,
+                                      const SubflowSelection& usable) {
   if (unheld_time_ == kNever || unheld_offset_ != unacked.begin) {
     unheld_time_ = now;
     unheld_offset_ = unacked.begin;
     return;
   }
   tcp::Range lost{unacked.begin, std::min(unacked.end, unacked.begin + kLostMappingBurstSize)};
-  for (const auto& subflow : subflows) {
+  // A subflow that keeps losing mappings gets the data again only if every other has lost it too.
+  const bool has_alternative = get_copy_rtt(usable, unacked.begin) != Duration::max();
+  for (Subflow* subflow : usable) {
     const auto carried = subflow->carried.find(unacked.begin);
-    if (!carried || !subflow->is_working()) continue;
+    if (!carried) continue;
     if (subflow->has_plain_acks && now - unheld_time_ < subflow->get_end_to_end_rtt() + 100ms)
       return;
     if (std::exchange(subflow->segments_per_mapping, kLongMappingSegmentCount) == 1) {
@@ -145,7 +149,7 @@ void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked, const S
       subflow->carried.clear();
     }
     lost.end = std::min(lost.end, carried->end);
-    subflow->carried.remove(lost);
+    if (!has_alternative) subflow->carried.remove(lost);
   }
   urgent_.add(lost);
   unheld_time_ = kNever;
@@ -164,6 +168,10 @@ bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_
                                     const SubflowSelection& usable) {
   const tcp::Range blocking{acked_offset, acked_offset + kBlockingSize};
   tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
+  // A slow link stalls for lack of capacity, and a second copy would only add to that.
+  const bool can_repeat =
+      holder.is_working() &&
+      holder.get_sender().get_controller().get_bandwidth_estimate() > kMinRepeatBandwidth;
   bool has_retransmission = false;
   for (std::size_t index = 0; index < scoreboard.size(); ++index) {
     tcp::SentSegment& segment = scoreboard[index];
@@ -174,7 +182,7 @@ bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_
         segment.state == tcp::SegmentState::kUnsent ? kStallTime : now - segment.first_send_time;
     if (get_copy_rtt(usable, std::max(range.begin, acked_offset)) < age) {
       urgent_.add(range);
-    } else if (holder.is_working() && segment.is_retransmitted &&
+    } else if (can_repeat && segment.is_retransmitted &&
                segment.state == tcp::SegmentState::kInFlight &&
                now - segment.send_time > kMinCopySpacing) {
       holder.get_sender().request_retransmission(segment);

@@ -31,7 +31,7 @@ class Reinjector {
   void handle_new_data_sent(std::size_t size);
 
  private:
-  void recover_lost_mapping(TimePoint now, tcp::Range unacked, const Subflows& subflows);
+  void recover_lost_mapping(TimePoint now, tcp::Range unacked, const SubflowSelection& usable);
   bool detect_stall(TimePoint now, std::uint64_t acked_offset);
   // Returns true if `holder` has to retransmit.
   bool copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_t acked_offset,

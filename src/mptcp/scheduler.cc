@@ -7,7 +7,12 @@ namespace {
 
 // A listener sends too little to notice a dead subflow, so it follows the opener's choice.
 constexpr Duration kListenerFreshness = 200ms;
-constexpr std::size_t kMinBacklogTarget = 128 * kKibibyte;
+// The floor of the backlog covers the time for which the application may not run. It is smaller on
+// a slow link, where the backlog delays urgent data.
+constexpr double kBacklogFloorSeconds = 0.25;
+constexpr double kMinBacklogFloor = 48 * kKibibyte;
+constexpr double kMaxBacklogFloor = 128 * kKibibyte;
+constexpr Duration kMinBacklogHorizon = 5ms;
 
 double get_bandwidth(const Subflow& subflow) {
   return subflow.get_sender().get_controller().get_bandwidth_estimate();
@@ -62,12 +67,13 @@ bool should_send_new_data(const Subflow& subflow, const SubflowSelection& usable
 }
 
 std::size_t get_backlog_target(const SubflowSelection& usable) {
+  if (usable.empty()) return static_cast<std::size_t>(kMaxBacklogFloor);
   double bandwidth = 0;
   for (const Subflow* subflow : usable) bandwidth += get_bandwidth(*subflow);
-  // The floor covers the time for which the application may not run.
-  const Duration horizon =
-      std::max<Duration>(usable.empty() ? 0s : usable.back()->get_smoothed_rtt(), 5ms);
-  return std::max(kMinBacklogTarget, static_cast<std::size_t>(2 * bandwidth * to_seconds(horizon)));
+  const Duration horizon = std::max(usable.back()->get_smoothed_rtt(), kMinBacklogHorizon);
+  const double floor =
+      std::clamp(bandwidth * kBacklogFloorSeconds, kMinBacklogFloor, kMaxBacklogFloor);
+  return static_cast<std::size_t>(std::max(floor, 2 * bandwidth * to_seconds(horizon)));
 }
 
 }  // namespace haul::mptcp

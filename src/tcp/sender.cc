@@ -96,7 +96,8 @@ void Sender::restart_timer(TimePoint now) {
 }
 
 TimePoint Sender::get_next_deadline(bool has_more_data) const {
-  const bool is_paced = (has_more_data || scoreboard_.has_sendable()) && has_window_space();
+  const bool is_paced =
+      scoreboard_.has_sendable() ? has_window_space() : has_more_data && can_accept_data();
   return std::min(
       {reorder_deadline_, probe_deadline_, timeout_deadline_, is_paced ? next_send_time_ : kNever});
 }

@@ -37,7 +37,8 @@ class Sender {
 
   // The congestion window has room, and nothing is waiting to be sent or sent again.
   [[nodiscard]] bool can_accept_data() const {
-    return !scoreboard_.has_sendable() && has_window_space() && !is_fin_enqueued_;
+    return !scoreboard_.has_sendable() && has_window_space() && !is_fin_enqueued_ &&
+           !is_in_recovery_without_sack();
   }
   [[nodiscard]] bool is_pacing_ready(TimePoint now) const { return next_send_time_ <= now; }
   // Bytes that may still be enqueued within this subflow's receive window.
@@ -80,7 +81,8 @@ class Sender {
   struct AckResult;
 
   [[nodiscard]] bool has_window_space() const {
-    return !is_timed_out() && get_bytes_in_flight() < controller_->get_window();
+    return !is_timed_out() &&
+           (get_bytes_in_flight() < controller_->get_window() || is_in_recovery_without_sack());
   }
   [[nodiscard]] congestion::AckSample start_sample(TimePoint now) const;
   void finish_sample(congestion::AckSample& sample);
@@ -88,7 +90,7 @@ class Sender {
   void apply_cumulative_ack(const Ack& ack, AckResult& result);
   void apply_sack_blocks(const Ack& ack, AckResult& result);
   void apply_sack_range(Range range, AckResult& result);
-  void record_foreign_block(wire::SackBlock block);
+  void record_foreign_block(wire::SackBlock block, bool is_first);
   void record_delivery(const SentSegment& segment, AckResult& result);
   void recover_without_sack(const Ack& ack, AckResult& result);
   void learn_sack_correction(std::uint64_t released_bytes);
@@ -97,6 +99,10 @@ class Sender {
 
   [[nodiscard]] bool has_usable_sack() const {
     return has_sack_ && lowest_foreign_block_.begin == lowest_foreign_block_.end;
+  }
+  // The flight size is then a guess, and new data would displace the retransmissions.
+  [[nodiscard]] bool is_in_recovery_without_sack() const {
+    return !has_usable_sack() && acked_offset_ < recovery_end_offset_;
   }
   [[nodiscard]] Duration get_reorder_window() const;
   void detect_losses(congestion::AckSample& sample);
@@ -139,6 +145,7 @@ class Sender {
   std::uint64_t duplicate_ack_bytes_ = 0;
   // Added to SACK blocks to get offsets. See record_foreign_block().
   std::uint32_t sack_correction_;
+  std::uint32_t first_foreign_sequence_ = 0;
   wire::SackBlock lowest_foreign_block_;
 
   std::uint16_t partial_ack_loss_count_ = 0;

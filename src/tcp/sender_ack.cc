@@ -131,7 +131,7 @@ void Sender::apply_sack_blocks(const Ack& ack, AckResult& result) {
     const Range range{begin, begin + (block.end - block.begin)};
     if (-distance > static_cast<std::int64_t>(std::min(max_window_, acked_offset_ - 1)) ||
         range.end > sent_offset_) {
-      record_foreign_block(block);
+      record_foreign_block(block, &block == ack.sack_blocks.data());
     } else if (range.end > ack.offset) {
       apply_sack_range({std::max(range.begin, acked_offset_), range.end}, result);
     } else if (now - reorder_window_growth_time_ > rtt_.get_smoothed()) {
@@ -163,7 +163,9 @@ void Sender::apply_sack_range(Range range, AckResult& result) {
 
 // A foreign block lies outside the sent data, because a middlebox shifts sequence numbers but not
 // SACK blocks. learn_sack_correction() finds the shift from the lowest one.
-void Sender::record_foreign_block(wire::SackBlock block) {
+void Sender::record_foreign_block(wire::SackBlock block, bool is_first) {
+  // A first block may be a D-SACK, which is reported only once (RFC 2883 section 4).
+  if (is_first && std::exchange(first_foreign_sequence_, block.begin) != block.begin) return;
   const std::int64_t distance = get_wrapped_distance(lowest_foreign_block_.begin, block.begin);
   if (lowest_foreign_block_.begin == lowest_foreign_block_.end || distance <= 0) {
     lowest_foreign_block_ = block;
