@@ -33,3 +33,8 @@ a caller that already sends other files over the stripping interface, which is b
 "Data left" counted only bytes that had not been written to the stream. A file of 170 kB fits in the
 send buffer, so it stayed on a path that had collapsed to 0.1 Mbit/s beside an idle 5.8 Mbit/s
 standby. Counting unacknowledged bytes too saves it in 1.8 s; at the collapsed rate it would need 14 s.
+
+A comparison ended on rates alone. In a random scenario the multipath connection won it and lost its
+fastest subflow in the same second. The plain connection, which was ahead, stopped, and nothing new
+arrived for 2.5 s while the winner sent bytes that the server already had. A comparison now continues,
+for up to four more measurements, while its winner is behind; the longest gap there is 0.14 s.

@@ -8,6 +8,8 @@ constexpr Duration kMinProbeDuration = 2s;
 constexpr int kProbeRoundTripCount = 14;
 // Rates over one second are noisy.
 constexpr double kMinRateRatio = 1.2;
+// Each adds another measured half.
+constexpr std::uint32_t kMaxExtensionCount = 4;
 // Doubles with each lost comparison, up to 320 s.
 constexpr Duration kFirstProbeInterval = 20s;
 constexpr std::uint32_t kMaxDoublingCount = 4;
@@ -21,6 +23,17 @@ Duration compute_probe_duration(const Connection& standby) {
 
 Duration compute_probe_interval(const Connection& standby) {
   return kFirstProbeInterval * (1U << std::min(standby.lost_probe_count, kMaxDoublingCount));
+}
+
+std::uint64_t get_unacked_bytes(const Connection& connection) {
+  const mptcp::StreamStatus& status = connection.session.get_status();
+  return status.written_offset - std::min(status.acked_offset, status.written_offset);
+}
+
+// True if `other` has already delivered the next bytes in the send buffer of `connection`.
+bool is_behind(const Connection& connection, const Connection& other) {
+  return connection.sender.sum_send_offsets() + get_unacked_bytes(other) <
+         other.sender.sum_send_offsets() + get_unacked_bytes(connection);
 }
 
 double compute_rate(const StallDetector::Confirmation& first,
@@ -37,11 +50,8 @@ bool RateProbe::is_worthwhile(TimePoint now, const Connection& active, const Con
   const TimePoint last_probe_time = standby.next_probe_time - compute_probe_interval(standby);
   const bool has_active_slowed =
       2 * active_rate < standby.measured_rate && now >= last_probe_time + kMinProbeInterval;
-  const mptcp::StreamStatus& status = active.session.get_status();
-  const std::uint64_t unacked_bytes =
-      status.written_offset - std::min(status.acked_offset, status.written_offset);
   return (now >= standby.next_probe_time || has_active_slowed) &&
-         static_cast<double>(unsent_bytes + unacked_bytes) >
+         static_cast<double>(unsent_bytes + get_unacked_bytes(active)) >
              2 * active_rate * to_seconds(compute_probe_duration(standby));
 }
 
@@ -64,6 +74,13 @@ std::optional<bool> RateProbe::evaluate(TimePoint now) {
   duplicate_.measured_rate = compute_rate(first.duplicate, sample.duplicate);
   const bool is_faster = duplicate_.measured_rate > kMinRateRatio * active_.measured_rate;
   Connection& slower = is_faster ? active_ : duplicate_;
+  // Stopping the leader would pause the upload until the other has sent its stale bytes.
+  if (is_behind(is_faster ? duplicate_ : active_, slower) &&
+      extension_count_++ < kMaxExtensionCount) {
+    first_sample_ = sample;
+    start_time_ = now - duration_ / 2;
+    return std::nullopt;
+  }
   if (slower.next_probe_time != TimePoint{}) ++slower.lost_probe_count;
   if (is_faster) duplicate_.lost_probe_count = 0;
   for (Connection* connection : {&active_, &duplicate_}) {

@@ -36,6 +36,7 @@ class RateProbe {
   Connection& duplicate_;
   TimePoint start_time_;
   Duration duration_;
+  std::uint32_t extension_count_ = 0;
   std::optional<Sample> first_sample_;  // Taken after the duplicate's slow start.
 };
 

@@ -138,6 +138,14 @@ bool Sender::is_commit_expected() const {
   });
 }
 
+std::uint64_t Sender::sum_send_offsets() const {
+  std::uint64_t sum = 0;
+  for (const auto& [id, opening] : openings_) {
+    if (queue_.find_upload(id) != nullptr) sum += opening.send_offset;
+  }
+  return sum;
+}
+
 bool Sender::is_expected(const UploadReply& reply) const {
   const auto id = upload_ids_.find(get_handle(reply));
   return id != upload_ids_.end() && queue_.find_upload(id->second) != nullptr;

@@ -26,6 +26,8 @@ class Sender {
   [[nodiscard]] bool has_open_handles() const { return !upload_ids_.empty(); }
   // The server owes an Opened, or a commit of bytes that were sent.
   [[nodiscard]] bool is_commit_expected() const;
+  // The sum of the offsets up to which the queued uploads were written or skipped.
+  [[nodiscard]] std::uint64_t sum_send_offsets() const;
   [[nodiscard]] TimePoint get_next_deadline() const { return next_reopen_time_; }
   // Why the server last asked to open an upload again; cleared by the next commit.
   [[nodiscard]] const std::string& get_reopen_cause() const { return reopen_cause_; }
