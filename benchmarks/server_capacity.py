@@ -24,8 +24,8 @@ from harness.processes import Event, Process  # noqa: E402
 from harness.testbed import Testbed, get_default_binary  # noqa: E402
 
 SERVER_HOST = "10.2.0.2"
-SERVER_ADDRESS = f"{SERVER_HOST}:4450"
-ADMIN_ADDRESS = "127.0.0.1:4451"
+SERVER_PORTS = (4450, 4460, 4470)
+SERVER_ADDRESS = f"{SERVER_HOST}:{SERVER_PORTS[0]}"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 WARM_UP_S = 3
 KERNEL_SUBFLOW_ADDRESSES = ("10.2.0.11", "10.2.0.12")
@@ -45,6 +45,7 @@ class Bench:
     def __init__(self, testbed: Testbed, options: argparse.Namespace) -> None:
         self.testbed = testbed
         self.options = options
+        self.ports = SERVER_PORTS if options.replicated else SERVER_PORTS[:1]
         processors = sorted(os.sched_getaffinity(0))
         self.server_cpus = processors[options.first_cpu or -options.cores:][:options.cores]
         self.client_cpus = [cpu for cpu in processors if cpu < self.server_cpus[0]] or processors
@@ -82,22 +83,35 @@ class Bench:
         return self.testbed.start_process(name, ["taskset", "-c", cpus, *command],
                                           self.server if is_server else self.client)
 
-    def start_haul_server(self) -> None:
-        limits = ["setpriv", "--bounding-set=-all,+net_raw"] if self.options.net_raw_only else []
-        self.process = self.start_on(
-            True, "serve", *limits, self.options.server_binary, "serve", "--listen", SERVER_ADDRESS,
-            "--admin-listen", ADMIN_ADDRESS, "--data-dir", self.testbed.make_path("data"),
-            "--credentials", self.testbed.get_credentials("server"),
-            "--threads", self.options.threads or self.options.cores, *self.options.server_arguments)
-        self.process.wait_while_running(lambda: self.process.is_listening(4451), "the listener")
+    def start_haul_server(self, *arguments: object) -> None:
+        """With --replicated, three servers share the processors, which then pay for all copies."""
+        options = self.options
+        members = [{"name": f"server-{index + 1}", "listen": f"{SERVER_HOST}:{port}",
+                    "peer": f"127.0.0.1:{port + 2}"} for index, port in enumerate(self.ports)]
+        if options.replicated:
+            map_path = self.testbed.make_path("map.json")
+            map_path.write_text(json.dumps({"servers": members}))
+            arguments += ("--cluster-map", map_path)
+        limits = ["setpriv", "--bounding-set=-all,+net_raw"] if options.net_raw_only else []
+        for member, port in zip(members, self.ports):
+            self.process = self.start_on(
+                True, "serve", *limits, options.server_binary, "serve",
+                "--listen", member["listen"], "--admin-listen", f"127.0.0.1:{port + 1}",
+                "--data-dir", self.testbed.make_path("data"),
+                "--credentials", self.testbed.get_credentials("server", member["name"]),
+                "--threads", options.threads or options.cores, *arguments)
+            self.process.wait_while_running(lambda: self.process.is_listening(port + 1),
+                                            "the listener")
 
     def start_load(self, *arguments: object, prefix: str = "10.64.0.0/16",
                    thread_count: int | None = None) -> Process:
         """Returns when all connections are open."""
         load = self.start_on(
-            False, "load", get_default_binary(), "load", "--json", "--server", SERVER_ADDRESS,
+            False, "load", get_default_binary(), "load", "--json",
+            "--server", ",".join(f"{SERVER_HOST}:{port}" for port in self.ports),
             "--source-prefix", prefix, "--ca-dir", self.testbed.authority_directory,
-            "--threads", thread_count or self.options.load_threads, "--file-rate", 0, *arguments)
+            "--threads", thread_count or self.options.load_threads, "--file-rate", 0,
+            "--rtt-ms", self.options.rtt_ms, *arguments)
         load.wait_for_event("connected", timeout_s=900)
         return load
 
@@ -164,7 +178,7 @@ class Bench:
 
     def get_file_size(self) -> int:
         """The server reserves disk space for two open files per connection: 12 GB at most."""
-        return min(64_000_000, 6_000_000_000 // int(self.options.connections))
+        return min(64_000_000, 6_000_000_000 // int(self.options.connections) // len(self.ports))
 
     def get_load_duration(self) -> int:
         return int(WARM_UP_S + self.options.seconds + 1)
@@ -265,7 +279,7 @@ def measure_storm(bench: Bench) -> Event:
     bench.start_haul_server()
     uploads = bench.start_load(
         "--connections", 100, "--busy-connections", 100, "--truck-mbit", options.truck_mbit or 10,
-        "--file-size", "64MB", "--duration", 3600, "--truck-prefix", "busy-",
+        "--file-size", "32MB", "--duration", 3600, "--truck-prefix", "busy-",
         prefix="10.65.0.0/16", thread_count=2)
     quiet_rate = bench.measure_interval(uploads, "committed_bytes")[0]
     load = bench.start_load(
@@ -285,7 +299,7 @@ def measure_reconnect(bench: Bench) -> Event:
     bench.start_haul_server()
     load = bench.start_load(
         "--connections", options.connections, "--busy-connections", options.connections,
-        "--trucks", options.connections, "--truck-mbit", options.truck_mbit or 0.5, "--rtt-ms", 55,
+        "--trucks", options.connections, "--truck-mbit", options.truck_mbit or 0.5,
         "--file-size", bench.get_file_size(), "--reconnect-at", WARM_UP_S,
         "--duration", bench.get_load_duration())
     return select_fields(load, "resume_p50_s", "resume_p99_s", "resume_max_s", "failed_file_count",
@@ -301,9 +315,29 @@ def measure_small_files(bench: Bench) -> Event:
     return {"files_per_s": rate, "files_per_cpu_s": efficiency, **cpu}
 
 
+def measure_overload(bench: Bench) -> Event:
+    """Every connection sends as fast as it can and loses packets, so it holds out-of-order data."""
+    options = bench.options
+    config_path = bench.testbed.make_path("server.toml")
+    config_path.write_text(f'[limits]\nmemory = "{options.memory_mib}MiB"\n')
+    bench.start_haul_server("--config", config_path)
+    status_path = f"/proc/{bench.process.pid}/status"
+    idle_kb = read_kilobytes(status_path, "VmRSS")
+    load = bench.start_load(
+        "--connections", options.connections, "--busy-connections", options.connections,
+        "--file-size", bench.get_file_size(), "--loss", 0.03,
+        "--duration", bench.get_load_duration())
+    rate, _, cpu = bench.measure_interval(load, "committed_bytes")
+    return {"gbit_per_s": rate * 8e-9, **cpu, "idle_resident_mb": idle_kb / 1000,
+            "peak_resident_mb": read_kilobytes(status_path, "VmHWM") / 1000,
+            **select_fields(load, "live_connection_count", "reopened_connection_count",
+                            "failed_file_count", "commit_gap_p99_s", "commit_gap_max_s")}
+
+
 SCENARIOS: dict[str, Callable[[Bench], Event]] = {
     "throughput": measure_throughput, "joins": measure_joins, "memory": measure_memory,
-    "storm": measure_storm, "reconnect": measure_reconnect, "small-files": measure_small_files}
+    "storm": measure_storm, "reconnect": measure_reconnect, "small-files": measure_small_files,
+    "overload": measure_overload}
 PEER_SCENARIOS = ("throughput", "joins", "memory")
 
 
@@ -326,7 +360,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-binary", type=Path, default=get_default_binary())
     parser.add_argument("--net-raw-only", action="store_true",
                         help="give the server only CAP_NET_RAW, so that it has no IP bypass")
-    parser.add_argument("--server-arguments", type=str.split, default=[])
+    parser.add_argument("--replicated", action="store_true", help="run a cluster of three servers")
+    parser.add_argument("--rtt-ms", type=int, default=0, help="added by haul's load generator")
+    parser.add_argument("--memory-mib", type=int, default=256, help="the limit under overload")
     parser.add_argument("--directory", type=Path, help="where the data goes; not tmpfs")
     parser.add_argument("--profile", type=Path, help="write perf data of the server's cores here")
     options = parser.parse_args()

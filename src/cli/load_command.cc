@@ -169,6 +169,8 @@ void add_fleet_options(Command& command, LoadArguments& arguments) {
   command.add_option("--paths", &options.path_count, "Subflows per connection").set_range(1, 4);
   command.add_option("--rtt-ms", &arguments.round_trip_milliseconds, "Added round-trip time")
       .set_range(0, 10'000);
+  command.add_option("--loss", &options.loss_fraction, "Fraction of data packets that are lost")
+      .set_range(0, 0.5);
   command
       .add_option("--truck-mbit", &arguments.truck_megabits,
                   "Each connection's rate in Mbit/s (default: unlimited)")

@@ -53,6 +53,10 @@ class FleetNetwork::Depot final : private runtime::Network {
     // A server may name replicas that the user did not list.
     const SocketAddress destination = runtime::get_packet_destination(reserved_packet_);
     if (fleet_.is_cut_off(index_) || !fleet_.servers_.contains(destination)) return;
+    const double loss_fraction = fleet_.options_.loss_fraction;
+    if (loss_fraction > 0 && reserved_packet_.size() > kMaxHandshakePacketSize &&
+        fleet_.random_.draw_fraction() < loss_fraction)
+      return;
     fleet_.monitor_.observe_sent_packet(fleet_.loop_.get_time(), reserved_packet_);
     fleet_.network_->commit_packet();
   }

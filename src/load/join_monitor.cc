@@ -6,8 +6,6 @@ namespace haul::load {
 namespace {
 
 constexpr std::size_t kMaxObservedJoinCount = 4096;
-// IPv6 and TCP headers with all options. Handshake segments carry no payload.
-constexpr std::size_t kMaxHandshakePacketSize = 100;
 
 bool parse_handshake_packet(Bytes packet, wire::Segment& segment) {
   return packet.size() <= kMaxHandshakePacketSize &&

@@ -10,6 +10,9 @@
 
 namespace haul::load {
 
+// IPv6 and TCP headers with all options. Handshake segments carry no payload.
+inline constexpr std::size_t kMaxHandshakePacketSize = 100;
+
 // What an observer on the path learns from one accepted join.
 struct ObservedJoin {
   SocketAddress server;

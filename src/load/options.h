@@ -29,6 +29,7 @@ struct Options {
   std::uint64_t connection_count = 100;
   std::uint64_t path_count = 3;
   Duration round_trip_time{};
+  double loss_fraction = 0;           // Of the packets with payload that the trucks send.
   double truck_bytes_per_second = 0;  // Shared evenly by a connection's paths; 0 is unlimited.
 
   // The interval waits for this time, so that generators on several hosts start together.
