@@ -124,12 +124,12 @@ class Service {
 
   void create_shards() {
     const Settings& settings = configuration_.settings;
-    const Shard::Environment environment{.host = *host_,
-                                         .ingest_loop = loop_,
-                                         .backend = *backend_,
-                                         .handshake_pool = handshake_pool_.emplace(
-                                             settings.startup.handshake_thread_count, "haul-tls"),
-                                         .trucks = trucks_};
+    const Shard::Environment environment{
+        .host = *host_,
+        .ingest_loop = loop_,
+        .backend = *backend_,
+        .handshake_pool = handshake_pool_.emplace(settings.startup.handshake_thread_count),
+        .trucks = trucks_};
     for (std::uint32_t index = 0; index < host_->get_shard_count(); ++index) {
       Shard& shard = *shards_.emplace_back(
           std::make_unique<Shard>(index, environment, settings, configuration_.credentials));
@@ -248,7 +248,7 @@ class Service {
   std::unique_ptr<Backend> backend_;
   std::optional<FleetView> fleet_;
   std::optional<AdminService> admin_;
-  std::optional<runtime::WorkerPool> handshake_pool_;
+  std::optional<HandshakePool> handshake_pool_;
   runtime::WorkerPool file_pool_{1, "haul-files"};
 };
 

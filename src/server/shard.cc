@@ -8,13 +8,6 @@ namespace {
 // Peers cause these messages, so their rate is limited. The metrics count all of them.
 constexpr std::size_t kMaxLoggedErrorsPerSecond = 10;
 
-tls::Executor make_handshake_executor(runtime::WorkerPool& pool, runtime::EventLoop& loop) {
-  return [&pool, &loop](std::function<void()> work, std::function<void(TimePoint)> completion) {
-    pool.submit(loop, std::move(work),
-                [&loop, completion = std::move(completion)] { completion(loop.get_time()); });
-  };
-}
-
 upload::ServerConfig make_upload_config(std::uint32_t index, const StartupSettings& startup,
                                         std::shared_ptr<tls::Context> tls_context) {
   return {.tls_context = std::move(tls_context),
@@ -30,8 +23,8 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
     : loop_(environment.host.get_loop(index)),
       endpoint_(environment.host.get_endpoint(index)),
       tls_context_(std::make_shared<tls::Context>(
-          std::move(credentials), tls::ContextOptions{.executor = make_handshake_executor(
-                                                          environment.handshake_pool, loop_)})),
+          std::move(credentials),
+          tls::ContextOptions{.executor = environment.handshake_pool.make_executor(loop_)})),
       requests_(loop_, environment.ingest_loop,
                 std::bind_front(&Backend::handle_request, &environment.backend)),
       server_(

@@ -5,8 +5,8 @@
 
 #include "runtime/channel.h"
 #include "runtime/server_host.h"
-#include "runtime/worker_pool.h"
 #include "server/backend.h"
+#include "server/handshake_pool.h"
 #include "server/metrics.h"
 #include "server/settings.h"
 #include "server/truck_registry.h"
@@ -23,7 +23,7 @@ class Shard {
     runtime::ServerHost& host;
     runtime::EventLoop& ingest_loop;
     Backend& backend;  // Runs on the thread of `ingest_loop`.
-    runtime::WorkerPool& handshake_pool;
+    HandshakePool& handshake_pool;
     TruckRegistry& trucks;
   };
 

@@ -16,9 +16,14 @@ struct ssl_session_st;  // NOLINT(readability-identifier-naming): OpenSSL's SSL_
 
 namespace haul::tls {
 
+struct HandshakeJob {
+  std::function<void()> work;
+  std::function<void(TimePoint now)> completion;
+  bool is_first_step = false;  // Nothing has been computed for this connection yet.
+};
+
 // Runs `work` on another thread, then `completion` on the calling thread, never re-entrantly.
-using Executor =
-    std::function<void(std::function<void()> work, std::function<void(TimePoint now)> completion)>;
+using Executor = std::function<void(HandshakeJob job)>;
 
 struct ContextOptions {
   std::function<WallTime()> wall_clock = read_system_clock;
@@ -64,6 +69,7 @@ class Context {
   ContextOptions options_;
   std::set<std::string> revoked_trucks_;
   std::map<SocketAddress, std::shared_ptr<ssl_session_st>> tickets_;  // One for each server.
+
   std::size_t queued_work_count_ = 0;
   Counters counters_;
 };

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 
+#include "tls/ticket_cache.h"
 #include "tls/verification.h"
 
 namespace haul::tls {
@@ -45,13 +46,12 @@ void Handshake::configure_context(SSL_CTX& context) {
   require_peer_certificate(context, nullptr);
   SSL_CTX_set_keylog_callback(&context, capture_secret);
   SSL_CTX_clear_options(&context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  // Tickets are stateless. Their key belongs to the context, so a reload invalidates them.
-  SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_CLIENT | SSL_SESS_CACHE_NO_INTERNAL);
+  // The cache belongs to the context, so a reload invalidates the tickets.
+  attach_ticket_cache(context);
+  SSL_CTX_set_session_cache_mode(&context, SSL_SESS_CACHE_BOTH | SSL_SESS_CACHE_NO_INTERNAL);
   SSL_CTX_sess_set_new_cb(&context, capture_ticket);
   SSL_CTX_set_num_tickets(&context, 1);
   SSL_CTX_set_timeout(&context, kTicketLifetimeSeconds);
-  const Bytes application = to_bytes("haul");
-  HAUL_CHECK(SSL_CTX_set_session_id_context(&context, application.data(), application.size()) == 1);
 }
 
 Handshake& Handshake::get_handshake(const SSL* connection) {
@@ -70,6 +70,10 @@ void Handshake::capture_secret(const SSL* connection, const char* line) {
 }
 
 int Handshake::capture_ticket(SSL* connection, SSL_SESSION* ticket) {
+  if (SSL_is_server(connection) == 1) {
+    store_ticket_secret(*connection, *ticket);
+    return 0;
+  }
   get_handshake(connection).received_ticket_ = TicketPtr(ticket, SSL_SESSION_free);
   return 1;
 }
@@ -118,13 +122,16 @@ Handshake::Step Handshake::run_step(Bytes input) {
   step.consumed_size = input.size() - BIO_ctrl_pending(reader);
   BIO_reset(reader);
   step.output.resize(BIO_ctrl_pending(writer));
-  if (!step.output.empty())
+  if (!step.output.empty()) {
     BIO_read(writer, step.output.data(), static_cast<int>(step.output.size()));
+  }
+  // Here, so that the packet thread does not pay for it. A client still needs it for the ticket.
+  if (options_.is_server && step.established) connection_.reset();
   return step;
 }
 
 void Handshake::establish(Step& step) const {
-  auto peer = get_peer_identity(*connection_);
+  auto peer = get_session_peer(*connection_);
   if (!peer) {
     step.failure = {FailureKind::kCertificate,
                     "the peer's certificate is not usable: " + peer.error().message};

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/codec.h"
 #include "base/error.h"
 
 namespace haul::tls {
@@ -44,6 +45,8 @@ struct Identity {
   UnixTime not_after = 0;
   std::uint32_t issuer_hash =
       0;  // Of the issuer's name. It selects an authority and proves nothing.
+
+  HAUL_FIELDS(role, name, serial, not_before, not_after, issuer_hash)
 };
 
 }  // namespace haul::tls

@@ -86,7 +86,12 @@ std::size_t Session::read(MutableBytes output) {
       break;
     }
   }
+  if (is_established_) update_read_threshold();
   return stored_size;
+}
+
+void Session::update_read_threshold() {
+  stream_.set_read_threshold(failure_ ? 0 : find_next_record_size().value_or(0));
 }
 
 std::size_t Session::read_buffered_plaintext(MutableBytes output) {

@@ -47,7 +47,7 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session();
 
-  // Advances the handshake; does nothing afterwards.
+  // Advances the handshake. Afterwards it suppresses the events within an incomplete record.
   void process();
   // Stays true after a failure. A client learns only from a later read() that the server refused
   // its certificate.
@@ -100,6 +100,7 @@ class Session {
 
   // session.cc
   [[nodiscard]] std::optional<std::size_t> find_next_record_size() const;
+  void update_read_threshold();
   std::size_t read_buffered_plaintext(MutableBytes output);
   std::size_t open_record(std::size_t record_size, std::uint8_t* output);
   void handle_alert(Bytes alert);

@@ -68,6 +68,7 @@ void Session::create_handshake(const std::optional<SocketAddress>& server, Role 
 }
 
 void Session::process() {
+  if (is_established_) return update_read_threshold();
   while (!is_established_ && !failure_ && !handshake_->is_running) {
     if (read_offset_ >= kMaxHandshakeSize) {
       fail({FailureKind::kHandshake,
@@ -94,14 +95,15 @@ void Session::start_handshake_step() {
   }
   handshake_->is_running = true;
   ++context_.queued_work_count_;
-  context_.options_.executor(work, [state = handshake_, &context = context_](TimePoint now) {
+  const auto completion = [state = handshake_, &context = context_](TimePoint now) {
     --context.queued_work_count_;
     state->is_running = false;
     if (Session* session = state->session) {
       session->finish_handshake_step();
       state->observer->handle_stream_event(now, session->stream_);
     }
-  });
+  };
+  context_.options_.executor({work, completion, read_offset_ == 0});
 }
 
 void Session::finish_handshake_step() {

@@ -120,10 +120,11 @@ TEST_F(SessionTest, RewrittenHandshakeIsNeverACertificateFailure) {
 
 TEST_F(SessionTest, ExecutorRunsTheHandshakeAndMayOutliveTheSession) {
   std::vector<std::function<void()>> jobs;
-  Context context(server_context_.get_credentials(), {.executor = [&](auto work, auto completion) {
+  Context context(server_context_.get_credentials(), {.executor = [&](const HandshakeJob& job) {
+                    EXPECT_EQ(job.is_first_step, jobs.size() != 1);
                     jobs.emplace_back([=] {
-                      work();
-                      completion(TimePoint{});
+                      job.work();
+                      job.completion(TimePoint{});
                     });
                   }});
   SessionPair pair(client_context_, context);
@@ -131,6 +132,7 @@ TEST_F(SessionTest, ExecutorRunsTheHandshakeAndMayOutliveTheSession) {
   for (std::size_t step = 0; step < 2; ++step) {
     pair.deliver_to_server();
     EXPECT_THAT(pair.server_stream.output, testing::IsEmpty());
+
     EXPECT_EQ(context.get_queued_work_count(), 1U);
     jobs.at(step)();
     pair.deliver_to_client();
@@ -141,6 +143,26 @@ TEST_F(SessionTest, ExecutorRunsTheHandshakeAndMayOutliveTheSession) {
   SessionPair(client_context_, context).deliver_to_server();
   jobs.at(2)();
   EXPECT_EQ(context.get_queued_work_count(), 0U);
+}
+
+TEST_F(SessionTest, TicketWorksOnceOnAnyThreadOfTheServerAndKeepsItsOwner) {
+  Context other_truck(create_test_credentials(Role::kTruck, "other"));
+  Context other_thread(server_context_.get_credentials());
+  const auto connect = [](Context& client, Context& server) {
+    SessionPair pair(client, server);
+    pair.run_handshake();
+    read_all(pair.client);
+    EXPECT_EQ(encode(pair.server.get_peer()), encode(client.get_credentials()->get_identity()));
+    return pair.server.is_resumed();
+  };
+  connect(client_context_, server_context_);
+  EXPECT_FALSE(connect(other_truck, server_context_));
+  Context replaying_truck = other_truck;
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_TRUE(connect(client_context_, other_thread));
+    EXPECT_TRUE(connect(other_truck, other_thread));
+  }
+  EXPECT_FALSE(connect(replaying_truck, server_context_));
 }
 
 TEST_F(SessionTest, SimulatedBytesFollowFromTheSeed) {

@@ -18,8 +18,8 @@ class OverloadTest : public UploadFixture {
         tls::create_test_credentials(tls::Role::kServer, "server"),
         tls::ContextOptions{.wall_clock = [] { return tls::kSimulatedWallTime; },
                             .executor =
-                                [this](auto work, auto completion) {
-                                  steps_.push_back({work, completion});
+                                [this](const tls::HandshakeJob& job) {
+                                  steps_.push_back({job.work, job.completion});
                                 },
                             .simulated_random = &random_});
   }

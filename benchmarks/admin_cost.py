@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Times `get`, `list`, `status`, a scrape and a restart of a real server, on small and large inputs.
+
+Prints one line per measurement. See docs/performance/operations.md.
+"""
+
+import argparse
+import functools
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from harness.monitoring import MonitoredServer  # noqa: E402
+from harness.testbed import Testbed, get_default_binary  # noqa: E402
+
+RUN_COUNT = 5
+
+
+def report_seconds(name: str, operation: Callable[[], object]) -> None:
+    seconds = []
+    for _ in range(RUN_COUNT):
+        start = time.monotonic()
+        operation()
+        seconds.append(time.monotonic() - start)
+    print(f"{name}: {statistics.median(seconds):.3f} s ({min(seconds):.3f} to {max(seconds):.3f})",
+          flush=True)
+
+
+def run_admin(server: MonitoredServer, command: str, *arguments: str) -> None:
+    subprocess.run([server.testbed.binary, command, *map(str, server.get_admin_arguments()),
+                    *arguments], stdout=subprocess.DEVNULL, check=True)
+
+
+def restart_server(server: MonitoredServer) -> None:
+    server.process.stop()
+    server.start()
+
+
+def measure_get(testbed: Testbed, size: int) -> None:
+    server = MonitoredServer(testbed)
+    server.save_file(size=size)
+    report_seconds(f"get, {size} bytes",
+                   lambda: run_admin(server, "get", "--truck", "truck-1", "file.bin"))
+
+
+def measure_list(testbed: Testbed, upload_count: int) -> None:
+    data_directory = testbed.make_path("data")
+    subprocess.run([get_default_binary().with_name("storage_benchmark"), data_directory,
+                    "seconds=3600", "upload_count=300", f"file_count={upload_count}",
+                    "file_size=1000"], check=True, stdout=subprocess.DEVNULL)
+    server = MonitoredServer(testbed, data_directory=data_directory)
+    for arguments in (["list"], ["list", "--json"], ["list", "--truck", "truck-0"], ["status"],
+                      ["get", "--truck", "truck-0", "camera/000000001.bin"]):
+        report_seconds(f"{' '.join(arguments)}, {upload_count} uploads",
+                       functools.partial(run_admin, server, *arguments))
+    report_seconds(f"restart, {upload_count} uploads", lambda: restart_server(server))
+
+
+def measure_status(testbed: Testbed, truck_count: int) -> None:
+    server = MonitoredServer(testbed)
+    load = testbed.start_haul(
+        "load", "--json", "--network", "udp", "--server", server.address, "--threads", 4,
+        "--ca-dir", testbed.authority_directory, "--trucks", truck_count, "--connections",
+        truck_count, "--file-rate", 0, "--duration", 3600)
+    load.wait_for_event("connected", timeout_s=3600)
+    trucks = f"{server.fetch_metrics()['trucks']:.0f} trucks"
+    report_seconds(f"status, {trucks}", lambda: run_admin(server, "status"))
+    report_seconds(f"status --json, {trucks}", lambda: run_admin(server, "status", "--json"))
+    report_seconds(f"scrape, {trucks}", lambda: server.fetch_path("/metrics"))
+    report_seconds(f"health check, {trucks}", lambda: server.fetch_path("/healthz"))
+    load.kill()
+    report_seconds(f"restart, {trucks}", lambda: restart_server(server))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sizes", type=int, nargs="*", default=[1000, 80_000_000, 2_000_000_000])
+    parser.add_argument("--uploads", type=int, nargs="*", default=[1000, 100_000, 1_000_000])
+    parser.add_argument("--trucks", type=int, nargs="*", default=[10, 12_000, 120_000])
+    parser.add_argument("--directory", help="for the data; default: the temporary directory")
+    options = parser.parse_args()
+    for measure, counts in ((measure_get, options.sizes), (measure_list, options.uploads),
+                            (measure_status, options.trucks)):
+        for count in counts:
+            with (tempfile.TemporaryDirectory(dir=options.directory) as directory,
+                  Testbed(Path(directory)) as testbed):
+                measure(testbed, count)
+
+
+if __name__ == "__main__":
+    main()
