@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `get`, `list`, `status`, a scrape and a restart of a real server, on small and large inputs.
+"""Times `get`, `list`, `status`, a scrape and a restart of a server, on small and large inputs.
 
 Prints one line per measurement. See docs/performance/operations.md.
 """
