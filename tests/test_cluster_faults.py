@@ -1,7 +1,7 @@
 """P7 on real processes: what clients are told while servers fail must pass `haul check-history`.
 
-Uploads must also go on while a single server is faulty. Power loss, failing syncs and clock jumps
-need the simulated disk and clock, and are covered by `haul stress cluster`.
+Uploads must also go on while a single server is faulty. Power loss needs the simulated disk, and is
+covered by `haul stress cluster`.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ import time
 
 import pytest
 
-from harness.fault_cluster import ROUTER_HOST, FaultCluster
+from harness.fault_cluster import FAKETIME_LIBRARY, ROUTER_HOST, FaultCluster
 from harness.history_recorder import HistoryRecorder
 from harness.recorded_load import LoadOptions, RecordedLoad
 
@@ -138,6 +138,35 @@ def test_lost_server_is_replaced_automatically(testbed):
         with cluster.members[0].end_process():
             cluster.members[0].replace_disk()
             load.wait_for_every_truck()
+
+
+@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
+def test_clock_jumps(testbed):
+    cluster = FaultCluster(testbed, 3)
+    member = cluster.members[0]
+    with member.end_process():
+        member.set_clock_offset(0)
+    cluster.wait_until_healthy()
+    with run_checked_load(cluster) as load:
+        load.recorder.misdated_admins.add(member.admin)
+        # The last two are before and after the validity of every certificate.
+        for offset_days in (30, -20_000, 10_000):
+            member.set_clock_offset(offset_days)
+            load.wait_for_every_truck()
+        member.set_clock_offset(0)
+
+
+@pytest.mark.privileged
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+def test_slow_and_failing_syncs(testbed):
+    cluster = FaultCluster(testbed, 3)
+    first, second, _ = cluster.members
+    with run_checked_load(cluster) as load:
+        for injection in ("delay_enter=2000000", "error=EIO"):
+            with first.alter_syncs(injection):
+                load.wait_for_every_truck()
+        with first.alter_syncs("error=EIO:when=1+2"), second.alter_syncs("error=EIO:when=1+3"):
+            time.sleep(1)
 
 
 @pytest.mark.privileged

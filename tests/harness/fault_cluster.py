@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import json
+import os
 import random
 import re
 import shutil
@@ -24,6 +25,7 @@ CONFIG = """
 [cluster]
 replacement_timeout = "{replacement_timeout_s}s"
 """
+FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 BUSY_METRICS = ("cluster_handoff_running", "cluster_pending_repairs", "cluster_audit_running")
 
 
@@ -45,10 +47,12 @@ class Member:
             "--listen", self.listen, "--admin-listen", self.admin, "--peer-listen", self.peer,
             "--data-dir", self.data_directory, "--threads", 1,
             "--credentials", testbed.get_credentials("server", name)]
+        self.environment = dict(os.environ)
         self.process: Process
 
     def start(self) -> None:
-        self.process = self.testbed.start_haul("serve", *self.arguments, namespace=self.namespace)
+        self.process = self.testbed.start_haul("serve", *self.arguments, namespace=self.namespace,
+                                               env=self.environment)
 
     @contextlib.contextmanager
     def end_process(self, signal_number: int = signal.SIGKILL) -> Iterator[None]:
@@ -67,6 +71,26 @@ class Member:
             yield
         finally:
             self.process.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def alter_syncs(self, injection: str) -> Iterator[None]:
+        """`injection` is in the syntax of strace: error=EIO or delay_enter=MICROSECONDS."""
+        tracer = self.testbed.start_process("strace", [
+            "strace", "-f", "-p", self.process.pid, "-e", "trace=fsync,fdatasync",
+            "-e", f"inject=fsync,fdatasync:{injection}"])
+        tracer.wait_while_running(lambda: re.search("INJECTED|DELAYED", tracer.read_stderr()),
+                                  "an altered sync")
+        yield
+        tracer.stop()
+
+    def set_clock_offset(self, offset_days: int) -> None:
+        """Shifts the wall clock. The first call takes effect at the next start, others at once."""
+        path = self.disk_directory / "clock-offset"
+        path.with_suffix(".new").write_text(f"{offset_days:+}d\n")
+        path.with_suffix(".new").replace(path)
+        self.environment |= {
+            "LD_PRELOAD": str(FAKETIME_LIBRARY), "FAKETIME_TIMESTAMP_FILE": str(path),
+            "FAKETIME_NO_CACHE": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
     def copy_disk(self) -> Path:
         """Precondition: the process has ended."""

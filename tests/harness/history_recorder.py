@@ -49,6 +49,8 @@ class HistoryRecorder:
         self.truck_prefix = truck_prefix
         # Failures that no history shows: a crash, a hang or an exit code that is never allowed.
         self.errors: list[str] = []
+        # The admin addresses of servers with a wrong clock, which may refuse a valid certificate.
+        self.misdated_admins: set[str] = set()
         self._program = program
         self._directory = directory
         self._operator_credentials = operator_credentials
@@ -168,7 +170,8 @@ class HistoryRecorder:
                                   "invoked_ns": self._read_clock()}
         result = subprocess.run(command, capture_output=True, timeout=QUERY_TIMEOUT_S)
         stderr = result.stderr.decode(errors="replace")
-        if result.returncode not in (*OUTCOMES, TEMPORARY_FAILURE):
+        is_refused = admin in self.misdated_admins and "certificate" in stderr
+        if result.returncode not in (*OUTCOMES, TEMPORARY_FAILURE) and not is_refused:
             self.errors.append(f"{command} ended with exit code {result.returncode}: {stderr}")
         return record | {"answered_ns": self._read_clock(), "stderr": stderr,
                          "outcome": OUTCOMES.get(result.returncode, "unknown")}, result.stdout
