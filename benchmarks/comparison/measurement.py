@@ -114,12 +114,13 @@ def time_upload(run: Run, setup: Setup, upload: ReadyUpload) -> Measurement:
     exit_code = wait_for_exit(client, fields["timeout_s"])
     seconds = time.monotonic() - max(launch_time, emulator.get_start_time())
 
-    share = None
-    if competitors and exit_code == 0:
-        mean_bytes = (statistics.mean(competitors.get_acknowledged_bytes())
-                      - statistics.mean(initial_bytes))
-        share = fields["upload_bytes"] / max(mean_bytes, 1)
+    final_bytes = competitors.get_acknowledged_bytes() if competitors else None
     result = emulator.stop()
+    share = None
+    if final_bytes:
+        uploaded_bytes = fields["upload_bytes"] if exit_code == 0 else result["delivered_bytes"]
+        competitor_bytes = statistics.mean(final_bytes) - statistics.mean(initial_bytes)
+        share = uploaded_bytes / max(competitor_bytes, 1)
     if exit_code == 0:
         outcome = "complete" if upload.fetch_hashes(client) == hashes else "wrong bytes"
     else:
