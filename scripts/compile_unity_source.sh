@@ -11,7 +11,8 @@ command=("${@:1:$#-4}")
 object=${*: -3:1}
 source=${*: -1}
 if [[ $source != */Unity/* ]]; then exec "$@"; fi
-if "$@" -Wfatal-errors 2> /dev/null; then exit 0; fi
+# Joining files causes spurious warnings, such as -Wshadow. The release build reports the real ones.
+if "$@" -w -Wfatal-errors 2> /dev/null; then exit 0; fi
 
 echo "compiling the files of $source separately"
 parts=()

@@ -29,7 +29,8 @@ check_unity_source() {
   local files
   if [[ $1 != */Unity/* ]]; then
     run_clang_tidy -p build/lint-unity "$1"
-  elif ! run_clang_tidy -p build/lint-unity --checks=-bugprone-suspicious-include "$1" > /dev/null; then
+  elif ! run_clang_tidy -p build/lint-unity --checks=-bugprone-suspicious-include \
+    --extra-arg=-w "$1" > /dev/null; then
     mapfile -t files < <(sed -n 's/^#include "\(.*\)"$/\1/p' "$1")
     run_clang_tidy -p build/lint "${files[@]}"
   fi

@@ -8,7 +8,7 @@
 namespace haul::emulator {
 namespace {
 
-constexpr Duration kRetransmissionTimeout = 1s;
+constexpr Duration kResendTimeout = 1s;
 constexpr int kMaxTransmissionCount = 120;
 
 class ProactiveAck final : public Middlebox {
@@ -32,7 +32,7 @@ class ProactiveAck final : public Middlebox {
       }
       for (StoredSegment& segment : flow.segments) {
         if (segment.deadline <= context.now) {
-          segment.deadline = context.now + kRetransmissionTimeout;
+          segment.deadline = context.now + kResendTimeout;
           ++segment.transmission_count;
           context.send_packet(segment.packet);
           context.count_action();
@@ -78,7 +78,7 @@ class ProactiveAck final : public Middlebox {
     const std::uint32_t end = get_payload_end(packet);
     if (packet.get_sequence() != next_sequence || is_before(window_end, end)) return;
 
-    flow.segments.push_back({packet, context.now + kRetransmissionTimeout});
+    flow.segments.push_back({packet, context.now + kResendTimeout});
     deadline_ = std::min(deadline_, flow.segments.back().deadline);
     wire::Segment ack = flow.imitate_server_ack(packet);
     ack.window = (window_end - end) >> shift;
