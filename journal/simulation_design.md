@@ -5,7 +5,7 @@
 A random power loss finds a commit that precedes its sync only if it falls into the few hundred
 microseconds between them. The simulation instead takes a snapshot of the disk's synced blocks at each
 reported offset, recovers a second store from it and reads the bytes back. Snapshots share blocks, so
-this is affordable for files of a few megabytes: the simulated reads are about 9% of a transport run's
+this is affordable for files of a few megabytes: it is 13% of a transport run's
 profile. A cluster has up to seven disks and many more commits, so its random runs inspect 3% of them,
 and the scripted schedules all.
 
@@ -37,6 +37,6 @@ counts are too small to say which change mattered.
 
 ## Cost
 
-A transport seed takes about 15 ms and a cluster seed about 0.5 s of CPU. Half of a transport run is
-OpenSSL's handshake arithmetic. Replacing TLS by a model would double the seed rate, and would remove
+A transport seed takes about 15 ms and a cluster seed about 0.5 s of CPU. The profile is flat: the
+largest part is the TLS handshakes, at a quarter or more. A model of TLS would save that, and would remove
 the layer that keeps P1; it stays.

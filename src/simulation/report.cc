@@ -65,7 +65,7 @@ std::string render_charts(const Scenario& scenario, const Samples& samples) {
   const std::vector<ChartBand> bands = find_outage_bands(scenario);
   Chart offsets{"Offset (MB)", duration};
   Chart rates{"Acknowledged rate (Mbit/s)", duration, {}, bands};
-  Chart windows{"Congestion window (kB)", duration, {}, bands};
+  Chart windows{"Congestion window (kB, logarithmic)", duration, {}, bands, true};
   Chart rtts{"Smoothed RTT (ms)", duration, {}, bands};
   offsets.series = {
       make_series("delivered", samples,

@@ -32,11 +32,11 @@ class ChartRenderer {
   explicit ChartRenderer(const Chart& chart) : chart_(chart) {
     for (const ChartSeries& series : chart.series) {
       for (const ChartPoint& point : series.points) {
-        maximum_ = std::max(maximum_, point.value.value_or(0));
+        maximum_ = std::max(maximum_, to_axis(point.value.value_or(0)));
       }
     }
     if (maximum_ == 0) maximum_ = 1;
-    value_step_ = select_tick_step(maximum_, 5);
+    if (!chart.is_logarithmic) value_step_ = select_tick_step(maximum_, 5);
     maximum_ = std::ceil(maximum_ / value_step_) * value_step_;
   }
 
@@ -56,6 +56,9 @@ class ChartRenderer {
   }
 
  private:
+  [[nodiscard]] double to_axis(double value) const {
+    return chart_.is_logarithmic ? std::log10(std::max(value, 1.0)) : value;
+  }
   [[nodiscard]] double get_x(double seconds) const {
     return kLeft + kWidth * std::min(1.0, seconds / chart_.duration_seconds);
   }
@@ -73,7 +76,8 @@ class ChartRenderer {
       const double value = index * value_step_;
       output_ += fmt::format(R"(<path class="grid" d="M{} {:.1f}h{}"/>)"
                              R"(<text x="{}" y="{:.1f}" text-anchor="end">{:g}</text>)",
-                             kLeft, get_y(value), kWidth, kLeft - 6, get_y(value) + 4, value);
+                             kLeft, get_y(value), kWidth, kLeft - 6, get_y(value) + 4,
+                             chart_.is_logarithmic ? std::pow(10, value) : value);
     }
     const double time_step = select_tick_step(chart_.duration_seconds, 12);
     for (int index = 0; index * time_step <= chart_.duration_seconds; ++index) {
@@ -88,7 +92,7 @@ class ChartRenderer {
     for (const ChartPoint& point : chart_.series[index].points) {
       if (point.value) {
         output_ += fmt::format("{}{:.1f} {:.1f}", is_drawing ? 'L' : 'M', get_x(point.seconds),
-                               get_y(*point.value));
+                               get_y(to_axis(*point.value)));
       }
       is_drawing = point.value.has_value();
     }

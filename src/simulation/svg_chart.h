@@ -30,6 +30,7 @@ struct Chart {
   double duration_seconds = 1;
   std::vector<ChartSeries> series;
   std::vector<ChartBand> bands;
+  bool is_logarithmic = false;  // Its axis starts at 1.
 };
 
 // An HTML figure with a caption and a legend.
