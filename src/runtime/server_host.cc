@@ -1,5 +1,9 @@
 #include "runtime/server_host.h"
 
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
 #include <atomic>
 #include <optional>
 #include <thread>
@@ -99,6 +103,23 @@ class Shard final : private Task {
   EventLoop::Registration registration_;
 };
 
+// From Linux 6.12, a waking thread preempts one that has a longer time slice, such as a thread that
+// hashes a batch. Its share of the processor stays the same. Older kernels ignore the request.
+void request_short_time_slice() {
+  static constexpr Duration kTimeSlice = 500us;
+  // The first version of struct sched_attr, which glibc does not declare.
+  struct Attributes {
+    std::uint32_t size = sizeof(Attributes);
+    std::uint32_t policy = SCHED_OTHER;
+    std::uint64_t flags = 0;
+    std::int32_t nice = ::getpriority(PRIO_PROCESS, 0);
+    std::uint32_t priority = 0;
+    std::uint64_t runtime_nanoseconds = kTimeSlice / 1ns;
+    std::array<std::uint64_t, 2> deadline_parameters{};
+  } attributes;
+  if (::sched_getscheduler(0) == SCHED_OTHER) ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
 Expected<> check_options(const ServerHostOptions& options) {
   if (options.shard_count == 0 || options.shard_count > mptcp::kMaxShardCount) {
     return make_error(ErrorKind::kUsage, "the thread count is {}; expected 1 to {}",
@@ -195,6 +216,7 @@ void ServerHost::start() {
   for (std::size_t index = 0; index < get_shard_count(); ++index) {
     implementation_->threads.emplace_back([&loop = get_loop(index), index] {
       set_thread_name(fmt::format("haul-shard-{}", index));
+      request_short_time_slice();
       loop.run();
     });
   }
