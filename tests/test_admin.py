@@ -25,11 +25,11 @@ def list_uploads(server, *arguments):
 
 
 def test_get_returns_the_version_completed_last_or_the_one_named(server):
-    first = server.save_file(size=9_000_000, seed=1)
+    first = server.save_file(size=70_000_000, seed=1)
     second = server.save_file(seed=2)
     assert server.fetch_sha256("file.bin") == second
     assert server.fetch_sha256("file.bin", "--sha256", first.upper()) == first
-    server.save_file(size=9_000_000, seed=1)
+    server.save_file(size=70_000_000, seed=1)
     assert server.fetch_sha256("file.bin") == first
     assert len(list_uploads(server)) == 2
 

@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 
+#include <deque>
 #include <future>
 
 namespace haul::server {
@@ -11,6 +12,9 @@ constexpr long kConnectTimeoutSeconds = 5;
 constexpr long kSilenceTimeoutSeconds = 15;
 // Above a full page of the longest names, and above storage::kMaxReadSize.
 constexpr std::size_t kMaxResponseSize = 32 * kMebibyte;
+// A download overlaps the server's reads, the transfers and the hash; see journal/admin-api.md.
+constexpr std::uint64_t kRangeSize = 4 * storage::kMaxReadSize;
+constexpr std::size_t kConcurrentRangeCount = 3;
 
 }  // namespace
 
@@ -99,7 +103,9 @@ class AdminClient::Connection {
 };
 
 AdminClient::AdminClient(const SocketAddress& address, tls::CredentialsPtr credentials)
-    : connection_(std::make_unique<Connection>(address, std::move(credentials))) {}
+    : address_(address),
+      credentials_(std::move(credentials)),
+      connection_(std::make_unique<Connection>(address_, credentials_)) {}
 
 AdminClient::~AdminClient() = default;
 
@@ -107,33 +113,58 @@ Expected<Buffer> AdminClient::post(std::string_view path, Bytes body) {
   return connection_->post(path, body);
 }
 
+Expected<std::vector<SharedBytes>> AdminClient::fetch_range(const storage::CatalogEntry& entry,
+                                                            std::uint64_t offset) {
+  std::vector<SharedBytes> blocks;
+  for (const std::uint64_t end = std::min(offset + kRangeSize, entry.committed_offset);
+       offset < end; offset += blocks.back().size()) {
+    const auto block = call(ReadCall{entry, offset});
+    HAUL_TRY(block);
+    if (block->size() == 0 || block->size() > entry.committed_offset - offset) {
+      return make_error(ErrorKind::kPermanent, "the server returned {} bytes at offset {} of {}",
+                        block->size(), offset, entry.committed_offset);
+    }
+    blocks.push_back(block->slice(0, std::min<std::uint64_t>(block->size(), end - offset)));
+  }
+  return blocks;
+}
+
 Expected<> AdminClient::download(const storage::VersionQuery& query,
                                  const std::function<Expected<>(Bytes)>& consume) {
   const auto entry = call(FindCall{query});
   HAUL_TRY(entry);
-  Sha256State hash;
-  const auto verify_and_consume = [&](const SharedBytes& block) -> Expected<> {
-    hash.update(block.view);
-    if (hash.byte_count == entry->identity.size &&
-        hash.compute_digest() != entry->identity.sha256) {
-      return make_error(ErrorKind::kPermanent, "the stored bytes have the SHA-256 {}, expected {}",
-                        to_hex(hash.compute_digest()), to_hex(entry->identity.sha256));
-    }
-    return consume(block.view);
+  const std::uint64_t range_count = (entry->committed_offset + kRangeSize - 1) / kRangeSize;
+  // Range N uses connection N modulo kConcurrentRangeCount, and the first is this client's own.
+  std::deque<AdminClient> other_clients;
+  std::deque<std::future<Expected<std::vector<SharedBytes>>>> ranges;
+  const auto start_range = [&](std::uint64_t index) {
+    if (index >= range_count) return;
+    const std::size_t slot = index % kConcurrentRangeCount;
+    if (slot > other_clients.size()) other_clients.emplace_back(address_, credentials_);
+    ranges.push_back(std::async(std::launch::async, &AdminClient::fetch_range,
+                                slot == 0 ? this : &other_clients[slot - 1], *entry,
+                                index * kRangeSize));
   };
-  std::future<Expected<>> previous_block;
-  for (std::uint64_t offset = 0; offset < entry->committed_offset;) {
-    const auto block = call(ReadCall{*entry, offset});
-    if (previous_block.valid()) HAUL_TRY(previous_block.get());
-    HAUL_TRY(block);
-    if (block->size() == 0 || block->size() > entry->committed_offset - offset) {
-      return make_error(ErrorKind::kPermanent, "the server returned {} bytes at offset {} of {}",
-                        block->size(), offset, entry->committed_offset);
+  for (std::size_t index = 0; index < kConcurrentRangeCount; ++index) start_range(index);
+
+  Sha256State hash;
+  for (std::uint64_t index = 0; index < range_count; ++index) {
+    const auto blocks = ranges.front().get();
+    ranges.pop_front();
+    HAUL_TRY(blocks);
+    start_range(index + kConcurrentRangeCount);
+    for (const SharedBytes& block : *blocks) {
+      hash.update(block.view);
+      if (hash.byte_count == entry->identity.size &&
+          hash.compute_digest() != entry->identity.sha256) {
+        return make_error(ErrorKind::kPermanent,
+                          "the stored bytes have the SHA-256 {}, expected {}",
+                          to_hex(hash.compute_digest()), to_hex(entry->identity.sha256));
+      }
+      HAUL_TRY(consume(block.view));
     }
-    offset += block->size();
-    previous_block = std::async(std::launch::async, verify_and_consume, *block);
   }
-  return previous_block.valid() ? previous_block.get() : Expected<>();
+  return {};
 }
 
 }  // namespace haul::server

@@ -31,15 +31,19 @@ class AdminClient {
     }
   }
 
-  // Passes the selected version to `consume` in order, from another thread, while the next block is
-  // fetched. If the version has all of its bytes and they miss its SHA-256, the last is withheld.
+  // Passes the selected version to `consume` in order, while further connections fetch the next
+  // blocks. If the version has all of its bytes and they miss its SHA-256, the last is withheld.
   Expected<> download(const storage::VersionQuery& query,
                       const std::function<Expected<>(Bytes)>& consume);
 
  private:
   Expected<Buffer> post(std::string_view path, Bytes body);
+  Expected<std::vector<SharedBytes>> fetch_range(const storage::CatalogEntry& entry,
+                                                 std::uint64_t offset);
 
   class Connection;
+  SocketAddress address_;
+  tls::CredentialsPtr credentials_;
   std::unique_ptr<Connection> connection_;
 };
 

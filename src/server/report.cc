@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
@@ -213,20 +214,23 @@ std::string format_truck_row(const TruckStatus& truck, tls::UnixTime now) {
 
 Expected<> write_upload_list(AdminClient& client, const std::optional<std::string>& truck,
                              bool is_json, const OutputWriter& write) {
-  ListCall call{{.truck = truck}};
+  const auto request_page = [&](const std::optional<storage::UploadIdentity>& after) {
+    return std::async(std::launch::async, &AdminClient::call<ListCall>, &client,
+                      ListCall{{truck, after}});
+  };
   std::string text =
       is_json ? ""
               : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED", "SHA-256", "NAME");
-  do {
-    auto page = client.call(call);
+  for (auto next_page = request_page(std::nullopt); next_page.valid();) {
+    const auto page = next_page.get();
     HAUL_TRY(page);
+    if (page->next) next_page = request_page(page->next);
     for (const storage::CatalogEntry& entry : page->entries) {
       text += is_json ? format_upload_json(entry) : format_upload_row(entry);
     }
     HAUL_TRY(write(text));
     text.clear();
-    call.query.after = std::move(page->next);
-  } while (call.query.after);
+  }
   return {};
 }
 
