@@ -262,7 +262,7 @@ Expected<> measure_ingest(const std::filesystem::path& directory, const Options&
 void measure_hashing() {
   constexpr std::size_t kPieceSize = 260'000;
   constexpr std::size_t kTotalSize = 1'000'000'000;
-  for (const std::size_t stream_count : {1, 2, 4, 8, 12, 16, 48}) {
+  for (const std::size_t stream_count : {1, 2, 3, 4, 8, 12, 16, 24, 48}) {
     const Buffer content(stream_count * kPieceSize, 1);
     std::vector<Sha256State> states(stream_count);
     std::vector<HashUpdate> updates;

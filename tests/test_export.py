@@ -19,11 +19,15 @@ MIXED_SIZES = {
     "front.mp4": MULTIPART_SIZE}
 
 
-@pytest.fixture
-def s3(testbed):
+def start_s3(testbed, **options):
     if not find_minio():
         pytest.skip("minio is not on PATH; conda-forge has it as minio-server")
-    return S3Target(testbed)
+    return S3Target(testbed, **options)
+
+
+@pytest.fixture
+def s3(testbed):
+    return start_s3(testbed)
 
 
 @pytest.fixture(params=["directory", "s3"])
@@ -127,6 +131,19 @@ def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, 
     check_target(s3, tier.servers[0], files)
 
 
+def test_verifies_the_certificate_of_the_s3_server(testbed):
+    s3 = start_s3(testbed, uses_tls=True)
+    tier = IngestTier(testbed, s3.get_config())
+    files = write_files(testbed, {"log": 1000})
+    tier.send_files(files)
+    tier.wait_for_warning("certificate")
+    tier.kill()
+    tier.config_path.write_text(s3.get_config() + f'ca_file = "{s3.certificate_path}"\n')
+    tier.start()
+    wait_for_eviction(tier)
+    check_target(s3, tier.servers[0], files)
+
+
 def test_stops_while_s3_does_not_answer_and_exports_after_the_restart(testbed, s3):
     tier = IngestTier(testbed, make_config(s3))
     s3.process.send_signal(signal.SIGSTOP)
@@ -175,23 +192,25 @@ def test_get_fails_if_the_exported_object_was_altered(testbed, target):
         assert cause in result.stderr
 
 
-def test_exports_an_idle_prefix_and_completes_the_upload_later(testbed, target):
-    tier = IngestTier(testbed, make_config(target, 'partial_idle_time = "3s"'))
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_exports_an_idle_prefix_and_completes_the_upload_later(testbed, target, server_count):
+    config = make_config(target, 'partial_idle_time = "3s"', export_delay="2s")
+    tier = IngestTier(testbed, config, server_count, is_slow=True)
     server = tier.servers[0]
-    [(path, sha256)] = write_files(testbed, {"front.mp4": 30_000_000}).items()
-    client = tier.start_send([path], is_slow=True)
+    [(path, sha256)] = write_files(testbed, {"front.mp4": 8_000_000}).items()
+    client = tier.start_send([path])
     reported_offset = client.wait_for_event("committed")["committed_offset"]
     client.kill()
-    [key] = wait_until(target.list_keys, "the partial file")
-    wait_until(lambda: list_uploads(server)[0]["export_key"] == key, "the export record")
-    [upload] = list_uploads(server)
-    assert not upload["complete"] and upload["committed_offset"] >= reported_offset
-    prefix_sha256 = hashlib.sha256(path.read_bytes()[:upload["committed_offset"]]).hexdigest()
-    assert key.startswith(".partial/truck-1/front@") and target.fetch_sha256(key) == prefix_sha256
-
+    wait_until(target.list_keys, "the partial file")
     tier.kill()  # Ends the session of the killed client, which would delay the eviction.
     tier.start()
     wait_for_eviction(tier)
+
+    [upload] = list_uploads(server)
+    assert not upload["complete"] and upload["committed_offset"] >= reported_offset
+    prefix_sha256 = hashlib.sha256(path.read_bytes()[:upload["committed_offset"]]).hexdigest()
+    assert upload["export_key"].startswith(".partial/truck-1/front@")
+    assert target.fetch_sha256(upload["export_key"]) == prefix_sha256
     assert server.fetch_sha256(path.name, "--partial") == prefix_sha256
     tier.send_files([path])
     wait_for_eviction(tier)
@@ -247,6 +266,17 @@ def test_rebuilds_the_index_after_every_disk_is_lost(testbed, target, server_cou
     check_downloads(tier.servers[-1], versions[1])
     wait_until(lambda: webhook.accepted_events, "the event of the new completion")
     assert {event["sha256"] for event in webhook.accepted_events} == set(versions[1].values())
+
+
+def test_rebuilds_from_more_manifests_than_one_s3_listing_holds(testbed, s3):
+    tier = IngestTier(testbed, make_config(s3))
+    tier.send_files(write_files(testbed, {str(index): 1 for index in range(1050)}))
+    wait_for_eviction(tier)
+    tier.kill()
+    shutil.rmtree(tier.servers[0].data_directory)
+    tier.config_path.write_text(make_config(s3, "rebuild_index = true"))
+    tier.start()
+    assert len(list_uploads(tier.servers[0])) == 1050
 
 
 def test_another_replica_exports_for_a_dead_one(testbed, s3):

@@ -32,10 +32,10 @@ def check_refusal(client, exit_code, cause):
 
 @pytest.mark.privileged
 def test_an_admitted_upload_finishes_while_a_later_one_is_refused(testbed):
-    tier = IngestTier(testbed, "", data_directory=mount_small_disk(testbed))
+    tier = IngestTier(testbed, "", is_slow=True, data_directory=mount_small_disk(testbed))
     first_path, first_sha256 = write_file(testbed, "first", 14_000_000)
     second_path, _ = write_file(testbed, "second", 12_000_000)
-    first = tier.start_send([first_path], is_slow=True)
+    first = tier.start_send([first_path])
     first.wait_for_event("committed")
     check_refusal(tier.start_send([second_path], "truck-2"), 75, "disk is full")
     assert first.wait() == 0

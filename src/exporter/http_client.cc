@@ -13,14 +13,14 @@ constexpr long kStallTimeoutSeconds = 60;
 constexpr std::size_t kMaxResponseSize = 16 * kMebibyte;
 constexpr long kTransferBufferSize = 512 * kKibibyte;
 
-struct Transfer {
+struct HttpTransfer {
   CURL* handle = nullptr;
   const HttpRequest* request = nullptr;
   HttpResponse response;
 };
 
 std::size_t receive_body(char* data, std::size_t /*element_size*/, std::size_t size,
-                         Transfer* transfer) {
+                         HttpTransfer* transfer) {
   HttpResponse& response = transfer->response;
   curl_easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &response.status);
   if (response.is_success() && transfer->request->consumer) {
@@ -77,7 +77,7 @@ Expected<HttpResponse> send_http_request(const HttpRequest& request) {
   for (const std::string& header : request.headers) {
     headers = curl_slist_append(headers, header.c_str());
   }
-  Transfer transfer{handle, &request};
+  HttpTransfer transfer{handle, &request};
   std::array<char, CURL_ERROR_SIZE> error_text{};
   set_options(handle, request);
   curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers);

@@ -7,9 +7,9 @@ namespace haul::storage {
 
 class Admission {
  public:
-  Admission(JobQueue& jobs, FileSystem& file_system, const RecordTable& records,
+  Admission(JobQueue& jobs, FileSystem& file_system, const Index& index, const RecordTable& records,
             const StoreConfig& config)
-      : jobs_(jobs), file_system_(file_system), records_(records), config_(config) {}
+      : jobs_(jobs), file_system_(file_system), index_(index), records_(records), config_(config) {}
 
   // Checks the limits that do not depend on the state of the disk.
   [[nodiscard]] Expected<> check_identity(const UploadIdentity& identity) const;
@@ -30,6 +30,7 @@ class Admission {
 
   JobQueue& jobs_;
   FileSystem& file_system_;
+  const Index& index_;
   const RecordTable& records_;
   const StoreConfig& config_;
   DiskSpace space_;

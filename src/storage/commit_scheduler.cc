@@ -6,8 +6,8 @@ namespace haul::storage {
 namespace {
 
 constexpr std::uint64_t kMaxBatchSize = 12 * kMebibyte;
-// A piece of this size does not wait. It is a quarter of what a session may leave unsynced.
-constexpr std::uint64_t kFullPieceSize = 4 * kMebibyte;
+// A piece of this size does not wait. Four fit in one batch.
+constexpr std::uint64_t kFullPieceSize = 3 * kMebibyte;
 // A smaller piece wastes much of its last block, so it waits for the longest interval.
 constexpr std::uint64_t kSmallPieceSize = 32 * kKibibyte;
 constexpr Duration kIntervalPerWriter = 2ms;

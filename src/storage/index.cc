@@ -25,6 +25,16 @@ Expected<IndexPage> read_page(std::vector<IndexEntry> memory_entries, const Tabl
   return page;
 }
 
+// Durably and oldest first, since a journal can hold a failed record that only a later journal
+// overrides. After a failure the next start finds the remaining files.
+Expected<> remove_journals(FileSystem& file_system, const std::vector<std::uint64_t>& numbers) {
+  for (const std::uint64_t number : numbers) {
+    HAUL_TRY(file_system.remove_file(make_file_name(kJournalPrefix, number)));
+    HAUL_TRY(file_system.sync_directory());
+  }
+  return {};
+}
+
 }  // namespace
 
 Index::Index(JobQueue& jobs, FileSystem& file_system, RecoveredIndex recovered,
@@ -151,6 +161,15 @@ TimePoint Index::get_next_deadline() const {
   return std::min(maintenance_retry_time_, write_retry_time_);
 }
 
+std::uint64_t Index::get_table_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& table : tables_) {
+    const auto& blocks = table->get_summary().blocks;
+    if (!blocks.empty()) byte_count += blocks.back().offset + 2 * blocks.back().frame_size;
+  }
+  return byte_count;
+}
+
 void Index::seal_record() {
   JournalRecord record{.sequence = durable_sequence_ + 1};
   record.entries.reserve(pending_changes_.size());
@@ -216,9 +235,7 @@ void Index::flush_frozen_table() {
         TableResult table = write_table(file_system, name, salt, frozen->entries, {},
                                         first_sequence, frozen->last_sequence);
         HAUL_TRY(table);
-        for (const std::uint64_t number : frozen->journal_numbers) {
-          file_system.remove_file(make_file_name(kJournalPrefix, number));
-        }
+        remove_journals(file_system, frozen->journal_numbers);
         return table;
       },
       [this](TableResult table) {

@@ -43,6 +43,8 @@ class Index {
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   // Set once both copies of a table's block are found damaged, which nothing here can repair.
   [[nodiscard]] const std::optional<Error>& get_damage() const { return damage_; }
+  // The free space that the largest merge needs.
+  [[nodiscard]] std::uint64_t get_table_bytes() const;
   [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
   [[nodiscard]] std::uint64_t get_store_id() const { return store_id_; }
   [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }

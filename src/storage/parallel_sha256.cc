@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kHashBlockSize = 64;
 constexpr std::size_t kWordCount = 8;
 constexpr std::size_t kMaxLaneCount = 16;
+// The lanes are reassigned this often, so that three equal streams keep two lanes full.
+constexpr std::size_t kMaxStepBlockCount = 1024;
 
 // SHA256_ARGS of intel-ipsec-mb.
 struct KernelArguments {
@@ -77,21 +79,20 @@ void advance_streams(const Kernel& kernel, std::span<HashUpdate> streams, std::s
   }
 }
 
-// Takes the longest streams first, so that few lanes are empty at the end.
+// Takes the longest streams first, so that few lanes are empty at the end. Returns when too few
+// streams have a whole block left, and finishes those that have none.
 void run_kernel(const Kernel& kernel, std::vector<HashUpdate>& streams) {
   const auto get_block_count = [](const HashUpdate& stream) {
     return stream.data.size() / kHashBlockSize;
   };
-  while (streams.size() >= kernel.min_stream_count) {
-    const std::size_t count = std::min(streams.size(), kernel.lane_count);
-    const std::span<HashUpdate> lanes = std::span(streams).last(count);
-    const std::size_t block_count = get_block_count(std::ranges::min(lanes, {}, get_block_count));
-    if (block_count > 0) advance_streams(kernel, lanes, block_count);
-    for (std::size_t index = streams.size(), first = index - count; index-- > first;) {
-      if (get_block_count(streams[index]) > 0) continue;
-      streams[index].state->update(streams[index].data);
-      streams.erase(streams.begin() + static_cast<std::ptrdiff_t>(index));
+  while (true) {
+    std::ranges::sort(streams, std::greater(), get_block_count);
+    for (; !streams.empty() && get_block_count(streams.back()) == 0; streams.pop_back()) {
+      streams.back().state->update(streams.back().data);
     }
+    if (streams.size() < kernel.min_stream_count) return;
+    const auto lanes = std::span(streams).first(std::min(streams.size(), kernel.lane_count));
+    advance_streams(kernel, lanes, std::min(get_block_count(lanes.back()), kMaxStepBlockCount));
   }
 }
 
@@ -106,7 +107,6 @@ void update_hashes(std::span<const HashUpdate> updates) {
     stream.state->update(stream.data.first(head_size));
     stream.data = stream.data.subspan(head_size);
   }
-  std::ranges::sort(streams, {}, [](const HashUpdate& stream) { return stream.data.size(); });
   for (const Kernel& kernel : kKernels) run_kernel(kernel, streams);
   for (const HashUpdate& stream : streams) stream.state->update(stream.data);
 }

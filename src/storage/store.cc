@@ -250,7 +250,7 @@ class DiskStore final : public StoreCatalog {
   Index index_;
   RecordTable records_{jobs_, index_};
   DataLog data_log_{jobs_, file_system_, index_, config_};
-  mutable Admission admission_{jobs_, file_system_, records_, config_};
+  mutable Admission admission_{jobs_, file_system_, index_, records_, config_};
   CommitScheduler scheduler_{config_};
   StoreParts parts_{config_, jobs_, index_, records_, data_log_, admission_, scheduler_, counters_};
   UploadTable uploads_{parts_};

@@ -140,12 +140,20 @@ void run_random_faults(std::uint64_t seed) {
   fleet.finish_and_check();
 }
 
+// For a long run: --gtest_shuffle --gtest_random_seed=1 --gtest_repeat=2000.
 TEST(StoreFaultTest, LosesNoReportedByteToFailedSyncsKillsAndPowerLosses) {
-  const char* seed_count = std::getenv("HAUL_STORE_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
-  for (int seed = 0; seed < (seed_count != nullptr ? std::stoi(seed_count) : 50); ++seed) {
+  constexpr std::uint64_t kSeedCount = 50;
+  const std::uint64_t round =
+      GTEST_FLAG_GET(shuffle) ? ::testing::UnitTest::GetInstance()->random_seed() : 0;
+  for (std::uint64_t seed = round * kSeedCount; seed < (round + 1) * kSeedCount; ++seed) {
     run_random_faults(seed);
     ASSERT_FALSE(HasFailure()) << "seed " << seed;
   }
+}
+
+// A power loss restored a removed journal with a failed record, but not the one that overrode it.
+TEST(StoreFaultTest, DoesNotRecoverARecordThatAnEarlierStartDiscarded) {
+  run_random_faults(15'150);
 }
 
 TEST(StoreFaultTest, ReportsAFailedSyncAndNeverItsBytes) {

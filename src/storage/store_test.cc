@@ -190,6 +190,16 @@ TEST_F(StoreTest, RefusesWhatCannotFinishAndAcceptsItOnceSpaceIsFree) {
   EXPECT_TRUE(upload_file(refused).is_completed);
 }
 
+TEST_F(StoreTest, KeepsSpaceFreeForAMergeOfTheIndex) {
+  for (int index = 0; index < 100; ++index) {
+    upload_file(make_test_file(std::to_string(index) + std::string(3000, 'n'), 1));
+  }
+  run_for(2min);  // The scrub writes the entries to a table of 2 MB.
+  get_disk().get_conditions().capacity_bytes = get_disk().get_used_bytes() + 3'500'000;
+  expect_refusal(make_test_file("large", 2'000'000), ErrorKind::kTemporary, "disk is full");
+  EXPECT_TRUE(upload_file(make_test_file("small", 100'000)).is_completed);
+}
+
 TEST_F(StoreTest, SurvivesADiskThatAnotherProgramFills) {
   const TestFile file = make_test_file("file", 3'000'000);
   upload_prefix(file, 1'000'000);

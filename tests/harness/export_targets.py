@@ -15,6 +15,7 @@ import botocore.config
 import botocore.exceptions
 
 from harness.files import compute_sha256
+from harness.namespaces import run_checked
 from harness.ports import reserve_port
 from harness.processes import Event, Process
 from harness.testbed import REPOSITORY_ROOT, Testbed
@@ -34,12 +35,21 @@ def find_minio() -> str | None:
 class S3Target:
     """MinIO with one versioned bucket, so that an object written twice is visible."""
 
-    def __init__(self, testbed: Testbed) -> None:
+    def __init__(self, testbed: Testbed, uses_tls: bool = False) -> None:
         self.testbed = testbed
         self.address = f"127.0.0.1:{reserve_port()}"
         self.data_directory = testbed.make_path("minio")
+        self.url = f"{'https' if uses_tls else 'http'}://{self.address}"
+        self.certificate_path = testbed.make_path("certificates") / "public.crt"
+        self.certificate_path.parent.mkdir()
+        if uses_tls:
+            run_checked([
+                "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+                "-nodes", "-subj", "/CN=minio", "-addext", "subjectAltName=IP:127.0.0.1",
+                "-out", self.certificate_path,
+                "-keyout", self.certificate_path.with_name("private.key")])
         self.client = boto3.Session().client(
-            "s3", endpoint_url=f"http://{self.address}", region_name="us-east-1",
+            "s3", endpoint_url=self.url, region_name="us-east-1", verify=str(self.certificate_path),
             aws_access_key_id=ACCESS_KEY_ID, aws_secret_access_key=SECRET_ACCESS_KEY,
             config=botocore.config.Config(retries={"total_max_attempts": 1}))
         self.process: Process
@@ -51,14 +61,14 @@ class S3Target:
     def start(self) -> None:
         self.process = self.testbed.start_process(
             "minio", [find_minio(), "server", "--quiet", "--address", self.address,
-                      "--certs-dir", self.testbed.make_path("certificates"), self.data_directory],
+                      "--certs-dir", self.certificate_path.parent, self.data_directory],
             env=os.environ | {"MINIO_ROOT_USER": ACCESS_KEY_ID, "MINIO_UPDATE": "off",
                               "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY, "MINIO_BROWSER": "off"})
         self.process.wait_while_running(self._is_ready, "the S3 API")
 
     def get_config(self, secret_access_key: str = SECRET_ACCESS_KEY, bucket: str = BUCKET) -> str:
         """Continues an [export] table."""
-        return (f'[export.s3]\nendpoint = "http://{self.address}"\nbucket = "{bucket}"\n'
+        return (f'[export.s3]\nendpoint = "{self.url}"\nbucket = "{bucket}"\n'
                 f'prefix = "{PREFIX}"\naccess_key_id = "{ACCESS_KEY_ID}"\n'
                 f'secret_access_key = "{secret_access_key}"\n')
 

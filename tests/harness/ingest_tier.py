@@ -25,15 +25,24 @@ def list_uploads(server: Server) -> list[Event]:
 
 
 class IngestTier:
-    """Servers on loopback. More than one form a cluster with a map file."""
+    """Servers on loopback. More than one form a cluster with a map file.
 
-    def __init__(self, testbed: Testbed, config: str, server_count: int = 1,
+    With `is_slow`, trucks reach them through the emulator, so an upload takes seconds.
+    """
+
+    def __init__(self, testbed: Testbed, config: str, server_count: int = 1, is_slow: bool = False,
                  **options: Any) -> None:
         self.testbed = testbed
         self.config_path = testbed.make_path("server.toml")
         self.config_path.write_text(config)
         self.servers = [Server(testbed, ["--config", self.config_path], thread_count=1, **options)
                         for _ in range(server_count)]
+        self._addresses = [server.address for server in self.servers]
+        self._interface_arguments = []
+        if is_slow:
+            emulator = testbed.start_udp_emulator(SLOW_WORKLOAD, self._addresses)
+            self._addresses = emulator.servers
+            self._interface_arguments = ["--interface", emulator.get_udp_interfaces()]
         if server_count > 1:
             self._write_map()
         self.start()
@@ -48,15 +57,10 @@ class IngestTier:
         for server in self.servers:
             server.process.kill()
 
-    def start_send(self, paths: Sequence[Path], truck: str = DEFAULT_TRUCK,
-                   is_slow: bool = False) -> Process:
-        """A slow upload goes to the first server through the emulator, so it needs a single one."""
-        route = ["--server", ",".join(server.address for server in self.servers)]
-        if is_slow:
-            emulator = self.testbed.start_udp_emulator(SLOW_WORKLOAD, [self.servers[0].address])
-            route = ["--server", emulator.servers[0], "--interface", emulator.get_udp_interfaces()]
+    def start_send(self, paths: Sequence[Path], truck: str = DEFAULT_TRUCK) -> Process:
         return self.testbed.start_haul(
-            "send", "--json", "--network", "udp", *route,
+            "send", "--json", "--network", "udp", "--server", ",".join(self._addresses),
+            *self._interface_arguments,
             "--credentials", self.testbed.get_credentials("truck", truck), "--", *paths)
 
     def send_files(self, paths: Sequence[Path], truck: str = DEFAULT_TRUCK) -> None:
@@ -82,7 +86,7 @@ class IngestTier:
         entries = []
         for index, server in enumerate(self.servers):
             name, peer_address = f"server-{index}", f"127.0.0.1:{reserve_port()}"
-            entries.append({"name": name, "listen": server.address, "peer": peer_address})
+            entries.append({"name": name, "listen": self._addresses[index], "peer": peer_address})
             server.arguments[server.arguments.index("--credentials") + 1] = (
                 self.testbed.get_credentials("server", name))
             server.arguments += ["--peer-listen", peer_address, "--cluster-map", map_path]
