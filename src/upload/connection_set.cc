@@ -228,7 +228,8 @@ void ConnectionSet::schedule_supervision(TimePoint now, bool is_busy) {
   const bool is_waiting = is_busy || std::ranges::any_of(connections_, [](const auto& connection) {
                             return connection->is_reply_expected();
                           });
-  const bool is_simple = connections_.size() == 1 && active_->is_multipath();
+  const bool is_simple = connections_.size() == 1 && active_->is_multipath() &&
+                         active_->get_health(now) == Health::kWorking;
   const Duration interval = is_simple ? kMultipathProgressInterval : kFallbackProgressInterval / 2;
   next_supervision_time_ = is_waiting ? now + interval : kNever;
 }

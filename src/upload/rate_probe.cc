@@ -12,7 +12,7 @@ constexpr double kMinRateRatio = 1.2;
 constexpr std::uint32_t kMaxExtensionCount = 4;
 // Doubles with each lost comparison, up to 320 s.
 constexpr Duration kFirstProbeInterval = 20s;
-constexpr std::uint32_t kMaxDoublingCount = 4;
+constexpr std::uint32_t kMaxIntervalDoublingCount = 4;
 // The interval when the active connection has fallen far below the standby's last rate.
 constexpr Duration kMinProbeInterval = 3s;
 
@@ -22,7 +22,8 @@ Duration compute_probe_duration(const Connection& standby) {
 }
 
 Duration compute_probe_interval(const Connection& standby) {
-  return kFirstProbeInterval * (1U << std::min(standby.lost_probe_count, kMaxDoublingCount));
+  return kFirstProbeInterval *
+         (1U << std::min(standby.lost_probe_count, kMaxIntervalDoublingCount));
 }
 
 std::uint64_t get_unacked_bytes(const Connection& connection) {

@@ -25,6 +25,14 @@ Duration find_lowest_rtt(const mptcp::StreamStatus& status) {
   return lowest;
 }
 
+TimePoint find_last_receive_time(const mptcp::StreamStatus& status) {
+  TimePoint last_time;
+  for (const mptcp::PathStatus& path : status.paths) {
+    last_time = std::max(last_time, path.last_receive_time.value_or(last_time));
+  }
+  return last_time;
+}
+
 }  // namespace
 
 void StallDetector::restart(TimePoint now) {
@@ -62,7 +70,9 @@ void StallDetector::handle_status(TimePoint now, const mptcp::StreamStatus& stat
   if (const Duration rtt = find_lowest_rtt(status); rtt != Duration::max()) {
     rtt_ = std::min(rtt, kMaxRtt);
   }
-  if (status.acked_offset > std::exchange(acked_offset_, status.acked_offset)) last_ack_time_ = now;
+  if (status.acked_offset > std::exchange(acked_offset_, status.acked_offset)) {
+    last_ack_time_ = find_last_receive_time(status);
+  }
   if (acked_offset_ > confirmation_.offset) {
     unconfirmed_ack_time_ = std::min(unconfirmed_ack_time_, now);
   }
