@@ -1,10 +1,11 @@
 #include "cluster/catch_up.h"
 
+#include "cluster/backoff.h"
+
 namespace haul::cluster {
 namespace {
 
-constexpr Duration kFirstRetryDelay = 30ms;
-constexpr std::uint32_t kMaxRetryDoublings = 4;
+constexpr Backoff kPageBackoff{.first_delay = 30ms, .max_doubling_count = 4};
 // For a merge that no stale partition waits for.
 constexpr std::uint32_t kMaxOptionalRetryCount = 8;
 constexpr Duration kRepeatDelay = 250ms;
@@ -62,7 +63,7 @@ class CatchUp::MergeOperation final : public Operation {
  private:
   void request_page() {
     context_.send_message(peer_, get_id(), request_);
-    start_timer(kFirstRetryDelay * (1U << std::min(retry_count_, kMaxRetryDoublings)));
+    start_timer(kPageBackoff.get_delay(retry_count_));
   }
 
   void find_local_record(Change change) {

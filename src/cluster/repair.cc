@@ -3,6 +3,8 @@
 #include "cluster/quorum.h"
 #include "cluster/read_operation.h"
 
+#include "cluster/backoff.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -10,8 +12,7 @@ constexpr std::size_t kMaxPendingCount = 32768;
 // Each running repair holds up to storage::kMaxReadSize bytes.
 constexpr std::array<std::size_t, 2> kMaxRunningCounts{16, 64};
 constexpr Duration kRepairDelay = 1s;
-constexpr Duration kFirstRetryDelay = 50ms;
-constexpr std::uint32_t kMaxRetryDoublings = 7;
+constexpr Backoff kRepairBackoff{.first_delay = 50ms, .max_doubling_count = 7};
 constexpr Duration kMaxRateBurst = 100ms;
 
 }  // namespace
@@ -178,10 +179,9 @@ void RepairQueue::end_step(Position repair) {
 
 void RepairQueue::retry_repair(Position repair) {
   end_step(repair);
-  const std::uint32_t doubling_count = std::min(repair->second.retry_count++, kMaxRetryDoublings);
   // A client that still waits repeats its request.
   repair->second.is_urgent = false;
-  schedule_repair(repair, context_.now + kFirstRetryDelay * (1U << doubling_count));
+  schedule_repair(repair, context_.now + kRepairBackoff.get_delay(repair->second.retry_count++));
 }
 
 void RepairQueue::finish_repair(Position repair) {

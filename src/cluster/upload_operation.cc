@@ -1,10 +1,11 @@
 #include "cluster/upload_operation.h"
 
+#include "cluster/backoff.h"
+
 namespace haul::cluster {
 namespace {
 
-constexpr Duration kFirstRetryDelay = 150ms;
-constexpr std::uint32_t kMaxRetryDoublings = 2;
+constexpr Backoff kRequestBackoff{.first_delay = 150ms, .max_doubling_count = 2};
 
 class SettleOperation final : public UploadOperation {
  public:
@@ -47,7 +48,7 @@ void UploadOperation::send_requests() {
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     send_write_back(rank, plan_write_back(rank));
   }
-  start_timer(kFirstRetryDelay);
+  start_timer(kRequestBackoff.first_delay);
 }
 
 void UploadOperation::handle_reply(ServerId sender, PeerMessage& message) {
@@ -63,7 +64,7 @@ void UploadOperation::handle_timeout() {
     handle_unavailable(context_.make_unavailable_error(describe_replicas()));
     return;
   }
-  start_timer(kFirstRetryDelay * (1U << std::min(++retry_count_, kMaxRetryDoublings)));
+  start_timer(kRequestBackoff.get_delay(++retry_count_));
   resend_requests();
 }
 
@@ -88,7 +89,7 @@ void UploadOperation::write_back() {
 void UploadOperation::note_progress() {
   progress_time_ = context_.now;
   retry_count_ = 0;
-  start_timer(kFirstRetryDelay);
+  start_timer(kRequestBackoff.first_delay);
 }
 
 UploadOperation::WriteBack UploadOperation::plan_write_back(std::size_t rank) const {
