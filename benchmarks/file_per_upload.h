@@ -14,7 +14,8 @@ namespace haul::storage {
 
 class FilePerUpload final : public Task {
  public:
-  FilePerUpload(Executor& executor, FileSystem& files) : jobs_(executor, {}), files_(files) {}
+  FilePerUpload(Executor& executor, std::vector<FileSystem*> directories)
+      : jobs_(executor, {}), directories_(std::move(directories)) {}
 
   void set_reply_sink(IngestReplySink sink) { sink_ = std::move(sink); }
 
@@ -97,7 +98,8 @@ class FilePerUpload final : public Task {
     upload.is_busy = true;
     upload.due_time = kNever;
     const std::uint64_t size = std::exchange(upload.pending_size, 0);
-    jobs_.submit([&files = files_, copy = upload.copy, chunks = std::exchange(upload.chunks, {}),
+    jobs_.submit([&files = *directories_[id % directories_.size()], copy = upload.copy,
+                  chunks = std::exchange(upload.chunks, {}),
                   size] { return copy->commit_chunks(files, chunks, size); },
                  [this, id, &upload, size, end = upload.received_size](const Expected<>& result) {
                    if (!result) return sink_({id, FailedReply{result.error()}});
@@ -111,7 +113,7 @@ class FilePerUpload final : public Task {
   }
 
   JobQueue jobs_;
-  FileSystem& files_;
+  std::vector<FileSystem*> directories_;  // Several, since creating a file locks its directory.
   IngestReplySink sink_;
   absl::node_hash_map<WriterId, Upload> uploads_;
   absl::btree_set<std::pair<TimePoint, WriterId>> queue_;

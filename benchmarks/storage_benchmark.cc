@@ -249,8 +249,16 @@ Expected<> measure_ingest(const std::filesystem::path& directory, const Options&
   HAUL_TRY(real_disk);
   static SlowDisk disk(**real_disk, from_seconds(options.sync_ms / 1e3));  // Outlives the jobs.
   if (options.file_per_upload != 0) {
+    std::vector<std::unique_ptr<Disk>> disks;
+    std::vector<FileSystem*> directories;
+    for (int index = 0; index < 61; ++index) {
+      disks.push_back(runtime::open_thread_disk(loop, directory / std::to_string(index)).value());
+      disks.push_back(
+          std::make_unique<SlowDisk>(*disks.back(), from_seconds(options.sync_ms / 1e3)));
+      directories.push_back(&disks.back()->get_file_system());
+    }
     const auto executor = runtime::make_thread_executor(loop, 64, "file");
-    FilePerUpload layout(*executor, disk.get_file_system());
+    FilePerUpload layout(*executor, directories);
     return run_load(loop, options, layout);
   }
   SecureRandom random;
