@@ -36,7 +36,8 @@ Connection::Connection(TimePoint now, Context& context, ConnectOptions options)
   mode_ = SendMode::kFirstMapping;
   congestion_group_ = std::move(options.congestion_group);
   // Spreads the keepalives of trucks that connected together.
-  config_.keepalive_interval = from_seconds(to_seconds(config_.keepalive_interval) * (1 - context.random.draw_fraction() / 5));
+  config_.keepalive_interval = from_seconds(to_seconds(config_.keepalive_interval) *
+                                            (1 - context.random.draw_fraction() / 5));
   path_manager_ = std::make_unique<PathManager>(now, context, *this, std::move(options));
 }
 

@@ -51,9 +51,9 @@ void Connection::handle_segment(TimePoint now, Subflow* subflow, const Route& ro
 // the cache on each. Such a segment can only postpone the deadlines other than its ACK's.
 bool Connection::affects_only_receiver(const Subflow& subflow, const wire::Segment& segment) const {
   const wire::Options& options = segment.options;
-  const bool has_signal = options.add_address || options.remove_address ||
-                          options.mp_prio_is_backup ||
-                          (options.dss && options.dss->mapping && options.dss->mapping->has_data_fin);
+  const bool has_signal =
+      options.add_address || options.remove_address || options.mp_prio_is_backup ||
+      (options.dss && options.dss->mapping && options.dss->mapping->has_data_fin);
   return !is_opener() && !is_write_closed_ && !is_released_ &&
          (is_confirmed() || has_fallen_back()) && (segment.flags & ~wire::kPsh) == wire::kAck &&
          !has_signal && subflow.is_working() && !has_unsent_data_ &&
@@ -77,8 +77,7 @@ void Connection::process_segment(TimePoint now, Subflow& subflow, const Route& r
   last_receive_time_ = now;
   // The next hop of a listener's replies can change, as when a router fails over.
   if (!is_opener()) subflow.identity.route = route;
-  if (subflow.state == SubflowState::kJoining && !handle_fourth_ack(now, subflow, options))
-    return;
+  if (subflow.state == SubflowState::kJoining && !handle_fourth_ack(now, subflow, options)) return;
   if (!has_fallen_back()) {
     if (!handle_signals(subflow, options)) return;
     if (options.dss && options.dss->data_ack)

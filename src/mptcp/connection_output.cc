@@ -202,7 +202,8 @@ FillResult Connection::transmit_subflow_data(TimePoint now, Subflow& subflow,
       // or leave the congestion window idle.
       subflow.unpushed_bytes += data->payload.size();
       if (data->is_retransmitted || data->get_data_range().end == sender_.get_written_offset() ||
-          subflow.unpushed_bytes >= std::max<std::uint64_t>(sender.get_controller().get_window() / 2, 2 * mss)) {
+          subflow.unpushed_bytes >=
+              std::max<std::uint64_t>(sender.get_controller().get_window() / 2, 2 * mss)) {
         segment.flags |= wire::kPsh;
         subflow.unpushed_bytes = 0;
       }
@@ -213,14 +214,11 @@ FillResult Connection::transmit_subflow_data(TimePoint now, Subflow& subflow,
         subflow.totals.retransmitted_bytes += data->payload.size();
         context_.counters[Counter::kRetransmittedBytes] += data->payload.size();
       }
-    } else if (!sender.can_accept_data()) {
-      break;
-    } else if (usable.empty()) {
-      result = FillResult::kDeclined;
-    } else if (!sender.is_pacing_ready(now)) {
+    } else if (!sender.can_accept_data() || (!usable.empty() && !sender.is_pacing_ready(now))) {
       break;
     } else {
-      result = sender_.fill_subflow(now, subflow, usable, mode_);
+      result = usable.empty() ? FillResult::kDeclined
+                              : sender_.fill_subflow(now, subflow, usable, mode_);
     }
   }
   if (result != FillResult::kFilled) sender.mark_application_limited();

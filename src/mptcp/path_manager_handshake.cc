@@ -190,7 +190,8 @@ void PathManager::handle_first_syn_ack(TimePoint now, Path& path, const Attempt&
   }
   if (offers_multipath_ &&
       std::ranges::any_of(paths_, [](const Path& other) { return other.attempt != nullptr; })) {
-    candidate.deadline = now + parameters.handshake_rtt * 5 / 4 + kMultipathGrace;
+    candidate.deadline =
+        now + std::min<Duration>(parameters.handshake_rtt, 1s) * 5 / 4 + kMultipathGrace;
   } else if (plain_candidate_) {
     plain_candidate_->deadline = now;
   }
