@@ -57,7 +57,7 @@ std::optional<DelaySignature::Comparison> DelaySignature::compare(
   const double signal = std::max(own_rtt.compute(bin_count), other_rtt.compute(bin_count));
   const double noise = difference.compute(bin_count);
   if (signal > kMinimumDeviation && noise < 0.35 * signal) {
-    return Comparison{true, difference.compute_mean(bin_count)};
+    return Comparison{true, difference.compute_mean(bin_count) + noise + kMinimumDeviation};
   }
   if (signal > 2 * kMinimumDeviation && noise > 0.7 * signal) return Comparison{};
   return std::nullopt;

@@ -16,7 +16,7 @@ class DelaySignature {
  public:
   struct Comparison {
     bool shares_queue = false;
-    double rtt_difference = 0;  // The mean of this link's RTT minus the other's.
+    double max_rtt_difference = 0;  // An upper bound on this link's RTT minus the other's.
   };
 
   void add_sample(TimePoint send_time, double rtt);

@@ -1,6 +1,7 @@
 #include "congestion/link_controller.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace haul::congestion {
@@ -8,8 +9,6 @@ namespace {
 
 constexpr double kMinimumSegmentCount = 2;
 constexpr Duration kRelationUpdateInterval = 100ms;
-
-constexpr double kBaseRttTolerance = 0.004;
 
 constexpr double kPolicerLossRate = 0.15;
 constexpr double kMaxPolicerQueueDelay = 0.005;
@@ -20,6 +19,8 @@ constexpr double kSharedPolicerFraction = 0.85;
 constexpr double kSharedPolicerDecrease = 0.75;
 
 constexpr double kRepeatedOverflowSeconds = 6;
+constexpr double kSpareQueueDelay = 0.025;
+constexpr double kSpareCapacityGrowth = 0.25;  // Per round trip.
 constexpr double kReentrySeconds = 2;
 constexpr double kCompetingPacingGain = 1.25;
 constexpr double kHeldWindowGain = 1.25;
@@ -42,7 +43,8 @@ constexpr double kModelQueueMargin = 0.03;
 constexpr double kExperimentRttFraction = 0.7;
 constexpr double kExperimentQueueMargin = 0.02;
 constexpr double kSharedExperimentSeconds = 8;
-constexpr double kVolatileExperimentSeconds = 15;
+// The back-off of other flows empties a shallow queue too, so one result is not enough there.
+constexpr int kShallowOwnResultCount = 3;
 constexpr double kOwnExperimentSeconds = 1;
 // The share of a queue that is kept until ShareEstimator has measured the competitors.
 constexpr double kInitialShare = 0.27;
@@ -86,6 +88,7 @@ void LinkController::handle_sample(const LinkSample& sample) {
   if (is_overflow || (sample.lost_bytes > 0 && sample.now < policer_expiry_time_)) {
     handle_overflow(sample);
   }
+  if (model_.is_volatile()) experiment_.reset();
   if (experiment_) {
     if (const auto result = experiment_->handle_sample(sample, mode_ != Mode::kCompete)) {
       finish_experiment(sample.now, *result);
@@ -126,7 +129,7 @@ void LinkController::handle_round(TimePoint now) {
   review_contention(now);
   if (!is_experiment_due(now)) return;
   for (LinkController* link : select_sharing_links(now, true)) {
-    if (!link->experiment_ && !link->cycle_.is_in_startup()) {
+    if (link->can_start_experiment()) {
       link->experiment_.emplace(now, link->model_);
     }
   }
@@ -164,14 +167,18 @@ bool LinkController::detect_policer(TimePoint now) {
   return true;
 }
 
+// With random loss, an overflow that was measured may have been none.
+bool LinkController::has_shallow_queue() const {
+  return overflow_queue_delay_ < kShallowQueueRttFraction * model_.get_base_rtt() &&
+         conditions_.random_loss_rate < kMaxShallowLossRate;
+}
+
 // Returns to the model when the other flows are gone or are model-based themselves.
 void LinkController::review_contention(TimePoint now) {
   bool& has_competitors = conditions_.has_competitors;
   const double empty_seconds = to_seconds(now - congestion_time_);
   if (mode_ == Mode::kCompete) {
-    const bool is_shallow =
-        overflow_queue_delay_ < kShallowQueueRttFraction * model_.get_base_rtt() &&
-        !model_.is_volatile() && conditions_.random_loss_rate < kMaxShallowLossRate;
+    const bool is_shallow = has_shallow_queue() && !model_.is_volatile();
     const double timeout = is_shallow                                ? kShallowEmptyQueueSeconds
                            : has_competitors || model_.is_volatile() ? kEmptyQueueSeconds
                                                                      : 0;
@@ -183,10 +190,12 @@ void LinkController::review_contention(TimePoint now) {
     }
   } else if (mode_ == Mode::kHoldRate) {
     const bool has_model_queue = model_.get_rtt() < 2 * model_.get_min_rtt() + kModelQueueMargin;
-    if (!has_competitors || (share_estimator_.is_trendless() && has_model_queue)) resume_model(now);
+    if (!has_competitors || model_.is_volatile() ||
+        (share_estimator_.is_trendless() && has_model_queue))
+      resume_model(now);
   }
   if (empty_seconds > kEmptyQueueSeconds && mode_ != Mode::kCompete) has_competitors = false;
-  if (has_competitors &&
+  if (has_competitors && !model_.is_volatile() &&
       model_.get_standing_queue_delay() > model_.get_min_rtt() + kDeepQueueMargin) {
     hold_rate(now);
   }
@@ -270,6 +279,12 @@ void LinkController::increase_window(const LinkSample& sample) {
   if (sample.acked_send_time <= reduction_time_) return;
   window_before_loss_ = 0;
   if (sample.is_application_limited) return;
+  // The link's rate has risen so far that the queue is empty.
+  if (model_.is_volatile() && model_.get_queue_delay() < kSpareQueueDelay) {
+    const double factor = 1 + kSpareCapacityGrowth * sample.acked_bytes / competing_window_;
+    competing_window_ *= factor;
+    return cubic_.scale_windows(factor);
+  }
   CubicFunction::Growth growth;
   growth.cubic_scale *= conditions_.rate_share;
   growth.reno_increase *= conditions_.rate_share;
@@ -296,6 +311,7 @@ void LinkController::enter_competition(TimePoint now) {
   }
   competing_window_ = std::max(window, kMinimumSegmentCount * model_.get_mss());
   mode_ = Mode::kCompete;
+  own_result_count_ = 0;
   cubic_ = {};
   share_estimator_.skip_rounds();
   cycle_.start_cruise(now);
@@ -314,15 +330,18 @@ void LinkController::resume_model(TimePoint now) {
   cycle_.start_cruise(now);
 }
 
+bool LinkController::can_start_experiment() const {
+  // On a volatile link, a change of the rate would be taken for the result.
+  return !experiment_ && !cycle_.is_in_startup() && !model_.is_volatile();
+}
+
 bool LinkController::is_experiment_due(TimePoint now) const {
-  // The queue that a stall leaves behind drains by itself.
-  if (model_.has_stalled_recently(now)) return false;
-  if (mode_ == Mode::kCompete && model_.is_volatile()) return false;
   const double threshold =
       mode_ == Mode::kCompete
           ? 2 * model_.get_target_queue_delay()
           : kExperimentRttFraction * model_.get_base_rtt() + kExperimentQueueMargin;
-  return now >= next_experiment_time_ && model_.get_standing_queue_delay() > threshold;
+  return can_start_experiment() && now >= next_experiment_time_ &&
+         model_.get_standing_queue_delay() > threshold;
 }
 
 void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result result) {
@@ -333,17 +352,13 @@ void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result re
   share_estimator_.skip_rounds();
   if (&select_leader(now) != this) return;
   conditions_.has_competitors = result != Result::kOwnQueue;
+  own_result_count_ = result == Result::kOwnQueue ? own_result_count_ + 1 : 0;
   if (result == Result::kOwnQueue) {
-    next_experiment_time_ = now + from_seconds(model_.is_volatile() ? kVolatileExperimentSeconds
-                                                                    : kOwnExperimentSeconds);
-    if (!model_.is_volatile())
-      model_.reset_bandwidth(std::max(model_.get_recent_rate(), experiment.get_drain_rate()));
-    // The competitors' back-off after an overflow empties a shallow queue too.
-    const bool is_inconclusive =
-        mode_ == Mode::kCompete &&
-        overflow_queue_delay_ <= kShallowQueueRttFraction * model_.get_base_rtt() &&
-        reduction_time_ >= experiment.get_start_time() - from_seconds(model_.get_rtt());
-    if (!is_inconclusive) resume_model(now);
+    next_experiment_time_ = now + from_seconds(kOwnExperimentSeconds);
+    model_.reset_bandwidth(std::max(model_.get_recent_rate(), experiment.get_drain_rate()));
+    if (mode_ != Mode::kCompete || !has_shallow_queue() ||
+        own_result_count_ >= kShallowOwnResultCount)
+      resume_model(now);
     return;
   }
   next_experiment_time_ =
@@ -372,13 +387,18 @@ void LinkController::update_relations(TimePoint now) {
     const auto comparison = signature_.compare(link->signature_);
     if (!comparison) continue;
     std::erase_if(relations_, [link](const Relation& entry) { return entry.link == link; });
-    relations_.push_back({link, comparison->shares_queue});
+    relations_.push_back({link, *comparison});
     if (!comparison->shares_queue) continue;
-    // A link that joined later may never have seen the queue empty.
-    model_.limit_base_rtt(link->model_.get_base_rtt() + comparison->rtt_difference +
-                          kBaseRttTolerance);
     if (link->mode_ == Mode::kCompete && cycle_.is_in_startup()) enter_competition(now);
   }
+  // A link that joined later may never have seen the queue empty.
+  double base_rtt_limit = std::numeric_limits<double>::infinity();
+  for (const auto& [link, comparison] : relations_) {
+    if (!comparison.shares_queue) continue;
+    base_rtt_limit = std::min(base_rtt_limit,
+                              link->model_.get_measured_base_rtt() + comparison.max_rtt_difference);
+  }
+  model_.set_base_rtt_limit(base_rtt_limit);
   double rate_sum = 0;
   for (const LinkController* link : select_coupled_links(now)) {
     rate_sum += link->get_bandwidth_estimate();
@@ -388,7 +408,7 @@ void LinkController::update_relations(TimePoint now) {
 
 std::optional<bool> LinkController::find_relation(const LinkController& other) const {
   const auto entry = std::ranges::find(relations_, &other, &Relation::link);
-  return entry == relations_.end() ? std::nullopt : std::optional(entry->shares_queue);
+  return entry == relations_.end() ? std::nullopt : std::optional(entry->comparison.shares_queue);
 }
 
 LinkController::Links LinkController::select_sharing_links(TimePoint now,

@@ -47,7 +47,7 @@ class LinkController {
 
   struct Relation {
     const LinkController* link = nullptr;
-    bool shares_queue = false;
+    DelaySignature::Comparison comparison;
   };
 
   using Links = absl::InlinedVector<LinkController*, 4>;
@@ -56,6 +56,7 @@ class LinkController {
   [[nodiscard]] const LinkController& select_leader(TimePoint now) const;
   void follow(TimePoint now, const LinkController& leader);
   bool detect_policer(TimePoint now);
+  [[nodiscard]] bool has_shallow_queue() const;
   void review_contention(TimePoint now);
   void correct_share(TimePoint now);
   void scale_rate(double factor);
@@ -71,6 +72,7 @@ class LinkController {
   void hold_rate(TimePoint now);
   void resume_model(TimePoint now);
 
+  [[nodiscard]] bool can_start_experiment() const;
   [[nodiscard]] bool is_experiment_due(TimePoint now) const;
   void finish_experiment(TimePoint now, DrainExperiment::Result result);
 
@@ -110,6 +112,7 @@ class LinkController {
   TimePoint policer_expiry_time_;
 
   std::optional<DrainExperiment> experiment_;
+  int own_result_count_ = 0;
   TimePoint experiment_end_time_ = TimePoint::min();
   TimePoint next_experiment_time_;
 };

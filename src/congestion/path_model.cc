@@ -17,8 +17,6 @@ constexpr double kMaxTargetQueueDelay = 0.03;
 
 // A jump is a rise between consecutive RTT samples that serialization does not explain.
 constexpr double kMinJump = 0.025;
-constexpr double kMinStallJump = 0.1;
-constexpr Duration kStallMemory = 2s;
 constexpr double kMaxJumpWeight = 3;
 constexpr double kMaxJumpScore = 6;
 constexpr double kJumpLifetimeSeconds = 5;
@@ -40,6 +38,11 @@ PathModel::PathModel(TimePoint now, double handshake_rtt, double mss)
 }
 
 bool PathModel::handle_sample(const LinkSample& sample, bool is_rate_reduced) {
+  // Data that was queued during a pause of the ACKs shows a stall, even without an RTT sample.
+  if (sample.acked_bytes > 0 && sample.acked_send_time <= last_sample_time_ &&
+      !is_active(sample.now)) {
+    record_jump(sample.now, to_seconds(sample.now - sample.acked_send_time));
+  }
   mss_ = sample.mss;
   bytes_in_flight_ = sample.bytes_in_flight;
   last_sample_time_ = sample.now;
@@ -79,10 +82,6 @@ void PathModel::add_rate(const LinkSample& sample, bool is_limited) {
 
 bool PathModel::is_volatile() const { return jump_score_ > kVolatileJumpScore; }
 
-bool PathModel::has_stalled_recently(TimePoint now) const {
-  return now - kStallMemory < stall_time_;
-}
-
 bool PathModel::is_active(TimePoint now) const {
   return to_seconds(now - last_sample_time_) < 2 * rtt_ + kSlotSeconds;
 }
@@ -95,17 +94,16 @@ void PathModel::add_handshake_rtt(double rtt) {
   min_rtt_ = std::min(min_rtt_, std::max(rtt, kMinimumRtt));
 }
 
-void PathModel::limit_base_rtt(double rtt) {
-  add_handshake_rtt(rtt);
-  min_smoothed_rtt_ = std::min(min_smoothed_rtt_, std::max(rtt, kMinimumRtt));
-}
-
 void PathModel::reset_base_rtt(double rtt) {
   min_rtt_ = rtt;
   min_smoothed_rtt_ = rtt;
 }
 
 double PathModel::get_base_rtt() const {
+  return std::clamp(base_rtt_limit_, get_measured_base_rtt() / 3, get_measured_base_rtt());
+}
+
+double PathModel::get_measured_base_rtt() const {
   // The minimum may be that of a small packet, which a slow link transmits much sooner.
   const double serialization_time = mss_ / std::max(peak_bandwidth_, mss_);
   return std::min({min_smoothed_rtt_, min_rtt_ + serialization_time + 8 * jitter_, rtt_});
@@ -116,7 +114,6 @@ void PathModel::record_jump(TimePoint now, double rtt) {
   rtt_time_ = now;
   const double jump = rtt - latest_rtt_ - kAckedSegmentCount * mss_ / get_bandwidth();
   if (jump <= kMinJump) return;
-  if (jump > kMinStallJump) stall_time_ = now;
   jump_score_ =
       std::min(jump_score_ + std::min(jump / kMinJump / 2, kMaxJumpWeight), kMaxJumpScore);
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 
 #include "congestion/ack_aggregation.h"
 #include "congestion/windowed_filter.h"
@@ -54,7 +55,8 @@ class PathModel {
     reset_bandwidth(recent_rate_);
   }
   void reset_ack_excess() { ack_excess_.reset(0); }
-  void limit_base_rtt(double rtt);
+  // What other links in the same queue imply.
+  void set_base_rtt_limit(double rtt) { base_rtt_limit_ = rtt; }
   // After a change of route.
   void reset_base_rtt(double rtt);
 
@@ -65,9 +67,10 @@ class PathModel {
   // The delivery rate over the last round trip in which the link was used fully.
   [[nodiscard]] double get_recent_rate() const { return recent_rate_; }
   [[nodiscard]] double get_rtt() const { return rtt_; }
-  [[nodiscard]] double get_min_rtt() const { return min_rtt_; }
+  [[nodiscard]] double get_min_rtt() const { return std::min(min_rtt_, get_base_rtt()); }
   // The RTT with an empty queue. Unlike the minimum, it includes the mean jitter.
   [[nodiscard]] double get_base_rtt() const;
+  [[nodiscard]] double get_measured_base_rtt() const;
   [[nodiscard]] double get_queue_delay() const { return rtt_ - get_base_rtt(); }
   // The queueing delay that lasted for the whole last round.
   [[nodiscard]] double get_standing_queue_delay() const {
@@ -81,7 +84,6 @@ class PathModel {
   [[nodiscard]] double get_jitter() const { return jitter_; }
   // The RTT jumps often, so the link's rate varies within a round trip, as on a moving vehicle.
   [[nodiscard]] bool is_volatile() const;
-  [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
   // The most bytes that recently arrived ahead of the bandwidth, in a burst of ACKs.
   [[nodiscard]] double get_ack_excess() const { return ack_excess_.get_max(); }
   [[nodiscard]] const Round& get_current_round() const { return round_; }
@@ -109,10 +111,10 @@ class PathModel {
   double latest_rtt_;
   double min_rtt_;
   double min_smoothed_rtt_;
+  double base_rtt_limit_ = std::numeric_limits<double>::infinity();
   double jitter_ = 0;  // The mean difference between consecutive RTT samples.
   double jump_score_ = 0;
   TimePoint last_sample_time_;
-  TimePoint stall_time_ = TimePoint::min();
   TimePoint rtt_time_;
   TimePoint slot_start_time_;
   int rtt_sample_count_ = 0;

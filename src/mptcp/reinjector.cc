@@ -17,6 +17,7 @@ constexpr Duration kMinCopySpacing = 50ms;
 constexpr double kMinRepeatBandwidth = 100'000;  // Bytes per second.
 // Beyond the two round trips that the recovery of a lost segment takes.
 constexpr Duration kLateDataAge = 1s;
+constexpr Duration kRepeatedSilenceInterval = 15s;
 constexpr std::uint64_t kNewBytesPerDeferredByte = 7;
 constexpr std::uint64_t kDeferredBurstSize = 20 * kKibibyte;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
@@ -82,7 +83,9 @@ void Reinjector::handle_subflow_closed(const Subflow& subflow, bool is_untrusted
   add_subflow_data(subflow, is_untrusted, urgent_);
 }
 
-void Reinjector::handle_subflow_silent(const Subflow& subflow) {
+void Reinjector::handle_subflow_silent(TimePoint now, const Subflow& subflow) {
+  // A link that stalls often will probably deliver its queue; otherwise its data becomes late.
+  if (now - kRepeatedSilenceInterval < subflow.liveness.get_resume_time()) return;
   add_subflow_data(subflow, false, deferred_);
 }
 
@@ -114,7 +117,6 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
   for (const auto& subflow : subflows) {
     if (subflow->state != SubflowState::kOpen) continue;
     if (is_stalled) has_retransmission |= copy_blocking_data(now, *subflow, unacked.begin, usable);
-    if (!subflow->is_working()) continue;
     is_held = is_held || holds_offset(*subflow, unacked.begin);
     copy_late_data(now, *subflow, usable);
     if (idle_subflow != nullptr) copy_to_idle_subflow(now, *subflow, *idle_subflow);

@@ -13,7 +13,7 @@ class Reinjector {
  public:
   // With `is_untrusted`, data that the subflow has acknowledged is reinjected too.
   void handle_subflow_closed(const Subflow& subflow, bool is_untrusted);
-  void handle_subflow_silent(const Subflow& subflow);
+  void handle_subflow_silent(TimePoint now, const Subflow& subflow);
   // A silent subflow answered, and will deliver its own data.
   void handle_subflow_resumed(const Subflow& subflow);
 
