@@ -8,22 +8,24 @@ install(FILES haul.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/com
 install(DIRECTORY monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/haul
         PATTERN "*_test.yml" EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
-install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
+install(FILES debian/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 
-# The man page is the output of --help, and the units name the prefix, so both are generated late.
+# The man page is the output of --help, and the units name the prefix, so both are generated during
+# the installation. They are written to their destination, which concurrent installations do not share.
 install(CODE "
+  set(root \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}\")
+  file(MAKE_DIRECTORY \"\${root}/${CMAKE_INSTALL_MANDIR}/man1\")
   execute_process(COMMAND \"${CMAKE_CURRENT_SOURCE_DIR}/generate_man_page.sh\"
                           ${CMAKE_CROSSCOMPILING_EMULATOR} \"$<TARGET_FILE:haul>\"
-                  COMMAND gzip -9n OUTPUT_FILE \"${CMAKE_CURRENT_BINARY_DIR}/haul.1.gz\"
+                  COMMAND gzip -9n OUTPUT_FILE \"\${root}/${CMAKE_INSTALL_MANDIR}/man1/haul.1.gz\"
                   COMMAND_ERROR_IS_FATAL ANY)
+  list(APPEND CMAKE_INSTALL_MANIFEST_FILES \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_MANDIR}/man1/haul.1.gz\")
   set(haul_program \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_BINDIR}/haul\")
   foreach(unit haul-server.service haul-agent.service)
     configure_file(\"${CMAKE_CURRENT_SOURCE_DIR}/systemd/\${unit}.in\"
-                   \"${CMAKE_CURRENT_BINARY_DIR}/\${unit}\" @ONLY)
+                   \"\${root}/lib/systemd/system/\${unit}\" @ONLY NO_SOURCE_PERMISSIONS)
+    list(APPEND CMAKE_INSTALL_MANIFEST_FILES \"\${CMAKE_INSTALL_PREFIX}/lib/systemd/system/\${unit}\")
   endforeach()")
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/haul.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/haul-server.service
-              ${CMAKE_CURRENT_BINARY_DIR}/haul-agent.service DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME haul.conf)
 install(FILES systemd/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME haul.conf)
 
@@ -34,12 +36,12 @@ set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
     "The ingest server, the truck agent, the operator commands and the C++ library.\nUploads use every link of a vehicle at once and resume after any failure.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, init-system-helpers")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, init-system-helpers (>= 1.60)")
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
     ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
-    ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm)
+    ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers)
 set(CPACK_STRIP_FILES ON)
 if(CMAKE_CROSSCOMPILING)
   # dpkg-shlibdeps needs installed libraries, so scripts/cross_build.sh supplies the list.

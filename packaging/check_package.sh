@@ -34,7 +34,9 @@ dpkg -i /haul.deb
 man haul | grep 'haul credentials renew' > /dev/null
 # shellcheck source=/dev/null
 source /usr/share/bash-completion/completions/haul
-COMP_WORDS=(haul cred) COMP_CWORD=1 _haul_complete
+COMP_WORDS=(haul cred)
+COMP_CWORD=1
+_haul_complete
 [ "${COMPREPLY[*]}" = credentials ]
 
 ip link set lo up
