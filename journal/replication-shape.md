@@ -49,6 +49,8 @@ disks, which also serve the repair reads, and not the faster two of three.
 ## Which replicas hash: all three
 
 A completion needs two verified copies, and which two are first is not known in advance. Only the
-third hash could be dropped. SHA-256 was 3.7% of a server's samples in the first fan-out run, so that
-would gain at most 1.2%. It would leave a copy that has never been compared with the hash to serve
+third hash could be dropped. SHA-256 was about 4% of a server's samples in the first fan-out run, and
+between 12% and 22% with four connections at 2 Gbit/s (the latter counts all unnamed hashing and
+checksum code), so that would gain from 1% to 7%.
+It would leave a copy that has never been compared with the hash to serve
 as the source of repairs. This variant was bounded from the profile and not built.

@@ -1,5 +1,7 @@
 #include "cluster/placement.h"
 
+#include <set>
+
 #include "base/random.h"
 #include "base/sha256.h"
 
@@ -69,19 +71,21 @@ Zones undo_handoff(Zones zones, const ServerEntry& server) {
   return zones;
 }
 
-struct Handoff {
-  Zones previous_zones;
-  bool is_lost = false;
+// The running handoff, then those that it interrupted.
+struct Handoffs {
+  std::vector<Zones> previous_zones;
+  std::set<ServerId> lost_servers;
 };
 
-// The running handoff, then those that it interrupted.
-std::vector<Handoff> list_handoffs(const ClusterMap& map, Zones zones) {
+Handoffs list_handoffs(const ClusterMap& map, Zones zones) {
   const ServerEntry* running = map.find_handoff_server();
   if (running == nullptr) return {};
-  std::vector<Handoff> handoffs;
+  Handoffs handoffs;
   const auto add_handoff = [&](const ServerEntry& server) {
     zones = undo_handoff(std::move(zones), server);
-    handoffs.push_back({zones, server.state == ServerState::kLost});
+    handoffs.previous_zones.push_back(zones);
+    if (server.state == ServerState::kLost)
+      handoffs.lost_servers.insert(compute_server_id(server.name));
   };
   add_handoff(*running);
   std::ranges::for_each(map.interrupted_handoffs, add_handoff);
@@ -89,18 +93,19 @@ std::vector<Handoff> list_handoffs(const ClusterMap& map, Zones zones) {
 }
 
 // Follows the moved replica back until a server that had received the partition fully.
-void trace_moved_replica(const std::vector<Handoff>& handoffs, PartitionIndex partition,
-                         ReplicaSet& replicas) {
+void trace_moved_replica(const Handoffs& handoffs, PartitionIndex partition, ReplicaSet& replicas) {
   Replicas later = replicas.servers;
   std::optional<ServerId> departed;
-  for (const Handoff& handoff : handoffs) {
-    const Replicas earlier = select_replicas(handoff.previous_zones, partition);
+  for (const Zones& zones : handoffs.previous_zones) {
+    const Replicas earlier = select_replicas(zones, partition);
     const std::optional<ServerId> gained = find_difference(later, earlier);
     if (!gained || (departed && gained != departed)) return;
     if (!departed) replicas.gaining = gained;
-    replicas.has_complete_departing = !departed && !handoff.is_lost;
+    replicas.has_complete_departing = !departed;
     departed = find_difference(earlier, later);
-    if (!handoff.is_lost && !replicas.contains(*departed)) replicas.departing.push_back(*departed);
+    if (!handoffs.lost_servers.contains(*departed) && !replicas.contains(*departed)) {
+      replicas.departing.push_back(*departed);
+    }
     later = earlier;
   }
 }
@@ -123,7 +128,7 @@ Placement::Placement(ClusterMap map)
     server_indexes_[id] = index;
     if (server.is_member()) zones[server.zone].push_back(id);
   }
-  const std::vector<Handoff> handoffs = list_handoffs(map_, zones);
+  const Handoffs handoffs = list_handoffs(map_, zones);
   partitions_.resize(map_.partition_count);
   for (PartitionIndex partition = 0; partition < map_.partition_count; ++partition) {
     ReplicaSet& replicas = partitions_[partition];

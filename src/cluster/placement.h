@@ -22,7 +22,7 @@ struct ReplicaSet {
   // The former replicas that may hold what `gaining` lacks. There are several if one of them was
   // still gaining when it left. Excludes those that were declared lost.
   std::vector<ServerId> departing;
-  // The only departing replica left in the running handoff, and had received the partition fully.
+  // False if the replica that leaves in the running handoff had not received the partition fully.
   bool has_complete_departing = false;
 
   [[nodiscard]] std::optional<std::size_t> find_rank(ServerId server) const {

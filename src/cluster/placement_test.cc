@@ -59,6 +59,17 @@ TEST(PlacementTest, OneChangeMovesAtMostOneReplicaOfAPartition) {
   }
 }
 
+TEST(PlacementTest, LostServerIsNoSourceThroughAnyInterruptedHandoff) {
+  ClusterMap map = add_server(make_map(4, 1), make_server(4, 0)).value();
+  map = interrupt_handoff(map, "server-4", /*is_lost=*/false).value();
+  const Placement placement(interrupt_handoff(map, "server-3", /*is_lost=*/true).value());
+  std::set<ServerId> departing;
+  for (const ReplicaSet& replicas : placement.get_partitions())
+    departing.insert(replicas.departing.begin(), replicas.departing.end());
+  EXPECT_FALSE(departing.contains(compute_server_id("server-3")));
+  EXPECT_TRUE(departing.contains(compute_server_id("server-4")));
+}
+
 TEST(MapTest, RefusesDuplicatesAndTooFewServers) {
   EXPECT_FALSE(validate_map(make_map(2, 1)));
   EXPECT_FALSE(drain_server(make_map(3, 1), "server-0", false));
