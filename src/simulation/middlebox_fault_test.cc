@@ -106,6 +106,14 @@ TEST_F(MiddleboxFaultTest, DataAcknowledgedOnlyOnASubflowIsReinjected) {
   EXPECT_EQ(result_.client_counters.takeover_count, 0U) << summary_;
 }
 
+// The server acknowledges a merged segment on its subflow, but has a mapping for only one half.
+TEST_F(MiddleboxFaultTest, DataWhoseMappingIsLostIsSentAgainOnTheSameConnection) {
+  add_middlebox_to_every_path(MergeConfig{10ms});
+  run_without_pause();
+  EXPECT_GT(result_.client_transport_counters[Counter::kReinjectedBytes], 0U) << summary_;
+  EXPECT_EQ(result_.client_counters.opened_connection_count, 1U) << summary_;
+}
+
 TEST_F(MiddleboxFaultTest, OptionsVanishAtEachOfTheFirst50Segments) {
   scenario_.workload.upload_bytes = 150'000;
   scenario_.checks_every_commit = false;
