@@ -93,6 +93,7 @@ class Context {
   TimePoint now;
   std::shared_ptr<const Placement> placement;  // Null until a map is known.
   std::set<ServerId> silent_peers;  // Missed a reply and sent nothing since; reads ask them last.
+  std::map<ServerId, TimePoint> peer_message_times;  // Of the last message from each.
   NodeCounters counters;
 
  private:

@@ -90,6 +90,7 @@ void Node::Components::post_message(ServerId sender, PeerMessage message) {
 
 void Node::Components::handle_message(ServerId sender, PeerMessage& message) {
   context.silent_peers.erase(sender);
+  context.peer_message_times[sender] = context.now;
   if (handle_control_message(sender, message)) return;
   if (message.map_version != context.get_map_version() || !context.placement) {
     reconcile_maps(sender, message.map_version);

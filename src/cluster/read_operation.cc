@@ -3,8 +3,10 @@
 namespace haul::cluster {
 namespace {
 
-// After this delay the next source is asked too, and the first data to arrive is used.
-constexpr Duration kHedgeDelay = 400ms;
+// After these delays the next source is asked too, and the first data to arrive is used. A source
+// that sends other messages is probably busy, and a duplicate read would add to the congestion.
+constexpr Duration kSilentHedgeDelay = 400ms;
+constexpr Duration kBusyHedgeDelay = 2s;
 
 class ReadOperation final : public Operation {
  public:
@@ -33,6 +35,7 @@ class ReadOperation final : public Operation {
   void handle_reply(ServerId sender, PeerMessage& message) override {
     auto* reply = std::get_if<ReadReply>(&message.body);
     if (reply == nullptr || std::ranges::count(sources_, sender) == 0) return;
+    answered_sources_.insert(sender);
     if (reply->is_absent) absent_sources_.insert(sender);
     if (reply->data.size() > 0) {
       finish();
@@ -55,14 +58,24 @@ class ReadOperation final : public Operation {
       return;
     }
     const ServerId last_source = sources_[(asked_count_ - 1) % sources_.size()];
-    if (!absent_sources_.contains(last_source)) context_.silent_peers.insert(last_source);
+    const bool is_awaited = !answered_sources_.contains(last_source);
+    const bool is_silent =
+        context_.now - context_.peer_message_times[last_source] >= kSilentHedgeDelay;
+    if (is_awaited && !is_silent && context_.now - request_time_ < kBusyHedgeDelay) {
+      start_timer(kSilentHedgeDelay);
+      return;
+    }
+    if (is_awaited) context_.silent_peers.insert(last_source);
     ask_next_source();
   }
 
  private:
   void ask_next_source() {
-    context_.send_message(sources_[asked_count_++ % sources_.size()], get_id(), request_);
-    start_timer(kHedgeDelay);
+    const ServerId source = sources_[asked_count_++ % sources_.size()];
+    answered_sources_.erase(source);
+    request_time_ = context_.now;
+    context_.send_message(source, get_id(), request_);
+    start_timer(kSilentHedgeDelay);
   }
 
   const ReadRequest request_;
@@ -71,6 +84,8 @@ class ReadOperation final : public Operation {
   const TimePoint expiry_time_;
   std::vector<ServerId> sources_;
   std::set<ServerId> absent_sources_;
+  std::set<ServerId> answered_sources_;  // Since the last request to each.
+  TimePoint request_time_;
   std::size_t asked_count_ = 0;
 };
 

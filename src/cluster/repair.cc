@@ -9,11 +9,17 @@ namespace haul::cluster {
 namespace {
 
 constexpr std::size_t kMaxPendingCount = 32768;
-// Each running repair holds up to storage::kMaxReadSize bytes.
-constexpr std::array<std::size_t, 2> kMaxRunningCounts{16, 64};
+// By urgency. Reads share their connections with appends, which wait behind them.
+constexpr std::array<std::uint64_t, 2> kMaxRunningBytes{16 * kMebibyte, 32 * kMebibyte};
+constexpr std::uint64_t kMinStepBytes = 512 * kKibibyte;
 constexpr Duration kRepairDelay = 1s;
 constexpr Backoff kRepairBackoff{.first_delay = 50ms, .max_doubling_count = 7};
 constexpr Duration kMaxRateBurst = 100ms;
+
+// What a running repair counts against kMaxRunningBytes.
+std::uint64_t get_step_bytes(const storage::UploadIdentity& identity) {
+  return std::clamp<std::uint64_t>(identity.size, kMinStepBytes, storage::kMaxReadSize);
+}
 
 }  // namespace
 
@@ -31,9 +37,9 @@ void RepairQueue::request_repair(const storage::UploadIdentity& identity, Priori
   repair.is_from_audit |= priority == Priority::kAudit;
   if (!is_new && !is_urgent) return;
   if (repair.is_running) {
-    --lanes_[repair.is_urgent].running_count;
+    lanes_[repair.is_urgent].running_bytes -= get_step_bytes(identity);
     repair.is_urgent = true;
-    ++lanes_[true].running_count;
+    lanes_[true].running_bytes += get_step_bytes(identity);
     return;
   }
   lanes_[repair.is_urgent].waiting.erase(position);
@@ -63,7 +69,7 @@ void RepairQueue::start_due_repairs() {
     while (get_start_time(is_urgent) <= context_.now) {
       const Position repair = lane.waiting.extract(lane.waiting.begin()).value();
       repair->second.is_running = true;
-      ++lane.running_count;
+      lane.running_bytes += get_step_bytes(repair->first);
       copies_.use_copy(
           repair->first, [this, repair](LocalCopy& copy) { run_step(repair, copy); },
           [this, repair] { retry_repair(repair); });
@@ -74,7 +80,7 @@ void RepairQueue::start_due_repairs() {
 TimePoint RepairQueue::get_start_time(bool is_urgent) const {
   const Lane& lane = lanes_[is_urgent];
   if (!context_.placement || lane.waiting.empty() ||
-      lane.running_count >= kMaxRunningCounts[is_urgent]) {
+      lane.running_bytes >= kMaxRunningBytes[is_urgent]) {
     return kNever;
   }
   const TimePoint due_time = (*lane.waiting.begin())->second.due_time;
@@ -174,7 +180,7 @@ void RepairQueue::commit_data(Position repair, bool has_advanced) {
 
 void RepairQueue::end_step(Position repair) {
   repair->second.is_running = false;
-  --lanes_[repair->second.is_urgent].running_count;
+  lanes_[repair->second.is_urgent].running_bytes -= get_step_bytes(repair->first);
 }
 
 void RepairQueue::retry_repair(Position repair) {

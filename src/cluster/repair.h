@@ -57,7 +57,7 @@ class RepairQueue {
       }
     };
     std::set<Position, IsEarlier> waiting;
-    std::size_t running_count = 0;
+    std::uint64_t running_bytes = 0;
   };
 
   [[nodiscard]] TimePoint get_start_time(bool is_urgent) const;
