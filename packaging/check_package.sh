@@ -31,6 +31,7 @@ check_upload() {
 }
 
 dpkg -i /haul.deb
+set +x
 man haul | grep 'haul credentials renew' > /dev/null
 # shellcheck source=/dev/null
 source /usr/share/bash-completion/completions/haul
@@ -38,6 +39,7 @@ COMP_WORDS=(haul cred)
 COMP_CWORD=1
 _haul_complete
 [ "${COMPREPLY[*]}" = credentials ]
+set -x
 
 ip link set lo up
 ip netns add truck

@@ -12,6 +12,10 @@ libraries=(libabsl-dev libboost-dev libc6-dev libcli11-dev libcurl4-openssl-dev 
   libtomlplusplus-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev)
 truck_layers=(base wire congestion tcp mptcp tls config runtime upload agent library)
 
+# qemu-user 7.2 implements neither openat2 nor the socket options of a listening server.
+unsupported_tests=('Loopback/NetworkTest.*' FileSourceTest.StaysBelowTheRootDirectory
+  StoredFilesTest.DirectoryThatBecomesALinkIsNotFollowed)
+
 run_apt() {
   apt-get -qq -o APT::Architecture=arm64 -o APT::Architectures=arm64 -o Dir::State="$sysroot/state" \
     -o Dir::State::status="$sysroot/state/status" -o Dir::Cache="$sysroot/cache" \
@@ -51,7 +55,9 @@ for layer in "${truck_layers[@]}"; do
   if compgen -G "src/$layer/*_test.cc" > /dev/null; then tested_layers+=("$layer"); fi
 done
 cmake --build build/arm64 --target haul haul_shared "${tested_layers[@]/%/_test}"
-ctest --test-dir build/arm64 --output-on-failure --parallel "$CMAKE_BUILD_PARALLEL_LEVEL" \
+echo "Skipped under qemu-user: ${unsupported_tests[*]}"
+GTEST_FILTER=-$(IFS=: && echo "${unsupported_tests[*]}") \
+  ctest --test-dir build/arm64 --output-on-failure --parallel "$CMAKE_BUILD_PARALLEL_LEVEL" \
   -R "^($(IFS='|' && echo "${tested_layers[*]}"))$"
 
 cmake -B build/arm64 -DHAUL_LIBRARY_PACKAGES="$(list_library_packages)" > /dev/null

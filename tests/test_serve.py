@@ -47,11 +47,19 @@ def test_invalid_file_is_named_with_line_and_cause(testbed, text, message):
 def test_example_file_is_valid_with_every_key_uncommented(testbed):
     text = (REPOSITORY_ROOT / "packaging/examples/server.toml").read_text()
     text = text.replace("/etc/haul/credentials", str(testbed.get_credentials("server")))
+    text = text.replace("/etc/haul/cluster.json", "map.json")
+    map_path = testbed.directory / "map.json"
+    map_path.write_text(json.dumps({"servers": [
+        {"name": f"server-{index}", "listen": f"192.0.2.{index}:1", "peer": f"192.0.2.{index}:2"}
+        for index in (1, 2, 3)]}))
     path = testbed.make_path("server.toml")
     path.write_text("\n".join(line.removeprefix("# ") if " = " in line or line.startswith("# [")
                               else line for line in text.splitlines()))
     result = testbed.run_haul("config", "check", "server", path)
     assert result.returncode == 0, result.stderr
+    map_path.write_text(map_path.read_text().replace("server-1", "other"))
+    result = testbed.run_haul("config", "check", "server", path)
+    assert result.returncode == 2 and '"server-1" is not in the cluster map' in result.stderr
 
 
 def test_resources_of_a_running_server_are_refused(testbed):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "cluster_runtime/map_json.h"
 #include "config/required_setting.h"
 #include "mptcp/steering.h"
 #include "server/export_settings.h"
@@ -87,8 +88,18 @@ Expected<tls::CredentialsPtr> load_credentials(const Settings& settings) {
 Expected<> check_settings_file(const std::filesystem::path& path) {
   const auto settings = read_settings_file(path);
   HAUL_TRY(settings);
-  if (!settings->credentials_directory.empty()) HAUL_TRY(load_credentials(*settings));
-  return {};
+  std::optional<std::string> name;
+  if (!settings->credentials_directory.empty()) {
+    const auto credentials = load_credentials(*settings);
+    HAUL_TRY(credentials);
+    name = (*credentials)->get_identity().name;
+  }
+  if (settings->cluster.map_file.empty()) return {};
+  const auto map = cluster_runtime::read_map_file(settings->cluster.map_file);
+  HAUL_TRY(map);
+  if (!name || map->find_server(*name) != nullptr) return {};
+  return make_error(ErrorKind::kUsage, "the certificate's name {:?} is not in the cluster map {}",
+                    *name, settings->cluster.map_file);
 }
 
 Expected<Settings> load_settings(const SettingsSource& source) {
