@@ -42,6 +42,10 @@ That wait had a bug, found later with one dead path and one stripping path at 70
 connected. The SYN had been repeated at 250 ms, its second SYN/ACK arrived during the wait, found no flow,
 and drew a RST that ended the handshake on the server. The waiting handshake now keeps its flow.
 
+The wait also had no limit. Seeds 29128 and 126690 of the random simulation broke the 2 s failover with
+it: 7 s after a paused server had inflated the handshake's RTT, and 0.9 s on a 700 ms path that was the
+only one left. The other paths' SYNs left at the same moment, so the wait for them is now at most 150 ms.
+
 ## Pending joins
 
 A limit on pending joins per connection looks prudent, but anyone who has seen the token can fill it and

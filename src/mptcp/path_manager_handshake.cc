@@ -13,6 +13,9 @@ constexpr Duration kFirstSynInterval = 250ms;
 constexpr int kMaxSynCountPerPort = 16;
 // How much longer than one more RTT a plain handshake waits for a multipath one.
 constexpr Duration kMultipathGrace = 30ms;
+// The limits of that wait: for other paths, whose SYNs left at the same time, and for a new SYN.
+constexpr Duration kMaxRaceWait = 150ms;
+constexpr Duration kMaxRetryWait = 1250ms;
 
 FlowKey get_flow_key(const tcp::Offer& offer) { return {offer.local, offer.remote}; }
 
@@ -190,8 +193,9 @@ void PathManager::handle_first_syn_ack(TimePoint now, Path& path, const Attempt&
   }
   if (offers_multipath_ &&
       std::ranges::any_of(paths_, [](const Path& other) { return other.attempt != nullptr; })) {
+    const Duration max_wait = attempt.kind == AttemptKind::kPlain ? kMaxRetryWait : kMaxRaceWait;
     candidate.deadline =
-        now + std::min<Duration>(parameters.handshake_rtt, 1s) * 5 / 4 + kMultipathGrace;
+        now + std::min(parameters.handshake_rtt * 5 / 4 + kMultipathGrace, max_wait);
   } else if (plain_candidate_) {
     plain_candidate_->deadline = now;
   }
