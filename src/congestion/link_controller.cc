@@ -7,7 +7,7 @@
 namespace haul::congestion {
 namespace {
 
-constexpr double kMinimumSegmentCount = 2;
+constexpr double kMinCompetingSegmentCount = 2;
 constexpr Duration kRelationUpdateInterval = 100ms;
 
 constexpr double kPolicerLossRate = 0.15;
@@ -38,13 +38,10 @@ constexpr double kMinMeasurableQueueRttFraction = 0.5;
 constexpr double kTrendlessSeconds = 2;
 // Model-based flows queue about one RTT. More than this beyond it shows loss-based ones.
 constexpr double kDeepQueueMargin = 0.045;
-constexpr double kModelQueueMargin = 0.03;
 
 constexpr double kExperimentRttFraction = 0.7;
 constexpr double kExperimentQueueMargin = 0.02;
 constexpr double kSharedExperimentSeconds = 8;
-// The back-off of other flows empties a shallow queue too, so one result is not enough there.
-constexpr int kShallowOwnResultCount = 3;
 constexpr double kOwnExperimentSeconds = 1;
 // The share of a queue that is kept until ShareEstimator has measured the competitors.
 constexpr double kInitialShare = 0.27;
@@ -116,7 +113,8 @@ void LinkController::handle_round(TimePoint now) {
   cycle_.handle_round(now);
   if (was_in_startup) return;
 
-  if (model_.has_standing_queue()) congestion_time_ = now;
+  if (model_.get_standing_queue_delay() > model_.get_target_queue_delay() / 2 + model_.get_jitter())
+    congestion_time_ = now;
   if (mode_ == Mode::kModel && cycle_.is_probe_due()) {
     // Links in one queue probe together. Separate probes would converge to one share each.
     for (LinkController* link : select_sharing_links(now, false)) {
@@ -189,13 +187,11 @@ void LinkController::review_contention(TimePoint now) {
       resume_model(now);
     }
   } else if (mode_ == Mode::kHoldRate) {
-    const bool has_model_queue = model_.get_rtt() < 2 * model_.get_min_rtt() + kModelQueueMargin;
-    if (!has_competitors || model_.is_volatile() ||
-        (share_estimator_.is_trendless() && has_model_queue))
+    if (congestion_time_ < now || model_.is_volatile() || share_estimator_.is_trendless())
       resume_model(now);
   }
   if (empty_seconds > kEmptyQueueSeconds && mode_ != Mode::kCompete) has_competitors = false;
-  if (has_competitors && !model_.is_volatile() &&
+  if (has_competitors && !model_.is_volatile() && !share_estimator_.is_trendless() &&
       model_.get_standing_queue_delay() > model_.get_min_rtt() + kDeepQueueMargin) {
     hold_rate(now);
   }
@@ -224,7 +220,8 @@ void LinkController::correct_share(TimePoint now) {
 void LinkController::scale_rate(double factor) {
   model_.scale_rate(factor);
   held_rate_ *= factor;
-  competing_window_ = std::max(competing_window_ * factor, kMinimumSegmentCount * model_.get_mss());
+  competing_window_ =
+      std::max(competing_window_ * factor, kMinCompetingSegmentCount * model_.get_mss());
   cubic_.scale_windows(factor);
   share_estimator_.handle_window_change(factor);
 }
@@ -270,7 +267,7 @@ void LinkController::reduce_window(TimePoint now) {
     segment_count *= kSharedPolicerDecrease;
     cubic_ = {};
   }
-  competing_window_ = std::max(segment_count, kMinimumSegmentCount) * mss;
+  competing_window_ = std::max(segment_count, kMinCompetingSegmentCount) * mss;
   share_estimator_.skip_rounds();
   reduction_time_ = congestion_time_ = now;
 }
@@ -309,9 +306,8 @@ void LinkController::enter_competition(TimePoint now) {
   if (competing_window_ > 0 && now - from_seconds(kReentrySeconds) < competition_end_time_) {
     window = std::min(window, competing_window_);
   }
-  competing_window_ = std::max(window, kMinimumSegmentCount * model_.get_mss());
+  competing_window_ = std::max(window, kMinCompetingSegmentCount * model_.get_mss());
   mode_ = Mode::kCompete;
-  own_result_count_ = 0;
   cubic_ = {};
   share_estimator_.skip_rounds();
   cycle_.start_cruise(now);
@@ -352,13 +348,14 @@ void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result re
   share_estimator_.skip_rounds();
   if (&select_leader(now) != this) return;
   conditions_.has_competitors = result != Result::kOwnQueue;
-  own_result_count_ = result == Result::kOwnQueue ? own_result_count_ + 1 : 0;
   if (result == Result::kOwnQueue) {
     next_experiment_time_ = now + from_seconds(kOwnExperimentSeconds);
     model_.reset_bandwidth(std::max(model_.get_recent_rate(), experiment.get_drain_rate()));
-    if (mode_ != Mode::kCompete || !has_shallow_queue() ||
-        own_result_count_ >= kShallowOwnResultCount)
-      resume_model(now);
+    // The back-off of other flows after an overflow empties a shallow queue too.
+    const bool is_inconclusive =
+        mode_ == Mode::kCompete && has_shallow_queue() &&
+        reduction_time_ >= experiment.get_start_time() - from_seconds(model_.get_rtt());
+    if (!is_inconclusive) resume_model(now);
     return;
   }
   next_experiment_time_ =
@@ -437,7 +434,8 @@ LinkController::Links LinkController::select_coupled_links(TimePoint now) const 
 double LinkController::get_mode_window() const {
   if (mode_ == Mode::kModel) return cycle_.get_window();
   if (mode_ == Mode::kCompete) return competing_window_;
-  return kHeldWindowGain * held_rate_ * model_.get_rtt() + kMinimumSegmentCount * model_.get_mss();
+  return kHeldWindowGain * held_rate_ * model_.get_rtt() +
+         kMinCompetingSegmentCount * model_.get_mss();
 }
 
 double LinkController::get_window() const {

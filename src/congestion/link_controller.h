@@ -112,7 +112,6 @@ class LinkController {
   TimePoint policer_expiry_time_;
 
   std::optional<DrainExperiment> experiment_;
-  int own_result_count_ = 0;
   TimePoint experiment_end_time_ = TimePoint::min();
   TimePoint next_experiment_time_;
 };

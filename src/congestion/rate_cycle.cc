@@ -7,13 +7,15 @@ namespace haul::congestion {
 namespace {
 
 // The initial window assumes this rate in bytes per second, so a long path starts with more.
-constexpr double kInitialRate = 250'000;
+constexpr double kInitialRate = 200'000;
 constexpr double kMinInitialSegmentCount = 32;
-constexpr double kMaxInitialSegmentCount = 128;
+constexpr double kMaxInitialSegmentCount = 64;
 constexpr double kStartupGrowth = 2.5;  // Of the window, per round trip.
 constexpr double kMaxStartupWindowGain = 4;
 constexpr double kStartupPacingGain = 1.25;
 constexpr double kStartupWindowGain = 2;
+constexpr double kStartupLossRate = 0.3;
+constexpr double kStartupLossSegmentCount = 12;
 constexpr int kStartupFlatRoundCount = 3;
 
 constexpr double kProbeGain = 1.25;
@@ -24,8 +26,8 @@ constexpr int kCruiseRoundCount = 6;
 constexpr int kEmptyQueueCruiseRoundCount = 2;
 constexpr int kMaxProbeRoundCount = 8;
 
-constexpr double kWindowGain = 2;
-constexpr double kMinimumSegmentCount = 4;
+constexpr double kCruiseWindowGain = 2;
+constexpr double kMinWindowSegmentCount = 4;
 constexpr double kMaxAckExcessSeconds = 0.1;
 // A lost segment counts as in flight for about this many round trips more than a delivered one.
 constexpr double kLossDetectionRoundCount = 1.25;
@@ -106,7 +108,14 @@ void RateCycle::update_startup_window(const LinkSample& sample) {
 }
 
 void RateCycle::finish_startup_round(TimePoint now) {
-  if (model_.get_last_round().is_application_limited) return;
+  const Round& round = model_.get_last_round();
+  // A queue of a few packets overflows without a measurable delay.
+  if (round.get_loss_rate() > kStartupLossRate &&
+      round.lost_bytes > kStartupLossSegmentCount * model_.get_mss()) {
+    return start_drain(now);
+  }
+  if (round.is_application_limited || round.acked_bytes < kMinWindowSegmentCount * model_.get_mss())
+    return;
   if (model_.get_bandwidth() >= kProbeGain * probed_bandwidth_) {
     probed_bandwidth_ = model_.get_bandwidth();
     flat_round_count_ = 0;
@@ -148,9 +157,9 @@ double RateCycle::get_window() const {
     return std::max(startup_window_, kStartupWindowGain * pipe_size + model_.get_ack_excess());
   }
   const double bandwidth = model_.get_bandwidth();
-  const double minimum_window = kMinimumSegmentCount * model_.get_mss();
+  const double minimum_window = kMinWindowSegmentCount * model_.get_mss();
   const double headroom = std::min(model_.get_ack_excess(), kMaxAckExcessSeconds * bandwidth);
-  double window = kWindowGain * bandwidth * model_.get_min_rtt() +
+  double window = kCruiseWindowGain * bandwidth * model_.get_min_rtt() +
                   (headroom + minimum_window) * conditions_.rate_share;
   if (!conditions_.has_competitors) {
     window =
@@ -170,7 +179,8 @@ double RateCycle::get_window() const {
 
 double RateCycle::get_pacing_rate(double bytes_in_flight) const {
   if (is_in_startup()) {
-    return kStartupPacingGain * std::max(get_window(), 2 * initial_window_) / model_.get_base_rtt();
+    const double min_window = kMaxInitialSegmentCount * model_.get_mss();
+    return kStartupPacingGain * std::max(get_window(), min_window) / model_.get_base_rtt();
   }
   const double rate = model_.get_bandwidth() / (1 - conditions_.random_loss_rate);
   if (model_.is_volatile()) return kVolatilePacingGain * rate;

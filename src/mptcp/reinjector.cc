@@ -150,6 +150,12 @@ void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked,
       add_subflow_data(*subflow, true, urgent_);
       subflow->carried.clear();
     }
+    // A proxy that has fallen behind holds the subflow's later data too.
+    if (subflow->has_plain_acks && has_alternative) {
+      for (const tcp::Range range : subflow->carried.get_ranges()) {
+        if (range.begin < unacked.begin + kLostMappingBurstSize) urgent_.add(range);
+      }
+    }
     lost.end = std::min(lost.end, carried->end);
     if (!has_alternative) subflow->carried.remove(lost);
   }

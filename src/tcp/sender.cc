@@ -6,6 +6,8 @@ namespace {
 
 // Timers fire on a 1 ms grid and may be late, so the pacer keeps this much unused time.
 constexpr Duration kPacingCredit = 2ms;
+// While only the pacer holds data back, it makes up for a turn that is this late.
+constexpr Duration kLateTurnCredit = 10ms;
 // Covers the delayed ACK of Linux, whose minimum is 40 ms.
 constexpr Duration kDelayedAckAllowance = 50ms;
 // A path that returns must be found soon, so the backoff of RFC 6298 section 5.5 stops here.
@@ -24,7 +26,7 @@ Sender::Sender(TimePoint now, const Parameters& parameters, std::uint16_t max_pa
       max_window_(parameters.peer.window),
       next_send_time_(now - kPacingCredit),
       reorder_window_growth_time_(now),
-      sack_correction_(0 - parameters.offer.initial_sequence),
+      initial_sequence_(parameters.offer.initial_sequence),
       has_sack_(parameters.peer.has_sack) {}
 
 void Sender::enqueue_segment(SharedBytes payload, std::uint16_t payload_sum,
@@ -56,9 +58,12 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   scoreboard_.mark_sent(segment, now);
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
   if (!is_probe) {
+    const Duration credit =
+        std::exchange(is_pacing_limited_, true) ? kLateTurnCredit : kPacingCredit;
     next_send_time_ =
-        std::max(next_send_time_, now - kPacingCredit) +
+        std::max(next_send_time_, now - credit) +
         std::min<Duration>(from_seconds(segment.get_size() / controller_->get_pacing_rate()), 1s);
+    if (!has_window_space()) is_pacing_limited_ = false;
     if (timeout_deadline_ == kNever || bytes_in_flight == 0) restart_timer(now);
   }
   return &segment;
@@ -80,6 +85,7 @@ SentSegment& Sender::select_segment(TimePoint now) {
 }
 
 void Sender::mark_application_limited() {
+  is_pacing_limited_ = false;
   application_limited_until_ =
       std::max<std::uint64_t>(1, delivery_.delivered_bytes + get_bytes_in_flight());
 }
@@ -132,12 +138,7 @@ void Sender::handle_retransmission_timeout(TimePoint now) {
   }
   last_timeout_time_ = now;
   // A SACKed first segment means that the receiver discarded it (RFC 2018 section 8).
-  if (scoreboard_[0].state == SegmentState::kSacked) {
-    sacked_.clear();
-    for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
-      scoreboard_.set_state(scoreboard_[index], SegmentState::kLost);
-    }
-  }
+  if (scoreboard_[0].state == SegmentState::kSacked) discard_sack_state();
   scoreboard_.set_state(scoreboard_[0], SegmentState::kLost);
   duplicate_ack_bytes_ = 0;
   timeout_count_ = std::min(timeout_count_ + 1, 8);
@@ -145,6 +146,13 @@ void Sender::handle_retransmission_timeout(TimePoint now) {
   timeout_deadline_ =
       now + std::min<Duration>(rtt_.get_timeout() * (1 << timeout_count_), kMaxBackoff);
   is_probe_due_ = true;
+}
+
+void Sender::discard_sack_state() {
+  sacked_.clear();
+  for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
+    scoreboard_.set_state(scoreboard_[index], SegmentState::kLost);
+  }
 }
 
 }  // namespace haul::tcp

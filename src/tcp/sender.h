@@ -94,6 +94,8 @@ class Sender {
   void record_delivery(const SentSegment& segment, AckResult& result);
   void recover_without_sack(const Ack& ack, AckResult& result);
   void learn_sack_correction(std::uint64_t released_bytes);
+  void verify_sack_correction();
+  void discard_sack_state();
   void record_arrival(TimePoint now, TimePoint send_time, std::uint64_t end_offset);
   void add_rate_sample(AckResult& result);
 
@@ -143,8 +145,9 @@ class Sender {
 
   // Without usable SACK blocks, each duplicate ACK stands for one delivered segment.
   std::uint64_t duplicate_ack_bytes_ = 0;
-  // Added to SACK blocks to get offsets. See record_foreign_block().
-  std::uint32_t sack_correction_;
+  std::uint32_t initial_sequence_;
+  // Added to the sequence numbers of SACK blocks. See record_foreign_block().
+  std::uint32_t sack_correction_ = 0;
   std::uint32_t first_foreign_sequence_ = 0;
   wire::SackBlock lowest_foreign_block_;
 
@@ -153,6 +156,7 @@ class Sender {
   std::uint8_t timeout_count_ = 0;
   bool has_sack_;
   bool is_fin_enqueued_ = false;
+  bool is_pacing_limited_ = false;
   bool is_probe_due_ = false;  // The next segment ignores the congestion window and pacing.
   bool has_answer_since_head_sent_ = false;
 };

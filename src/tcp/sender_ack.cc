@@ -53,6 +53,7 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
                    .prior_rack_send_time = rack_send_time_};
   apply_cumulative_ack(ack, result);
   apply_sack_blocks(ack, result);
+  verify_sack_correction();
   const bool has_progress = result.has_advanced || result.sample.acked_bytes > 0;
   if (!has_progress && !is_answer) return false;
   has_answer_since_head_sent_ = true;
@@ -116,17 +117,26 @@ void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
 // A retransmission that releases exactly the size of the lowest foreign block reveals the shift.
 void Sender::learn_sack_correction(std::uint64_t released_bytes) {
   if (lowest_foreign_block_.end - lowest_foreign_block_.begin == released_bytes) {
-    sack_correction_ = static_cast<std::uint32_t>(acked_offset_) - lowest_foreign_block_.end;
+    sack_correction_ =
+        static_cast<std::uint32_t>(acked_offset_) + initial_sequence_ - lowest_foreign_block_.end;
     duplicate_ack_bytes_ = 0;
   }
   lowest_foreign_block_ = {};
+}
+
+// A receiver does not report its next expected segment as received, unless the shift is wrong.
+void Sender::verify_sack_correction() {
+  if (sack_correction_ == 0 || scoreboard_.empty() || scoreboard_[0].state != SegmentState::kSacked)
+    return;
+  sack_correction_ = 0;
+  discard_sack_state();
 }
 
 void Sender::apply_sack_blocks(const Ack& ack, AckResult& result) {
   const TimePoint now = result.sample.now;
   for (const wire::SackBlock& block : ack.sack_blocks) {
     const std::int64_t distance =
-        get_wrapped_distance(acked_offset_, block.begin + sack_correction_);
+        get_wrapped_distance(acked_offset_, block.begin - initial_sequence_ + sack_correction_);
     const std::uint64_t begin = acked_offset_ + distance;
     const Range range{begin, begin + (block.end - block.begin)};
     if (-distance > static_cast<std::int64_t>(std::min(max_window_, acked_offset_ - 1)) ||
