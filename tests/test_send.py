@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from harness import open_route, reserve_port, run_workload, write_random_file
+from harness.monitoring import MonitoredServer
 from harness.namespaces import run_checked
 
 SLOW_WORKLOAD = {"paths": [{"name": "a", "rate_mbit": 12}, {"name": "b", "rate_mbit": 6}]}
@@ -194,6 +195,21 @@ def test_moves_to_another_connection(testbed, network, paths):
     result = run_workload(testbed, {"upload_bytes": 5_000_000, "paths": paths}, network)
     assert result.is_intact, result.client.describe()
     assert len(result.client.read_events("opened")) >= 2
+
+
+def test_a_reconnect_resumes_the_tls_session(testbed):
+    server = MonitoredServer(testbed)
+    middleboxes = [STRIP, {"type": "inject_reset", "at_s": 2}]
+    emulator = testbed.start_udp_emulator(
+        {"paths": [{"name": "a", "rate_mbit": 8, "middleboxes": middleboxes}]}, [server.address])
+    sha256 = write_random_file(testbed.directory / "file", 3_000_000)
+    result = testbed.run_haul(
+        "send", testbed.directory / "file", "--network", "udp", "--server", emulator.servers[0],
+        "--interface", emulator.get_udp_interfaces(),
+        "--credentials", testbed.get_credentials("truck"))
+    assert result.returncode == 0, result.stderr
+    assert server.fetch_sha256("file") == sha256
+    server.wait_for_metric('handshakes_total{result="resumed"}')
 
 
 def test_the_library_example_saves_a_file(testbed):

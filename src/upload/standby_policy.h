@@ -8,6 +8,9 @@
 
 namespace haul::upload {
 
+// After a standby connection could not be set up.
+inline constexpr Duration kStandbyRetryDelay = 5s;
+
 // Those of `interfaces` that no connection uses, could join, or is trying.
 std::vector<InterfaceId> find_uncovered_interfaces(const Connections& connections,
                                                    const std::vector<InterfaceId>& interfaces);
