@@ -4,10 +4,10 @@
 //   storage_benchmark DIRECTORY [NAME=NUMBER...]     The names are the fields of Options.
 #include <algorithm>
 #include <ctime>
+#include <deque>
 #include <map>
 #include <thread>
 
-#include "file_per_upload.h"
 #include "runtime/thread_disk.h"
 #include "storage/parallel_sha256.h"
 #include "storage/store.h"
@@ -26,16 +26,14 @@ struct Options {
   double seconds = 5;
   double gbit_per_s = 1000;  // Offered by all uploads together.
   double sync_ms = 0;        // Added to every sync, to imitate a slower device.
-  double file_per_upload = 0;
 };
 
 Expected<Options> parse_options(std::span<char*> arguments) {
   Options options;
   const std::map<std::string, double*> fields{
-      {"upload_count", &options.upload_count},      {"file_size", &options.file_size},
-      {"file_count", &options.file_count},          {"seconds", &options.seconds},
-      {"gbit_per_s", &options.gbit_per_s},          {"sync_ms", &options.sync_ms},
-      {"file_per_upload", &options.file_per_upload}};
+      {"upload_count", &options.upload_count}, {"file_size", &options.file_size},
+      {"file_count", &options.file_count},     {"seconds", &options.seconds},
+      {"gbit_per_s", &options.gbit_per_s},     {"sync_ms", &options.sync_ms}};
   for (const std::string argument : arguments) {
     const std::size_t separator = argument.find('=');
     const auto field = fields.find(argument.substr(0, separator));
@@ -73,11 +71,12 @@ class SlowFile final : public File {
 // Concurrent syncs do not delay each other.
 class SlowDisk final : public Disk, private FileSystem {
  public:
-  SlowDisk(Disk& disk, Duration delay)
-      : disk_(disk), files_(disk.get_file_system()), delay_(delay) {}
+  SlowDisk(std::unique_ptr<Disk> disk, Duration delay)
+      : files_(disk->get_file_system()), delay_(delay), disk_(std::move(disk)) {}
+  ~SlowDisk() override { disk_.reset(); }  // Waits for the jobs, which use this object.
   FileSystem& get_file_system() override { return *this; }
   void submit(std::function<void()> job, std::function<void()> completion) override {
-    disk_.submit(std::move(job), std::move(completion));
+    disk_->submit(std::move(job), std::move(completion));
   }
 
  private:
@@ -100,9 +99,9 @@ class SlowDisk final : public Disk, private FileSystem {
   }
   Expected<DiskSpace> get_space() override { return files_.get_space(); }
 
-  Disk& disk_;
   FileSystem& files_;
   Duration delay_;
+  std::unique_ptr<Disk> disk_;
 };
 
 // Uploads that append in turn, within the offered rate and a server's limits on unsynced bytes.
@@ -233,38 +232,21 @@ class Load final : public Task {
   double start_cpu_seconds_ = 0;
 };
 
-template <typename Layout>
-Expected<> run_load(runtime::EventLoop& loop, const Options& options, Layout& layout) {
-  Load load(options, [&](IngestRequest request) { layout.handle_request(std::move(request)); });
-  layout.set_reply_sink([&](const IngestReply& reply) { load.handle_reply(reply); });
-  const auto load_task = loop.add_task(load, runtime::TaskPhase::kInput);
-  const auto layout_task = loop.add_task(layout);
-  loop.run_until([&] { return load.is_finished(); });
-  return load.print_result();
-}
-
 Expected<> measure_ingest(const std::filesystem::path& directory, const Options& options) {
   runtime::EventLoop loop;
-  const auto real_disk = runtime::open_thread_disk(loop, directory);
+  auto real_disk = runtime::open_thread_disk(loop, directory);
   HAUL_TRY(real_disk);
-  static SlowDisk disk(**real_disk, from_seconds(options.sync_ms / 1e3));  // Outlives the jobs.
-  if (options.file_per_upload != 0) {
-    std::vector<std::unique_ptr<Disk>> disks;
-    std::vector<FileSystem*> directories;
-    for (int index = 0; index < 61; ++index) {
-      disks.push_back(runtime::open_thread_disk(loop, directory / std::to_string(index)).value());
-      disks.push_back(
-          std::make_unique<SlowDisk>(*disks.back(), from_seconds(options.sync_ms / 1e3)));
-      directories.push_back(&disks.back()->get_file_system());
-    }
-    const auto executor = runtime::make_thread_executor(loop, 64, "file");
-    FilePerUpload layout(*executor, directories);
-    return run_load(loop, options, layout);
-  }
+  SlowDisk disk(std::move(*real_disk), from_seconds(options.sync_ms / 1e3));
   SecureRandom random;
-  const auto store = Store::open({}, disk, random, runtime::read_clock(), std::time(nullptr));
-  HAUL_TRY(store);
-  return run_load(loop, options, **store);
+  const auto opened = Store::open({}, disk, random, runtime::read_clock(), std::time(nullptr));
+  HAUL_TRY(opened);
+  Store& store = **opened;
+  Load load(options, [&](IngestRequest request) { store.handle_request(std::move(request)); });
+  store.set_reply_sink([&](const IngestReply& reply) { load.handle_reply(reply); });
+  const auto load_task = loop.add_task(load, runtime::TaskPhase::kInput);
+  const auto store_task = loop.add_task(store);
+  loop.run_until([&] { return load.is_finished(); });
+  return load.print_result();
 }
 
 void measure_hashing() {

@@ -1,0 +1,52 @@
+# Export, eviction and rebuilding the index
+
+## Problem
+
+The ingest disks hold hours of traffic, and a truck has deleted its copy. An upload must reach the
+bucket once, and the local copies may go only when that is certain, through crashes of any server and
+outages of the target.
+
+## Decisions
+
+| Decision | Rejected | Reason |
+|---|---|---|
+| The queue is a set in the store's index, changed in the record that completes the upload | A separate queue | No crash can separate the completion from its queue entry. Memory holds at most 10,000 entries of any backlog. |
+| Verify by reading the object back | ETag or checksum headers | A multipart ETag is no hash of the content, and checksum support differs between servers. It doubles the traffic to the target. |
+| Replicas export in rank order, two minutes apart | A lease | The key is derived from the content, so a duplicate is harmless and needs no coordination. |
+| One immutable manifest per state, named by its hash | Object metadata; one index object | Keys shorten long names, and neither records removals or the order of versions. States merge in any order, so writers never conflict. |
+| `rebuild_index` is off by default | Rebuilding whenever the disk is empty | It reads one object per upload of the whole fleet, and in a cluster an empty disk is normal and is refilled by the other replicas. |
+| libcurl's Signature Version 4 | An SDK | Debian has none. libcurl 7.88 signs the query as given, so the code passes it in canonical form. |
+
+## What the system tests found
+
+They run real servers against MinIO with a versioned bucket, which makes a second write of a key
+visible. The unit tests' target in memory had hidden the first item.
+
+- A kill between the write and the export record wrote the object twice, and a replica without a
+  quorum wrote it three times. The exporter now first verifies any existing object. That costs one
+  404 per upload; a conditional `PUT` would cost none, but not every compatible server has it. A
+  directory is still rewritten, since a visible file there may not be synced.
+- Against SeaweedFS 4.18 (run once; MinIO starts in a second on one port, so the tests use it), a fresh
+  server answered several writes with HTTP 500. The retries succeeded, but one object was counted twice.
+
+Found by reading the code again:
+
+- Any failure delayed all exports, also a missing quorum for one truck. That now delays one upload.
+- A hanging webhook receiver could occupy every export thread, and each retry of the backlog wrote its
+  manifests again. Now one event probes a failing receiver, and the backlog makes no requests.
+- During a rebuild a single server answered "not found" and gave new completions lower sequence numbers
+  than the restored ones. It now refuses with exit code 75.
+
+## Speed and memory
+
+`benchmarks/large_store.py`, single runs at a load average of 80 to 100, so only large differences count.
+
+| Change | Before | After |
+|---|---|---|
+| Four small uploads share a slot (files of 1 kB to tmpfs, per second) | 517 | 1,255 |
+| Peak memory for 50 MB files to S3, 8 slots: `malloc` instead of `aligned_alloc`, and a part buffer of the final size | 1,502 MB | 850 MB |
+| The same: buffers allocated on the store's thread instead of the workers | 850 MB | 380 MB |
+
+The live buffers are about 300 MB. The rest was free memory in one `malloc` arena per worker thread.
+A small upload makes four requests and three index commits in sequence, so its export is bound by
+latency; a server's mean load is below ten files per second, and `concurrency` raises the rate.
