@@ -20,6 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from harness.namespaces import find_missing_kernel_mptcp  # noqa: E402
 from harness.processes import Event, Process  # noqa: E402
 from harness.testbed import Testbed, get_default_binary  # noqa: E402
 
@@ -28,6 +29,7 @@ SERVER_PORTS = (4450, 4460, 4470)
 SERVER_ADDRESS = f"{SERVER_HOST}:{SERVER_PORTS[0]}"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 WARM_UP_S = 3
+KEEPALIVE_SETTLING_S = 5  # A connection sends frequent keepalives after its last data.
 KERNEL_SUBFLOW_ADDRESSES = ("10.2.0.11", "10.2.0.12")
 
 
@@ -36,7 +38,7 @@ class CpuSample:
     time_s: float
     idle_s: float  # Of the server's processors.
     thread_s: dict[str, float]  # Of the server process, by thread name.
-    packet_counts: list[int]  # Received and sent by the server.
+    packet_counts: list[int]  # Received, sent and dropped by the server's link.
 
 
 class Bench:
@@ -143,7 +145,7 @@ class Bench:
             thread_s[name] = thread_s.get(name, 0) + seconds
         link = Path(f"/proc/{self.process.pid}/net/dev").read_text().split("eth0:")[1].split()
         return CpuSample(time.monotonic(), idle_ticks / TICKS_PER_SECOND, thread_s,
-                         [int(link[1]), int(link[9])])
+                         [int(link[1]), int(link[9]), int(link[3]) + int(link[11])])
 
     def get_busy_seconds(self, start: CpuSample, end: CpuSample) -> float:
         return (end.time_s - start.time_s) * len(self.server_cpus) - (end.idle_s - start.idle_s)
@@ -153,8 +155,8 @@ class Bench:
         threads = {name: round((seconds - start.thread_s.get(name, 0)) / duration_s, 2)
                    for name, seconds in end.thread_s.items()}
         return {"busy_cores": self.get_busy_seconds(start, end) / duration_s,
-                "packets_in_out_per_s": [round((last - first) / duration_s) for first, last
-                                         in zip(start.packet_counts, end.packet_counts)],
+                "packets_in_out_dropped_per_s": [round((last - first) / duration_s) for first, last
+                                                in zip(start.packet_counts, end.packet_counts)],
                 "thread_cores": {name: cores for name, cores in threads.items() if cores}}
 
     def measure_interval(self, reporter: Process, counter: str) -> tuple[float, float, Event]:
@@ -228,27 +230,43 @@ def measure_throughput(bench: Bench) -> Event:
 
 
 def measure_joins(bench: Bench) -> Event:
-    """Each join replaces a subflow, so its cost includes the close of the old one."""
+    """Every idle connection adds two subflows to its first."""
     options = bench.options
-    if not options.is_peer:
-        bench.start_haul_server()
-        load = bench.start_load("--connections", options.connections, "--join-rate",
-                                options.join_rate, "--duration", bench.get_load_duration())
-        rate, efficiency, cpu = bench.measure_interval(load, "accepted_join_count")
-        return {"joins_per_s": rate, "joins_per_cpu_s": efficiency, **cpu, **select_fields(
-            load, "join_p50_ms", "join_p99_ms", "refused_join_count", "unanswered_join_count")}
-    bench.start_peer_server()
-    bench.start_peer_client("idle", options.connections)
-    start = bench.sample_cpu()
-    while time.monotonic() < start.time_s + options.seconds:
+    join_count = 2 * options.connections
+    duration_s = join_count / options.join_rate
+    if options.is_peer:
+        bench.start_peer_server()
+        bench.start_peer_client("idle", options.connections)
+        time.sleep(WARM_UP_S)
+        start = bench.sample_cpu()
         bench.add_kernel_subflows()
-        time.sleep(0.5)
-        bench.client.run_ip("mptcp endpoint flush")
-        time.sleep(0.5)
-    end = bench.sample_cpu()
-    join_count = bench.server.read_counters()["MPTcpExtMPJoinAckRx"]
-    return {"joins_per_s": join_count / (end.time_s - start.time_s),
-            "joins_per_cpu_s": join_count / bench.get_busy_seconds(start, end)}
+        time.sleep(duration_s)
+        end = bench.sample_cpu()
+        result = {"accepted_join_count": bench.server.read_counters()["MPTcpExtMPJoinAckRx"]}
+    else:
+        bench.start_haul_server()
+        start_time = time.time() + options.connections / 1000 + KEEPALIVE_SETTLING_S
+        load = bench.start_load("--connections", options.connections, "--late-paths", "--join-rate",
+                                options.join_rate, "--duration", duration_s,
+                                "--start-at", start_time)
+        time.sleep(max(load.wait_for_event("connected")["start_unix_s"] - time.time(), 0))
+        start = bench.sample_cpu()
+        time.sleep(duration_s)
+        end = bench.sample_cpu()
+        result = select_fields(load, "accepted_join_count", "unanswered_join_count", "join_p99_ms")
+    return {"joins_per_cpu_s": result["accepted_join_count"] / bench.get_busy_seconds(start, end),
+            **result, **bench.describe_cpu(start, end)}
+
+
+def measure_rejoins(bench: Bench) -> Event:
+    """Each join replaces a subflow, so its cost includes a REMOVE_ADDR and two RSTs."""
+    options = bench.options
+    bench.start_haul_server()
+    load = bench.start_load("--connections", options.connections, "--join-rate",
+                            options.join_rate, "--duration", bench.get_load_duration())
+    rate, efficiency, cpu = bench.measure_interval(load, "accepted_join_count")
+    return {"joins_per_s": rate, "joins_per_cpu_s": efficiency, **cpu, **select_fields(
+        load, "join_p50_ms", "join_p99_ms", "refused_join_count", "unanswered_join_count")}
 
 
 def measure_memory(bench: Bench) -> Event:
@@ -336,8 +354,8 @@ def measure_overload(bench: Bench) -> Event:
 
 SCENARIOS: dict[str, Callable[[Bench], Event]] = {
     "throughput": measure_throughput, "joins": measure_joins, "memory": measure_memory,
-    "storm": measure_storm, "reconnect": measure_reconnect, "small-files": measure_small_files,
-    "overload": measure_overload}
+    "rejoins": measure_rejoins, "storm": measure_storm, "reconnect": measure_reconnect,
+    "small-files": measure_small_files, "overload": measure_overload}
 PEER_SCENARIOS = ("throughput", "joins", "memory")
 
 
@@ -366,6 +384,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="where the data goes; not tmpfs")
     parser.add_argument("--profile", type=Path, help="write perf data of the server's cores here")
     options = parser.parse_args()
+    if "peer" in options.systems and (reason := find_missing_kernel_mptcp()):
+        parser.error(reason)
     if "peer" in options.systems and options.scenario not in PEER_SCENARIOS:
         parser.error(f"the peer runs only {', '.join(PEER_SCENARIOS)}")
     return options

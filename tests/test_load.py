@@ -35,6 +35,14 @@ def test_real_joins_attach_and_forged_joins_do_not(testbed):
     assert summary["verified_file_count"] >= summary["saved_file_count"] > 0
 
 
+def test_late_paths_join_once_each(testbed):
+    cluster_path = write_cluster_file(testbed, testbed.start_server())
+    summary = run_load(testbed, "--cluster", cluster_path, "--connections", 20, "--duration", 2,
+                       "--late-paths", "--join-rate", 20, "--file-rate", 0)
+    assert 30 <= summary["accepted_join_count"] <= 40
+    assert summary["refused_join_count"] == summary["reopened_connection_count"] == 0
+
+
 def test_busy_trucks_resume_after_a_reset_and_keep_their_rate_limit(testbed):
     cluster_path = write_cluster_file(testbed, testbed.start_server())
     summary = run_load(testbed, "--cluster", cluster_path, "--connections", 10, "--duration", 4,

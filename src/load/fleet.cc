@@ -12,6 +12,13 @@ constexpr Duration kJoinTimeout = 3s;
 // Per server and 10 ms of round-trip time: enough to keep its handshake threads busy.
 constexpr std::size_t kMaxConnectingCount = 64;
 
+mptcp::InterfacePolicy enable_first_paths(std::size_t path_count) {
+  mptcp::InterfacePolicy policy;
+  for (InterfaceId id = path_count; id < kMaxPathCount; ++id)
+    policy.overrides[id] = mptcp::InterfaceUse::kDisabled;
+  return policy;
+}
+
 }  // namespace
 
 Fleet::Fleet(runtime::EventLoop& loop, const Options& options, const Content& content,
@@ -79,6 +86,7 @@ void Fleet::open_connections() {
         .tls_context = tls_contexts_[index % tls_contexts_.size()],
         .congestion_group =
             congestion::create_group(congestion::kDefaultAlgorithm, random_).value(),
+        .interface_policy = enable_first_paths(options_.adds_paths_late ? 1 : kMaxPathCount),
         .stream = {},
         .idle_timeout = std::nullopt};
     std::ranges::rotate(config.servers,
@@ -97,7 +105,7 @@ void Fleet::start_interval(TimePoint start_time) {
   start_time_ = next_file_time_ = truck_context_.start_time = start_time;
   truck_context_.end_time = start_time + options_.duration;
   network_.get_join_monitor().set_interval(start_time, truck_context_.end_time + kTickInterval);
-  initial_connection_count_ = count_opened_connections();
+  initial_connection_count_ = network_.count_opened_connections();
   for (std::uint64_t index = 0; index < get_share(options_.busy_connection_count); ++index) {
     trucks_[index]->start_busy_files(start_time);
   }
@@ -113,7 +121,7 @@ void Fleet::run_schedule(TimePoint now) {
     for (const auto& truck : trucks_) truck->reset_connection(now);
   }
   for (; issued_join_count_ < get_due_count(options_.join_rate, now); ++issued_join_count_) {
-    replace_next_subflow();
+    start_next_join();
   }
   while (statistics_.counts.forged_join_count < get_due_count(options_.forged_join_rate, now)) {
     network_.send_forged_join();
@@ -139,13 +147,16 @@ void Fleet::enqueue_due_files(TimePoint now) {
 
 // Busy connections are spared while there are others, so their rate shows what joins cost the
 // server and not what the loss of their own subflows costs them.
-void Fleet::replace_next_subflow() {
+void Fleet::start_next_join() {
   std::uint64_t first_index = get_share(options_.busy_connection_count);
   if (first_index == trucks_.size()) first_index = 0;
   const std::uint64_t truck_count = trucks_.size() - first_index;
-  if (mptcp::Stream* stream =
-          trucks_[first_index + issued_join_count_ % truck_count]->get_stream()) {
-    stream->replace_subflow(issued_join_count_ / truck_count % options_.path_count);
+  Truck& truck = *trucks_[first_index + issued_join_count_ % truck_count];
+  const std::uint64_t round = issued_join_count_ / truck_count;
+  if (options_.adds_paths_late && round + 1 < options_.path_count) {
+    truck.set_interface_policy(enable_first_paths(round + 2));
+  } else if (mptcp::Stream* stream = truck.get_stream()) {
+    stream->replace_subflow(round % options_.path_count);
   }
 }
 
@@ -153,7 +164,7 @@ void Fleet::end_interval(TimePoint now) {
   start_time_.reset();
   network_.set_outage(false);
   statistics_.counts.opened_connection_count =
-      count_opened_connections() - initial_connection_count_;
+      network_.count_opened_connections() - initial_connection_count_;
   for (const auto& truck : trucks_) {
     const mptcp::Stream* stream = truck->get_stream();
     if (stream != nullptr && stream->get_state() == mptcp::StreamState::kEstablished) {
@@ -161,12 +172,6 @@ void Fleet::end_interval(TimePoint now) {
     }
     truck->stop_busy_files(now);
   }
-}
-
-std::uint64_t Fleet::count_opened_connections() const {
-  std::uint64_t count = 0;
-  for (const auto& truck : trucks_) count += truck->get_status().counters.opened_connection_count;
-  return count;
 }
 
 Statistics Fleet::finish_measurement() {

@@ -36,9 +36,8 @@ class Fleet final : private Task {
   void open_connections();
   void run_schedule(TimePoint now);
   void enqueue_due_files(TimePoint now);
-  void replace_next_subflow();
+  void start_next_join();
   void end_interval(TimePoint now);
-  [[nodiscard]] std::uint64_t count_opened_connections() const;
 
   runtime::EventLoop& loop_;
   const Options& options_;

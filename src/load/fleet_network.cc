@@ -105,6 +105,13 @@ upload::ClientDriver& FleetNetwork::get_driver(std::size_t connection_index) {
   return depots_[connection_index % depots_.size()]->get_client_driver();
 }
 
+std::uint64_t FleetNetwork::count_opened_connections() const {
+  std::uint64_t count = 0;
+  for (const auto& depot : depots_)
+    count += depot->get_endpoint().get_counters()[mptcp::Counter::kConnectionsOpened];
+  return count;
+}
+
 void FleetNetwork::send_forged_join() {
   const std::uint32_t offset = get_address_offset(random_.draw_below(depots_.size()),
                                                   random_.draw_below(options_.path_count));

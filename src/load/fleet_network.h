@@ -26,6 +26,7 @@ class FleetNetwork final : private Task {
 
   [[nodiscard]] upload::ClientDriver& get_driver(std::size_t connection_index);
   [[nodiscard]] JoinMonitor& get_join_monitor() { return monitor_; }
+  [[nodiscard]] std::uint64_t count_opened_connections() const;
   void send_forged_join();
   // While set, every third depot sends and receives nothing.
   void set_outage(bool has_outage) { has_outage_ = has_outage; }

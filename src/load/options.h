@@ -38,6 +38,8 @@ struct Options {
   // How long scheduled files and joins may take to finish after `duration`.
   Duration drain_timeout = 30s;
   double join_rate = 0;
+  // Connections start with one path, and joins add the others before they replace subflows.
+  bool adds_paths_late = false;
   double forged_join_rate = 0;
   // Files arrive as a Poisson process, at connections drawn from a Zipf distribution.
   double file_rate = 0;

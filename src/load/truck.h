@@ -37,6 +37,9 @@ class Truck {
   // Keeps files queued until stop_busy_files().
   void start_busy_files(TimePoint now);
   void stop_busy_files(TimePoint now);
+  void set_interface_policy(mptcp::InterfacePolicy policy) {
+    client_.set_interface_policy(std::move(policy));
+  }
   void reset_connection(TimePoint now);
   // Records the files that are still unsaved, and the longest commit gap.
   void finish_measurement(TimePoint now);

@@ -20,6 +20,14 @@ constexpr std::size_t kMinReceiveBufferSize = 32 * kKibibyte;
 constexpr Duration kLoadInterval = 100ms;
 constexpr std::uint64_t kBusyPacketCount = 2000;  // Per interval: 240 Mbit/s.
 constexpr tcp::AckPolicy kBusyAckPolicy{.segment_count = 32, .delay = 25ms};
+// Near the capacity of a core, an ACK every 25 ms for each of 1,000 subflows takes a tenth of it.
+constexpr std::uint64_t kSaturatedPacketCount = 10'000;
+constexpr tcp::AckPolicy kSaturatedAckPolicy{.segment_count = 32, .delay = 40ms};
+
+tcp::AckPolicy select_ack_policy(std::uint64_t packet_count) {
+  if (packet_count >= kSaturatedPacketCount) return kSaturatedAckPolicy;
+  return packet_count >= kBusyPacketCount ? kBusyAckPolicy : tcp::AckPolicy{};
+}
 
 void clamp_buffer_size(StreamConfig& config) {
   config.receive_buffer_size =
@@ -66,8 +74,7 @@ class Endpoint::Implementation {
   void update_ack_policy(TimePoint now) {
     if (now < load_interval_end) return;
     const std::uint64_t count = context.counters[Counter::kPacketsReceived];
-    const bool is_busy = count - std::exchange(previous_packet_count, count) >= kBusyPacketCount;
-    context.ack_policy = is_busy ? kBusyAckPolicy : tcp::AckPolicy{};
+    context.ack_policy = select_ack_policy(count - std::exchange(previous_packet_count, count));
     load_interval_end = now + kLoadInterval;
   }
 

@@ -2,7 +2,6 @@
 
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
-#include <linux/if_link.h>
 #include <linux/if_packet.h>
 #include <netinet/in.h>
 #include <sys/syscall.h>
@@ -81,16 +80,14 @@ std::int32_t load_native_word(const std::uint8_t* bytes) {
   return word;
 }
 
-void append_pattern_test(Program& program, const HeaderPattern& pattern, bool is_xdp = false) {
+void append_pattern_test(Program& program, const HeaderPattern& pattern) {
   program.insert(program.end(),
-                 {make_register_move(BPF_REG_1, kContextRegister),
-                  make_constant_move(BPF_REG_2, is_xdp ? ETH_HLEN : 0),
+                 {make_register_move(BPF_REG_1, kContextRegister), make_constant_move(BPF_REG_2, 0),
                   make_register_move(BPF_REG_3, kFrameRegister),
                   bpf_insn{BPF_ALU64 | BPF_ADD, BPF_REG_3, 0, 0, kHeaderOffset},
                   make_constant_move(BPF_REG_4, static_cast<std::int32_t>(pattern.size)),
                   make_constant_move(BPF_REG_5, BPF_HDR_START_NET),
-                  make_call(is_xdp ? BPF_FUNC_xdp_load_bytes : BPF_FUNC_skb_load_bytes_relative),
-                  make_mismatch_jump(0)});
+                  make_call(BPF_FUNC_skb_load_bytes_relative), make_mismatch_jump(0)});
   for (std::size_t offset = 0; offset < pattern.size; offset += sizeof(std::int32_t)) {
     const std::int32_t mask = load_native_word(&pattern.mask[offset]);
     if (mask == 0) continue;
@@ -163,56 +160,6 @@ Expected<FileDescriptor> attach_ip_bypass(int link_index,
   FileDescriptor link = create_bpf_object(BPF_LINK_CREATE, attachment);
   if (link.is_valid()) return link;
   return make_system_error(ErrorKind::kPermanent, "cannot attach an eBPF program to link_index={}",
-                           link_index);
-}
-
-Expected<FileDescriptor> attach_xdp_redirect(int link_index,
-                                             const std::vector<SocketAddress>& addresses,
-                                             const FileDescriptor& socket) {
-  bpf_attr creation = make_attributes();
-  creation.map_type = BPF_MAP_TYPE_XSKMAP;
-  creation.key_size = creation.value_size = sizeof(int);
-  creation.max_entries = 1;
-  const FileDescriptor map = create_bpf_object(BPF_MAP_CREATE, creation);
-  const int key = 0;
-  const int value = socket.get();
-  bpf_attr update = make_attributes();
-  update.map_fd = map.get();
-  update.key = reinterpret_cast<std::uintptr_t>(&key);
-  update.value = reinterpret_cast<std::uintptr_t>(&value);
-  if (::syscall(SYS_bpf, BPF_MAP_UPDATE_ELEM, &update, sizeof(update)) != 0) {
-    return make_system_error(ErrorKind::kPermanent, "cannot fill an XDP socket map");
-  }
-
-  const bpf_insn exit{BPF_JMP | BPF_EXIT, 0, 0, 0, 0};
-  Program instructions{make_register_move(kContextRegister, BPF_REG_1)};
-  append_pattern_test(instructions, make_pattern(addresses.front()), true);
-  instructions.insert(
-      instructions.end(),
-      {make_word_load(kContextRegister, offsetof(xdp_md, rx_queue_index)),
-       make_register_move(BPF_REG_2, BPF_REG_0),
-       bpf_insn{BPF_LD | BPF_DW, BPF_REG_1, BPF_PSEUDO_MAP_FD, 0, map.get()}, bpf_insn{},
-       make_constant_move(BPF_REG_3, XDP_PASS), make_call(BPF_FUNC_redirect_map), exit});
-  for (std::size_t index = 0; index < instructions.size(); ++index) {
-    if (instructions[index].code != kMismatchJumpCode) continue;
-    instructions[index].off = static_cast<std::int16_t>(instructions.size() - index - 1);
-  }
-  instructions.insert(instructions.end(), {make_constant_move(BPF_REG_0, XDP_PASS), exit});
-
-  bpf_attr load = make_attributes();
-  load.prog_type = BPF_PROG_TYPE_XDP;
-  load.insn_cnt = instructions.size();
-  load.insns = reinterpret_cast<std::uintptr_t>(instructions.data());
-  load.license = reinterpret_cast<std::uintptr_t>("");
-  const FileDescriptor program = create_bpf_object(BPF_PROG_LOAD, load);
-  bpf_attr attachment = make_attributes();
-  attachment.link_create.prog_fd = program.get();
-  attachment.link_create.target_ifindex = link_index;
-  attachment.link_create.attach_type = BPF_XDP;
-  attachment.link_create.flags = XDP_FLAGS_SKB_MODE;
-  FileDescriptor link = create_bpf_object(BPF_LINK_CREATE, attachment);
-  if (link.is_valid()) return link;
-  return make_system_error(ErrorKind::kPermanent, "cannot attach an XDP program to link_index={}",
                            link_index);
 }
 

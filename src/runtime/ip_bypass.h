@@ -18,10 +18,4 @@ inline constexpr std::uint32_t kIpBypassMark = 0x6861'756c;
 Expected<FileDescriptor> attach_ip_bypass(int link_index,
                                           const std::vector<SocketAddress>& addresses);
 
-// Attaches a generic XDP program that redirects the TCP packets for the first of `addresses` on
-// queue 0 to `socket`.
-Expected<FileDescriptor> attach_xdp_redirect(int link_index,
-                                             const std::vector<SocketAddress>& addresses,
-                                             const FileDescriptor& socket);
-
 }  // namespace haul::runtime

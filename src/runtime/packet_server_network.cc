@@ -8,7 +8,6 @@
 #include "runtime/packet_ring.h"
 #include "runtime/packet_socket.h"
 #include "runtime/socket.h"
-#include "runtime/xdp_socket.h"
 
 namespace haul::runtime {
 namespace {
@@ -120,8 +119,6 @@ class PacketServerNetwork final : public Network {
   }
 
   MutableBytes reserve_packet(const Route& route, std::size_t size) override {
-    is_reserved_on_xdp_ = xdp_ && xdp_->can_send(route);
-    if (is_reserved_on_xdp_) return xdp_->reserve_packet(route, size);
     is_reserved_on_loopback_ = get_reply_link_type(route) == LinkType::kLoopback;
     if (!is_reserved_on_loopback_) return link_sender_->reserve_packet(route, size);
     loopback_packet_.resize(size);
@@ -129,7 +126,6 @@ class PacketServerNetwork final : public Network {
   }
 
   void commit_packet() override {
-    if (is_reserved_on_xdp_) return xdp_->commit_packet();
     if (!is_reserved_on_loopback_) return link_sender_->commit_packet();
     // The kernel discards a local source address that AF_PACKET injects into loopback.
     const auto& sender = families_[is_v4_packet(loopback_packet_)].loopback_sender;
@@ -140,7 +136,6 @@ class PacketServerNetwork final : public Network {
 
   void flush() override {
     link_sender_->flush();
-    if (xdp_) xdp_->flush();
     for (const Family& family : families_) {
       if (family.loopback_sender) family.loopback_sender->flush();
     }
@@ -182,14 +177,6 @@ class PacketServerNetwork final : public Network {
     }
     const auto links = read_links(RouteQuery::kOmit);
     HAUL_TRY(links);
-    for (const Link& link : *links) {
-      const auto selected = select_link_addresses(link, addresses_);
-      // For the comparison in journal/server-packet-io.md.
-      if (!owns_ip_bypass_ || selected.empty() || std::getenv("HAUL_XDP") == nullptr) continue;
-      auto xdp = XdpSocket::open(input_, link.index, selected);
-      HAUL_TRY(xdp);
-      xdp_ = std::move(*xdp);
-    }
     return update_filters(*links);
   }
 
@@ -209,8 +196,6 @@ class PacketServerNetwork final : public Network {
   std::unique_ptr<LinkSender> link_sender_;
   std::array<Family, 2> families_;  // Indexed by is_v4.
   EventLoop::Registration link_watch_;
-  std::unique_ptr<XdpSocket> xdp_;
-  bool is_reserved_on_xdp_ = false;
   bool owns_ip_bypass_ = false;
   std::vector<FileDescriptor> ip_bypasses_;
   bool is_reserved_on_loopback_ = false;
