@@ -155,8 +155,9 @@ class Bench:
         threads = {name: round((seconds - start.thread_s.get(name, 0)) / duration_s, 2)
                    for name, seconds in end.thread_s.items()}
         return {"busy_cores": self.get_busy_seconds(start, end) / duration_s,
-                "packets_in_out_dropped_per_s": [round((last - first) / duration_s) for first, last
-                                                in zip(start.packet_counts, end.packet_counts)],
+                "packets_in_out_dropped_per_s": [
+                    round((last - first) / duration_s)
+                    for first, last in zip(start.packet_counts, end.packet_counts)],
                 "thread_cores": {name: cores for name, cores in threads.items() if cores}}
 
     def measure_interval(self, reporter: Process, counter: str) -> tuple[float, float, Event]:
