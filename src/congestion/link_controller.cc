@@ -21,10 +21,12 @@ constexpr double kSharedPolicerDecrease = 0.75;
 constexpr double kRepeatedOverflowSeconds = 6;
 constexpr double kSpareQueueDelay = 0.025;
 constexpr double kSpareCapacityGrowth = 0.25;  // Per round trip.
+constexpr double kMaxContendedIncrease = 1.5;  // Segments per round trip.
+constexpr double kMaxContendedGrowth = 0.1;    // Per second, if that is more.
 constexpr double kReentrySeconds = 2;
 constexpr double kCompetingPacingGain = 1.25;
 constexpr double kHeldWindowGain = 1.25;
-constexpr double kHeldBandwidthFraction = 0.9;
+constexpr double kHeldBandwidthFraction = 0.7;
 constexpr double kCompetingBandwidthFraction = 0.8;
 
 // Competitors count as gone after this long without a queue. A shallow queue is empty for longer
@@ -45,6 +47,9 @@ constexpr double kSharedExperimentSeconds = 8;
 constexpr double kOwnExperimentSeconds = 1;
 // The share of a queue that is kept until ShareEstimator has measured the competitors.
 constexpr double kInitialShare = 0.27;
+constexpr int kMaxStartupCorrectionCount = 2;
+constexpr double kRecheckedFactor = 0.8;
+constexpr double kRecheckRttCount = 6;
 constexpr double kMinMeasurableShare = 0.05;
 
 }  // namespace
@@ -111,7 +116,11 @@ void LinkController::handle_round(TimePoint now) {
   if (detect_policer(now)) return;
   const bool was_in_startup = cycle_.is_in_startup();
   cycle_.handle_round(now);
-  if (was_in_startup) return;
+  if (was_in_startup) {
+    for (LinkController* link : select_sharing_links(now, false))
+      link->startup_correction_count_ = 0;
+    return;
+  }
 
   if (model_.get_standing_queue_delay() > model_.get_target_queue_delay() / 2 + model_.get_jitter())
     congestion_time_ = now;
@@ -289,7 +298,11 @@ void LinkController::increase_window(const LinkSample& sample) {
   const double increase =
       cubic_.compute_increase(sample.now, segment_count, sample.acked_bytes / sample.mss,
                               from_seconds(model_.get_base_rtt()), growth);
-  competing_window_ += increase * sample.acked_bytes / segment_count;
+  // Pacing lets a flow miss overflows that others see, so convex growth would run unchecked.
+  const double max_increase = std::max(kMaxContendedIncrease * conditions_.rate_share,
+                                       kMaxContendedGrowth * model_.get_rtt() * segment_count);
+  competing_window_ += (conditions_.has_competitors ? std::min(increase, max_increase) : increase) *
+                       sample.acked_bytes / segment_count;
 }
 
 void LinkController::start_competing(TimePoint now) {
@@ -365,15 +378,27 @@ void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result re
     conditions_.has_competitors = false;
     return resume_model(now);
   }
+  correct_startup_share(now, experiment);
+  if (experiment.get_max_rtt() > 2 * model_.get_min_rtt() + kDeepQueueMargin) hold_rate(now);
+}
+
+// Startup takes more than a fair share. A large share is underestimated, because the RTT cannot
+// fall below its base, so a reduction is checked by a further experiment.
+void LinkController::correct_startup_share(TimePoint now, const DrainExperiment& experiment) {
+  if (startup_correction_count_ >= kMaxStartupCorrectionCount) return;
   const double share = experiment.estimate_share();
-  if (share > kMinMeasurableShare && has_startup_share_) {
+  if (share > kMinMeasurableShare) {
+    const double factor = std::min(1.0, kInitialShare / share);
+    const int count =
+        factor < kRecheckedFactor ? startup_correction_count_ + 1 : kMaxStartupCorrectionCount;
     for (LinkController* link : select_sharing_links(now, false)) {
-      link->has_startup_share_ = false;
-      link->scale_rate(std::min(1.0, kInitialShare / share));
+      link->startup_correction_count_ = count;
+      link->scale_rate(factor);
     }
   }
-  if (has_startup_share_) next_experiment_time_ = now + from_seconds(2 * experiment.get_min_rtt());
-  if (experiment.get_max_rtt() > 2 * model_.get_min_rtt() + kDeepQueueMargin) hold_rate(now);
+  if (startup_correction_count_ < kMaxStartupCorrectionCount) {
+    next_experiment_time_ = now + from_seconds(kRecheckRttCount * experiment.get_min_rtt());
+  }
 }
 
 void LinkController::update_relations(TimePoint now) {

@@ -76,6 +76,8 @@ class LinkController {
   [[nodiscard]] bool is_experiment_due(TimePoint now) const;
   void finish_experiment(TimePoint now, DrainExperiment::Result result);
 
+  void correct_startup_share(TimePoint now, const DrainExperiment& experiment);
+
   [[nodiscard]] double get_mode_window() const;
 
   void update_relations(TimePoint now);
@@ -100,7 +102,7 @@ class LinkController {
   double window_before_loss_ = 0;
   CubicFunction cubic_;
   ShareEstimator share_estimator_;
-  bool has_startup_share_ = true;    // Startup takes more than a fair share; corrected once.
+  int startup_correction_count_ = 0;
   double overflow_queue_delay_ = 0;  // The size of the queue; 0 until it has overflowed.
   TimePoint overflow_time_ = TimePoint::min();
   TimePoint competition_end_time_ = TimePoint::min();

@@ -14,8 +14,8 @@ constexpr double kStartupGrowth = 2.5;  // Of the window, per round trip.
 constexpr double kMaxStartupWindowGain = 4;
 constexpr double kStartupPacingGain = 1.25;
 constexpr double kStartupWindowGain = 2;
-constexpr double kStartupLossRate = 0.3;
-constexpr double kStartupLossSegmentCount = 12;
+constexpr double kStartupLossRate = 0.15;
+constexpr double kStartupLossSegmentCount = 10;
 constexpr int kStartupFlatRoundCount = 3;
 
 constexpr double kProbeGain = 1.25;
@@ -39,8 +39,8 @@ constexpr double kMinProbeExcess = 0.02;
 constexpr double kNearOverflowGain = 0.9;
 
 // On a volatile link the window is the control, and a standing queue uses each rise of the rate.
-constexpr double kVolatilePacingGain = 1.5;
-constexpr double kVolatileQueueFraction = 0.8;
+constexpr double kVolatilePacingGain = 2;
+constexpr double kVolatileQueueFraction = 0.9;
 constexpr double kVolatileQueueSeconds = 0.05;
 
 }  // namespace

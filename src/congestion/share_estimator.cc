@@ -12,9 +12,12 @@ constexpr double kBackoffSlope = 0.02;
 constexpr double kMaxSlope = 0.12;
 constexpr double kDecay = 0.97;
 constexpr double kStepRoundCount = 8;
-constexpr double kMaxStep = 1.25;
-// CUBIC's convex growth looks like that of flows with tiny windows, so the reductions are limited.
-constexpr double kMinTotalFactor = 0.4;
+constexpr double kMaxStep = 1.35;
+// CUBIC's convex growth looks like that of flows with tiny windows, and its plateau like that of
+// flows with huge ones, so the product of all steps is limited.
+constexpr double kMinTotalFactor = 0.5;
+constexpr double kMaxTotalFactor = 1.6;
+constexpr double kTotalFactorDecay = 0.003;
 // The trend is the sum of the slopes over the sum of their magnitudes.
 constexpr double kMinTrend = 0.85;
 constexpr double kMaxTrendless = 0.65;
@@ -36,6 +39,7 @@ std::optional<double> ShareEstimator::add_round(double mean_rtt, double window) 
   // A steep fall is a flow's back-off, which extends into the next round trip.
   if (slope < -kBackoffSlope) skipped_round_count_ = 1;
   if (slope < -kBackoffSlope || slope > kMaxSlope) return std::nullopt;
+  total_factor_ += (1 - total_factor_) * kTotalFactorDecay;
   growth_sum_ = kDecay * growth_sum_ + slope * window;
   absolute_growth_sum_ = kDecay * absolute_growth_sum_ + std::abs(slope) * window;
   weight_sum_ = kDecay * weight_sum_ + 1;
@@ -46,7 +50,10 @@ std::optional<double> ShareEstimator::add_round(double mean_rtt, double window) 
   const double upper = std::max(1.0, compute_cubic_growth(window, mean_rtt));
   const double factor = std::clamp(growth, 1.0, upper) / growth;
   const double min_step = std::clamp(kMinTotalFactor / total_factor_, 1 / kMaxStep, 1.0);
-  return std::clamp(std::sqrt(factor), min_step, kMaxStep);
+  const double max_step = std::clamp(kMaxTotalFactor / total_factor_, 1.0, kMaxStep);
+  const double step = std::clamp(std::sqrt(factor), min_step, max_step);
+  total_factor_ *= step;
+  return step;
 }
 
 bool ShareEstimator::is_trendless() const {
@@ -54,7 +61,6 @@ bool ShareEstimator::is_trendless() const {
 }
 
 void ShareEstimator::handle_window_change(double factor) {
-  total_factor_ = std::min(total_factor_ * factor, 1.0);
   growth_sum_ *= factor;
   absolute_growth_sum_ *= factor;
   round_count_ = 0;

@@ -17,8 +17,9 @@ constexpr Duration kMinCopySpacing = 50ms;
 constexpr double kMinRepeatBandwidth = 100'000;  // Bytes per second.
 // Beyond the two round trips that the recovery of a lost segment takes.
 constexpr Duration kLateDataAge = 1s;
+constexpr Duration kMaxDeferral = 6s;  // Bounds the delay of the commit and of later files.
 constexpr Duration kRepeatedSilenceInterval = 15s;
-constexpr std::uint64_t kNewBytesPerDeferredByte = 7;
+constexpr std::uint64_t kNewBytesPerDeferredByte = 15;
 constexpr std::uint64_t kDeferredBurstSize = 20 * kKibibyte;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
 constexpr std::uint8_t kLongMappingSegmentCount = 4;
@@ -215,7 +216,7 @@ void Reinjector::copy_late_data(TimePoint now, const Subflow& holder,
     });
     if (segment.state != tcp::SegmentState::kSacked && !has_copy &&
         get_copy_rtt(usable, range.begin) < age / 2) {
-      deferred_.add(range);
+      (age > kMaxDeferral ? urgent_ : deferred_).add(range);
     }
   }
 }
