@@ -23,9 +23,9 @@ def execute_command(command: list[object]) -> NoReturn:
     os.execvp(str(command[0]), [str(argument) for argument in command])
 
 
-def parse_fault(text: str) -> tuple[float, list[str]]:
-    time_s, _, addresses = text.partition("=")
-    return float(time_s), addresses.split(",")
+def parse_fault(text: str) -> report.Fault:
+    start_s, end_s, *addresses = text.split(",")
+    return report.Fault(float(start_s), float(end_s), addresses)
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -57,7 +57,7 @@ def build_parser() -> argparse.ArgumentParser:
     sampler.add_argument("--duration", type=float, required=True, metavar="SECONDS")
     merger = roles.add_parser("report", help="merge every *.jsonl below --output-dir")
     merger.add_argument("--fault", action="append", default=[], type=parse_fault,
-                        metavar="SECOND=ADDRESS[,...]", help="report the commit gaps at that time")
+                        metavar="START,END,IP...", help="report the commit gaps in these seconds")
     merger.add_argument("--arrivals", nargs=2, type=float, default=[0, math.inf],
                         metavar="SECOND", help="count only the files queued between these times")
     merger.add_argument("--sample-step", type=int, default=5, help="samples per timeline row")

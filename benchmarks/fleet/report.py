@@ -5,7 +5,7 @@ import json
 import math
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 Event = dict[str, Any]
 
@@ -15,6 +15,12 @@ SUMMED_FIELDS = ["live_connection_count", "reopened_connection_count", "saved_fi
                  "failed_file_count", "accepted_join_count", "refused_join_count",
                  "unanswered_join_count", "forged_join_count", "attached_forged_join_count",
                  "verified_file_count", "committed_gbit_per_s"]
+
+
+class Fault(NamedTuple):
+    start_s: float
+    end_s: float
+    addresses: list[str]
 
 
 def read_events(directory: Path) -> dict[str, list[Event]]:
@@ -50,22 +56,24 @@ def print_time_to_saved(files: list[Event]) -> None:
         pairs = [(math.inf if file["saved_s"] is None else file["saved_s"], file["ideal_s"])
                  for file in files if minimum <= file["size"] < maximum]
         if pairs:
-            print(f"{name}: {len(pairs)} files, median / p99 / worst:",
+            unsaved_count = sum(saved == math.inf for saved, _ in pairs)
+            print(f"{name}: {len(pairs)} files, {unsaved_count} unsaved, median / p99 / worst:",
                   format_quantiles([saved for saved, _ in pairs]), "s; over ideal",
                   format_quantiles([saved / ideal for saved, ideal in pairs if ideal]),
                   "; minus ideal", format_quantiles([saved - ideal for saved, ideal in pairs]))
 
 
-def print_fault_gaps(gaps: list[Event], time_s: float, hosts: Sequence[str]) -> None:
-    """Each truck's longest commit gap that includes a moment within a second of `time_s`."""
+def print_fault_gaps(gaps: list[Event], fault: Fault) -> None:
+    """Each truck's longest commit gap during the fault. Gaps under 0.2 s are not recorded."""
     longest: dict[tuple[bool, str], float] = collections.defaultdict(float)
     for gap in gaps:
-        if gap["start_s"] <= time_s + 1 and gap["start_s"] + gap["gap_s"] >= time_s:
-            key = gap["server"].rpartition(":")[0] in hosts, gap["truck"]
+        if gap["start_s"] < fault.end_s and gap["start_s"] + gap["gap_s"] > fault.start_s:
+            key = gap["server"].rpartition(":")[0] in fault.addresses, gap["truck"]
             longest[key] = max(longest[key], gap["gap_s"])
     for is_affected, group in ((True, "its trucks"), (False, "other trucks")):
         values = [value for (has_host, _), value in longest.items() if has_host == is_affected]
-        print(f"fault at {time_s} s, {group}: {len(values)} gaps, {format_quantiles(values)} s")
+        print(f"from {fault.start_s} s to {fault.end_s} s, {group}: {len(values)} gaps,",
+              format_quantiles(values), "s")
 
 
 def sum_metric(sample: Event, name: str) -> float:
@@ -98,15 +106,15 @@ def print_timeline(samples: list[Event], start_unix_s: float) -> None:
               f"{sum_rate(first, last, 'cluster_unavailable_total'):13.1f}")
 
 
-def print_report(directory: Path, faults: Sequence[tuple[float, list[str]]],
+def print_report(directory: Path, faults: Sequence[Fault],
                  arrival_range: Sequence[float], sample_step: int) -> bool:
     """Returns False if a sink received wrong bytes."""
     events = read_events(directory)
     print_totals(events["summary"])
     print_time_to_saved([file for file in events["file"]
                          if arrival_range[0] <= file["arrival_s"] < arrival_range[1]])
-    for time_s, hosts in faults:
-        print_fault_gaps(events["gap"], time_s, hosts)
+    for fault in faults:
+        print_fault_gaps(events["gap"], fault)
     if events["sample"] and events["connected"]:
         print_timeline(events["sample"][::sample_step],
                        min(event["start_unix_s"] for event in events["connected"]))
