@@ -169,6 +169,24 @@ TEST_F(CatchUpTest, LossOfEveryCopyIsAnExplicitErrorAndTheTruckCanSendAgain) {
   EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
 }
 
+TEST(RepairTest, DoesNotRepeatAReadWhoseSourceIsBusyButAnswers) {
+  TestCluster cluster({.node = {.anti_entropy_interval = 100ms}});
+  const TestFile file = make_test_file("file", 100'000);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  cluster.run_for(1s);
+  std::size_t read_count = 0;
+  cluster.set_filter([&](std::size_t, std::size_t, const PeerMessage& message) {
+    read_count += std::holds_alternative<ReadRequest>(message.body) ? 1 : 0;
+    return !std::holds_alternative<ReadReply>(message.body);
+  });
+  cluster.wipe_server(2);
+  ASSERT_TRUE(cluster.run_until([&] { return read_count > 0; }));
+  cluster.run_for(1500ms);
+  EXPECT_EQ(read_count, 1U);
+  cluster.run_for(1s);
+  EXPECT_GT(read_count, 1U);
+}
+
 TEST(RepairTest, KeepsToItsRate) {
   TestCluster cluster({.node = {.repair_bytes_per_second = kMebibyte}});
   for (int index = 0; index < 60; ++index) {

@@ -117,6 +117,20 @@ TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {
   expect_placed_files({0, 1, 2, 3});
 }
 
+TEST_F(HandoffTest, AppendsThatAMapChangeDroppedAreSentAgainAtOnce) {
+  const TestFile file = make_test_file("large", 8'000'000);
+  const std::size_t entry = cluster_.get_replicas("truck")[0];
+  const storage::WriterId writer = cluster_.open_writer(entry, {file.identity});
+  cluster_.append_range(writer, file, 0, 6'000'000);
+  cluster_.run_for(1s);
+  ClusterMap map = cluster_.get_map();
+  ++map.version;
+  cluster_.publish_map(map, /*excluded=*/{entry});
+  cluster_.append_range(writer, file, 6'000'000, 7'000'000);
+  EXPECT_TRUE(cluster_.run_until(
+      [&] { return cluster_.get_log(writer).committed_offset == 7'000'000; }, 300ms));
+}
+
 TEST_F(HandoffTest, OldMapCannotCommitEvenWithAReplicaThatForgotTheNewOne) {
   const TestFile file = make_test_file("stale", 200'000);
   const std::vector<std::size_t> replicas = cluster_.get_replicas("truck");

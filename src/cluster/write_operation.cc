@@ -65,15 +65,15 @@ void WriteOperation::send_appends() {
 void WriteOperation::send_requests() {
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     send_windows_.forget_operation(replicas_[rank], get_id());
-    followers_[rank] = {.sent_offset = window_end_};
+    followers_[rank] = {.sent_offset = window_end_, .rewind_request_count = request_count_};
   }
   if (!is_timer_running()) note_progress();
   UploadOperation::send_requests();
 }
 
 void WriteOperation::send_request(std::size_t rank, UploadRequest request) {
-  Follower& follower = followers_[rank];
-  request.position = {++follower.request_count, follower.sent_offset,
+  const Follower& follower = followers_[rank];
+  request.position = {++request_count_, follower.sent_offset,
                       send_windows_.get_sent_byte_count(replicas_[rank])};
   UploadOperation::send_request(rank, std::move(request));
 }
@@ -155,7 +155,7 @@ void WriteOperation::report_open() {
   note_progress();
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     followers_[rank].sent_offset = window_end_;
-    followers_[rank].rewind_request_count = followers_[rank].request_count;
+    followers_[rank].rewind_request_count = request_count_;
     if (identity_.size == 0) send_request(rank, {.generation = generation_, .data = SharedBytes{}});
   }
   for (storage::AppendRequest& append : std::exchange(window_, {})) append_data(std::move(append));
@@ -194,7 +194,7 @@ void WriteOperation::update_follower(std::size_t rank) {
       accepted_size < reply.position.sent_offset) {
     follower.is_paused = follower.rewind_offset == accepted_size;
     follower.rewind_offset = follower.sent_offset = accepted_size;
-    follower.rewind_request_count = follower.request_count;
+    follower.rewind_request_count = request_count_;
   }
 }
 

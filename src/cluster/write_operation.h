@@ -29,7 +29,6 @@ class WriteOperation final : public UploadOperation {
 
   struct Follower {
     std::uint64_t sent_offset = 0;
-    std::uint64_t request_count = 0;
     std::uint64_t rewind_request_count = 0;  // Replies to earlier requests cause no rewind.
     std::optional<std::uint64_t> rewind_offset;
     bool is_paused = false;  // It rejected the same offset twice; wait for the timer.
@@ -77,6 +76,8 @@ class WriteOperation final : public UploadOperation {
   std::uint64_t committed_offset_ = 0;
   std::deque<storage::AppendRequest> window_;  // Contiguous, except while opening.
   std::uint64_t window_end_ = 0;
+  // Continues across map changes, because a replica ignores a lower number than it has seen.
+  std::uint64_t request_count_ = 0;
   std::array<Follower, kReplicaCount> followers_;
   std::string end_cause_;
 };
