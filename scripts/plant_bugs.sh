@@ -1,6 +1,7 @@
 #!/bin/bash
 # Shows that the suites can fail: applies each patch of tests/planted_bugs to a scratch copy of the
-# sources, and expects both a named test and a random seed to fail that pass without the patch.
+# sources, and expects both a named test and a random seed to fail that pass without the patch. A
+# patch whose description says "Random seeds rarely" reach it needs only the test.
 #
 #   scripts/plant_bugs.sh [NAME...]     NAME as in tests/planted_bugs/NAME.patch; the default is all
 #
@@ -58,17 +59,21 @@ for name in "${names[@]}"; do
   patch_path=tests/planted_bugs/$name.patch
   suite=transport batch_size=1000
   if grep -q '^+++ b/src/cluster/' "$patch_path"; then suite=cluster batch_size=100; fi
+  needs_seed=true
+  if grep -q '^Random seeds rarely' "$patch_path"; then needs_seed=false; fi
   patch --silent --forward -p1 < "$patch_path"
   build_programs
   find_failing_tests > "$name.tests"
   : > "$name.seeds"
   for ((batch_count = 0; batch_count < max_batch_count; ++batch_count)); do
-    if [ -s "$name.seeds" ]; then break; fi
+    if ! $needs_seed || [ -s "$name.seeds" ]; then break; fi
     find_failing_seeds "$suite" $((1 + batch_count * batch_size)) "$batch_size" > "$name.seeds"
   done
   patch --silent --reverse -p1 < "$patch_path"
   verdict=detected
-  if [ ! -s "$name.tests" ] || [ ! -s "$name.seeds" ]; then verdict=MISSED exit_code=1; fi
+  if [ ! -s "$name.tests" ] || { $needs_seed && [ ! -s "$name.seeds" ]; }; then
+    verdict=MISSED exit_code=1
+  fi
   echo "$name: $verdict, by $(wc -l < "$name.tests") named tests and" \
     "$(wc -l < "$name.seeds") of $((batch_count * batch_size)) $suite seeds"
 done

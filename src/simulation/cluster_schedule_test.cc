@@ -96,33 +96,37 @@ TEST_F(ClusterScheduleTest, TwoReplicasCommitAndOneIsWipedWhileTheThirdLags) {
   expect_latest(first_, file_x_);
 }
 
+// The entry point is third_, whose own disk is blocked.
 TEST_F(ClusterScheduleTest, ReplicaAcknowledgesAndIsWipedBeforeTheSecondSync) {
-  isolate_server(third_, true);
+  const auto get_conditions = [&](std::size_t index) -> storage::DiskConditions& {
+    return cluster_.get_server(index).get_disk().get_conditions();
+  };
+  const auto get_stored_bytes = [&](std::size_t index) {
+    return cluster_.get_node(index)->get_statistics().stored_bytes;
+  };
+  cluster_.set_reachable_by_trucks(first_, false);
   cluster_.set_reachable_by_trucks(second_, false);
-  cluster_.get_server(first_).get_disk().get_conditions().sync_latency = 300ms;
   cluster_.get_truck(0).enqueue_file(file_x_);
-  ASSERT_TRUE(cluster_.run_until(30s, [&] {
-    return cluster_.get_server(second_)
-               .get_backend()
-               ->get_catalog()
-               .get_statistics()
-               .stored_bytes >= 400'000;
-  }));
-  cluster_.get_server(first_).get_disk().get_conditions().is_blocked = true;
+  ASSERT_TRUE(cluster_.run_until(30s, [&] { return get_stored_bytes(first_) > 0; }));
+  get_conditions(first_).is_blocked = get_conditions(third_).is_blocked = true;
+  ASSERT_TRUE(cluster_.run_until(30s, [&] { return get_stored_bytes(second_) >= 400'000; }));
   cluster_.run_for(100ms);
-  ASSERT_FALSE(cluster_.are_trucks_idle());
 
-  // Once the wiped replica has contacted the others, its old acknowledgment must not count.
+  // Only first_ learns of the restart, so third_ keeps the acknowledgment of the wiped disk. The
+  // check of each commit requires two synced copies throughout.
+  set_links_between(second_, third_, LinkState::kDropping);
   restart_server(second_, CrashKind::kWipe);
-  cluster_.get_server(second_).get_disk().get_conditions().sync_latency = 1s;
-  cluster_.run_for(500ms);
   cluster_.set_damaged_server(std::nullopt);
-  cluster_.get_server(first_).get_disk().get_conditions() = {};
-  cluster_.run_for(5s);
+  cluster_.run_for(500ms);
+  get_conditions(second_).is_blocked = true;
+  get_conditions(first_) = {};
+  cluster_.run_for(2s);
+  EXPECT_FALSE(cluster_.are_trucks_idle());
 
-  cluster_.get_server(second_).get_disk().get_conditions() = {};
-  cluster_.set_reachable_by_trucks(second_, true);
-  isolate_server(third_, false);
+  for (const std::size_t index : {first_, second_, third_}) {
+    get_conditions(index) = {};
+    isolate_server(index, false);
+  }
   ASSERT_TRUE(wait_for_uploads());
 }
 
