@@ -10,7 +10,7 @@ import os
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
@@ -55,9 +55,8 @@ def measure_backlog(testbed: Testbed, file_count: int) -> Figures:
             "peak_memory_mib": agent.process.get_peak_memory() / 2**20}
 
 
-def measure_cpu(testbed: Testbed) -> Figures:
-    """Three links carry 100 Mbit/s of payload."""
-    agent = Agent(open_route(testbed, "packet", {"paths": [*MODEMS, WIFI]}))
+def measure_cpu(testbed: Testbed, paths: Sequence[object]) -> Figures:
+    agent = Agent(open_route(testbed, "packet", {"paths": paths}))
     file_count, file_size = 6, 50_000_000
     for index in range(file_count):
         agent.add_file(f"{index}.mp4", file_size)
@@ -123,7 +122,8 @@ SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
     "backlog-1": lambda testbed: measure_backlog(testbed, 1),
     "backlog-10000": lambda testbed: measure_backlog(testbed, 10_000),
     "backlog-100000": lambda testbed: measure_backlog(testbed, 100_000),
-    "cpu": measure_cpu,
+    "cpu": lambda testbed: measure_cpu(testbed, [*MODEMS, WIFI]),
+    "cpu-depot": lambda testbed: measure_cpu(testbed, [WIFI | {"rate_mbit": 150, "rtt_ms": 2}]),
     "idle": measure_idle_traffic,
     "incident": measure_incident,
     "wifi-return": measure_wifi_return,

@@ -122,6 +122,17 @@ std::optional<std::int64_t> Dispatcher::find_server_time(TimePoint now) const {
   return std::nullopt;
 }
 
+Duration Dispatcher::find_shortest_rtt() const {
+  std::optional<Duration> shortest;
+  for (const auto& [upload_class, lane] : lanes_) {
+    for (const mptcp::PathStatus& path : lane.get_status().paths) {
+      if (path.state != mptcp::PathState::kActive) continue;
+      shortest = std::min(shortest.value_or(Duration::max()), path.smoothed_rtt);
+    }
+  }
+  return shortest.value_or(Duration{});
+}
+
 AgentStatus Dispatcher::get_status() const {
   const BacklogTotals totals = environment_.backlog.get_totals();
   AgentStatus status{.is_paused = is_paused_,

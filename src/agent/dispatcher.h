@@ -27,6 +27,8 @@ class Dispatcher final : public Task, private LaneObserver {
   [[nodiscard]] std::optional<Error> find_failure() const;
   // From an authenticated connection, if there is one.
   [[nodiscard]] std::optional<std::int64_t> find_server_time(TimePoint now) const;
+  // The lowest smoothed RTT of a working path, or zero without one.
+  [[nodiscard]] Duration find_shortest_rtt() const;
   // Everything but `truck`.
   [[nodiscard]] AgentStatus get_status() const;
 

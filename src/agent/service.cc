@@ -266,6 +266,7 @@ class Service final : private Task {
 
   void update_report(TimePoint now) {
     next_report_time_ = now + kReportInterval;
+    throttle_->set_rtt(pipeline_->dispatcher.find_shortest_rtt());
     const upload::TruckReport report = make_report();
     pipeline_->dispatcher.set_truck_report(report);
     std::optional<std::int64_t> server_time = pipeline_->dispatcher.find_server_time(now);

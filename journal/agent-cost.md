@@ -1,0 +1,38 @@
+# The agent's CPU time and removal rate
+
+## CPU at 100 Mbit/s
+
+The target is 10% of a core. The first version used 19.3% (15.2 to 20.4) on an idle machine, over three
+TUN paths. `perf stat` showed 4,400 context switches a second, one per ACK, and 27% of the samples were in
+the scheduler. The work itself was spread thin.
+
+`runtime::TurnThrottle` sleeps out an interval after a short turn, so that one turn handles several ACKs.
+
+| Interval | Idle machine | Loaded machine | Throughput |
+|---|---|---|---|
+| none | 19.3% (15.2 to 20.4) | 16.5% (15.9 to 17.1) | 98 Mbit/s |
+| 1 ms | 12.4% (10.4 to 12.6) | 13.5% | 98 |
+| 2 ms | | 12.3% | 98 |
+| 4 ms, pacing credit 2 ms | | | under 27, and falling |
+| 4 ms, pacing credit 10 ms | | 11.6% (11.6 to 11.9) | 98 |
+| a quarter of the shortest RTT, at most 4 ms | see docs/performance.md | 11.5% (11.5 to 11.7) | 98 |
+
+The collapse was the useful result. A pacer that forgets the credit of a late turn delivers less than it
+paces, the bandwidth model believes the lower rate, and the two spiral down. Any truck with a busy processor
+or a 250 Hz timer would have met it without the throttle. A pacing-limited sender now keeps 10 ms of credit.
+
+With that credit, 150 Mbit/s of depot Wi-Fi at 2 ms carried 139 to 140 Mbit/s with no throttle, with 4 ms
+and with the adaptive interval, at 18.1%, 13.6% and 13.4% of a core. The adaptive one is kept, since it
+cannot add more than a quarter to any RTT. `haul send` has no throttle: it is run for speed.
+
+A wrong guess: acknowledging every eighth segment instead of every second would cut the client's receive
+work. With the throttle it changed nothing measurable (11.2 and 12.8% against 11.7 and 12.2%), so the
+receiver stays as it was.
+
+## Removing small files
+
+Draining 10,000 files of 100 bytes took 15 to 20 s on a loaded ext4 disk and 1.6 s on tmpfs. `strace -w`
+put 82% of the spool thread's time in `close`: each removal created and deleted its quarantine directory,
+and the last close freed the directory's block with a synchronous discard. The directory now stays for up
+to a second. That took the loaded run to 2.1 s, and the idle one from 3.1 s (2.8 to 3.6) to 1.5 s (1.3 to
+1.6; this figure includes the 1 ms throttle).
