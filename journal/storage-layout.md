@@ -56,6 +56,6 @@ slow upload is scattered in pieces of half a second, so reading it from a rotati
 ## A million uploads
 
 The index keeps only block directories and Bloom filters in memory, and start-up replays only the
-journal, so neither memory nor start-up time followed the upload count; see
+journal, so ten times the uploads need about twice the memory and start in under half a second; see
 [the figures](../docs/performance/storage.md). The worst gap at that size was the export of small
 files; see [export.md](export.md).
