@@ -1,8 +1,8 @@
-# The truck's CPU time
+# The CPU time of haul send
 
 ## Problem
 
-The target is 10% of a core at 100 Mbit/s. `haul send` uses 17% for one 100 MB file over three TUN
+The agent's target is 10% of a core at 100 Mbit/s. `haul send` uses 17% for one 100 MB file over three TUN
 paths (1.43 CPU-s in 8.3 s). A profile has no peak: 53% is the kernel on the packet thread, about half of
 it sleeping and waking 2,600 times a second; 22% is the transport, with no function above 2% once a
 byte-wise copy was fixed; 16% is reading and hashing the file twice; 3% is AES-GCM.
@@ -25,7 +25,8 @@ within 1%, or 0.02 s for the last), but the share of a cell against CUBIC moved 
 
 ## Decision
 
-Not adopted, and the target is missed. Only 8 ms reaches 10%. The delay becomes part of the measured
+Not adopted for `haul send`; the agent has its own throttle (`src/runtime/turn_throttle.h`).
+Only 8 ms reaches 10%. The delay becomes part of the measured
 RTT, so on depot Wi-Fi, where trucks do reach 100 Mbit/s, 4 ms already costs a fifth of the throughput. It would also make
 real runs differ from the simulation that congestion control is tuned in. Time to saved matters more
 than 4% of a core.

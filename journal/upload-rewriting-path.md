@@ -10,7 +10,7 @@ truck must learn which path to leave.
 
 1. Reconnect and use every path again.
 2. Elimination: demote one suspect after each failure, and withdraw that guess at the next.
-3. Evidence: the server returns a 32-bit digest of each 256 bytes of the failed record, over its still
+3. Evidence: the server returns a 32-bit digest of each 32 bytes of the failed record, over its still
    intact direction of the TLS session. The truck compares them with its last 4 MiB of sent bytes and
    looks up the interface. Option 2 remains for a lost report or an altered handshake.
 
@@ -26,6 +26,9 @@ path carries a third of the data in between. It collapses at 1%, and it costs th
 per failure. Evidence gains only 0.1 to 0.7 s over elimination. It is kept because a wrong guess
 demotes a good path until the next failure, which can be a minute away when rewrites are rare. It costs
 4 MiB per connection on the truck and nothing on the server.
+
+These runs used blocks of 256 bytes. About one such block in six spans segments of two paths and names
+both, which a test showed by needing a second failure. Blocks are now 32 bytes, or 2 kB of evidence.
 
 An avoided interface becomes a backup and is not disabled: if it is the last path, short connections
 with verified progress are better than none.

@@ -51,3 +51,11 @@ without a fault, 2.04 s after SIGKILL, 1.93 s after SIGSTOP.
   SYN/ACK was held in the hope of a multipath one, its duplicate was answered with a RST, so a truck
   whose only working path stripped options and had a long RTT could never connect. Standbys had hidden it,
   since each one races on its own interfaces only.
+- **A path could die before the standby on a 700 ms path was ready.** Four random scenarios in
+  200,000 missed their bound that way, since the replacement opened only after 1 s + RTT. A connection
+  under 3 s old is now stalled as soon as all its subflows are silent. Older ones are not, because every
+  RTT spike in the fleet would cost a handshake.
+- **That rule alone made a livelock**, in 2 of 12,000 scenarios. Behind an MTU black hole the handshake
+  and `Opened` pass, so each challenger won and was replaced in turn before the transport lowered its
+  MSS: 65 connections, then failure. Takeovers without a commit now delay the next one, and the rule
+  also requires that no reply arrives.

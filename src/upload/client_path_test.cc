@@ -34,6 +34,27 @@ TEST_F(ClientPathTest, StandbyTakesOverWithin2SecondsEvenAt700Milliseconds) {
   EXPECT_EQ(get_counters().takeover_count, 1U);
 }
 
+TEST_F(ClientPathTest, ConnectsOnALongPathAtOnceWhenANewConnectionFallsSilent) {
+  start_hosts({make_path(2, 50ms), make_path(2, 700ms, {kStrip})});
+  network_->add_outage(0, {120ms});
+  enqueue_file("file", 1000);
+  expect_all_saved();
+  // Three round trips and the wait for a multipath handshake take 3 s.
+  EXPECT_LT(get_time(), 3800ms);
+}
+
+TEST_F(ClientPathTest, LetsTheTransportRecoverFromAnMtuBlackHole) {
+  emulator::PathConfig path = make_path(4, 220ms);
+  path.mtu = 1400;
+  start_hosts({path});
+  enqueue_file("file", 600'000);
+  run_until(4s);
+  servers_[0].server->close_all_sessions();
+  enqueue_file("next", 600'001);
+  expect_all_saved();
+  EXPECT_LE(get_counters().opened_connection_count, 10U);
+}
+
 TEST_F(ClientPathTest, EveryStrippingInterfaceHasAStandby) {
   start_hosts(
       {make_path(2, 30ms, {kStrip}), make_path(1, 50ms, {kStrip}), make_path(1, 600ms, {kStrip})});

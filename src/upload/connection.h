@@ -36,7 +36,22 @@ struct Connection {
     return !session.is_authenticated() || sender.has_open_handles();
   }
   [[nodiscard]] Health get_health(TimePoint now) const {
-    return is_reply_expected() ? session.get_stall_detector().get_health(now) : Health::kWorking;
+    if (!is_reply_expected()) return Health::kWorking;
+    // No subflow or standby on a long path may be ready yet, so its handshake must start at once.
+    if (is_new(now) && is_silent(now)) return Health::kStalled;
+    return session.get_stall_detector().get_health(now);
+  }
+  // Younger than the three round trips that a path with an RTT of 1 s needs to carry data.
+  [[nodiscard]] bool is_new(TimePoint now) const { return now < start_time + 3s; }
+  // Replies still arrive through an MTU black hole, which the transport repairs.
+  [[nodiscard]] bool is_silent(TimePoint now) const {
+    const TimePoint last_message_time = session.get_last_message_time().value_or(TimePoint::min());
+    return !is_connecting() && !session.get_status().paths.empty() && !has_active_path() &&
+           last_message_time < now - 3 * kMultipathProgressInterval / 2;
+  }
+  [[nodiscard]] bool has_active_path() const {
+    return std::ranges::count(session.get_status().paths, mptcp::PathState::kActive,
+                              &mptcp::PathStatus::state) > 0;
   }
   [[nodiscard]] mptcp::PathState get_path_state(InterfaceId id) const {
     const auto& paths = session.get_status().paths;

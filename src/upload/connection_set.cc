@@ -11,6 +11,8 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kFinalProbeInterval = 200ms;
 constexpr Duration kFinalProbingTime = 5s;  // Before the deadline.
 constexpr Duration kRaceInterval = 500ms;
+constexpr Duration kRaceDelayStep = 2s;
+constexpr Duration kMaxRaceDelay = 6s;
 constexpr std::size_t kMaxChallengerCount = 4;
 // How long a connection attempt is protected from replacement.
 constexpr Duration kAttemptTime = 5s;
@@ -33,10 +35,8 @@ bool is_attempt_viable(TimePoint now, const Connection& connection) {
 
 // True if the server acknowledges the TLS handshake but has not finished it, as under overload.
 bool is_handshake_queued(const Connection& connection) {
-  const auto& paths = connection.session.get_status().paths;
   return !connection.session.is_authenticated() &&
-         connection.session.get_status().acked_offset > 0 &&
-         std::ranges::count(paths, mptcp::PathState::kActive, &mptcp::PathStatus::state) > 0;
+         connection.session.get_status().acked_offset > 0 && connection.has_active_path();
 }
 
 void add_path_totals(mptcp::PathStatus& total, const mptcp::PathStatus& path) {
@@ -149,6 +149,7 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
     counters_.takeover_count += active_->has_answered ? 1 : 0;
     // Closing discards only what is in flight; the server keeps what was delivered.
     active_->is_closed |= connection.role == ConnectionRole::kChallenger;
+    if (connection.role == ConnectionRole::kChallenger) delay_race_after_takeover(now);
     if (active_->is_closed && active_->get_health(now) == Health::kStalled) {
       rewrite_tracker_.record_rewrite(now, active_->session.find_stall_suspects());
     }
@@ -157,6 +158,16 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
   active_ = &connection;
   active_->role = ConnectionRole::kActive;
   request_supervision();
+}
+
+// Replacing each new connection before its transport has recovered, as from an MTU black hole,
+// would never make progress.
+void ConnectionSet::delay_race_after_takeover(TimePoint now) {
+  const bool was_productive = queue_.get_last_progress_time() > active_->start_time;
+  unproductive_takeover_count_ = was_productive ? 0 : unproductive_takeover_count_ + 1;
+  if (unproductive_takeover_count_ < 2) return;
+  next_race_time_ =
+      now + std::min((unproductive_takeover_count_ - 1) * kRaceDelayStep, kMaxRaceDelay);
 }
 
 void ConnectionSet::stop_probe() {
@@ -226,7 +237,7 @@ void ConnectionSet::schedule_supervision(TimePoint now, bool is_busy) {
                             return connection->is_reply_expected();
                           });
   const bool is_simple = connections_.size() == 1 && active_->is_multipath() &&
-                         active_->get_health(now) == Health::kWorking;
+                         !active_->is_new(now) && active_->get_health(now) == Health::kWorking;
   const Duration interval = is_simple ? kMultipathProgressInterval : kFallbackProgressInterval / 2;
   next_supervision_time_ = is_waiting ? now + interval : kNever;
 }

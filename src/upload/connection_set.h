@@ -41,6 +41,7 @@ class ConnectionSet {
   void handle_answer(TimePoint now, Connection& connection);
   void handle_failure(TimePoint now, Connection& connection);
   void promote_connection(TimePoint now, Connection& connection);
+  void delay_race_after_takeover(TimePoint now);
   void remove_closed_connections();
   void stop_probe();
   // Also kStalled if the server answers but has not committed for a while, and there are others.
@@ -83,6 +84,8 @@ class ConnectionSet {
   TimePoint next_standby_time_;
   TimePoint next_move_time_;
   TimePoint next_multipath_time_ = kNever;
+  // Consecutive challengers that replaced a connection on which nothing was committed.
+  std::uint32_t unproductive_takeover_count_ = 0;
   std::uint32_t multipath_attempt_count_ = 0;
   // Recent moves away from a server that did not commit; each doubles the time allowed to the next.
   std::uint32_t commit_timeout_count_ = 0;

@@ -139,7 +139,8 @@ struct Failed {
 
 using UploadReply = std::variant<Opened, Committed, Completed, Failed>;
 
-inline constexpr std::size_t kEvidenceBlockSize = 256;
+// A block that spans segments of two paths names both; about 2% do.
+inline constexpr std::size_t kEvidenceBlockSize = 32;
 
 // The last message after a TLS record failed authentication: what the server received, so that the
 // client can find the path that altered it.
