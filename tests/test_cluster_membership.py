@@ -102,3 +102,43 @@ def test_servers_write_the_latest_map_back_to_a_restored_etcd(testbed, etcd, has
     cluster.kill_server(first)
     cluster.wait_for_stored_bytes([*cluster.servers[1:], spare], REPLICATED_BYTES)
     cluster.check_saved_files(spare)
+
+
+def test_static_cluster_moves_to_an_etcd_that_requires_certificates(testbed):
+    etcd = Etcd(testbed, has_tls=True)
+    cluster = LocalCluster(testbed, 4, config=(
+        f"[cluster]\netcd_ca = '{etcd.certificate}'\netcd_certificate = '{etcd.certificate}'\n"
+        f"etcd_key = '{etcd.key}'"))
+    cluster.save_files(cluster.servers[0], TRUCK_COUNT)
+    init = ["init", "--map", cluster.directory / "map.json"]
+    authority = ["--etcd-ca", etcd.certificate]
+    identity = ["--etcd-certificate", etcd.certificate, "--etcd-key", etcd.key]
+    assert change_map(etcd, *init, *authority).returncode == 75
+    assert change_map(etcd, *init, *identity).returncode == 75
+    assert change_map(etcd, *init, *authority, *identity).returncode == 0
+
+    for server in cluster.servers:
+        index = server["command"].index("--cluster-map")
+        server["command"][index:index + 2] = ["--etcd", etcd.url]
+        cluster.kill_server(server)
+        cluster.restart_server(server)
+    assert change_map(etcd, "drain", "server-1", *authority, *identity).returncode == 0
+    cluster.wait_for_stored_bytes(cluster.servers[1:], REPLICATED_BYTES)
+    cluster.check_saved_files(cluster.servers[0])
+
+
+def test_operator_declares_a_server_lost_after_another_has_restarted(testbed, etcd):
+    cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
+    lost, restarted, *others = cluster.servers
+    cluster.save_files(lost, TRUCK_COUNT)
+    cluster.kill_server(lost)
+    cluster.kill_server(restarted)
+    testbed.start_process("restarted", restarted["command"])
+    assert change_map(etcd, "remove", lost["name"], "--timeout", 3).returncode == 75
+    assert not wait_until(lambda: cluster.read_status(restarted), "an answer")["ready"]
+
+    # The command is refused until the lease of the lost server has expired.
+    wait_until(lambda: change_map(etcd, "remove", lost["name"], "--lost").returncode == 0,
+               "the removal")
+    cluster.wait_for_stored_bytes([restarted, *others], REPLICATED_BYTES)
+    cluster.check_saved_files(restarted)

@@ -55,7 +55,10 @@ Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
           return map;
         }
         if (is_lost && is_alive(reports, name)) {
-          return make_error(ErrorKind::kUsage, "server {} is running, so it is not lost", name);
+          return make_error(ErrorKind::kUsage,
+                            "server {} still has a lease in etcd, so it is not lost; a lease ends "
+                            "5 s after its server",
+                            name);
         }
         return plan_drain(map, reports, name, is_lost);
       });

@@ -10,13 +10,21 @@ from harness.testbed import Testbed
 
 
 class Etcd:
-    """Starts at construction. After its process ends, start() runs it again on the same data."""
+    """Starts at construction. After its process ends, start() runs it again on the same data.
+
+    With `has_tls`, clients must present `certificate`, which is also the server's and its own CA.
+    """
 
     def __init__(self, testbed: Testbed, host: str = "127.0.0.1",
-                 namespace: Namespace | None = None) -> None:
+                 namespace: Namespace | None = None, has_tls: bool = False) -> None:
         self.testbed = testbed
         self.namespace = namespace
-        self.url = f"http://{host}:{reserve_port()}"
+        self.url = f"{'https' if has_tls else 'http'}://{host}:{reserve_port()}"
+        self.certificate, self.key = testbed.make_path("etcd.pem"), testbed.make_path("etcd.key")
+        self._tls_arguments: list[object] = []
+        self._client_arguments: list[object] = ["--endpoints", self.url]
+        if has_tls:
+            self._enable_tls(host)
         self.data_directory = testbed.make_path("etcd-data")
         peer_url = f"http://127.0.0.1:{reserve_port()}"
         self._peer_url = peer_url
@@ -32,7 +40,7 @@ class Etcd:
             "etcd", *self._member_arguments, "--logger", "zap", "--log-level", "error",
             "--heartbeat-interval", 20, "--election-timeout", 100,
             "--listen-client-urls", self.url, "--advertise-client-urls", self.url,
-            "--listen-peer-urls", self._peer_url], self.namespace)
+            "--listen-peer-urls", self._peer_url, *self._tls_arguments], self.namespace)
         self.process.wait_while_running(lambda: self._run_etcdctl("get", "absent") == 0, "etcd")
 
     def save_snapshot(self) -> Path:
@@ -48,6 +56,15 @@ class Etcd:
             run_checked(["etcdctl", "snapshot", "restore", snapshot, *self._member_arguments])
         self.start()
 
+    def _enable_tls(self, host: str) -> None:
+        run_checked(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=etcd",
+                     "-addext", f"subjectAltName=IP:{host}", "-out", self.certificate,
+                     "-keyout", self.key])
+        self._tls_arguments = ["--cert-file", self.certificate, "--key-file", self.key,
+                               "--client-cert-auth", "--trusted-ca-file", self.certificate]
+        self._client_arguments += ["--cacert", self.certificate, "--cert", self.certificate,
+                                   "--key", self.key]
+
     def _run_etcdctl(self, *arguments: object) -> int:
         return self.testbed.start_process(
-            "etcdctl", ["etcdctl", "--endpoints", self.url, *arguments], self.namespace).wait()
+            "etcdctl", ["etcdctl", *self._client_arguments, *arguments], self.namespace).wait()
