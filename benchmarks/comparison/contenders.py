@@ -62,7 +62,8 @@ class KernelContender:
         network = open_kernel_network(setup.testbed, setup.workload)
         sysctls = dict(self.sysctls)
         if size := setup.receive_buffer_bytes:
-            sysctls["net.ipv4.tcp_rmem"] = f"4096 {size} {size}"
+            # As SO_RCVBUF does, since the kernel charges its own overhead to the buffer.
+            sysctls["net.ipv4.tcp_rmem"] = f"4096 {2 * size} {2 * size}"
         if sysctls:
             network.client.set_sysctls(sysctls)
             network.server.set_sysctls(sysctls)

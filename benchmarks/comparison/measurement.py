@@ -35,6 +35,7 @@ class Measurement:
     is_expected: bool
     seconds: float
     ideal_seconds: float | None
+    delivered_seconds: float | None  # Until the server acknowledged the last bytes.
     longest_gap_s: float
     share: float | None  # The upload's bytes over the mean competing flow's, in the same interval.
     uplink_ratio: float | None  # IP bytes sent per uploaded byte, without competing flows only.
@@ -83,7 +84,7 @@ def simulate_upload(run: Run, setup: Setup) -> Measurement:
     return Measurement(
         result["name"], run.contender_name, run.seed,
         "complete" if result["outcome"] == "completed" else result["outcome"],
-        result["meets_expectation"], result["elapsed_seconds"], result["ideal_seconds"],
+        result["meets_expectation"], result["elapsed_seconds"], result["ideal_seconds"], None,
         result["longest_delivery_gap_seconds"], result["share_of_one_competitor"], None, 0,
         {path["name"]: path["delivered_bytes"] for path in result["paths"]})
 
@@ -130,7 +131,7 @@ def time_upload(run: Run, setup: Setup, upload: ReadyUpload) -> Measurement:
     sent_bytes = sum(uplink["sent_bytes"] for uplink in uplinks.values())
     return Measurement(
         fields["name"], run.contender_name, run.seed, outcome, is_expected, seconds,
-        fields["ideal_seconds"], result["longest_gap_s"], share,
-        None if competitors else sent_bytes / max(fields["upload_bytes"], 1),
+        fields["ideal_seconds"], result["last_delivery_s"] - delay_s, result["longest_gap_s"],
+        share, None if competitors else sent_bytes / max(fields["upload_bytes"], 1),
         result["max_lateness_s"],
         {name: uplink["delivered_bytes"] for name, uplink in uplinks.items()})
