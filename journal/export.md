@@ -39,7 +39,8 @@ Found by reading the code again:
 
 ## Speed and memory
 
-`benchmarks/large_store.py`, single runs at a load average of 80 to 100, so only large differences count.
+`benchmarks/large_store.py`, single runs at a load average of 80 to 100, so only large differences
+count.
 
 | Change | Before | After |
 |---|---|---|

@@ -23,9 +23,9 @@ they win from nine streams on, and the two-lane kernel takes the rest.
 The library's public interface hashes whole messages only, but an upload arrives over minutes and
 resumes from a stored state. ISA-L Crypto has a streaming interface and is not in Debian 12. Writing
 the primitive here was ruled out. The store therefore calls two internal functions from the static
-archive. That is an undocumented interface, so the build enables it only for version 1.3, a test compares
-it with OpenSSL for 0 to 40 streams, and a wrong result could only refuse an upload. Other builds use
-OpenSSL.
+archive. That is an undocumented interface, so the build enables it only for version 1.3, a test
+compares it with OpenSSL for 0 to 40 streams, and a wrong result could only refuse an upload. Other
+builds use OpenSSL.
 
 ## Each change by itself
 
@@ -41,17 +41,18 @@ undoes one change.
 
 **The copy.** The batch buffer's copy cost 0.45, and the guess was cache misses, with plans for
 non-temporal stores and for decrypting into aligned blocks. `perf annotate` showed a loop that moved
-one byte at a time: g++ 12 does not turn `std::ranges::copy` from constant bytes into `memmove`. The copy now
-costs about 0.1, and the plans were dropped. Avoiding it altogether needs block-aligned plaintext, which
-the message headers between the payloads prevent.
+one byte at a time: g++ 12 does not turn `std::ranges::copy` from constant bytes into `memmove`. The
+copy now costs about 0.1, and the plans were dropped. Avoiding it altogether needs block-aligned
+plaintext, which the message headers between the payloads prevent.
 
-**Filling the lanes.** A fast upload was committed alone, so nothing could be hashed beside it. A due
-piece now takes others of at least a quarter of its size along. With the even load above, that gain is within the
-noise. Real connections deliver in bursts, and there the threshold mattered: with four connections to
-`haul serve` on one core, 62% of the hash time was serial at 1 MiB and 27% at 4 MiB (one profile each).
-At 4 MiB only three pieces fitted in a batch, and the third was hashed alone. The threshold is now
-3 MiB, and lanes are reassigned every 64 KiB, so three streams cost as little per byte as two. The price
-is about 10 ms more from the last byte to completion at 1 Gbit/s per upload.
+**Filling the lanes.** A fast upload was committed alone, so nothing could be hashed beside it. A
+due piece now takes others of at least a quarter of its size along. With the even load above, that
+gain is within the noise. Real connections deliver in bursts, and there the threshold mattered: with
+four connections to `haul serve` on one core, 62% of the hash time was serial at 1 MiB and 27% at 4
+MiB (one profile each). At 4 MiB only three pieces fitted in a batch, and the third was hashed
+alone. The threshold is now 3 MiB, and lanes are reassigned every 64 KiB, so three streams cost as
+little per byte as two. The price is about 10 ms more from the last byte to completion at 1 Gbit/s
+per upload.
 
 ## What is left
 

@@ -45,12 +45,13 @@ started a `statvfs` job on every call, so virtual time advanced by microseconds.
 ## Results
 
 `storage_test` cuts the power at every step of a workload that rotates segments and merges tables
-(over 150 steps, three tear patterns each). After fix 2, 100,000 seeds of the random fault test passed, with
-twelve crashes each amid failing writes, failing and slow syncs and a full disk:
+(over 150 steps, three tear patterns each). After fix 2, 100,000 seeds of the random fault test
+passed, with twelve crashes each amid failing writes, failing and slow syncs and a full disk:
 
     storage_test --gtest_filter='*FailedSyncsKills*' --gtest_shuffle --gtest_repeat=400 --gtest_random_seed=1000
 
-The five runs started at 1000, 2000, 3000, 4000 and 5000. Each bug below was applied by itself to a scratch copy.
+The five runs started at 1000, 2000, 3000, 4000 and 5000. Each bug below was applied by itself to a
+scratch copy.
 
 | Planted bug | Failing tests of the 12 in `StoreFaultTest` |
 |---|---|

@@ -63,6 +63,11 @@ def check_target(target, server, files):
         assert target.fetch_sha256(upload["export_key"]) == upload["sha256"]
 
 
+def collect_completions(items):
+    """From uploads or events."""
+    return {(item["sha256"], item["completion_sequence"]) for item in list(items)}
+
+
 def check_downloads(server, files):
     for path, sha256 in files.items():
         assert server.fetch_sha256(path.name) == sha256
@@ -249,8 +254,9 @@ def test_rebuilds_the_index_after_every_disk_is_lost(testbed, target, server_cou
         tier.send_files(files)
     for index in range(2, 6):
         tier.send_files(write_files(testbed, {"other": 100}, index), f"truck-{index}")
-    wait_until(lambda: len({event["id"] for event in webhook.accepted_events[-4:]
-                            if event["name"] == "other"}) == 4, "the last events")
+    # An event follows its manifest, and a repeated completion has no other sign of one.
+    wait_until(lambda: collect_completions(list_uploads(tier.servers[0]))
+               <= collect_completions(webhook.accepted_events), "the last events")
     wait_for_eviction(tier)
     expected_uploads = list_uploads(tier.servers[0])
 
