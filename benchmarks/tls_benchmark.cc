@@ -39,8 +39,8 @@ double measure_decryption(AesGcm& cipher, std::size_t fragment_size, std::size_t
 }
 
 void report_decryption() {
-  for (const auto& [name, cipher] :
-       {std::pair("OpenSSL", create_openssl_aes_gcm()), std::pair("VAES", create_vaes_aes_gcm())}) {
+  for (const auto& [name, cipher] : {std::pair("OpenSSL", create_openssl_aes_gcm()),
+                                     std::pair("libipsec-mb", create_ipsec_mb_aes_gcm())}) {
     if (!cipher) continue;
     fmt::print(
         "decrypt GB/s, {}: contiguous {:.1f}, new key per record {:.1f}, "

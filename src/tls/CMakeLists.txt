@@ -1,6 +1,6 @@
 add_layer(tls DEPENDS haul_base OpenSSL::SSL)
 
-# Optional and x86-only: AES-GCM with VAES, which OpenSSL 3.0 lacks.
+# Optional and x86-only: faster AES-GCM, above all with VAES, which OpenSSL 3.0 lacks.
 find_library(IPSEC_MB_LIBRARY IPSec_MB)
 if(IPSEC_MB_LIBRARY AND CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   target_compile_definitions(haul_tls PRIVATE HAUL_HAS_IPSEC_MB)

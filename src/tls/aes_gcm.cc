@@ -80,21 +80,19 @@ class OpensslAesGcm final : public AesGcm {
 
 #ifdef HAUL_HAS_IPSEC_MB
 // The function table, shared by all threads: the direct GCM calls keep no state in it.
-IMB_MGR* get_vaes_manager() {
+IMB_MGR* get_manager() {
   static const Owned<IMB_MGR, free_mb_mgr> kManager = [] {
-    constexpr std::uint64_t kRequiredFeatures =
-        IMB_CPUFLAGS_AVX512 | IMB_FEATURE_VAES | IMB_FEATURE_VPCLMULQDQ;
     Owned<IMB_MGR, free_mb_mgr> manager;
-    if ((imb_get_feature_flags() & kRequiredFeatures) == kRequiredFeatures) {
+    if ((imb_get_feature_flags() & IMB_CPUFLAGS_AVX2) == IMB_CPUFLAGS_AVX2) {
       manager.reset(alloc_mb_mgr(0));
-      init_mb_mgr_avx512(manager.get());
+      init_mb_mgr_auto(manager.get(), nullptr);
     }
     return manager;
   }();
   return kManager.get();
 }
 
-class VaesAesGcm final : public AesGcm {
+class IpsecMbAesGcm final : public AesGcm {
  public:
   void encrypt(const Key& key, const Nonce& nonce, Bytes associated_data,
                std::span<const Bytes> input, std::uint8_t* output, std::uint8_t* tag) override {
@@ -125,7 +123,7 @@ class VaesAesGcm final : public AesGcm {
 
   alignas(64) gcm_key_data schedule_{};
   gcm_context_data state_{};
-  IMB_MGR* manager_ = get_vaes_manager();
+  IMB_MGR* manager_ = get_manager();
   KeyCache key_cache_;
 };
 #endif
@@ -134,16 +132,16 @@ class VaesAesGcm final : public AesGcm {
 
 std::unique_ptr<AesGcm> create_openssl_aes_gcm() { return std::make_unique<OpensslAesGcm>(); }
 
-std::unique_ptr<AesGcm> create_vaes_aes_gcm() {
+std::unique_ptr<AesGcm> create_ipsec_mb_aes_gcm() {
 #ifdef HAUL_HAS_IPSEC_MB
-  if (get_vaes_manager() != nullptr) return std::make_unique<VaesAesGcm>();
+  if (get_manager() != nullptr) return std::make_unique<IpsecMbAesGcm>();
 #endif
   return nullptr;
 }
 
 AesGcm& get_thread_aes_gcm() {
   thread_local std::unique_ptr<AesGcm> instance;
-  if (!instance) instance = create_vaes_aes_gcm();
+  if (!instance) instance = create_ipsec_mb_aes_gcm();
   if (!instance) instance = create_openssl_aes_gcm();
   return *instance;
 }

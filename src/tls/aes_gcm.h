@@ -26,8 +26,8 @@ class AesGcm {
 };
 
 std::unique_ptr<AesGcm> create_openssl_aes_gcm();
-// Null unless the build has libipsec-mb and the processor has VAES and AVX-512.
-std::unique_ptr<AesGcm> create_vaes_aes_gcm();
+// Null unless the build has libipsec-mb and the processor has AVX2. Uses VAES with AVX-512.
+std::unique_ptr<AesGcm> create_ipsec_mb_aes_gcm();
 
 // The calling thread's instance.
 AesGcm& get_thread_aes_gcm();

@@ -182,8 +182,8 @@ TEST_F(SessionTest, SimulatedBytesFollowFromTheSeed) {
 }
 
 TEST(AesGcmTest, LibrariesAgree) {
-  const auto vaes = create_vaes_aes_gcm();
-  if (!vaes) GTEST_SKIP() << "no libipsec-mb or no VAES";
+  const auto ipsec_mb = create_ipsec_mb_aes_gcm();
+  if (!ipsec_mb) GTEST_SKIP() << "no libipsec-mb or no AVX2";
   const auto openssl = create_openssl_aes_gcm();
   for (std::size_t size = 1; size < 3000; size += 37) {
     const AesGcm::Key key{static_cast<std::uint8_t>(size / 100)};
@@ -192,7 +192,7 @@ TEST(AesGcmTest, LibrariesAgree) {
       return std::array{bytes.first(size / 3), bytes.subspan(size / 3)};
     };
     for (const auto& [sender, receiver] :
-         {std::pair(vaes.get(), openssl.get()), std::pair(openssl.get(), vaes.get())}) {
+         {std::pair(ipsec_mb.get(), openssl.get()), std::pair(openssl.get(), ipsec_mb.get())}) {
       Buffer ciphertext(size);
       Buffer plaintext(size);
       std::array<std::uint8_t, 16> tag{};

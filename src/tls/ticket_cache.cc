@@ -25,10 +25,10 @@ struct CachedTicket {
 
 class TicketCache {
  public:
-  void insert_ticket(const TicketId& id, CachedTicket ticket) {
+  void insert_ticket(const TicketId& id, CachedTicket&& ticket) {
     const std::lock_guard lock(mutex_);
     if (current_.size() >= kGenerationSize) previous_ = std::exchange(current_, {});
-    current_.emplace(id, std::move(ticket));
+    current_[id] = std::move(ticket);
   }
 
   std::optional<CachedTicket> take_ticket(const TicketId& id) {
