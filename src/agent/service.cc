@@ -8,9 +8,8 @@
 
 #include "agent/check_in.h"
 #include "agent/control_socket.h"
-#include "agent/dispatcher.h"
-#include "agent/state_store.h"
-#include "agent/thread_spool.h"
+#include "agent/pipeline.h"
+#include "agent/state_writer.h"
 #include "agent/truck_clock.h"
 #include "runtime/client_host.h"
 #include "runtime/turn_throttle.h"
@@ -25,10 +24,6 @@ constexpr std::size_t kReaderThreadCount = 4;
 // A link passes its quota by what it carries in this time.
 constexpr Duration kMeterInterval = 20ms;
 constexpr Duration kReportInterval = 1s;
-constexpr Duration kMinSaveInterval = 100ms;
-constexpr Duration kMaxSaveInterval = 60s;
-// Beyond the settle time: how long --once waits for files that are still being written.
-constexpr Duration kWriterWaitTime = 2s;
 
 struct Configuration {
   Settings settings;
@@ -55,50 +50,16 @@ Expected<FileDescriptor> lock_directory(const std::filesystem::path& path, std::
                                     path.string());
 }
 
-// Everything that a reload replaces. Uploads then resume at their committed offsets.
-struct Pipeline {
-  Pipeline(runtime::EventLoop& loop, runtime::WorkerPool& readers, upload::ClientDriver& driver,
-           const LinkBudget& budget, const Settings& settings, const upload::ClientConfig& config)
-      : backlog(settings.rules, driver.get_random()),
-        spool(loop, readers, settings.spool,
-              [this, &loop](const ScanReport& report) { handle_report(loop.get_time(), report); }),
-        dispatcher(driver, config, backlog, spool, budget),
-        check_in(runtime::read_clock(), driver, config),
-        registration(loop.add_task(dispatcher)) {}
-
-  void handle_report(TimePoint now, const ScanReport& report) {
-    for (const Observation& observation : report.observations) {
-      backlog.observe_file(now, observation);
-    }
-    dispatcher.request_update();
-    if (!report.finishes_scan) return;
-    backlog.finish_scan();
-    if (report.error && (!scan_error || scan_error->message != report.error->message)) {
-      spdlog::error("{}", report.error->message);
-    }
-    scan_error = report.error;
-    finished_scan_number = report.request_number;
-  }
-
-  Backlog backlog;
-  ThreadSpool spool;
-  Dispatcher dispatcher;
-  CheckIn check_in;
-  std::optional<std::uint64_t> finished_scan_number;
-  std::optional<Error> scan_error;
-  runtime::EventLoop::Registration registration;
-};
-
 class Service final : private Task {
  public:
   Service(const SettingsSource& source, Configuration configuration, StateStore store,
           const AgentState& state)
       : source_(source),
         configuration_(std::move(configuration)),
-        store_(std::move(store)),
         budget_(state.link_usage),
         clock_(runtime::read_clock(), state.time_lower_bound),
-        is_paused_(state.is_paused) {}
+        is_paused_(state.is_paused),
+        state_writer_(loop_, std::move(store)) {}
 
   Expected<> start(int state_directory) {
     const Settings& settings = configuration_.settings;
@@ -118,7 +79,7 @@ class Service final : private Task {
     HAUL_TRY(control);
     control_ = std::move(*control);
     start_pipeline();
-    host_->set_interface_handler([this](auto...) { pipeline_->dispatcher.request_update(); });
+    host_->set_interface_handler([this](auto...) { pipeline_->get_dispatcher().request_update(); });
     spdlog::info("truck {:?} watches {:?}{}", configuration_.credentials->get_identity().name,
                  settings.spool.directory.string(),
                  is_paused_ ? "; uploads are paused until `haul agent resume`" : "");
@@ -135,40 +96,24 @@ class Service final : private Task {
       return make_error(ErrorKind::kTemporary,
                         "uploads are paused; start the agent without --once and resume it");
     }
-    TimePoint writer_deadline = kNever;
-    const auto is_drained = [&] {
-      if (pipeline_->finished_scan_number != scan_number_ || !pipeline_->dispatcher.is_drained()) {
-        return false;
-      }
-      if (pipeline_->backlog.get_totals().settling_count == 0) return true;
-      // Each saved file restarts the wait.
-      const std::uint64_t count = pipeline_->dispatcher.get_status().saved_file_count;
-      if (std::exchange(last_saved_file_count_, count) != count || writer_deadline == kNever) {
-        writer_deadline = loop_.get_time() + find_longest_settle_time() + kWriterWaitTime;
-      }
-      return loop_.get_time() >= writer_deadline;
+    const auto is_done = [this] {
+      return is_stopping_ || pipeline_->poll_drained(loop_.get_time());
     };
     // The second scan finds the files that changed unnoticed, such as through an open descriptor.
-    loop_.run_until([&] { return is_stopping_ || is_drained(); });
-    pipeline_->spool.request_scan(++scan_number_);
-    loop_.run_until([&] { return is_stopping_ || is_drained(); });
+    loop_.run_until(is_done);
+    pipeline_->request_scan();
+    loop_.run_until(is_done);
 
     if (is_stopping_)
       return make_error(ErrorKind::kTemporary, "stopped before the spool was empty");
-    if (const auto count = pipeline_->backlog.get_totals().settling_count; count > 0) {
-      spdlog::warn("skipped {} files that are still being written", count);
-    }
-    const std::optional<Error> failure = pipeline_->dispatcher.find_failure();
-    if (failure) return make_unexpected(*failure);
-    if (pipeline_->scan_error) return make_unexpected(*pipeline_->scan_error);
-    return {};
+    return pipeline_->report_outcome();
   }
 
   void stop() {
     read_meters(runtime::read_clock());
     bool is_saved = false;
     save_state(runtime::read_clock(), [&](const Expected<>&) { is_saved = true; });
-    pipeline_->dispatcher.set_paused(true);
+    pipeline_->get_dispatcher().set_paused(true);
     loop_.run_until([&] { return is_saved; });
   }
 
@@ -176,7 +121,6 @@ class Service final : private Task {
   void start_pipeline() {
     const Settings& settings = configuration_.settings;
     pipeline_.reset();
-    scan_number_ = 0;
     clock_.set_identity(configuration_.credentials->get_identity());
     budget_.set_settings(settings.links);
     budget_.set_time(get_wall_time().seconds);
@@ -187,8 +131,9 @@ class Service final : private Task {
             tls::ContextOptions{.wall_clock = [this] { return get_wall_time(); }}),
         .congestion_group =
             congestion::create_group(settings.congestion_control, host_->get_random()).value()};
+    check_in_.emplace(runtime::read_clock(), *driver_, config);
     pipeline_ = std::make_unique<Pipeline>(loop_, readers_, *driver_, budget_, settings, config);
-    pipeline_->dispatcher.set_paused(is_paused_);
+    pipeline_->get_dispatcher().set_paused(is_paused_);
   }
 
   void reload() {
@@ -213,16 +158,15 @@ class Service final : private Task {
     if (command == ControlCommand::kStatus) return reply(get_status());
     is_paused_ = command == ControlCommand::kPause;
     spdlog::info("uploads are {}", is_paused_ ? "paused" : "resumed");
-    pipeline_->dispatcher.set_paused(is_paused_);
+    pipeline_->get_dispatcher().set_paused(is_paused_);
     save_state(loop_.get_time(), [this, reply](const Expected<>& result) {
       reply(result.map([this] { return get_status(); }));
     });
   }
 
   [[nodiscard]] AgentStatus get_status() const {
-    AgentStatus status = pipeline_->dispatcher.get_status();
+    AgentStatus status = pipeline_->get_status();
     status.truck = configuration_.credentials->get_identity().name;
-    if (pipeline_->scan_error) status.last_error = pipeline_->scan_error->message;
     return status;
   }
 
@@ -230,23 +174,12 @@ class Service final : private Task {
     return clock_.get_time(runtime::read_clock(), tls::read_system_clock().seconds);
   }
 
-  [[nodiscard]] Duration find_longest_settle_time() const {
-    const RuleSet& rules = configuration_.settings.rules;
-    Duration longest = rules.default_rule.settle_time;
-    for (const Rule& rule : rules.rules) longest = std::max(longest, rule.settle_time);
-    return longest;
-  }
-
   // Packets cause turns, so the meters need no timer of their own.
   void process(TimePoint now) override {
     if (now >= next_report_time_) update_report(now);
     if (now < next_meter_time_) return;
     read_meters(now);
-    const Duration elapsed = now - last_save_time_;
-    if (pending_save_count_ == 0 && budget_.has_unsaved_bytes() &&
-        elapsed >= (budget_.needs_saving() ? kMinSaveInterval : kMaxSaveInterval)) {
-      save_state(now, nullptr);
-    }
+    if (state_writer_.is_save_due(now, budget_)) save_state(now, nullptr);
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override { return next_report_time_; }
@@ -260,30 +193,29 @@ class Service final : private Task {
       if (was_exhausted || !budget_.is_exhausted(name)) continue;
       spdlog::warn("link {:?} has used its monthly_quota={}", name,
                    *budget_.get_settings(name).monthly_quota);
-      pipeline_->dispatcher.request_update();
+      pipeline_->get_dispatcher().request_update();
     }
   }
 
   void update_report(TimePoint now) {
     next_report_time_ = now + kReportInterval;
-    throttle_->set_rtt(pipeline_->dispatcher.find_shortest_rtt());
+    throttle_->set_rtt(pipeline_->get_dispatcher().find_shortest_rtt());
     const upload::TruckReport report = make_report();
-    pipeline_->dispatcher.set_truck_report(report);
-    std::optional<std::int64_t> server_time = pipeline_->dispatcher.find_server_time(now);
+    pipeline_->get_dispatcher().set_truck_report(report);
+    std::optional<std::int64_t> server_time = pipeline_->get_dispatcher().find_server_time(now);
     if (server_time) {
-      pipeline_->check_in.postpone(now);
+      check_in_->postpone(now);
     } else if (checks_in_) {
-      server_time =
-          pipeline_->check_in.update(now, report,
-                                     budget_.make_policy(LinkPolicy::kPreferUnmetered,
-                                                         host_->get_endpoint().get_interfaces()));
+      server_time = check_in_->update(now, report,
+                                      budget_.make_policy(LinkPolicy::kPreferUnmetered,
+                                                          host_->get_endpoint().get_interfaces()));
     }
     if (server_time) clock_.set_server_time(now, *server_time, tls::read_system_clock().seconds);
     budget_.set_time(get_wall_time().seconds);
   }
 
   [[nodiscard]] upload::TruckReport make_report() const {
-    const AgentStatus status = pipeline_->dispatcher.get_status();
+    const AgentStatus status = pipeline_->get_dispatcher().get_status();
     upload::TruckReport report{status.backlog_file_count, status.backlog_bytes};
     std::error_code error;
     const auto space = std::filesystem::space(configuration_.settings.spool.directory, error);
@@ -298,46 +230,31 @@ class Service final : private Task {
     return report;
   }
 
-  void save_state(TimePoint now, std::function<void(const Expected<>&)> handler) {
-    last_save_time_ = now;
-    ++pending_save_count_;
-    state_writer_.submit(
-        loop_,
-        [this, state = AgentState{is_paused_, clock_.get_lower_bound(now),
-                                  budget_.take_snapshot()}] { return store_.save_state(state); },
-        [this, handler = std::move(handler)](const Expected<>& result) {
-          --pending_save_count_;
-          if (std::exchange(was_state_saved_, result.has_value()) && !result) {
-            spdlog::error("link usage will not survive a restart: {}", result.error().message);
-          }
-          if (handler) handler(result);
-        });
+  void save_state(TimePoint now, StateWriter::Handler handler) {
+    state_writer_.save_state(now,
+                             {is_paused_, clock_.get_lower_bound(now), budget_.take_snapshot()},
+                             std::move(handler));
   }
 
   const SettingsSource& source_;
   Configuration configuration_;
-  StateStore store_;  // Used on the thread of state_writer_.
   LinkBudget budget_;
   TruckClock clock_;
   bool is_paused_;
   bool is_stopping_ = false;
   bool checks_in_ = false;
-  bool was_state_saved_ = true;
-  std::size_t pending_save_count_ = 0;
-  std::uint64_t scan_number_ = 0;
-  std::uint64_t last_saved_file_count_ = 0;
   std::map<std::string, std::uint64_t> metered_bytes_;
   TimePoint next_meter_time_;
   TimePoint next_report_time_;
-  TimePoint last_save_time_;
 
   runtime::EventLoop loop_;
   runtime::WorkerPool readers_{kReaderThreadCount, "haul-read"};
-  runtime::WorkerPool state_writer_{1, "haul-state"};
+  StateWriter state_writer_;
   std::unique_ptr<runtime::ClientHost> host_;
   std::optional<runtime::TurnThrottle> throttle_;
   std::optional<upload::ClientDriver> driver_;
   std::unique_ptr<ControlServer> control_;
+  std::optional<CheckIn> check_in_;
   std::unique_ptr<Pipeline> pipeline_;
   std::vector<runtime::EventLoop::Registration> registrations_;
 };

@@ -1,0 +1,70 @@
+#include "agent/pipeline.h"
+
+#include <spdlog/spdlog.h>
+
+namespace haul::agent {
+namespace {
+
+// Beyond the settle time: how long --once waits for files that are still being written.
+constexpr Duration kWriterWaitTime = 2s;
+
+Duration find_longest_settle_time(const RuleSet& rules) {
+  Duration longest = rules.default_rule.settle_time;
+  for (const Rule& rule : rules.rules) longest = std::max(longest, rule.settle_time);
+  return longest;
+}
+
+}  // namespace
+
+Pipeline::Pipeline(runtime::EventLoop& loop, runtime::WorkerPool& readers,
+                   upload::ClientDriver& driver, const LinkBudget& budget, const Settings& settings,
+                   const upload::ClientConfig& config)
+    : backlog_(settings.rules, driver.get_random()),
+      spool_(loop, readers, settings.spool,
+             [this, &loop](const ScanReport& report) { handle_report(loop.get_time(), report); }),
+      dispatcher_(driver, config, backlog_, spool_, budget),
+      writer_timeout_(find_longest_settle_time(settings.rules) + kWriterWaitTime),
+      registration_(loop.add_task(dispatcher_)) {}
+
+void Pipeline::handle_report(TimePoint now, const ScanReport& report) {
+  for (const Observation& observation : report.observations)
+    backlog_.observe_file(now, observation);
+  dispatcher_.request_update();
+  if (!report.finishes_scan) return;
+  backlog_.finish_scan();
+  if (report.error && (!scan_error_ || scan_error_->message != report.error->message)) {
+    spdlog::error("{}", report.error->message);
+  }
+  scan_error_ = report.error;
+  finished_scan_number_ = report.request_number;
+}
+
+AgentStatus Pipeline::get_status() const {
+  AgentStatus status = dispatcher_.get_status();
+  if (scan_error_) status.last_error = scan_error_->message;
+  return status;
+}
+
+bool Pipeline::poll_drained(TimePoint now) {
+  if (finished_scan_number_ != scan_number_ || !dispatcher_.is_drained()) return false;
+  if (backlog_.get_totals().settling_count == 0) return true;
+  // Each saved file restarts the wait.
+  const std::uint64_t count = dispatcher_.get_status().saved_file_count;
+  if (std::exchange(saved_file_count_, count) != count || writer_deadline_ == kNever) {
+    writer_deadline_ = now + writer_timeout_;
+  }
+  return now >= writer_deadline_;
+}
+
+Expected<> Pipeline::report_outcome() const {
+  if (const std::uint64_t count = backlog_.get_totals().settling_count; count > 0) {
+    spdlog::warn("skipped {} files that are still being written", count);
+  }
+  if (const std::optional<Error> failure = dispatcher_.find_failure()) {
+    return make_unexpected(*failure);
+  }
+  if (scan_error_) return make_unexpected(*scan_error_);
+  return {};
+}
+
+}  // namespace haul::agent
