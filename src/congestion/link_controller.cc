@@ -1,6 +1,7 @@
 #include "congestion/link_controller.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -13,6 +14,7 @@ constexpr Duration kRelationUpdateInterval = 100ms;
 constexpr double kPolicerLossRate = 0.15;
 constexpr double kMaxPolicerQueueDelay = 0.005;
 constexpr int kPolicerRoundCount = 3;
+constexpr double kPolicerDisproofFactor = 4;
 constexpr Duration kPolicerLifetime = 30s;
 // Loss below this fraction of the policed rate shows other flows, which a policer hurts more.
 constexpr double kSharedPolicerFraction = 0.85;
@@ -48,6 +50,7 @@ constexpr double kOwnExperimentSeconds = 1;
 // The share of a queue that is kept until ShareEstimator has measured the competitors.
 constexpr double kInitialShare = 0.27;
 constexpr int kMaxStartupCorrectionCount = 2;
+constexpr double kMergeExponent = 0.75;
 constexpr double kRecheckedFactor = 0.8;
 constexpr double kRecheckRttCount = 6;
 constexpr double kMinMeasurableShare = 0.05;
@@ -87,12 +90,13 @@ void LinkController::handle_sample(const LinkSample& sample) {
 
   const bool is_overflow = loss_classifier_.handle_sample(sample, model_, is_round_complete);
   conditions_.random_loss_rate = loss_classifier_.get_random_loss_rate();
-  if (is_overflow || (sample.lost_bytes > 0 && sample.now < policer_expiry_time_)) {
+  if (is_overflow || (sample.lost_bytes > 0 && is_policed(sample.now))) {
     handle_overflow(sample);
   }
   if (model_.is_volatile()) experiment_.reset();
   if (experiment_) {
-    if (const auto result = experiment_->handle_sample(sample, mode_ != Mode::kCompete)) {
+    if (const auto result =
+            experiment_->handle_sample(sample, mode_ != Mode::kCompete && is_base_rtt_verified_)) {
       finish_experiment(sample.now, *result);
     }
   } else if (mode_ == Mode::kCompete) {
@@ -114,6 +118,7 @@ void LinkController::handle_spurious_loss() {
 
 void LinkController::handle_round(TimePoint now) {
   if (detect_policer(now)) return;
+  is_base_rtt_verified_ |= model_.get_standing_queue_delay() > 2 * model_.get_target_queue_delay();
   const bool was_in_startup = cycle_.is_in_startup();
   cycle_.handle_round(now);
   if (was_in_startup) {
@@ -161,17 +166,31 @@ void LinkController::follow(TimePoint now, const LinkController& leader) {
 // A policer drops without queueing: heavy loss that persists while the RTT stays at its base.
 bool LinkController::detect_policer(TimePoint now) {
   const Round& round = model_.get_last_round();
+  // The loss had another cause, such as an MTU black hole.
+  if (is_policed(now) && round.lost_bytes == 0 && !has_policed_neighbor(now) &&
+      model_.get_recent_rate() > kPolicerDisproofFactor * policed_rate_) {
+    policer_expiry_time_ = now;
+    resume_model(now);
+  }
   const bool is_lossy = round.get_loss_rate() > kPolicerLossRate &&
                         round.lost_bytes >= 3 * model_.get_mss() &&
                         model_.get_queue_delay() < kMaxPolicerQueueDelay + 2 * model_.get_jitter();
-  lossy_round_count_ = is_lossy ? lossy_round_count_ + 1 : 0;
-  if (lossy_round_count_ < kPolicerRoundCount || mode_ == Mode::kCompete) return false;
+  // A lossy round ends startup, and the overshoot causes only one more.
+  lossy_round_count_ = is_lossy ? lossy_round_count_ + (cycle_.is_in_startup() ? 2 : 1) : 0;
+  const int required_count = has_policed_neighbor(now) ? 1 : kPolicerRoundCount;
+  if (lossy_round_count_ < required_count || mode_ == Mode::kCompete) return false;
   policer_expiry_time_ = now + kPolicerLifetime;
   policed_rate_ = model_.get_recent_rate();
   loss_classifier_ = {};
   start_competing(now);
   reduce_window(now);
   return true;
+}
+
+bool LinkController::has_policed_neighbor(TimePoint now) const {
+  return std::ranges::any_of(select_sharing_links(now, true), [&](const LinkController* link) {
+    return link != this && link->is_policed(now);
+  });
 }
 
 // With random loss, an overflow that was measured may have been none.
@@ -192,7 +211,7 @@ void LinkController::review_contention(TimePoint now) {
     const bool has_model_competitors = has_competitors && !model_.is_volatile() &&
                                        share_estimator_.is_trendless() &&
                                        now - from_seconds(kTrendlessSeconds) > overflow_time_;
-    if (has_model_competitors || (now > policer_expiry_time_ && empty_seconds > timeout)) {
+    if (has_model_competitors || (!is_policed(now) && empty_seconds > timeout)) {
       resume_model(now);
     }
   } else if (mode_ == Mode::kHoldRate) {
@@ -242,7 +261,18 @@ void LinkController::handle_overflow(const LinkSample& sample) {
   overflow_time_ = sample.now;
   overflow_queue_delay_ = model_.get_queue_delay();
   start_competing(sample.now);
-  for (LinkController* link : select_coupled_links(sample.now)) link->reduce_window(sample.now);
+  const Links links = select_coupled_links(sample.now);
+  // No experiment measures the share of a shallow queue, but each link has added its own startup.
+  const bool merges_startups =
+      links.size() > 1 &&
+      overflow_queue_delay_ < kMinMeasurableQueueRttFraction * model_.get_base_rtt();
+  for (LinkController* link : links) {
+    link->reduce_window(sample.now);
+    if (merges_startups && link->startup_correction_count_ == 0) {
+      link->startup_correction_count_ = kMaxStartupCorrectionCount;
+      link->scale_rate(1 / std::pow(static_cast<double>(links.size()), kMergeExponent));
+    }
+  }
 }
 
 // One overflow is the result of a probe or of a lower link rate. RateCycle then stays within the
@@ -271,7 +301,7 @@ void LinkController::reduce_window(TimePoint now) {
   const double mss = model_.get_mss();
   window_before_loss_ = competing_window_;
   double segment_count = cubic_.handle_loss(competing_window_ / mss);
-  if (now < policer_expiry_time_ &&
+  if (is_policed(now) &&
       window_before_loss_ / model_.get_rtt() < kSharedPolicerFraction * policed_rate_) {
     segment_count *= kSharedPolicerDecrease;
     cubic_ = {};
@@ -349,6 +379,10 @@ bool LinkController::is_experiment_due(TimePoint now) const {
       mode_ == Mode::kCompete
           ? 2 * model_.get_target_queue_delay()
           : kExperimentRttFraction * model_.get_base_rtt() + kExperimentQueueMargin;
+  // A queue that has been full from the start looks like a constant RTT with random loss.
+  const bool may_be_full =
+      !is_base_rtt_verified_ && conditions_.random_loss_rate > kMaxShallowLossRate;
+  if (may_be_full) return can_start_experiment();
   return can_start_experiment() && now >= next_experiment_time_ &&
          model_.get_standing_queue_delay() > threshold;
 }
@@ -358,6 +392,8 @@ void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result re
   const DrainExperiment experiment = *experiment_;
   experiment_.reset();
   experiment_end_time_ = now;
+  if (!std::exchange(is_base_rtt_verified_, true) && result == Result::kSharedQueue)
+    loss_classifier_ = {};
   share_estimator_.skip_rounds();
   if (&select_leader(now) != this) return;
   conditions_.has_competitors = result != Result::kOwnQueue;

@@ -56,6 +56,8 @@ class LinkController {
   [[nodiscard]] const LinkController& select_leader(TimePoint now) const;
   void follow(TimePoint now, const LinkController& leader);
   bool detect_policer(TimePoint now);
+  [[nodiscard]] bool is_policed(TimePoint now) const { return now < policer_expiry_time_; }
+  [[nodiscard]] bool has_policed_neighbor(TimePoint now) const;
   [[nodiscard]] bool has_shallow_queue() const;
   void review_contention(TimePoint now);
   void correct_share(TimePoint now);
@@ -114,6 +116,7 @@ class LinkController {
   TimePoint policer_expiry_time_;
 
   std::optional<DrainExperiment> experiment_;
+  bool is_base_rtt_verified_ = false;  // By an experiment, or by a queue on top of it.
   TimePoint experiment_end_time_ = TimePoint::min();
   TimePoint next_experiment_time_;
 };

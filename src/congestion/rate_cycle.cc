@@ -9,13 +9,14 @@ namespace {
 // The initial window assumes this rate in bytes per second, so a long path starts with more.
 constexpr double kInitialRate = 200'000;
 constexpr double kMinInitialSegmentCount = 32;
-constexpr double kMaxInitialSegmentCount = 64;
+constexpr double kMaxInitialSegmentCount = 80;
 constexpr double kStartupGrowth = 2.5;  // Of the window, per round trip.
 constexpr double kMaxStartupWindowGain = 4;
-constexpr double kStartupPacingGain = 1.25;
+constexpr double kStartupPacingGain = 1.6;
 constexpr double kStartupWindowGain = 2;
 constexpr double kStartupLossRate = 0.15;
 constexpr double kStartupLossSegmentCount = 10;
+constexpr double kMinPacedSegmentCount = 80;  // Per round trip of startup.
 constexpr int kStartupFlatRoundCount = 3;
 
 constexpr double kProbeGain = 1.25;
@@ -179,8 +180,9 @@ double RateCycle::get_window() const {
 
 double RateCycle::get_pacing_rate(double bytes_in_flight) const {
   if (is_in_startup()) {
-    const double min_window = kMaxInitialSegmentCount * model_.get_mss();
-    return kStartupPacingGain * std::max(get_window(), min_window) / model_.get_base_rtt();
+    const double paced_size =
+        std::max(kStartupPacingGain * get_window(), kMinPacedSegmentCount * model_.get_mss());
+    return paced_size / model_.get_base_rtt();
   }
   const double rate = model_.get_bandwidth() / (1 - conditions_.random_loss_rate);
   if (model_.is_volatile()) return kVolatilePacingGain * rate;
@@ -217,10 +219,12 @@ double RateCycle::get_target_flight_size() const {
 }
 
 bool RateCycle::is_near_overflow(double bytes_in_flight) const {
-  return overflow_queue_size_ > 0 && !conditions_.has_competitors &&
-         model_.get_last_sample_time() - overflow_time_ < kOverflowLifetime &&
-         bytes_in_flight > get_loss_factor() * model_.get_pipe_size() +
-                               kUsableQueueFraction * overflow_queue_size_ + model_.get_mss();
+  if (overflow_queue_size_ == 0 || conditions_.has_competitors ||
+      model_.get_last_sample_time() - overflow_time_ > kOverflowLifetime) {
+    return false;
+  }
+  const double queue_size = bytes_in_flight - get_loss_factor() * model_.get_pipe_size();
+  return queue_size > kUsableQueueFraction * overflow_queue_size_ + model_.get_mss();
 }
 
 }  // namespace haul::congestion

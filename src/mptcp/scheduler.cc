@@ -20,7 +20,11 @@ double get_bandwidth(const Subflow& subflow) {
 
 // From transmission to arrival; the queue is assumed to be in the sending direction.
 double get_forward_delay(const Subflow& subflow) {
-  return to_seconds(subflow.get_smoothed_rtt() - subflow.get_sender().get_rtt().get_minimum() / 2);
+  const tcp::Sender& sender = subflow.get_sender();
+  const Duration min_rtt = sender.get_rtt().get_minimum();
+  // The smoothed RTT of an idle subflow includes a queue that has drained since.
+  const Duration rtt = sender.get_scoreboard().empty() ? min_rtt : subflow.get_smoothed_rtt();
+  return to_seconds(rtt - min_rtt / 2);
 }
 
 }  // namespace
@@ -53,11 +57,13 @@ bool should_send_new_data(const Subflow& subflow, const SubflowSelection& usable
   // those that they send until it is acknowledged.
   double overtaking_bytes = 0;
   double window_bytes = 0;
+  // The DATA_ACK returns on the fastest subflow.
+  const double return_delay = to_seconds(usable.front()->get_sender().get_rtt().get_minimum()) / 2;
   for (const Subflow* faster : usable) {
     if (faster == &subflow) break;
     const double lead = get_forward_delay(subflow) - get_forward_delay(*faster);
     overtaking_bytes += get_bandwidth(*faster) * std::max(0.0, lead);
-    window_bytes += get_bandwidth(*faster) * to_seconds(subflow.get_smoothed_rtt());
+    window_bytes += get_bandwidth(*faster) * (get_forward_delay(subflow) + return_delay);
   }
   if (window_bytes == 0) return true;
   if (!backlog.has_more && static_cast<double>(backlog.unsent_bytes) < overtaking_bytes)

@@ -93,15 +93,13 @@ class Sender {
   void record_foreign_block(wire::SackBlock block, bool is_first);
   void record_delivery(const SentSegment& segment, AckResult& result);
   void recover_without_sack(const Ack& ack, AckResult& result);
-  void learn_sack_correction(std::uint64_t released_bytes);
+  void learn_sack_correction(std::uint64_t released_bytes, AckResult& result);
   void verify_sack_correction();
   void discard_sack_state();
   void record_arrival(TimePoint now, TimePoint send_time, std::uint64_t end_offset);
   void add_rate_sample(AckResult& result);
 
-  [[nodiscard]] bool has_usable_sack() const {
-    return has_sack_ && lowest_foreign_block_.begin == lowest_foreign_block_.end;
-  }
+  [[nodiscard]] bool has_usable_sack() const { return has_sack_ && foreign_blocks_.empty(); }
   // The flight size is then a guess, and new data would displace the retransmissions.
   [[nodiscard]] bool is_in_recovery_without_sack() const {
     return !has_usable_sack() && acked_offset_ < recovery_end_offset_;
@@ -149,7 +147,7 @@ class Sender {
   // Added to the sequence numbers of SACK blocks. See record_foreign_block().
   std::uint32_t sack_correction_ = 0;
   std::uint32_t first_foreign_sequence_ = 0;
-  wire::SackBlock lowest_foreign_block_;
+  RangeSet foreign_blocks_;
 
   std::uint16_t partial_ack_loss_count_ = 0;
   std::uint8_t reorder_window_multiplier_ = 0;  // 0 until reordering is seen.

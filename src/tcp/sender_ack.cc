@@ -9,6 +9,8 @@ constexpr std::uint8_t kMaxReorderWindowMultiplier = 16;
 // The reordering window returns to its initial size after this long without a D-SACK.
 constexpr Duration kReorderWindowLifetime = 10s;
 constexpr Duration kInitialReorderWindow = 4ms;
+constexpr std::size_t kMaxForeignBlockCount = 256;
+constexpr std::uint64_t kForeignBlockOrigin = 1ULL << 48;
 constexpr Duration kTimestampResolution = 1ms;
 
 }  // namespace
@@ -110,18 +112,26 @@ void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
   duplicate_ack_bytes_ =
       acked_offset_ < recovery_end_offset_ ? duplicate_ack_bytes_ - counted_bytes : 0;
 
-  if (fills_hole && released_bytes > 0) learn_sack_correction(released_bytes);
-  if (ack.sack_blocks.empty()) lowest_foreign_block_ = {};
+  if (fills_hole && released_bytes > 0) learn_sack_correction(released_bytes, result);
+  if (ack.sack_blocks.empty()) foreign_blocks_.clear();
 }
 
 // A retransmission that releases exactly the size of the lowest foreign block reveals the shift.
-void Sender::learn_sack_correction(std::uint64_t released_bytes) {
-  if (lowest_foreign_block_.end - lowest_foreign_block_.begin == released_bytes) {
-    sack_correction_ =
-        static_cast<std::uint32_t>(acked_offset_) + initial_sequence_ - lowest_foreign_block_.end;
-    duplicate_ack_bytes_ = 0;
+void Sender::learn_sack_correction(std::uint64_t released_bytes, AckResult& result) {
+  if (foreign_blocks_.empty()) return;
+  const Range lowest = foreign_blocks_.front();
+  foreign_blocks_.remove(lowest);
+  if (lowest.size() != released_bytes) return;
+  sack_correction_ = static_cast<std::uint32_t>(acked_offset_ + initial_sequence_ - lowest.end);
+  // The receiver does not report these blocks again.
+  const std::uint64_t shift = lowest.end - acked_offset_;
+  for (const Range block : foreign_blocks_.get_ranges()) {
+    if (block.end - shift <= sent_offset_)
+      apply_sack_range({block.begin - shift, block.end - shift}, result);
   }
-  lowest_foreign_block_ = {};
+  foreign_blocks_.clear();
+  std::uint64_t& acked_bytes = result.sample.acked_bytes;
+  acked_bytes -= std::min(acked_bytes, std::exchange(duplicate_ack_bytes_, 0));
 }
 
 // A receiver does not report its next expected segment as received, unless the shift is wrong.
@@ -176,10 +186,12 @@ void Sender::apply_sack_range(Range range, AckResult& result) {
 void Sender::record_foreign_block(wire::SackBlock block, bool is_first) {
   // A first block may be a D-SACK, which is reported only once (RFC 2883 section 4).
   if (is_first && std::exchange(first_foreign_sequence_, block.begin) != block.begin) return;
-  const std::int64_t distance = get_wrapped_distance(lowest_foreign_block_.begin, block.begin);
-  if (lowest_foreign_block_.begin == lowest_foreign_block_.end || distance <= 0) {
-    lowest_foreign_block_ = block;
-  }
+  if (foreign_blocks_.get_ranges().size() >= kMaxForeignBlockCount) return;
+  // Unwrapped around the lowest block, with room below it.
+  const std::uint64_t reference =
+      foreign_blocks_.empty() ? kForeignBlockOrigin + block.begin : foreign_blocks_.front().begin;
+  const std::uint64_t begin = reference + get_wrapped_distance(reference, block.begin);
+  if (block.end != block.begin) foreign_blocks_.add({begin, begin + (block.end - block.begin)});
 }
 
 void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
@@ -226,6 +238,7 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
   } else if (ack.is_pure && get_bytes_in_flight() > get_mss()) {
     duplicate_ack_bytes_ += get_mss();
     result.sample.acked_bytes += get_mss();
+    result.sample.is_application_limited = true;  // No new data is sent, so no window may grow.
     result.sample.acked_send_time = result.sample.now - rtt_.get_smoothed();
     if (!is_in_recovery && duplicate_ack_bytes_ >= kDuplicateAckThreshold * get_mss()) {
       loss_count = partial_ack_loss_count_ = 1;
