@@ -10,6 +10,7 @@ are omitted, because they change with the generator.
 |---|---|---|---|
 | Cluster seeds, 16 of 200 | With every server up again, some trucks never committed | A handoff that replaced a server which was still gaining partitions forgot the replica that left first, so nobody could become current | a1dad9f: the map keeps the sources of an interrupted handoff |
 | Cluster seeds, 2 of 600 | Two durable copies 15 minutes after the faults, and a server that reported health | Bits flipped in the index of a running server. It answered from memory, the scrub read only data, and the disk could not have been opened again | d2a18c7: the scrub covers the index |
+| Cluster seeds, 3 of 3,000 | No server became current after a drain was interrupted and its gaining server declared lost | The lost server was also the departing one of an earlier interrupted handoff, and was still awaited | 7490315: a lost server is a source of no handoff |
 | Real processes, first run | **A completed upload vanished from every server**, with no disk fault and no removal | See below | 636a820 |
 
 ### The lost upload
@@ -43,6 +44,21 @@ concern time.
 | P2 | Plain TCP after a 12 s outage: one segment per timeout for seconds | The window stayed at one to three segments, with an RTT estimate above 1 s on a 163 ms path. Gone with 1d2e752 |
 | P2 | A path returns with the oldest data, and the other two idle | Its data was not reinjected once it answered again. Gone with 1d2e752 |
 
+Longer runs then found about one P2 miss per 10,000 seeds, with gaps of 2 to 5 s. Each was diagnosed from its
+report and capture:
+
+| Scenario | What the capture showed |
+|---|---|
+| A middlebox shifts sequence numbers but not SACK blocks (3 seeds) | One hole was repaired per timeout. In the worst seed the first hole was never retransmitted while 500 kB of new data followed |
+| A path acknowledges segments but loses their mappings (3 seeds) | The reinjections went back onto that path, up to 243% of the file, while a clean one idled |
+| The survivor has an RTT of 700 ms and a queue under 40 ms (3 seeds) | The sender overshot, and lost or retransmitted half of what it sent |
+| The only path trickles at 0.1 Mbit/s | It never looked stalled, so a ready standby was not used |
+| The client switches to the multipath connection after a rate comparison | That stream still held 400 kB of data that was already saved |
+| The server pauses during a handshake | A plain handshake was then held for 7 s in the hope of a multipath one |
+| The only subflow dies in the first second, and the survivor has 700 ms (5 seeds) | The replacement connection started 0.6 to 1.7 s late |
+
+The count over seeds 1 to 200,000 at each stage is in [long_runs.md](long_runs.md).
+
 ## Fuzzers
 
 | Fuzzer | Finding |
@@ -57,3 +73,6 @@ concern time.
 - **P2 before the first handshake.** The only connected path died at 0.17 s, and the survivor had an RTT of
   700 ms. No path can carry data before two round trips, so at the start of a run the 2 s now begin after
   those. This excused 2 of the first 15,000 seeds, with gaps of 2.1 s and 3.1 s.
+- **A repeated offset after a truck's restart.** The monitor counted every `opened` event of a restarted truck as
+  progress until data flowed, and so called a failure after 61 s early. It now tracks the offsets that the
+  current process has seen, as the promise does. This affected 1 seed in 200,000.

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Shows that the suites can fail: applies each patch of tests/planted_bugs to a scratch copy of the
 # sources, and expects both a named test and a random seed to fail that pass without the patch. A
-# patch whose description says "Random seeds rarely" reach it needs only the test.
+# patch whose description has a line "Needs no seed: REASON" needs only the test.
 #
 #   scripts/plant_bugs.sh [NAME...]     NAME as in tests/planted_bugs/NAME.patch; the default is all
 #
@@ -60,8 +60,8 @@ for name in "${names[@]}"; do
   suite=transport batch_size=1000
   if grep -q '^+++ b/src/cluster/' "$patch_path"; then suite=cluster batch_size=100; fi
   needs_seed=true
-  if grep -q '^Random seeds rarely' "$patch_path"; then needs_seed=false; fi
-  patch --silent --forward -p1 < "$patch_path"
+  if grep -q '^Needs no seed:' "$patch_path"; then needs_seed=false; fi
+  patch --silent --forward --fuzz=0 -p1 < "$patch_path"
   build_programs
   find_failing_tests > "$name.tests"
   : > "$name.seeds"

@@ -128,6 +128,20 @@ def test_servers_join_and_leave_while_others_and_etcd_fail(testbed):
             load.wait_for_uploads(3)
 
 
+def test_leaving_server_keeps_the_last_copy(testbed):
+    cluster = FaultCluster(testbed, 4)
+    leaving, wiped, lagging, gaining = cluster.members
+    with run_checked_load(cluster) as load, contextlib.ExitStack() as stopped_servers:
+        stopped_servers.enter_context(lagging.end_process())
+        load.wait_for_every_truck()
+        stopped_servers.enter_context(gaining.end_process())
+        with cluster.remove_server(leaving):
+            time.sleep(2)
+            with wiped.end_process():
+                wiped.replace_disk()
+            stopped_servers.close()
+
+
 def test_lost_server_is_replaced_automatically(testbed):
     cluster = FaultCluster(testbed, 4, replacement_timeout_s=3)
     with run_checked_load(cluster) as load:

@@ -84,6 +84,7 @@ void ProgressMonitor::handle_start() {
   is_active_ = true;
   start_time_ = last_commit_time_ = world_.get_time();
   last_delivery_time_.reset();
+  known_offsets_.clear();
 }
 
 void ProgressMonitor::handle_delivery(const SeededFile& file, std::uint64_t end_offset) {
@@ -99,16 +100,12 @@ void ProgressMonitor::handle_delivery(const SeededFile& file, std::uint64_t end_
 void ProgressMonitor::handle_event(const SeededFile& file, const upload::UploadEvent& event) {
   check_deadlines();
   if (event.kind == upload::EventKind::kFailed) return check_failure(file, event);
-  std::uint64_t& committed_offset = committed_offsets_[&file];
-  if (event.kind == upload::EventKind::kCompleted || event.committed_offset > committed_offset) {
+  std::uint64_t& known_offset = known_offsets_[&file];
+  if (event.kind == upload::EventKind::kCompleted || event.committed_offset > known_offset) {
     last_commit_time_ = world_.get_time();
   }
-  // To a restarted truck, an offset that its predecessor saw is progress too.
-  if (event.kind == upload::EventKind::kOpened && event.committed_offset > 0 &&
-      !last_delivery_time_) {
-    last_commit_time_ = world_.get_time();
-  }
-  committed_offset = std::max(committed_offset, event.committed_offset);
+  known_offset = std::max(known_offset, event.committed_offset);
+  committed_offsets_[&file] = std::max(committed_offsets_[&file], event.committed_offset);
 }
 
 void ProgressMonitor::check_failure(const SeededFile& file, const upload::UploadEvent& event) {

@@ -64,6 +64,8 @@ class ProgressMonitor {
   Duration longest_gap_{};
   std::map<const SeededFile*, std::uint64_t> delivered_offsets_;
   std::map<const SeededFile*, std::uint64_t> committed_offsets_;
+  // Those that the current truck process has seen. To it, its predecessor's offset is progress.
+  std::map<const SeededFile*, std::uint64_t> known_offsets_;
 };
 
 }  // namespace haul::simulation
