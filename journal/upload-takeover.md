@@ -59,3 +59,12 @@ without a fault, 2.04 s after SIGKILL, 1.93 s after SIGSTOP.
   and `Opened` pass, so each challenger won and was replaced in turn before the transport lowered its
   MSS: 65 connections, then failure. Takeovers without a commit now delay the next one, and the rule
   also requires that no reply arrives.
+
+## Stale bytes in the send buffer
+
+Two of 200,000 simulation seeds paused for more than 2 s while sending bytes that the server already had.
+In one, a restarted truck had queued its whole speculative 256 KiB on a lossy 700 ms path before the resume
+offset arrived. In the other, the loser of a rate comparison had a send buffer sized for a bandwidth that a
+proxy's ACKs had inflated, and the winner's path died. A stream cannot take written bytes back, so the
+client now limits the unsent backlog to 32 KiB until a connection's first resume offset and during a
+comparison. The second gap fell from over 2 s to 0.69 s, and ten example workloads moved by under 3 ms.

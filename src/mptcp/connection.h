@@ -82,6 +82,9 @@ class Connection final : public Stream, public TimerWheel::Timer {
   [[nodiscard]] StreamFailure get_failure() const override { return failure_; }
   [[nodiscard]] StreamStatus get_status() const override;
   [[nodiscard]] std::size_t get_write_capacity() const override;
+  void set_backlog_limit(std::optional<std::uint32_t> size) override {
+    sender_.set_backlog_limit(size.value_or(UINT32_MAX));
+  }
   void write(Bytes data) override;
   void close_write() override;
   [[nodiscard]] std::size_t get_readable_size() const override {

@@ -30,7 +30,8 @@ DataSender::DataSender(const StreamConfig& config, std::uint64_t first_data_sequ
 
 std::size_t DataSender::compute_write_capacity() const {
   const std::uint64_t end_offset =
-      std::min(sent_offset_ + backlog_target_, acked_offset_ + config_.send_buffer_size);
+      std::min(sent_offset_ + std::min<std::size_t>(backlog_target_, backlog_limit_),
+               acked_offset_ + config_.send_buffer_size);
   return end_offset - std::min(end_offset, get_written_offset());
 }
 
@@ -43,7 +44,9 @@ std::size_t DataSender::get_write_capacity() const {
 bool DataSender::poll_writable(const SubflowSelection& usable) {
   if (get_written_offset() > sent_offset_) backlog_target_ = get_backlog_target(usable);
   if (!is_write_blocked_ ||
-      compute_write_capacity() < std::min(kWritableThreshold, config_.send_buffer_size / 2)) {
+      compute_write_capacity() <
+          std::min<std::size_t>(
+              {kWritableThreshold, config_.send_buffer_size / 2, backlog_limit_ / 2})) {
     return false;
   }
   is_write_blocked_ = false;

@@ -30,6 +30,7 @@ class DataSender {
   [[nodiscard]] std::uint64_t get_sent_offset() const { return sent_offset_; }
   [[nodiscard]] std::uint64_t get_acked_offset() const { return acked_offset_; }
   [[nodiscard]] std::size_t get_write_capacity() const;
+  void set_backlog_limit(std::uint32_t size) { backlog_limit_ = size; }
   void write(Bytes data) { buffer_.append(data); }
   // True once after the application saw no capacity and a useful amount has returned.
   bool poll_writable(const SubflowSelection& usable);
@@ -64,6 +65,7 @@ class DataSender {
       UINT16_MAX;  // Until the first DATA_ACK, the subflow's window governs.
   bool has_window_ = false;
   mutable bool is_write_blocked_ = false;
+  std::uint32_t backlog_limit_ = UINT32_MAX;
   std::size_t backlog_target_;
 };
 

@@ -113,6 +113,9 @@ class Stream {
 
   // How much the transport can use soon. Write while it is positive, then wait for an event.
   [[nodiscard]] virtual std::size_t get_write_capacity() const = 0;
+  // Caps the unsent bytes that the capacity allows, for data that may become useless while it
+  // waits.
+  virtual void set_backlog_limit(std::optional<std::uint32_t> /*size*/) {}
   // Takes all of `data`, also beyond the capacity and while connecting. Ignored after a failure.
   virtual void write(Bytes data) = 0;
   // Sends DATA_FIN after the written data. Linux refuses joins from then on.

@@ -14,6 +14,7 @@ constexpr Duration kRaceInterval = 500ms;
 constexpr Duration kRaceDelayStep = 2s;
 constexpr Duration kMaxRaceDelay = 6s;
 constexpr std::size_t kMaxChallengerCount = 4;
+constexpr std::uint32_t kRedundantBacklogLimit = 32 * kKibibyte;
 // How long a connection attempt is protected from replacement.
 constexpr Duration kAttemptTime = 5s;
 // Multiplied by the number of handshakes that are waiting.
@@ -349,6 +350,10 @@ void ConnectionSet::send_uploads(TimePoint now, bool is_paused) {
     const bool may_open = connection->role != ConnectionRole::kStandby && !is_paused;
     const bool may_send = connection->role == ConnectionRole::kActive ||
                           connection->role == ConnectionRole::kDuplicate;
+    // Bytes in the send buffer must be sent even after the server has reported that it has them.
+    const bool may_be_redundant = probe_ || !sender.has_opened_upload();
+    connection->session.get_stream().set_backlog_limit(
+        may_be_redundant ? std::optional(kRedundantBacklogLimit) : std::nullopt);
     sender.update_openings(now, may_open);
     while (may_send && !is_paused) {
       const std::uint64_t sent_bytes = sender.send_payload(now);

@@ -190,7 +190,7 @@ void Sender::handle_opened(TimePoint now, Upload& upload, Opening& opening, cons
   }
   opening.send_offset = std::max(opening.send_offset, opened.resume_offset);
   opening.send_limit = opening.size;
-  opening.is_opened = true;
+  opening.is_opened = has_opened_upload_ = true;
   session_.get_stall_detector().handle_commit();
   queue_.set_sent_offset(upload, opening.send_offset);
   queue_.record_opening(now, upload, session_.get_server(), opened.generation, committed_offset);

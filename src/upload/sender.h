@@ -32,6 +32,9 @@ class Sender {
   // Why the server last asked to open an upload again; cleared by the next commit.
   [[nodiscard]] const std::string& get_reopen_cause() const { return reopen_cause_; }
 
+  // The server has told this connection a resume offset.
+  [[nodiscard]] bool has_opened_upload() const { return has_opened_upload_; }
+
  private:
   struct Opening {
     std::optional<Handle> handle;  // Unset while waiting for `reopen_time`.
@@ -59,6 +62,7 @@ class Sender {
   Openings openings_;
   std::map<Handle, UploadId> upload_ids_;
   UploadId last_upload_id_ = 0;
+  bool has_opened_upload_ = false;
   Handle last_handle_ = 0;
   TimePoint next_reopen_time_ = kNever;
   std::string reopen_cause_;
