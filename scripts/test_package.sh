@@ -22,7 +22,7 @@ install "$package" "$root/haul.deb"
 install packaging/check_package.sh "$root/"
 rm -f "$work_directory/disk.img"
 mke2fs -q -t ext4 -d "$root" "$work_directory/disk.img" 3G
-timeout 1800 qemu-system-x86_64 -cpu max -smp 2 -m 2G -nic none -nographic -no-reboot \
+timeout 1800 qemu-system-x86_64 -cpu max -m 2G -nic none -nographic -no-reboot \
   -kernel "$root"/boot/vmlinuz-* -initrd "$root"/boot/initrd.img-* \
   -drive "file=$work_directory/disk.img,format=raw,if=virtio" \
   -append "root=/dev/vda rw console=ttyS0 quiet panic=-1 systemd.run=/check_package.sh \

@@ -6,10 +6,12 @@ import json
 import os
 import re
 import ssl
+import time
+from datetime import datetime
 
 import pytest
 
-from harness import reserve_port
+from harness import reserve_port, wait_until
 from harness.monitoring import MonitoredServer
 
 
@@ -143,7 +145,7 @@ def test_status_describes_the_server_and_its_trucks(server):
     assert busy["connection_count"] >= 1 and busy["backlog_file_count"] == 1
     assert [link["name"] for link in busy["links"]] == ["path0", "path1"]
     text = server.run_admin("status").stdout
-    assert re.search(r"^truck-1 +connected +1 files", text, re.MULTILINE)
+    assert re.search(r"^truck-1 +\d+ s ago +[1-9] +1 files", text, re.MULTILINE)
     assert re.search(r"^parked +\d+ s ago", text, re.MULTILINE)
 
 
@@ -181,3 +183,13 @@ def test_every_command_has_help_with_an_example(testbed):
         section = result.stdout.partition("Subcommands:\n")[2].partition("\n\n")[0]
         commands += [[*command, name] for name in re.findall(r"^  (\S+)", section, re.MULTILINE)]
     assert ["credentials", "issue"] in commands
+
+
+def test_dead_connection_is_not_a_contact(server):
+    server.start_slow_send().kill()
+
+    def get_silence_s():
+        [truck] = server.fetch_status()["trucks"]
+        assert truck["connection_count"] > 0
+        return time.time() - datetime.fromisoformat(truck["last_contact"]).timestamp()
+    wait_until(lambda: get_silence_s() > 3, "the last contact to age")

@@ -50,13 +50,16 @@ def test_example_file_is_valid_with_every_key_uncommented(testbed):
     text = text.replace("/etc/haul/cluster.json", "map.json")
     map_path = testbed.directory / "map.json"
     map_path.write_text(json.dumps({"servers": [
-        {"name": f"server-{index}", "listen": f"192.0.2.{index}:1", "peer": f"192.0.2.{index}:2"}
+        {"name": f"server-{index}", "listen": f"192.0.2.{index}:7400", "peer": f"10.0.0.{index}:1"}
         for index in (1, 2, 3)]}))
     path = testbed.make_path("server.toml")
     path.write_text("\n".join(line.removeprefix("# ") if " = " in line or line.startswith("# [")
                               else line for line in text.splitlines()))
     result = testbed.run_haul("config", "check", "server", path)
     assert result.returncode == 0, result.stderr
+    path.write_text(path.read_text().replace("192.0.2.1:", "192.0.2.2:"))
+    result = testbed.run_haul("config", "check", "server", path)
+    assert result.returncode == 2 and 'belongs to "server-2"' in result.stderr
     map_path.write_text(map_path.read_text().replace("server-1", "other"))
     result = testbed.run_haul("config", "check", "server", path)
     assert result.returncode == 2 and '"server-1" is not in the cluster map' in result.stderr

@@ -97,7 +97,7 @@ struct StatusCall {
 
 struct TruckStatus {
   std::string name;
-  tls::UnixTime last_contact_time = 0;  // The present while the truck is connected.
+  tls::UnixTime last_contact_time = 0;  // Of its last handshake or report.
   std::int64_t report_time_ms = 0;      // Since 1970.
   std::uint32_t connection_count = 0;
   upload::TruckReport report;

@@ -34,12 +34,12 @@ ServerSummary summarize_status(const ServerStatus& status) {
 
 // A truck's report describes the whole truck, so the latest one replaces the others.
 void merge_truck(TruckStatus& merged, TruckStatus truck) {
-  const auto get_recency = [](const TruckStatus& status) {
-    return std::tuple(status.connection_count > 0, status.last_contact_time, status.report_time_ms);
-  };
-  const std::uint32_t connection_count = merged.connection_count + truck.connection_count;
-  if (get_recency(truck) > get_recency(merged)) merged = std::move(truck);
-  merged.connection_count = connection_count;
+  merged.name = std::move(truck.name);
+  merged.connection_count += truck.connection_count;
+  merged.last_contact_time = std::max(merged.last_contact_time, truck.last_contact_time);
+  if (truck.report_time_ms <= merged.report_time_ms) return;
+  merged.report_time_ms = truck.report_time_ms;
+  merged.report = std::move(truck.report);
 }
 
 // Ends where the first of the pages ends, because that server may know more trucks after it.
@@ -82,16 +82,19 @@ void FleetView::collect_status(StatusCallback callback) const {
       if (member.name != status.name) servers.push_back(member.name);
     }
     if (servers.empty()) return callback(std::move(status));
-    send_query_(servers, encode(Query(SummaryQuery{})),
-                [callback,
-                 status = std::move(status)](const cluster_runtime::QueryAnswers& answers) mutable {
-                  for (MemberStatus& member : status.members) {
-                    member.summary = member.name == status.name
-                                         ? summarize_status(status)
-                                         : decode_answer<ServerSummary>(answers, member.name);
-                  }
-                  callback(std::move(status));
-                });
+    send_query_(
+        servers, encode(Query(SummaryQuery{})),
+        [callback,
+         status = std::move(status)](const cluster_runtime::QueryAnswers& answers) mutable {
+          for (MemberStatus& member : status.members) {
+            member.summary = member.name == status.name
+                                 ? summarize_status(status)
+                                 : decode_answer<ServerSummary>(answers, member.name);
+            if (member.summary) continue;
+            status.warnings.push_back(fmt::format("server {:?} does not answer", member.name));
+          }
+          callback(std::move(status));
+        });
   });
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <set>
+#include <thread>
 
 #include "base/file.h"
 #include "base/random.h"
@@ -61,12 +62,13 @@ TEST_F(FleetViewTest, ListsEachTruckOnceAcrossUnevenPages) {
   EXPECT_EQ(names, std::vector(expected_names.begin(), expected_names.end()));
 }
 
-TEST_F(FleetViewTest, TakesTheReportOfTheConnectedServer) {
+TEST_F(FleetViewTest, TakesTheLatestReportEvenIfAnOlderConnectionRemains) {
   registries_["a"].record_connection_change("truck", true);
   registries_["a"].record_report("truck", {.backlog_bytes = 1});
+  std::this_thread::sleep_for(2ms);
   registries_["b"].record_report("truck", {.backlog_bytes = 2});
-  EXPECT_EQ(list_all("a", {"b"}).at(0).report.backlog_bytes, 1U);
-  EXPECT_EQ(list_all("b", {"a"}).at(0).report.backlog_bytes, 1U);
+  EXPECT_EQ(list_all("a", {"b"}).at(0).report.backlog_bytes, 2U);
+  EXPECT_EQ(list_all("b", {"a"}).at(0).report.backlog_bytes, 2U);
   registries_["b"].record_connection_change("truck", true);
   EXPECT_EQ(list_all("b", {"a"}).at(0).connection_count, 2U);
 }
@@ -79,6 +81,7 @@ TEST_F(FleetViewTest, ReportsASilentServer) {
   EXPECT_EQ(status.members.at(0).summary.value().version, "a");
   EXPECT_EQ(status.members.at(1).summary.value().version, "b");
   EXPECT_FALSE(status.members.at(2).summary);
+  EXPECT_EQ(status.warnings.size(), 1U);
   Expected<TruckPage> page;
   view.list_trucks({"", {"b", "silent"}},
                    [&](Expected<TruckPage> result) { page = std::move(result); });

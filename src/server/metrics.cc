@@ -69,8 +69,8 @@ std::map<std::string, std::uint64_t> sum_by_label(const std::vector<Entry>& entr
 
 struct TruckFamilies {
   using Family = prometheus::MetricFamily;
-  Family contact =
-      make_family("truck_last_contact_timestamp_seconds", "When the truck was last connected.");
+  Family contact = make_family("truck_last_contact_timestamp_seconds",
+                               "When the truck last connected or reported.");
   Family files = make_family("truck_backlog_files", "Files that the truck has yet to save.");
   Family bytes = make_family("truck_backlog_bytes", "Bytes that the truck has yet to save.");
   Family used = make_family("truck_spool_used_bytes", "Used space of the spool's file system.");

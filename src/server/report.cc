@@ -16,7 +16,7 @@ using Json = nlohmann::ordered_json;
 constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {}\n";
 constexpr std::string_view kMemberRow =
     "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
-constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>20}  {:>5}  {}\n";
+constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>11}  {:>20}  {:>5}  {}\n";
 
 std::string dump_json(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -181,7 +181,8 @@ std::string format_server_text(const ServerStatus& status) {
   add_line("Subflow resets", format_samples(status.metrics, "subflow_resets_total"));
   add_line("Refused joins", format_samples(status.metrics, "refused_joins_total"));
   return text + format_member_table(status.members) + "\n" +
-         fmt::format(kTruckRow, "TRUCK", "LAST CONTACT", "BACKLOG", "SPOOL", "LINKS; FALLBACKS");
+         fmt::format(kTruckRow, "TRUCK", "LAST CONTACT", "CONNECTIONS", "BACKLOG", "SPOOL",
+                     "LINKS; FALLBACKS");
 }
 
 std::string format_truck_row(const TruckStatus& truck, tls::UnixTime now) {
@@ -201,8 +202,8 @@ std::string format_truck_row(const TruckStatus& truck, tls::UnixTime now) {
           ? "-"
           : fmt::format("{:.0f}%", 100.0 * report.spool_used_bytes / report.spool_capacity_bytes);
   return fmt::format(
-      kTruckRow, escape_unprintable(truck.name),
-      truck.connection_count > 0 ? "connected" : format_age(now - truck.last_contact_time) + " ago",
+      kTruckRow, escape_unprintable(truck.name), format_age(now - truck.last_contact_time) + " ago",
+      truck.connection_count,
       fmt::format("{} files, {}", report.backlog_file_count,
                   format_byte_count(report.backlog_bytes)),
       spool,

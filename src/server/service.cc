@@ -42,6 +42,10 @@ runtime::ServerHostOptions make_host_options(const Settings& settings) {
   return options;
 }
 
+tl::unexpected<Error> attribute_error(std::string_view key, const Error& error) {
+  return make_error(error.kind, "{}: {}", key, error.message);
+}
+
 class Service {
  public:
   Service(SettingsSource source, Configuration configuration)
@@ -56,6 +60,7 @@ class Service {
 
   Expected<> start() {
     const Settings& settings = configuration_.settings;
+    HAUL_TRY(check_map_entry(settings, get_identity().name));
     auto backend = Backend::open(
         loop_, settings, configuration_.credentials, [this](storage::IngestReply reply) {
           const std::size_t shard_index = reply.writer_id >> kWriterShardShift;
@@ -72,14 +77,14 @@ class Service {
     admin_.emplace(backend_->get_catalog(), *fleet_);
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
-    HAUL_TRY(host);
+    if (!host) return attribute_error("listen", host.error());
     host_ = std::move(*host);
     create_shards();
     const auto admin_address = http_.listen(*settings.startup.admin_listen, /*uses_tls=*/true);
-    HAUL_TRY(admin_address);
+    if (!admin_address) return attribute_error("admin_listen", admin_address.error());
     if (settings.startup.metrics_listen) {
       const auto address = http_.listen(*settings.startup.metrics_listen, /*uses_tls=*/false);
-      HAUL_TRY(address);
+      if (!address) return attribute_error("metrics_listen", address.error());
       spdlog::info("metrics on http://{}/metrics", address->to_string());
     }
     host_->start();

@@ -1,5 +1,7 @@
 #include "server/settings.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -60,10 +62,22 @@ Expected<Settings> read_settings_file(const std::filesystem::path& path) {
   return settings;
 }
 
+// Unlike hardware_concurrency(), this respects taskset and a container's cpuset.
+unsigned count_usable_processors() {
+  cpu_set_t processors;
+  return sched_getaffinity(0, sizeof(processors), &processors) == 0
+             ? CPU_COUNT(&processors)
+             : std::thread::hardware_concurrency();
+}
+
 }  // namespace
 
 std::uint64_t get_default_thread_count() {
-  return std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+  return std::clamp(count_usable_processors() / 4, 1U, 8U);
+}
+
+std::uint64_t get_default_handshake_thread_count() {
+  return std::clamp(count_usable_processors(), 1U, 16U);
 }
 
 void read_settings(config::Table root, Settings& settings) {
@@ -85,21 +99,33 @@ Expected<tls::CredentialsPtr> load_credentials(const Settings& settings) {
                     result.error().message);
 }
 
+Expected<> check_map_entry(const Settings& settings, const std::string& name) {
+  const std::string& path = settings.cluster.map_file;
+  if (path.empty()) return {};
+  const auto map = cluster_runtime::read_map_file(path);
+  HAUL_TRY(map);
+  if (map->find_server(name) == nullptr) {
+    return make_error(ErrorKind::kUsage, "the certificate's name {:?} is not in the cluster map {}",
+                      name, path);
+  }
+  // Behind a NAT, `listen` is in no entry.
+  for (const cluster::ServerEntry& server : map->servers) {
+    if (server.name == name || server.listen_address != settings.startup.listen) continue;
+    return make_error(
+        ErrorKind::kUsage,
+        "listen={} belongs to {:?} in the cluster map {}, but the certificate's name is {:?}",
+        server.listen_address.to_string(), server.name, path, name);
+  }
+  return {};
+}
+
 Expected<> check_settings_file(const std::filesystem::path& path) {
   const auto settings = read_settings_file(path);
   HAUL_TRY(settings);
-  std::optional<std::string> name;
-  if (!settings->credentials_directory.empty()) {
-    const auto credentials = load_credentials(*settings);
-    HAUL_TRY(credentials);
-    name = (*credentials)->get_identity().name;
-  }
-  if (settings->cluster.map_file.empty()) return {};
-  const auto map = cluster_runtime::read_map_file(settings->cluster.map_file);
-  HAUL_TRY(map);
-  if (!name || map->find_server(*name) != nullptr) return {};
-  return make_error(ErrorKind::kUsage, "the certificate's name {:?} is not in the cluster map {}",
-                    *name, settings->cluster.map_file);
+  if (settings->credentials_directory.empty()) return {};
+  const auto credentials = load_credentials(*settings);
+  HAUL_TRY(credentials);
+  return check_map_entry(*settings, (*credentials)->get_identity().name);
 }
 
 Expected<Settings> load_settings(const SettingsSource& source) {

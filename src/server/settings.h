@@ -22,6 +22,8 @@ inline constexpr std::uint64_t kMaxReceiveBufferSize = kGibibyte;
 
 // A quarter of the usable processors, from 1 to 8; the rest do hashing, disk I/O and TLS.
 std::uint64_t get_default_thread_count();
+// One for each usable processor, up to 16. More would together outweigh a packet thread.
+std::uint64_t get_default_handshake_thread_count();
 
 // A change needs a restart.
 struct StartupSettings {
@@ -32,7 +34,7 @@ struct StartupSettings {
   std::filesystem::path data_directory;
   runtime::NetworkKind network = runtime::NetworkKind::kPacket;
   std::uint64_t thread_count = get_default_thread_count();
-  std::uint64_t handshake_thread_count = 2 * get_default_thread_count();
+  std::uint64_t handshake_thread_count = get_default_handshake_thread_count();
   std::uint64_t receive_buffer_size = mptcp::StreamConfig{}.receive_buffer_size;
   std::uint64_t memory_limit = 2 * kGibibyte;
   std::uint64_t max_connection_count = 262'144;
@@ -82,6 +84,8 @@ void read_settings(config::Table root, Settings& settings);
 Expected<Settings> load_settings(const SettingsSource& source);
 // Also fails if the certificate is expired or revoked.
 Expected<tls::CredentialsPtr> load_credentials(const Settings& settings);
+// Checks that a fixed cluster map agrees with `name`, the one in the certificate.
+Expected<> check_map_entry(const Settings& settings, const std::string& name);
 // Requires no key, since the command line may supply it.
 Expected<> check_settings_file(const std::filesystem::path& path);
 

@@ -29,14 +29,17 @@ std::optional<TruckSnapshot> parse_snapshot(Bytes content) {
 
 TruckRegistry::Entry* TruckRegistry::find_or_add_entry(const std::string& truck) {
   if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck)) return nullptr;
-  Entry& entry = entries_[truck];
-  entry.last_contact_time = tls::read_system_clock().seconds;
-  return &entry;
+  return &entries_[truck];
 }
 
 void TruckRegistry::record_connection_change(const std::string& truck, bool is_open) {
   const std::lock_guard lock(mutex_);
-  if (Entry* entry = find_or_add_entry(truck)) entry->connection_count += is_open ? 1 : -1;
+  Entry* entry = find_or_add_entry(truck);
+  if (entry == nullptr) return;
+  entry->connection_count += is_open ? 1 : -1;
+  // A connection may outlive its links by minutes, so neither its existence nor its end is a
+  // contact.
+  if (is_open) entry->last_contact_time = tls::read_system_clock().seconds;
 }
 
 void TruckRegistry::record_report(const std::string& truck, const upload::TruckReport& report) {
@@ -45,19 +48,20 @@ void TruckRegistry::record_report(const std::string& truck, const upload::TruckR
   if (Entry* entry = find_or_add_entry(truck)) {
     entry->encoded_report = std::move(encoded_report);
     entry->report_time_ms = absl::ToUnixMillis(absl::Now());
+    entry->last_contact_time = entry->report_time_ms / 1000;
   }
 }
 
 TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_t limit) const {
   TruckPage page;
   limit = std::clamp<std::size_t>(limit, 1, kPageSize);
-  const tls::UnixTime now = tls::read_system_clock().seconds;
+
   const std::lock_guard lock(mutex_);
   auto position = entries_.upper_bound(after);
   for (; position != entries_.end() && page.trucks.size() < limit; ++position) {
     const auto& [name, entry] = *position;
-    page.trucks.push_back({name, entry.connection_count > 0 ? now : entry.last_contact_time,
-                           entry.report_time_ms, entry.connection_count,
+    page.trucks.push_back({name, entry.last_contact_time, entry.report_time_ms,
+                           entry.connection_count,
                            decode<upload::TruckReport>(Bytes(entry.encoded_report)).value()});
   }
   if (position != entries_.end()) page.next = page.trucks.back().name;

@@ -1,6 +1,7 @@
 #include "tls/credentials.h"
 
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 
@@ -11,6 +12,10 @@
 
 namespace haul::tls {
 namespace {
+
+// Fixed, so that a handshake has the same bytes, and a simulation the same result, on every host.
+constexpr const char* kSignatureAlgorithms =
+    "ed25519:ECDSA+SHA256:ECDSA+SHA384:RSA-PSS+SHA256:RSA-PSS+SHA384";
 
 bool is_signed_by_any(X509_CRL& list, const std::vector<CertificatePtr>& authorities) {
   const bool is_signed = std::ranges::any_of(authorities, [&](const CertificatePtr& authority) {
@@ -42,6 +47,8 @@ struct Credentials::Material {
     // A host's default may put P-384 first, which OpenSSL 3.0 computes with generic arithmetic.
     return SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
            SSL_CTX_set1_groups_list(&context, "X25519:P-256:P-384") == 1 &&
+           SSL_CTX_set1_sigalgs_list(&context, kSignatureAlgorithms) == 1 &&
+           SSL_CTX_set1_client_sigalgs_list(&context, kSignatureAlgorithms) == 1 &&
            SSL_CTX_set_ciphersuites(&context, "TLS_AES_128_GCM_SHA256") == 1 &&
            SSL_CTX_use_certificate(&context, certificate.get()) == 1 &&
            SSL_CTX_use_PrivateKey(&context, key.get()) == 1;
@@ -115,7 +122,10 @@ Expected<CredentialsPtr> Credentials::parse(const CredentialFiles& files) {
                .authorities = std::move(*authorities),
                .identity = std::move(*identity),
                .session_context = {SSL_CTX_new(TLS_method()), SSL_CTX_free}});
+  // OpenSSL decodes a certificate's extensions on first use, which handshake threads would share.
+  X509_get_extension_flags(material->certificate.get());
   for (const CertificatePtr& authority : material->authorities) {
+    X509_get_extension_flags(authority.get());
     material->authority_hashes.insert(hash_name(X509_get_subject_name(authority.get())));
   }
   HAUL_TRY(material->load_revocations(files.revocations));
