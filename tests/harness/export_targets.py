@@ -35,9 +35,9 @@ def find_minio() -> str | None:
 class S3Target:
     """MinIO with one versioned bucket, so that an object written twice is visible."""
 
-    def __init__(self, testbed: Testbed, uses_tls: bool = False) -> None:
+    def __init__(self, testbed: Testbed, uses_tls: bool = False, host: str = "127.0.0.1") -> None:
         self.testbed = testbed
-        self.address = f"127.0.0.1:{reserve_port()}"
+        self.address = f"{host}:{reserve_port()}"
         self.data_directory = testbed.make_path("minio")
         self.url = f"{'https' if uses_tls else 'http'}://{self.address}"
         self.certificate_path = testbed.make_path("certificates") / "public.crt"
@@ -45,7 +45,7 @@ class S3Target:
         if uses_tls:
             run_checked([
                 "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
-                "-nodes", "-subj", "/CN=minio", "-addext", "subjectAltName=IP:127.0.0.1",
+                "-nodes", "-subj", "/CN=minio", "-addext", f"subjectAltName=IP:{host}",
                 "-out", self.certificate_path,
                 "-keyout", self.certificate_path.with_name("private.key")])
         self.client = boto3.Session().client(
@@ -127,7 +127,7 @@ class WebhookReceiver:
 
     BEARER_TOKEN = "haul-test-token"
 
-    def __init__(self, testbed: Testbed) -> None:
+    def __init__(self, testbed: Testbed, host: str = "127.0.0.1") -> None:
         self.status_code = 204
         self.accepted_events: list[Event] = []
         self.refused_events: list[Event] = []
@@ -147,11 +147,12 @@ class WebhookReceiver:
             def log_message(self, *arguments: Any) -> None:
                 pass
 
-        self._server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self._server = http.server.ThreadingHTTPServer((host, 0), Handler)
+        self.url = f"http://{host}:{self._server.server_port}/events"
         threading.Thread(target=self._server.serve_forever, args=[0.05], daemon=True).start()
         testbed.callback(self._server.server_close)
         testbed.callback(self._server.shutdown)
 
     def get_config(self) -> str:
-        return (f'[export.webhook]\nurl = "http://127.0.0.1:{self._server.server_port}/events"\n'
+        return (f'[export.webhook]\nurl = "{self.url}"\n'
                 f'bearer_token = "{self.BEARER_TOKEN}"\n')
