@@ -139,10 +139,21 @@ def test_reports_a_long_outage_and_resumes_when_it_ends(testbed):
         each.add_file("engine", 100_000)
         each.start(*arguments)
     agent.wait_for_log("nothing was committed for 61 s", timeout_s=90)
+    assert 'link "modem" state=down' in agent.process.read_stderr()
     assert single_run.process.wait() == 75
     assert single_run.list_files() == {"engine"}
+    agent.wait_for_log("uploads continue")
     agent.wait_until_empty()
     assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_warns_about_settings_that_match_no_link(testbed):
+    agent = Agent(open_route(testbed), '[link.wwan7]\nmonthly_quota = "50GB"\n')
+    agent.start()
+    agent.wait_for_log('link "wwan7" has settings but is absent')
+    agent.config_path.write_text('[[rule]]\npattern = "*"\nlinks = "unmetered_only"\n')
+    result = testbed.run_haul("config", "check", "agent", agent.config_path)
+    assert result.returncode == 0 and "no link is metered" in result.stderr
 
 
 @pytest.mark.privileged

@@ -187,7 +187,7 @@ def test_pauses_across_a_restart_and_resumes(testbed):
     wait_until(lambda: agent.run_control()["backlog_file_count"] == 1, "the scan")
     time.sleep(1)
     text = testbed.run_haul("agent", "status", "--state-dir", agent.state_directory).stdout
-    assert "truck truck-1: paused" in text and "backlog: 1 files, 1.0 kB" in text
+    assert "truck truck-1: paused" in text and "backlog: 1 file, 1.0 kB" in text
     assert not agent.run_control("resume")["paused"]
     agent.wait_until_empty()
     assert agent.process.stop() == 0

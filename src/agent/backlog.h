@@ -57,6 +57,9 @@ class Backlog {
   [[nodiscard]] bool has_ready_file(UploadClass upload_class) const {
     return queues_.contains(upload_class);
   }
+  [[nodiscard]] std::size_t get_ready_count(UploadClass upload_class) const {
+    return has_ready_file(upload_class) ? queues_.at(upload_class).size() : 0;
+  }
   // The one modified first. Precondition: has_ready_file().
   TakenFile take_file(UploadClass upload_class);
   // Of taken files that changed, vanished or moved to another class since the last call.

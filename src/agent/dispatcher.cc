@@ -12,9 +12,10 @@ constexpr Duration kUpdateInterval = 100ms;
 std::string_view describe_lane(TimePoint now, const Lane& lane,
                                const upload::ClientStatus& status) {
   if (!lane.has_work()) return "idle";
-  if (lane.get_suspension_error()) return "suspended";
+  if (lane.get_suspension_error()) return lane.is_unreachable() ? "awaiting_link" : "suspended";
   if (!lane.is_busy()) return "waiting";
-  return status.server && lane.is_sending(now) ? "sending" : "connecting";
+  if (!lane.is_sending(now)) return "awaiting_link";
+  return status.server ? "sending" : "connecting";
 }
 
 }  // namespace
@@ -33,7 +34,11 @@ void Dispatcher::process(TimePoint now) {
   }
   for (const UploadClass upload_class : backlog.list_ready_classes()) {
     const auto [entry, is_new] = lanes_.try_emplace(upload_class, environment_, upload_class);
-    if (is_new) entry->second.set_truck_report(truck_report_);
+    if (!is_new) continue;
+    // The last report may precede the scan that found the lane's files.
+    truck_report_.backlog_file_count = backlog.get_totals().file_count;
+    truck_report_.backlog_bytes = backlog.get_totals().byte_count;
+    entry->second.set_truck_report(truck_report_);
   }
   next_update_time_ = kNever;
   std::uint8_t sending_priority = 0;
@@ -82,22 +87,32 @@ void Dispatcher::handle_removal(const TakenFile& file, const Expected<>& result)
     return environment_.backlog.postpone_file(now_, file);
   }
   environment_.backlog.retain_file(file);
-  last_error_ = {ErrorKind::kPermanent, fmt::format("{:?} is saved but stays in the spool: {}",
-                                                    file.name, result.error().message)};
+  record_error({ErrorKind::kPermanent, fmt::format("{:?} is saved but stays in the spool: {}",
+                                                   file.name, result.error().message)});
   spdlog::error("{}", last_error_->message);
 }
 
 void Dispatcher::handle_failed_file(const TakenFile& file, const Error& error, Duration delay) {
-  last_error_ = {error.kind, fmt::format("cannot save {:?}: {}", file.name, error.message)};
+  record_error({error.kind, fmt::format("cannot save {:?}: {}", file.name, error.message)});
   spdlog::error("{}; next attempt in {:.0f} s", last_error_->message, to_seconds(delay));
 }
 
 void Dispatcher::handle_suspension(UploadClass upload_class, const Error& error, Duration delay) {
-  last_error_ = {error.kind,
-                 fmt::format("uploads failed (priority={} links={}): {}", upload_class.priority,
-                             to_string(upload_class.link_policy), error.message)};
+  record_error(
+      {error.kind, fmt::format("uploads failed (priority={} links={}): {}", upload_class.priority,
+                               to_string(upload_class.link_policy), error.message)});
   spdlog::error("{}; next attempt in {:.0f} s or when a link returns", last_error_->message,
                 to_seconds(delay));
+}
+
+void Dispatcher::handle_recovery(UploadClass upload_class) {
+  spdlog::info("uploads continue (priority={} links={})", upload_class.priority,
+               to_string(upload_class.link_policy));
+}
+
+void Dispatcher::record_error(Error error) {
+  last_error_ = std::move(error);
+  last_error_time_ = now_;
 }
 
 bool Dispatcher::is_drained() const {
@@ -135,23 +150,26 @@ Duration Dispatcher::find_shortest_rtt() const {
 
 AgentStatus Dispatcher::get_status() const {
   const BacklogTotals totals = environment_.backlog.get_totals();
-  AgentStatus status{.is_paused = is_paused_,
-                     .backlog_file_count = totals.file_count,
-                     .backlog_bytes = totals.byte_count,
-                     .settling_file_count = totals.settling_count,
-                     .failed_file_count = totals.failed_count,
-                     .retained_file_count = totals.retained_count,
-                     .saved_file_count = saved_file_count_,
-                     .saved_bytes = saved_bytes_,
-                     .last_error = last_error_.value_or(Error{}).message,
-                     .links = list_links()};
+  AgentStatus status{
+      .is_paused = is_paused_,
+      .backlog_file_count = totals.file_count,
+      .backlog_bytes = totals.byte_count,
+      .settling_file_count = totals.settling_count,
+      .failed_file_count = totals.failed_count,
+      .retained_file_count = totals.retained_count,
+      .saved_file_count = saved_file_count_,
+      .saved_bytes = saved_bytes_,
+      .last_error = last_error_.value_or(Error{}).message,
+      .last_error_age_seconds =
+          last_error_ ? static_cast<std::uint64_t>((now_ - last_error_time_) / 1s) : 0,
+      .links = list_links()};
   for (const auto& [upload_class, lane] : lanes_) {
     const upload::ClientStatus client = lane.get_status();
     status.classes.push_back(
         {upload_class.priority, std::string(to_string(upload_class.link_policy)),
          std::string(describe_lane(now_, lane, client)),
-         client.server ? client.server->to_string() : "", client.connection_count,
-         client.committed_bytes,
+         client.server ? client.server->to_string() : "", lane.get_file_count(),
+         client.connection_count, client.committed_bytes,
          lane.get_suspension_error().value_or(Error{.message = client.last_error}).message});
   }
   return status;

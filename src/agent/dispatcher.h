@@ -36,6 +36,8 @@ class Dispatcher final : public Task, private LaneObserver {
   void handle_saved_file(const TakenFile& file, const upload::UploadEvent& event) override;
   void handle_failed_file(const TakenFile& file, const Error& error, Duration delay) override;
   void handle_suspension(UploadClass upload_class, const Error& error, Duration delay) override;
+  void handle_recovery(UploadClass upload_class) override;
+  void record_error(Error error);
   void handle_removal(const TakenFile& file, const Expected<>& result);
   [[nodiscard]] std::vector<LinkStatus> list_links() const;
 
@@ -50,6 +52,7 @@ class Dispatcher final : public Task, private LaneObserver {
   std::uint64_t saved_file_count_ = 0;
   std::uint64_t saved_bytes_ = 0;
   std::optional<Error> last_error_;
+  TimePoint last_error_time_;
 };
 
 }  // namespace haul::agent

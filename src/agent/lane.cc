@@ -81,8 +81,8 @@ void Lane::set_interface_policy(const mptcp::InterfacePolicy& policy) {
   needs_update_ = true;
 }
 
-bool Lane::has_work() const {
-  return !transfers_.empty() || environment_.backlog.has_ready_file(upload_class_);
+std::size_t Lane::get_file_count() const {
+  return transfers_.size() + environment_.backlog.get_ready_count(upload_class_);
 }
 
 bool Lane::is_sending(TimePoint now) const {
@@ -166,6 +166,7 @@ void Lane::handle_event(TimePoint now, Carrier& carrier, const upload::UploadEve
   needs_update_ = true;
   Transfer& transfer = transfers_.at(carrier.tickets.at(event.id));
   if (event.kind == upload::EventKind::kCommitted || event.kind == upload::EventKind::kCompleted) {
+    if (suspension_count_ > 0) environment_.observer.handle_recovery(upload_class_);
     file_failure_count_ = suspension_count_ = 0;
   }
   if (event.kind == upload::EventKind::kCompleted) {

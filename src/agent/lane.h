@@ -16,6 +16,8 @@ class LaneObserver {
   virtual void handle_saved_file(const TakenFile& file, const upload::UploadEvent& event) = 0;
   // The file is retried after `delay`, or as soon as it changes.
   virtual void handle_failed_file(const TakenFile& file, const Error& error, Duration delay) = 0;
+  // The first commit after a suspension.
+  virtual void handle_recovery(UploadClass upload_class) = 0;
   // The lane sends nothing for `delay`, or until a link returns.
   virtual void handle_suspension(UploadClass upload_class, const Error& error, Duration delay) = 0;
 };
@@ -46,7 +48,8 @@ class Lane final : private mptcp::StreamObserver {
     main_.client->set_truck_report(report);
   }
 
-  [[nodiscard]] bool has_work() const;
+  [[nodiscard]] std::size_t get_file_count() const;
+  [[nodiscard]] bool has_work() const { return get_file_count() > 0; }
   // It has work, and is neither paused nor suspended.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   // It is busy, with a working path or a connection attempt that has just begun.
@@ -55,6 +58,8 @@ class Lane final : private mptcp::StreamObserver {
   [[nodiscard]] const std::optional<Error>& get_suspension_error() const {
     return suspension_error_;
   }
+  // The suspension followed a time in which no permitted link answered.
+  [[nodiscard]] bool is_unreachable() const { return probes_links_; }
   // The main client's, with the paths of the side clients.
   [[nodiscard]] upload::ClientStatus get_status() const;
   [[nodiscard]] std::optional<std::int64_t> get_server_time(TimePoint now) const {

@@ -35,13 +35,21 @@ void Pipeline::handle_report(TimePoint now, const ScanReport& report) {
   if (report.error && (!scan_error_ || scan_error_->message != report.error->message)) {
     spdlog::error("{}", report.error->message);
   }
+  if (!finished_scan_number_) {
+    const BacklogTotals totals = backlog_.get_totals();
+    spdlog::info("scanned the spool: file_count={} byte_count={}", totals.file_count,
+                 totals.byte_count);
+  }
   scan_error_ = report.error;
   finished_scan_number_ = report.request_number;
 }
 
 AgentStatus Pipeline::get_status() const {
   AgentStatus status = dispatcher_.get_status();
-  if (scan_error_) status.last_error = scan_error_->message;
+  if (scan_error_) {
+    status.last_error = scan_error_->message;
+    status.last_error_age_seconds = 0;
+  }
   return status;
 }
 

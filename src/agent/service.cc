@@ -8,6 +8,7 @@
 
 #include "agent/check_in.h"
 #include "agent/control_socket.h"
+#include "agent/link_log.h"
 #include "agent/pipeline.h"
 #include "agent/state_writer.h"
 #include "agent/truck_clock.h"
@@ -80,8 +81,9 @@ class Service final : private Task {
     control_ = std::move(*control);
     start_pipeline();
     host_->set_interface_handler([this](auto...) { pipeline_->get_dispatcher().request_update(); });
-    spdlog::info("truck {:?} watches {:?}{}", configuration_.credentials->get_identity().name,
-                 settings.spool.directory.string(),
+    spdlog::info("truck {:?} watches {:?}, first server {}{}",
+                 configuration_.credentials->get_identity().name, settings.spool.directory.string(),
+                 settings.servers.front().to_string(),
                  is_paused_ ? "; uploads are paused until `haul agent resume`" : "");
     return {};
   }
@@ -121,6 +123,7 @@ class Service final : private Task {
   void start_pipeline() {
     const Settings& settings = configuration_.settings;
     pipeline_.reset();
+    link_log_ = {};
     clock_.set_identity(configuration_.credentials->get_identity());
     budget_.set_settings(settings.links);
     budget_.set_time(get_wall_time().seconds);
@@ -131,6 +134,7 @@ class Service final : private Task {
             tls::ContextOptions{.wall_clock = [this] { return get_wall_time(); }}),
         .congestion_group =
             congestion::create_group(settings.congestion_control, host_->get_random()).value()};
+    warn_about_unused_policies(settings);
     check_in_.emplace(runtime::read_clock(), *driver_, config);
     pipeline_ = std::make_unique<Pipeline>(loop_, readers_, *driver_, budget_, settings, config);
     pipeline_->get_dispatcher().set_paused(is_paused_);
@@ -200,7 +204,9 @@ class Service final : private Task {
   void update_report(TimePoint now) {
     next_report_time_ = now + kReportInterval;
     throttle_->set_rtt(pipeline_->get_dispatcher().find_shortest_rtt());
-    const upload::TruckReport report = make_report();
+    const AgentStatus status = get_status();
+    link_log_.update(status.links, configuration_.settings.links);
+    const upload::TruckReport report = make_report(status);
     pipeline_->get_dispatcher().set_truck_report(report);
     std::optional<std::int64_t> server_time = pipeline_->get_dispatcher().find_server_time(now);
     if (server_time) {
@@ -214,8 +220,7 @@ class Service final : private Task {
     budget_.set_time(get_wall_time().seconds);
   }
 
-  [[nodiscard]] upload::TruckReport make_report() const {
-    const AgentStatus status = pipeline_->get_dispatcher().get_status();
+  [[nodiscard]] upload::TruckReport make_report(const AgentStatus& status) const {
     upload::TruckReport report{status.backlog_file_count, status.backlog_bytes};
     std::error_code error;
     const auto space = std::filesystem::space(configuration_.settings.spool.directory, error);
@@ -240,6 +245,7 @@ class Service final : private Task {
   Configuration configuration_;
   LinkBudget budget_;
   TruckClock clock_;
+  LinkLog link_log_;
   bool is_paused_;
   bool is_stopping_ = false;
   bool checks_in_ = false;

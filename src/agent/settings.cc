@@ -1,5 +1,7 @@
 #include "agent/settings.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "config/required_setting.h"
@@ -132,6 +134,17 @@ void read_settings(config::Table root, Settings& settings) {
   config::read_log_config(root, settings.log);
 }
 
+void warn_about_unused_policies(const Settings& settings) {
+  if (std::ranges::any_of(settings.links, [](const auto& link) { return link.second.is_metered; }))
+    return;
+  for (const Rule& rule : settings.rules.rules) {
+    if (rule.upload_class.link_policy == LinkPolicy::kAny) continue;
+    spdlog::warn(
+        "the rule for {:?} has links={}, but no link is metered; add [link.NAME] or --metered",
+        rule.pattern, to_string(rule.upload_class.link_policy));
+  }
+}
+
 Expected<Settings> load_settings(const SettingsSource& source) {
   Expected<Settings> settings =
       source.config_file ? read_settings_file(*source.config_file) : Settings{};
@@ -157,11 +170,20 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   return settings;
 }
 
+Expected<std::filesystem::path> read_state_directory(const std::filesystem::path& path) {
+  const Expected<Settings> settings = read_settings_file(path);
+  HAUL_TRY(settings);
+  HAUL_TRY(config::require_setting(!settings->startup.state_directory.empty(), "--state-dir",
+                                   "state_dir"));
+  return settings->startup.state_directory;
+}
+
 Expected<> check_settings_file(const std::filesystem::path& path) {
   const Expected<Settings> settings = read_settings_file(path);
   HAUL_TRY(settings);
   HAUL_TRY(check_link_names(*settings));
   HAUL_TRY(check_outside_spool(*settings, path));
+  warn_about_unused_policies(*settings);
   if (!settings->credentials_directory.empty()) {
     HAUL_TRY(tls::Credentials::load(settings->credentials_directory, tls::Role::kTruck));
   }

@@ -48,8 +48,12 @@ struct SettingsSource {
 
 void read_settings(config::Table root, Settings& settings);
 
+// A link policy does nothing without a metered link.
+void warn_about_unused_policies(const Settings& settings);
+
 // Each fails with ErrorKind::kUsage.
 Expected<Settings> load_settings(const SettingsSource& source);
+Expected<std::filesystem::path> read_state_directory(const std::filesystem::path& path);
 // Requires no key, since the command line may supply it.
 Expected<> check_settings_file(const std::filesystem::path& path);
 

@@ -23,13 +23,14 @@ struct LinkStatus {
 struct ClassStatus {
   std::uint8_t priority = 0;
   std::string links;
-  std::string state;   // "sending", "connecting", "waiting", "suspended" or "idle".
+  std::string state;   // See docs/agent.md.
   std::string server;  // Empty without a connection.
+  std::uint64_t file_count = 0;
   std::uint64_t connection_count = 0;
   std::uint64_t committed_bytes = 0;  // Of the unfinished files.
   std::string error;
 
-  HAUL_FIELDS(priority, links, state, server, connection_count, committed_bytes, error)
+  HAUL_FIELDS(priority, links, state, server, file_count, connection_count, committed_bytes, error)
 };
 
 struct AgentStatus {
@@ -44,12 +45,13 @@ struct AgentStatus {
   std::uint64_t saved_file_count = 0;
   std::uint64_t saved_bytes = 0;
   std::string last_error;
+  std::uint64_t last_error_age_seconds = 0;
   std::vector<ClassStatus> classes;
   std::vector<LinkStatus> links;
 
   HAUL_FIELDS(truck, is_paused, backlog_file_count, backlog_bytes, settling_file_count,
               failed_file_count, retained_file_count, saved_file_count, saved_bytes, last_error,
-              classes, links)
+              last_error_age_seconds, classes, links)
 };
 
 }  // namespace haul::agent

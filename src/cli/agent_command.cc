@@ -21,6 +21,7 @@ struct AgentArguments {
 
 struct ControlArguments {
   std::string state_directory = "/var/lib/haul-agent";
+  std::optional<std::string> config_file;
   bool is_json = false;
 };
 
@@ -35,6 +36,7 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
                       {"saved_file_count", status.saved_file_count},
                       {"saved_bytes", status.saved_bytes},
                       {"last_error", status.last_error},
+                      {"last_error_age_seconds", status.last_error_age_seconds},
                       {"classes", ordered_json::array()},
                       {"links", ordered_json::array()}};
   for (const agent::ClassStatus& entry : status.classes) {
@@ -42,6 +44,7 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
                                  {"links", entry.links},
                                  {"state", entry.state},
                                  {"server", entry.server},
+                                 {"file_count", entry.file_count},
                                  {"connection_count", entry.connection_count},
                                  {"committed_bytes", entry.committed_bytes},
                                  {"error", entry.error}});
@@ -57,19 +60,26 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
   return object;
 }
 
+std::string format_file_count(std::uint64_t count) {
+  return fmt::format("{} file{}", count, count == 1 ? "" : "s");
+}
+
 void print_status(const agent::AgentStatus& status) {
   const auto print_line = [](const std::string& line) {
     fmt::print("{}\n", escape_unprintable(line));
   };
   print_line(fmt::format("truck {}: {}", status.truck, status.is_paused ? "paused" : "running"));
-  print_line(fmt::format("backlog: {} files, {} ({} being written, {} failed)",
-                         status.backlog_file_count, format_byte_count(status.backlog_bytes),
-                         status.settling_file_count, status.failed_file_count));
-  print_line(fmt::format("saved: {} files, {} ({} could not be removed)", status.saved_file_count,
+  print_line(fmt::format("backlog: {}, {} ({} being written, {} failed)",
+                         format_file_count(status.backlog_file_count),
+                         format_byte_count(status.backlog_bytes), status.settling_file_count,
+                         status.failed_file_count));
+  print_line(fmt::format("saved: {}, {} ({} could not be removed)",
+                         format_file_count(status.saved_file_count),
                          format_byte_count(status.saved_bytes), status.retained_file_count));
   for (const agent::ClassStatus& entry : status.classes) {
-    print_line(fmt::format("priority {}, links {}: {}{}{}", entry.priority, entry.links,
-                           entry.state, entry.server.empty() ? "" : ", server " + entry.server,
+    print_line(fmt::format("priority {}, links {}: {}, {}{}{}", entry.priority, entry.links,
+                           format_file_count(entry.file_count), entry.state,
+                           entry.server.empty() ? "" : ", server " + entry.server,
                            entry.error.empty() ? "" : " (" + entry.error + ")"));
   }
   for (const agent::LinkStatus& link : status.links) {
@@ -78,7 +88,9 @@ void print_status(const agent::AgentStatus& status) {
                     link.is_metered ? "metered" : "unmetered", format_byte_count(link.month_bytes),
                     link.monthly_quota ? " of " + format_byte_count(*link.monthly_quota) : ""));
   }
-  if (!status.last_error.empty()) print_line("last error: " + status.last_error);
+  if (status.last_error.empty()) return;
+  print_line(
+      fmt::format("last error, {} s ago: {}", status.last_error_age_seconds, status.last_error));
 }
 
 void add_control_command(Command& parent, const std::string& name, const std::string& description,
@@ -88,9 +100,16 @@ void add_control_command(Command& parent, const std::string& name, const std::st
       name, description, fmt::format("haul agent {} --state-dir /var/lib/haul-agent", name));
   command.add_option("--state-dir", &arguments->state_directory, "The agent's state directory")
       .set_value_name("DIR");
+  command
+      .add_option("--config", &arguments->config_file, "Takes the state directory from this file")
+      .set_value_name("FILE");
   command.add_option("--json", &arguments->is_json, "Print the status as JSON");
-  command.set_action([arguments, control_command] {
-    return agent::call_agent(arguments->state_directory, control_command)
+  command.set_action([arguments, control_command]() -> Expected<> {
+    const Expected<std::filesystem::path> directory =
+        arguments->config_file ? agent::read_state_directory(*arguments->config_file)
+                               : std::filesystem::path(arguments->state_directory);
+    HAUL_TRY(directory);
+    return agent::call_agent(*directory, control_command)
         .map([&](const agent::AgentStatus& status) {
           if (!arguments->is_json) return print_status(status);
           fmt::print("{}\n", convert_to_json(status).dump(-1, ' ', false,

@@ -175,10 +175,12 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     Connection* active = connections_.get_active_connection();
     if (active == nullptr || !active->has_answered) return;
     if (active->has_reported && !is_report_stale_) return;
-    // The end of a backlog is reported at once, since the connection may close next.
+    // The end of a backlog is reported at once, since the connection may close next; so is the
+    // start of a spool's, since a silent truck raises an alert only if it has one.
     const bool is_drained =
         truck_report_ ? truck_report_->backlog_file_count == 0 : queue_.is_empty();
-    if (active->has_reported && now < next_report_time_ && !(is_drained && has_reported_backlog_)) {
+    const bool is_urgent = is_drained == has_reported_backlog_ && (is_drained || truck_report_);
+    if (active->has_reported && now < next_report_time_ && !is_urgent) {
       report_deadline_ = next_report_time_;
       return;
     }
