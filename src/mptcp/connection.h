@@ -34,7 +34,6 @@ class Connection final : public Stream, public TimerWheel::Timer {
   // For the endpoint.
   void handle_segment(TimePoint now, Subflow* subflow, const Route& route,
                       const wire::Segment& segment);
-  void prefetch_receive_buffer() const { receive_buffer_.prefetch_tail(); }
   void handle_interface_change();
   // Expires timers, transmits, and arms the next timer.
   void run_turn(TimePoint now, PacketSink& sink);

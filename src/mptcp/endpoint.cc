@@ -2,10 +2,8 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "mptcp/connection.h"
 #include "mptcp/listener.h"
-#include "wire/layout.h"
 
 namespace haul::mptcp {
 namespace {
@@ -32,22 +30,6 @@ tcp::AckPolicy select_ack_policy(std::uint64_t packet_count) {
 void clamp_buffer_size(StreamConfig& config) {
   config.receive_buffer_size =
       std::clamp(config.receive_buffer_size, kMinReceiveBufferSize, kMaxReceiveBufferSize);
-}
-
-// With fewer flows, their state stays in the cache.
-constexpr std::size_t kMinPrefetchFlowCount = 64;
-constexpr std::size_t kMaxPrefetchPacketCount = 16;
-
-std::optional<FlowKey> read_flow_key(Bytes packet) {
-  wire::PacketLayout layout;
-  if (wire::locate_headers(packet, layout) != wire::ParseStatus::kOk) return std::nullopt;
-  const auto read_address = [&](std::size_t ip_offset, std::size_t port_offset) {
-    return SocketAddress{
-        IpAddress::from_bytes(packet.subspan(ip_offset, layout.get_address_size())),
-        load_big_endian<std::uint16_t>(&packet[layout.tcp_offset + port_offset])};
-  };
-  return FlowKey{read_address(layout.get_destination_offset(), wire::kDestinationPortOffset),
-                 read_address(layout.get_source_offset(), wire::kSourcePortOffset)};
 }
 
 }  // namespace
@@ -161,24 +143,6 @@ void Endpoint::handle_packet(TimePoint now, const Route& route, Bytes packet,
   } else {
     entry->second.connection->handle_segment(now, entry->second.subflow, route, segment);
   }
-}
-
-// Each pass uses the memory that the previous one has requested.
-void Endpoint::prefetch_state(std::span<const Bytes> packets) const {
-  const auto& flows = implementation_->context.flows;
-  if (flows.size() < kMinPrefetchFlowCount) return;
-  absl::InlinedVector<FlowKey, kMaxPrefetchPacketCount> keys;
-  for (const Bytes packet : packets) {
-    if (const auto key = read_flow_key(packet)) flows.prefetch(keys.emplace_back(*key));
-  }
-  absl::InlinedVector<const Connection*, kMaxPrefetchPacketCount> connections;
-  for (const FlowKey& key : keys) {
-    const auto entry = flows.find(key);
-    if (entry == flows.end() || entry->second.subflow == nullptr) continue;
-    prefetch_memory(entry->second.subflow, sizeof(Subflow));
-    prefetch_memory(connections.emplace_back(entry->second.connection), sizeof(Connection));
-  }
-  for (const Connection* connection : connections) connection->prefetch_receive_buffer();
 }
 
 void Endpoint::dispatch_events(TimePoint now) {

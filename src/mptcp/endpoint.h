@@ -47,9 +47,6 @@ class Endpoint {
   // `packet` is an IP packet, and is not referenced after the call.
   void handle_packet(TimePoint now, const Route& route, Bytes packet,
                      wire::ChecksumMode mode = wire::ChecksumMode::kVerify);
-  // Optional, and without effect on behavior: loads into the cache what handle_packet() will touch
-  // for these packets, whose peer_scope is 0.
-  void prefetch_state(std::span<const Bytes> packets) const;
   void dispatch_events(TimePoint now);
   void transmit(TimePoint now, PacketSink& sink);
   [[nodiscard]] TimePoint get_next_deadline() const;

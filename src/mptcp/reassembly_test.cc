@@ -31,6 +31,20 @@ std::vector<tcp::Range> draw_partition(RandomSource& random, std::size_t size,
   return parts;
 }
 
+TEST(ReceiveBufferTest, WindowsOfManyBusyConnectionsFitTheBudget) {
+  MemoryBudget budget{.limit = 64 * kMebibyte};
+  std::vector<std::unique_ptr<ReceiveBuffer>> buffers(200);
+  for (auto& buffer : buffers) buffer = std::make_unique<ReceiveBuffer>(32 * kMebibyte, budget);
+  std::uint64_t window_sum = 0;
+  for (const auto& buffer : buffers) {
+    buffer->insert(1000, Buffer(1000));
+    window_sum += buffer->advertise_window();
+  }
+  EXPECT_LE(window_sum, budget.limit / 2);
+  buffers.resize(1);
+  EXPECT_GT(buffers[0]->advertise_window(), 7 * kMebibyte);
+}
+
 TEST(ReceiveBufferProperty, DeliversTheFirstCopyOfEachByteInOrder) {
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     SeededRandom random(seed);

@@ -1,13 +1,15 @@
 #include "mptcp/receive_buffer.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/error.h"
-#include "base/prefetch.h"
 
 namespace haul::mptcp {
 namespace {
 
 constexpr std::size_t kMaxOutOfOrderRangeCount = 16384;
-constexpr std::size_t kMaxFreeChunkCount = 1024;
+constexpr std::size_t kMaxFreeChunkCount = 256;
 // A reader can always progress with this much: it exceeds a TLS record.
 constexpr std::size_t kMinWindowSize = 32 * kKibibyte;
 // One connection is offered at most this fraction of the free budget.
@@ -18,10 +20,19 @@ constexpr std::size_t kFreeMemoryDivisor = 8;
 ReceiveBuffer::ReceiveBuffer(std::size_t capacity, MemoryBudget& budget)
     : budget_(budget),
       capacity_(capacity),
-      window_end_(std::min<std::size_t>(capacity, UINT16_MAX)) {}
+      window_end_(std::min<std::size_t>(capacity, UINT16_MAX)) {
+  ++budget_.buffer_count;
+}
 
 ReceiveBuffer::~ReceiveBuffer() {
   while (!chunks_.empty()) release_first_chunk();
+  set_empty(true);
+  --budget_.buffer_count;
+}
+
+void ReceiveBuffer::set_empty(bool is_empty) {
+  if (std::exchange(is_empty_, is_empty) == is_empty) return;
+  is_empty ? --budget_.nonempty_buffer_count : ++budget_.nonempty_buffer_count;
 }
 
 bool ReceiveBuffer::has_memory(bool is_in_order) const {
@@ -50,6 +61,7 @@ void ReceiveBuffer::insert(std::uint64_t offset, Bytes data) {
 }
 
 void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
+  set_empty(false);
   while (!data.empty()) {
     const std::size_t index = offset / kChunkSize - read_offset_ / kChunkSize;
     while (chunks_.size() <= index) chunks_.push_back(nullptr);
@@ -69,15 +81,6 @@ void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
   }
 }
 
-void ReceiveBuffer::prefetch_tail() const {
-  constexpr std::size_t kSegmentSize = 1472;
-  if (chunks_.empty() || !chunks_.back()) return;
-  const std::uint64_t end =
-      out_of_order_.empty() ? received_offset_ : out_of_order_.get_ranges().back().end;
-  const std::size_t position = end % kChunkSize;
-  prefetch_memory(chunks_.back()->data() + position, std::min(kSegmentSize, kChunkSize - position));
-}
-
 Bytes ReceiveBuffer::peek(std::size_t offset) const {
   if (offset >= get_readable_size()) return {};
   const std::size_t position = read_offset_ % kChunkSize + offset;
@@ -94,6 +97,7 @@ void ReceiveBuffer::consume(std::size_t size) {
   if (get_readable_size() == 0 && out_of_order_.empty()) {
     if (!chunks_.empty()) release_first_chunk();
     chunks_.clear();
+    set_empty(true);
   }
 }
 
@@ -107,10 +111,18 @@ void ReceiveBuffer::release_first_chunk() {
   chunks_.pop_front();
 }
 
+// A window cannot be taken back, and segments that are dropped for lack of memory are all sent
+// again. Half of the budget is therefore divided among the connections that hold data, and one that
+// has received little gets only its share among all connections. See journal/receive-memory.md.
 std::uint64_t ReceiveBuffer::get_possible_window_end() const {
   const std::size_t free_size = budget_.limit - std::min(budget_.limit, budget_.used);
-  const std::size_t size =
-      std::min(capacity_, std::max(kMinWindowSize, free_size / kFreeMemoryDivisor));
+  const std::size_t shared_size = budget_.limit / 2;
+  const std::size_t share = std::min<std::uint64_t>(
+      {free_size / kFreeMemoryDivisor,
+       shared_size / std::max<std::size_t>(budget_.nonempty_buffer_count, 1),
+       std::max<std::uint64_t>(shared_size / budget_.buffer_count,
+                               UINT16_MAX + 2 * received_offset_)});
+  const std::size_t size = std::min(capacity_, std::max(kMinWindowSize, share));
   return std::max(window_end_, read_offset_ + size);
 }
 

@@ -19,6 +19,8 @@ using Chunk = std::array<std::uint8_t, kChunkSize>;
 struct MemoryBudget {
   std::size_t limit = 0;
   std::size_t used = 0;
+  std::size_t buffer_count = 0;
+  std::size_t nonempty_buffer_count = 0;
   // Not counted in `used`. The last one is reused first, while it is still in the cache.
   std::vector<std::unique_ptr<Chunk>> free_chunks;
 };
@@ -39,8 +41,6 @@ class ReceiveBuffer {
   [[nodiscard]] bool has_memory(bool is_in_order) const;
   // Keeps the first copy of each byte. Precondition: the range is in the window.
   void insert(std::uint64_t offset, Bytes data);
-  // Loads into the cache where a segment after the highest received byte will be stored.
-  void prefetch_tail() const;
 
   [[nodiscard]] Bytes peek(std::size_t offset) const;
   void consume(std::size_t size);
@@ -52,6 +52,7 @@ class ReceiveBuffer {
  private:
   void store(std::uint64_t offset, Bytes data);
   void release_first_chunk();
+  void set_empty(bool is_empty);
   [[nodiscard]] std::uint64_t get_possible_window_end() const;
 
   MemoryBudget& budget_;
@@ -61,6 +62,7 @@ class ReceiveBuffer {
   std::uint64_t read_offset_ = 0;
   std::uint64_t received_offset_ = 0;
   std::uint64_t window_end_;
+  bool is_empty_ = true;
 };
 
 }  // namespace haul::mptcp

@@ -50,8 +50,6 @@ class ClientNetwork : public Network {
 struct ShardInput {
   EventLoop& loop;
   PacketHandler handler;
-  // Optional. May be called with the next few packets, of which only the headers are cached.
-  std::function<void(std::span<const Bytes> packets)> prefetch_state;
 };
 
 using ShardNetworks = std::vector<std::unique_ptr<Network>>;

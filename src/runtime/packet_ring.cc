@@ -4,7 +4,6 @@
 
 #include <atomic>
 
-#include "base/prefetch.h"
 #include "runtime/packet_socket.h"
 #include "runtime/socket.h"
 
@@ -20,35 +19,13 @@ constexpr std::size_t kRingSize = std::size_t{kBlockSize} * kBlockCount;
 // Bounds the time between a packet and its ACK. A long turn sends fewer ACKs per packet.
 constexpr int kMaxBlocksPerTurn = 16;
 
-// The cache misses of a group's headers, and then of its connections, overlap.
-constexpr std::size_t kGroupSize = 16;
-constexpr std::size_t kFrameHeaderSize = 192;  // With the IP and TCP headers.
-
-// Returns the frame after the last one. Precondition: frame_count <= kGroupSize.
-const std::uint8_t* receive_group(const std::uint8_t* frame, std::size_t frame_count,
-                                  const ShardInput& input) {
-  std::array<const tpacket3_hdr*, kGroupSize> headers;
-  std::array<Bytes, kGroupSize> packets;
-  for (std::size_t index = 0; index < frame_count; ++index) {
-    const tpacket3_hdr& header = *(headers[index] = reinterpret_cast<const tpacket3_hdr*>(frame));
-    packets[index] = Bytes(frame + header.tp_net, header.tp_snaplen);
-    // Frames of equal size are the usual case.
-    prefetch_memory(frame + header.tp_next_offset * kGroupSize, kFrameHeaderSize);
-    frame += header.tp_next_offset;
+// A frame that waited in the ring has left the cache.
+void prefetch_frame(const std::uint8_t* frame) {
+  constexpr std::size_t kCacheLineSize = 64;
+  constexpr std::size_t kFrameSize = 1600;
+  for (std::size_t offset = 0; offset < kFrameSize; offset += kCacheLineSize) {
+    __builtin_prefetch(frame + offset);
   }
-  if (input.prefetch_state) input.prefetch_state(std::span(packets).first(frame_count));
-  for (std::size_t index = 0; index < frame_count; ++index) {
-    if (index + 1 < frame_count) {
-      prefetch_memory(packets[index + 1].data(),
-                      std::min<std::size_t>(packets[index + 1].size(), 1500));
-    }
-    const auto& source = *reinterpret_cast<const sockaddr_ll*>(
-        reinterpret_cast<const std::uint8_t*>(headers[index]) +
-        TPACKET_ALIGN(sizeof(tpacket3_hdr)));
-    input.handler(make_reply_route(source), packets[index],
-                  get_checksum_mode(headers[index]->tp_status));
-  }
-  return frame;
 }
 
 }  // namespace
@@ -74,7 +51,7 @@ Expected<std::unique_ptr<PacketRing>> PacketRing::open(FileDescriptor socket) {
 
 PacketRing::~PacketRing() { ::munmap(memory_, kRingSize); }
 
-void PacketRing::receive_packets(const ShardInput& input) {
+void PacketRing::receive_packets(const PacketHandler& handler) {
   for (int block_count = 0; block_count < kMaxBlocksPerTurn; ++block_count) {
     std::uint8_t* block = memory_ + block_index_ * kBlockSize;
     tpacket_hdr_v1& block_header = reinterpret_cast<tpacket_block_desc*>(block)->hdr.bh1;
@@ -82,8 +59,14 @@ void PacketRing::receive_packets(const ShardInput& input) {
     if ((status.load(std::memory_order_acquire) & TP_STATUS_USER) == 0) return;
 
     const std::uint8_t* frame = block + block_header.offset_to_first_pkt;
-    for (std::size_t index = 0; index < block_header.num_pkts; index += kGroupSize) {
-      frame = receive_group(frame, std::min(block_header.num_pkts - index, kGroupSize), input);
+    for (std::uint32_t index = 0; index < block_header.num_pkts; ++index) {
+      const auto& header = *reinterpret_cast<const tpacket3_hdr*>(frame);
+      const auto& source =
+          *reinterpret_cast<const sockaddr_ll*>(frame + TPACKET_ALIGN(sizeof(tpacket3_hdr)));
+      if (index + 1 < block_header.num_pkts) prefetch_frame(frame + header.tp_next_offset);
+      handler(make_reply_route(source), Bytes(frame + header.tp_net, header.tp_snaplen),
+              get_checksum_mode(header.tp_status));
+      frame += header.tp_next_offset;
     }
     status.store(TP_STATUS_KERNEL, std::memory_order_release);
     block_index_ = (block_index_ + 1) % kBlockCount;

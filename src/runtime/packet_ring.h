@@ -17,8 +17,8 @@ class PacketRing {
   ~PacketRing();
 
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
-  // Calls the handler with a reply route for each packet of the first few completed blocks.
-  void receive_packets(const ShardInput& input);
+  // Calls `handler` with a reply route for each packet of the first few completed blocks.
+  void receive_packets(const PacketHandler& handler);
 
  private:
   PacketRing(FileDescriptor socket, std::uint8_t* memory)

@@ -170,8 +170,7 @@ Expected<std::unique_ptr<ServerHost>> ServerHost::open(ServerHostOptions options
                                        .shard_index = index,
                                        .shard_count = shard_count};
     Shard& shard = *host->shards.emplace_back(std::make_unique<Shard>(config, host->shards));
-    inputs.push_back({shard.get_loop(), std::bind_front(&Shard::receive_packet, &shard),
-                      std::bind_front(&mptcp::Endpoint::prefetch_state, &shard.get_endpoint())});
+    inputs.push_back({shard.get_loop(), std::bind_front(&Shard::receive_packet, &shard)});
   }
 
   auto networks = options.network == NetworkKind::kUdp

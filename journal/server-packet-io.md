@@ -1,0 +1,72 @@
+# Server packet I/O
+
+## Problem
+
+Receiving 1500-byte packets is the largest cost of a server: 1.6 CPU-s per GB through a packet ring on
+the host's own address, against a budget of 1.76 for the whole job at twice the kernel's efficiency.
+The first profile of `haul serve` showed why. After the ring has its copy, the kernel also clones the
+packet, routes it, and looks up the listener whose only job is to discard it.
+
+All figures are committed Gbit/s per CPU-second from `benchmarks/server_capacity.py throughput`, one
+core, three alternating runs on an otherwise idle machine (Linux 6.18). Runs of one build differ by up
+to 15%.
+
+## Options
+
+| Receive path | 4 connections, moderation | 4 connections, none |
+|---|---|---|
+| `TPACKET_V3` ring | 2.17, 1.92, 2.56 | 1.90, 2.18, 2.27 |
+| Ring and IP bypass | 2.87, 2.49, 2.98 | 2.34, 2.29, 2.56 |
+| AF_XDP, copy mode, receive and send | 3.23, 3.03, 3.07 | 2.57, 2.39, 2.28 |
+
+**IP bypass.** The roofline had a hint: the ring is as fast as AF_XDP for frames addressed to a MAC
+address that the kernel does not own, because `ip_rcv()` drops them first thing. A server cannot have
+a MAC address of its own in most networks, but a tcx program can set the packet type to
+`PACKET_OTHERHOST` with the same effect. It gains 13 to 32% at the median. Dropping in that program
+instead would need an `ETH_P_ALL` ring, which sees each packet twice behind a bond, bridge or VLAN.
+The bypass is only an optimization: the reserved port keeps the kernel silent without it, so it can
+fail to attach, or miss a packet, without harm.
+
+**AF_XDP** (added in `a9dd92a`, removed in `868ee2a`) first looked 7% faster than the bypass. The packet
+counters showed the real difference: it sent 550 ACKs a second against 6,000, because its polling
+happened to take far longer batches. After the ring's turn grew from 4 to 16 blocks (2,200 ACKs a
+second), the ring had 3.41 against 2.92 with 4 connections (one run), and 2.33, 1.94, 2.26 against
+2.51, 2.23, 2.49 with 400. Without a driver's zero-copy mode, both paths copy each packet once.
+
+The ring stays, because AF_XDP would cost much for at most 10%:
+
+- A socket is bound to one queue, and RSS picks the queue, so
+  [steering](packet-steering.md) would need a shared fill ring or a copy between threads.
+- It sees no checksum status, so it rejects a local veth peer's unfinished checksums, and it cannot
+  take aggregates, loopback or TUN packets. The ring would have to remain beside it.
+- It takes the link's only XDP hook and needs locked memory.
+
+Zero-copy mode on a physical NIC should be faster than both. No such NIC was available, so no code for
+it is kept.
+
+## The benchmark was measuring interrupts
+
+The first runs gave 1.3 for haul and for the kernel alike, with a quarter of the samples on the
+instruction that enables interrupts, and 28% in `native_write_msr` with 400 connections. With RPS over
+veth, a packet that finds the backlog empty costs an inter-processor interrupt, and so does every ACK.
+Under KVM each is several microseconds. The kernel's sender hides this, because it emits 64 KiB in one
+softirq; paced trucks do not. A NIC moderates its interrupts, so the benchmark gained
+`--moderation-us`, which polls both veth ends from NAPI threads. With 400 connections it changed 0.86,
+0.45, 0.92 into 1.85, 1.73, 2.16. The performance page reports both.
+
+Sending bursts from the trucks would also have helped the figure. It was built and rejected: it costs
+fairness, and a modem's bottleneck spreads a burst again before it reaches a server.
+
+## Hundreds of connections
+
+With 400 connections nearly every packet is alone in its connection's turn, and there was one ACK for
+2.5 packets. An ACK costs about three times as much as a received packet.
+
+| Change | Runs | Gain at the median |
+|---|---|---|
+| Before | 1.85, 1.73, 2.16 | |
+| No full turn for a data segment, thinner ACKs, multi-buffer SHA-256, longer turns (together) | 2.33, 1.94, 2.26 | 22% |
+| ACK delay 40 ms instead of 25 | 2.59, 2.23, 2.48 | 10% |
+
+The 40 ms apply only above 100,000 packets a second on a thread, because a delayed ACK also inflates
+the sender's RTT samples.
