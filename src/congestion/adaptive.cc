@@ -85,6 +85,10 @@ class SubflowController final : public Controller {
     return link_.controller.get_bandwidth_estimate() * compute_share(sum_other_subflows());
   }
 
+  [[nodiscard]] bool is_link_volatile() const override {
+    return link_.controller.get_model().is_volatile();
+  }
+
  private:
   struct Others {
     double bytes_in_flight = 0;

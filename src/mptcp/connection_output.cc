@@ -109,7 +109,7 @@ TimePoint Connection::get_missing_options_deadline(const Subflow& subflow) const
 
 void Connection::mark_silent(TimePoint now, Subflow& subflow) {
   subflow.liveness.mark_silent(now);
-  if (!has_fallen_back()) sender_.get_reinjector().handle_subflow_silent(now, subflow);
+  if (!has_fallen_back()) sender_.get_reinjector().handle_subflow_silent(subflow);
   raise_event();
 }
 

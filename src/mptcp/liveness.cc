@@ -10,7 +10,6 @@ constexpr Duration kDelayedAckAllowance = 50ms;
 }  // namespace
 
 void Liveness::record_answer(TimePoint now) {
-  if (is_silent()) resume_time_ = now;
   last_answer_time_ = now;
   last_probe_time_ = silence_start_time_ = kNever;
 }

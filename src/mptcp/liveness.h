@@ -23,8 +23,6 @@ class Liveness {
 
   [[nodiscard]] bool is_silent() const { return silence_start_time_ != kNever; }
   [[nodiscard]] TimePoint get_silence_start_time() const { return silence_start_time_; }
-  // The end of the latest silence.
-  [[nodiscard]] TimePoint get_resume_time() const { return resume_time_; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
 
   // When the subflow becomes silent unless an answer arrives.
@@ -39,7 +37,6 @@ class Liveness {
   TimePoint last_data_time_;
   TimePoint last_probe_time_ = kNever;  // kNever once it is answered.
   TimePoint silence_start_time_ = kNever;
-  TimePoint resume_time_ = TimePoint::min();
   bool is_probe_requested_ = false;
 };
 

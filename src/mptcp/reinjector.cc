@@ -18,8 +18,9 @@ constexpr double kMinRepeatBandwidth = 100'000;  // Bytes per second.
 // Beyond the two round trips that the recovery of a lost segment takes.
 constexpr Duration kLateDataAge = 1s;
 constexpr Duration kMaxDeferral = 6s;  // Bounds the delay of the commit and of later files.
-constexpr Duration kRepeatedSilenceInterval = 15s;
-constexpr std::uint64_t kNewBytesPerDeferredByte = 15;
+// Bytes of new data for each deferred byte. A copy of a volatile link's data is usually wasted.
+constexpr std::uint64_t kDeferralRatio = 1;
+constexpr std::uint64_t kVolatileDeferralRatio = 40;
 constexpr std::uint64_t kDeferredBurstSize = 20 * kKibibyte;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
 constexpr std::uint8_t kLongMappingSegmentCount = 4;
@@ -37,6 +38,10 @@ bool holds_offset(const Subflow& subflow, std::uint64_t offset) {
     if (get_mapping_range(scoreboard[index]).contains(offset)) return true;
   }
   return false;
+}
+
+bool is_volatile(const Subflow& subflow) {
+  return subflow.get_sender().get_controller().is_link_volatile();
 }
 
 void add_subflow_data(const Subflow& subflow, bool is_untrusted, tcp::RangeSet& queue) {
@@ -84,9 +89,9 @@ void Reinjector::handle_subflow_closed(const Subflow& subflow, bool is_untrusted
   add_subflow_data(subflow, is_untrusted, urgent_);
 }
 
-void Reinjector::handle_subflow_silent(TimePoint now, const Subflow& subflow) {
-  // A link that stalls often will probably deliver its queue; otherwise its data becomes late.
-  if (now - kRepeatedSilenceInterval < subflow.liveness.get_resume_time()) return;
+void Reinjector::handle_subflow_silent(const Subflow& subflow) {
+  // A volatile link will probably deliver its queue; otherwise its data becomes late.
+  if (is_volatile(subflow)) return;
   add_subflow_data(subflow, false, deferred_);
 }
 
@@ -112,6 +117,10 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
   }
   if (!is_due) return false;
 
+  const bool has_volatile_holder = std::ranges::any_of(subflows, [&](const auto& subflow) {
+    return is_volatile(*subflow) && subflow->carried.find(unacked.begin);
+  });
+  deferral_ratio_ = has_volatile_holder ? kVolatileDeferralRatio : kDeferralRatio;
   const bool is_stalled = detect_stall(now, unacked.begin);
   bool is_held = urgent_.find(unacked.begin) || deferred_.find(unacked.begin);
   bool has_retransmission = false;
@@ -247,7 +256,7 @@ std::optional<tcp::Range> Reinjector::select_range(const Subflow& subflow,
   urgent_.remove_below(acked_offset);
   deferred_.remove_below(acked_offset);
   if (const auto range = select_from_queue(urgent_, subflow, usable)) return range;
-  if (has_new_data && deferred_debt_ >= kNewBytesPerDeferredByte * kDeferredBurstSize) {
+  if (has_new_data && deferred_debt_ >= deferral_ratio_ * kDeferredBurstSize) {
     return std::nullopt;
   }
   return select_from_queue(deferred_, subflow, usable);
@@ -256,8 +265,8 @@ std::optional<tcp::Range> Reinjector::select_range(const Subflow& subflow,
 void Reinjector::handle_range_sent(tcp::Range range) {
   urgent_.remove(range);
   deferred_.remove(range);
-  if (deferred_debt_ < kNewBytesPerDeferredByte * kDeferredBurstSize) {
-    deferred_debt_ += kNewBytesPerDeferredByte * range.size();
+  if (deferred_debt_ < deferral_ratio_ * kDeferredBurstSize) {
+    deferred_debt_ += deferral_ratio_ * range.size();
   }
 }
 

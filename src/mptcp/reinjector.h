@@ -8,12 +8,12 @@
 namespace haul::mptcp {
 
 // All offsets are data offsets. Data that is certainly needed is urgent. Data that its own subflow
-// may still deliver is deferred: it takes a small part of the capacity while there is new data.
+// may still deliver is deferred: it takes only a part of the capacity while there is new data.
 class Reinjector {
  public:
   // With `is_untrusted`, data that the subflow has acknowledged is reinjected too.
   void handle_subflow_closed(const Subflow& subflow, bool is_untrusted);
-  void handle_subflow_silent(TimePoint now, const Subflow& subflow);
+  void handle_subflow_silent(const Subflow& subflow);
   // A silent subflow answered, and will deliver its own data.
   void handle_subflow_resumed(const Subflow& subflow);
 
@@ -42,6 +42,7 @@ class Reinjector {
   tcp::RangeSet urgent_;
   tcp::RangeSet deferred_;
   std::uint64_t deferred_debt_ = 0;  // New bytes to send in return for the deferred ones sent.
+  std::uint64_t deferral_ratio_ = 1;
   TimePoint next_check_time_ = kNever;
   // When the DATA_ACK last passed a milestone, or a stall was last handled.
   TimePoint progress_time_ = kNever;
