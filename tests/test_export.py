@@ -4,12 +4,14 @@ import hashlib
 import os
 import shutil
 import signal
+import subprocess
 
 import pytest
 
 from harness import wait_until, write_random_file
 from harness.export_targets import DirectoryTarget, S3Target, WebhookReceiver, find_minio
-from harness.ingest_tier import IngestTier, list_uploads
+from harness.ingest_tier import IngestTier, list_uploads, read_status
+from harness.namespaces import run_checked
 
 # Three parts of 5 MiB at most.
 MULTIPART_SIZE = 11_000_000
@@ -185,6 +187,65 @@ def test_does_not_evict_to_the_device_of_the_data(testbed):
     assert tier.sum_metric("stored_bytes") == 1000
 
 
+def test_does_not_evict_to_memory(testbed):
+    target, webhook = DirectoryTarget(testbed), WebhookReceiver(testbed)
+    tier = IngestTier(testbed, f'[export]\ndirectory = "{target.directory}"\n'
+                      + webhook.get_config())
+    files = write_files(testbed, {"log": 1000})
+    tier.send_files(files)
+    tier.wait_for_metric("webhook_events_total", 1)
+    check_target(target, tier.servers[0], files)
+    assert tier.sum_metric("stored_bytes") == 1000
+    assert "not evicted" in tier.servers[0].process.read_stderr()
+
+
+def make_disk_image(testbed):
+    image = testbed.make_path("disk.img")
+    try:
+        run_checked([shutil.which("mkfs.ext4") or "/usr/sbin/mkfs.ext4", "-q", image, "16M"])
+    except OSError as error:
+        pytest.skip(f"cannot run mkfs.ext4: {error}")
+    return image
+
+
+def mount_disk_image(testbed, image, directory):
+    directory.mkdir(exist_ok=True)
+    try:
+        run_checked(["mount", "-o", "loop", image, directory])
+    except RuntimeError as error:
+        pytest.skip(f"cannot mount a loop device: {error}")
+    testbed.callback(subprocess.run, ["umount", "--lazy", "--quiet", directory])
+
+
+@pytest.mark.privileged
+def test_evicts_only_while_the_export_file_system_is_mounted(testbed):
+    data_disk, export_image = testbed.make_path("data-disk"), make_disk_image(testbed)
+    mount_disk_image(testbed, make_disk_image(testbed), data_disk)
+    target, webhook = DirectoryTarget(testbed, testbed.directory), WebhookReceiver(testbed)
+    tier = IngestTier(testbed, f'[export]\ndirectory = "{target.directory}"\n'
+                      + webhook.get_config(), data_directory=data_disk / "data")
+    server = tier.servers[0]
+    first_files = write_files(testbed, {"first": 1000})
+    tier.send_files(first_files)
+    tier.wait_for_metric("webhook_events_total", 1)
+    assert tier.sum_metric("stored_bytes") == 1000
+
+    mount_disk_image(testbed, export_image, target.directory)
+    wait_for_eviction(tier)
+    check_target(target, server, first_files)
+
+    wait_until(lambda: subprocess.run(["umount", target.directory]).returncode == 0, "umount")
+    second_files = write_files(testbed, {"second": 2000}, seed=1)
+    tier.send_files(second_files)
+    tier.wait_for_warning("nothing mounted")
+    assert tier.sum_metric("stored_bytes") == 2000
+    assert server.run_admin("get", "--truck", "truck-1", "first").returncode == 75
+
+    mount_disk_image(testbed, export_image, target.directory)
+    wait_for_eviction(tier)
+    check_target(target, server, first_files | second_files)
+
+
 def test_get_fails_if_the_exported_object_was_altered(testbed, target):
     tier = IngestTier(testbed, make_config(target))
     tier.send_files(write_files(testbed, {"log": 1000}))
@@ -272,6 +333,32 @@ def test_rebuilds_the_index_after_every_disk_is_lost(testbed, target, server_cou
     check_downloads(tier.servers[-1], versions[1])
     wait_until(lambda: webhook.accepted_events, "the event of the new completion")
     assert {event["sha256"] for event in webhook.accepted_events} == set(versions[1].values())
+
+
+def test_a_cluster_is_unavailable_until_one_server_has_rebuilt_the_index(testbed, s3):
+    tier = IngestTier(testbed, make_config(s3), 4)
+    files = write_files(testbed, {"log": 1000})
+    tier.send_files(files)
+    wait_for_eviction(tier)
+    tier.kill()
+    s3.process.kill()
+    for server in tier.servers:
+        shutil.rmtree(server.data_directory)
+    tier.config_path.write_text(make_config(s3, "rebuild_index = true"))
+    tier.servers[0].start()
+    tier.config_path.write_text(make_config(s3))
+    for server in tier.servers[1:]:
+        server.start()
+    for server in tier.servers:
+        wait_until(lambda: "rebuilding" in str(read_status(server)), "the rebuild in the status")
+        assert server.run_admin("get", "--truck", "truck-1", "log").returncode == 75
+        assert server.run_admin("list").returncode == 75
+    assert tier.start_send(files).wait() == 75
+
+    s3.start()
+    for server in tier.servers:
+        wait_until(lambda: read_status(server)["ready"], "the end of the rebuild")
+        check_downloads(server, files)
 
 
 def test_rebuilds_from_more_manifests_than_one_s3_listing_holds(testbed, s3):

@@ -34,6 +34,7 @@ void Context::send_message(ServerId recipient, OperationId operation_id, Message
                       .map_version = get_map_version(),
                       .map_fingerprint = placement ? placement->get_fingerprint() : 0,
                       .operation_id = operation_id,
+                      .is_rebuilding = store.get_unavailability().has_value(),
                       .body = std::move(body)});
 }
 

@@ -94,6 +94,7 @@ class Context {
   std::shared_ptr<const Placement> placement;  // Null until a map is known.
   std::set<ServerId> silent_peers;  // Missed a reply and sent nothing since; reads ask them last.
   std::map<ServerId, TimePoint> peer_message_times;  // Of the last message from each.
+  std::set<ServerId> rebuilding_peers;               // See rebuild_notices.h.
   NodeCounters counters;
 
  private:

@@ -1,5 +1,6 @@
 #include "cluster/list_operation.h"
 
+#include "cluster/rebuild_notices.h"
 #include "cluster/upload_operation.h"
 
 namespace haul::cluster {
@@ -71,6 +72,11 @@ class ListOperation final : public Operation {
   void handle_reply(ServerId sender, PeerMessage& message) override {
     auto* reply = std::get_if<ListReply>(&message.body);
     if (reply == nullptr) return;
+    if (const std::optional<Error> error = find_rebuild_error(context_)) {
+      finish();
+      callback_(make_unexpected(*error));
+      return;
+    }
     if (const auto previous = replies_.find(sender); previous != replies_.end()) {
       for (const PartitionIndex partition : previous->second.current_partitions) {
         if (reply_counts_[partition]-- == 2) ++uncovered_count_;

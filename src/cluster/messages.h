@@ -183,8 +183,10 @@ struct PeerMessage {
   std::uint64_t map_version = 0;
   std::uint64_t map_fingerprint = 0;
   OperationId operation_id = 0;
+  bool is_rebuilding = false;  // See rebuild_notices.h.
   MessageBody body;
-  HAUL_FIELDS(format_version, incarnation, map_version, map_fingerprint, operation_id, body)
+  HAUL_FIELDS(format_version, incarnation, map_version, map_fingerprint, operation_id,
+              is_rebuilding, body)
 };
 
 Buffer encode_peer_message(const PeerMessage& message);

@@ -3,6 +3,7 @@
 #include "cluster/list_operation.h"
 #include "cluster/node_components.h"
 #include "cluster/read_operation.h"
+#include "cluster/rebuild_notices.h"
 #include "cluster/upload_operation.h"
 
 namespace haul::cluster {
@@ -198,6 +199,7 @@ NodeStatus Node::get_status() const {
           .operation_count = components.context.get_operation_count(),
           .buffered_bytes = components.copies.get_buffered_bytes(),
           .is_auditing = components.audit.is_running(),
+          .rebuild_cause = find_rebuild_error(components.context).value_or(Error()).message,
           .counters = components.context.counters};
 }
 

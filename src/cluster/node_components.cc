@@ -1,5 +1,7 @@
 #include "cluster/node_components.h"
 
+#include "cluster/rebuild_notices.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -91,6 +93,7 @@ void Node::Components::post_message(ServerId sender, PeerMessage message) {
 void Node::Components::handle_message(ServerId sender, PeerMessage& message) {
   context.silent_peers.erase(sender);
   context.peer_message_times[sender] = context.now;
+  note_rebuild_state(context, sender, message);
   if (handle_control_message(sender, message)) return;
   if (message.map_version != context.get_map_version() || !context.placement) {
     reconcile_maps(sender, message.map_version);
@@ -160,6 +163,7 @@ void Node::Components::run_periodic_work() {
   metadata.write_changes();
   catch_up.run_anti_entropy();
   audit.advance_scan();
+  send_rebuild_probes(context);
   if (context.now >= next_expiry_time_) {
     next_expiry_time_ = context.now + kExpiryInterval;
     copies.expire_copies();

@@ -50,7 +50,8 @@ struct NodeStatus {
   std::uint64_t pending_repair_count = 0;
   std::uint64_t operation_count = 0;
   std::uint64_t buffered_bytes = 0;
-  bool is_auditing = false;  // The scan for incomplete copies has not ended.
+  bool is_auditing = false;   // The scan for incomplete copies has not ended.
+  std::string rebuild_cause;  // Empty unless a server is rebuilding the index.
   NodeCounters counters;
 
   [[nodiscard]] bool is_caught_up() const { return map_version > 0 && stale_partition_count == 0; }

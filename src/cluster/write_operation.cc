@@ -1,5 +1,7 @@
 #include "cluster/write_operation.h"
 
+#include "cluster/rebuild_notices.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -120,6 +122,10 @@ void WriteOperation::handle_unavailable(Error error) {
 }
 
 void WriteOperation::try_open() {
+  if (const std::optional<Error> error = find_rebuild_error(context_)) {
+    fail_writer(*error, /*should_reopen=*/false);
+    return;
+  }
   if (!quorum_.is_settled() && !can_resume_unsettled()) {
     write_back();
     return;

@@ -49,7 +49,7 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
 
 std::string ServiceStatus::get_unready_cause() const {
   if (!placement) return "the cluster map is not known yet";
-  if (node.is_caught_up()) return {};
+  if (node.is_caught_up()) return node.rebuild_cause;
   return fmt::format("catching up: {} of {} partitions need an answer from another replica{}",
                      node.stale_partition_count, node.partition_count,
                      node.counters.map_conflict_count > 0 ? "; a peer has a conflicting map" : "");

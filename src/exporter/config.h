@@ -39,8 +39,12 @@ struct ExportConfig {
   std::optional<S3Config> s3;
   std::optional<WebhookConfig> webhook;
 
-  // Frees the local copy after its export, unless the directory is on the data directory's device.
+  // Frees the local copy after its export, if Target::check_external() succeeds.
   bool evict = true;
+  // Allows eviction to any directory on another device than the data's. Off because an empty mount
+  // point or a tmpfs would then take the only copy. Turn it on for durable storage that the mount
+  // table does not show as such, like a FUSE mount's subdirectory; see journal/export.md.
+  bool trust_directory = false;
   Duration partial_idle_time = 7 * 24h;
   // Uploads exported at once, each with one part in memory. Small ones count as a fraction.
   std::uint64_t concurrency = 8;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/file.h"
+#include "exporter/mount_table.h"
 #include "exporter/target.h"
 #include "runtime/file_descriptor.h"
 
@@ -16,6 +18,7 @@ using runtime::FileDescriptor;
 constexpr std::size_t kReadSize = 256 * kKibibyte;
 // On the target's file system, so that a finished file can be renamed to its key.
 constexpr std::string_view kTemporaryDirectory = ".haul/tmp";
+constexpr std::size_t kMaxMountTableSize = 64 * kMebibyte;
 constexpr auto kMaxTemporaryFileAge = 24h;
 
 tl::unexpected<Error> make_path_error(std::string_view operation, const fs::path& path) {
@@ -83,11 +86,14 @@ class FileWriter final : public ObjectWriter {
 
 class DirectoryTarget final : public Target {
  public:
-  DirectoryTarget(fs::path root, fs::path data_directory)
-      : root_(std::move(root)), data_directory_(std::move(data_directory)) {}
+  DirectoryTarget(fs::path root, fs::path data_directory, bool is_trusted)
+      : root_(std::move(root)),
+        data_directory_(std::move(data_directory)),
+        is_trusted_(is_trusted) {}
 
   Expected<std::unique_ptr<ObjectWriter>> start_object(const std::string& key,
                                                        std::uint64_t /*size*/) override {
+    HAUL_TRY(check_still_external());
     HAUL_TRY(create_subdirectories(root_, kTemporaryDirectory));
     std::string path = root_ / kTemporaryDirectory / "XXXXXX";
     FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
@@ -97,6 +103,7 @@ class DirectoryTarget final : public Target {
 
   Expected<> read_object(const std::string& key, std::uint64_t offset, std::uint64_t length,
                          const std::function<void(Bytes)>& consumer) override {
+    HAUL_TRY(check_still_external());
     const fs::path path = root_ / key;
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file.is_valid()) {
@@ -120,9 +127,11 @@ class DirectoryTarget final : public Target {
   // One page is one subdirectory, and the continuation is its name.
   Expected<KeyPage> list_keys(const std::string& directory_key,
                               const std::string& continuation) override {
+    HAUL_TRY(check_still_external());
     KeyPage page;
     try {
-      if (fs::is_directory(root_) && !fs::exists(root_ / directory_key)) return page;
+      // An empty mount point must not read as a target without objects.
+      if (!fs::exists(root_ / directory_key)) return check_external().map([&] { return page; });
       for (const fs::directory_entry& entry : fs::directory_iterator(root_ / directory_key)) {
         const std::string name = entry.path().filename();
         if (!entry.is_directory() || name <= continuation) continue;
@@ -141,17 +150,42 @@ class DirectoryTarget final : public Target {
 
   [[nodiscard]] bool is_durable_when_visible() const override { return false; }
 
-  bool is_external() override {
-    struct stat root_status {};
-    struct stat data_status {};
-    return ::stat(root_.c_str(), &root_status) == 0 &&
-           ::stat(data_directory_.c_str(), &data_status) == 0 &&
-           root_status.st_dev != data_status.st_dev;
+  Expected<> check_external() override {
+    if (const Expected<> result = check_root(); !result) {
+      return make_error(ErrorKind::kTemporary, "export directory {} {}", root_.native(),
+                        result.error().message);
+    }
+    was_external_ = true;
+    return {};
   }
 
  private:
+  Expected<> check_still_external() { return was_external_ ? check_external() : Expected<>(); }
+
+  // An error's message continues "the directory ...".
+  [[nodiscard]] Expected<> check_root() const {
+    struct statx root_status {};
+    struct statx data_status {};
+    if (::statx(AT_FDCWD, root_.c_str(), 0, STATX_MNT_ID, &root_status) != 0 ||
+        ::statx(AT_FDCWD, data_directory_.c_str(), 0, 0, &data_status) != 0) {
+      return runtime::make_system_error(ErrorKind::kTemporary, "cannot be compared with {}",
+                                        data_directory_.native());
+    }
+    if (root_status.stx_dev_major == data_status.stx_dev_major &&
+        root_status.stx_dev_minor == data_status.stx_dev_minor) {
+      return make_error(ErrorKind::kTemporary, "is on the same device as the data directory");
+    }
+    if (is_trusted_) return {};
+    const Expected<std::string> mount_table = read_file("/proc/self/mountinfo", kMaxMountTableSize);
+    HAUL_TRY(mount_table);
+    return check_durable_mount(*mount_table, root_status.stx_mnt_id,
+                               (root_status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
+  }
+
   fs::path root_;
   fs::path data_directory_;
+  bool is_trusted_;
+  std::atomic<bool> was_external_ = false;
 };
 
 // Other servers share the directory, so only files that nobody has written for long are removed.
@@ -169,7 +203,8 @@ void remove_abandoned_files(const fs::path& directory) {
 }  // namespace
 
 Expected<std::shared_ptr<Target>> open_directory_target(const fs::path& directory,
-                                                        const fs::path& data_directory) {
+                                                        const fs::path& data_directory,
+                                                        bool is_trusted) {
   std::error_code error;
   fs::create_directories(directory, error);
   if (error) {
@@ -178,7 +213,7 @@ Expected<std::shared_ptr<Target>> open_directory_target(const fs::path& director
   }
   remove_abandoned_files(directory / kTemporaryDirectory);
   return std::make_shared<DirectoryTarget>((fs::absolute(directory) / "").lexically_normal(),
-                                           data_directory);
+                                           data_directory, is_trusted);
 }
 
 }  // namespace haul::exporter

@@ -1,5 +1,6 @@
 #include "exporter/export_queue.h"
 #include "exporter/index_rebuild.h"
+#include "exporter/target_monitor.h"
 
 namespace haul::exporter {
 namespace {
@@ -19,14 +20,16 @@ class StoreExporter final : public Exporter {
 
   void process(TimePoint now) override {
     context_.jobs.run_callbacks(now);
+    monitor_.process(now);
     rebuild_.process(now);
     if (!context_.statistics.is_rebuilding) queue_.process(now);
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
     if (context_.jobs.has_callbacks()) return TimePoint{};
-    return context_.statistics.is_rebuilding ? rebuild_.get_next_deadline()
-                                             : queue_.get_next_deadline();
+    return std::min(monitor_.get_next_deadline(), context_.statistics.is_rebuilding
+                                                      ? rebuild_.get_next_deadline()
+                                                      : queue_.get_next_deadline());
   }
 
   [[nodiscard]] ExportStatistics get_statistics() const override { return context_.statistics; }
@@ -38,6 +41,10 @@ class StoreExporter final : public Exporter {
         [target = context_.destinations.target, record, offset, length]() -> Expected<SharedBytes> {
           Expected<Buffer> bytes = target->read_range(record.key, offset, length);
           if (bytes && bytes->size() == length) return SharedBytes::take(std::move(*bytes));
+          // Eviction needed an external target, so one that is not external now is not mounted.
+          if (const Expected<> external = target->check_external(); !external) {
+            bytes = make_unexpected(external.error());
+          }
           // The upload exists, so a missing object must not read as "not found".
           const bool is_temporary = !bytes && bytes.error().kind == ErrorKind::kTemporary;
           return make_error(is_temporary ? ErrorKind::kTemporary : ErrorKind::kPermanent,
@@ -50,6 +57,7 @@ class StoreExporter final : public Exporter {
   Context context_;
   ExportQueue queue_{context_};
   IndexRebuild rebuild_{context_};
+  TargetMonitor monitor_{context_};
 };
 
 }  // namespace
@@ -61,7 +69,7 @@ Expected<Destinations> open_destinations(const ExportConfig& config,
     return make_error(ErrorKind::kUsage, "export has both a directory and an S3 target");
   }
   if (config.directory) {
-    auto target = open_directory_target(*config.directory, data_directory);
+    auto target = open_directory_target(*config.directory, data_directory, config.trust_directory);
     HAUL_TRY(target);
     destinations.target = std::move(*target);
   }

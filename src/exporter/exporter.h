@@ -27,6 +27,7 @@ struct ExportStatistics {
   bool is_rebuilding = false;  // Uploads may still be missing from the index.
   std::string export_failure;  // The last error; empty after a success.
   std::string webhook_failure;
+  std::string eviction_warning;  // Why the target does not allow eviction; empty if it does.
 };
 
 // Either may be empty.

@@ -59,12 +59,15 @@ struct MemoryTarget final : Target {
     return KeyPage{{next->first}, next->first};
   }
   [[nodiscard]] bool is_durable_when_visible() const override { return true; }
-  bool is_external() override { return is_on_other_device; }
+  Expected<> check_external() override {
+    if (!is_external) return make_error(ErrorKind::kTemporary, "nothing is mounted");
+    return {};
+  }
 
   std::map<std::string, Buffer> objects;
   bool is_down = false;
   bool corrupts_objects = false;
-  bool is_on_other_device = true;
+  bool is_external = true;
   int abort_count = 0;
 };
 
@@ -146,13 +149,35 @@ TEST_F(ExporterTest, KeepsTheCopyUntilTheTargetReturnsTheRightBytes) {
   EXPECT_TRUE(is_exported(file_) && is_evicted(file_));
 }
 
-TEST_F(ExporterTest, DoesNotEvictToTheSameDevice) {
-  target_->is_on_other_device = false;
+TEST_F(ExporterTest, EvictsOnlyOnceTheTargetIsExternalAndHasTheObject) {
+  const TestFile empty = make_test_file("empty", 0);
+  target_->is_external = false;
   start_exporter();
   upload_file(file_);
+  upload_file(empty);
   run_for(1min);
   EXPECT_TRUE(is_exported(file_));
   EXPECT_FALSE(is_evicted(file_));
+  EXPECT_THAT(exporter_->get_statistics().eviction_warning, HasSubstr("nothing is mounted"));
+
+  // The mounted file system hides the objects in the mount point.
+  target_ = std::make_shared<MemoryTarget>();
+  restart_exporter();
+  run_for(1min);
+  EXPECT_TRUE(is_exported(file_) && is_evicted(file_));
+  EXPECT_TRUE(is_exported(empty));
+  EXPECT_EQ(exporter_->get_statistics().eviction_warning, "");
+  EXPECT_EQ(events_.size(), 2U);
+}
+
+TEST_F(ExporterTest, AnEvictedUploadIsUnavailableWhileTheTargetIsNotMounted) {
+  start_exporter();
+  upload_file(file_);
+  run_for(1min);
+  target_ = std::make_shared<MemoryTarget>();
+  target_->is_external = false;
+  restart_exporter();
+  EXPECT_EQ(read_file(file_).error().kind, ErrorKind::kTemporary);
 }
 
 TEST_F(ExporterTest, EvictsOnlyAfterTwoReplicasHaveTheExportRecord) {

@@ -97,12 +97,17 @@ class S3Target final : public Target {
     }
     if (result.child("IsTruncated").text().as_bool()) {
       page.continuation = result.child_value("NextContinuationToken");
+      if (page.continuation.empty()) {
+        return make_error(ErrorKind::kTemporary,
+                          "{} sent a truncated listing without NextContinuationToken",
+                          config_.endpoint);
+      }
     }
     return page;
   }
 
   [[nodiscard]] bool is_durable_when_visible() const override { return true; }
-  bool is_external() override { return true; }
+  Expected<> check_external() override { return {}; }
 
  private:
   S3Config config_;

@@ -46,8 +46,9 @@ class Target {
                                       const std::string& continuation) = 0;
   // True if an object that can be read is durable, even if its writer was interrupted.
   [[nodiscard]] virtual bool is_durable_when_visible() const = 0;
-  // True if the objects survive the loss of this server's data disk.
-  virtual bool is_external() = 0;
+  // Succeeds if the objects survive a restart of this machine and the loss of its data disk. After
+  // one success, every other call fails with ErrorKind::kTemporary while this one would.
+  virtual Expected<> check_external() = 0;
 
   Expected<> write_object(const std::string& key, Bytes content);
   Expected<Buffer> read_range(const std::string& key, std::uint64_t offset, std::uint64_t length);
@@ -57,8 +58,9 @@ class Target {
 
 inline constexpr std::uint64_t kWholeObject = UINT64_MAX;
 
-Expected<std::shared_ptr<Target>> open_directory_target(
-    const std::filesystem::path& directory, const std::filesystem::path& data_directory);
+Expected<std::shared_ptr<Target>> open_directory_target(const std::filesystem::path& directory,
+                                                        const std::filesystem::path& data_directory,
+                                                        bool is_trusted);
 std::shared_ptr<Target> make_s3_target(const S3Config& config, CancelFlag cancel_flag);
 
 }  // namespace haul::exporter

@@ -10,6 +10,21 @@ namespace {
 
 constexpr Duration kRetryInterval = 5s;
 
+enum class ObjectState : std::uint8_t { kExternal, kMissing, kTargetNotExternal };
+
+// Blocking. `is_verified` means that this server has just read the object back.
+Expected<ObjectState> find_object_state(Target& target, const storage::ExportRecord& object,
+                                        bool is_verified) {
+  const bool is_external = target.check_external().has_value();
+  if (is_external && is_verified && target.is_durable_when_visible()) return ObjectState::kExternal;
+  const std::uint64_t tail_size = std::min<std::uint64_t>(object.size, 1);
+  const Expected<Buffer> tail =
+      target.read_range(object.key, object.size - tail_size, tail_size > 0 ? 1 : kWholeObject);
+  if (!tail && tail.error().kind != ErrorKind::kNotFound) return make_unexpected(tail.error());
+  if (!is_external) return ObjectState::kTargetNotExternal;
+  return tail && tail->size() == tail_size ? ObjectState::kExternal : ObjectState::kMissing;
+}
+
 class UploadExport : public std::enable_shared_from_this<UploadExport> {
  public:
   UploadExport(Context& context, storage::UploadRecord record,
@@ -59,9 +74,13 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
   auto continue_with(Step step) {
     return [this, self = shared_from_this(), step](const auto& result) {
       if (result) return (this->*step)();
-      context_.record_export_failure(describe_failure(result.error()));
-      callback_(context_.export_backoff.get_retry_time());
+      retry_after_failure(result.error());
     };
+  }
+
+  void retry_after_failure(const Error& cause) {
+    context_.record_export_failure(describe_failure(cause));
+    callback_(context_.export_backoff.get_retry_time());
   }
 
   // A quorum is missing only for some trucks, so a failure does not delay the other uploads.
@@ -114,27 +133,36 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
     commit_state(&UploadExport::check_eviction);
   }
 
-  // The record may come from another replica or an earlier configuration, so this server checks
-  // that its own target has the object.
+  // The record may come from another replica or an earlier configuration, and a directory may have
+  // been mounted since the object was written, so this server checks that its target has it.
   void check_eviction() {
-    context_.export_backoff.record_success();
-    context_.statistics.export_failure.clear();
-    if (!context_.config.evict || record_.stored_size == 0) return send_event();
+    if (!context_.config.evict || record_.is_evicted()) return finish_export_steps();
     context_.jobs.submit(
         [target = target_, is_verified = is_object_verified_,
-         object =
-             record_.state.export_record.value_or(storage::ExportRecord())]() -> Expected<bool> {
-          if (!target->is_external()) return false;
-          if (is_verified) return true;
-          const Expected<Buffer> last_byte = target->read_range(object.key, object.size - 1, 1);
-          if (!last_byte && last_byte.error().kind == ErrorKind::kNotFound) return false;
-          return last_byte.map([](const Buffer& bytes) { return !bytes.empty(); });
+         object = record_.state.export_record.value_or(storage::ExportRecord())] {
+          return find_object_state(*target, object, is_verified);
         },
-        [this, self = shared_from_this()](const Expected<bool>& can_evict) {
-          const bool should_evict = can_evict.value_or(false);
-          continue_with(should_evict ? &UploadExport::evict_copy
-                                     : &UploadExport::send_event)(can_evict);
+        [this, self = shared_from_this()](const Expected<ObjectState>& state) {
+          if (!state) return retry_after_failure(state.error());
+          if (*state == ObjectState::kMissing) return handle_missing_object();
+          if (*state == ObjectState::kExternal && record_.stored_size > 0) return evict_copy();
+          finish_export_steps();
         });
+  }
+
+  void handle_missing_object() {
+    if (is_object_verified_) {
+      return retry_after_failure({ErrorKind::kTemporary, "its object is gone after verification"});
+    }
+    const std::uint64_t exported_size = record_.get_committed_offset();
+    if (record_.is_damaged || record_.stored_size < exported_size) return finish_export_steps();
+    copy_object(!record_.state.is_complete());
+  }
+
+  void finish_export_steps() {
+    context_.export_backoff.record_success();
+    context_.statistics.export_failure.clear();
+    send_event();
   }
 
   void evict_copy() {
@@ -143,7 +171,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
         [this, self = shared_from_this()](const Expected<storage::UploadRecord>& record) {
           if (record && record->stored_size > 0) return callback_(get_time() + kRetryInterval);
           context_.statistics.evicted_upload_count += record ? 1 : 0;
-          std::invoke(continue_with(&UploadExport::send_event), record);
+          std::invoke(continue_with(&UploadExport::finish_export_steps), record);
         });
   }
 

@@ -64,6 +64,7 @@ void read_webhook_config(config::Table table, exporter::WebhookConfig& webhook) 
 void read_export_config(config::Table table, exporter::ExportConfig& config) {
   table.read("directory", config.directory);
   table.read("evict", config.evict);
+  table.read("trust_directory", config.trust_directory);
   table.read("partial_idle_time", config.partial_idle_time, 1s);
   table.read("concurrency", config.concurrency, 1, 256);
   table.read_byte_count("part_size", config.part_bytes, 5 * kMebibyte, 5 * kGibibyte);

@@ -57,6 +57,10 @@ struct UploadRecord {
   [[nodiscard]] bool is_fully_exported() const {
     return state.export_record && state.export_record->size == identity.size;
   }
+  // Only the export target has its bytes, as far as this disk is concerned.
+  [[nodiscard]] bool is_evicted() const {
+    return stored_size == 0 && state.export_record && state.export_record->size > 0;
+  }
 
   HAUL_FIELDS(identity, state, stored_size, is_verified, is_damaged, has_hash_mismatch,
               update_unix_seconds)

@@ -148,6 +148,13 @@ class DiskStore final : public StoreCatalog {
         discard_record(std::move(callback)));
   }
 
+  void mark_unprocessed(UploadIdentity identity, Callback<> callback) override {
+    edit_record(
+        std::move(identity), false,
+        [](const ActiveUpload&, StoredRecord& stored) { stored.is_processed = false; },
+        discard_record(std::move(callback)));
+  }
+
   [[nodiscard]] Buffer get_metadata(const std::string& key) const override {
     return records_.get_metadata(key);
   }

@@ -93,6 +93,8 @@ class Store : public Task, public Catalog {
   virtual void erase_record(UploadIdentity identity, Callback<> callback) = 0;
   // Takes `record` out of kUnprocessed and kPartial, unless it has since grown or completed again.
   virtual void mark_processed(UploadRecord record, Callback<> callback) = 0;
+  // Puts the upload's record back.
+  virtual void mark_unprocessed(UploadIdentity identity, Callback<> callback) = 0;
 
   // Small durable values. Puts become durable in call order with every other change; get_metadata()
   // returns the last durable one. An empty value removes the key.
@@ -110,9 +112,10 @@ class Store : public Task, public Catalog {
   // `observer` is called after each durable change of a record, damage found by the scrub included.
   virtual void add_observer(std::function<void(const UploadRecord&)> observer) = 0;
   virtual void set_export_reader(ExportReader reader) = 0;
-  // While `cause` is set, a single server refuses uploads and Catalog calls with it: its index is
-  // incomplete, so "not found" and the order of versions could be wrong.
+  // While `cause` is set, a single server, or the whole cluster, refuses uploads and Catalog calls:
+  // the index is incomplete, so "not found" and the order of versions could be wrong.
   virtual void set_unavailable(std::optional<Error> cause) = 0;
+  [[nodiscard]] virtual const std::optional<Error>& get_unavailability() const = 0;
   // False while received bytes or changes are not yet durable; for a graceful stop.
   [[nodiscard]] virtual bool is_idle() const = 0;
 };

@@ -14,9 +14,9 @@ class StoreCatalog : public Store {
                      Callback<> callback) final;
 
   void set_unavailable(std::optional<Error> cause) override { unavailability_ = std::move(cause); }
-
- protected:
-  [[nodiscard]] const std::optional<Error>& get_unavailability() const { return unavailability_; }
+  [[nodiscard]] const std::optional<Error>& get_unavailability() const final {
+    return unavailability_;
+  }
 
  private:
   // As scan_records(), but fails if the store is unavailable when the scan starts.

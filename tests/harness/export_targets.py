@@ -99,7 +99,7 @@ class S3Target:
 
 
 class DirectoryTarget:
-    """By default in /dev/shm, since only another device than the data's allows eviction."""
+    """By default in /dev/shm and trusted, which allows eviction without mounting a disk."""
 
     def __init__(self, testbed: Testbed, parent: Path = Path("/dev/shm")) -> None:
         self.directory = Path(testbed.enter_context(
@@ -107,7 +107,7 @@ class DirectoryTarget:
 
     def get_config(self) -> str:
         """Continues an [export] table."""
-        return f'directory = "{self.directory}"\n'
+        return f'directory = "{self.directory}"\ntrust_directory = true\n'
 
     def list_keys(self) -> list[str]:
         """Sorted, and without the manifests."""

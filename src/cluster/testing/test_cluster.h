@@ -72,6 +72,7 @@ class TestCluster {
 
   // Each wakes the server, so the caller may give it input.
   Node& get_node(std::size_t index);
+  storage::Store& get_store(std::size_t index) { return *servers_[index].store; }
   storage::SimulatedDisk& get_disk(std::size_t index);
   [[nodiscard]] std::size_t get_server_count() const { return servers_.size(); }
   [[nodiscard]] TimePoint get_time() const { return now_; }
