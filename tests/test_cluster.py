@@ -1,6 +1,7 @@
 """`haul cluster up` with a static map, the servers' roles, and export from a cluster."""
 
 import json
+import re
 import shutil
 import socket
 import ssl
@@ -27,6 +28,8 @@ def test_every_server_gives_the_same_answers_through_a_kill_and_a_wipe(testbed):
     shutil.rmtree(first["data_dir"])
     cluster.restart_server(first)
     cluster.wait_for_stored_bytes(cluster.servers, 3 * 6 * FILE_SIZE)
+    wait_until(lambda: re.search(r'"server-1" at \S+ is unreachable.*reachable again',
+                                 Path(third["log"]).read_text(), re.DOTALL), "the log lines")
     cluster.kill_server(second)
     cluster.check_saved_files(first)
     assert cluster.launcher.is_running()

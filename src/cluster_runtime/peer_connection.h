@@ -35,6 +35,11 @@ class PeerConnection {
   void check_health(const tls::Credentials& credentials);
 
   [[nodiscard]] bool is_closed() const { return !socket_.is_valid(); }
+  // The receiver checks this side's certificate after the handshake has ended here, so a connection
+  // counts only once it has stayed open for a while.
+  [[nodiscard]] bool is_established() const {
+    return identity_ && !is_closed() && loop_.get_time() - start_time_ >= 1s;
+  }
   // Why it closed; empty after an idle timeout or a regular close.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
@@ -53,6 +58,7 @@ class PeerConnection {
   void close_connection(std::string failure);
 
   runtime::EventLoop& loop_;
+  const TimePoint start_time_ = loop_.get_time();
   const SocketAddress address_;
   const Handlers* handlers_ = nullptr;  // Null on the sending side.
   cluster::ServerId peer_ = 0;

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <list>
+#include <set>
 #include <thread>
 
 #include "cluster_runtime/peer_connection.h"
@@ -23,6 +24,7 @@ constexpr std::size_t kMaxAcceptedCount = 2 * cluster::kMaxServerCount;  // Per 
 
 struct OutgoingMessage {
   ServerId recipient = 0;
+  std::string name;  // For the log; empty if the map does not list the recipient.
   SocketAddress address;
   PeerMessage message;
 };
@@ -95,7 +97,7 @@ class PeerTransport::Worker {
         connection && connection->is_closed() &&
         (connection->get_failure().empty() ||
          loop_.get_time() - connection->get_activity_time() >= kReconnectDelay);
-    if (should_reconnect) log_failure("to", *connection);
+    if (connection) log_sender_state(item, *connection);
     if (!connection || should_reconnect || connection->get_address() != item.address) {
       connection = std::make_unique<PeerConnection>(loop_, *tls_context_, item.recipient,
                                                     item.address, own_address_);
@@ -107,7 +109,7 @@ class PeerTransport::Worker {
     for (auto& [recipient, connection] : senders_) connection->check_health(*credentials_);
     receivers_.remove_if([&](PeerConnection& connection) {
       connection.check_health(*credentials_);
-      if (connection.is_closed()) log_failure("from", connection);
+      if (connection.is_closed()) log_receiver_failure(connection);
       return connection.is_closed();
     });
     std::erase_if(warning_times_, [&](const auto& entry) {
@@ -115,13 +117,24 @@ class PeerTransport::Worker {
     });
   }
 
-  void log_failure(std::string_view direction, const PeerConnection& connection) {
-    if (connection.get_failure().empty()) return;
-    SocketAddress key = connection.get_address();
-    if (direction == "from") key.port = 0;
-    if (!warning_times_.emplace(key, loop_.get_time()).second) return;
-    spdlog::warn("peer connection {} {} failed: {}", direction,
-                 connection.get_address().to_string(), connection.get_failure());
+  // One line when a peer becomes unreachable, and one when it is reachable again.
+  void log_sender_state(const OutgoingMessage& item, const PeerConnection& connection) {
+    if (!connection.get_failure().empty()) {
+      if (!unreachable_peers_.insert(item.recipient).second) return;
+      spdlog::warn("server {:?} at {} is unreachable: {}", item.name,
+                   connection.get_address().to_string(), connection.get_failure());
+    } else if (connection.is_established() && unreachable_peers_.erase(item.recipient) > 0) {
+      spdlog::info("server {:?} at {} is reachable again", item.name,
+                   connection.get_address().to_string());
+    }
+  }
+
+  void log_receiver_failure(const PeerConnection& connection) {
+    if (connection.get_failure().empty() ||
+        !warning_times_.emplace(connection.get_address().ip, loop_.get_time()).second)
+      return;
+    spdlog::warn("peer connection from {} failed: {}", connection.get_address().to_string(),
+                 connection.get_failure());
   }
 
   runtime::EventLoop loop_;
@@ -133,7 +146,8 @@ class PeerTransport::Worker {
   tls::SslContextPtr tls_context_;
   std::map<ServerId, std::unique_ptr<PeerConnection>> senders_;
   std::list<PeerConnection> receivers_;
-  std::map<SocketAddress, TimePoint> warning_times_;
+  std::set<ServerId> unreachable_peers_;
+  std::map<IpAddress, TimePoint> warning_times_;
   runtime::EventLoop::Registration health_timer_;
   std::jthread thread_;
 };
@@ -165,14 +179,15 @@ PeerTransport::PeerTransport(runtime::EventLoop& loop, runtime::FileDescriptor l
 
 PeerTransport::~PeerTransport() = default;
 
-void PeerTransport::send_message(ServerId recipient, std::optional<SocketAddress> address,
+void PeerTransport::send_message(ServerId recipient, const cluster::ServerEntry* entry,
                                  PeerMessage message) {
-  if (!address) {
-    const auto announced = announced_addresses_.find(recipient);
-    if (announced == announced_addresses_.end()) return;
-    address = announced->second;
+  Worker& worker = *workers_[recipient % workers_.size()];
+  if (entry != nullptr) {
+    worker.send_message({recipient, entry->name, entry->peer_address, std::move(message)});
+  } else if (const auto announced = announced_addresses_.find(recipient);
+             announced != announced_addresses_.end()) {
+    worker.send_message({recipient, "", announced->second, std::move(message)});
   }
-  workers_[recipient % workers_.size()]->send_message({recipient, *address, std::move(message)});
 }
 
 void PeerTransport::set_credentials(const tls::CredentialsPtr& credentials) {

@@ -24,8 +24,9 @@ class PeerTransport {
                                                         const MessageHandler& handler);
   ~PeerTransport();
 
-  // `address` is the recipient's in the map. Without it, the one that the recipient announced.
-  void send_message(cluster::ServerId recipient, std::optional<SocketAddress> address,
+  // `entry` is the recipient's in the map. If it is null, uses the address that the recipient
+  // announced.
+  void send_message(cluster::ServerId recipient, const cluster::ServerEntry* entry,
                     cluster::PeerMessage message);
   void set_credentials(const tls::CredentialsPtr& credentials);
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }

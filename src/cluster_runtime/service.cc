@@ -7,6 +7,11 @@
 #include "cluster_runtime/peer_transport.h"
 
 namespace haul::cluster_runtime {
+namespace {
+
+constexpr Duration kLogInterval = 250ms;
+
+}  // namespace
 
 Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime::EventLoop& loop,
                                                   storage::Store& store,
@@ -94,9 +99,7 @@ void Service::set_credentials(const tls::CredentialsPtr& credentials) {
 
 void Service::send_message(cluster::ServerId recipient, cluster::PeerMessage message) {
   const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
-  const cluster::ServerEntry* server = placement ? placement->find_server(recipient) : nullptr;
-  transport_->send_message(recipient,
-                           server != nullptr ? std::optional(server->peer_address) : std::nullopt,
+  transport_->send_message(recipient, placement ? placement->find_server(recipient) : nullptr,
                            std::move(message));
 }
 
@@ -105,8 +108,25 @@ std::shared_ptr<const cluster::Placement> Service::get_published_placement() con
   return placement_;
 }
 
+void Service::log_catch_up() {
+  const cluster::NodeStatus status = node_->get_status();
+  if (status.map_version == 0 || is_caught_up_ == status.is_caught_up()) return;
+  is_caught_up_ = status.is_caught_up();
+  if (status.is_caught_up()) {
+    spdlog::info("caught up with the other replicas; {} copies await repair",
+                 status.pending_repair_count);
+  } else {
+    spdlog::info("catching up: {} of {} partitions need an answer from another replica",
+                 status.stale_partition_count, status.partition_count);
+  }
+}
+
 void Service::process(TimePoint now) {
   node_->process(now);
+  if (now >= next_log_time_) {
+    next_log_time_ = now + kLogInterval;
+    log_catch_up();
+  }
   const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
   if (placement == placement_ && node_->get_finished_epoch() == finished_epoch_) return;
   finished_epoch_ = node_->get_finished_epoch();

@@ -53,6 +53,7 @@ class Service final : private Task {
   void send_message(cluster::ServerId recipient, cluster::PeerMessage message);
   [[nodiscard]] std::shared_ptr<const cluster::Placement> get_published_placement() const;
 
+  void log_catch_up();
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
@@ -62,6 +63,8 @@ class Service final : private Task {
   std::unique_ptr<PeerTransport> transport_;
   std::unique_ptr<EtcdAgent> etcd_agent_;
   std::uint64_t finished_epoch_ = 0;
+  std::optional<bool> is_caught_up_;  // As last logged.
+  TimePoint next_log_time_;
   mutable std::mutex placement_mutex_;
   std::shared_ptr<const cluster::Placement> placement_;  // Written under placement_mutex_.
   runtime::EventLoop::Registration registration_;
