@@ -127,9 +127,9 @@ def test_keeps_the_copy_while_s3_is_down(testbed, s3):
                                             ({"bucket": "absent"}, "NoSuchBucket")])
 def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, setting, cause):
     tier = IngestTier(testbed, s3.get_config(**setting))
+    tier.wait_for_warning(cause)
     files = write_files(testbed, {"log": 1000})
     tier.send_files(files)
-    tier.wait_for_warning(cause)
     assert "-secret" not in tier.servers[0].process.read_stderr()
     assert tier.servers[0].process.stop() == 0
     tier.config_path.write_text(s3.get_config())

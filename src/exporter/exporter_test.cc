@@ -149,6 +149,16 @@ TEST_F(ExporterTest, KeepsTheCopyUntilTheTargetReturnsTheRightBytes) {
   EXPECT_TRUE(is_exported(file_) && is_evicted(file_));
 }
 
+TEST_F(ExporterTest, ReportsAFailingTargetBeforeTheFirstUpload) {
+  target_->is_down = true;
+  start_exporter();
+  run_for(1s);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("the target is down"));
+  target_->is_down = false;
+  run_for(1min);
+  EXPECT_EQ(exporter_->get_statistics().export_failure, "");
+}
+
 TEST_F(ExporterTest, EvictsOnlyOnceTheTargetIsExternalAndHasTheObject) {
   const TestFile empty = make_test_file("empty", 0);
   target_->is_external = false;

@@ -6,17 +6,43 @@ namespace haul::exporter {
 namespace {
 
 constexpr Duration kCheckInterval = 2s;
+constexpr const char* kProbeKey = ".haul/probe";  // Never written.
 // In the store's metadata from when the target is found not to be external until the requeueing.
 constexpr const char* kRequeueKey = "export_requeue";
 
 }  // namespace
 
 TargetMonitor::TargetMonitor(Context& context) : context_(context) {
-  if (context.config.evict && context.destinations.target) check_time_ = TimePoint{};
+  if (!context.destinations.target) return;
+  probe_time_ = TimePoint{};
+  if (context.config.evict) check_time_ = TimePoint{};
 }
 
 void TargetMonitor::process(TimePoint now) {
-  if (now < check_time_) return;
+  if (now >= probe_time_) probe_target();
+  if (now >= check_time_) check_target();
+}
+
+void TargetMonitor::probe_target() {
+  probe_time_ = kNever;
+  context_.jobs.submit(
+      [target = context_.destinations.target] { return target->read_range(kProbeKey, 0, 1); },
+      [this](const Expected<Buffer>& result) {
+        if (!result && result.error().kind != ErrorKind::kNotFound) {
+          probe_failure_ = result.error().message;
+          context_.count_export_failure(result.error());
+          spdlog::warn("the export target fails: {}", probe_failure_);
+          probe_backoff_.record_failure(context_.jobs.get_time());
+          probe_time_ = probe_backoff_.get_retry_time();
+          return;
+        }
+        std::string& failure = context_.statistics.export_failure;
+        if (failure == probe_failure_) failure.clear();
+        spdlog::info("the export target answers");
+      });
+}
+
+void TargetMonitor::check_target() {
   check_time_ = kNever;
   context_.jobs.submit([target = context_.destinations.target] { return target->check_external(); },
                        [this](const Expected<>& result) { handle_check(result); });
