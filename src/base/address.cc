@@ -58,7 +58,7 @@ Expected<SocketAddress> parse_socket_address(std::string_view text) {
   if (colon_index == std::string_view::npos || !ip || (!ip->is_v4() && !has_brackets) ||
       !absl::SimpleAtoi(std::string(text.substr(colon_index + 1)), &port) || port > UINT16_MAX) {
     return make_error(ErrorKind::kUsage,
-                      "'{}' is not ADDRESS:PORT, such as 192.0.2.1:4450 or [2001:db8::1]:4450",
+                      "'{}' is not ADDRESS:PORT, such as 192.0.2.1:7400 or [2001:db8::1]:7400",
                       text);
   }
   return SocketAddress{*ip, static_cast<std::uint16_t>(port)};

@@ -151,7 +151,7 @@ void add_show_command(Command& parent) {
 void add_addition_command(Command& parent) {
   Command command = parent.add_subcommand(
       "add", "Give a running server its share of the replicas",
-      "haul cluster add ingest-4 --zone a --listen 192.0.2.4:7000 --peer 10.0.0.4:7002 "
+      "haul cluster add ingest-4 --zone a --listen 192.0.2.4:7400 --peer 10.0.0.4:7403 "
       "--etcd https://192.0.2.9:2379");
   auto options = add_handoff_options(command);
   command.add_option("--listen", &options->server.listen_address, "Its address for trucks")

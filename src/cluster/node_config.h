@@ -25,6 +25,8 @@ struct NodeConfig {
   Duration operation_timeout = 5s;
   // The second replica exports after this delay if the first has not, and the third after twice it.
   Duration export_delay = 120s;
+
+  bool operator==(const NodeConfig&) const = default;
 };
 
 // Totals since the process started.

@@ -18,6 +18,8 @@ struct EtcdConfig {
   std::string authority_file;
   std::string certificate_file;
   std::string key_file;
+
+  bool operator==(const EtcdConfig&) const = default;
 };
 
 struct EtcdEntry {

@@ -42,7 +42,11 @@ Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime:
                              if (service.queries_->handle_message(sender, message)) return;
                              service.node_->handle_peer_message(sender, std::move(message));
                            });
-  HAUL_TRY(transport);
+  if (!transport) {
+    return make_error(transport.error().kind,
+                      "the peer address of {:?}, from cluster.peer_listen or the map: {}",
+                      config.node.name, transport.error().message);
+  }
   service.transport_ = std::move(*transport);
   if (config.map_file.empty()) service.start_etcd_agent(config, loop);
   service.registration_ = loop.add_task(service);

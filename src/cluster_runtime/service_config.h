@@ -21,6 +21,8 @@ struct ServiceConfig {
   std::size_t peer_thread_count = 2;
 
   [[nodiscard]] bool is_enabled() const { return !map_file.empty() || !etcd.endpoints.empty(); }
+
+  bool operator==(const ServiceConfig&) const = default;
 };
 
 void read_service_config(config::Table table, ServiceConfig& config);

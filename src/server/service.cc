@@ -212,9 +212,12 @@ class Service {
       return make_error(ErrorKind::kUsage, "the certificate has the name {:?}, expected {:?}", name,
                         get_identity().name);
     }
-    if (configuration.settings.startup != configuration_.settings.startup) {
+    if (configuration.settings.startup != configuration_.settings.startup ||
+        configuration.settings.cluster != configuration_.settings.cluster) {
+      configuration.settings.cluster = configuration_.settings.cluster;
       spdlog::warn(
-          "changed addresses, directories, threads, [limits] and [export] apply after a restart");
+          "changed addresses, directories, threads, [limits], [cluster] and [export] apply after a "
+          "restart");
       configuration.settings.startup = configuration_.settings.startup;
     }
     configuration_ = std::move(configuration);

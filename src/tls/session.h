@@ -34,7 +34,7 @@ struct Failure {
 // Performs no I/O and has no timer: the owner limits the time of the handshake, and watches the
 // stream's own state. The owner is the stream's observer, and on each event calls process(), then
 // read() until it returns 0 or the owner wants no more. Nothing else may read or write the stream,
-// whose receive buffer must hold kMaxRecordSize bytes. An idle session holds about 300 bytes.
+// whose receive buffer must hold kMaxRecordSize bytes. An idle session holds about 400 bytes.
 class Session {
  public:
   // A client, which requires the role kServer of its peer. Writes its ClientHello at once, and

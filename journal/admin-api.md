@@ -1,0 +1,41 @@
+# The admin API and `haul status`
+
+## Transport
+
+Operators use HTTPS over kernel TCP, with Boost.Beast on the server and libcurl in the client. The multipath stack would need
+`CAP_NET_RAW` on a workstation, and would fail together with the thing that the operator wants to inspect. Bodies use the
+project's binary codec, because a file name is any sequence of bytes and JSON cannot hold that.
+
+## One answer from any server
+
+A truck reports only to the server that it is connected to, so at first `haul status` listed a third of the fleet on each of
+three servers, and with a fixed map it showed a dead server as `active`.
+
+| Option | Cost |
+|---|---|
+| The client asks every server | The map has no admin addresses, and an operator may reach only one server |
+| Replicate the reports | Constant traffic, for data that is read a few times a day |
+| **The answering server asks its peers, on demand** | One message to each server for each page, and 2 s if one is silent |
+
+A merged page ends where the first server's page ends, since that server may know later names. The first call finds the
+silent servers, and the pages skip them; otherwise each page would wait for the timeout.
+
+The list was also only in memory. After a restart, the truck that had been silent for a day with a backlog, which is the one
+that matters, disappeared along with its alert. It is now a checksummed file. Losing that file loses no upload, so damage
+only logs a warning.
+
+A trial in a tunnel showed two wrong answers. A truck counted as in contact while its connection existed, which is 90 s
+after its last link fails. And the merge preferred a connected server, so the report on a dead connection hid the newer one.
+Contact now means a handshake or a report, and the newest report wins.
+
+## Speed
+
+`benchmarks/admin_cost.py`; the current figures are in `docs/performance/operations.md`.
+
+`get` requested one block of at most 4 MiB at a time, so the server's disk read and the transfer took turns. It now fetches
+ranges of 16 MiB on three connections. For 1 GB, five runs each on an idle machine: 3.05 s (2.56-3.21) with one connection,
+and 2.07 s (2.01-2.22) with three. SHA-256 alone would take about 0.7 s. The rest was not profiled after the change; the
+server encrypts all responses on one thread, with one system call for each record.
+
+`list` now requests the next page while it formats the last. That gain was not measured by itself. The client's CPU time was
+a fifth to a quarter of the elapsed time; the rest is the server's scan of the index, in small reads.
