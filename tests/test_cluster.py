@@ -81,8 +81,13 @@ def export_directory():
         yield Path(directory)
 
 
+def format_export_config(directory):
+    """A tmpfs is not durable, so it allows eviction only if it is trusted."""
+    return f"export.directory = '{directory}'\nexport.trust_directory = true\n"
+
+
 def test_one_replica_exports_and_all_evict(testbed, export_directory):
-    cluster = LocalCluster(testbed, 4, config=f"export.directory = '{export_directory}'")
+    cluster = LocalCluster(testbed, 4, config=format_export_config(export_directory))
     cluster.save_files(cluster.servers[0], truck_count=8)
     cluster.wait_for_stored_bytes(cluster.servers, 0)
 
@@ -100,7 +105,7 @@ def test_one_replica_exports_and_all_evict(testbed, export_directory):
 
 def test_another_replica_exports_for_a_dead_one(testbed, export_directory):
     cluster = LocalCluster(
-        testbed, 3, config=f"export.directory = '{export_directory}'\ncluster.export_delay = '1s'")
+        testbed, 3, config=format_export_config(export_directory) + "cluster.export_delay = '1s'")
     cluster.kill_server(cluster.servers[0])
     cluster.save_files(cluster.servers[1], truck_count=8)
     cluster.wait_for_stored_bytes(cluster.servers[1:], 0)
