@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 #include <utility>
-#include "base/variant.h"
 
 namespace haul::congestion {
 namespace {
@@ -91,8 +90,7 @@ void LinkController::handle_sample(const LinkSample& sample) {
 
   const bool is_overflow = loss_classifier_.handle_sample(sample, model_, is_round_complete);
   conditions_.random_loss_rate = loss_classifier_.get_random_loss_rate();
-  if (is_overflow || (sample.lost_bytes > 0 && HAUL_VARIANT(no_loss_classifier)) ||
-      (sample.lost_bytes > 0 && is_policed(sample.now))) {
+  if (is_overflow || (sample.lost_bytes > 0 && is_policed(sample.now))) {
     handle_overflow(sample);
   }
   if (model_.is_volatile()) experiment_.reset();
@@ -235,7 +233,7 @@ void LinkController::correct_share(TimePoint now) {
   const double window = mode_ == Mode::kCompete ? competing_window_ : model_.get_bytes_in_flight();
   auto factor = share_estimator_.add_round(round.get_mean_rtt(),
                                            window / model_.get_mss() / conditions_.rate_share);
-  if (!factor || HAUL_VARIANT(no_share_estimator)) return;
+  if (!factor) return;
   if (mode_ != Mode::kCompete) {
     factor = std::max(*factor, 1.0);
   } else if (overflow_queue_delay_ < kMinMeasurableQueueRttFraction * model_.get_base_rtt()) {
@@ -373,8 +371,7 @@ void LinkController::resume_model(TimePoint now) {
 
 bool LinkController::can_start_experiment() const {
   // On a volatile link, a change of the rate would be taken for the result.
-  return !HAUL_VARIANT(no_experiment) && !experiment_ && !cycle_.is_in_startup() &&
-         !model_.is_volatile();
+  return !experiment_ && !cycle_.is_in_startup() && !model_.is_volatile();
 }
 
 bool LinkController::is_experiment_due(TimePoint now) const {
@@ -424,9 +421,7 @@ void LinkController::finish_experiment(TimePoint now, DrainExperiment::Result re
 // Startup takes more than a fair share. A large share is underestimated, because the RTT cannot
 // fall below its base, so a reduction is checked by a further experiment.
 void LinkController::correct_startup_share(TimePoint now, const DrainExperiment& experiment) {
-  if (HAUL_VARIANT(no_startup_correction) ||
-      startup_correction_count_ >= kMaxStartupCorrectionCount)
-    return;
+  if (startup_correction_count_ >= kMaxStartupCorrectionCount) return;
   const double share = experiment.estimate_share();
   if (share > kMinMeasurableShare) {
     const double factor = std::min(1.0, kInitialShare / share);
@@ -448,7 +443,7 @@ void LinkController::update_relations(TimePoint now) {
   for (const LinkController* link : links_) {
     if (link == this) continue;
     const auto comparison = signature_.compare(link->signature_);
-    if (!comparison || HAUL_VARIANT(no_signature)) continue;
+    if (!comparison) continue;
     std::erase_if(relations_, [link](const Relation& entry) { return entry.link == link; });
     relations_.push_back({link, *comparison});
     if (!comparison->shares_queue) continue;
@@ -478,8 +473,8 @@ LinkController::Links LinkController::select_sharing_links(TimePoint now,
                                                            bool includes_unknown) const {
   Links links;
   for (LinkController* link : links_) {
-    if (link == this || (!HAUL_VARIANT(no_coupling) && link->model_.is_active(now) &&
-                         find_relation(*link).value_or(includes_unknown))) {
+    if (link == this ||
+        (link->model_.is_active(now) && find_relation(*link).value_or(includes_unknown))) {
       links.push_back(link);
     }
   }

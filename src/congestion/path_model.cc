@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
-#include "base/variant.h"
 
 namespace haul::congestion {
 namespace {
@@ -81,9 +80,7 @@ void PathModel::add_rate(const LinkSample& sample, bool is_limited) {
       aggregation_.measure_excess(sample.now, sample.acked_bytes, get_bandwidth()));
 }
 
-bool PathModel::is_volatile() const {
-  return !HAUL_VARIANT(no_volatile) && jump_score_ > kVolatileJumpScore;
-}
+bool PathModel::is_volatile() const { return jump_score_ > kVolatileJumpScore; }
 
 bool PathModel::is_active(TimePoint now) const {
   return to_seconds(now - last_sample_time_) < 2 * rtt_ + kSlotSeconds;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include "base/variant.h"
 
 namespace haul::congestion {
 namespace {
@@ -202,8 +201,7 @@ double RateCycle::get_bandwidth_estimate() const {
 
 // The excess of one round trip must fit the queue. It doubles while a probe finds no queue.
 double RateCycle::get_probe_gain() const {
-  if (HAUL_VARIANT(no_probe_fit) || overflow_queue_size_ == 0 || conditions_.has_competitors)
-    return kProbeGain;
+  if (overflow_queue_size_ == 0 || conditions_.has_competitors) return kProbeGain;
   const int doubling_count = phase_ == Phase::kProbe ? std::max(0, phase_round_count_ - 1) : 0;
   const double excess = std::max(
       kProbeQueueFraction * overflow_queue_size_ / model_.get_pipe_size(), kMinProbeExcess);

@@ -2,7 +2,6 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "base/variant.h"
 #include "wire/checksum.h"
 
 namespace haul::mptcp {
@@ -99,21 +98,6 @@ FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const Subfl
     const tcp::Sender& sender = subflow.get_sender();
     selection = fit_window(sender, *reinjection, sender.get_window_space());
   }
-  if (HAUL_VARIANT(penalty)) {
-    const bool is_blocked = !selection && selection.error() == FillResult::kWindowBlocked;
-    for (Subflow* other : usable) {
-      if (other == usable.front() || now - other->penalty_time < other->get_smoothed_rtt())
-        continue;
-      const double flight_size = other->get_sender().get_bytes_in_flight();
-      if (is_blocked && flight_size > 0) {
-        other->flight_limit = flight_size / 2;
-        other->penalty_time = now;
-      } else if (now - other->penalty_time > 2 * other->get_smoothed_rtt()) {
-        other->flight_limit += other->get_sender().get_mss();
-        other->penalty_time += other->get_smoothed_rtt();
-      }
-    }
-  }
   if (!selection) return selection.error();
 
   const tcp::Range range = enqueue_mapping(now, subflow, *selection);
@@ -131,10 +115,7 @@ FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const Subfl
 
 tcp::Range DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, tcp::Range range) {
   tcp::Sender& sender = subflow.get_sender();
-  const std::size_t segment_count = HAUL_VARIANT(mapping_1)    ? 1
-                                    : HAUL_VARIANT(mapping_4)  ? 4
-                                    : HAUL_VARIANT(mapping_32) ? 32
-                                                               : subflow.segments_per_mapping;
+  const std::size_t segment_count = subflow.segments_per_mapping;
   const std::size_t max_size = std::min<std::size_t>(
       UINT16_MAX - 1, sender.get_next_segment_size(now) + (segment_count - 1) * sender.get_mss());
   SharedBytes data = buffer_.get_slice(range.begin, std::min(range.size(), max_size));

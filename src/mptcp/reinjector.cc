@@ -1,7 +1,6 @@
 #include "mptcp/reinjector.h"
 
 #include <algorithm>
-#include "base/variant.h"
 
 namespace haul::mptcp {
 namespace {
@@ -92,7 +91,7 @@ void Reinjector::handle_subflow_closed(const Subflow& subflow, bool is_untrusted
 
 void Reinjector::handle_subflow_silent(const Subflow& subflow) {
   // A volatile link will probably deliver its queue; otherwise its data becomes late.
-  if (!HAUL_VARIANT(no_deferral) && is_volatile(subflow)) return;
+  if (is_volatile(subflow)) return;
   add_subflow_data(subflow, false, deferred_);
 }
 
@@ -122,16 +121,15 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
     return is_volatile(*subflow) && subflow->carried.find(unacked.begin);
   });
   deferral_ratio_ = has_volatile_holder ? kVolatileDeferralRatio : kDeferralRatio;
-  const bool is_stalled = !HAUL_VARIANT(no_stall_copy) && detect_stall(now, unacked.begin);
+  const bool is_stalled = detect_stall(now, unacked.begin);
   bool is_held = urgent_.find(unacked.begin) || deferred_.find(unacked.begin);
   bool has_retransmission = false;
   for (const auto& subflow : subflows) {
     if (subflow->state != SubflowState::kOpen) continue;
     if (is_stalled) has_retransmission |= copy_blocking_data(now, *subflow, unacked.begin, usable);
     is_held = is_held || holds_offset(*subflow, unacked.begin);
-    if (!HAUL_VARIANT(no_late_copy)) copy_late_data(now, *subflow, usable);
-    if (idle_subflow != nullptr && !HAUL_VARIANT(no_idle_copy))
-      copy_to_idle_subflow(now, *subflow, *idle_subflow);
+    copy_late_data(now, *subflow, usable);
+    if (idle_subflow != nullptr) copy_to_idle_subflow(now, *subflow, *idle_subflow);
   }
   if (is_held) {
     unheld_time_ = kNever;
@@ -258,8 +256,7 @@ std::optional<tcp::Range> Reinjector::select_range(const Subflow& subflow,
   urgent_.remove_below(acked_offset);
   deferred_.remove_below(acked_offset);
   if (const auto range = select_from_queue(urgent_, subflow, usable)) return range;
-  if (!HAUL_VARIANT(no_deferral) && has_new_data &&
-      deferred_debt_ >= deferral_ratio_ * kDeferredBurstSize) {
+  if (has_new_data && deferred_debt_ >= deferral_ratio_ * kDeferredBurstSize) {
     return std::nullopt;
   }
   return select_from_queue(deferred_, subflow, usable);

@@ -1,7 +1,6 @@
 #include "mptcp/scheduler.h"
 
 #include <algorithm>
-#include "base/variant.h"
 
 namespace haul::mptcp {
 namespace {
@@ -66,15 +65,11 @@ bool should_send_new_data(const Subflow& subflow, const SubflowSelection& usable
     overtaking_bytes += get_bandwidth(*faster) * std::max(0.0, lead);
     window_bytes += get_bandwidth(*faster) * (get_forward_delay(subflow) + return_delay);
   }
-  if (window_bytes == 0 || HAUL_VARIANT(lowest_rtt)) return true;
-  if (HAUL_VARIANT(penalty))
-    return static_cast<double>(subflow.get_sender().get_bytes_in_flight()) < subflow.flight_limit;
-  if (!HAUL_VARIANT(blest) && !backlog.has_more &&
-      static_cast<double>(backlog.unsent_bytes) < overtaking_bytes)
+  if (window_bytes == 0) return true;
+  if (!backlog.has_more && static_cast<double>(backlog.unsent_bytes) < overtaking_bytes)
     return false;
-  return HAUL_VARIANT(ecf) ||
-         window_bytes + static_cast<double>(subflow.get_sender().get_bytes_in_flight()) <
-             static_cast<double>(backlog.window_size);
+  return window_bytes + static_cast<double>(subflow.get_sender().get_bytes_in_flight()) <
+         static_cast<double>(backlog.window_size);
 }
 
 std::size_t get_backlog_target(const SubflowSelection& usable) {

@@ -88,8 +88,6 @@ struct Subflow {
   Liveness liveness;
   TimePoint open_time;
   TrafficTotals totals;
-  double flight_limit = 1e12;
-  TimePoint penalty_time;
 
   // The data offsets above the DATA_ACK that were assigned to this subflow.
   tcp::RangeSet carried;

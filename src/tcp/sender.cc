@@ -1,6 +1,5 @@
 // The transmitting half of Sender, with its timers. sender_ack.cc processes acknowledgements.
 #include "tcp/sender.h"
-#include "base/variant.h"
 
 namespace haul::tcp {
 namespace {
@@ -140,9 +139,6 @@ void Sender::handle_retransmission_timeout(TimePoint now) {
   last_timeout_time_ = now;
   // A SACKed first segment means that the receiver discarded it (RFC 2018 section 8).
   if (scoreboard_[0].state == SegmentState::kSacked) discard_sack_state();
-  while (HAUL_VARIANT(timeout_marks_all) && scoreboard_.find_oldest_in_flight() != nullptr) {
-    scoreboard_.set_state(*scoreboard_.find_oldest_in_flight(), SegmentState::kLost);
-  }
   scoreboard_.set_state(scoreboard_[0], SegmentState::kLost);
   duplicate_ack_bytes_ = 0;
   timeout_count_ = std::min(timeout_count_ + 1, 8);
