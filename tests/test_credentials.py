@@ -1,11 +1,12 @@
 """`haul credentials`, and the procedures of docs/security.md on a running server."""
 
 import shutil
+import signal
 import stat
 
 import pytest
 
-from harness import wait_until
+from harness import wait_until, write_random_file
 from harness.monitoring import MonitoredServer
 from harness.namespaces import run_checked
 
@@ -154,3 +155,22 @@ def test_authority_is_rotated_without_an_interruption(server):
     shutil.copy(successor / "ca.pem", server_directory)
     check_service()
     assert old_client.wait() == 1 and "not in ca.pem" in old_client.read_stderr()
+
+
+def test_refused_agent_keeps_its_files_until_a_reload_with_new_credentials(server):
+    testbed = server.testbed
+    truck = testbed.get_credentials("truck")
+    run_credentials(testbed, "revoke", "--name", "truck-1")
+    shutil.copy(testbed.authority_directory / "crl.pem", testbed.get_credentials("server"))
+    assert server.reload()
+    path = testbed.make_path("spool") / "file.bin"
+    digest = write_random_file(path, 1000)
+    agent = testbed.start_haul("agent", "--network", "udp", "--server", server.address,
+                               "--spool-dir", path.parent, "--credentials", truck,
+                               "--state-dir", testbed.make_path("state"))
+    agent.wait_while_running(lambda: "revoked" in agent.read_stderr(), "the refusal")
+    assert path.exists()
+    run_credentials(testbed, "issue", "--role", "truck", "--name", "truck-1", "--output", truck)
+    agent.send_signal(signal.SIGHUP)
+    agent.wait_while_running(lambda: not path.exists(), "the upload")
+    assert server.fetch_sha256("file.bin") == digest
