@@ -1,8 +1,7 @@
 // The delay before another attempt.
 #pragma once
 
-#include <algorithm>
-
+#include "base/backoff.h"
 #include "base/random.h"
 #include "base/time.h"
 
@@ -10,7 +9,8 @@ namespace haul::agent {
 
 // From 5 s, doubling up to 5 min, and shortened at random by up to half. `failure_count` >= 1.
 inline Duration draw_backoff(unsigned failure_count, RandomSource& random) {
-  const Duration limit = std::min<Duration>(5s * (1U << std::min(failure_count - 1, 6U)), 5min);
+  constexpr ExponentialBackoff kBackoff{.first_delay = 5s, .max_delay = 5min};
+  const Duration limit = kBackoff.get_delay(failure_count - 1);
   return from_seconds(to_seconds(limit) * (1 - random.draw_fraction() / 2));
 }
 

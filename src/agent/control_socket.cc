@@ -12,9 +12,6 @@
 namespace haul::agent {
 namespace {
 
-using runtime::FileDescriptor;
-using runtime::make_system_error;
-
 constexpr const char* kSocketName = "control.sock";
 constexpr std::size_t kMaxPeerCount = 64;
 constexpr std::size_t kMaxReplySize = 192 * kKibibyte;

@@ -24,16 +24,16 @@ class ControlServer {
 
  private:
   struct Peer {
-    std::shared_ptr<runtime::FileDescriptor> socket;
+    std::shared_ptr<FileDescriptor> socket;
     runtime::EventLoop::Registration watch;
   };
 
-  ControlServer(runtime::EventLoop& loop, runtime::FileDescriptor listener, Handler handler);
+  ControlServer(runtime::EventLoop& loop, FileDescriptor listener, Handler handler);
   void accept_peer();
   void read_command(int descriptor);
 
   runtime::EventLoop& loop_;
-  runtime::FileDescriptor listener_;
+  FileDescriptor listener_;
   Handler handler_;
   std::deque<Peer> peers_;  // That have not sent their command.
   runtime::EventLoop::Registration watch_;

@@ -1,8 +1,6 @@
 #include "agent/service.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include <csignal>
 
@@ -12,14 +10,13 @@
 #include "agent/pipeline.h"
 #include "agent/state_writer.h"
 #include "agent/truck_clock.h"
+#include "base/file.h"
 #include "runtime/client_host.h"
 #include "runtime/turn_throttle.h"
 #include "tls/context.h"
 
 namespace haul::agent {
 namespace {
-
-using runtime::FileDescriptor;
 
 constexpr std::size_t kReaderThreadCount = 4;
 // A link passes its quota by what it carries in this time.
@@ -38,17 +35,6 @@ Expected<Configuration> load_configuration(const SettingsSource& source) {
       tls::Credentials::load(settings->credentials_directory, tls::Role::kTruck);
   HAUL_TRY(credentials);
   return Configuration{std::move(*settings), *credentials};
-}
-
-Expected<FileDescriptor> lock_directory(const std::filesystem::path& path, std::string_view kind) {
-  FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (directory.is_valid() && ::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
-  if (errno == EWOULDBLOCK) {
-    return make_error(ErrorKind::kUsage, "another agent uses the {} directory {:?}", kind,
-                      path.string());
-  }
-  return runtime::make_system_error(ErrorKind::kUsage, "cannot open the {} directory {:?}", kind,
-                                    path.string());
 }
 
 class Service final : private Task {
@@ -273,11 +259,11 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
   HAUL_TRY(configuration);
   config::apply_log_config(configuration->settings.log);
   const StartupSettings startup = configuration->settings.startup;
-  const auto spool_lock = lock_directory(startup.spool_directory, "spool");
+  const auto spool_lock = lock_directory(startup.spool_directory, "spool", "agent");
   HAUL_TRY(spool_lock);
   std::error_code error;  // lock_directory() reports it.
   std::filesystem::create_directories(startup.state_directory, error);
-  const auto state_lock = lock_directory(startup.state_directory, "state");
+  const auto state_lock = lock_directory(startup.state_directory, "state", "agent");
   HAUL_TRY(state_lock);
   StateStore store(startup.state_directory);
   const Expected<AgentState> state = store.load_state();

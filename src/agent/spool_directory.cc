@@ -15,9 +15,6 @@
 namespace haul::agent {
 namespace {
 
-using runtime::FileDescriptor;
-using runtime::make_system_error;
-
 // A file dated before 2001 was written under a clock that had not been set.
 constexpr Duration kMinPlausibleTime = std::chrono::seconds(978'307'200);
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;

@@ -7,7 +7,7 @@
 #include <string>
 
 #include "agent/backlog.h"
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace haul::agent {
 
@@ -33,7 +33,7 @@ class SpoolDirectory {
 
   [[nodiscard]] const SpoolOptions& get_options() const { return options_; }
   // An empty `name` is the spool itself. Sets errno on failure.
-  [[nodiscard]] runtime::FileDescriptor open_directory(const std::string& name) const;
+  [[nodiscard]] FileDescriptor open_directory(const std::string& name) const;
   [[nodiscard]] Observation observe_file(const std::string& name) const;
   [[nodiscard]] Expected<> check_ready(const TakenFile& file) const;
   // Deletes or moves a saved file.

@@ -87,14 +87,14 @@ void SpoolScanner::read_notifications() {
 
 void SpoolScanner::open_next_directory() {
   stream_prefix_ = pending_prefixes_.extract(pending_prefixes_.begin()).value();
-  const runtime::FileDescriptor descriptor = directory_.open_directory(stream_prefix_);
+  const FileDescriptor descriptor = directory_.open_directory(stream_prefix_);
   if (descriptor.is_valid()) stream_.reset(::fdopendir(::dup(descriptor.get())));
   if (!stream_) {
     const bool has_vanished = errno == ENOENT || errno == ENOTDIR || errno == ELOOP;
     if (has_vanished && !stream_prefix_.empty()) return;
     return record_error(
-        runtime::make_system_error(ErrorKind::kPermanent, "cannot read the directory {:?}",
-                                   (directory_.get_options().directory / stream_prefix_).string())
+        make_system_error(ErrorKind::kPermanent, "cannot read the directory {:?}",
+                          (directory_.get_options().directory / stream_prefix_).string())
             .value());
   }
   // The watch precedes the listing, so that no file falls between them.

@@ -51,7 +51,7 @@ class SpoolScanner final : public Task {
 
   const SpoolDirectory& directory_;
   ReportHandler handler_;
-  runtime::FileDescriptor inotify_;
+  FileDescriptor inotify_;
   // A prefix is a directory's name with a final slash, or empty for the spool itself.
   std::map<int, std::string> watched_prefixes_;
   std::set<std::string> pending_prefixes_;

@@ -66,7 +66,7 @@ TEST_F(StoredFilesTest, RemovalSparesAFileThatChangedOrIsOpenForWriting) {
   const TakenFile old_file = take_file("log");
   write_file("log", "newer");
   EXPECT_EQ(spool_.remove_file(old_file).error().kind, ErrorKind::kTemporary);
-  runtime::FileDescriptor writer(::open((directory_ / "log").c_str(), O_WRONLY));
+  FileDescriptor writer(::open((directory_ / "log").c_str(), O_WRONLY));
   EXPECT_EQ(spool_.remove_file(take_file("log")).error().kind, ErrorKind::kTemporary);
   writer.reset();
   EXPECT_TRUE(spool_.remove_file(take_file("log")));

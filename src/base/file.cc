@@ -1,54 +1,58 @@
 #include "base/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
-#include <unistd.h>
-
-#include <absl/cleanup/cleanup.h>
 
 #include <array>
-#include <cstring>
 
 namespace haul {
 namespace {
 
 tl::unexpected<Error> make_file_error(std::string_view operation,
                                       const std::filesystem::path& path) {
-  const int number = errno;
-  return make_error(number == ENOENT ? ErrorKind::kNotFound : ErrorKind::kPermanent,
-                    "cannot {} {}: {}", operation, path.string(), std::strerror(number));
+  return make_system_error(errno == ENOENT ? ErrorKind::kNotFound : ErrorKind::kPermanent,
+                           "cannot {} {}", operation, path.native());
 }
 
-bool write_all(int descriptor, std::string_view content) {
-  while (!content.empty()) {
-    const ssize_t size = write(descriptor, content.data(), content.size());
-    if (size >= 0) {
-      content.remove_prefix(size);
-    } else if (errno != EINTR) {
-      return false;
-    }
-  }
-  return true;
-}
-
-Expected<> sync_directory(const std::filesystem::path& directory) {
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor < 0) return make_file_error("open", directory);
-  const absl::Cleanup close_directory = [descriptor] { close(descriptor); };
-  if (fsync(descriptor) != 0) return make_file_error("sync", directory);
-  return {};
+FileDescriptor open_directory(const std::filesystem::path& path) {
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
 }  // namespace
 
+bool write_all(const FileDescriptor& file, Bytes content) {
+  while (!content.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(::write(file.get(), content.data(), content.size()));
+    if (size < 0) return false;
+    content = content.subspan(size);
+  }
+  return true;
+}
+
+bool sync_directory(const std::filesystem::path& path) {
+  const FileDescriptor directory = open_directory(path);
+  return directory.is_valid() && ::fsync(directory.get()) == 0;
+}
+
+Expected<FileDescriptor> lock_directory(const std::filesystem::path& path, std::string_view purpose,
+                                        std::string_view program) {
+  FileDescriptor directory = open_directory(path);
+  if (directory.is_valid() && ::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
+  if (errno == EWOULDBLOCK) {
+    return make_error(ErrorKind::kUsage, "another {} uses the {} directory {:?}", program, purpose,
+                      path.native());
+  }
+  return make_system_error(ErrorKind::kUsage, "cannot open the {} directory {:?}", purpose,
+                           path.native());
+}
+
 Expected<std::string> read_file(const std::filesystem::path& path, std::size_t max_size) {
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return make_file_error("open", path);
-  const absl::Cleanup close_file = [descriptor] { close(descriptor); };
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_valid()) return make_file_error("open", path);
   std::string content;
-  std::array<char, 16384> block;
-  while (const ssize_t size = read(descriptor, block.data(), block.size())) {
-    if (size < 0 && errno == EINTR) continue;
+  std::array<char, 16 * kKibibyte> block;
+  while (const ssize_t size = TEMP_FAILURE_RETRY(::read(file.get(), block.data(), block.size()))) {
     if (size < 0) return make_file_error("read", path);
     content.append(block.data(), size);
     if (content.size() > max_size) {
@@ -62,16 +66,17 @@ Expected<std::string> read_file(const std::filesystem::path& path, std::size_t m
 Expected<> write_file_atomically(const std::filesystem::path& path, std::string_view content,
                                  mode_t mode) {
   std::string temporary_path = path.string() + ".XXXXXX";
-  const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
-  if (descriptor < 0) return make_file_error("create", path);
-  const absl::Cleanup close_file = [descriptor] { close(descriptor); };
-  if (fchmod(descriptor, mode) != 0 || !write_all(descriptor, content) || fsync(descriptor) != 0 ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
+  const FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file.is_valid()) return make_file_error("create", path);
+  if (::fchmod(file.get(), mode) != 0 || !write_all(file, to_bytes(content)) ||
+      ::fsync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0) {
     auto error = make_file_error("write", path);
-    unlink(temporary_path.c_str());
+    ::unlink(temporary_path.c_str());
     return error;
   }
-  return sync_directory(path.has_parent_path() ? path.parent_path() : ".");
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  if (!sync_directory(parent)) return make_file_error("sync", parent);
+  return {};
 }
 
 }  // namespace haul

@@ -1,4 +1,4 @@
-// Blocking access to small files, such as credentials and configuration.
+// Blocking access to directories and to small files, such as credentials and configuration.
 #pragma once
 
 #include <sys/types.h>
@@ -7,9 +7,19 @@
 #include <string>
 #include <string_view>
 
-#include "base/error.h"
+#include "base/bytes.h"
+#include "base/file_descriptor.h"
 
 namespace haul {
+
+// Both set errno if they fail.
+[[nodiscard]] bool write_all(const FileDescriptor& file, Bytes content);
+[[nodiscard]] bool sync_directory(const std::filesystem::path& path);
+
+// Holds an exclusive lock until the result is closed, and never waits for it. Fails with kUsage, as
+// in "another `program` uses the `purpose` directory".
+Expected<FileDescriptor> lock_directory(const std::filesystem::path& path, std::string_view purpose,
+                                        std::string_view program);
 
 // Fails with kNotFound if `path` does not exist, and otherwise with kPermanent, also beyond
 // `max_size` bytes.

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/text.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
 #include "send/file_uploader.h"
@@ -67,10 +68,10 @@ class ProgressRegion {
 };
 
 std::string describe_failure(const upload::UploadEvent& event) {
-  if (event.id == 0) return send::escape_control_characters(event.error.message);
-  return send::escape_control_characters(
-      fmt::format("cannot save {}: {} (committed_offset={} of {})", event.description.name,
-                  event.error.message, event.committed_offset, event.description.size));
+  if (event.id == 0) return escape_unprintable(event.error.message);
+  return escape_unprintable(fmt::format("cannot save {}: {} (committed_offset={} of {})",
+                                        event.description.name, event.error.message,
+                                        event.committed_offset, event.description.size));
 }
 
 Expected<> send_files(const SendOptions& options) {
@@ -107,10 +108,10 @@ Expected<> send_files(const SendOptions& options) {
     if (event.kind == upload::EventKind::kCompleted && !options.is_json) {
       display.record_completion(event.description.size);
       region.erase_lines();
-      print_text(stdout, fmt::format("saved {} ({}, sha256 {})\n",
-                                     send::escape_control_characters(event.description.name),
-                                     send::format_byte_count(event.description.size),
-                                     to_hex(event.description.sha256)));
+      print_text(
+          stdout,
+          fmt::format("saved {} ({}, sha256 {})\n", escape_unprintable(event.description.name),
+                      format_byte_count(event.description.size), to_hex(event.description.sha256)));
     }
     if (event.kind != upload::EventKind::kFailed) return;
     display.record_failure(sizes[index]);

@@ -1,28 +1,28 @@
 // What the exporter's parts share.
 #pragma once
 
-#include <algorithm>
-
+#include "base/backoff.h"
 #include "exporter/exporter.h"
 #include "storage/job_queue.h"
 
 namespace haul::exporter {
 
 // Delays all requests to a destination after a failure, twice as long after each further one.
-class Backoff {
+class RetryTimer {
  public:
   // Returns false for a failure during the delay, which is part of the same outage.
   bool record_failure(TimePoint now) {
     if (now < retry_time_) return false;
-    delay_ = std::clamp<Duration>(2 * delay_, 500ms, 30s);
-    retry_time_ = now + delay_;
+    retry_time_ = now + kBackoff.get_delay(failure_count_++);
     return true;
   }
-  void record_success() { delay_ = {}; }
+  void record_success() { failure_count_ = 0; }
   [[nodiscard]] TimePoint get_retry_time() const { return retry_time_; }
 
  private:
-  Duration delay_{};
+  static constexpr ExponentialBackoff kBackoff{.first_delay = 500ms, .max_delay = 30s};
+
+  std::uint64_t failure_count_ = 0;
   TimePoint retry_time_;
 };
 
@@ -33,8 +33,8 @@ struct Context {
   Destinations destinations;
   ReplicaHooks hooks;
   ExportStatistics statistics;
-  Backoff export_backoff;
-  Backoff webhook_backoff;
+  RetryTimer export_backoff;
+  RetryTimer webhook_backoff;
   std::size_t running_event_count = 0;
 
   // Succeeds once `state` is durable here and, in a cluster, on two replicas.

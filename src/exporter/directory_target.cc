@@ -7,13 +7,11 @@
 #include "base/file.h"
 #include "exporter/mount_table.h"
 #include "exporter/target.h"
-#include "runtime/file_descriptor.h"
 
 namespace haul::exporter {
 namespace {
 
 namespace fs = std::filesystem;
-using runtime::FileDescriptor;
 
 constexpr std::size_t kReadSize = 256 * kKibibyte;
 // On the target's file system, so that a finished file can be renamed to its key.
@@ -22,14 +20,7 @@ constexpr std::size_t kMaxMountTableSize = 64 * kMebibyte;
 constexpr auto kMaxTemporaryFileAge = 24h;
 
 tl::unexpected<Error> make_path_error(std::string_view operation, const fs::path& path) {
-  return runtime::make_system_error(ErrorKind::kTemporary, "cannot {} {}", operation,
-                                    path.native());
-}
-
-Expected<> sync_directory(const fs::path& path) {
-  const FileDescriptor directory(::open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
-  if (!directory.is_valid() || ::fsync(directory.get()) != 0) return make_path_error("sync", path);
-  return {};
+  return make_system_error(ErrorKind::kTemporary, "cannot {} {}", operation, path.native());
 }
 
 // Never creates `root`, which may be a mount point that is gone.
@@ -50,11 +41,7 @@ class FileWriter final : public ObjectWriter {
         key_(std::move(key)) {}
 
   Expected<> write_part(Bytes data) override {
-    while (!data.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(::write(file_.get(), data.data(), data.size()));
-      if (count < 0) return make_path_error("write", temporary_path_);
-      data = data.subspan(count);
-    }
+    if (!write_all(file_, data)) return make_path_error("write", temporary_path_);
     if (::fdatasync(file_.get()) != 0) return make_path_error("sync", temporary_path_);
     // The verification must read the device, not the cache.
     ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
@@ -70,7 +57,7 @@ class FileWriter final : public ObjectWriter {
     // Another thread may have created an ancestor without having synced it yet.
     for (fs::path path = key_; !path.empty();) {
       path = path.parent_path();
-      HAUL_TRY(sync_directory(root_ / path));
+      if (!sync_directory(root_ / path)) return make_path_error("sync", root_ / path);
     }
     return {};
   }
@@ -107,9 +94,8 @@ class DirectoryTarget final : public Target {
     const fs::path path = root_ / key;
     const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (!file.is_valid()) {
-      return runtime::make_system_error(
-          errno == ENOENT ? ErrorKind::kNotFound : ErrorKind::kTemporary, "cannot open {}",
-          path.native());
+      return make_system_error(errno == ENOENT ? ErrorKind::kNotFound : ErrorKind::kTemporary,
+                               "cannot open {}", path.native());
     }
     Buffer buffer(std::min<std::uint64_t>(length, kReadSize));
     while (length > 0) {
@@ -168,8 +154,8 @@ class DirectoryTarget final : public Target {
     struct statx data_status {};
     if (::statx(AT_FDCWD, root_.c_str(), 0, STATX_MNT_ID, &root_status) != 0 ||
         ::statx(AT_FDCWD, data_directory_.c_str(), 0, 0, &data_status) != 0) {
-      return runtime::make_system_error(ErrorKind::kTemporary, "cannot be compared with {}",
-                                        data_directory_.native());
+      return make_system_error(ErrorKind::kTemporary, "cannot be compared with {}",
+                               data_directory_.native());
     }
     if (root_status.stx_dev_major == data_status.stx_dev_major &&
         root_status.stx_dev_minor == data_status.stx_dev_minor) {

@@ -23,7 +23,7 @@ class TargetMonitor {
 
   Context& context_;
   TimePoint probe_time_ = kNever;
-  Backoff probe_backoff_;  // Separate, so that a failing probe delays no export.
+  RetryTimer probe_backoff_;  // Separate, so that a failing probe delays no export.
   std::string probe_failure_;
   TimePoint check_time_ = kNever;
 };

@@ -1,7 +1,8 @@
 #include "send/progress_display.h"
 
 #include <algorithm>
-#include <array>
+
+#include "base/text.h"
 
 namespace haul::send {
 namespace {
@@ -20,26 +21,6 @@ std::string format_eta(std::uint64_t remaining_bytes, double rate) {
 }
 
 }  // namespace
-
-std::string format_byte_count(double byte_count) {
-  if (byte_count < 1000) return fmt::format("{:.0f} B", byte_count);
-  constexpr std::array kUnits{"kB", "MB", "GB", "TB"};
-  std::size_t unit = 0;
-  for (byte_count /= 1000; byte_count >= 999.95 && unit + 1 < kUnits.size(); ++unit) {
-    byte_count /= 1000;
-  }
-  return fmt::format("{:.1f} {}", byte_count, kUnits[unit]);
-}
-
-std::string escape_control_characters(std::string_view text) {
-  std::string escaped;
-  for (const char character : text) {
-    const auto byte = static_cast<std::uint8_t>(character);
-    escaped +=
-        byte < 0x20 || byte == 0x7f ? fmt::format("\\x{:02x}", byte) : std::string(1, character);
-  }
-  return escaped;
-}
 
 void ProgressDisplay::record_completion(std::uint64_t size) {
   ++completed_count_;
@@ -66,14 +47,14 @@ std::vector<std::string> ProgressDisplay::format_lines(
     if (interface == interfaces.end()) continue;
     const double rate = compute_rate(path.interface_id);
     total_rate += rate;
-    lines.push_back(fmt::format(
-        "  {:<12} {:<15} {:>14} {:>6.0f} ms {:>9}", escape_control_characters(interface->name),
-        mptcp::to_string(path.state), format_rate(rate), 1000 * to_seconds(path.smoothed_rtt),
-        format_byte_count(static_cast<double>(path.delivered_bytes))));
+    lines.push_back(fmt::format("  {:<12} {:<15} {:>14} {:>6.0f} ms {:>9}",
+                                escape_unprintable(interface->name), mptcp::to_string(path.state),
+                                format_rate(rate), 1000 * to_seconds(path.smoothed_rtt),
+                                format_byte_count(static_cast<double>(path.delivered_bytes))));
   }
   lines.front() = format_total(status, total_rate);
   if (!status.last_error.empty()) {
-    lines.push_back("  retrying: " + escape_control_characters(status.last_error));
+    lines.push_back("  retrying: " + escape_unprintable(status.last_error));
   }
   return lines;
 }

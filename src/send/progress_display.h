@@ -11,11 +11,6 @@
 
 namespace haul::send {
 
-// "999 B", "1.5 MB".
-std::string format_byte_count(double byte_count);
-// Replaces control characters, so that a name cannot forge a line or address the terminal.
-std::string escape_control_characters(std::string_view text);
-
 class ProgressDisplay {
  public:
   ProgressDisplay(std::size_t file_count, std::uint64_t total_bytes)

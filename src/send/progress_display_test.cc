@@ -25,11 +25,5 @@ TEST(ProgressDisplayTest, ShowsSavedAndSentBytesTheEtaAndEachPath) {
                   AllOf(HasSubstr("wifi"), HasSubstr("silent"), HasSubstr("0.0 Mbit/s"))));
 }
 
-TEST(ProgressDisplayTest, FormatsByteCountsAndEscapesNames) {
-  EXPECT_EQ(format_byte_count(999), "999 B");
-  EXPECT_EQ(format_byte_count(999'999), "1.0 MB");
-  EXPECT_EQ(escape_control_characters("a\n\x1b[2Jé"), "a\\x0a\\x1b[2Jé");
-}
-
 }  // namespace
 }  // namespace haul::send

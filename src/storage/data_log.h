@@ -17,7 +17,6 @@ class DataLog {
   Expected<> load();
 
   [[nodiscard]] bool has_free_lane() const { return busy_lane_count_ < lanes_.size(); }
-  [[nodiscard]] std::size_t get_busy_lane_count() const { return busy_lane_count_; }
   // Precondition: has_free_lane(). `callback` calls add_extents() for the pieces that it keeps.
   void write(std::vector<BatchPiece> pieces, std::function<void(BatchResult)> callback);
   // Puts the extents, which start at `offset` of the copy, in the index.

@@ -37,7 +37,7 @@ struct OpenRequest {
 };
 
 // May follow OpenRequest before its reply. Bytes already held are skipped. An append that would
-// leave a gap is discarded. Each append is eventually covered by ReleasedReply, whatever its fate.
+// leave a gap is discarded. ReleasedReply covers every append, stored or discarded.
 struct AppendRequest {
   std::uint64_t offset = 0;
   SharedBytes data;

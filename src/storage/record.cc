@@ -1,8 +1,8 @@
 #include "storage/record.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
+
+#include "base/text.h"
 
 namespace haul::storage {
 
@@ -25,8 +25,8 @@ std::uint64_t UploadRecord::get_committed_offset() const {
 }
 
 std::string describe_upload(const std::string& truck, const std::string& name) {
-  return fmt::format("upload '{}' of truck '{}'", absl::Utf8SafeCHexEscape(name),
-                     absl::Utf8SafeCHexEscape(truck));
+  return fmt::format("upload '{}' of truck '{}'", escape_unprintable(name),
+                     escape_unprintable(truck));
 }
 
 }  // namespace haul::storage

@@ -78,7 +78,6 @@ struct ClientCounters {
   std::uint64_t takeover_count = 0;  // Uploads moved from one connection to another.
   std::uint64_t record_failure_count = 0;
   std::uint64_t payload_bytes = 0;  // File content written to connections, with repeats.
-  std::uint64_t padding_bytes = 0;
 };
 
 struct ClientStatus {

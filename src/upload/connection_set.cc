@@ -21,11 +21,6 @@ constexpr Duration kAttemptTime = 5s;
 constexpr Duration kQueuedHandshakeTimeout = 5s;
 // A connection that lasted this long is not part of a failure loop.
 constexpr Duration kMinUsefulLifetime = 5s;
-// Servers commit at least once a second. The timeout doubles while moving does not help, so that
-// an overloaded cluster is not also flooded with handshakes.
-constexpr Duration kCommitTimeout = 1250ms;
-constexpr std::uint32_t kMaxDoublingCount = 4;
-constexpr Duration kCommitTimeoutMemory = 60s;
 constexpr Duration kMoveRetryDelay = 30s;
 
 // True if another connection to the same server has no better prospects than `connection`.
@@ -38,14 +33,6 @@ bool is_attempt_viable(TimePoint now, const Connection& connection) {
 bool is_handshake_queued(const Connection& connection) {
   return !connection.session.is_authenticated() &&
          connection.session.get_status().acked_offset > 0 && connection.has_active_path();
-}
-
-void add_path_totals(mptcp::PathStatus& total, const mptcp::PathStatus& path) {
-  total.sent_bytes += path.sent_bytes;
-  total.delivered_bytes += path.delivered_bytes;
-  total.retransmitted_bytes += path.retransmitted_bytes;
-  total.reinjected_bytes += path.reinjected_bytes;
-  total.received_bytes += path.received_bytes;
 }
 
 void demote_to_standby(Connection& connection) {
@@ -142,9 +129,7 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
   stop_probe();
   if (active_ != nullptr) {
     if (is_commit_overdue(now)) {
-      const bool is_repeated = now - last_commit_timeout_time_ < kCommitTimeoutMemory;
-      commit_timeout_count_ = is_repeated ? commit_timeout_count_ + 1 : 1;
-      last_commit_timeout_time_ = now;
+      commit_timeout_.record_move(now);
       next_move_time_ = now + kMoveRetryDelay;
     }
     counters_.takeover_count += active_->has_answered ? 1 : 0;
@@ -181,11 +166,9 @@ Health ConnectionSet::get_active_health(TimePoint now) const {
 }
 
 bool ConnectionSet::is_commit_overdue(TimePoint now) const {
-  const bool is_repeated = now - last_commit_timeout_time_ < kCommitTimeoutMemory;
-  const Duration timeout =
-      kCommitTimeout * (1U << std::min(is_repeated ? commit_timeout_count_ : 0, kMaxDoublingCount));
   return servers_.get_server_count() > 1 &&
-         active_->session.get_stall_detector().get_commit_wait_time() <= now - timeout;
+         active_->session.get_stall_detector().get_commit_wait_time() <=
+             now - commit_timeout_.get_duration(now);
 }
 
 void ConnectionSet::remove_closed_connections() {
@@ -193,9 +176,7 @@ void ConnectionSet::remove_closed_connections() {
   std::erase_if(connections_, [this](const std::unique_ptr<Connection>& connection) {
     if (!connection->is_closed) return false;
     if (connection.get() == active_) active_ = nullptr;
-    for (const mptcp::PathStatus& path : connection->session.get_stream().get_status().paths) {
-      add_path_totals(closed_path_totals_[path.interface_id], path);
-    }
+    closed_path_totals_.add_counts(connection->session.get_stream().get_status().paths);
     request_supervision();
     return true;
   });
@@ -402,27 +383,21 @@ void ConnectionSet::summarize(TimePoint now, ClientStatus& status) const {
   status.counters = counters_;
   status.connection_count = connections_.size();
   status.last_error = last_error_;
-  std::map<InterfaceId, mptcp::PathStatus> paths;
-  if (active_ != nullptr) {
-    const mptcp::StreamStatus stream_status = active_->session.get_stream().get_status();
-    for (const mptcp::PathStatus& path : stream_status.paths) paths[path.interface_id] = path;
-    status.is_multipath = stream_status.is_multipath;
-    if (active_->has_answered) status.server = active_->session.get_server();
-  }
-  const auto add_totals = [&](InterfaceId id, const mptcp::PathStatus& path) {
-    const mptcp::PathStatus unused{.interface_id = id, .state = mptcp::PathState::kUnused};
-    add_path_totals(paths.try_emplace(id, unused).first->second, path);
-  };
-  for (const auto& [id, totals] : closed_path_totals_) add_totals(id, totals);
+  PathTotals totals = closed_path_totals_;
   for (const auto& connection : connections_) {
-    if (connection.get() == active_) continue;
-    for (const mptcp::PathStatus& path : connection->session.get_stream().get_status().paths) {
-      add_totals(path.interface_id, path);
+    const mptcp::StreamStatus stream_status = connection->session.get_stream().get_status();
+    if (connection.get() != active_) {
+      totals.add_counts(stream_status.paths);
+      continue;
     }
+    totals.add_active_paths(stream_status.paths);
+    status.is_multipath = stream_status.is_multipath;
+    if (connection->has_answered) status.server = connection->session.get_server();
   }
-  for (auto& [id, path] : paths) {
-    if (rewrite_tracker_.is_avoided(now, id)) path.state = mptcp::PathState::kRewrites;
-    status.paths.push_back(path);
+  status.paths = totals.list_paths();
+  for (mptcp::PathStatus& path : status.paths) {
+    if (rewrite_tracker_.is_avoided(now, path.interface_id))
+      path.state = mptcp::PathState::kRewrites;
   }
 }
 

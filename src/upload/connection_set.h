@@ -1,12 +1,13 @@
 // A client's connections: opens them, decides which one carries the uploads, and closes them.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 
 #include "upload/client.h"
+#include "upload/commit_timeout.h"
 #include "upload/connection.h"
+#include "upload/path_totals.h"
 #include "upload/rate_probe.h"
 #include "upload/rewrite_tracker.h"
 #include "upload/server_list.h"
@@ -76,7 +77,7 @@ class ConnectionSet {
   Connection* active_ = nullptr;
   std::optional<RateProbe> probe_;
   ClientCounters counters_;
-  std::map<InterfaceId, mptcp::PathStatus> closed_path_totals_;
+  PathTotals closed_path_totals_;
   std::string last_error_;  // Of a connection, since the last authenticated one.
   TimePoint last_message_time_;
   TimePoint next_supervision_time_;
@@ -87,9 +88,7 @@ class ConnectionSet {
   // Consecutive challengers that replaced a connection on which nothing was committed.
   std::uint32_t unproductive_takeover_count_ = 0;
   std::uint32_t multipath_attempt_count_ = 0;
-  // Recent moves away from a server that did not commit; each doubles the time allowed to the next.
-  std::uint32_t commit_timeout_count_ = 0;
-  TimePoint last_commit_timeout_time_;
+  CommitTimeout commit_timeout_;
 };
 
 }  // namespace haul::upload

@@ -5,9 +5,7 @@
 namespace haul::upload {
 namespace {
 
-// Doubles with each attempt, up to 8 minutes.
-constexpr Duration kFirstMultipathRetryDelay = 30s;
-constexpr std::uint32_t kMaxRetryDoublingCount = 4;
+constexpr ExponentialBackoff kMultipathBackoff{.first_delay = 30s, .max_delay = 8min};
 
 }  // namespace
 
@@ -58,9 +56,7 @@ void ConnectionSet::retry_multipath(TimePoint now, const std::vector<InterfaceId
                     {{interfaces[multipath_attempt_count_++ % interfaces.size()]}});
   }
   const std::size_t round_count = multipath_attempt_count_ / interfaces.size();
-  next_multipath_time_ =
-      now + kFirstMultipathRetryDelay *
-                (1U << std::min<std::size_t>(round_count, kMaxRetryDoublingCount));
+  next_multipath_time_ = now + kMultipathBackoff.get_delay(round_count);
 }
 
 void ConnectionSet::select_best_connection(TimePoint now, bool is_busy) {

@@ -1,18 +1,17 @@
 #include "upload/file_source.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 #include <map>
 #include <optional>
-#include <system_error>
 #include <vector>
+
+#include "base/file_descriptor.h"
 
 namespace haul::upload {
 namespace {
@@ -39,10 +38,8 @@ struct FileDigests {
 };
 
 tl::unexpected<Error> make_file_error(const FileSourceOptions& options) {
-  const int error_number = errno;
-  return make_error(error_number == ENOENT ? ErrorKind::kNotFound : ErrorKind::kPermanent,
-                    "cannot read {}: {}", options.path,
-                    std::generic_category().message(error_number));
+  return make_system_error(errno == ENOENT ? ErrorKind::kNotFound : ErrorKind::kPermanent,
+                           "cannot read {}", options.path);
 }
 
 tl::unexpected<Error> make_change_error(const FileSourceOptions& options, std::string_view detail) {
@@ -50,15 +47,18 @@ tl::unexpected<Error> make_change_error(const FileSourceOptions& options, std::s
                     detail);
 }
 
-int open_descriptor(const FileSourceOptions& options) {
+FileDescriptor open_descriptor(const FileSourceOptions& options) {
   // O_NONBLOCK keeps a FIFO from blocking the call; it has no effect on a regular file.
   constexpr int kFlags = O_RDONLY | O_CLOEXEC | O_NOCTTY | O_NONBLOCK;
-  if (options.root_directory.empty()) return ::open(options.path.c_str(), kFlags);
-  const int root = ::open(options.root_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC);
-  if (root < 0) return root;
-  const absl::Cleanup close_root = [root] { ::close(root); };
+  if (options.root_directory.empty()) {
+    return FileDescriptor(::open(options.path.c_str(), kFlags));
+  }
+  const FileDescriptor root(
+      ::open(options.root_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!root.is_valid()) return {};
   open_how how{.flags = kFlags, .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
-  return static_cast<int>(::syscall(SYS_openat2, root, options.path.c_str(), &how, sizeof(how)));
+  return FileDescriptor(static_cast<int>(
+      ::syscall(SYS_openat2, root.get(), options.path.c_str(), &how, sizeof(how))));
 }
 
 Expected<FileVersion> read_version(const FileSourceOptions& options, int descriptor) {
@@ -100,14 +100,13 @@ Expected<> read_exactly(const FileSourceOptions& options, int descriptor, std::u
 }
 
 Expected<SharedBytes> read_verified_block(const FileDigests& file, std::size_t index) {
-  const int descriptor = open_descriptor(file.options);
-  if (descriptor < 0) return make_file_error(file.options);
-  const absl::Cleanup close_file = [descriptor] { ::close(descriptor); };
-  HAUL_TRY(check_version(file, descriptor));
+  const FileDescriptor descriptor = open_descriptor(file.options);
+  if (!descriptor.is_valid()) return make_file_error(file.options);
+  HAUL_TRY(check_version(file, descriptor.get()));
   const std::uint64_t offset = index * file.block_size;
   const std::size_t size = std::min(file.block_size, file.version.size - offset);
   const auto buffer = std::make_shared_for_overwrite<std::uint8_t[]>(size);
-  HAUL_TRY(read_exactly(file.options, descriptor, offset, {buffer.get(), size}));
+  HAUL_TRY(read_exactly(file.options, descriptor.get(), offset, {buffer.get(), size}));
 
   Sha256State state{.words = file.chaining_values[index], .byte_count = offset};
   state.update({buffer.get(), size});
@@ -197,9 +196,6 @@ class HashingPass : public std::enable_shared_from_this<HashingPass> {
       : executor_(std::move(executor)), handler_(std::move(handler)) {
     file_->options = std::move(options);
   }
-  HashingPass(const HashingPass&) = delete;
-  HashingPass& operator=(const HashingPass&) = delete;
-  ~HashingPass() { close_file(); }
 
   void submit_step() {
     executor_([self = shared_from_this()] { self->result_ = self->run_step(); },
@@ -209,7 +205,7 @@ class HashingPass : public std::enable_shared_from_this<HashingPass> {
  private:
   Expected<> open_file() {
     descriptor_ = open_descriptor(file_->options);
-    const Expected<FileVersion> version = read_version(file_->options, descriptor_);
+    const Expected<FileVersion> version = read_version(file_->options, descriptor_.get());
     HAUL_TRY(version);
     if (version->size > kMaxFileSize) {
       return make_error(ErrorKind::kPermanent, "{} has size={}, above the limit of {}",
@@ -222,12 +218,8 @@ class HashingPass : public std::enable_shared_from_this<HashingPass> {
     return {};
   }
 
-  void close_file() {
-    if (descriptor_ >= 0) ::close(std::exchange(descriptor_, -1));
-  }
-
   Expected<> run_step() {
-    if (descriptor_ < 0) HAUL_TRY(open_file());
+    if (!descriptor_.is_valid()) HAUL_TRY(open_file());
     const std::uint64_t end = std::min(file_->version.size, state_.byte_count + kHashStepSize);
     const auto buffer = std::make_unique_for_overwrite<std::uint8_t[]>(
         std::min(kMinBlockSize, file_->version.size));
@@ -235,15 +227,15 @@ class HashingPass : public std::enable_shared_from_this<HashingPass> {
       if (state_.byte_count % file_->block_size == 0)
         file_->chaining_values.push_back(state_.words);
       const MutableBytes bytes(buffer.get(), std::min(kMinBlockSize, end - state_.byte_count));
-      HAUL_TRY(read_exactly(file_->options, descriptor_, state_.byte_count, bytes));
+      HAUL_TRY(read_exactly(file_->options, descriptor_.get(), state_.byte_count, bytes));
       state_.update(bytes);
     }
-    return check_version(*file_, descriptor_);
+    return check_version(*file_, descriptor_.get());
   }
 
   void finish_step() {
     if (result_ && state_.byte_count < file_->version.size) return submit_step();
-    close_file();
+    descriptor_.reset();
     // Moved out, so that a worker that drops the last reference destroys nothing of the caller's.
     const auto handler = std::exchange(handler_, nullptr);
     if (!result_) return handler(make_unexpected(result_.error()));
@@ -257,7 +249,7 @@ class HashingPass : public std::enable_shared_from_this<HashingPass> {
   std::shared_ptr<FileDigests> file_ = std::make_shared<FileDigests>();
   Sha256State state_;
   Expected<> result_;
-  int descriptor_ = -1;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace

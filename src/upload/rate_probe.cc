@@ -1,5 +1,7 @@
 #include "upload/rate_probe.h"
 
+#include "base/backoff.h"
+
 namespace haul::upload {
 namespace {
 
@@ -11,8 +13,7 @@ constexpr double kMinRateRatio = 1.2;
 // Each adds another measured half.
 constexpr std::uint32_t kMaxExtensionCount = 4;
 // Doubles with each lost comparison, up to 320 s.
-constexpr Duration kFirstProbeInterval = 20s;
-constexpr std::uint32_t kMaxIntervalDoublingCount = 4;
+constexpr ExponentialBackoff kProbeBackoff{.first_delay = 20s, .max_delay = 320s};
 // The interval when the active connection has fallen far below the standby's last rate.
 constexpr Duration kMinProbeInterval = 3s;
 
@@ -22,8 +23,7 @@ Duration compute_probe_duration(const Connection& standby) {
 }
 
 Duration compute_probe_interval(const Connection& standby) {
-  return kFirstProbeInterval *
-         (1U << std::min(standby.lost_probe_count, kMaxIntervalDoublingCount));
+  return kProbeBackoff.get_delay(standby.lost_probe_count);
 }
 
 std::uint64_t get_unacked_bytes(const Connection& connection) {

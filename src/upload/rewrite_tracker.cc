@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace haul::upload {
 namespace {
 
-// Doubles with each repetition, up to 16 minutes.
-constexpr Duration kFirstAvoidanceTime = 60s;
-constexpr std::uint32_t kMaxAvoidanceDoublingCount = 4;
+constexpr ExponentialBackoff kAvoidanceBackoff{.first_delay = 1min, .max_delay = 16min};
 // The repetitions of an interface are forgotten after this long without a rewrite.
 constexpr Duration kMemoryTime = 30min;
 
@@ -31,8 +31,7 @@ void RewriteTracker::record_rewrite(TimePoint now, const std::vector<InterfaceId
   }
   Record& record = records_[selected];
   record.is_guess = suspects.size() > 1;
-  record.avoid_until = now + kFirstAvoidanceTime * (1U << std::min(record.avoidance_count++,
-                                                                   kMaxAvoidanceDoublingCount));
+  record.avoid_until = now + kAvoidanceBackoff.get_delay(record.avoidance_count++);
 }
 
 bool RewriteTracker::is_avoided(TimePoint now, InterfaceId id) const {

@@ -24,13 +24,6 @@ constexpr std::uint16_t add_sums(std::uint16_t left, std::uint16_t right) {
   return static_cast<std::uint16_t>(total + (total >> 16));
 }
 
-// The sum of a prefix of `prefix_size` bytes followed by a suffix.
-constexpr std::uint16_t append_sum(std::uint16_t prefix_sum, std::size_t prefix_size,
-                                   std::uint16_t suffix_sum) {
-  const auto swapped = static_cast<std::uint16_t>(suffix_sum << 8 | suffix_sum >> 8);
-  return add_sums(prefix_sum, prefix_size % 2 == 0 ? suffix_sum : swapped);
-}
-
 // RFC 8684 section 3.3.1. `data_level_length` includes a DATA_FIN.
 std::uint16_t compute_dss_checksum(std::uint64_t data_sequence, std::uint32_t subflow_sequence,
                                    std::uint16_t data_level_length, std::uint16_t payload_sum);

@@ -34,14 +34,6 @@ TEST(ChecksumTest, DoesNotOverflowOnLargeInput) {
   EXPECT_EQ(compute_sum(data), compute_reference_sum(data));
 }
 
-TEST(ChecksumTest, AppendsSumsAtEvenAndOddOffsets) {
-  const Bytes data = to_bytes("sensor logs from the road");
-  for (std::size_t size = 0; size <= data.size(); ++size) {
-    EXPECT_EQ(append_sum(compute_sum(data.first(size)), size, compute_sum(data.subspan(size))),
-              compute_sum(data));
-  }
-}
-
 // Computed independently in Python, by a function whose results Linux accepts.
 TEST(ChecksumTest, MatchesDssVectors) {
   const std::uint16_t odd_sum = compute_sum(to_bytes("hello"));
