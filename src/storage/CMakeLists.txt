@@ -1,5 +1,9 @@
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET GLOBAL libisal)
-add_layer(storage DEPENDS haul_base PkgConfig::ISAL)
+
+# ingest.h alone, for the upload layer: a truck's programs must not link the store.
+add_library(haul_storage_interface INTERFACE)
+target_link_libraries(haul_storage_interface INTERFACE haul_base)
+add_layer(storage DEPENDS haul_storage_interface PkgConfig::ISAL)
 
 # Optional and x86-only: multi-buffer SHA-256. The kernels are internal to the library, so only its
 # static archive has them, and another version must pass storage_test before it is added here.

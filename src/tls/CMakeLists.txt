@@ -1,4 +1,4 @@
-add_layer(tls DEPENDS haul_base OpenSSL::SSL)
+add_layer(tls DEPENDS haul_base haul_mptcp OpenSSL::SSL)
 
 # Optional and x86-only: faster AES-GCM, above all with VAES, which OpenSSL 3.0 lacks.
 find_library(IPSEC_MB_LIBRARY IPSec_MB)
