@@ -1,11 +1,10 @@
 // haul check-history: checks what clients recorded against the promises.
 #include <fmt/core.h>
 
-#include <cerrno>
-#include <cstring>
 #include <fstream>
 #include <memory>
 
+#include "base/file_descriptor.h"
 #include "cli/command.h"
 #include "history/checker.h"
 #include "history/history_file.h"
@@ -15,7 +14,7 @@ namespace {
 
 Expected<> check_history_file(const std::string& path) {
   std::ifstream input(path);
-  if (!input) return make_error(ErrorKind::kUsage, "cannot open {}: {}", path, strerror(errno));
+  if (!input) return make_system_error(ErrorKind::kUsage, "cannot open {}", path);
   const auto parsed = history::parse_history(input);
   if (!parsed) return make_error(ErrorKind::kUsage, "{}: {}", path, parsed.error().message);
   const history::CheckResult result = history::check_history(*parsed);

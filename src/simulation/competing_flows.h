@@ -34,7 +34,6 @@ class CompetingFlows final : public Task {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
-  [[nodiscard]] std::size_t get_flow_count() const { return flows_.size(); }
   // Payload bytes received so far. The workload's flows come first.
   [[nodiscard]] std::uint64_t get_delivered_bytes(std::size_t flow_index) const;
 

@@ -1,9 +1,8 @@
 #include "simulation/scenario_runner.h"
 
-#include <cerrno>
-#include <cstring>
 #include <fstream>
 
+#include "base/file_descriptor.h"
 #include "emulator/pcap_writer.h"
 #include "simulation/report.h"
 
@@ -12,7 +11,7 @@ namespace {
 
 Expected<> check_stream(const std::ofstream& stream, const std::string& path) {
   if (stream) return {};
-  return make_error(ErrorKind::kPermanent, "cannot write {}: {}", path, std::strerror(errno));
+  return make_system_error(ErrorKind::kPermanent, "cannot write {}", path);
 }
 
 }  // namespace

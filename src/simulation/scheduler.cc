@@ -30,7 +30,6 @@ bool Scheduler::run_until(TimePoint limit, const std::function<bool()>& is_done)
     simultaneous_event_count_ = next_time == now_ ? simultaneous_event_count_ + 1 : 0;
     HAUL_CHECK(simultaneous_event_count_ < kMaxSimultaneousEventCount);
     now_ = next_time;
-    ++event_count_;
     run_next_event();
   }
   return true;

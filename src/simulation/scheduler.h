@@ -16,7 +16,6 @@ class ScheduledTask;
 class Scheduler {
  public:
   [[nodiscard]] TimePoint get_time() const { return now_; }
-  [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
 
   // A time in the past means now.
   void call_at(TimePoint time, std::function<void()> action);
@@ -43,7 +42,6 @@ class Scheduler {
 
   TimePoint now_{};
   std::uint64_t next_sequence_ = 0;
-  std::uint64_t event_count_ = 0;
   std::uint64_t simultaneous_event_count_ = 0;
   absl::btree_map<Key, ScheduledTask*> tasks_;
   absl::btree_map<Key, std::function<void()>> actions_;

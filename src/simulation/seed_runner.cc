@@ -7,12 +7,13 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <cerrno>
 #include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <map>
 #include <memory>
+
+#include "base/file_descriptor.h"
 
 namespace haul::simulation {
 namespace {
@@ -53,7 +54,7 @@ Expected<std::uint64_t> run_seeds(const SeedRange& range, const std::string& com
                                   const SeedCheck& check) {
   void* memory = mmap(nullptr, sizeof(SharedProgress), PROT_READ | PROT_WRITE,
                       MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) return make_error(ErrorKind::kTemporary, "mmap: {}", strerror(errno));
+  if (memory == MAP_FAILED) return make_system_error(ErrorKind::kTemporary, "mmap");
   const std::shared_ptr<SharedProgress> progress(
       new (memory) SharedProgress, [](void* address) { munmap(address, sizeof(SharedProgress)); });
 
@@ -61,7 +62,7 @@ Expected<std::uint64_t> run_seeds(const SeedRange& range, const std::string& com
   const auto start_job = [&](std::size_t job_index) -> Expected<> {
     std::fflush(stdout);
     const pid_t pid = fork();
-    if (pid < 0) return make_error(ErrorKind::kTemporary, "fork: {}", strerror(errno));
+    if (pid < 0) return make_system_error(ErrorKind::kTemporary, "fork");
     if (pid == 0) run_job(*progress, job_index, range, command, check);
     job_indexes[pid] = job_index;
     return {};
@@ -72,7 +73,7 @@ Expected<std::uint64_t> run_seeds(const SeedRange& range, const std::string& com
   while (!job_indexes.empty()) {
     int status = 0;
     const pid_t pid = wait(&status);
-    if (pid < 0) return make_error(ErrorKind::kTemporary, "wait: {}", strerror(errno));
+    if (pid < 0) return make_system_error(ErrorKind::kTemporary, "wait");
     const auto job = job_indexes.extract(pid);
     if (!job || status == 0) continue;
     report_failure(*progress, command, progress->current_seeds[job.mapped()],

@@ -34,7 +34,7 @@ share 40 Mbit/s. Servers get a network namespace each for partitions, since a pr
 listener cannot tell which peer connects, and a tmpfs each for full disks.
 
 Its first run found a lost upload that the simulated seeds had not: see
-[checker_findings.md](checker_findings.md).
+[checker-findings.md](checker-findings.md).
 
 Three failures of the first runs were errors of the test, which broke the rules that the design states:
 

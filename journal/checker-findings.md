@@ -57,7 +57,7 @@ report and capture:
 | The server pauses during a handshake | A plain handshake was then held for 7 s in the hope of a multipath one |
 | The only subflow dies in the first second, and the survivor has 700 ms (5 seeds) | The replacement connection started 0.6 to 1.7 s late |
 
-The count over seeds 1 to 200,000 at each stage is in [long_runs.md](long_runs.md).
+The count over seeds 1 to 200,000 at each stage is in [long-runs.md](long-runs.md).
 
 ## Fuzzers
 
