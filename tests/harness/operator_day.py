@@ -8,6 +8,7 @@ import dataclasses
 import datetime
 import functools
 import json
+import math
 import os
 import random
 import re
@@ -230,6 +231,8 @@ class OperatorDay:
             "file_bytes": sum(file.size for files in self.files.values() for file in files),
             "object_count": len(self._object_keys),
             "webhook_count": len(self.deployment.webhook.accepted_events),
+            "webhook_id_count": len({event["id"]
+                                     for event in self.deployment.webhook.accepted_events}),
             "link_bytes": {truck.name: truck.fetch_link_bytes() for truck in self.trucks},
             "incident_latency_s": latencies and {
                 "count": len(latencies), "median": round(statistics.median(latencies), 2),
@@ -267,14 +270,18 @@ class OperatorDay:
                 violations.append(f"wwan1 of {truck.name} carried {link_bytes} bytes, above "
                                   f"monthly_quota={self.day.quota_bytes}")
             if VIDEO_LINK_POLICIES[truck.name] == "unmetered_only":
-                save_timestamps = read_save_timestamps(truck)
-                arrival_timestamp = self.start_timestamp + self.day.arrival_s
-                violations += [
-                    f"{truck.name} saved {file.name} without an unmetered link"
-                    for file in self.files[truck]
-                    if file.name.startswith("video/") and file.creation_s > self.day.departure_s + 3
-                    and save_timestamps[file.name] < arrival_timestamp]
+                violations += [f"{truck.name} saved {name} without an unmetered link"
+                               for name in self._list_saved_on_road(truck)
+                               if name.startswith("video/")]
         return violations
+
+    def _list_saved_on_road(self, truck: Truck) -> list[str]:
+        """The files that were both created and saved during the emulator's Wi-Fi outage."""
+        start_timestamp = time.time() - time.monotonic() + truck.emulator.get_start_time()
+        save_timestamps = read_save_timestamps(truck)
+        return [file.name for file in self.files[truck]
+                if file.close_timestamp > start_timestamp + self.day.departure_s
+                and save_timestamps.get(file.name, math.inf) < start_timestamp + self.day.arrival_s]
 
     def _check_metrics(self) -> list[str]:
         return [f"{server.name} has {series}={value}, expected 0"
