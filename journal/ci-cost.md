@@ -48,3 +48,13 @@ The estimates multiply the three files above by the stage's file count, so they 
 
 A fuzzer that included clang's `FuzzedDataProvider.h` broke the g++ builds, which compile the fuzzers
 too so that they cannot go stale. It now reads its input with a ten-line helper.
+
+## A stock Debian 12 tree
+
+The stages also ran in a minimal `debootstrap` tree, which found two faults that the development
+machine hid:
+
+- The cluster tests need `etcdctl`, which is in `etcd-client`; only `etcd-server` was installed.
+- One deterministic test failed. The host's OpenSSL offered one signature algorithm less than the
+  stock one, so the ClientHello was 2 bytes shorter and every simulated run took another course. A
+  comparison of two captures showed it. The TLS contexts now set their own list.

@@ -54,3 +54,15 @@ orders, numbers as text, comments) gave no crash and no silent misreading, apart
 rule that `null` selects the default. Two were rejected needlessly: `"Reno"` and `"reno "`. Choices now
 ignore letter case and surrounding whitespace unless that is ambiguous. Comments, trailing commas and
 quoted numbers stay errors, with a line or a field name.
+
+## What real packets found that the simulation had not
+
+`middlebox_rewrite_sequence` paused for 3.4 s in one of three runs of the baseline, and for 5.5 s in one
+of three with the new congestion control, while every simulated seed gave the same good result. That
+workload has no random element, so all its seeds are one run. With 4 ms of jitter, 1 of 30 simulated
+seeds paused for 5.7 s, and its capture showed a cumulative ACK that stood still at a segment which was
+never sent again, behind a middlebox that does not translate SACK blocks. After the fix in the sender,
+the longest pause in twelve such seeds was 0.5 s. Add jitter to a workload before trusting its seeds.
+
+Timing on real packets needs a quiet host. `depot_exit` (200 Mbit/s) took 19.7 s at
+22 simultaneous runs; a build a few minutes newer took 18.0 s at two, and the simulation 17.8 s.
