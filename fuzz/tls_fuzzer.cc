@@ -53,7 +53,6 @@ void run_input(Decoder input) {
     server.write(bytes);
   }
   HAUL_CHECK(read_size <= sealed_size);
-  server.fail_incomplete_record();
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ void describe_export(const exporter::ExportStatistics& statistics, ServerStatus&
   }
   if (!statistics.export_failure.empty())
     status.warnings.push_back("export: " + statistics.export_failure);
+  if (!statistics.eviction_warning.empty())
+    status.warnings.push_back("export: " + statistics.eviction_warning);
   if (!statistics.webhook_failure.empty())
     status.warnings.push_back("webhook: " + statistics.webhook_failure);
 }

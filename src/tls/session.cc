@@ -242,10 +242,6 @@ std::optional<std::uint64_t> Session::get_incomplete_record_offset() const {
   return read_offset_;
 }
 
-void Session::fail_incomplete_record() {
-  if (get_incomplete_record_offset()) fail_record(stream_.get_readable_size(), "never completed");
-}
-
 Buffer Session::copy_stream_bytes(std::size_t size) const {
   Buffer bytes(size);
   copy_from_stream(stream_, 0, bytes);

@@ -78,14 +78,12 @@ class Session {
   // Sends close_notify and closes the stream's write direction.
   void close_write();
 
-  // A rewritten length field makes the receiver wait for bytes that were never sent. Either side
-  // can end that wait with a kRecord failure. The sender: this writes kMaxRecordSize bytes that an
-  // intact session discards. Call it when acknowledged data gets no reply.
+  // A rewritten length field makes the receiver wait for bytes that were never sent. This ends that
+  // wait with a kRecord failure: it writes kMaxRecordSize bytes that an intact session discards.
+  // Call it when acknowledged data gets no reply.
   void write_padding();
-  // The receiver: the stream offset of a record that has arrived only in part, if any. If the same
-  // offset persists while the stream's paths work, call fail_incomplete_record().
+  // The stream offset of a record that has arrived only in part, if any.
   [[nodiscard]] std::optional<std::uint64_t> get_incomplete_record_offset() const;
-  void fail_incomplete_record();
 
  private:
   enum class ContentType : std::uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };

@@ -83,7 +83,7 @@ TEST_F(SessionTest, ReportsEveryRewrittenByteAndStaysWritable) {
   }
 }
 
-TEST_F(SessionTest, ReceiverCanFailARecordWithAnEnlargedLength) {
+TEST_F(SessionTest, ReportsTheOffsetOfARecordWithAnEnlargedLength) {
   SessionPair pair(client_context_, server_context_);
   pair.run_handshake();
   pair.client.write_padding();
@@ -93,8 +93,6 @@ TEST_F(SessionTest, ReceiverCanFailARecordWithAnEnlargedLength) {
   EXPECT_THAT(read_all(pair.server), testing::IsEmpty());
   EXPECT_EQ(pair.server.get_failure(), nullptr);
   EXPECT_EQ(pair.server.get_incomplete_record_offset(), pair.server_stream.input.size() - 26);
-  pair.server.fail_incomplete_record();
-  EXPECT_EQ(pair.server.get_failure()->record_bytes.size(), 26U);
 }
 
 TEST_F(SessionTest, ReportsAStreamThatEndsWithoutCloseNotify) {
