@@ -20,6 +20,7 @@ constexpr Duration kPolicerLifetime = 30s;
 constexpr double kSharedPolicerFraction = 0.85;
 constexpr double kSharedPolicerDecrease = 0.75;
 
+constexpr double kLongPathRtt = 0.2;
 constexpr double kRepeatedOverflowSeconds = 6;
 constexpr double kSpareQueueDelay = 0.025;
 constexpr double kSpareCapacityGrowth = 0.25;  // Per round trip.
@@ -43,6 +44,7 @@ constexpr double kTrendlessSeconds = 2;
 // Model-based flows queue about one RTT. More than this beyond it shows loss-based ones.
 constexpr double kDeepQueueMargin = 0.045;
 
+constexpr double kMinVerifyingQueueDelay = 0.016;
 constexpr double kExperimentRttFraction = 0.7;
 constexpr double kExperimentQueueMargin = 0.02;
 constexpr double kSharedExperimentSeconds = 8;
@@ -118,7 +120,8 @@ void LinkController::handle_spurious_loss() {
 
 void LinkController::handle_round(TimePoint now) {
   if (detect_policer(now)) return;
-  is_base_rtt_verified_ |= model_.get_standing_queue_delay() > 2 * model_.get_target_queue_delay();
+  is_base_rtt_verified_ |=
+      std::max(model_.get_standing_queue_delay(), overflow_queue_delay_) > kMinVerifyingQueueDelay;
   const bool was_in_startup = cycle_.is_in_startup();
   cycle_.handle_round(now);
   if (was_in_startup) {
@@ -291,7 +294,10 @@ bool LinkController::attribute_overflow(const LinkSample& sample) {
   const bool is_repeated = sample.now - repeat_interval < std::exchange(overflow_time_, sample.now);
   // On a volatile link, other flows cannot be told from a change of the rate.
   if (conditions_.has_competitors || model_.is_volatile()) return true;
-  if (is_repeated && !cycle_.is_in_startup()) return true;
+  // On a long path a wrong verdict lasts for seconds, so startup's overflow does not count there.
+  const bool is_long_startup = cycle_.is_in_startup() && model_.get_base_rtt() > kLongPathRtt;
+  const bool follows_long_startup = std::exchange(has_only_startup_overflow_, is_long_startup);
+  if (is_repeated && !cycle_.is_in_startup() && !follows_long_startup) return true;
   if (cycle_.is_cruising()) model_.reset_bandwidth(model_.get_recent_rate());
   cycle_.start_drain(sample.now);
   return false;

@@ -106,6 +106,7 @@ class LinkController {
   ShareEstimator share_estimator_;
   int startup_correction_count_ = 0;
   double overflow_queue_delay_ = 0;  // The size of the queue; 0 until it has overflowed.
+  bool has_only_startup_overflow_ = false;
   TimePoint overflow_time_ = TimePoint::min();
   TimePoint competition_end_time_ = TimePoint::min();
   TimePoint reduction_time_;

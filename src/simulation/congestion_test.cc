@@ -84,6 +84,12 @@ TEST_F(CongestionTest, DoesNotWaitForALinkWhoseRateCollapses) {
   EXPECT_LT(to_seconds(result_.longest_delivery_gap), 2);
 }
 
+TEST_F(CongestionTest, UsesALinkAgainSoonAfterItsCollapse) {
+  get_path(0).uplink = {.rate_mbit = 8, .rate_steps = {{1s, 0.04}, {11s, 8}}};
+  get_path(0).rtt = 100ms;
+  EXPECT_LT(measure_time_over_ideal(), 1.2);
+}
+
 TEST_F(CongestionTest, RetransmitsLittleWhenAStalledLinkDeliversItsQueue) {
   get_path(0).uplink.max_delay = 500ms;
   get_path(0).uplink.rate_steps = {{2s, 0}, {3s, 4}, {5s, 0}, {6500ms, 4}, {8s, 0}, {9s, 4}};

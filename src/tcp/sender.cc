@@ -98,7 +98,9 @@ void Sender::restart_timer(TimePoint now) {
   timeout_deadline_ = now + rtt_.get_timeout();
   // RFC 8985 section 7.2. The probe also runs in recovery, where it saves a timeout.
   const Duration allowance = scoreboard_.get_sent_count() == 1 ? kDelayedAckAllowance : 10ms;
-  probe_deadline_ = now + 2 * rtt_.get_smoothed() + allowance;
+  // The smoothed RTT may still hold a queue of many seconds that has drained since.
+  const Duration max_delay = 2 * rtt_.get_minimum() + kMaxBackoff;
+  probe_deadline_ = now + std::min(2 * rtt_.get_smoothed(), max_delay) + allowance;
 }
 
 TimePoint Sender::get_next_deadline(bool has_more_data) const {

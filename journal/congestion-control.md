@@ -1,0 +1,112 @@
+# The default congestion control
+
+## Problem
+
+`baseline` used LIA. It is fair, but it halves on every random loss: `lossy` (1% and 2%) did not finish
+in 180 s and the 700 ms path of `asymmetric` carried nothing. BBR fills those links and takes several
+shares of a cell. One default has to do both jobs.
+
+Figures are from `haul simulate` at 5b58004 unless they say otherwise. Virtual time is exact, so one
+seed is one run. Shares are the upload's rate over one competitor's in a 30 Mbit/s cell with three
+modems and three competitors, as a mean of 5 to 10 seeds; such a mean moves by about 0.1 between sets
+of seeds. Commit 18d64db has the switches (`HAUL_VARIANT=NAME`); 761b62d removes them.
+
+## Candidates
+
+| Algorithm | `asymmetric`, s | `lossy` | `fast_path_loss` | `driving` | Share: Reno | CUBIC | BBR |
+|---|---|---|---|---|---|---|---|
+| Ideal | 17.7 | 12.4 | 24.5 | 26.7 | 1 | 1 | 1 |
+| `baseline` (LIA, old sender) | 25.3 | over 180 | 35.7 | 36.8 | 0.68 | 0.75 | 1.45 |
+| LIA | 25.3 | over 180 | 35.5 | 34.9 | 0.75 | 0.84 | 1.44 |
+| OLIA | 25.3 | over 180 | 35.5 | 35.0 | 0.61 | 0.83 | 1.36 |
+| BALIA | 25.4 | over 180 | 35.5 | 35.0 | 0.84 | 0.67 | 1.76 |
+| Reno, uncoupled | | | | | 1.89 | 2.05 | 1.68 |
+| CUBIC, uncoupled | 25.3 | 135.1 | 35.4 | 33.9 | 1.88 | 1.62 | 1.54 |
+| BBR, uncoupled | 23.3 | 13.2 | 32.4 | 34.4 | 9.77 | 6.57 | 2.72 |
+| `adaptive`, uncoupled (`no_coupling`) | | | | | 2.55 | 2.88 | 2.02 |
+| **`adaptive`** | 18.8 | 12.7 | 25.7 | 29.9 | 1.24 | 1.10 | 0.91 |
+
+`adaptive` follows a bandwidth model while it is alone, and runs one CUBIC flow over all links in a
+queue when others are present. Over 30 seeds its shares are 1.14, 1.10 and 0.87. It costs about 1,500
+lines with many empirical constants, against 150 for LIA; the others therefore stay selectable.
+
+## Each mechanism by itself
+
+Each row removes one mechanism from the default. `long` is `long_path_247` of the generator: 21 Mbit/s
+at 773 ms with a 41 ms queue.
+
+| Removed | `asymmetric` | `lossy` | `fast_path_loss` | `driving` | `long` |
+|---|---|---|---|---|---|
+| Nothing | 18.76 | 12.69 | 25.68 | 29.90 | 20.40 |
+| Loss classification (`no_loss_classifier`) | 24.06 | 23.56 | 33.76 | 30.30 | 20.40 |
+| Probes that fit the queue (`no_probe_fit`) | 20.22 | 12.70 | 27.68 | 29.90 | 28.05 |
+| Volatile links (`no_volatile`) | 18.76 | 12.69 | 25.68 | 37.10 | 20.40 |
+| A timeout marks one segment (`timeout_marks_all`) | 18.76 | 12.69 | 25.68 | 30.88 | 20.40 |
+
+| Removed | Share: Reno | CUBIC | BBR |
+|---|---|---|---|
+| Nothing | 1.24 | 1.10 | 0.91 |
+| Coupling (`no_coupling`) | 2.55 | 2.88 | 2.02 |
+| Shared queue detection (`no_signature`) | 1.50 | 1.38 | 1.28 |
+| The drain experiment (`no_experiment`) | 1.15 | 1.70 | 1.81 |
+| The cut after startup (`no_startup_correction`) | 1.26 | 1.42 | 1.47 |
+| Corrections from the RTT's slope (`no_share_estimator`) | 0.94 | 1.14 | 0.86 |
+
+The slope estimator earns least. With three competitors it does no good (30 seeds without it: 1.03,
+1.01, 0.86). It stays because it helps beside a single competitor, where the cut to 27% is too deep:
+0.66 against 0.52 with CUBIC, and 1.03 against 0.92 with Reno. That 27% was chosen on cells with three
+competitors; it is a prior, not a measurement.
+
+## `driving`: from 39.6 s to 30 s
+
+The first `adaptive` was slower than LIA here. The traces deliver only 0.25 MB/s at the end, so each
+250 kB wasted costs a second. Subtracting acknowledged bytes from the trace, second by second, showed
+where they went. The steps, in order, each including the earlier ones:
+
+| Change | Seconds |
+|---|---|
+| First version | 39.6 |
+| A timeout marks one segment; reinjection is rationed | 36.2 |
+| One long stall marks the link volatile; no drain experiment after it; the window fits the queue | 31.3 |
+| Overflow on a volatile link counts as congestion (for fairness, below) | 31.6 |
+| Fast growth while its queue is empty; no copies on a repeated silence | 30.0 |
+
+Changing the RTTs by up to 10% moves the result between 29.7 and 30.9 s, and real packets took 30.0
+to 31.4 s shortly before the last change, so the target of 30.0 s is not reliably met. What remains is
+about 450 kB unused in the first three seconds (handshake, startup, the first stall) and 300 kB of
+copies that keep the stream moving within 2 s through the stalls. Eight rotations of the same traces,
+not used for tuning the constants, take 1.02 to 1.07 times their ideal.
+
+## Failures and wrong guesses
+
+- **Ignoring overflow on volatile links took 16 shares** of a trace-driven cell from CUBIC. No
+  reference workload has such a cell; it showed only in one written to check the `driving` gain.
+  Counting overflow as congestion there, and not counting stalls as CUBIC's growth time, left 2 to 2.5.
+- **A probe of 25% for one RTT overflows a short queue on a long path.** The second overflow was taken
+  for a competitor, and the link alternated between modes at 60% utilization.
+- **Faster startup gained nothing.** Growth of 4 instead of 2.5 per round trip: mean 1.084 against
+  1.085 of the ideal on 40 long paths; 6 was worse (1.100). An initial window of 128 segments gained
+  0.5% and caused pauses above 2 s on 1 Mbit/s paths at 700 ms. It is 80 at most.
+- **Send bursts** (8 ms, 2 to 8 segments) would save the server's CPU only where no bottleneck spreads
+  them again. They raised the share against BBR from 1.03 to 1.24 and a 5 ms queue's time from 1.09 to
+  1.22 of the ideal. Not kept.
+- **Links in one queue disagreed.** One that joined later never saw the queue empty, took overflow for
+  random loss and starved the rest: 11 and 20 shares in single real runs with a 20 ms queue. Now one
+  link decides for all, and a lossy link that has never seen a queue runs one drain experiment.
+  Outliers of 2 to 5 remain when the host adds 5 ms of jitter.
+- **Sharing the base RTT between links ratcheted it to zero**, because each took the minimum of the
+  other's value plus noise. The limit is now recomputed from measured values.
+- **Three own-queue results before leaving competition** changed no share and raised the worst of 40
+  rate-step workloads from 1.19 to 1.33. **Treating heavy loss as a rate drop** gained 0.3%. Both removed.
+- **On a 50 kbit/s link** the handshake's RTT lacks a segment's 240 ms of serialization, which looked
+  like another flow's queue: 62 s instead of 37 s.
+- **An MTU black hole looked like a policer** and left the path in additive increase: 1.49 of the ideal
+  with an MTU of 1000, and 1.14 once a fourfold rate without loss cancels the verdict.
+- **A pacing credit of 2 ms** lost rate whenever the event loop woke late, and the model then followed
+  the lower rate downward. The credit is 10 ms while only the pacer holds data back.
+
+## Open
+
+BBR flows behind a policer or a short queue cause constant loss, and the truck yields to 0.15 shares.
+A floor on the window would cure that, but loss alone does not tell three BBR flows from thirty Reno
+flows, against which the floor would be unfair. It was not built.
