@@ -132,16 +132,20 @@ def test_files_return_from_a_side_link_that_fails(testbed):
 
 
 def test_reports_a_long_outage_and_resumes_when_it_ends(testbed):
-    """Runs an agent with --once beside it, to wait for the deadline only once."""
+    """Runs agents with --once and unmetered_only beside it, to wait for the deadline once."""
     outage = {"outages": [{"at_s": 0, "for_s": 64}]}
     agent, single_run = (open_agent(testbed, [MODEM | outage]) for _ in range(2))
-    for each, arguments in ((agent, []), (single_run, ["--once"])):
+    unmetered = open_agent(testbed, [MODEM, WIFI | outage], make_policy("unmetered_only"))
+    for each, arguments in ((agent, []), (single_run, ["--once"]), (unmetered, [])):
         each.add_file("engine", 100_000)
         each.start(*arguments)
     agent.wait_for_log("nothing was committed for 61 s", timeout_s=90)
     assert 'link "modem" state=down' in agent.process.read_stderr()
     assert single_run.process.wait() == 75
     assert single_run.list_files() == {"engine"}
+    unmetered.wait_for_log("no unmetered link reaches a server")
+    unmetered.wait_until_empty()
+    assert "uploads failed" not in unmetered.process.read_stderr()
     agent.wait_for_log("uploads continue")
     agent.wait_until_empty()
     assert agent.fetch_stored_hashes() == agent.hashes

@@ -97,12 +97,19 @@ void Dispatcher::handle_failed_file(const TakenFile& file, const Error& error, D
   spdlog::error("{}; next attempt in {:.0f} s", last_error_->message, to_seconds(delay));
 }
 
-void Dispatcher::handle_suspension(UploadClass upload_class, const Error& error, Duration delay) {
+void Dispatcher::handle_suspension(UploadClass upload_class, const Suspension& suspension) {
+  const Error& error = suspension.error;
   record_error(
       {error.kind, fmt::format("uploads failed (priority={} links={}): {}", upload_class.priority,
                                to_string(upload_class.link_policy), error.message)});
-  spdlog::error("{}; next attempt in {:.0f} s or when a link returns", last_error_->message,
-                to_seconds(delay));
+  if (!suspension.is_unreachable || upload_class.link_policy != LinkPolicy::kUnmeteredOnly) {
+    spdlog::error("{}; next attempt in {:.0f} s or when a link returns", last_error_->message,
+                  to_seconds(suspension.delay));
+  } else if (!suspension.is_repeated) {
+    // Normal for a truck that is away from the depot all day.
+    spdlog::warn("no unmetered link reaches a server; waiting for one (priority={}): {}",
+                 upload_class.priority, error.message);
+  }
 }
 
 void Dispatcher::handle_recovery(UploadClass upload_class) {

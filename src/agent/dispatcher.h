@@ -35,7 +35,7 @@ class Dispatcher final : public Task, private LaneObserver {
  private:
   void handle_saved_file(const TakenFile& file, const upload::UploadEvent& event) override;
   void handle_failed_file(const TakenFile& file, const Error& error, Duration delay) override;
-  void handle_suspension(UploadClass upload_class, const Error& error, Duration delay) override;
+  void handle_suspension(UploadClass upload_class, const Suspension& suspension) override;
   void handle_recovery(UploadClass upload_class) override;
   void record_error(Error error);
   void handle_removal(const TakenFile& file, const Expected<>& result);

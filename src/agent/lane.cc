@@ -203,11 +203,13 @@ void Lane::suspend_uploads(TimePoint now, const Error& error, bool is_unreachabl
   const Duration delay = draw_backoff(++suspension_count_, environment_.driver.get_random());
   suspension_error_ = error;
   resume_time_ = now + delay;
-  probes_links_ = is_unreachable;
+  const bool was_unreachable = std::exchange(probes_links_, is_unreachable);
   next_probe_time_ = now;
   file_failure_count_ = 0;
   main_.client->set_paused(true);
-  environment_.observer.handle_suspension(upload_class_, error, delay);
+  environment_.observer.handle_suspension(
+      upload_class_,
+      {error, delay, is_unreachable, suspension_count_ > 1 && was_unreachable == is_unreachable});
 }
 
 void Lane::resume_uploads() {

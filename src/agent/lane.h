@@ -10,6 +10,13 @@
 
 namespace haul::agent {
 
+struct Suspension {
+  Error error;
+  Duration delay;               // The lane sends nothing for this long, or until a link returns.
+  bool is_unreachable = false;  // No allowed link reaches a server.
+  bool is_repeated = false;     // The previous one was of the same kind, and no commit followed it.
+};
+
 class LaneObserver {
  public:
   virtual ~LaneObserver() = default;
@@ -18,8 +25,7 @@ class LaneObserver {
   virtual void handle_failed_file(const TakenFile& file, const Error& error, Duration delay) = 0;
   // The first commit after a suspension.
   virtual void handle_recovery(UploadClass upload_class) = 0;
-  // The lane sends nothing for `delay`, or until a link returns.
-  virtual void handle_suspension(UploadClass upload_class, const Error& error, Duration delay) = 0;
+  virtual void handle_suspension(UploadClass upload_class, const Suspension& suspension) = 0;
 };
 
 // All of it must outlive the lanes.
