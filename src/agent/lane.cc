@@ -176,10 +176,8 @@ void Lane::handle_event(TimePoint now, Carrier& carrier, const upload::UploadEve
   }
   if (event.kind != upload::EventKind::kFailed) return;
 
-  const bool has_timed_out =
-      event.error.kind == ErrorKind::kTemporary && event.server == SocketAddress{};
-  if (has_timed_out && &carrier != &main_) return assign_transfer(transfer, &main_);
-  if (has_timed_out && !has_working_path(main_.client->get_status())) {
+  if (event.has_timed_out() && &carrier != &main_) return assign_transfer(transfer, &main_);
+  if (event.has_timed_out() && !has_working_path(main_.client->get_status())) {
     suspend_uploads(now, event.error, true);
   } else if (!suspension_error_) {
     fail_transfer(now, transfer, event.error);

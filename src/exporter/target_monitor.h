@@ -1,6 +1,6 @@
 // Reports, from the start and without waiting for an upload, a target that does not answer or does
 // not allow eviction. Once it allows it, queues again the uploads that were exported meanwhile:
-// their objects may lie in a mount point, hidden by the file system that was mounted since.
+// their objects may be in a mount point, hidden by the file system that was mounted since.
 #pragma once
 
 #include "exporter/context.h"

@@ -113,7 +113,7 @@ void FileUploader::handle_event(const upload::UploadEvent& event) {
   if (!has_failed && event.kind != upload::EventKind::kCompleted) return;
   batch_->queued_bytes -= event.description.size;
   batch_->last_events.erase(event.id);
-  if (has_failed && event.error.kind == ErrorKind::kTemporary && event.server == SocketAddress{}) {
+  if (event.has_timed_out()) {
     batch_->abort_error = event.error;
   } else {
     start_hashing();

@@ -28,6 +28,7 @@ struct UploadIdentity {
 // One opening of an upload by one session; unique in a server process. Its top 8 bits are the shard
 // that receives the replies.
 using WriterId = std::uint64_t;
+inline constexpr int kWriterShardShift = 56;
 
 struct OpenRequest {
   UploadIdentity identity;

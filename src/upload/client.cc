@@ -3,48 +3,9 @@
 #include <algorithm>
 
 #include "upload/connection_set.h"
+#include "upload/report_sender.h"
 
 namespace haul::upload {
-namespace {
-
-constexpr Duration kReportInterval = 10s;
-
-std::vector<LinkReport> report_links(const mptcp::Endpoint& endpoint, const ClientStatus& status) {
-  std::vector<LinkReport> links;
-  for (const NetworkInterface& interface : endpoint.get_interfaces()) {
-    const auto path =
-        std::ranges::find(status.paths, interface.id, &mptcp::PathStatus::interface_id);
-    if (path == status.paths.end()) continue;
-    links.push_back({interface.name, std::string(mptcp::to_string(path->state)), path->sent_bytes});
-  }
-  return links;
-}
-
-std::vector<FallbackReport> report_fallbacks(const mptcp::Endpoint& endpoint,
-                                             const ClientCounters& counters) {
-  std::vector<FallbackReport> fallbacks;
-  for (std::size_t index = 0; index < mptcp::kCounterNames.size(); ++index) {
-    const std::uint64_t count = endpoint.get_counters().values[index];
-    if (count > 0 && mptcp::kCounterNames[index].starts_with("fallback_")) {
-      fallbacks.push_back({std::string(mptcp::kCounterNames[index]), count});
-    }
-  }
-  if (counters.record_failure_count > 0) {
-    fallbacks.push_back({"record_failure", counters.record_failure_count});
-  }
-  return fallbacks;
-}
-
-void truncate_report(TruckReport& report) {
-  report.links.resize(std::min(report.links.size(), kMaxReportEntryCount));
-  report.fallbacks.resize(std::min(report.fallbacks.size(), kMaxReportEntryCount));
-  for (LinkReport& link : report.links) {
-    link.name = link.name.substr(0, kMaxReportLabelSize);
-    link.state = link.state.substr(0, kMaxReportLabelSize);
-  }
-}
-
-}  // namespace
 
 std::string_view to_string(EventKind kind) {
   constexpr std::array<std::string_view, 4> kNames{"opened", "committed", "completed", "failed"};
@@ -93,10 +54,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
 
   void set_truck_report(TruckReport report) {
-    if (truck_report_ == report) return;
-    truck_report_ = std::move(report);
-    is_report_stale_ = true;
-    request_processing();
+    if (reports_.set_truck_report(std::move(report))) request_processing();
   }
 
   [[nodiscard]] ClientStatus get_status() const {
@@ -140,13 +98,13 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
     if (needs_processing_) return TimePoint{};
-    return std::min(
-        {connections_.get_next_deadline(), queue_.get_deadline(), close_time_, report_deadline_});
+    return std::min({connections_.get_next_deadline(), queue_.get_deadline(), close_time_,
+                     reports_.get_next_deadline()});
   }
 
   void deliver_events(TimePoint now) {
     while (const std::optional<UploadEvent> event = queue_.take_event()) {
-      is_report_stale_ = true;
+      reports_.mark_stale();
       needs_processing_ = true;
       if (handler_) handler_(now, *event);
     }
@@ -162,40 +120,13 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     // A client that would close an idle connection does not open one either.
     if (!is_busy && config_.idle_timeout &&
         (now >= close_time_ || active == nullptr || !active->has_answered)) {
-      close_time_ = report_deadline_ = kNever;
+      close_time_ = kNever;
+      reports_.cancel_timer();
       return connections_.close_all_connections();
     }
     connections_.supervise_connections(now, is_busy);
     connections_.send_uploads(now, is_paused_);
-    send_report(now);
-  }
-
-  void send_report(TimePoint now) {
-    report_deadline_ = kNever;
-    Connection* active = connections_.get_active_connection();
-    if (active == nullptr || !active->has_answered) return;
-    if (active->has_reported && !is_report_stale_) return;
-    // The end of a backlog is reported at once, since the connection may close next; so is the
-    // start of a spool's, since a silent truck raises an alert only if it has one.
-    const bool is_drained =
-        truck_report_ ? truck_report_->backlog_file_count == 0 : queue_.is_empty();
-    const bool is_urgent = is_drained == has_reported_backlog_ && (is_drained || truck_report_);
-    if (active->has_reported && now < next_report_time_ && !is_urgent) {
-      report_deadline_ = next_report_time_;
-      return;
-    }
-    const ClientStatus status = get_status();
-    TruckReport report = truck_report_.value_or(
-        TruckReport{status.queued_upload_count, status.queued_bytes - status.committed_bytes});
-    if (report.links.empty()) report.links = report_links(driver_.get_endpoint(), status);
-    report.fallbacks = report_fallbacks(driver_.get_endpoint(), status.counters);
-    truncate_report(report);
-    active->session.queue_message(report);
-    active->session.flush_messages(now);
-    active->has_reported = true;
-    is_report_stale_ = false;
-    has_reported_backlog_ = !is_drained;
-    next_report_time_ = now + kReportInterval;
+    reports_.send_report(now, connections_.get_active_connection(), queue_.is_empty());
   }
 
   ClientDriver& driver_;
@@ -204,16 +135,12 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   UploadQueue queue_;
   ConnectionSet connections_;
   ClientDriver::Timer timer_;
-  std::optional<TruckReport> truck_report_;
+  ReportSender reports_{driver_.get_endpoint(), [this] { return get_status(); }};
   TimePoint last_process_time_;
   TimePoint close_time_ = kNever;
-  TimePoint next_report_time_;
-  TimePoint report_deadline_ = kNever;
   bool needs_processing_ = false;
   bool is_paused_ = false;
   bool was_busy_ = false;
-  bool is_report_stale_ = false;
-  bool has_reported_backlog_ = false;
 };
 
 Client::Client(ClientDriver& driver, ClientConfig config, EventHandler handler)

@@ -46,6 +46,12 @@ struct UploadEvent {
   // Open messages sent so far, on all connections. One left on an abandoned connection may still
   // take effect after this event.
   std::uint64_t open_count = 0;
+
+  // The upload failed without a server's refusal, so the next one would probably fail too.
+  [[nodiscard]] bool has_timed_out() const {
+    return kind == EventKind::kFailed && error.kind == ErrorKind::kTemporary &&
+           server == SocketAddress{};
+  }
 };
 
 // Runs inside ClientDriver::process(). May call any method of any client, but not destroy this one.

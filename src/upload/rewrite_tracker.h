@@ -13,7 +13,7 @@ mptcp::InterfaceUse get_interface_use(const mptcp::InterfacePolicy& policy, Inte
 class RewriteTracker {
  public:
   // One of `suspects` altered bytes. Among several, one is avoided on trial; the next failure
-  // withdraws that guess, so the culprit is found by elimination.
+  // withdraws that guess, so the rewriting one is found by elimination.
   void record_rewrite(TimePoint now, const std::vector<InterfaceId>& suspects);
   [[nodiscard]] bool is_avoided(TimePoint now, InterfaceId id) const;
 

@@ -23,7 +23,8 @@ class WriterTable {
 
   // Keeps `open_upload_count` and `unreleased_bytes` of `counters` current.
   WriterTable(std::uint32_t shard_index, ServerCounters& counters)
-      : next_id_((storage::WriterId{shard_index} << 56) + 1), counters_(counters) {}
+      : next_id_((storage::WriterId{shard_index} << storage::kWriterShardShift) + 1),
+        counters_(counters) {}
 
   storage::WriterId add_writer(Owner owner) {
     writers_.emplace(next_id_, Writer{.owner = owner});
