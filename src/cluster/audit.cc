@@ -72,7 +72,8 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
 // become the only one, such as on a server that was wrongly declared lost.
 void Audit::release_copy(const storage::UploadRecord& record) {
   ++scan_->pending_count;
-  const Progress own{get_open_generation(record.state), record.is_damaged ? 0 : record.stored_size};
+  const Progress own{get_open_generation(record.state),
+                     copies_.describe_copy(record, false).held_size};
   settle_upload(context_, record.identity, {},
                 [this, own, identity = record.identity](const Expected<Quorum>& quorum) {
                   if (!quorum) schedule_rescan();

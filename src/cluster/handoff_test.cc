@@ -102,6 +102,30 @@ TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
   expect_placed_files({0, 2, 3});
 }
 
+TEST_F(HandoffTest, FormerReplicaKeepsTheOnlyRecordOfAnEvictedUpload) {
+  const TestFile& file = files_.front();
+  const std::size_t former = cluster_.get_replicas(file.identity.truck)[0];
+  ASSERT_TRUE(cluster_.wait_for_result<void>([&](auto callback) {
+    cluster_.get_node(former).replicate_state(
+        file.identity,
+        {.generation = 1, .export_record = storage::ExportRecord{file.identity.size, "key"}},
+        callback);
+  }));
+  ASSERT_TRUE(cluster_.wait_for_result<storage::UploadRecord>([&](auto callback) {
+    cluster_.get_store(former).drop_data(file.identity, 1, /*only_if_exported=*/false, callback);
+  }));
+  cluster_.cut_power(former);
+  for (std::size_t index = 0; index < 4; ++index) {
+    if (index != former) cluster_.wipe_server(index);
+  }
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(former).name, true).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.start_server(former);
+  cluster_.run_for(10s);
+  EXPECT_TRUE(cluster_.find_record(former, file).is_fully_exported());
+}
+
 TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {
   const TestFile file = make_test_file("large", 2'000'000);
   const std::size_t entry = cluster_.get_replicas("truck")[0];
