@@ -36,6 +36,7 @@ that choose between connections and ration reinjection: neither has a hard deadl
 | Before a1dad9f | 1 to 200 | 17: no progress after the faults (16), a missing copy (1) |
 | Before 7490315 | 61 to 3,060 | 3: no progress after the faults |
 | aec490d | 3,001 to 7,000 | 0 |
+| c4182f0 | 1 to 6,000 | 0 |
 
 ## Fuzzers
 

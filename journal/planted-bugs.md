@@ -7,19 +7,19 @@ until one fails.
 The bugs are patches, not switches, so production code holds no path that loses data. The price is that a
 patch goes stale: one was once applied with fuzz to the wrong line, so the script now allows no fuzz.
 
-First run, at 768c1cd or just before it:
+At c4182f0 the script detects all nine:
 
-| Bug | Named tests | Seeds | How the seeds showed it |
+| Bug | Named tests | Seeds | How the seeds show it |
 |---|---|---|---|
-| `skipped_checksum` | 1 | 0 of 20,000 | |
-| `free_on_subflow_ack` | 1 | 2 of 3,000 | P2 |
-| `commit_before_sync` | 137 | 957 of 1,000 | |
-| `unchecked_hmac` | 2 | 57 of 1,000 | |
-| `commit_after_one_sync` | 12 | 81 of 100 | Mostly a reported offset on one disk |
-| `answer_before_catch_up` | 9 | 22 of 100 | Mostly lost data in the history |
-| `drop_old_replica_early` | 1 | 2 of 100 | |
-| `completion_before_bytes` | 2 | 1 of 100 | |
-| `ignored_incarnation` | 1 | 0 of 2,000 | |
+| `skipped_checksum` | 1 | Not run; 0 of 20,000 in the first run | |
+| `free_on_subflow_ack` | 2 | 1 of 3,000 | A pause above 2 s |
+| `commit_before_sync` | 142 | 958 of 1,000 | A reported offset that the synced blocks lack |
+| `unchecked_hmac` | 2 | 57 of 1,000 | An acknowledged forged join |
+| `commit_after_one_sync` | 13 | 76 of 100 | Mostly a reported offset on one disk |
+| `answer_before_catch_up` | 9 | 20 of 100 | Mostly lost data in the history |
+| `drop_old_replica_early` | 1 | 3 of 100 | Lost data, or a file that stays unreadable |
+| `completion_before_bytes` | 2 | 1 of 100 | A complete file listed with missing bytes |
+| `ignored_incarnation` | 2 | Not run; 0 of 2,000 in the first run | |
 
 The history checker on real processes (`HAUL_BINARY` set to the patched build) reports lost data for the three
 replication bugs: `answer_before_catch_up` in 1 of its 12 tests and `commit_after_one_sync` in 3.
