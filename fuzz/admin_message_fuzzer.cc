@@ -1,7 +1,7 @@
 // Decodes arbitrary bytes as each request and response of the admin API.
-#include "server/admin_protocol.h"
+#include "admin/protocol.h"
 
-namespace haul::server {
+namespace haul::admin {
 namespace {
 
 template <typename Message>
@@ -20,10 +20,10 @@ void check_encodings(Bytes input) {
 }
 
 }  // namespace
-}  // namespace haul::server
+}  // namespace haul::admin
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  using namespace haul::server;
+  using namespace haul::admin;
   check_encodings<FindCall, FindCall::Response, ReadCall, ListCall, ListCall::Response, RemoveCall,
                   StatusCall::Response, TrucksCall, TrucksCall::Response>({data, size});
   return 0;

@@ -21,7 +21,7 @@ inline constexpr std::size_t kDiskBlockSize = 4096;
 class File {
  public:
   virtual ~File() = default;
-  // Fails if the file ends before `output` is full.
+  // Fails with ErrorKind::kPermanent if the file ends before `output` is full.
   virtual Expected<> read(std::uint64_t offset, MutableBytes output) = 0;
   virtual Expected<> write(std::uint64_t offset, Bytes data) = 0;
   virtual Expected<> sync() = 0;

@@ -2,10 +2,10 @@
 #include <cstdio>
 #include <memory>
 
+#include "admin/client.h"
+#include "admin/report.h"
+#include "base/file_descriptor.h"
 #include "cli/command.h"
-#include "runtime/file_descriptor.h"
-#include "server/admin_client.h"
-#include "server/report.h"
 
 namespace haul::cli {
 namespace {
@@ -24,10 +24,10 @@ Expected<> write_output(std::string_view text) {
   if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
     return {};
   }
-  return runtime::make_system_error(ErrorKind::kPermanent, "cannot write to stdout");
+  return make_system_error(ErrorKind::kPermanent, "cannot write to stdout");
 }
 
-Expected<> run_get(server::AdminClient& client, const Arguments& arguments) {
+Expected<> run_get(admin::Client& client, const Arguments& arguments) {
   storage::VersionQuery query{
       .truck = *arguments.truck, .name = arguments.name, .allow_partial = arguments.allow_partial};
   if (arguments.sha256) {
@@ -38,18 +38,18 @@ Expected<> run_get(server::AdminClient& client, const Arguments& arguments) {
   return client.download(query, [](Bytes block) { return write_output(to_string_view(block)); });
 }
 
-Expected<> run_remove(server::AdminClient& client, const Arguments& arguments) {
+Expected<> run_remove(admin::Client& client, const Arguments& arguments) {
   const auto digest = parse_sha256(*arguments.sha256);
   HAUL_TRY(digest);
-  return client.call(server::RemoveCall{*arguments.truck, arguments.name, *digest});
+  return client.call(admin::RemoveCall{*arguments.truck, arguments.name, *digest});
 }
 
-Expected<> run_list(server::AdminClient& client, const Arguments& arguments) {
-  return server::write_upload_list(client, arguments.truck, arguments.is_json, write_output);
+Expected<> run_list(admin::Client& client, const Arguments& arguments) {
+  return admin::write_upload_list(client, arguments.truck, arguments.is_json, write_output);
 }
 
-Expected<> run_status(server::AdminClient& client, const Arguments& arguments) {
-  return server::write_status(client, arguments.is_json, write_output);
+Expected<> run_status(admin::Client& client, const Arguments& arguments) {
+  return admin::write_status(client, arguments.is_json, write_output);
 }
 
 void add_commands(Command& root) {
@@ -70,7 +70,7 @@ void add_commands(Command& root) {
       const auto credentials =
           tls::Credentials::load(arguments->credentials_directory, tls::Role::kOperator);
       HAUL_TRY(credentials);
-      server::AdminClient client(arguments->admin_address, *credentials);
+      admin::Client client(arguments->admin_address, *credentials);
       return run(client, *arguments);
     });
     return command;

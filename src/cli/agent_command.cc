@@ -112,8 +112,7 @@ void add_control_command(Command& parent, const std::string& name, const std::st
     return agent::call_agent(*directory, control_command)
         .map([&](const agent::AgentStatus& status) {
           if (!arguments->is_json) return print_status(status);
-          fmt::print("{}\n", convert_to_json(status).dump(-1, ' ', false,
-                                                          ordered_json::error_handler_t::replace));
+          fmt::print("{}\n", dump_json(convert_to_json(status)));
         });
   });
 }

@@ -44,7 +44,7 @@ std::string format_json_event(const upload::UploadEvent& event) {
     object["open_count"] = event.open_count;
   }
   if (event.kind == upload::EventKind::kFailed) object["error"] = event.error.message;
-  return object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n';
+  return dump_json(object) + '\n';
 }
 
 // Keeps the progress lines at the bottom of the terminal on stderr.

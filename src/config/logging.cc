@@ -28,8 +28,7 @@ class LineFormatter final : public spdlog::formatter {
       return;
     }
     const nlohmann::ordered_json object{{"time", time}, {"level", level}, {"message", message}};
-    fmt::format_to(std::back_inserter(output), "{}\n",
-                   object.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::format_to(std::back_inserter(output), "{}\n", dump_json(object));
   }
 
   [[nodiscard]] std::unique_ptr<formatter> clone() const override {

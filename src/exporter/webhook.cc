@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "exporter/http_client.h"
 
 namespace haul::exporter {
@@ -25,7 +26,7 @@ CompletionEvent make_completion_event(const storage::UploadRecord& record) {
   if (state.export_record && record.is_fully_exported()) {
     event["export_key"] = state.export_record->key;
   }
-  return {id, event.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace)};
+  return {id, dump_json(event)};
 }
 
 EventSender make_webhook_sender(const WebhookConfig& config, CancelFlag cancel_flag) {

@@ -1,1 +1,1 @@
-add_layer(load DEPENDS haul_runtime haul_tls haul_upload haul_server nlohmann_json::nlohmann_json)
+add_layer(load DEPENDS haul_admin haul_runtime haul_tls haul_upload nlohmann_json::nlohmann_json)

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <list>
 
-#include "server/admin_client.h"
+#include "admin/client.h"
 
 namespace haul::load {
 namespace {
 
-Expected<> verify_file(server::AdminClient& client, const SavedFile& file) {
+Expected<> verify_file(admin::Client& client, const SavedFile& file) {
   Sha256State state;
   HAUL_TRY(client.download({file.truck, file.name}, [&](Bytes data) -> Expected<> {
     state.update(data);
@@ -27,7 +27,7 @@ Expected<std::uint64_t> verify_saved_files(const VerificationOptions& options,
   const auto credentials =
       tls::Credentials::load(options.credentials_directory, tls::Role::kOperator);
   HAUL_TRY(credentials);
-  std::list<server::AdminClient> clients;
+  std::list<admin::Client> clients;
   for (const auto& address : options.admin_addresses) clients.emplace_back(address, *credentials);
 
   const std::uint64_t sample_size = std::min<std::uint64_t>(options.max_file_count, files.size());

@@ -1,1 +1,1 @@
-add_layer(local_cluster DEPENDS haul_cluster_runtime haul_server)
+add_layer(local_cluster DEPENDS haul_admin haul_cluster_runtime)

@@ -9,9 +9,9 @@
 #include <csignal>
 #include <cstdio>
 
+#include "admin/client.h"
 #include "base/file.h"
 #include "runtime/event_loop.h"
-#include "server/admin_client.h"
 
 namespace haul::local_cluster {
 namespace {
@@ -95,10 +95,10 @@ class Launcher {
  private:
   Expected<> wait_until_ready(const LocalServer& server, const tls::CredentialsPtr& credentials,
                               TimePoint deadline) {
-    server::AdminClient client(server.admin_address, credentials);
+    admin::Client client(server.admin_address, credentials);
     while (!is_interrupted_) {
       if (first_exit_) return make_unexpected(*first_exit_);
-      const auto status = client.call(server::StatusCall{});
+      const auto status = client.call(admin::StatusCall{});
       if (status && status->unready_cause.empty()) break;
       if (runtime::read_clock() >= deadline) {
         return make_error(ErrorKind::kTemporary, "{} is not ready after {} s: {}",

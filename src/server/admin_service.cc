@@ -17,7 +17,7 @@ HttpResponse make_text_response(unsigned status, std::string text) {
 template <typename Value>
 HttpResponse make_call_response(const Expected<Value>& result) {
   if (!result)
-    return make_text_response(to_http_status(result.error().kind), result.error().message);
+    return make_text_response(admin::to_http_status(result.error().kind), result.error().message);
   HttpResponse response{.content_type = "application/octet-stream"};
   if constexpr (std::is_same_v<Value, SharedBytes>) {
     response.body = *result;
@@ -38,7 +38,7 @@ bool AdminService::dispatch_call(const HttpRequest& request, const HttpResponder
         make_error(ErrorKind::kUsage, "the request body of {} is malformed", Call::kPath)));
     return true;
   }
-  if constexpr (std::is_same_v<Call, RemoveCall>) {
+  if constexpr (std::is_same_v<Call, admin::RemoveCall>) {
     spdlog::info("operator {:?} requests the removal of {:?} of truck {:?} with SHA-256 {}",
                  request.operator_name, call->name, call->truck, to_hex(call->sha256));
   }
@@ -52,9 +52,12 @@ void AdminService::handle_request(const HttpRequest& request, const HttpResponde
   if (!request.is_post || request.operator_name.empty()) {
     return handle_monitoring_request(request.path, respond);
   }
-  if (dispatch_call<FindCall>(request, respond) || dispatch_call<ReadCall>(request, respond) ||
-      dispatch_call<ListCall>(request, respond) || dispatch_call<RemoveCall>(request, respond) ||
-      dispatch_call<StatusCall>(request, respond) || dispatch_call<TrucksCall>(request, respond)) {
+  if (dispatch_call<admin::FindCall>(request, respond) ||
+      dispatch_call<admin::ReadCall>(request, respond) ||
+      dispatch_call<admin::ListCall>(request, respond) ||
+      dispatch_call<admin::RemoveCall>(request, respond) ||
+      dispatch_call<admin::StatusCall>(request, respond) ||
+      dispatch_call<admin::TrucksCall>(request, respond)) {
     return;
   }
   // Not 404, which a client would report as a missing upload.
@@ -66,35 +69,37 @@ void AdminService::handle_monitoring_request(const std::string& path,
                                              const HttpResponder& respond) {
   if (path == "/healthz") {
     // The status passes through every packet thread, so a blocked one prevents the answer.
-    fleet_.collect_local_status(
-        [respond](const ServerStatus&) { respond(make_text_response(kHttpOk, "ok\n")); });
+    fleet_.collect_local_status([respond](const admin::ServerStatus&) {
+      respond(make_text_response(admin::kHttpOk, "ok\n"));
+    });
   } else if (path == "/readyz") {
-    fleet_.collect_local_status([respond](const ServerStatus& status) {
+    fleet_.collect_local_status([respond](const admin::ServerStatus& status) {
       respond(status.unready_cause.empty()
-                  ? make_text_response(kHttpOk, "ready\n")
-                  : make_text_response(to_http_status(ErrorKind::kTemporary),
+                  ? make_text_response(admin::kHttpOk, "ready\n")
+                  : make_text_response(admin::to_http_status(ErrorKind::kTemporary),
                                        status.unready_cause + "\n"));
     });
   } else if (path == "/metrics") {
-    fleet_.collect_local_status([this, respond](ServerStatus status) {
+    fleet_.collect_local_status([this, respond](admin::ServerStatus status) {
       format_pool_.submit([this, respond, status = std::move(status)] {
-        HttpResponse response =
-            make_text_response(kHttpOk, format_prometheus_text(status, fleet_.get_local_trucks()));
+        HttpResponse response = make_text_response(
+            admin::kHttpOk, format_prometheus_text(status, fleet_.get_local_trucks()));
         response.content_type = "text/plain; version=0.0.4; charset=utf-8";
         respond(std::move(response));
       });
     });
   } else {
-    respond(make_text_response(to_http_status(ErrorKind::kNotFound),
+    respond(make_text_response(admin::to_http_status(ErrorKind::kNotFound),
                                "the paths are /metrics, /healthz and /readyz\n"));
   }
 }
 
-void AdminService::run_call(FindCall call, storage::Callback<storage::CatalogEntry> callback) {
+void AdminService::run_call(admin::FindCall call,
+                            storage::Callback<storage::CatalogEntry> callback) {
   catalog_.find_version(std::move(call.query), std::move(callback));
 }
 
-void AdminService::run_call(ReadCall call, storage::Callback<SharedBytes> callback) {
+void AdminService::run_call(admin::ReadCall call, storage::Callback<SharedBytes> callback) {
   if (call.offset >= call.entry.committed_offset ||
       call.entry.committed_offset > call.entry.identity.size) {
     return callback(make_error(ErrorKind::kUsage,
@@ -104,21 +109,23 @@ void AdminService::run_call(ReadCall call, storage::Callback<SharedBytes> callba
   catalog_.read_data(std::move(call.entry), call.offset, std::move(callback));
 }
 
-void AdminService::run_call(ListCall call, storage::Callback<storage::ListPage> callback) {
+void AdminService::run_call(admin::ListCall call, storage::Callback<storage::ListPage> callback) {
   call.query.limit = std::clamp<std::uint32_t>(call.query.limit, 1, storage::kMaxPageSize);
   catalog_.list_uploads(std::move(call.query), std::move(callback));
 }
 
-void AdminService::run_call(RemoveCall call, storage::Callback<> callback) {
+void AdminService::run_call(admin::RemoveCall call, storage::Callback<> callback) {
   catalog_.remove_upload(std::move(call.truck), std::move(call.name), call.sha256,
                          std::move(callback));
 }
 
-void AdminService::run_call(StatusCall /*call*/, const storage::Callback<ServerStatus>& callback) {
+void AdminService::run_call(admin::StatusCall /*call*/,
+                            const storage::Callback<admin::ServerStatus>& callback) {
   fleet_.collect_status(callback);
 }
 
-void AdminService::run_call(const TrucksCall& call, storage::Callback<TruckPage> callback) {
+void AdminService::run_call(const admin::TrucksCall& call,
+                            storage::Callback<admin::TruckPage> callback) {
   fleet_.list_trucks(call, std::move(callback));
 }
 

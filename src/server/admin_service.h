@@ -1,8 +1,8 @@
 // Answers the admin API and the monitoring endpoints.
 #pragma once
 
+#include "admin/protocol.h"
 #include "runtime/worker_pool.h"
-#include "server/admin_protocol.h"
 #include "server/fleet_view.h"
 #include "server/http_server.h"
 
@@ -23,12 +23,12 @@ class AdminService {
   template <typename Call>
   bool dispatch_call(const HttpRequest& request, const HttpResponder& respond);
 
-  void run_call(FindCall call, storage::Callback<storage::CatalogEntry> callback);
-  void run_call(ReadCall call, storage::Callback<SharedBytes> callback);
-  void run_call(ListCall call, storage::Callback<storage::ListPage> callback);
-  void run_call(RemoveCall call, storage::Callback<> callback);
-  void run_call(StatusCall call, const storage::Callback<ServerStatus>& callback);
-  void run_call(const TrucksCall& call, storage::Callback<TruckPage> callback);
+  void run_call(admin::FindCall call, storage::Callback<storage::CatalogEntry> callback);
+  void run_call(admin::ReadCall call, storage::Callback<SharedBytes> callback);
+  void run_call(admin::ListCall call, storage::Callback<storage::ListPage> callback);
+  void run_call(admin::RemoveCall call, storage::Callback<> callback);
+  void run_call(admin::StatusCall call, const storage::Callback<admin::ServerStatus>& callback);
+  void run_call(const admin::TrucksCall& call, storage::Callback<admin::TruckPage> callback);
 
   storage::Catalog& catalog_;
   const FleetView& fleet_;

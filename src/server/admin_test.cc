@@ -3,8 +3,8 @@
 
 #include <csignal>
 
+#include "admin/report.h"
 #include "server/admin_service.h"
-#include "server/report.h"
 #include "tls/authority.h"
 
 namespace haul::server {
@@ -61,13 +61,13 @@ class AdminTest : public testing::Test {
   }
 
   // Starts the server, so the catalog must not change afterwards.
-  AdminClient connect(tls::Role role = tls::Role::kOperator) {
+  admin::Client connect(tls::Role role = tls::Role::kOperator) {
     const SocketAddress address = http_.listen({IpAddress::from_v4(0x7f000001), 0}, true).value();
     http_.start();
     return {address, tls::create_test_credentials(role, "client")};
   }
 
-  Expected<> download(AdminClient& client) {
+  Expected<> download(admin::Client& client) {
     return client.download({.truck = "truck", .name = "file"},
                            [&](Bytes block) { return write_(to_string_view(block)); });
   }
@@ -79,34 +79,36 @@ class AdminTest : public testing::Test {
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),
                    std::bind_front(&AdminService::handle_request, &service_)};
   std::string output_;
-  OutputWriter write_ = [this](std::string_view text) {
+  admin::OutputWriter write_ = [this](std::string_view text) {
     output_ += text;
     return Expected<>();
   };
 };
 
 TEST_F(AdminTest, DownloadsInBlocks) {
-  AdminClient client = connect();
+  admin::Client client = connect();
   ASSERT_TRUE(download(client));
   EXPECT_EQ(output_, to_string_view(catalog_.content));
 }
 
 TEST_F(AdminTest, WithholdsTheLastBlockOnAHashMismatch) {
   catalog_.content[0] ^= 1;
-  AdminClient client = connect();
+  admin::Client client = connect();
   EXPECT_THAT(download(client).error().message, HasSubstr("SHA-256"));
   EXPECT_EQ(output_.size(), 3 * kBlockSize);
 }
 
 TEST_F(AdminTest, KeepsTheKindOfAnError) {
-  AdminClient client = connect();
-  EXPECT_EQ(client.call(FindCall{{.sha256 = Sha256Digest{}}}).error().kind, ErrorKind::kNotFound);
-  EXPECT_EQ(client.call(RemoveCall{}).error().kind, ErrorKind::kTemporary);
-  EXPECT_EQ(client.call(ReadCall{catalog_.entries[0], 3500}).error().kind, ErrorKind::kUsage);
+  admin::Client client = connect();
+  EXPECT_EQ(client.call(admin::FindCall{{.sha256 = Sha256Digest{}}}).error().kind,
+            ErrorKind::kNotFound);
+  EXPECT_EQ(client.call(admin::RemoveCall{}).error().kind, ErrorKind::kTemporary);
+  EXPECT_EQ(client.call(admin::ReadCall{catalog_.entries[0], 3500}).error().kind,
+            ErrorKind::kUsage);
 }
 
 TEST_F(AdminTest, RefusesATruck) {
-  AdminClient client = connect(tls::Role::kTruck);
+  admin::Client client = connect(tls::Role::kTruck);
   const auto result = download(client);
   EXPECT_EQ(result.error().kind, ErrorKind::kPermanent) << result.error().message;
   EXPECT_EQ(output_, "");
@@ -114,15 +116,15 @@ TEST_F(AdminTest, RefusesATruck) {
 
 TEST_F(AdminTest, ClientRefusesAPeerWithoutTheServerRole) {
   http_.set_credentials(tls::create_test_credentials(tls::Role::kTruck, "impostor"));
-  AdminClient client = connect();
+  admin::Client client = connect();
   EXPECT_THAT(download(client).error().message, HasSubstr("no valid server certificate"));
 }
 
 TEST_F(AdminTest, ListKeepsEachNameOnOneLine) {
   add_entry("line\nbreak\x1b\xff");
-  AdminClient client = connect();
-  ASSERT_TRUE(write_upload_list(client, std::nullopt, false, write_));
-  ASSERT_TRUE(write_upload_list(client, std::nullopt, true, write_));
+  admin::Client client = connect();
+  ASSERT_TRUE(admin::write_upload_list(client, std::nullopt, false, write_));
+  ASSERT_TRUE(admin::write_upload_list(client, std::nullopt, true, write_));
   EXPECT_EQ(std::ranges::count(output_, '\n'), 5);
   EXPECT_THAT(output_, HasSubstr(R"(line\nbreak\x1b\xff)"));
   EXPECT_THAT(output_, HasSubstr(R"("name_hex":"6c696e650a627265616b1bff")"));
@@ -133,8 +135,8 @@ TEST_F(AdminTest, StatusListsEveryPageOfTrucks) {
   for (std::size_t index = 0; index < truck_count; ++index) {
     trucks_.record_report(std::to_string(index), {.links = {{.name = "@"}}});
   }
-  AdminClient client = connect();
-  ASSERT_TRUE(write_status(client, false, write_));
+  admin::Client client = connect();
+  ASSERT_TRUE(admin::write_status(client, false, write_));
   EXPECT_EQ(std::ranges::count(output_, '@'), truck_count);
 }
 

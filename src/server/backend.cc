@@ -7,7 +7,7 @@
 namespace haul::server {
 namespace {
 
-void describe_cluster(const cluster_runtime::ServiceStatus& cluster, ServerStatus& status,
+void describe_cluster(const cluster_runtime::ServiceStatus& cluster, admin::ServerStatus& status,
                       MetricSet& metrics) {
   for (const auto& [name, help, value] : cluster.list_metrics()) metrics.add(name, help, value);
   if (status.unready_cause.empty()) status.unready_cause = cluster.get_unready_cause();
@@ -20,7 +20,7 @@ void describe_cluster(const cluster_runtime::ServiceStatus& cluster, ServerStatu
   }
 }
 
-void describe_export(const exporter::ExportStatistics& statistics, ServerStatus& status,
+void describe_export(const exporter::ExportStatistics& statistics, admin::ServerStatus& status,
                      MetricSet& metrics) {
   add_export_metrics(statistics, metrics);
   if (status.unready_cause.empty() && statistics.is_rebuilding) {
@@ -110,7 +110,7 @@ void Backend::send_query(const std::vector<std::string>& servers, Buffer request
   cluster_->get_queries().send_query(servers, std::move(request), std::move(callback));
 }
 
-void Backend::describe(ServerStatus& status, MetricSet& metrics) const {
+void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {
   const storage::StorageStatistics statistics = store_->get_statistics();
   add_storage_metrics(statistics, metrics);
   status.unready_cause = statistics.disk_failure;

@@ -32,7 +32,7 @@ class Backend {
   // True once everything received is durable.
   [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
   // Adds metrics, and a cause if uploads or queries cannot be served.
-  void describe(ServerStatus& status, MetricSet& metrics) const;
+  void describe(admin::ServerStatus& status, MetricSet& metrics) const;
 
  private:
   Backend() = default;

@@ -24,16 +24,16 @@ struct TrucksQuery {
 
 using Query = std::variant<SummaryQuery, TrucksQuery>;
 
-ServerSummary summarize_status(const ServerStatus& status) {
+admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
   return {.version = status.version,
           .unready_cause = status.unready_cause,
-          .connection_count = get_metric_value(status.metrics, "connections"),
-          .stored_bytes = get_metric_value(status.metrics, "stored_bytes"),
-          .free_bytes = get_metric_value(status.metrics, "disk_free_bytes")};
+          .connection_count = admin::get_metric_value(status.metrics, "connections"),
+          .stored_bytes = admin::get_metric_value(status.metrics, "stored_bytes"),
+          .free_bytes = admin::get_metric_value(status.metrics, "disk_free_bytes")};
 }
 
 // A truck's report describes the whole truck, so the latest one replaces the others.
-void merge_truck(TruckStatus& merged, TruckStatus truck) {
+void merge_truck(admin::TruckStatus& merged, admin::TruckStatus truck) {
   merged.name = std::move(truck.name);
   merged.connection_count += truck.connection_count;
   merged.last_contact_time = std::max(merged.last_contact_time, truck.last_contact_time);
@@ -43,16 +43,16 @@ void merge_truck(TruckStatus& merged, TruckStatus truck) {
 }
 
 // Ends where the first of the pages ends, because that server may know more trucks after it.
-TruckPage merge_pages(std::vector<TruckPage> pages) {
-  TruckPage result;
-  for (const TruckPage& page : pages) {
+admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
+  admin::TruckPage result;
+  for (const admin::TruckPage& page : pages) {
     if (page.next && (!result.next || *page.next < *result.next)) result.next = page.next;
   }
-  std::map<std::string, TruckStatus> trucks;
-  for (TruckPage& page : pages) {
-    for (TruckStatus& truck : page.trucks) {
+  std::map<std::string, admin::TruckStatus> trucks;
+  for (admin::TruckPage& page : pages) {
+    for (admin::TruckStatus& truck : page.trucks) {
       if (result.next && truck.name > *result.next) break;
-      TruckStatus& merged = trucks[truck.name];
+      admin::TruckStatus& merged = trucks[truck.name];
       merge_truck(merged, std::move(truck));
     }
   }
@@ -76,9 +76,9 @@ FleetView::FleetView(const TruckRegistry& trucks, StatusCollector collect_local_
       send_query_(std::move(send_query)) {}
 
 void FleetView::collect_status(StatusCallback callback) const {
-  collect_local_status_([this, callback = std::move(callback)](ServerStatus status) {
+  collect_local_status_([this, callback = std::move(callback)](admin::ServerStatus status) {
     std::vector<std::string> servers;
-    for (const MemberStatus& member : status.members) {
+    for (const admin::MemberStatus& member : status.members) {
       if (member.name != status.name) servers.push_back(member.name);
     }
     if (servers.empty()) return callback(std::move(status));
@@ -86,10 +86,10 @@ void FleetView::collect_status(StatusCallback callback) const {
         servers, encode(Query(SummaryQuery{})),
         [callback,
          status = std::move(status)](const cluster_runtime::QueryAnswers& answers) mutable {
-          for (MemberStatus& member : status.members) {
+          for (admin::MemberStatus& member : status.members) {
             member.summary = member.name == status.name
                                  ? summarize_status(status)
-                                 : decode_answer<ServerSummary>(answers, member.name);
+                                 : decode_answer<admin::ServerSummary>(answers, member.name);
             if (member.summary) continue;
             status.warnings.push_back(fmt::format("server {:?} does not answer", member.name));
           }
@@ -98,16 +98,17 @@ void FleetView::collect_status(StatusCallback callback) const {
   });
 }
 
-void FleetView::list_trucks(const TrucksCall& call, storage::Callback<TruckPage> callback) const {
+void FleetView::list_trucks(const admin::TrucksCall& call,
+                            storage::Callback<admin::TruckPage> callback) const {
   const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + call.servers.size()),
                                          kMinServerPageSize, TruckRegistry::kPageSize);
   if (call.servers.empty()) return callback(trucks_.list_trucks(call.after, limit));
   send_query_(call.servers, encode(Query(TrucksQuery{call.after, limit})),
               [this, call, limit,
                callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
-                std::vector<TruckPage> pages{trucks_.list_trucks(call.after, limit)};
+                std::vector<admin::TruckPage> pages{trucks_.list_trucks(call.after, limit)};
                 for (const std::string& server : call.servers) {
-                  auto page = decode_answer<TruckPage>(answers, server);
+                  auto page = decode_answer<admin::TruckPage>(answers, server);
                   if (!page)
                     return callback(
                         make_error(ErrorKind::kTemporary, "server {:?} stopped answering", server));
@@ -123,7 +124,7 @@ void FleetView::answer_query(Bytes request, std::function<void(Buffer)> respond)
   if (const auto* trucks = std::get_if<TrucksQuery>(&*query)) {
     return respond(encode(trucks_.list_trucks(trucks->after, trucks->limit)));
   }
-  collect_local_status_([respond = std::move(respond)](const ServerStatus& status) {
+  collect_local_status_([respond = std::move(respond)](const admin::ServerStatus& status) {
     respond(encode(summarize_status(status)));
   });
 }

@@ -8,7 +8,7 @@
 
 namespace haul::server {
 
-using StatusCallback = std::function<void(ServerStatus)>;
+using StatusCallback = std::function<void(admin::ServerStatus)>;
 
 // Runs on the ingest thread. It sends nothing until an operator asks.
 class FleetView {
@@ -29,7 +29,8 @@ class FleetView {
   // Adds the summary of each member that answers.
   void collect_status(StatusCallback callback) const;
   // Fails with kTemporary if one of call.servers does not answer.
-  void list_trucks(const TrucksCall& call, storage::Callback<TruckPage> callback) const;
+  void list_trucks(const admin::TrucksCall& call,
+                   storage::Callback<admin::TruckPage> callback) const;
   // A cluster_runtime::QueryHandler.
   void answer_query(Bytes request, std::function<void(Buffer)> respond) const;
 

@@ -32,11 +32,11 @@ class FleetViewTest : public testing::Test {
             std::bind_front(&FleetViewTest::send_query, this)};
   }
 
-  std::vector<TruckStatus> list_all(const std::string& name,
-                                    const std::vector<std::string>& others) {
-    std::vector<TruckStatus> trucks;
+  std::vector<admin::TruckStatus> list_all(const std::string& name,
+                                           const std::vector<std::string>& others) {
+    std::vector<admin::TruckStatus> trucks;
     for (std::optional<std::string> next = ""; next;) {
-      make_view(name).list_trucks({*next, others}, [&](Expected<TruckPage> page) {
+      make_view(name).list_trucks({*next, others}, [&](Expected<admin::TruckPage> page) {
         trucks.insert(trucks.end(), page.value().trucks.begin(), page->trucks.end());
         next = page->next;
       });
@@ -58,7 +58,7 @@ TEST_F(FleetViewTest, ListsEachTruckOnceAcrossUnevenPages) {
     }
   }
   std::vector<std::string> names;
-  for (const TruckStatus& truck : list_all("c", {"a", "b"})) names.push_back(truck.name);
+  for (const admin::TruckStatus& truck : list_all("c", {"a", "b"})) names.push_back(truck.name);
   EXPECT_EQ(names, std::vector(expected_names.begin(), expected_names.end()));
 }
 
@@ -76,15 +76,15 @@ TEST_F(FleetViewTest, TakesTheLatestReportEvenIfAnOlderConnectionRemains) {
 TEST_F(FleetViewTest, ReportsASilentServer) {
   registries_["b"];
   const FleetView view = make_view("a");
-  ServerStatus status;
-  view.collect_status([&](ServerStatus result) { status = std::move(result); });
+  admin::ServerStatus status;
+  view.collect_status([&](admin::ServerStatus result) { status = std::move(result); });
   EXPECT_EQ(status.members.at(0).summary.value().version, "a");
   EXPECT_EQ(status.members.at(1).summary.value().version, "b");
   EXPECT_FALSE(status.members.at(2).summary);
   EXPECT_EQ(status.warnings.size(), 1U);
-  Expected<TruckPage> page;
+  Expected<admin::TruckPage> page;
   view.list_trucks({"", {"b", "silent"}},
-                   [&](Expected<TruckPage> result) { page = std::move(result); });
+                   [&](Expected<admin::TruckPage> result) { page = std::move(result); });
   ASSERT_FALSE(page);
   EXPECT_EQ(page.error().kind, ErrorKind::kTemporary);
 }

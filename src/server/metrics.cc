@@ -79,7 +79,7 @@ struct TruckFamilies {
   Family fallbacks =
       make_family("truck_fallbacks_total", "Fallbacks and resets that the truck saw.");
 
-  void add_truck(const TruckStatus& truck) {
+  void add_truck(const admin::TruckStatus& truck) {
     const prometheus::ClientMetric::Label name{"truck", truck.name};
     const upload::TruckReport& report = truck.report;
     add_sample(contact, {name}, truck.last_contact_time);
@@ -104,21 +104,17 @@ struct TruckFamilies {
 
 void MetricSet::add(std::string_view name, std::string_view help, std::uint64_t value,
                     std::string_view label_name, std::string_view label_value) {
-  auto metric = std::ranges::find(metrics_, name, &Metric::name);
+  auto metric = std::ranges::find(metrics_, name, &admin::Metric::name);
   if (metric == metrics_.end()) {
     metric =
         metrics_.insert(metric, {std::string(name), std::string(help), std::string(label_name)});
   }
-  auto sample = std::ranges::find(metric->samples, label_value, &Metric::Sample::label_value);
+  auto sample =
+      std::ranges::find(metric->samples, label_value, &admin::Metric::Sample::label_value);
   if (sample == metric->samples.end()) {
     sample = metric->samples.insert(sample, {std::string(label_value)});
   }
   sample->value += value;
-}
-
-std::uint64_t get_metric_value(const std::vector<Metric>& metrics, std::string_view name) {
-  const auto metric = std::ranges::find(metrics, name, &Metric::name);
-  return metric == metrics.end() || metric->samples.empty() ? 0 : metric->samples.front().value;
 }
 
 void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics) {
@@ -209,10 +205,10 @@ void add_process_metrics(MetricSet& metrics) {
               usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
 }
 
-std::string format_prometheus_text(const ServerStatus& status, const TruckRegistry& trucks) {
+std::string format_prometheus_text(const admin::ServerStatus& status, const TruckRegistry& trucks) {
   std::vector<prometheus::MetricFamily> families{make_family("build_info", "Always 1.")};
   add_sample(families.back(), {{"server", status.name}, {"version", status.version}}, 1);
-  for (const Metric& metric : status.metrics) {
+  for (const admin::Metric& metric : status.metrics) {
     families.push_back(make_family(metric.name, metric.help));
     for (const auto& [label_value, value] : metric.samples) {
       add_sample(families.back(),
@@ -221,10 +217,10 @@ std::string format_prometheus_text(const ServerStatus& status, const TruckRegist
     }
   }
   TruckFamilies truck;
-  for (TruckPage page{.next = ""};
+  for (admin::TruckPage page{.next = ""};
        page.next && truck.contact.metric.size() < kMaxScrapedTruckCount;) {
     page = trucks.list_trucks(*page.next);
-    for (const TruckStatus& entry : page.trucks) truck.add_truck(entry);
+    for (const admin::TruckStatus& entry : page.trucks) truck.add_truck(entry);
   }
   for (auto* family : {&truck.contact, &truck.files, &truck.bytes, &truck.used, &truck.capacity,
                        &truck.links, &truck.fallbacks}) {

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
+#include "admin/protocol.h"
 #include "exporter/exporter.h"
 #include "mptcp/counters.h"
-#include "server/admin_protocol.h"
 #include "server/truck_registry.h"
 #include "tls/context.h"
 #include "upload/server.h"
@@ -18,14 +18,11 @@ class MetricSet {
  public:
   void add(std::string_view name, std::string_view help, std::uint64_t value,
            std::string_view label_name = {}, std::string_view label_value = {});
-  [[nodiscard]] const std::vector<Metric>& get_metrics() const { return metrics_; }
+  [[nodiscard]] const std::vector<admin::Metric>& get_metrics() const { return metrics_; }
 
  private:
-  std::vector<Metric> metrics_;
+  std::vector<admin::Metric> metrics_;
 };
-
-// The first sample of the metric; 0 if it is absent.
-std::uint64_t get_metric_value(const std::vector<Metric>& metrics, std::string_view name);
 
 struct ShardStatistics {
   mptcp::Counters transport;
@@ -42,6 +39,6 @@ void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet&
 void add_process_metrics(MetricSet& metrics);
 
 // The Prometheus text format, with series for each truck.
-std::string format_prometheus_text(const ServerStatus& status, const TruckRegistry& trucks);
+std::string format_prometheus_text(const admin::ServerStatus& status, const TruckRegistry& trucks);
 
 }  // namespace haul::server

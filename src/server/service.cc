@@ -14,7 +14,6 @@ namespace {
 // How long a stop waits for the disk. Bytes that miss it were never reported as committed.
 constexpr Duration kStopTimeout = 10s;
 constexpr Duration kSnapshotInterval = 5min;
-constexpr int kWriterShardShift = 56;
 
 struct Configuration {
   Settings settings;
@@ -63,7 +62,7 @@ class Service {
     HAUL_TRY(check_map_entry(settings, get_identity().name));
     auto backend = Backend::open(
         loop_, settings, configuration_.credentials, [this](storage::IngestReply reply) {
-          const std::size_t shard_index = reply.writer_id >> kWriterShardShift;
+          const std::size_t shard_index = reply.writer_id >> storage::kWriterShardShift;
           replies_.at(shard_index)->send(std::move(reply));
         });
     HAUL_TRY(backend);
@@ -167,11 +166,11 @@ class Service {
         [this, statistics, callback = std::move(callback)] { callback(make_status(*statistics)); });
   }
 
-  [[nodiscard]] ServerStatus make_status(const std::vector<ShardStatistics>& shards) const {
-    ServerStatus status{.name = get_identity().name,
-                        .version = HAUL_VERSION,
-                        .listen_address = host_->get_address(),
-                        .time = tls::read_system_clock().seconds};
+  [[nodiscard]] admin::ServerStatus make_status(const std::vector<ShardStatistics>& shards) const {
+    admin::ServerStatus status{.name = get_identity().name,
+                               .version = HAUL_VERSION,
+                               .listen_address = host_->get_address(),
+                               .time = tls::read_system_clock().seconds};
     MetricSet metrics;
     backend_->describe(status, metrics);
     if (status.time > get_identity().not_after)

@@ -14,7 +14,7 @@ constexpr std::size_t kMaxSnapshotSize = kGibibyte;
 // A file holds this, followed by its SHA-256.
 struct TruckSnapshot {
   std::uint8_t format_version = 1;
-  std::vector<TruckStatus> trucks;
+  std::vector<admin::TruckStatus> trucks;
   HAUL_FIELDS(format_version, trucks)
 };
 
@@ -52,8 +52,8 @@ void TruckRegistry::record_report(const std::string& truck, const upload::TruckR
   }
 }
 
-TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_t limit) const {
-  TruckPage page;
+admin::TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_t limit) const {
+  admin::TruckPage page;
   limit = std::clamp<std::size_t>(limit, 1, kPageSize);
 
   const std::lock_guard lock(mutex_);
@@ -82,7 +82,7 @@ Expected<> TruckRegistry::load_snapshot(const std::filesystem::path& path, tls::
     return make_error(ErrorKind::kPermanent, "{} is damaged or has another format", path.string());
   }
   const std::lock_guard lock(mutex_);
-  for (const TruckStatus& truck : snapshot->trucks) {
+  for (const admin::TruckStatus& truck : snapshot->trucks) {
     if (truck.last_contact_time < now - kRetentionSeconds) continue;
     entries_[truck.name] = {truck.last_contact_time, truck.report_time_ms, 0, encode(truck.report)};
   }
@@ -91,7 +91,7 @@ Expected<> TruckRegistry::load_snapshot(const std::filesystem::path& path, tls::
 
 Expected<> TruckRegistry::save_snapshot(const std::filesystem::path& path) const {
   TruckSnapshot snapshot;
-  for (TruckPage page{.next = ""}; page.next;) {
+  for (admin::TruckPage page{.next = ""}; page.next;) {
     page = list_trucks(*page.next);
     std::ranges::move(page.trucks, std::back_inserter(snapshot.trucks));
   }

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <string>
 
-#include "server/admin_protocol.h"
+#include "admin/protocol.h"
 
 namespace haul::server {
 
@@ -21,8 +21,8 @@ class TruckRegistry {
   void record_connection_change(const std::string& truck, bool is_open);
   void record_report(const std::string& truck, const upload::TruckReport& report);
   // Up to `limit` trucks, and at most kPageSize, whose names follow `after`.
-  [[nodiscard]] TruckPage list_trucks(const std::string& after,
-                                      std::size_t limit = kPageSize) const;
+  [[nodiscard]] admin::TruckPage list_trucks(const std::string& after,
+                                             std::size_t limit = kPageSize) const;
   [[nodiscard]] std::size_t get_truck_count() const;
 
   // Each blocks. A snapshot keeps a silent truck visible across restarts, for kRetentionSeconds.

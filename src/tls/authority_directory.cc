@@ -39,22 +39,12 @@ Expected<> ensure_directory(const fs::path& directory) {
 }
 
 // Serializes the commands that read and then replace a file of one CA directory.
-class DirectoryLock {
- public:
-  explicit DirectoryLock(const fs::path& directory)
-      : descriptor_(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {
-    // If the directory cannot be opened, the caller's next file operation reports the cause.
-    if (descriptor_ >= 0) flock(descriptor_, LOCK_EX);
-  }
-  DirectoryLock(const DirectoryLock&) = delete;
-  DirectoryLock& operator=(const DirectoryLock&) = delete;
-  ~DirectoryLock() {
-    if (descriptor_ >= 0) close(descriptor_);
-  }
-
- private:
-  int descriptor_;
-};
+[[nodiscard]] FileDescriptor wait_for_directory_lock(const fs::path& directory) {
+  FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // If the directory cannot be opened, the caller's next file operation reports the cause.
+  if (descriptor.is_valid()) ::flock(descriptor.get(), LOCK_EX);
+  return descriptor;
+}
 
 struct LoadedAuthority {
   Authority authority;
@@ -192,7 +182,7 @@ struct Inheritance {
 Expected<> create_authority(const fs::path& directory, std::uint64_t day_count,
                             const Inheritance& inheritance) {
   HAUL_TRY(ensure_directory(directory));
-  const DirectoryLock lock(directory);
+  const FileDescriptor lock = wait_for_directory_lock(directory);
   for (const std::string_view name : {kAuthorityKeyFileName, kAuthoritiesFileName}) {
     if (std::error_code error; fs::exists(directory / name, error)) {
       return make_error(ErrorKind::kUsage, "{} already exists; an authority is never replaced",
@@ -232,7 +222,7 @@ Expected<> initialize_successor(const fs::path& directory, const fs::path& previ
 }
 
 Expected<> retire_previous_authorities(const fs::path& directory) {
-  const DirectoryLock lock(directory);
+  const FileDescriptor lock = wait_for_directory_lock(directory);
   const auto loaded = load_authority(directory);
   HAUL_TRY(loaded);
   const auto certificates = find_certificates(directory, *loaded, {});
@@ -307,7 +297,7 @@ Expected<std::vector<IssuedCertificate>> list_certificates(const fs::path& direc
 Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
                                                     const std::string& name,
                                                     const std::string& serial) {
-  const DirectoryLock lock(directory);
+  const FileDescriptor lock = wait_for_directory_lock(directory);
   auto loaded = load_authority(directory);
   HAUL_TRY(loaded);
   const auto certificates = find_certificates(directory, *loaded, name);

@@ -4,17 +4,17 @@
 #include <functional>
 #include <memory>
 
-#include "server/admin_protocol.h"
+#include "admin/protocol.h"
 #include "tls/credentials.h"
 
-namespace haul::server {
+namespace haul::admin {
 
 // Keeps its connection between calls. A server that is unreachable, or silent for 15 s, is
 // ErrorKind::kTemporary; a refused certificate is kPermanent. Not thread-safe.
-class AdminClient {
+class Client {
  public:
-  AdminClient(const SocketAddress& address, tls::CredentialsPtr credentials);
-  ~AdminClient();
+  Client(const SocketAddress& address, tls::CredentialsPtr credentials);
+  ~Client();
 
   template <typename Call>
   Expected<typename Call::Response> call(const Call& request) {
@@ -47,4 +47,4 @@ class AdminClient {
   std::unique_ptr<Connection> connection_;
 };
 
-}  // namespace haul::server
+}  // namespace haul::admin

@@ -2,6 +2,7 @@
 // holds the call's Response; any other holds the text of an error.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,7 +13,7 @@
 #include "tls/identity.h"
 #include "upload/truck_report.h"
 
-namespace haul::server {
+namespace haul::admin {
 
 struct FindCall {
   static constexpr std::string_view kPath = "/v1/find";
@@ -58,6 +59,12 @@ struct Metric {
   std::vector<Sample> samples;
   HAUL_FIELDS(name, help, label_name, samples)
 };
+
+// The first sample of the metric; 0 if it is absent.
+inline std::uint64_t get_metric_value(const std::vector<Metric>& metrics, std::string_view name) {
+  const auto metric = std::ranges::find(metrics, name, &Metric::name);
+  return metric == metrics.end() || metric->samples.empty() ? 0 : metric->samples.front().value;
+}
 
 struct ServerSummary {
   std::string version;
@@ -134,4 +141,4 @@ inline ErrorKind to_error_kind(unsigned http_status) {
   return ErrorKind::kPermanent;
 }
 
-}  // namespace haul::server
+}  // namespace haul::admin

@@ -1,4 +1,4 @@
-#include "server/report.h"
+#include "admin/report.h"
 
 #include <fmt/format.h>
 
@@ -6,9 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "server/metrics.h"
 
-namespace haul::server {
+namespace haul::admin {
 namespace {
 
 using Json = nlohmann::ordered_json;
@@ -18,24 +17,20 @@ constexpr std::string_view kMemberRow =
     "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
 constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>11}  {:>20}  {:>5}  {}\n";
 
-std::string dump_json(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
 std::string format_upload_json(const storage::CatalogEntry& entry) {
   const storage::UploadIdentity& identity = entry.identity;
-  const std::string name = dump_json(identity.name);
+  const std::string name = dump_json(Json(identity.name));
   // JSON cannot hold invalid UTF-8, which dump_json() replaces with U+FFFD.
   const bool may_be_lossy = name.find("\uFFFD") != std::string::npos;
   return fmt::format(
       R"({{"truck":{},"name":{},{}"size":{},"sha256":"{}","committed_offset":{},"complete":{},)"
       R"("generation":{},"completion_sequence":{},"export_key":{}}})"
       "\n",
-      dump_json(identity.truck), name,
+      dump_json(Json(identity.truck)), name,
       may_be_lossy ? fmt::format(R"("name_hex":"{}",)", to_hex(to_bytes(identity.name))) : "",
       identity.size, to_hex(identity.sha256), entry.committed_offset, entry.is_complete(),
       entry.generation, entry.completion_sequence,
-      entry.export_key.empty() ? "null" : dump_json(entry.export_key));
+      entry.export_key.empty() ? "null" : dump_json(Json(entry.export_key)));
 }
 
 std::string format_upload_row(const storage::CatalogEntry& entry) {
@@ -213,10 +208,10 @@ std::string format_truck_row(const TruckStatus& truck, tls::UnixTime now) {
 
 }  // namespace
 
-Expected<> write_upload_list(AdminClient& client, const std::optional<std::string>& truck,
-                             bool is_json, const OutputWriter& write) {
+Expected<> write_upload_list(Client& client, const std::optional<std::string>& truck, bool is_json,
+                             const OutputWriter& write) {
   const auto request_page = [&](const std::optional<storage::UploadIdentity>& after) {
-    return std::async(std::launch::async, &AdminClient::call<ListCall>, &client,
+    return std::async(std::launch::async, &Client::call<ListCall>, &client,
                       ListCall{{truck, after}});
   };
   std::string text =
@@ -235,7 +230,7 @@ Expected<> write_upload_list(AdminClient& client, const std::optional<std::strin
   return {};
 }
 
-Expected<> write_status(AdminClient& client, bool is_json, const OutputWriter& write) {
+Expected<> write_status(Client& client, bool is_json, const OutputWriter& write) {
   const auto status = client.call(StatusCall{});
   HAUL_TRY(status);
   std::string text =
@@ -257,4 +252,4 @@ Expected<> write_status(AdminClient& client, bool is_json, const OutputWriter& w
   }
 }
 
-}  // namespace haul::server
+}  // namespace haul::admin

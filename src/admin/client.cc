@@ -1,11 +1,11 @@
-#include "server/admin_client.h"
+#include "admin/client.h"
 
 #include <curl/curl.h>
 
 #include <deque>
 #include <future>
 
-namespace haul::server {
+namespace haul::admin {
 namespace {
 
 constexpr long kConnectTimeoutSeconds = 5;
@@ -18,7 +18,7 @@ constexpr std::size_t kConcurrentRangeCount = 3;
 
 }  // namespace
 
-class AdminClient::Connection {
+class Client::Connection {
  public:
   Connection(const SocketAddress& address, tls::CredentialsPtr credentials)
       : address_(address.to_string()), credentials_(std::move(credentials)) {
@@ -102,19 +102,19 @@ class AdminClient::Connection {
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
 };
 
-AdminClient::AdminClient(const SocketAddress& address, tls::CredentialsPtr credentials)
+Client::Client(const SocketAddress& address, tls::CredentialsPtr credentials)
     : address_(address),
       credentials_(std::move(credentials)),
       connection_(std::make_unique<Connection>(address_, credentials_)) {}
 
-AdminClient::~AdminClient() = default;
+Client::~Client() = default;
 
-Expected<Buffer> AdminClient::post(std::string_view path, Bytes body) {
+Expected<Buffer> Client::post(std::string_view path, Bytes body) {
   return connection_->post(path, body);
 }
 
-Expected<std::vector<SharedBytes>> AdminClient::fetch_range(const storage::CatalogEntry& entry,
-                                                            std::uint64_t offset) {
+Expected<std::vector<SharedBytes>> Client::fetch_range(const storage::CatalogEntry& entry,
+                                                       std::uint64_t offset) {
   std::vector<SharedBytes> blocks;
   for (const std::uint64_t end = std::min(offset + kRangeSize, entry.committed_offset);
        offset < end; offset += blocks.back().size()) {
@@ -129,19 +129,19 @@ Expected<std::vector<SharedBytes>> AdminClient::fetch_range(const storage::Catal
   return blocks;
 }
 
-Expected<> AdminClient::download(const storage::VersionQuery& query,
-                                 const std::function<Expected<>(Bytes)>& consume) {
+Expected<> Client::download(const storage::VersionQuery& query,
+                            const std::function<Expected<>(Bytes)>& consume) {
   const auto entry = call(FindCall{query});
   HAUL_TRY(entry);
   const std::uint64_t range_count = (entry->committed_offset + kRangeSize - 1) / kRangeSize;
   // Range N uses connection N modulo kConcurrentRangeCount, and the first is this client's own.
-  std::deque<AdminClient> other_clients;
+  std::deque<Client> other_clients;
   std::deque<std::future<Expected<std::vector<SharedBytes>>>> ranges;
   const auto start_range = [&](std::uint64_t index) {
     if (index >= range_count) return;
     const std::size_t slot = index % kConcurrentRangeCount;
     if (slot > other_clients.size()) other_clients.emplace_back(address_, credentials_);
-    ranges.push_back(std::async(std::launch::async, &AdminClient::fetch_range,
+    ranges.push_back(std::async(std::launch::async, &Client::fetch_range,
                                 slot == 0 ? this : &other_clients[slot - 1], *entry,
                                 index * kRangeSize));
   };
@@ -167,4 +167,4 @@ Expected<> AdminClient::download(const storage::VersionQuery& query,
   return {};
 }
 
-}  // namespace haul::server
+}  // namespace haul::admin
