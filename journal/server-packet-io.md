@@ -70,3 +70,28 @@ With 400 connections nearly every packet is alone in its connection's turn, and 
 
 The 40 ms apply only above 100,000 packets a second on a thread, because a delayed ACK also inflates
 the sender's RTT samples.
+
+## What did not help
+
+Three alternating runs each, with 400 connections for throughput and 10,000 for joins.
+
+| Variant | Gbit/s per CPU-second | Joins per CPU-second, thousands | Verdict |
+|---|---|---|---|
+| Default | 2.58, 2.77, 2.51 | 58, 54, 63 | |
+| Prefetch of flow, connection and buffer for 16 packets at a time (`77fd21d`, removed in `69e72e3`) | 2.70, 2.58, 2.52 | 59, 60, 58 | No gain |
+| The same with jemalloc | 2.67, 2.82, 2.72 | 58, 60, 63 | Within the noise |
+| The same with jemalloc and `thp:always` | 2.73, 2.70, 2.82 | 77, 74, 65 | Not adopted |
+
+The prefetch was a wrong guess: the profile was all cache misses, but they only moved into the
+prefetching functions. Huge pages do help joins, by a quarter, and their p99 from 6.4 to 3.9 ms, which
+points to page faults and TLB misses under nested paging. But the setting is per process, the truck
+agent is the same program, and an idle connection grew from 5.4 to 9.8 kB at 20,000 connections. A slab
+on huge pages for subflows and connections is the next thing to try.
+
+## Join latency
+
+The first storm with 200,000 connections had a p99 of 237 ms and 222 unanswered joins. The generator
+summed the status of every truck at the start and the end of the interval, which stalled its own
+threads. Reading a counter instead, in a run without interrupt moderation, gave 8.5 ms and none. Packet
+threads also ask for a 0.5 ms time slice so that they preempt hashing threads; that change was not
+measured by itself.

@@ -144,9 +144,4 @@ std::map<std::string, WireByteCounts> ClientHost::get_wire_byte_counts() const {
   return implementation_->wire_byte_counts_;
 }
 
-void ClientHost::drain_connections(Duration timeout) {
-  implementation_->loop_.run_until([this] { return get_endpoint().get_connection_count() == 0; },
-                                   read_clock() + timeout);
-}
-
 }  // namespace haul::runtime

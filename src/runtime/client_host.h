@@ -47,8 +47,6 @@ class ClientHost {
   void set_servers(std::vector<SocketAddress> servers);
   // Totals since open() by interface name, vanished interfaces included.
   [[nodiscard]] std::map<std::string, WireByteCounts> get_wire_byte_counts() const;
-  // Runs the loop until the released streams have closed, for at most `timeout`.
-  void drain_connections(Duration timeout);
 
  private:
   class Implementation;

@@ -152,10 +152,6 @@ void Server::process(TimePoint now) { implementation_->process(now); }
 
 TimePoint Server::get_next_deadline() const { return implementation_->get_next_deadline(); }
 
-void Server::set_tls_context(std::shared_ptr<tls::Context> context) {
-  implementation_->get_shard().config.tls_context = std::move(context);
-}
-
 void Server::close_revoked_sessions() {
   implementation_->visit_sessions([](ServerSession& session) { session.check_revocation(); });
 }

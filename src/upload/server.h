@@ -83,8 +83,6 @@ class Server final : public Task {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
-  // Applies to later handshakes and to close_revoked_sessions().
-  void set_tls_context(std::shared_ptr<tls::Context> context);
   // Ends each session whose truck or certificate is now revoked, with a permanent error.
   void close_revoked_sessions();
   // For a graceful stop: closes every writer and session, so that trucks reconnect at once.

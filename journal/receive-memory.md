@@ -1,0 +1,33 @@
+# Dividing receive memory
+
+## Problem
+
+Each connection was offered a window of an eighth of the free budget, and segments were dropped when
+the budget ran out. That bounds memory, and the unit tests passed. Under
+`benchmarks/server_capacity.py overload`, with 2,000 connections that lose 3% of their packets, the
+server received 3.5 Gbit/s and committed 0.07, and the trucks reconnected 4,239 times in 12 s. A larger
+limit removed the effect, so the cause was memory and not the processor: the windows promised many
+times the budget, nearly every segment was dropped, and a loss-tolerant sender keeps sending.
+
+## Options
+
+- Shrinking the windows under pressure does not work: a Multipath TCP sender only moves the right
+  edge forward.
+- Starting every connection with a small window would hold up a fast path behind a slow one in the
+  first seconds of a single upload. Not built.
+- Chosen: half of the budget is divided among the connections that hold data. A connection that has
+  received little gets only its share among all connections, plus room to double, so that idle ones
+  collect no large credit. With a few connections neither term binds.
+
+## Result
+
+One run each, two cores.
+
+| Connections, limit | Before | After |
+|---|---|---|
+| 1,000, 128 MiB, busy host | 0.08 Gbit/s, longest commit gap 5.7 s | 0.67 Gbit/s, 1.9 s |
+| 1,000, 2 GiB, busy host | 0.88 Gbit/s | |
+| 2,000, 256 MiB, idle host | 0.07 Gbit/s, 10.8 s, 4,239 reconnects | 1.23 Gbit/s, 3.1 s, 15 reconnects |
+
+Connections that got a large window while few were active keep it until they use it, so dropping
+remains as the last resort.
