@@ -37,6 +37,35 @@ Found by reading the code again:
 - During a rebuild a single server answered "not found" and gave new completions lower sequence numbers
   than the restored ones. It now refuses with exit code 75.
 
+## Two wrong defaults, found in review
+
+**Another device is not another disk.** Eviction only required that the directory's device differ from
+the data's. The system tests themselves evicted to `/dev/shm`. With the data on its own disk, an empty
+mount point on the root file system passed too.
+
+| Rule | Fault |
+|---|---|
+| Reject tmpfs and the root file system | An empty mount point below `/srv` or `/home` still passes. |
+| The directory's device differs from its parent's | In a container, a bind mount of an empty mount point passes. |
+| A marker file that the operator creates | Covers every case but tmpfs, but a correct NFS mount would silently not evict. |
+| Refuse to export to a doubtful directory | A directory on the data's disk is a valid target without eviction. |
+| **A network file system, or the root of a whole local one** (chosen) | A subdirectory of a local archive disk needs `trust_directory`. |
+
+Keeping the copy was not enough: objects written into the empty mount point vanish when the file system
+is mounted, and their uploads had left the queue. A flag in the store now queues them again, and a
+replica whose target lacks an object writes it. After the directory has once qualified, every request
+checks it again, which reads the mount table each time.
+
+**A cluster answered during a rebuild.** Wiped replicas catch up from each other at once, so two current
+ones agreed that a saved file did not exist. Refusing only on the rebuilding server leaves the other
+entry points wrong, and a notice that expires turns its crash into wrong answers. Every peer message now
+has a flag, which the receiver keeps until the sender clears it or leaves the map. A wiped replica's own
+reply carries it, so no notice can be late. The cost: a forgotten `rebuild_index = true` makes the whole
+cluster refuse requests while that server starts.
+
+The first start-up probe of the target shared the exports' backoff. A unit test showed that a failing
+probe then took most of their turns (8 attempts in 10 minutes instead of more than 10).
+
 ## Speed and memory
 
 `benchmarks/large_store.py`, single runs at a load average of 80 to 100, so only large differences

@@ -4,7 +4,7 @@
 
 CPack builds the Debian package from the same install rules as `cmake --install`, so the two cannot differ. Separate
 packages for the server, the truck and the library would need a `debian/` tree, for a program that is one file. `lintian`
-therefore still warns about the library's package name, and misses a changelog in Debian's format. The man page and the
+therefore still warns about the library's package name. The man page and the
 completion come from `--help`.
 
 ## The units must run under systemd

@@ -9,6 +9,11 @@ install(DIRECTORY monitoring examples DESTINATION ${CMAKE_INSTALL_DATADIR}/haul
         PATTERN "*_test.yml" EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
 install(FILES debian/copyright ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+# Debian requires its own format, compressed.
+execute_process(COMMAND gzip -9n INPUT_FILE ${CMAKE_CURRENT_SOURCE_DIR}/debian/changelog
+                OUTPUT_FILE ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz COMMAND_ERROR_IS_FATAL ANY)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS debian/changelog)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/changelog.gz TYPE DOC)
 
 # The man page is the output of --help, and the units name the prefix, so both are generated during
 # the installation. They are written to their destination, which concurrent installations do not share.
