@@ -40,6 +40,8 @@ The seeds ran on successive builds, as the fixes below were made.
 | 1 | 1,000, 995 MB | 1,000 | 1,009 | 21.5 s | 1.14 s, 3.05 s | 20.04 MB |
 | 2 | 1,000, 991 MB | 1,000 | 1,004 | 20.1 s | 1.07 s, 6.18 s | 20.04 MB |
 | 3 | 1,000, 990 MB | 1,000 | 1,036 | 20.0 s | 0.82 s, 1.77 s | 20.03 MB |
+| 4 | 1,000, 991 MB | 1,000 | 1,015 | 20.2 s | 0.68 s, 1.87 s | 20.03 MB |
+| 5 | 1,000, 994 MB | 1,000 | 1,004 | 20.4 s | 0.97 s, 2.43 s | 20.03 MB |
 
 Every file had exactly one object version with the right SHA-256, the bucket held no other upload,
 and `haul list` agreed with the webhook. Incident latency runs from the file's close to its `saved`
@@ -74,9 +76,7 @@ printed. Every obstacle was in what an operator is told.
 | With a server down, the head of `haul status` said only `ready` | A `Warning` line |
 | Peer failures were logged by address, and neither the peer's return nor the end of catch-up at all | All three are logged, by name |
 | The emulator's page did not say how to run several trucks or servers | It describes one emulator and one NAT per truck |
-
-Not fixed: while Wi-Fi is up but silent, an `unmetered_only` class reaches the upload deadline and logs
-`error uploads failed`, although it only awaits a link.
+| A class that only awaited Wi-Fi logged `error uploads failed` at the upload deadline | One warning that it waits for an unmetered link |
 
 ## Behaviour that surprises, and stays
 
