@@ -105,7 +105,21 @@ not used for tuning the constants, take 1.02 to 1.07 times their ideal.
 - **A pacing credit of 2 ms** lost rate whenever the event loop woke late, and the model then followed
   the lower rate downward. The credit is 10 ms while only the pacer holds data back.
 
+## Generated workloads
+
+Development used seeds 0 to 399. The first fresh set (100000 to 100999) missed the target: median
+1.023, p99 1.359. Its worst cases showed two causes that the development set had not:
+
+- After a collapse the smoothed RTT was 6 to 12 s, so the tail loss probe came that late and the
+  recovered link idled. Capping the probe's delay took two workloads from 1.44 to 1.12 and 1.10.
+- On a long path, one loss soon after startup's overflow counted as a repeated overflow.
+
+The reported set (300000 to 300999) was drawn after those fixes and run once, at 9ae0b56: 1.023 and
+1.308. `baseline` has a median of 1.24 on its first 100 workloads.
+
 ## Open
+
+A false policer verdict on a link with bursty random loss lasts 30 s (`lossy_300621`: 2.19 of the ideal).
 
 BBR flows behind a policer or a short queue cause constant loss, and the truck yields to 0.15 shares.
 A floor on the window would cure that, but loss alone does not tell three BBR flows from thirty Reno

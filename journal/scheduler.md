@@ -53,6 +53,8 @@ Wrong guesses:
   the head of the stream crawled and a takeover waited more than 2 s. It now applies to volatile links.
 - Sending retransmissions twice during a stall doubled the traffic of a 50 kbit/s link, which is always
   "stalled". It now needs 100 kB/s.
+- Stall copies skipped SACKed segments, but a SACKed segment whose mapping a middlebox removed blocks
+  the stream all the same (stress seed 95406).
 - A lost mapping went back to the fastest subflow, which was the one that kept losing mappings.
 
 ## Mapping length
@@ -82,4 +84,5 @@ any other, once startup overshot the queue. Four causes, found one after another
    9.0%; this fix changed them to 3.2%, against 3.1% with valid SACK.
 
 Of stress seeds 200000 to 219999, one still pauses for 2.01 s (206479: a takeover by a connection whose
-only path has a queue of three packets).
+only path has a queue of three packets). Seed 140968 pauses for 2.05 s when a fallen-back connection's
+path collapses and the second connection has a path whose RTT has jumped to 7 s.

@@ -191,10 +191,14 @@ bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_
       holder.is_working() &&
       holder.get_sender().get_controller().get_bandwidth_estimate() > kMinRepeatBandwidth;
   bool has_retransmission = false;
+  bool is_sack_trusted = true;
   for (std::size_t index = 0; index < scoreboard.size(); ++index) {
     tcp::SentSegment& segment = scoreboard[index];
     const tcp::Range range = get_mapping_range(segment);
-    if (segment.state == tcp::SegmentState::kSacked || !range.overlaps(blocking)) continue;
+    const bool is_sacked = segment.state == tcp::SegmentState::kSacked;
+    // A SACKed segment can block the stream too, if a middlebox has removed its mapping.
+    is_sack_trusted = is_sack_trusted && !(is_sacked && range.contains(acked_offset));
+    if ((is_sacked && is_sack_trusted) || !range.overlaps(blocking)) continue;
     // A late segment is expected to take as long again as it has taken so far.
     const Duration age =
         segment.state == tcp::SegmentState::kUnsent ? kStallTime : now - segment.first_send_time;
