@@ -86,3 +86,7 @@ any other, once startup overshot the queue. Four causes, found one after another
 Of stress seeds 200000 to 219999, one still pauses for 2.01 s (206479: a takeover by a connection whose
 only path has a queue of three packets). Seed 140968 pauses for 2.05 s when a fallen-back connection's
 path collapses and the second connection has a path whose RTT has jumped to 7 s.
+
+Of seeds 400000 to 414999, 406290 and 407009 fail. In both, every path is down for over 3 s, only a
+700 ms path returns, and nothing is delivered within the 5 s allowed from then on. The upload layer
+opens a new connection in that time; the cause was not traced further.
