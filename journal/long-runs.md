@@ -14,12 +14,13 @@ were fixed before the next. See [checker-findings.md](checker-findings.md) for t
 | After the fixes for invalid SACK blocks and shallow queues | 1 to 200,000 | 8, all P2 |
 | After 8bd30e1 | 1 to 200,000 | 3: two of P2, and one error of the P5 monitor |
 | 5b58004 | 1 to 200,000 | 3, all P2 |
+| 8500334 | 1 to 200,000 | The same 3 |
 
-The last run took 7 min 26 s in 12 jobs, and 47 CPU-minutes. **The goal of 200,000 clean seeds is missed.** No run
+The last run took 5 min 14 s in 13 jobs, and 43 CPU-minutes. **The goal of 200,000 clean seeds is missed.** No run
 showed a wrong byte, an attached forged join, an unsynced commit or a silent stall. The remaining failures are
 pauses beyond 2 s; a run stops at the violation, so their full length is not known:
 
-| Seed at 5b58004 | Scenario |
+| Seed at 8500334 | Scenario |
 |---|---|
 | 3279 | After a server restart the client leaves a working multipath connection for a plain one, on a path with an MTU black hole |
 | 95406 | The oldest data waits on a policed path or a merging 700 ms one, while a clean path carries new data |
@@ -37,6 +38,7 @@ that choose between connections and ration reinjection: neither has a hard deadl
 | Before 7490315 | 61 to 3,060 | 3: no progress after the faults |
 | aec490d | 3,001 to 7,000 | 0 |
 | c4182f0 | 1 to 6,000 | 0 |
+| 8500334 | 10,001 to 11,000 | 0 |
 
 ## Fuzzers
 
@@ -66,3 +68,4 @@ handshake or a transfer per input and reach only 50 to 130 inputs a second; they
 
 `tests/test_cluster_faults.py` with `HAUL_FAULT_SEED` 2 to 6 and `HAUL_FAULT_COUNT=25`, at 768c1cd: 54 test runs,
 no violation.
+All 13 tests also passed at 2d752de with the default settings.
