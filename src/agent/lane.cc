@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "agent/backoff.h"
 #include "upload/protocol.h"
 
 namespace haul::agent {
@@ -16,8 +15,6 @@ constexpr std::size_t kMaxHashingCount = 32;
 constexpr Duration kConnectGracePeriod = 3s;
 // This many failures without a commit show a cause that other files share, such as a full disk.
 constexpr unsigned kMaxFileFailureCount = 8;
-constexpr Duration kProbeSynInterval = 2s;
-constexpr Duration kProbeTimePerServer = 6s;
 // A side client holds this much unsent data: little, because its link may be the slow one.
 constexpr Duration kSideQueueTime = 500ms;
 constexpr std::uint64_t kMinSideQueueBytes = 256 * kKibibyte;
@@ -59,12 +56,13 @@ void Lane::create_client(Carrier& carrier, upload::ClientConfig config) {
 
 void Lane::update(TimePoint now, bool is_paused) {
   now_ = now;
-  if (suspension_error_) is_paused ? probe_.reset() : await_link(now);
+  if (suspension_.is_active()) is_paused ? suspension_.stop_probe() : await_link(now);
   needs_update_ = false;
-  const bool was_busy = std::exchange(is_busy_, has_work() && !is_paused && !suspension_error_);
+  const bool was_busy =
+      std::exchange(is_busy_, has_work() && !is_paused && !suspension_.is_active());
   const upload::ClientStatus status = main_.client->get_status();
   if (!was_busy || has_working_path(status)) last_working_time_ = now;
-  main_.client->set_paused(is_paused || suspension_error_.has_value());
+  main_.client->set_paused(is_paused || suspension_.is_active());
   update_side_clients(status);
   if (is_busy_) take_files(status);
 }
@@ -76,7 +74,7 @@ void Lane::set_interface_policy(const mptcp::InterfacePolicy& policy) {
   });
   policy_ = policy;
   main_.client->set_interface_policy(policy);
-  if (probe_) probe_->set_interface_policy(policy);
+  suspension_.handle_policy_change();
   if (has_new_link) resume_uploads();
   needs_update_ = true;
 }
@@ -166,8 +164,8 @@ void Lane::handle_event(TimePoint now, Carrier& carrier, const upload::UploadEve
   needs_update_ = true;
   Transfer& transfer = transfers_.at(carrier.tickets.at(event.id));
   if (event.kind == upload::EventKind::kCommitted || event.kind == upload::EventKind::kCompleted) {
-    if (suspension_count_ > 0) environment_.observer.handle_recovery(upload_class_);
-    file_failure_count_ = suspension_count_ = 0;
+    if (suspension_.record_commit()) environment_.observer.handle_recovery(upload_class_);
+    file_failure_count_ = 0;
   }
   if (event.kind == upload::EventKind::kCompleted) {
     const TakenFile file = transfer.file;
@@ -179,7 +177,7 @@ void Lane::handle_event(TimePoint now, Carrier& carrier, const upload::UploadEve
   if (event.has_timed_out() && &carrier != &main_) return assign_transfer(transfer, &main_);
   if (event.has_timed_out() && !has_working_path(main_.client->get_status())) {
     suspend_uploads(now, event.error, true);
-  } else if (!suspension_error_) {
+  } else if (!suspension_.is_active()) {
     fail_transfer(now, transfer, event.error);
     if (++file_failure_count_ >= kMaxFileFailureCount) suspend_uploads(now, event.error, false);
     return;
@@ -197,38 +195,21 @@ void Lane::fail_transfer(TimePoint now, Transfer& transfer, const Error& error) 
 }
 
 void Lane::suspend_uploads(TimePoint now, const Error& error, bool is_unreachable) {
-  if (suspension_error_) return;
-  const Duration delay = draw_backoff(++suspension_count_, environment_.driver.get_random());
-  suspension_error_ = error;
-  resume_time_ = now + delay;
-  const bool was_unreachable = std::exchange(probes_links_, is_unreachable);
-  next_probe_time_ = now;
+  if (suspension_.is_active()) return;
+  const Suspension suspension = suspension_.begin(now, error, is_unreachable);
   file_failure_count_ = 0;
   main_.client->set_paused(true);
-  environment_.observer.handle_suspension(
-      upload_class_,
-      {error, delay, is_unreachable, suspension_count_ > 1 && was_unreachable == is_unreachable});
+  environment_.observer.handle_suspension(upload_class_, suspension);
 }
 
 void Lane::resume_uploads() {
-  suspension_error_.reset();
-  probe_.reset();
+  suspension_.end();
   needs_update_ = true;
 }
 
-// Coverage returns without any change of the interface, so only a SYN can notice it.
 void Lane::await_link(TimePoint now) {
-  const bool is_answered = probe_ && probe_->get_state() == mptcp::StreamState::kEstablished;
-  if (!has_work() || is_answered || (now >= resume_time_ && !policy_.overrides.empty())) {
-    return resume_uploads();
-  }
-  if (!probes_links_ || now < next_probe_time_) return;
-  const std::vector<SocketAddress>& servers = environment_.client_config.servers;
-  probe_ = environment_.driver.get_endpoint().connect(
-      now, {.server = servers[probe_count_++ % servers.size()], .interface_policy = policy_});
-  probe_->set_probe_interval(kProbeSynInterval);
-  probe_->set_observer(this);
-  next_probe_time_ = now + kProbeTimePerServer;
+  if (!has_work() || suspension_.can_end(now)) return resume_uploads();
+  suspension_.probe_servers(now);
 }
 
 void Lane::update_side_clients(const upload::ClientStatus& status) {

@@ -5,17 +5,11 @@
 #include <memory>
 
 #include "agent/backlog.h"
+#include "agent/lane_suspension.h"
 #include "agent/spool.h"
 #include "upload/client.h"
 
 namespace haul::agent {
-
-struct Suspension {
-  Error error;
-  Duration delay;               // The lane sends nothing for this long, or until a link returns.
-  bool is_unreachable = false;  // No allowed link reaches a server.
-  bool is_repeated = false;     // The previous one was of the same kind, and no commit followed it.
-};
 
 class LaneObserver {
  public:
@@ -62,10 +56,10 @@ class Lane final : private mptcp::StreamObserver {
   [[nodiscard]] bool is_sending(TimePoint now) const;
   // The cause of the suspension, if there is one.
   [[nodiscard]] const std::optional<Error>& get_suspension_error() const {
-    return suspension_error_;
+    return suspension_.get_error();
   }
   // The suspension followed a time in which no permitted link answered.
-  [[nodiscard]] bool is_unreachable() const { return probes_links_; }
+  [[nodiscard]] bool is_unreachable() const { return suspension_.is_unreachable(); }
   // The main client's, with the paths of the side clients.
   [[nodiscard]] upload::ClientStatus get_status() const;
   [[nodiscard]] std::optional<std::int64_t> get_server_time(TimePoint now) const {
@@ -116,14 +110,9 @@ class Lane final : private mptcp::StreamObserver {
   bool is_busy_ = false;
   bool needs_update_ = false;
 
-  unsigned file_failure_count_ = 0;  // Each counts from the last commit.
-  unsigned suspension_count_ = 0;
-  std::optional<Error> suspension_error_;
-  TimePoint resume_time_;
-  bool probes_links_ = false;
-  mptcp::StreamPtr probe_;
-  TimePoint next_probe_time_;
-  std::size_t probe_count_ = 0;
+  unsigned file_failure_count_ = 0;  // Since the last commit.
+  LaneSuspension suspension_{environment_.driver, environment_.client_config.servers, policy_,
+                             *this};
 };
 
 }  // namespace haul::agent

@@ -4,17 +4,6 @@
 
 namespace haul::storage::testing {
 
-TestFile make_test_file(std::string name, std::size_t size, std::uint64_t seed, std::string truck) {
-  Buffer content(size);
-  SeededRandom(seed).fill_bytes(content);
-  return {{std::move(truck), std::move(name), size, compute_sha256(content)},
-          SharedBytes::take(std::move(content))};
-}
-
-bool is_prefix(const Expected<Buffer>& actual, const TestFile& file, std::uint64_t size) {
-  return actual && to_string_view(*actual) == to_string_view(file.content.view.first(size));
-}
-
 StoreHarness::StoreHarness(std::uint64_t seed, const StoreConfig& config)
     : config_(config), random_(seed), disk_(seed) {
   HAUL_CHECK(open_store());
@@ -24,7 +13,8 @@ Expected<> StoreHarness::open_store() {
   auto store = Store::open(config_, disk_, random_, now_, now_.time_since_epoch() / 1s);
   HAUL_TRY(store);
   store_ = std::move(*store);
-  store_->set_reply_sink([this](const IngestReply& reply) { record_reply(reply); });
+  store_->set_reply_sink(
+      [this](const IngestReply& reply) { logs_[reply.writer_id].record_reply(reply); });
   return {};
 }
 
@@ -57,28 +47,6 @@ bool StoreHarness::run_until(const std::function<bool()>& is_done, Duration time
   return true;
 }
 
-void StoreHarness::record_reply(const IngestReply& reply) {
-  WriterLog& log = logs_[reply.writer_id];
-  if (const auto* released = std::get_if<ReleasedReply>(&reply.body)) {
-    HAUL_CHECK(released->byte_count <= log.unreleased_bytes);
-    log.unreleased_bytes -= released->byte_count;
-    return;
-  }
-  HAUL_CHECK(!log.is_ended());
-  if (const auto* failed = std::get_if<FailedReply>(&reply.body)) {
-    log.failure = *failed;
-  } else if (const auto* opened = std::get_if<OpenedReply>(&reply.body)) {
-    log.opened = *opened;
-    log.committed_offset = opened->committed_offset;
-  } else if (const auto* committed = std::get_if<CommittedReply>(&reply.body)) {
-    HAUL_CHECK(log.opened && committed->committed_offset >= log.committed_offset);
-    log.committed_offset = committed->committed_offset;
-  } else {
-    HAUL_CHECK(log.opened);
-    log.is_completed = true;
-  }
-}
-
 WriterId StoreHarness::open_writer(const OpenRequest& request) {
   store_->handle_request({++last_writer_id_, request});
   return last_writer_id_;
@@ -86,8 +54,9 @@ WriterId StoreHarness::open_writer(const OpenRequest& request) {
 
 WriterId StoreHarness::open_replica_writer(const UploadIdentity& identity,
                                            std::uint64_t generation) {
-  store_->open_replica_writer(++last_writer_id_, identity, generation,
-                              [this](const IngestReply& reply) { record_reply(reply); });
+  store_->open_replica_writer(
+      ++last_writer_id_, identity, generation,
+      [this](const IngestReply& reply) { logs_[reply.writer_id].record_reply(reply); });
   return last_writer_id_;
 }
 

@@ -5,27 +5,9 @@
 
 #include "storage/simulated_disk.h"
 #include "storage/store.h"
+#include "storage/testing/test_upload.h"
 
 namespace haul::storage::testing {
-
-struct TestFile {
-  UploadIdentity identity;
-  SharedBytes content;
-};
-
-TestFile make_test_file(std::string name, std::size_t size, std::uint64_t seed = 1,
-                        std::string truck = "truck");
-
-// Everything that one writer has been told.
-struct WriterLog {
-  std::optional<OpenedReply> opened;
-  std::uint64_t committed_offset = 0;
-  bool is_completed = false;
-  std::optional<FailedReply> failure;
-  std::uint64_t unreleased_bytes = 0;
-
-  [[nodiscard]] bool is_ended() const { return is_completed || failure; }
-};
 
 class StoreHarness {
  public:
@@ -73,8 +55,6 @@ class StoreHarness {
   Expected<> remove_file(const TestFile& file);
 
  private:
-  void record_reply(const IngestReply& reply);
-
   StoreConfig config_;
   SeededRandom random_;
   TimePoint now_{1s};
@@ -84,11 +64,5 @@ class StoreHarness {
   std::map<WriterId, WriterLog> logs_;
   WriterId last_writer_id_ = 0;
 };
-
-// True if `actual` is the first `size` bytes of the file.
-bool is_prefix(const Expected<Buffer>& actual, const TestFile& file, std::uint64_t size);
-inline bool is_content(const Expected<Buffer>& actual, const TestFile& file) {
-  return is_prefix(actual, file, file.identity.size);
-}
 
 }  // namespace haul::storage::testing
