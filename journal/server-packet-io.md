@@ -90,8 +90,10 @@ on huge pages for subflows and connections is the next thing to try.
 
 ## Join latency
 
-The first storm with 200,000 connections had a p99 of 237 ms and 222 unanswered joins. The generator
-summed the status of every truck at the start and the end of the interval, which stalled its own
-threads. Reading a counter instead, in a run without interrupt moderation, gave 8.5 ms and none. Packet
-threads also ask for a 0.5 ms time slice so that they preempt hashing threads; that change was not
-measured by itself.
+The first storm with 200,000 connections had a p99 of 237 ms and 222 unanswered joins. The first guess
+was the generator, which summed the status of every truck at the start and the end of the interval.
+With that fixed, a run without interrupt moderation gave 8.5 ms and none unanswered, but a run with it
+gave 238 ms again. The link's counters, added meanwhile, point elsewhere: the moderated veth has one
+small queue, which dropped 4,100 packets a second on a contended host, and a lost SYN waits 250 ms. A
+link with several queues would test that. Packet threads also ask for a 0.5 ms time slice so that they
+preempt hashing threads; that change was not measured by itself.

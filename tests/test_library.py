@@ -33,3 +33,14 @@ def test_example_builds_against_the_installed_tree_and_runs(testbed):
     failed_example = testbed.start_process("example", [example, address, prefix / "absent", "x"])
     assert failed_example.wait() == 2
     assert "absent" in failed_example.read_stderr()
+
+
+@pytest.mark.privileged
+def test_library_warns_on_stderr(testbed):
+    command = [testbed.binary.with_name("stream_example"), "192.0.2.1:4450",
+               testbed.get_credentials("truck"), "text"]
+    if not command[0].exists():
+        pytest.skip("the examples are not built")
+    example = testbed.start_process("example", command, testbed.create_namespace("offline"))
+    example.wait_while_running(lambda: "no interface" in example.read_stderr(), "the warning")
+    assert example.read_stdout() == ""

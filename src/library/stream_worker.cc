@@ -1,9 +1,8 @@
 #include "library/stream_worker.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
+#include "runtime/log.h"
 #include "runtime/worker_pool.h"
 
 namespace haul {
@@ -200,7 +199,7 @@ void StreamWorker::select_client(TimePoint now) {
       return;
     }
     if (const auto& error = connection->get_error()) {
-      spdlog::warn("refused a client: {}", error->message);
+      runtime::get_logger()->warn("refused a client: {}", error->message);
       connection = connections_.erase(connection);
     } else {
       ++connection;

@@ -1,6 +1,5 @@
 #include "runtime/client_host.h"
-
-#include <spdlog/spdlog.h>
+#include "runtime/log.h"
 
 #include <algorithm>
 #include <optional>
@@ -78,8 +77,8 @@ class ClientHost::Implementation final : public Network {
     for (const NetworkInterface& interface : interfaces) {
       meters_[interface.id] = {&wire_byte_counts_[interface.name],
                                network_->get_encapsulation_size(interface.address.is_v4())};
-      spdlog::debug("using interface {:?} with address={} mtu={}", interface.name,
-                    interface.address.to_string(), interface.mtu);
+      get_logger()->debug("using interface {:?} with address={} mtu={}", interface.name,
+                          interface.address.to_string(), interface.mtu);
     }
     endpoint_->set_interfaces(interfaces);
     if (interface_handler_) interface_handler_(loop_.get_time(), interfaces);
@@ -88,11 +87,12 @@ class ClientHost::Implementation final : public Network {
   void warn_about_missing_interfaces(const std::vector<std::string>& specifications) const {
     for (const std::string& text : specifications) {
       if (!wire_byte_counts_.contains(text.substr(0, text.find('=')))) {
-        spdlog::warn("interface {:?} is absent, down or without an address; waiting for it", text);
+        get_logger()->warn("interface {:?} is absent, down or without an address; waiting for it",
+                           text);
       }
     }
     if (specifications.empty() && meters_.empty()) {
-      spdlog::warn("no interface has a route to a server; waiting for one");
+      get_logger()->warn("no interface has a route to a server; waiting for one");
     }
   }
 

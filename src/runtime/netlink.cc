@@ -1,10 +1,10 @@
 #include "runtime/netlink.h"
+#include "runtime/log.h"
 
 #include <libmnl/libmnl.h>
 #include <linux/if.h>
 #include <linux/if_arp.h>
 #include <linux/rtnetlink.h>
-#include <spdlog/spdlog.h>
 
 #include <map>
 
@@ -168,7 +168,7 @@ Expected<EventLoop::Registration> watch_links(EventLoop& loop, RouteQuery route_
         if (auto links = read_links(route_query)) {
           handler(std::move(*links));
         } else {
-          spdlog::warn("{}", links.error().message);
+          get_logger()->warn("{}", links.error().message);
         }
       });
 }

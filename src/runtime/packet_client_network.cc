@@ -1,3 +1,4 @@
+#include "runtime/log.h"
 #include "runtime/packet_network.h"
 #include "runtime/packet_socket.h"
 #include "runtime/path_table.h"
@@ -47,7 +48,7 @@ class PacketClientNetwork final : public ClientNetwork {
     for (const bool is_v4 : {true, false}) {
       const auto attached = attach_filter(receivers_[is_v4].socket, SOL_SOCKET, SO_ATTACH_FILTER,
                                           build_destination_filter(is_v4, addresses, ports_));
-      if (!attached) spdlog::warn("{}", attached.error().message);
+      if (!attached) get_logger()->warn("{}", attached.error().message);
     }
     return usable_interfaces;
   }

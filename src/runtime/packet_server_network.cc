@@ -1,8 +1,8 @@
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "runtime/ip_bypass.h"
+#include "runtime/log.h"
 #include "runtime/netlink.h"
 #include "runtime/packet_network.h"
 #include "runtime/packet_ring.h"
@@ -67,7 +67,7 @@ std::vector<FileDescriptor> attach_ip_bypasses(const std::vector<SocketAddress>&
     if (attachment) {
       attachments.push_back(std::move(*attachment));
     } else {
-      spdlog::debug(
+      get_logger()->debug(
           "packets on {:?} also cross the kernel's IP layer; the bypass needs CAP_BPF, "
           "CAP_NET_ADMIN and Linux 6.6: {}",
           link.name, attachment.error().message);
@@ -170,7 +170,7 @@ class PacketServerNetwork final : public Network {
     if (std::ranges::any_of(addresses_, is_wildcard)) {
       auto watch = watch_links(input_.loop, RouteQuery::kOmit, [this](const auto& links) {
         if (const auto result = update_filters(links); !result) {
-          spdlog::warn("{}", result.error().message);
+          get_logger()->warn("{}", result.error().message);
         }
       });
       HAUL_TRY(watch);

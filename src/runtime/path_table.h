@@ -1,13 +1,12 @@
 // The per-interface sockets of a client network.
 #pragma once
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 #include <memory>
 #include <vector>
 
 #include "base/error.h"
+#include "runtime/log.h"
 #include "runtime/network.h"
 
 namespace haul::runtime {
@@ -28,7 +27,8 @@ class PathTable {
       if (find_path(local.interface.id) == nullptr) {
         auto path = open_path(local);
         if (!path) {
-          spdlog::warn("cannot use interface {:?}: {}", local.interface.name, path.error().message);
+          get_logger()->warn("cannot use interface {:?}: {}", local.interface.name,
+                             path.error().message);
           continue;
         }
         paths_.push_back(std::move(*path));
