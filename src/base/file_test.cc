@@ -29,7 +29,8 @@ TEST_F(FileTest, ReplacesAFileAndReadsItUpToTheLimit) {
 TEST_F(FileTest, LocksADirectoryUntilItsDescriptorIsClosed) {
   Expected<FileDescriptor> lock = lock_directory(directory_, "spool", "agent");
   ASSERT_TRUE(lock);
-  EXPECT_TRUE(lock_directory(directory_, "spool", "agent").error().message.starts_with("another agent"));
+  EXPECT_TRUE(
+      lock_directory(directory_, "spool", "agent").error().message.starts_with("another agent"));
   lock->reset();
   EXPECT_TRUE(lock_directory(directory_, "spool", "agent"));
 }
