@@ -15,20 +15,21 @@ were fixed before the next. See [checker-findings.md](checker-findings.md) for t
 | After 8bd30e1 | 1 to 200,000 | 3: two of P2, and one error of the P5 monitor |
 | 5b58004 | 1 to 200,000 | 3, all P2 |
 | 8500334 | 1 to 200,000 | The same 3 |
+| 16f16ee | 1 to 200,000 | 2, both P2 |
 
-The last run took 5 min 14 s in 13 jobs, and 43 CPU-minutes. **The goal of 200,000 clean seeds is missed.** No run
+The last run took 3 min 36 s in 16 jobs, and 44 CPU-minutes. **The goal of 200,000 clean seeds is missed.** No run
 showed a wrong byte, an attached forged join, an unsynced commit or a silent stall. The remaining failures are
 pauses beyond 2 s; a run stops at the violation, so their full length is not known:
 
-| Seed at 8500334 | Scenario |
+| Seed at 16f16ee | Scenario |
 |---|---|
 | 3279 | After a server restart the client leaves a working multipath connection for a plain one, on a path with an MTU black hole |
-| 95406 | The oldest data waits on a policed path or a merging 700 ms one, while a clean path carries new data |
 | 140968 | The client has moved to a plain connection whose path slowed to 0.15 Mbit/s, and does not move back in time |
 
 The failing seeds of one run mostly passed after their fix, and every change of timing let a few others fail.
-The rate fell from 1 in 10,000 to about 1 in 70,000, and stayed there. What remains comes from the heuristics
-that choose between connections and ration reinjection: neither has a hard deadline that overrides it.
+The rate fell from 1 in 10,000 to 1 in 100,000, on the seeds that the fixes were made for; of the 20,000 seeds
+from 200,000 on, 206479 also fails. All three remaining pauses follow a move to a plain connection that then
+stalls: the choice between connections has no hard deadline that overrides it.
 
 ## Cluster seeds
 
