@@ -58,3 +58,10 @@ machine hid:
 - One deterministic test failed. The host's OpenSSL offered one signature algorithm less than the
   stock one, so the ClientHello was 2 bytes shorter and every simulated run took another course. A
   comparison of two captures showed it. The TLS contexts now set their own list.
+
+## Totals
+
+With 394 source files, on a machine with a load average of 60 to 100, the higher of the last two runs in
+CPU-minutes: lint 24, asan 31, tsan 10, fuzz 15, demo 24 (which builds the program), test 22. That is 126,
+or an estimated 63 minutes on two cores, plus about 10 in which tests wait for emulated links. CI has
+not been run on two cores.
