@@ -99,6 +99,16 @@ def test_flipped_bits_give_no_wrong_byte_and_sending_again_repairs_the_file(test
     assert server.fetch_sha256("file") == sha256
 
 
+def test_the_data_directory_of_a_replica_does_not_serve_alone(testbed):
+    tier = IngestTier(testbed, "", 3)
+    tier.kill()
+    replica = tier.servers[0]
+    arguments = replica.arguments[:replica.arguments.index("--peer-listen")]
+    result = testbed.run_haul("serve", *arguments, timeout_s=20)
+    assert result.returncode == 2
+    assert "belongs to a cluster" in result.stderr
+
+
 def test_only_worker_threads_read_and_write_upload_data(testbed):
     tier = IngestTier(testbed, "")
     path, sha256 = write_file(testbed, "file", 20_000_000)

@@ -54,6 +54,12 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
     HAUL_TRY(cluster);
     backend->cluster_ = std::move(*cluster);
     backend->cluster_->get_node().set_reply_sink(std::move(reply_sink));
+  } else if (!backend->store_->get_metadata(cluster::kMetadataKey).empty()) {
+    // Alone, it would commit after one sync and call the other replicas' uploads absent.
+    return make_error(ErrorKind::kUsage,
+                      "data directory {} belongs to a cluster, but neither a cluster map nor etcd "
+                      "is configured",
+                      settings.startup.data_directory.native());
   } else {
     backend->store_->set_reply_sink(std::move(reply_sink));
   }
