@@ -43,7 +43,7 @@ def test_second_launcher_is_refused_and_a_later_one_keeps_the_data(testbed):
     cluster.save_files(cluster.servers[0], truck_count=2)
     second_launcher = testbed.run_haul(*cluster.arguments)
     assert second_launcher.returncode == 2
-    assert "another cluster is running" in second_launcher.stderr
+    assert "another cluster uses" in second_launcher.stderr
 
     assert cluster.launcher.stop() == 0
     assert not any(Path(f"/proc/{server['pid']}").exists() for server in cluster.servers)

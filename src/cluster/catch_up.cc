@@ -1,11 +1,11 @@
 #include "cluster/catch_up.h"
 
-#include "cluster/backoff.h"
+#include "base/backoff.h"
 
 namespace haul::cluster {
 namespace {
 
-constexpr Backoff kPageBackoff{.first_delay = 30ms, .max_doubling_count = 4};
+constexpr ExponentialBackoff kPageBackoff{.first_delay = 30ms, .max_delay = 480ms};
 // For a merge that no stale partition waits for.
 constexpr std::uint32_t kMaxOptionalRetryCount = 8;
 constexpr Duration kRepeatDelay = 250ms;

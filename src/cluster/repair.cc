@@ -1,9 +1,8 @@
 #include "cluster/repair.h"
 
+#include "base/backoff.h"
 #include "cluster/quorum.h"
 #include "cluster/read_operation.h"
-
-#include "cluster/backoff.h"
 
 namespace haul::cluster {
 namespace {
@@ -13,7 +12,7 @@ constexpr std::size_t kMaxPendingCount = 32768;
 constexpr std::array<std::uint64_t, 2> kMaxRunningBytes{16 * kMebibyte, 32 * kMebibyte};
 constexpr std::uint64_t kMinStepBytes = 512 * kKibibyte;
 constexpr Duration kRepairDelay = 1s;
-constexpr Backoff kRepairBackoff{.first_delay = 50ms, .max_doubling_count = 7};
+constexpr ExponentialBackoff kRepairBackoff{.first_delay = 50ms, .max_delay = 6400ms};
 constexpr Duration kMaxRateBurst = 100ms;
 
 // What a running repair counts against kMaxRunningBytes.

@@ -1,11 +1,11 @@
 #include "cluster/upload_operation.h"
 
-#include "cluster/backoff.h"
+#include "base/backoff.h"
 
 namespace haul::cluster {
 namespace {
 
-constexpr Backoff kRequestBackoff{.first_delay = 150ms, .max_doubling_count = 2};
+constexpr ExponentialBackoff kRequestBackoff{.first_delay = 150ms, .max_delay = 600ms};
 
 class SettleOperation final : public UploadOperation {
  public:

@@ -76,7 +76,7 @@ PeerConnection::PeerConnection(runtime::EventLoop& loop, ssl_ctx_st& tls_context
 }
 
 PeerConnection::PeerConnection(runtime::EventLoop& loop, ssl_ctx_st& tls_context,
-                               runtime::FileDescriptor socket, const SocketAddress& address,
+                               FileDescriptor socket, const SocketAddress& address,
                                const Handlers& handlers)
     : loop_(loop),
       address_(address),

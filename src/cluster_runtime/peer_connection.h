@@ -24,7 +24,7 @@ class PeerConnection {
   PeerConnection(runtime::EventLoop& loop, ssl_ctx_st& tls_context, cluster::ServerId recipient,
                  const SocketAddress& address, const SocketAddress& own_address);
   // Takes an accepted socket. `handlers` must outlive the connection.
-  PeerConnection(runtime::EventLoop& loop, ssl_ctx_st& tls_context, runtime::FileDescriptor socket,
+  PeerConnection(runtime::EventLoop& loop, ssl_ctx_st& tls_context, FileDescriptor socket,
                  const SocketAddress& address, const Handlers& handlers);
 
   // Drops the message if too much is queued.
@@ -62,7 +62,7 @@ class PeerConnection {
   const SocketAddress address_;
   const Handlers* handlers_ = nullptr;  // Null on the sending side.
   cluster::ServerId peer_ = 0;
-  runtime::FileDescriptor socket_;
+  FileDescriptor socket_;
   std::shared_ptr<ssl_st> tls_;
   runtime::EventLoop::Registration watch_;
   std::uint32_t watched_events_ = EPOLLIN | EPOLLOUT;

@@ -78,7 +78,7 @@ class PeerTransport::Worker {
     loop_.post([this, credentials] { apply_credentials(credentials); });
   }
 
-  void add_socket(runtime::FileDescriptor socket, const SocketAddress& address) {
+  void add_socket(FileDescriptor socket, const SocketAddress& address) {
     loop_.post([this, socket = std::move(socket), address]() mutable {
       if (receivers_.size() == kMaxAcceptedCount) return;
       receivers_.emplace_back(loop_, *tls_context_, std::move(socket), address, handlers_);
@@ -160,8 +160,8 @@ Expected<std::unique_ptr<PeerTransport>> PeerTransport::start(
   runtime::set_socket_option(*listener, SOL_SOCKET, SO_REUSEADDR, 1);
   HAUL_TRY(runtime::bind_socket(*listener, listen_address));
   if (::listen(listener->get(), SOMAXCONN) != 0) {
-    return runtime::make_system_error(ErrorKind::kUsage, "cannot listen for peers on {}",
-                                      listen_address.to_string());
+    return make_system_error(ErrorKind::kUsage, "cannot listen for peers on {}",
+                             listen_address.to_string());
   }
   std::unique_ptr<PeerTransport> transport(new PeerTransport(loop, std::move(*listener)));
   do {
@@ -170,7 +170,7 @@ Expected<std::unique_ptr<PeerTransport>> PeerTransport::start(
   return transport;
 }
 
-PeerTransport::PeerTransport(runtime::EventLoop& loop, runtime::FileDescriptor listener)
+PeerTransport::PeerTransport(runtime::EventLoop& loop, FileDescriptor listener)
     : loop_(loop),
       listener_(std::move(listener)),
       address_(runtime::get_local_address(listener_)),
@@ -197,7 +197,7 @@ void PeerTransport::set_credentials(const tls::CredentialsPtr& credentials) {
 void PeerTransport::accept_connections() {
   runtime::NativeAddress remote{};
   socklen_t size = sizeof(remote);
-  runtime::FileDescriptor socket(
+  FileDescriptor socket(
       ::accept4(listener_.get(), &remote.generic, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (socket.is_valid()) {
     workers_[accepted_count_++ % workers_.size()]->add_socket(std::move(socket),

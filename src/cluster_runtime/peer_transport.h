@@ -34,11 +34,11 @@ class PeerTransport {
  private:
   class Worker;
 
-  PeerTransport(runtime::EventLoop& loop, runtime::FileDescriptor listener);
+  PeerTransport(runtime::EventLoop& loop, FileDescriptor listener);
   void accept_connections();
 
   runtime::EventLoop& loop_;
-  runtime::FileDescriptor listener_;
+  FileDescriptor listener_;
   SocketAddress address_;
   std::map<cluster::ServerId, SocketAddress> announced_addresses_;
   std::vector<std::unique_ptr<Worker>> workers_;

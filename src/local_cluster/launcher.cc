@@ -1,7 +1,6 @@
 #include "local_cluster/launcher.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -21,11 +20,10 @@ constexpr Duration kStopTimeout = 10s;
 constexpr Duration kPollInterval = 20ms;
 
 Expected<int> start_process(const LocalServer& server) {
-  const runtime::FileDescriptor log(
+  const FileDescriptor log(
       ::open(server.log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log.is_valid()) {
-    return runtime::make_system_error(ErrorKind::kPermanent, "cannot open {}",
-                                      server.log_file.string());
+    return make_system_error(ErrorKind::kPermanent, "cannot open {}", server.log_file.string());
   }
   std::vector<std::string> command = server.command;
   std::vector<char*> arguments;
@@ -33,7 +31,7 @@ Expected<int> start_process(const LocalServer& server) {
   for (std::string& argument : command) arguments.push_back(argument.data());
   arguments.push_back(nullptr);
   const int process_id = ::fork();
-  if (process_id < 0) return runtime::make_system_error(ErrorKind::kTemporary, "fork failed");
+  if (process_id < 0) return make_system_error(ErrorKind::kTemporary, "fork failed");
   if (process_id > 0) return process_id;
   // Even SIGKILL of the launcher leaves no server behind.
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -134,27 +132,14 @@ class Launcher {
       {SIGINT, SIGTERM, SIGCHLD}, [this](int signal_number) { handle_signal(signal_number); });
 };
 
-Expected<runtime::FileDescriptor> lock_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  runtime::FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!descriptor.is_valid()) {
-    return runtime::make_system_error(ErrorKind::kUsage, "cannot open directory {}",
-                                      directory.string());
-  }
-  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorKind::kUsage, "another cluster is running in {}", directory.string());
-  }
-  return descriptor;
-}
-
 }  // namespace
 
 Expected<> run_cluster(const Options& options) {
   runtime::block_signals({SIGINT, SIGTERM, SIGCHLD, SIGPIPE});
-  const Expected<runtime::FileDescriptor> lock = lock_directory(options.directory);
+  std::error_code ignored_error;  // lock_directory() reports it.
+  std::filesystem::create_directories(options.directory, ignored_error);
+  const Expected<FileDescriptor> lock = lock_directory(options.directory, "working", "cluster");
   HAUL_TRY(lock);
-  std::error_code ignored_error;
   std::filesystem::remove(options.directory / "cluster.json", ignored_error);
   Expected<Layout> layout = prepare_layout(options);
   HAUL_TRY(layout);

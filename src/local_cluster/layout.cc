@@ -48,7 +48,7 @@ class PortReservations {
   }
 
   SecureRandom random_;
-  std::vector<runtime::FileDescriptor> sockets_;
+  std::vector<FileDescriptor> sockets_;
 };
 
 Expected<> ensure_credentials(const Layout& layout, tls::Role role, const std::string& name,

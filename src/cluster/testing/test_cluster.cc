@@ -9,17 +9,6 @@ constexpr std::int64_t kUnixSeconds = 1'900'000'000;
 
 }  // namespace
 
-TestFile make_test_file(std::string name, std::size_t size, std::uint64_t seed, std::string truck) {
-  Buffer content(size);
-  SeededRandom(seed).fill_bytes(content);
-  const Sha256Digest sha256 = compute_sha256(content);
-  return {{std::move(truck), std::move(name), size, sha256}, SharedBytes::take(std::move(content))};
-}
-
-bool is_prefix(const Expected<Buffer>& actual, const TestFile& file, std::uint64_t size) {
-  return actual && std::ranges::equal(*actual, file.content.view.first(size));
-}
-
 TestCluster::TestCluster(TestClusterConfig config)
     : config_(std::move(config)),
       random_(config_.seed),
@@ -186,23 +175,9 @@ bool TestCluster::wait_for_catch_up(std::size_t index, Duration timeout) {
 
 void TestCluster::record_reply(const storage::IngestReply& reply) {
   WriterLog& log = logs_[reply.writer_id];
-  if (const auto* released = std::get_if<storage::ReleasedReply>(&reply.body)) {
-    HAUL_CHECK(released->byte_count <= log.unreleased_bytes);
-    log.unreleased_bytes -= released->byte_count;
-    return;
-  }
-  HAUL_CHECK(!log.is_ended());
-  if (const auto* opened = std::get_if<storage::OpenedReply>(&reply.body)) {
-    log.opened = *opened;
-    log.committed_offset = opened->committed_offset;
-  } else if (const auto* committed = std::get_if<storage::CommittedReply>(&reply.body)) {
-    HAUL_CHECK(committed->committed_offset > log.committed_offset);
-    log.committed_offset = committed->committed_offset;
-  } else if (const auto* failed = std::get_if<storage::FailedReply>(&reply.body)) {
-    log.failure = *failed;
-  } else {
-    log.is_completed = true;
-  }
+  const auto* committed = std::get_if<storage::CommittedReply>(&reply.body);
+  HAUL_CHECK(committed == nullptr || committed->committed_offset > log.committed_offset);
+  log.record_reply(reply);
 }
 
 storage::WriterId TestCluster::open_writer(std::size_t entry, const storage::OpenRequest& request) {

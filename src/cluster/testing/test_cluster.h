@@ -7,27 +7,15 @@
 #include "cluster/node.h"
 #include "cluster/supervision.h"
 #include "storage/simulated_disk.h"
+#include "storage/testing/test_upload.h"
 
 namespace haul::cluster::testing {
 
-struct TestFile {
-  storage::UploadIdentity identity;
-  SharedBytes content;
-};
-
-TestFile make_test_file(std::string name, std::size_t size, std::uint64_t seed = 1,
-                        std::string truck = "truck");
-
-// Everything that one writer has been told.
-struct WriterLog {
-  std::optional<storage::OpenedReply> opened;
-  std::uint64_t committed_offset = 0;
-  bool is_completed = false;
-  std::optional<storage::FailedReply> failure;
-  std::uint64_t unreleased_bytes = 0;
-
-  [[nodiscard]] bool is_ended() const { return is_completed || failure; }
-};
+using storage::testing::is_content;
+using storage::testing::is_prefix;
+using storage::testing::make_test_file;
+using storage::testing::TestFile;
+using storage::testing::WriterLog;
 
 struct TestClusterConfig {
   std::size_t server_count = 3;
@@ -144,12 +132,6 @@ class TestCluster {
   std::uint64_t message_count_ = 0;
   std::uint64_t message_byte_count_ = 0;
 };
-
-// True if `actual` is the first `size` bytes of the file.
-bool is_prefix(const Expected<Buffer>& actual, const TestFile& file, std::uint64_t size);
-inline bool is_content(const Expected<Buffer>& actual, const TestFile& file) {
-  return is_prefix(actual, file, file.identity.size);
-}
 
 template <typename Value>
 bool has_error(const Expected<Value>& result, ErrorKind kind) {
