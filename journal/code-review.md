@@ -26,6 +26,8 @@ jobs, layers that reach upward, repeated logic and dead code.
 | A replica's data directory started without `[cluster]` | It committed after one sync and called other replicas' uploads absent | Refused with exit code 2. The key for this check was public and documented, but nothing read it. |
 | A former replica compared only its stored bytes before erasing a record | The last record of an evicted upload could be erased | It compares the exported size too |
 | A truncated S3 listing without a continuation token ended the listing | An incomplete rebuild was reported as finished | A temporary error; no test, since MinIO never sends one |
+| `disk_errors_total` claimed to count failed reads, and did not | A bad sector raised no alert | Counted; the simulated disk can now have one |
+| A failed read of one upload counted as an outage of the target | All exports waited up to 30 s for each of its retries | Only that upload waits |
 | A wrong bucket or secret showed only at the first upload | A broken deployment looked ready | A probe at start-up |
 | The library logged through spdlog's default logger | Warnings on the host program's stdout | They go to stderr |
 | `haul send` had its own escaping, for ASCII control characters only | U+009B in a name reached the terminal | It uses `escape_unprintable()` |
@@ -55,6 +57,6 @@ jobs, layers that reach upward, repeated logic and dead code.
 - `get --partial` of an evicted prefix checks only its length. No hash of a prefix is stored, so a check
   would change the stored format.
 - A read error such as `EIO` counts as temporary and never marks a copy as damaged, so a cluster does
-  not replace a copy on an unreadable sector; reads use the other replicas. Marking it would stop the
+  not replace a copy on an unreadable sector; reads use the other replicas, and an alert
+  fires. Marking it would stop the
   export of a single server's only copy after one transient error.
-- Any failure to read an upload during its export delays all exports, by up to 30 s, until one succeeds.

@@ -149,6 +149,20 @@ TEST_F(ExporterTest, KeepsTheCopyUntilTheTargetReturnsTheRightBytes) {
   EXPECT_TRUE(is_exported(file_) && is_evicted(file_));
 }
 
+TEST_F(ExporterTest, AnUnreadableUploadDoesNotDelayTheOthers) {
+  upload_file(file_);
+  get_disk().get_conditions().unreadable_offset = 500'000;
+  start_exporter();
+  run_for(5min);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("Input/output error"));
+  for (int index = 0; index < 3; ++index) {
+    const TestFile file = make_test_file("small", 1000, index);
+    upload_file(file);
+    run_for(1s);
+    EXPECT_TRUE(is_exported(file)) << index;
+  }
+}
+
 TEST_F(ExporterTest, ReportsAFailingTargetBeforeTheFirstUpload) {
   target_->is_down = true;
   start_exporter();

@@ -39,7 +39,7 @@ struct Transfer {
 class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
  public:
   ObjectCopy(Context& context, storage::UploadRecord record,
-             const storage::ExportRecord& destination, storage::Callback<> callback)
+             const storage::ExportRecord& destination, CopyCallback callback)
       : context_(context),
         record_(std::move(record)),
         size_(destination.size),
@@ -70,7 +70,7 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
     context_.store.read_record_data(
         record_.identity, record_.state.generation, read_offset_,
         [this, self = shared_from_this()](const Expected<SharedBytes>& bytes) {
-          if (!bytes) return fail(bytes.error());
+          if (!bytes) return fail({bytes.error(), true});
           chunks_.push_back(*bytes);
           read_offset_ += bytes->size();
           read_part();
@@ -90,18 +90,18 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
           return transfer->write_part(chunks, is_last);
         },
         [this, self = shared_from_this(), part_end](const Expected<>& result) {
-          if (!result) return fail(result.error());
+          if (!result) return fail({result.error()});
           written_size_ = part_end;
           if (written_size_ < size_) return read_part();
           callback_({});
         });
   }
 
-  void fail(const Error& error) {
+  void fail(const CopyFailure& failure) {
     context_.jobs.submit(
-        [transfer = transfer_, error] {
+        [transfer = transfer_, failure] {
           if (transfer->writer) transfer->writer->abort();
-          return Expected<>(make_unexpected(error));
+          return Expected<void, CopyFailure>(make_unexpected(failure));
         },
         callback_);
   }
@@ -111,7 +111,7 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
   std::uint64_t size_;
   std::uint64_t part_size_;
   std::shared_ptr<Transfer> transfer_;
-  storage::Callback<> callback_;
+  CopyCallback callback_;
   std::vector<SharedBytes> chunks_;  // From written_size_ to read_offset_.
   std::uint64_t written_size_ = 0;
   std::uint64_t read_offset_ = 0;
@@ -120,7 +120,7 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
 }  // namespace
 
 void copy_to_target(Context& context, const storage::UploadRecord& record,
-                    const storage::ExportRecord& destination, storage::Callback<> callback) {
+                    const storage::ExportRecord& destination, CopyCallback callback) {
   std::make_shared<ObjectCopy>(context, record, destination, std::move(callback))->start();
 }
 

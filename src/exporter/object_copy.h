@@ -5,8 +5,14 @@
 
 namespace haul::exporter {
 
+struct CopyFailure {
+  Error error;
+  bool is_local = false;  // The store could not read this upload; the target may be working.
+};
+using CopyCallback = std::function<void(Expected<void, CopyFailure>)>;
+
 // Succeeds once the target has an object with the first `destination.size` bytes of `record`.
 void copy_to_target(Context& context, const storage::UploadRecord& record,
-                    const storage::ExportRecord& destination, storage::Callback<> callback);
+                    const storage::ExportRecord& destination, CopyCallback callback);
 
 }  // namespace haul::exporter

@@ -74,22 +74,26 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
   auto continue_with(Step step) {
     return [this, self = shared_from_this(), step](const auto& result) {
       if (result) return (this->*step)();
-      retry_after_failure(result.error());
+      delay_all_uploads(result.error());
     };
   }
 
-  void retry_after_failure(const Error& cause) {
+  void delay_all_uploads(const Error& cause) {
     context_.record_export_failure(describe_failure(cause));
     callback_(context_.export_backoff.get_retry_time());
   }
 
-  // A quorum is missing only for some trucks, so a failure does not delay the other uploads.
+  // For a cause that other uploads need not share, such as a bad sector or one truck's quorum.
+  void delay_this_upload(const Error& cause) {
+    context_.count_export_failure(describe_failure(cause));
+    callback_(get_time() + kRetryInterval);
+  }
+
   void commit_state(Step step) {
     context_.commit_state(record_.identity, record_.state,
                           [this, self = shared_from_this(), step](const Expected<>& result) {
                             if (result) return (this->*step)();
-                            context_.count_export_failure(describe_failure(result.error()));
-                            callback_(get_time() + kRetryInterval);
+                            delay_this_upload(result.error());
                           });
   }
 
@@ -106,7 +110,11 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
             : make_object_key(record_.identity)};
     record_.state.export_record = destination;
     copy_to_target(context_, record_, destination,
-                   continue_with(&UploadExport::handle_object_verified));
+                   [this, self = shared_from_this()](const Expected<void, CopyFailure>& result) {
+                     if (result) return handle_object_verified();
+                     if (result.error().is_local) return delay_this_upload(result.error().error);
+                     delay_all_uploads(result.error().error);
+                   });
   }
 
   void handle_object_verified() {
@@ -143,7 +151,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
           return find_object_state(*target, object, is_verified);
         },
         [this, self = shared_from_this()](const Expected<ObjectState>& state) {
-          if (!state) return retry_after_failure(state.error());
+          if (!state) return delay_all_uploads(state.error());
           if (*state == ObjectState::kMissing) return handle_missing_object();
           if (*state == ObjectState::kExternal && record_.stored_size > 0) return evict_copy();
           finish_export_steps();
@@ -152,7 +160,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
 
   void handle_missing_object() {
     if (is_object_verified_) {
-      return retry_after_failure({ErrorKind::kTemporary, "its object is gone after verification"});
+      return delay_all_uploads({ErrorKind::kTemporary, "its object is gone after verification"});
     }
     const std::uint64_t exported_size = record_.get_committed_offset();
     if (record_.is_damaged || record_.stored_size < exported_size) return finish_export_steps();

@@ -29,10 +29,11 @@ void CopyReader::read_data(const UploadIdentity& identity, std::uint64_t generat
     }
     parts_.data_log.read(stored->copy_id, offset,
                          [this, stored = *stored, offset, callback](Expected<SharedBytes> bytes) {
-                           if (bytes || bytes.error().kind != ErrorKind::kPermanent) {
-                             return callback(std::move(bytes));
+                           if (!bytes && bytes.error().kind == ErrorKind::kPermanent) {
+                             return handle_damage(stored, bytes.error(), offset, callback);
                            }
-                           handle_damage(stored, bytes.error(), offset, callback);
+                           if (!bytes) ++parts_.counters.disk_error_count;
+                           callback(std::move(bytes));
                          });
   });
 }
@@ -87,7 +88,8 @@ void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoi
       upload.stored.copy_id, offset,
       [=, this, &upload, callback = std::move(callback)](const Expected<SharedBytes>& bytes) {
         if (bytes) return check_range(upload, offset + bytes->size(), deadline, callback);
-        if (bytes.error().kind == ErrorKind::kPermanent) ++parts_.counters.checksum_failure_count;
+        const bool is_damaged = bytes.error().kind == ErrorKind::kPermanent;
+        ++(is_damaged ? parts_.counters.checksum_failure_count : parts_.counters.disk_error_count);
         callback(make_unexpected(bytes.error()));
       });
 }

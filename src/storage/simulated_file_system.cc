@@ -32,6 +32,9 @@ class SimulatedFileSystem::SimulatedFile final : public File {
       return make_error(ErrorKind::kPermanent, "cannot read: the file ends before offset {}",
                         offset + output.size());
     }
+    if (file_system_.conditions_.unreadable_offset - offset < output.size()) {
+      return make_error(ErrorKind::kTemporary, "cannot read: Input/output error");
+    }
     static constexpr SimulatedBlock kHole{};
     for (std::size_t position = 0; position < output.size(); position += kDiskBlockSize) {
       const auto block = content.blocks.find((offset + position) / kDiskBlockSize);

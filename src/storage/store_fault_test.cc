@@ -171,6 +171,18 @@ TEST(StoreFaultTest, ReportsAFailedSyncAndNeverItsBytes) {
   EXPECT_TRUE(is_content(harness.read_file(file), file));
 }
 
+TEST(StoreFaultTest, TheScrubCountsAnUnreadableSectorAndKeepsTheCopy) {
+  StoreHarness harness;
+  const TestFile file = make_test_file("file", 1'000'000);
+  harness.upload_file(file);
+  harness.get_disk().get_conditions().unreadable_offset = 500'000;
+  harness.run_for(1min);
+  EXPECT_EQ(harness.get_store().get_statistics().disk_error_count, 1U);
+  EXPECT_EQ(harness.read_file(file).error().kind, ErrorKind::kTemporary);
+  harness.get_disk().get_conditions() = {};
+  EXPECT_TRUE(is_content(harness.read_file(file), file));
+}
+
 TEST(StoreFaultTest, ReportsNothingWhileTheDiskIsBlocked) {
   StoreHarness harness;
   harness.get_disk().get_conditions().is_blocked = true;
