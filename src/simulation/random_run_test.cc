@@ -20,6 +20,13 @@ TEST(RandomRunTest, TransportSeedsKeepThePromises) {
   for (std::uint64_t seed = 1; seed <= 50; ++seed) run_transport_seed(seed);
 }
 
+// Each once paused for more than 2 s or made no progress; journal/long-runs.md has the causes.
+TEST(RandomRunTest, RareTransportSeedsKeepThePromises) {
+  for (const std::uint64_t seed : {3279, 5809, 25842, 110965, 120439, 140968, 206479, 406290}) {
+    run_transport_seed(seed);
+  }
+}
+
 TEST(RandomRunTest, ClusterSeedsKeepThePromises) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     const ClusterRunResult result = run_random_cluster(seed);

@@ -11,8 +11,11 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kFinalProbeInterval = 200ms;
 constexpr Duration kFinalProbingTime = 5s;  // Before the deadline.
 constexpr Duration kRaceInterval = 500ms;
-constexpr Duration kRaceDelayStep = 2s;
-constexpr Duration kMaxRaceDelay = 6s;
+constexpr Duration kChallengeDelayStep = 2s;
+constexpr Duration kMaxChallengeDelay = 6s;
+// For this long after a rate comparison, a connection is replaced after this long without a commit.
+constexpr Duration kRedundancyTime = 2s;
+constexpr Duration kRedundancyTimeout = 1s;
 constexpr std::size_t kMaxChallengerCount = 4;
 constexpr std::uint32_t kRedundantBacklogLimit = 32 * kKibibyte;
 // How long a connection attempt is protected from replacement.
@@ -133,9 +136,13 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
       next_move_time_ = now + kMoveRetryDelay;
     }
     counters_.takeover_count += active_->has_answered ? 1 : 0;
-    // Closing discards only what is in flight; the server keeps what was delivered.
-    active_->is_closed |= connection.role == ConnectionRole::kChallenger;
-    if (connection.role == ConnectionRole::kChallenger) delay_race_after_takeover(now);
+    // Closing discards only what is in flight; the server keeps what was delivered. A multipath
+    // connection that has committed and is merely suspect stays as a standby, since the challenger
+    // is unproven.
+    const bool may_recover = active_->is_multipath() && queue_.get_last_progress_time() > active_->start_time && get_active_health(now) == Health::kSuspect;
+    active_->is_closed |= connection.role == ConnectionRole::kChallenger && !may_recover;
+    if (connection.role == ConnectionRole::kChallenger) redundancy_end_time_ = {};
+    if (connection.role == ConnectionRole::kChallenger) delay_challenge_after_takeover(now);
     if (active_->is_closed && active_->get_health(now) == Health::kStalled) {
       rewrite_tracker_.record_rewrite(now, active_->session.find_stall_suspects());
     }
@@ -148,12 +155,11 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
 
 // Replacing each new connection before its transport has recovered, as from an MTU black hole,
 // would never make progress.
-void ConnectionSet::delay_race_after_takeover(TimePoint now) {
+void ConnectionSet::delay_challenge_after_takeover(TimePoint now) {
   const bool was_productive = queue_.get_last_progress_time() > active_->start_time;
   unproductive_takeover_count_ = was_productive ? 0 : unproductive_takeover_count_ + 1;
   if (unproductive_takeover_count_ < 2) return;
-  next_race_time_ =
-      now + std::min((unproductive_takeover_count_ - 1) * kRaceDelayStep, kMaxRaceDelay);
+  next_challenge_time_ = now + std::min((unproductive_takeover_count_ - 1) * kChallengeDelayStep, kMaxChallengeDelay);
 }
 
 void ConnectionSet::stop_probe() {
@@ -161,7 +167,14 @@ void ConnectionSet::stop_probe() {
   probe_.reset();
 }
 
+// After a rate comparison, a connection can advance with bytes that the other one has delivered.
+bool ConnectionSet::is_active_redundant(TimePoint now) const {
+  return now < redundancy_end_time_ && !queue_.is_empty() &&
+         now - std::max(queue_.get_last_progress_time(), last_probe_start_time_) >= kRedundancyTimeout;
+}
+
 Health ConnectionSet::get_active_health(TimePoint now) const {
+  if (is_active_redundant(now)) return Health::kStalled;
   return active_ == nullptr || is_commit_overdue(now) ? Health::kStalled : active_->get_health(now);
 }
 
@@ -197,7 +210,11 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
   if (active_ != nullptr && !active_->sender.is_commit_expected()) {
     active_->session.get_stall_detector().handle_commit();
   }
-  const Health health = get_active_health(now);
+  if (probe_) {
+ if (now >= redundancy_end_time_) last_probe_start_time_ = now;
+ redundancy_end_time_ = now + kRedundancyTime;
+}
+ const Health health = get_active_health(now);
   if (health != Health::kWorking) {
     challenge_active_connection(now, health);
   } else if (active_->session.is_authenticated()) {
@@ -255,8 +272,11 @@ void ConnectionSet::replace_missing_connection(TimePoint now) {
 }
 
 void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
-  // A standby leads to the same server, so it helps only if the fault is on the path.
-  if (active_ == nullptr || active_->get_health(now) != Health::kWorking) {
+  const bool is_unproven = active_ != nullptr && queue_.get_last_progress_time() <= active_->start_time;
+  if (is_unproven && now < next_challenge_time_) return;
+  // A standby leads to the same server, so it helps only if the fault is on the path. During a rate
+  // comparison, the duplicate's bytes are as stale as the active connection's.
+  if (active_ == nullptr || active_->get_health(now) != Health::kWorking || (is_active_redundant(now) && !probe_)) {
     probe_.reset();
     for (const auto& connection : connections_) {
       if (connection->role == ConnectionRole::kStandby ||
@@ -293,7 +313,7 @@ void ConnectionSet::race_new_connection(TimePoint now) {
   }
   const auto server = servers_.select_server(now, [&](const SocketAddress& address) {
     return std::ranges::none_of(connections_, [&](const auto& connection) {
-      return connection->session.get_server() == address && is_attempt_viable(now, *connection);
+      return connection->session.get_server() == address && is_attempt_viable(now, *connection) && !(connection.get() == active_ && is_active_redundant(now));
     });
   });
   if (!server) return;

@@ -42,10 +42,11 @@ class ConnectionSet {
   void handle_answer(TimePoint now, Connection& connection);
   void handle_failure(TimePoint now, Connection& connection);
   void promote_connection(TimePoint now, Connection& connection);
-  void delay_race_after_takeover(TimePoint now);
+  void delay_challenge_after_takeover(TimePoint now);
   void remove_closed_connections();
   void stop_probe();
   // Also kStalled if the server answers but has not committed for a while, and there are others.
+  [[nodiscard]] bool is_active_redundant(TimePoint now) const;
   [[nodiscard]] Health get_active_health(TimePoint now) const;
   [[nodiscard]] bool is_commit_overdue(TimePoint now) const;
 
@@ -81,6 +82,9 @@ class ConnectionSet {
   std::string last_error_;  // Of a connection, since the last authenticated one.
   TimePoint last_message_time_;
   TimePoint next_supervision_time_;
+  TimePoint last_probe_start_time_;
+  TimePoint redundancy_end_time_;
+  TimePoint next_challenge_time_;
   TimePoint next_race_time_;
   TimePoint next_standby_time_;
   TimePoint next_move_time_;
