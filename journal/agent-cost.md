@@ -15,7 +15,7 @@ the scheduler. The work itself was spread thin.
 | 2 ms | | 12.3% | 98 |
 | 4 ms, pacing credit 2 ms | | | under 27, and falling |
 | 4 ms, pacing credit 10 ms | | 11.6% (11.6 to 11.9) | 98 |
-| a quarter of the shortest RTT, at most 4 ms | see docs/performance.md | 11.5% (11.5 to 11.7) | 98 |
+| a quarter of the shortest RTT, at most 4 ms | 8.0% (8.0 to 8.4), against 17.6% in the same series | 11.5% (11.5 to 11.7) | 98 |
 
 The collapse was the useful result. A pacer that forgets the credit of a late turn delivers less than it
 paces, the bandwidth model believes the lower rate, and the two spiral down. Any truck with a busy processor

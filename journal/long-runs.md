@@ -16,20 +16,24 @@ were fixed before the next. See [checker-findings.md](checker-findings.md) for t
 | 5b58004 | 1 to 200,000 | 3, all P2 |
 | 8500334 | 1 to 200,000 | The same 3 |
 | 16f16ee | 1 to 200,000 | 2, both P2 |
+| The first fix below, unrefined | 1 to 200,000 | 2: one of P2, one of P5 |
+| 348c117 | 1 to 200,000 | **0** |
+| 348c117 | 1,000,001 to 1,100,000, never run before | 2, both P2 (1049917, 1062538) |
 
-The last run took 3 min 36 s in 16 jobs, and 44 CPU-minutes. **The goal of 200,000 clean seeds is missed.** No run
-showed a wrong byte, an attached forged join, an unsynced commit or a silent stall. The remaining failures are
-pauses beyond 2 s; a run stops at the violation, so their full length is not known:
+A run of 200,000 takes about 44 CPU-minutes. No run showed a wrong byte, an attached forged join or an unsynced
+commit. Every change of timing let a few other seeds fail, so the clean run shows less than the unseen seeds do:
+the rate of pauses beyond 2 s fell from 1 in 10,000 to about 1 in 50,000. The last fixes:
 
-| Seed at 16f16ee | Scenario |
-|---|---|
-| 3279 | After a server restart the client leaves a working multipath connection for a plain one, on a path with an MTU black hole |
-| 140968 | The client has moved to a plain connection whose path slowed to 0.15 Mbit/s, and does not move back in time |
+| Seed | Cause | Fix |
+|---|---|---|
+| 140968, 206479 | After or during a rate comparison, the active connection advanced, so it looked healthy, but only with bytes that the other had delivered. | Near a comparison, 1 s without a commit counts as a stall. |
+| 3279 | A plain standby behind an MTU black hole took over from a multipath connection that was merely suspect, and closed it. | A suspect multipath connection that has committed stays as a standby. |
+| 25842 | Caused by the first fix: the comparison's duplicate took over, and was as stale. | During a comparison only a new connection may take over. |
+| 5809 | Exposed by the first fix: two paths with MTU black holes took the upload from each other for 61 s, each before the other had recovered. The delay after unproductive takeovers applied to new connections but not to standbys. | It applies to both. |
+| 406290 | After an outage, an old ACK ended the retransmission timeout. The answers to later probes were then ignored as evidence of loss, and 120 kB stayed in flight for 2.7 s. | Any answer that echoes a time after the timeout counts. |
 
-The failing seeds of one run mostly passed after their fix, and every change of timing let a few others fail.
-The rate fell from 1 in 10,000 to 1 in 100,000, on the seeds that the fixes were made for; of the 20,000 seeds
-from 200,000 on, 206479 also fails. All three remaining pauses follow a move to a plain connection that then
-stalls: the choice between connections has no hard deadline that overrides it.
+Seed 407009 still fails: after a total outage only a 700 ms path that strips options returns, and the client needs
+more than the checker's 5 s to find it and connect.
 
 ## Cluster seeds
 
