@@ -21,7 +21,6 @@ namespace haul {
 namespace {
 
 using runtime::EventLoop;
-using runtime::FileDescriptor;
 using SslPtr = std::unique_ptr<SSL, decltype(&SSL_free)>;
 using AlignedBuffer = std::unique_ptr<std::uint8_t[], decltype(&std::free)>;
 

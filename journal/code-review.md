@@ -11,7 +11,7 @@ jobs, layers that reach upward, repeated logic and dead code.
 | The include graph against the CMake targets | Two undeclared dependencies; now `tests/test_layers.py` |
 | A search for six repeated lines | 98 pairs, nearly all lists of fields or constants. It missed the real duplicates, which were worded differently. |
 | A search for the same function name or system call in several files | The duplicates below |
-| Names that occur once, and symbols that no object file imports | Nine unused functions or fields |
+| Names that occur once, and symbols that no object file imports | Nine unused functions or fields, all removed |
 | Test bodies without an assertion | 20 candidates, which delegate to a fixture or a function that raises; none was changed |
 
 `congestion`, `tcp`, `emulator`, `emulation`, `simulation`, `history`, `load` and the packet I/O of
@@ -39,7 +39,8 @@ jobs, layers that reach upward, repeated logic and dead code.
 | `load` and `local_cluster` linked the whole server for its admin client | A new layer, `admin` |
 | `exporter` depended on `runtime` for `FileDescriptor`, and lower layers closed descriptors by hand | `base/file_descriptor.h` |
 | `tls` used `mptcp`, and `upload` used `storage/ingest.h`, undeclared | Declared; the second through a header-only target, so a truck does not link the store |
-| Seven exponential backoffs, two directory locks, two directory syncs, two write loops, two byte formatters, three escapers, five JSON calls | One of each in `base` |
+| Seven exponential backoffs, two directory locks, two directory syncs, two write loops, two byte formatters, three escapers, seven JSON calls | One of each in `base` |
+| Three lists of the networks' names | `list_network_kinds()` |
 | Two copies of the test file and the reply log | `storage/testing/test_upload.h` |
 | The upload client also built and scheduled the truck's report | `ReportSender` |
 | `ConnectionSet` also summed traffic and kept the commit timeout | `PathTotals`, `CommitTimeout` |

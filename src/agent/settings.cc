@@ -111,9 +111,7 @@ Expected<> check_outside_spool(const Settings& settings, const std::filesystem::
 void read_settings(config::Table root, Settings& settings) {
   root.read("spool_dir", settings.startup.spool_directory);
   root.read("state_dir", settings.startup.state_directory);
-  root.read_choice(
-      "network", settings.startup.network,
-      {{"packet", runtime::NetworkKind::kPacket}, {"udp", runtime::NetworkKind::kUdp}});
+  root.read_choice("network", settings.startup.network, runtime::list_network_kinds());
   root.read("interfaces", settings.startup.interfaces);
   root.read("servers", settings.servers);
   root.read("credentials", settings.credentials_directory);

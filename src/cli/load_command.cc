@@ -2,13 +2,13 @@
 #include <fstream>
 #include <thread>
 
+#include "base/file_descriptor.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
 #include "load/cluster_file.h"
 #include "load/generator.h"
 #include "load/report.h"
 #include "load/verification.h"
-#include "runtime/file_descriptor.h"
 
 namespace haul::cli {
 namespace {
@@ -96,7 +96,7 @@ void print_line(const std::string& line) {
 Expected<> write_records(const std::string& path, const load::Statistics& statistics) {
   if (path.empty()) return {};
   if (std::ofstream(path) << load::format_records(statistics) << std::flush) return {};
-  return runtime::make_system_error(ErrorKind::kUsage, "cannot write the record file {:?}", path);
+  return make_system_error(ErrorKind::kUsage, "cannot write the record file {:?}", path);
 }
 
 Expected<> run_load(LoadArguments& arguments) {

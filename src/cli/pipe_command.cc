@@ -5,12 +5,12 @@
 #include <csignal>
 #include <future>
 
+#include "base/file_descriptor.h"
 #include "base/time.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
 #include "haul/stream.h"
 #include "library/exception_bridge.h"
-#include "runtime/file_descriptor.h"
 
 namespace haul::cli {
 namespace {
@@ -26,9 +26,8 @@ struct PipeOptions {
 };
 
 [[noreturn]] void throw_system_error(const char* operation) {
-  throw Exception(
-      Exception::Kind::kPermanent,
-      runtime::make_system_error(ErrorKind::kPermanent, "cannot {}", operation).value().message);
+  throw Exception(Exception::Kind::kPermanent,
+                  make_system_error(ErrorKind::kPermanent, "cannot {}", operation).value().message);
 }
 
 void copy_to_output(Stream& stream) {
@@ -43,7 +42,7 @@ void copy_to_output(Stream& stream) {
 }
 
 // Returns early, without closing the stream, when `cancellation` becomes readable.
-void copy_from_input(Stream& stream, const runtime::FileDescriptor& cancellation) {
+void copy_from_input(Stream& stream, const FileDescriptor& cancellation) {
   std::vector<std::byte> buffer(kCopySize);
   while (true) {
     std::array descriptors{pollfd{STDIN_FILENO, POLLIN}, pollfd{cancellation.get(), POLLIN}};
@@ -71,7 +70,7 @@ Expected<> run_client(const PipeOptions& options) {
   std::optional<Stream> stream;
   HAUL_TRY(library::catch_exception(
       [&] { stream = Stream::connect(options.server->to_string(), options.stream); }));
-  const runtime::FileDescriptor cancellation(eventfd(0, EFD_CLOEXEC));
+  const FileDescriptor cancellation(eventfd(0, EFD_CLOEXEC));
   auto output_result = std::async(std::launch::async, [&] {
     auto result = library::catch_exception([&] { copy_to_output(*stream); });
     if (!result) eventfd_write(cancellation.get(), 1);

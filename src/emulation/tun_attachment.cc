@@ -58,7 +58,7 @@ class TunAttachment final : public Attachment {
 
   runtime::EventLoop& loop_;
   PacketInput input_;
-  std::vector<runtime::FileDescriptor> devices_;
+  std::vector<FileDescriptor> devices_;
   std::vector<runtime::EventLoop::Registration> watches_;
   Buffer buffer_ = Buffer(UINT16_MAX);
 };

@@ -18,8 +18,6 @@
 namespace haul::emulation {
 namespace {
 
-using runtime::FileDescriptor;
-
 // Absorbs the bursts that arrive while the emulator is not scheduled.
 constexpr int kTransmitQueueLength = 20'000;
 
@@ -27,17 +25,17 @@ template <typename Request>
 Expected<> run_ioctl(const FileDescriptor& descriptor, unsigned long code, Request request,
                      std::string_view operation) {
   if (::ioctl(descriptor.get(), code, &request) == 0) return {};
-  return runtime::make_system_error(ErrorKind::kUsage, "cannot {}", operation);
+  return make_system_error(ErrorKind::kUsage, "cannot {}", operation);
 }
 
 Expected<> enter_namespace(const std::string& name) {
   const std::string path = "/run/netns/" + name;
   const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.is_valid()) {
-    return runtime::make_system_error(ErrorKind::kUsage, "cannot open {}", path);
+    return make_system_error(ErrorKind::kUsage, "cannot open {}", path);
   }
   if (::setns(descriptor.get(), CLONE_NEWNET) == 0) return {};
-  return runtime::make_system_error(ErrorKind::kUsage, "cannot enter it without CAP_SYS_ADMIN");
+  return make_system_error(ErrorKind::kUsage, "cannot enter it without CAP_SYS_ADMIN");
 }
 
 Expected<> configure_ipv4(const TunDeviceConfig& config, ifreq request) {
@@ -88,7 +86,7 @@ Expected<FileDescriptor> create_in_namespace(const TunDeviceConfig& config) {
   HAUL_TRY(enter_namespace(config.namespace_name));
   FileDescriptor device(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   if (!device.is_valid()) {
-    return runtime::make_system_error(ErrorKind::kUsage, "cannot open /dev/net/tun");
+    return make_system_error(ErrorKind::kUsage, "cannot open /dev/net/tun");
   }
   request.ifr_flags = static_cast<short>(IFF_TUN | IFF_NO_PI | IFF_TUN_EXCL);
   HAUL_TRY(run_ioctl(device, TUNSETIFF, request, "create it"));

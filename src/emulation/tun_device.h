@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/address.h"
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace haul::emulation {
 
@@ -19,6 +19,6 @@ struct TunDeviceConfig {
 
 // The non-blocking descriptor reads and writes one IP packet per call. Closing it removes the
 // device.
-Expected<runtime::FileDescriptor> create_tun_device(const TunDeviceConfig& config);
+Expected<FileDescriptor> create_tun_device(const TunDeviceConfig& config);
 
 }  // namespace haul::emulation

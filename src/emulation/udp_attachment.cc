@@ -24,7 +24,7 @@ std::optional<FlowKey> find_flow(Direction direction, Bytes packet) {
 }
 
 struct RelaySocket {
-  explicit RelaySocket(runtime::FileDescriptor socket)
+  explicit RelaySocket(FileDescriptor socket)
       : descriptor(std::move(socket)), send_batch(descriptor, true) {}
 
   void send_packet(const SocketAddress& destination, Bytes packet) {
@@ -34,7 +34,7 @@ struct RelaySocket {
     send_batch.commit_packet(&address, address.get_size());
   }
 
-  runtime::FileDescriptor descriptor;
+  FileDescriptor descriptor;
   runtime::SendBatch send_batch;
   runtime::EventLoop::Registration watch;
 };

@@ -15,7 +15,7 @@ constexpr std::uint16_t kLinkMtu = 1500;
 // address of that answer, which takes half the CPU time.
 class RawPrefixNetwork final : public runtime::Network {
  public:
-  RawPrefixNetwork(runtime::EventLoop& loop, runtime::FileDescriptor socket,
+  RawPrefixNetwork(runtime::EventLoop& loop, FileDescriptor socket,
                    std::unique_ptr<Network> routed_sender, std::unique_ptr<Network> link_sender,
                    runtime::PacketHandler handler)
       : socket_(std::move(socket)),
@@ -65,7 +65,7 @@ class RawPrefixNetwork final : public runtime::Network {
                                                                 : packet.subspan(8, 16))] = route;
   }
 
-  runtime::FileDescriptor socket_;
+  FileDescriptor socket_;
   std::unique_ptr<Network> routed_sender_;
   std::unique_ptr<Network> link_sender_;
   absl::flat_hash_map<IpAddress, Route> routes_;  // By server.

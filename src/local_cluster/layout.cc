@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "base/random.h"
+#include "base/text.h"
 #include "cluster_runtime/map_json.h"
 #include "cluster_runtime/map_registry.h"
 #include "runtime/socket.h"
@@ -210,7 +211,7 @@ std::string format_layout(const Layout& layout) {
          {"log", server.log_file.string()},
          {"command", server.command}});
   }
-  return description.dump(2, ' ', false, nlohmann::ordered_json::error_handler_t::replace) + '\n';
+  return dump_json(description, 2) + '\n';
 }
 
 }  // namespace haul::local_cluster

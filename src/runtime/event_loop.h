@@ -12,8 +12,8 @@
 #include <mutex>
 #include <vector>
 
+#include "base/file_descriptor.h"
 #include "base/task.h"
-#include "runtime/file_descriptor.h"
 
 namespace haul::runtime {
 

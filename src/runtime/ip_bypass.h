@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/address.h"
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace haul::runtime {
 

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/error.h"
 
@@ -13,9 +15,14 @@ enum class NetworkKind : std::uint8_t {
   kUdp,     // One IP packet per UDP datagram; needs no privilege.
 };
 
+inline std::vector<std::pair<std::string_view, NetworkKind>> list_network_kinds() {
+  return {{"packet", NetworkKind::kPacket}, {"udp", NetworkKind::kUdp}};
+}
+
 inline Expected<NetworkKind> parse_network_kind(std::string_view text) {
-  if (text == "packet") return NetworkKind::kPacket;
-  if (text == "udp") return NetworkKind::kUdp;
+  for (const auto& [name, kind] : list_network_kinds()) {
+    if (text == name) return kind;
+  }
   return make_error(ErrorKind::kUsage, "unknown network {:?}: expected packet or udp", text);
 }
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 #include "runtime/network.h"
 
 namespace haul::runtime {

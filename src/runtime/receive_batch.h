@@ -9,7 +9,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace haul::runtime {
 

@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "runtime/file_descriptor.h"
+#include "base/file_descriptor.h"
 
 namespace haul::runtime {
 

@@ -19,9 +19,7 @@ void read_startup(config::Table root, StartupSettings& startup) {
   root.read("admin_listen", startup.admin_listen);
   root.read("metrics_listen", startup.metrics_listen);
   root.read("data_dir", startup.data_directory);
-  root.read_choice(
-      "network", startup.network,
-      {{"packet", runtime::NetworkKind::kPacket}, {"udp", runtime::NetworkKind::kUdp}});
+  root.read_choice("network", startup.network, runtime::list_network_kinds());
   root.read("threads", startup.thread_count, 1, mptcp::kMaxShardCount);
   root.read("handshake_threads", startup.handshake_thread_count, 1, 256);
   root.read_byte_count("receive_buffer", startup.receive_buffer_size, kMinReceiveBufferSize,

@@ -6,6 +6,7 @@
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "emulator/ideal_time.h"
 
 namespace haul::simulation {
@@ -166,7 +167,7 @@ std::string format_summary(const Scenario& scenario, const UploadResult& result)
 }
 
 std::string format_summary_json(const Scenario& scenario, const UploadResult& result) {
-  return summarize(scenario, result).dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  return dump_json(summarize(scenario, result)) + "\n";
 }
 
 }  // namespace haul::simulation

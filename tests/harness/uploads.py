@@ -94,11 +94,6 @@ class UploadResult:
     statistics: Event  # The emulator's `finished` event.
     client: Process
 
-    def has_expected_outcome(self) -> bool:
-        if self.workload["expect"] == "complete":
-            return self.is_intact
-        return self.exit_code is not None and self.exit_code > 0
-
     def get_path_bytes(self) -> dict[str, int]:
         return {path["name"]: path["uplink"]["delivered_bytes"]
                 for path in self.statistics["paths"]}
