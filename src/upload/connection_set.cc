@@ -139,7 +139,9 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
     // Closing discards only what is in flight; the server keeps what was delivered. A multipath
     // connection that has committed and is merely suspect stays as a standby, since the challenger
     // is unproven.
-    const bool may_recover = active_->is_multipath() && queue_.get_last_progress_time() > active_->start_time && get_active_health(now) == Health::kSuspect;
+    const bool may_recover = active_->is_multipath() &&
+                             queue_.get_last_progress_time() > active_->start_time &&
+                             get_active_health(now) == Health::kSuspect;
     active_->is_closed |= connection.role == ConnectionRole::kChallenger && !may_recover;
     if (connection.role == ConnectionRole::kChallenger) redundancy_end_time_ = {};
     if (connection.role == ConnectionRole::kChallenger) delay_challenge_after_takeover(now);
@@ -159,7 +161,8 @@ void ConnectionSet::delay_challenge_after_takeover(TimePoint now) {
   const bool was_productive = queue_.get_last_progress_time() > active_->start_time;
   unproductive_takeover_count_ = was_productive ? 0 : unproductive_takeover_count_ + 1;
   if (unproductive_takeover_count_ < 2) return;
-  next_challenge_time_ = now + std::min((unproductive_takeover_count_ - 1) * kChallengeDelayStep, kMaxChallengeDelay);
+  next_challenge_time_ =
+      now + std::min((unproductive_takeover_count_ - 1) * kChallengeDelayStep, kMaxChallengeDelay);
 }
 
 void ConnectionSet::stop_probe() {
@@ -170,7 +173,8 @@ void ConnectionSet::stop_probe() {
 // After a rate comparison, a connection can advance with bytes that the other one has delivered.
 bool ConnectionSet::is_active_redundant(TimePoint now) const {
   return now < redundancy_end_time_ && !queue_.is_empty() &&
-         now - std::max(queue_.get_last_progress_time(), last_probe_start_time_) >= kRedundancyTimeout;
+         now - std::max(queue_.get_last_progress_time(), last_probe_start_time_) >=
+             kRedundancyTimeout;
 }
 
 Health ConnectionSet::get_active_health(TimePoint now) const {
@@ -211,10 +215,10 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
     active_->session.get_stall_detector().handle_commit();
   }
   if (probe_) {
- if (now >= redundancy_end_time_) last_probe_start_time_ = now;
- redundancy_end_time_ = now + kRedundancyTime;
-}
- const Health health = get_active_health(now);
+    if (now >= redundancy_end_time_) last_probe_start_time_ = now;
+    redundancy_end_time_ = now + kRedundancyTime;
+  }
+  const Health health = get_active_health(now);
   if (health != Health::kWorking) {
     challenge_active_connection(now, health);
   } else if (active_->session.is_authenticated()) {
@@ -272,11 +276,13 @@ void ConnectionSet::replace_missing_connection(TimePoint now) {
 }
 
 void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
-  const bool is_unproven = active_ != nullptr && queue_.get_last_progress_time() <= active_->start_time;
+  const bool is_unproven =
+      active_ != nullptr && queue_.get_last_progress_time() <= active_->start_time;
   if (is_unproven && now < next_challenge_time_) return;
   // A standby leads to the same server, so it helps only if the fault is on the path. During a rate
   // comparison, the duplicate's bytes are as stale as the active connection's.
-  if (active_ == nullptr || active_->get_health(now) != Health::kWorking || (is_active_redundant(now) && !probe_)) {
+  if (active_ == nullptr || active_->get_health(now) != Health::kWorking ||
+      (is_active_redundant(now) && !probe_)) {
     probe_.reset();
     for (const auto& connection : connections_) {
       if (connection->role == ConnectionRole::kStandby ||
@@ -313,7 +319,8 @@ void ConnectionSet::race_new_connection(TimePoint now) {
   }
   const auto server = servers_.select_server(now, [&](const SocketAddress& address) {
     return std::ranges::none_of(connections_, [&](const auto& connection) {
-      return connection->session.get_server() == address && is_attempt_viable(now, *connection) && !(connection.get() == active_ && is_active_redundant(now));
+      return connection->session.get_server() == address && is_attempt_viable(now, *connection) &&
+             !(connection.get() == active_ && is_active_redundant(now));
     });
   });
   if (!server) return;
