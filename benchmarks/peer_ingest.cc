@@ -5,6 +5,7 @@
 //
 // Both print JSON lines like those of `haul load`, and run until they are killed.
 #include <fcntl.h>
+#include <netinet/tcp.h>
 #include <openssl/ssl.h>
 #include <sys/resource.h>
 
@@ -186,16 +187,29 @@ void send_forever(const std::vector<Sender>& senders) {
   loop.run();
 }
 
-// Writes one record per connection in turn. Its packets leave as a burst, which is cheaper for the
-// server than the evenly paced packets of `haul load`.
+// Writes one segment of a full TLS record per connection in turn, so that packets are evenly paced,
+// like those of `haul load` or of a modem.
 void send_at_rate(const std::vector<Sender>& senders, double megabits_per_second) {
+  constexpr std::size_t kSegmentSize = 1400;
   const Buffer record(16 * kKibibyte, 0x5a);
   const Duration interval =
-      from_seconds(record.size() * 8 / (megabits_per_second * 1e6 * senders.size()));
+      from_seconds(kSegmentSize * 8 / (megabits_per_second * 1e6 * senders.size()));
+  for (const Sender& sender : senders) {
+    SSL_set0_wbio(sender.ssl.get(), BIO_new(BIO_s_mem()));
+    HAUL_CHECK(runtime::set_socket_option(sender.socket, IPPROTO_TCP, TCP_NODELAY, 1));
+  }
   for (TimePoint due_time = runtime::read_clock(); !senders.empty();) {
     for (const Sender& sender : senders) {
       std::this_thread::sleep_for((due_time += interval) - runtime::read_clock());
-      SSL_write(sender.ssl.get(), record.data(), static_cast<int>(record.size()));
+      BIO* output = SSL_get_wbio(sender.ssl.get());
+      if (BIO_ctrl_pending(output) < kSegmentSize) {
+        SSL_write(sender.ssl.get(), record.data(), static_cast<int>(record.size()));
+      }
+      char* ciphertext = nullptr;
+      BIO_get_mem_data(output, &ciphertext);
+      const ssize_t sent_size = ::send(sender.socket.get(), ciphertext, kSegmentSize, 0);
+      std::array<char, kSegmentSize> sent_bytes{};
+      if (sent_size > 0) BIO_read(output, sent_bytes.data(), static_cast<int>(sent_size));
     }
   }
 }

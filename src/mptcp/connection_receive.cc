@@ -39,6 +39,9 @@ void Connection::receive_segment(TimePoint now, Subflow& subflow, const wire::Se
     return;
   }
   receiver.record_segment(now, range, segment.has_flag(wire::kPsh), context_.ack_policy);
+  if (now - subflow.liveness.get_last_receive_time() > context_.ack_policy.idle_threshold) {
+    receiver.request_ack();
+  }
 
   if (!subflow.assembler) return;
   if (mapping && mapping->subflow_range.begin <= receiver.get_next_offset()) {

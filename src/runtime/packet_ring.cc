@@ -17,7 +17,17 @@ constexpr unsigned kBlockCount = 256;
 constexpr unsigned kBlockTimeoutMilliseconds = 1;
 constexpr std::size_t kRingSize = std::size_t{kBlockSize} * kBlockCount;
 // Bounds the time between a packet and its ACK. A long turn sends fewer ACKs per packet.
-constexpr int kMaxBlocksPerTurn = 16;
+constexpr unsigned kMaxBlocksPerTurn = 16;
+// Older blocks do not count toward that bound. An overloaded shard thus sends one ACK per subflow
+// for its whole backlog, not one per packet. See journal/receive-fast-path.md.
+constexpr Duration kBacklogAge = 20ms;
+
+// A step of the system clock only changes the length of one turn.
+bool is_backlogged(const tpacket_hdr_v1& block_header) {
+  const Duration arrival_time = std::chrono::seconds(block_header.ts_first_pkt.ts_sec) +
+                                std::chrono::nanoseconds(block_header.ts_first_pkt.ts_nsec);
+  return std::chrono::system_clock::now().time_since_epoch() - arrival_time > kBacklogAge;
+}
 
 // A frame that waited in the ring has left the cache.
 void prefetch_frame(const std::uint8_t* frame) {
@@ -52,11 +62,12 @@ Expected<std::unique_ptr<PacketRing>> PacketRing::open(FileDescriptor socket) {
 PacketRing::~PacketRing() { ::munmap(memory_, kRingSize); }
 
 void PacketRing::receive_packets(const PacketHandler& handler) {
-  for (int block_count = 0; block_count < kMaxBlocksPerTurn; ++block_count) {
+  for (unsigned block_count = 0; block_count < kBlockCount; ++block_count) {
     std::uint8_t* block = memory_ + block_index_ * kBlockSize;
     tpacket_hdr_v1& block_header = reinterpret_cast<tpacket_block_desc*>(block)->hdr.bh1;
     const std::atomic_ref status(block_header.block_status);
     if ((status.load(std::memory_order_acquire) & TP_STATUS_USER) == 0) return;
+    if (block_count >= kMaxBlocksPerTurn && !is_backlogged(block_header)) return;
 
     const std::uint8_t* frame = block + block_header.offset_to_first_pkt;
     for (std::uint32_t index = 0; index < block_header.num_pkts; ++index) {

@@ -41,9 +41,15 @@ struct StartupSettings {
   std::uint64_t max_handshake_count = 16'384;
   exporter::ExportConfig export_config;
 
-  // How `memory_limit` is divided: out-of-order and unread bytes, and bytes that await the disk.
-  [[nodiscard]] std::uint64_t get_receive_memory() const { return memory_limit / 2; }
-  [[nodiscard]] std::uint64_t get_unsynced_memory() const { return memory_limit / 4; }
+  // How `memory_limit` is divided: the store's batch buffers, out-of-order and unread bytes, and
+  // bytes that await the disk. The remainder covers allocator overhead and per-upload state.
+  [[nodiscard]] std::uint64_t get_batch_memory() const {
+    return std::min(memory_limit / 4, storage::StoreConfig{}.lane_count * storage::kLaneMemorySize);
+  }
+  [[nodiscard]] std::uint64_t get_receive_memory() const {
+    return (memory_limit - get_batch_memory()) / 2;
+  }
+  [[nodiscard]] std::uint64_t get_unsynced_memory() const { return get_receive_memory() / 2; }
   [[nodiscard]] std::uint64_t divide_among_shards(std::uint64_t limit) const {
     return (limit + thread_count - 1) / thread_count;
   }

@@ -8,6 +8,9 @@
 
 namespace haul::storage {
 
+// The buffer that each lane keeps for its largest batch: 12 MiB and one more piece.
+inline constexpr std::uint64_t kLaneMemorySize = 20 * kMebibyte;
+
 struct StoreConfig {
   // Admission. These may change while the store runs.
   std::uint64_t max_upload_bytes = 1024 * kGibibyte;

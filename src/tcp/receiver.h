@@ -16,6 +16,8 @@ namespace haul::tcp {
 struct AckPolicy {
   std::uint16_t segment_count = 2;
   Duration delay = 5ms;
+  // A segment that follows this much idle time on its subflow is acknowledged at once.
+  Duration idle_threshold = Duration::max();
 };
 
 // Offsets are relative to the peer's SYN, so the first byte is at 1.

@@ -21,7 +21,7 @@ constexpr std::uint64_t kMaxUnackedReplyBytes = 2 * kMebibyte;
 constexpr Duration kMinReportInterval = 1s;
 
 // Copies the payloads if they would keep a much larger buffer alive, so that the limits on
-// unreleased bytes bound memory to within a factor of two.
+// unreleased bytes bound memory to within a third.
 void detach_sparse_payloads(std::vector<storage::IngestRequest>& requests,
                             std::size_t buffer_size) {
   std::size_t payload_size = 0;
@@ -29,7 +29,7 @@ void detach_sparse_payloads(std::vector<storage::IngestRequest>& requests,
     const auto* append = std::get_if<storage::AppendRequest>(&request.body);
     if (append != nullptr) payload_size += append->data.size();
   }
-  if (2 * payload_size >= buffer_size) return;
+  if (4 * payload_size >= 3 * buffer_size) return;
   for (storage::IngestRequest& request : requests) {
     auto* append = std::get_if<storage::AppendRequest>(&request.body);
     if (append == nullptr) continue;
