@@ -56,8 +56,12 @@ class Bench:
         self.client.connect_veth("eth0", "10.2.0.1/24", self.server, "eth0", f"{SERVER_HOST}/24")
         for namespace, cpus in ((self.client, self.client_cpus), (self.server, self.server_cpus)):
             namespace.run_command("ethtool", "-K", "eth0", "tso", "off", "gso", "off", "gro", "off")
-            namespace.run_command(
-                "sh", "-c", f"echo {format_mask(cpus)} > /sys/class/net/eth0/queues/rx-0/rps_cpus")
+            # A moderated veth queue holds 256 packets, which the bursts of several cores exceed.
+            queue_count = max(options.cores // 2, 1) if options.moderation_us else 1
+            namespace.run_command("ethtool", "-L", "eth0", "rx", queue_count, "tx", queue_count)
+            for index in range(queue_count):
+                path = f"/sys/class/net/eth0/queues/rx-{index}/rps_cpus"
+                namespace.run_command("sh", "-c", f"echo {format_mask(cpus)} > {path}")
             namespace.set_sysctls({"net.mptcp.checksum_enabled": 1})
             namespace.run_ip("mptcp limits set subflows 8")
         if options.moderation_us:
@@ -67,7 +71,7 @@ class Bench:
     def moderate_interrupts(self) -> None:
         """Delivers packets in batches, as a NIC does; veth alone interrupts for each packet.
 
-        A NAPI thread on a processor of its own polls each end, merges nothing, and hands its
+        A NAPI thread on a processor of its own polls each queue, merges nothing, and hands its
         batch to RPS.
         """
         for namespace in (self.client, self.server):

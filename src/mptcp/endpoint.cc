@@ -14,14 +14,15 @@ constexpr std::size_t kMaxReceiveBufferSize = kGibibyte - 64 * kKibibyte;
 constexpr std::size_t kMinReceiveBufferSize = 32 * kKibibyte;
 
 // Sending an ACK costs three times as much as receiving a segment, so a busy endpoint sends fewer.
-// A sender that needs one sooner sets PSH. Where segments are further apart than the delay, it saves
-// no ACK and costs a timer and a second turn. See journal/receive-fast-path.md.
+// A sender that needs one sooner sets PSH. Where segments are further apart than the delay, it
+// saves no ACK and costs a timer and a second turn. See journal/receive-fast-path.md.
 constexpr Duration kLoadInterval = 100ms;
 constexpr std::uint64_t kBusyPacketCount = 2000;  // Per interval: 240 Mbit/s.
 constexpr tcp::AckPolicy kBusyAckPolicy{.segment_count = 32, .delay = 25ms, .idle_threshold = 25ms};
 // Near the capacity of a core, an ACK every 25 ms for each of 1,000 subflows takes a tenth of it.
 constexpr std::uint64_t kSaturatedPacketCount = 10'000;
-constexpr tcp::AckPolicy kSaturatedAckPolicy{.segment_count = 32, .delay = 40ms, .idle_threshold = 40ms};
+constexpr tcp::AckPolicy kSaturatedAckPolicy{
+    .segment_count = 32, .delay = 40ms, .idle_threshold = 40ms};
 
 tcp::AckPolicy select_ack_policy(std::uint64_t packet_count) {
   if (packet_count >= kSaturatedPacketCount) return kSaturatedAckPolicy;
