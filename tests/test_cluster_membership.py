@@ -104,6 +104,20 @@ def test_servers_write_the_latest_map_back_to_a_restored_etcd(testbed, etcd, has
     cluster.check_saved_files(spare)
 
 
+def test_server_rewrites_an_epoch_that_etcd_reverts_during_a_handoff(testbed, etcd):
+    cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
+    drained, finished, _, gaining = cluster.servers
+    key = f"/haul/servers/{finished['name']}/epoch"
+    old_epoch = wait_until(lambda: etcd.read_value(key).lstrip("0"), "the first epoch")
+    new_epoch = str(int(old_epoch) + 1)
+    with cluster.pause_server(gaining):
+        assert change_map(etcd, "drain", drained["name"], "--timeout", 1).returncode == 75
+        wait_until(lambda: etcd.read_value(key) == new_epoch, "the new epoch")
+        etcd.replace_value(key, old_epoch)
+        wait_until(lambda: etcd.read_value(key) == new_epoch, "the rewritten epoch", 20)
+    wait_until(lambda: read_states(etcd)[drained["name"]] == "drained", "the end of the handoff")
+
+
 def test_static_cluster_moves_to_an_etcd_that_requires_certificates(testbed):
     etcd = Etcd(testbed, has_tls=True)
     cluster = LocalCluster(testbed, 4, config=(

@@ -87,8 +87,14 @@ Expected<ClusterMap> MapRegistry::change_map(const MapChange& change) {
 Expected<> MapRegistry::publish_report(const std::string& name, std::uint64_t finished_epoch,
                                        Duration replacement_timeout) {
   const std::string prefix = std::string(kServersPrefix) + name;
-  HAUL_TRY(refresh_key(epoch_key_, prefix + std::string(kEpochSuffix),
-                       std::to_string(finished_epoch), replacement_timeout));
+  const std::string key = prefix + std::string(kEpochSuffix);
+  // A restored snapshot keeps the lease but has an older epoch, which would block the handoff.
+  if (stored_map_.map && stored_map_.map->find_handoff_server() != nullptr) {
+    const Expected<std::vector<EtcdEntry>> entries = client_.read_entries(key);
+    HAUL_TRY(entries);
+    if (entries->empty() || entries->front().value != epoch_key_.value) epoch_key_.value.reset();
+  }
+  HAUL_TRY(refresh_key(epoch_key_, key, std::to_string(finished_epoch), replacement_timeout));
   return refresh_key(alive_key_, prefix + std::string(kAliveSuffix), "",
                      std::min(kAliveLifetime, replacement_timeout));
 }

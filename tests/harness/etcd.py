@@ -56,6 +56,14 @@ class Etcd:
             run_checked(["etcdctl", "snapshot", "restore", snapshot, *self._member_arguments])
         self.start()
 
+    def read_value(self, key: str) -> str:
+        return run_checked(["etcdctl", *self._client_arguments, "get", "--print-value-only",
+                            key]).strip()
+
+    def replace_value(self, key: str, value: str) -> None:
+        """Keeps the key's lease."""
+        assert self._run_etcdctl("put", "--ignore-lease", key, value) == 0
+
     def _enable_tls(self, host: str) -> None:
         run_checked(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=etcd",
                      "-addext", f"subjectAltName=IP:{host}", "-out", self.certificate,
