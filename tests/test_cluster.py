@@ -114,3 +114,12 @@ def test_another_replica_exports_for_a_dead_one(testbed, export_directory):
     assert [(export_directory / json.loads(line)["export_key"]).is_file()
             for line in listing] == [True] * 8
     cluster.check_saved_files(cluster.servers[2])
+
+
+def test_server_locks_its_code_in_memory(testbed):
+    server = LocalCluster(testbed, 3).servers[0]
+    with open(f"/proc/{server['pid']}/status") as status:
+        fields = dict(line.split(":", 1) for line in status)
+    if "VmLck" not in fields:
+        pytest.skip("this kernel does not report locked memory")
+    assert int(fields["VmLck"].split()[0]) > 0

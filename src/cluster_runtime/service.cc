@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster_runtime/code_pages.h"
 #include "cluster_runtime/etcd_agent.h"
 #include "cluster_runtime/map_json.h"
 #include "cluster_runtime/peer_transport.h"
@@ -49,6 +50,10 @@ Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime:
   }
   service.transport_ = std::move(*transport);
   if (config.map_file.empty()) service.start_etcd_agent(config, loop);
+  if (const Expected<> result = lock_code_pages(); !result) {
+    spdlog::info("a slow disk may stall this server unless RLIMIT_MEMLOCK is 128 MiB or more: {}",
+                 result.error().message);
+  }
   service.registration_ = loop.add_task(service);
   return owner;
 }
