@@ -61,6 +61,8 @@ def build_parser() -> argparse.ArgumentParser:
     merger.add_argument("--arrivals", nargs=2, type=float, default=[0, math.inf],
                         metavar="SECOND", help="count only the files queued between these times")
     merger.add_argument("--sample-step", type=int, default=5, help="samples per timeline row")
+    comparer = roles.add_parser("compare", help="time to saved with and without a repeated fault")
+    comparer.add_argument("faults", nargs="+", type=parse_fault, metavar="START,END")
     return parser
 
 
@@ -91,7 +93,9 @@ def main() -> int:
     if arguments.role == "report":
         return 0 if report.print_report(arguments.output_dir, arguments.fault, arguments.arrivals,
                                         arguments.sample_step) else 1
-    if arguments.role == "prepare":
+    if arguments.role == "compare":
+        report.print_comparison(arguments.output_dir, arguments.faults)
+    elif arguments.role == "prepare":
         Plan(arguments.plan_dir, arguments.binary, arguments.servers, arguments.etcd,
              arguments.sinks).write_directory()
     else:

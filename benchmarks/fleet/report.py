@@ -15,6 +15,10 @@ SUMMED_FIELDS = ["live_connection_count", "reopened_connection_count", "saved_fi
                  "failed_file_count", "accepted_join_count", "refused_join_count",
                  "unanswered_join_count", "forged_join_count", "attached_forged_join_count",
                  "verified_file_count", "committed_gbit_per_s"]
+# A comparison omits the files queued at the start, around a fault's limits and after its end.
+WARM_UP_S = 4
+MARGIN_S = 1
+RECOVERY_S = 3
 
 
 class Fault(NamedTuple):
@@ -74,6 +78,20 @@ def print_fault_gaps(gaps: list[Event], fault: Fault) -> None:
         values = [value for (has_host, _), value in longest.items() if has_host == is_affected]
         print(f"from {fault.start_s} s to {fault.end_s} s, {group}: {len(values)} gaps,",
               format_quantiles(values), "s")
+
+
+def print_comparison(directory: Path, faults: Sequence[Fault]) -> None:
+    """Time to saved during and between the faults. Alternate healthy intervals are the control."""
+    starts_s = [-math.inf, *(fault.end_s for fault in faults)]
+    ends_s = [*(fault.start_s for fault in faults), math.inf]
+    files = [file for file in read_events(directory)["file"] if file["arrival_s"] >= WARM_UP_S]
+    healthy = [(start_s + RECOVERY_S, end_s - MARGIN_S) for start_s, end_s in zip(starts_s, ends_s)]
+    faulty = [(fault.start_s + MARGIN_S, fault.end_s - MARGIN_S) for fault in faults]
+    for name, intervals in (("faulty", faulty), ("healthy", healthy),
+                            ("healthy, even", healthy[::2]), ("healthy, odd", healthy[1::2])):
+        values = [1e3 * (file["saved_s"] or math.inf) for file in files
+                  if any(start_s <= file["arrival_s"] < end_s for start_s, end_s in intervals)]
+        print(f"{name}: {len(values)} files, median / p99 / worst: {format_quantiles(values)} ms")
 
 
 def sum_metric(sample: Event, name: str) -> float:
