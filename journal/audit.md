@@ -1,0 +1,130 @@
+# Audit of the promises
+
+The suites were written with the product, so they may share its assumptions. This audit was written from
+the design and the manual alone: it records what clients send and receive, and checks that record.
+
+    sudo scripts/run_audit.py [--seed N] [--export]
+
+## The scenario
+
+Six servers in three zones run on the `packet` network, with the map in etcd and `replacement_timeout` at
+20 s. 27 trucks run `haul send` and 9 run `haul agent`, each over two emulated modems and a NAT; six of seven
+have further middleboxes. One operator per server runs `get`, `get --partial`, `list` and `remove`. `haul load`
+adds 1,000 trucks, 300 joins and 5,000 forged joins per second.
+
+| Second | Fault |
+|---|---|
+| 8 to 16 | Each recorded truck loses its first modem |
+| 20 to 110 | A third of all trucks lose every link |
+| 24 | The 1,000 trucks reconnect at once |
+| 25 to 33 | The server that has received most loses power |
+| 45 to 57 | Another is paused |
+| 68 to 105 | A zone is cut off from the other servers and etcd; its operators and half of the trucks still reach it |
+| 114 | A third server is destroyed, and replaced automatically |
+| 125 | Every agent is killed and restarted |
+| 140 to 148 | A server is paused during that replacement |
+| End | All servers lose power, and every file is read back |
+
+Power loss stops a server's own ext4 file system without a journal flush, and recovers from a copy of its
+image. That discards the page cache, but not a disk's write cache; only the simulated disk does. Export is off by default, because an exported copy
+would hide a lost replica.
+
+## Runs
+
+| Commit | Options | Sends, agent files, operator commands | Result |
+|---|---|---|---|
+| 055ecdb | | 535, 427, 5,779 | Clean |
+| 6e51fec | | 459, 395, 4,683 | Clean |
+| 6e51fec | `--seed 2 --export` | 421, 359, 4,402 | Findings 6 and 7 |
+
+AMD EPYC, 32 vCPUs under KVM, at a load average of 25 to 80. The two runs of 6e51fec ran at the same time.
+
+## Promises that the record shows
+
+Every check also runs on a tampered copy of the record, and the audit fails unless it reports the change.
+
+| Promise | Check | Verdict |
+|---|---|---|
+| P1: exactly the sent bytes, also through rewriting paths and forged DATA_ACKs | `returned_bytes` recomputes each file or prefix | Holds |
+| P2: the upload continues within 2 s, also after fallback | `path_failover`: no commit gap above 2 s plus the 1 s report interval | Holds at an RTT of 80 ms; see findings 2 and 7 |
+| P3: no forged join attaches | `forged_joins` | Holds, by the generator's own count |
+| P4, P7: no committed byte is lost; a later read never shows less; exit code 3 means absent | `durability` | Holds |
+| The agent deletes only saved files, also across a kill | `durability`: a deletion counts as a completion | Holds |
+| P5: exit code 75 after 61 s, at most 5 s later, and never earlier | `deadline` | Holds |
+| `send` ends each file with one event and a matching exit code; server faults fail no upload | `send_results` | Holds |
+| The agent logs the outage, resumes after it and empties its spool | `agents` | Holds |
+| A committed prefix stays readable if the truck never returns | `durability` and `returned_bytes` on killed uploads | Holds |
+| Removed data does not return, and a removal does not delete a later upload | `provenance`, `durability` | Holds |
+| Offsets never decrease within a generation, which only an explicit cause ends | `generations` | Holds |
+| Nothing is overwritten; `get` returns the version completed last, a repeated one too | `latest_version`, `durability` | Holds |
+| Every server gives the same answers; trucks' names do not mix | `final_agreement`, `listed_rows` | Holds |
+| Healthy servers answer during one fault; an isolated one is never wrong | `availability`, `durability` | Holds |
+| A lost server is replaced, and an isolated zone is not | `replacement` | **Finding 6** |
+| Repair restores three copies in three zones | `replica_count` | Holds for each zone's byte total, as the servers report it |
+| Each completion reaches the webhook | `webhook` | Holds for each version; repeated completions are not counted |
+| Exported objects match, and answers do not change after eviction | `exported_objects` and all others, with `--export` | Holds for a directory |
+| No crash; SIGTERM exits with 0 | `process_exits` | Holds |
+
+## Promises that rest on other evidence
+
+The audit did not run these tests. *Read* means that it compared the assertions or figures with the promise;
+*named* means that it found a test of that name and no more.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| P2 at an RTT of 700 ms | `PathFaultTest.FastPathFails*`: delivery gap of at most 2 s | Read; supported |
+| P3: refused policy, bad HMAC and replay, by the server's counters | `JoinFaultTest` | Read; supported |
+| P4 on one server | `CrashTest` | Read; supported |
+| P4 at every step of a commit; failed syncs | `LosesNoReportedByteTo*`, `ReportsAFailedSyncAndNeverItsBytes` | Named |
+| P5 with a proxy or a blocked disk; 59 s are survived | `DeadlineTest`, `TotalOutageOf59Seconds*` | Named |
+| P6 | `TakesAboutOneShareOfACell`, and the measured shares | Read; **finding 1** |
+| P7 with an empty or old disk; incarnations; handoff | `CatchUpTest`, `ClusterScheduleTest`, `HandoffTest`, `test_cluster_faults.py` | Named |
+| A slow third replica delays nothing | `BlockedReplicaCostsNoLatencyAndBoundedMemory`, and the measured p99 | Read; **finding 5** |
+| Background traffic is linear; repair keeps its rate | `IdleTrafficIsLinearInTheServerCount`, `KeepsToItsRate` | Read; supported |
+| Uploads continue without etcd; its restoration | `test_cluster_membership.py` | Named |
+| Server clocks do not matter | `test_clock_jumps` | Read; supported |
+| Wrong truck clocks | `TruckClockTest`, `ClockIn1970StillChecksExpiry` | Named |
+| A changed source never reaches the server | `FileSourceTest`, `test_a_source_that_changes_fails_and_is_never_completed` | Named |
+| Three round trips for a first file; 256 KiB before the resume offset; protocol limits | `ClientTest`, `ServerTest` | Named |
+| Format versions, checksums, scrub, full disks, quotas, reservations | `storage_test`, `test_storage.py` | Named |
+| S3, order of eviction, idle prefixes, keys, index rebuild | `ExporterTest`, `KeysTest`, `test_export.py` | Named |
+| Only operators use the admin port | `test_admin_api_admits_only_operators` | Read; supported |
+| Only trucks upload and only servers replicate; revocation, renewal, rotation | `RefusesAnOperatorCertificate`, `test_cluster.py`, `test_credentials.py` | Named |
+| A link's quota | `test_quota_stops_a_link_and_survives_a_kill`; 20.04 of 20 MB in the [trial](operator-trial.md) | Read; supported |
+| `unmetered_only` | `test_unmetered_only_waits_for_wifi_and_does_not_block_other_files` | Read; **finding 4** |
+| Priorities, writers, links, replacements and reloads in the agent | `test_agent_links.py`, `test_agent_spool.py`, `StoredFilesTest` | Named |
+| Interoperation with Linux | `test_kernel_interoperation.py` | Named |
+| Files above 4 GiB | One manual run of 8 GB in the [baseline](baseline.md) | Not in CI |
+
+No evidence was found for the agent's hourly report, its limit of 2,000,000 files, or uploads near the size limit.
+
+## Findings
+
+The first five concern wording that claimed more than the evidence when the audit read it.
+
+1. **P6 was stated without conditions.** Measured medians are 1.36 shares against Reno with a full queue, 1.21
+   and once 2.01 with a 20 ms queue, and 2.0 to 2.5 on a simulated LTE trace. The test accepts 0.65 to 1.45.
+2. **P2 has an exception that the design does not.** Before a standby is ready, the pause is about 3 s if the
+   other path has an RTT of 700 ms.
+3. **"With more faults, an answer is never wrong"** in the cluster's page omitted the loss of both disks that hold a commit.
+4. **"`unmetered_only` carries not even handshakes"** is tested only as less than 50 kB on the metered link.
+5. **"A slow third replica delays nothing"** holds in simulation and for the median; the measured p99 missed its
+   target in three of six intervals.
+6. **The end of a partition drained a healthy server.** The zone's two servers regained their leases 120 ms apart.
+   In between only one was missing, so the partition rule no longer applied, and it had been missing for longer
+   than the timeout. No data was lost, but the server stayed drained.
+7. **A path that drops every merged segment stalls.** After the loss of its other path, one truck had commit gaps
+   of 2.7 and 3.1 s. Its `merge` middlebox produced packets above the MTU of the audit's own router. Six trucks
+   with each MTU confirmed the cause: the longest delivery gap was 0.8 to 1.8 s at 1,500 bytes, and under 0.2 s
+   at 9,000. The scenario now uses 9,000, as the emulator's `merge` assumes; the limit of the check is unchanged.
+   The behaviour on such a path remains, and can exceed the 2 s of P2 on a loaded host.
+
+No promise bounds the commit gap during a server's fault, so the audit prints it without a verdict. The longest per
+fault was 1.7 to 4.9 s, and 3.1 to 7.9 s during the isolation, when some trucks still reached the isolated zone.
+
+## Mistakes of the audit itself
+
+- Its first two runs lacked a route from the carrier back to the trucks, in the second for about 70 s. The checks
+  of progress reported that; the checks of data had nothing to object to.
+- Operators that chose a random server spent each fault waiting for the faulty one. Each now has its own server.
+- A check that a truck's certificate cannot read files was removed: `haul get` refuses it before it connects.

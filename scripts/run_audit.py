@@ -1,0 +1,90 @@
+#!/usr/bin/python3
+"""Records a shift change under faults on this machine, and checks the documented promises.
+
+Exits with 0 only if no check finds a violation and each check reports a tampered copy of the
+record. Needs root, etcd, nftables, loop devices, 6 GB of disk and about 4 minutes.
+"""
+
+import argparse
+import collections
+import json
+import math
+import sys
+import tempfile
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+
+from audit.progress_checks import get_link_outage, get_longest_gap  # noqa: E402
+from audit.record import Entry, Recorder, read_record, select_entries  # noqa: E402
+from audit.scenario import Scenario  # noqa: E402
+from audit.tampering import TAMPERINGS  # noqa: E402
+from harness import Testbed  # noqa: E402
+
+MAX_PRINTED_VIOLATIONS = 5
+
+
+def record_scenario(directory: Path, seed: int, has_export: bool) -> Path:
+    recorder = Recorder()
+    path = directory / "record.jsonl"
+    print(f"writing logs and {path}", flush=True)
+    with Testbed(directory) as testbed:
+        testbed.callback(recorder.write_record, path)
+        Scenario(testbed, recorder, seed, has_export).record_run()
+    return path
+
+
+def print_summary(record: list[Entry]) -> None:
+    counts = collections.Counter(f"{entry['kind']} {entry.get('exit_code', '')}".strip()
+                                 for entry in record)
+    print("entries by kind and exit code:", dict(sorted(counts.items())))
+    sends = select_entries(record, "send")
+    gap_s = max(get_longest_gap(send, outage["start"], outage["end"]) for send in sends
+                for outage in select_entries(record, "path_outage", truck=send["truck"]))
+    print(f"longest commit gap during a path outage: {gap_s:.2f} s")
+    connected = [send for send in sends if send["truck"] not in get_link_outage(record)["targets"]]
+    for fault in select_entries(record, "fault")[:-1]:
+        if fault["fault"] != "link outage":
+            gap_s = max(get_longest_gap(send, fault["start"], fault["end"]) for send in connected)
+            print(f"longest commit gap during the {fault['fault']} from {fault['start']:.0f} s "
+                  f"to {fault['end']:.0f} s: {gap_s:.2f} s")
+    print("seconds from the last commit to exit code 75:",
+          sorted(round(get_longest_gap(send, 0, math.inf), 1) for send in sends
+                 if send["exit_code"] == 75))
+
+
+def check_record(record: list[Entry]) -> bool:
+    """Prints each check's verdict, and returns whether all passed."""
+    is_clean = True
+    serialized_record = json.dumps(record)
+    for check, tamper_record in TAMPERINGS.items():
+        violations = list(check(record))
+        tampered_record = json.loads(serialized_record)
+        tamper_record(tampered_record)
+        is_sensitive = bool(set(check(tampered_record)) - set(violations))
+        print(f"{check.__name__}: {len(violations)} violations; tampering "
+              f"{'detected' if is_sensitive else 'NOT DETECTED'}")
+        for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+            print(f"    {violation}")
+        is_clean &= is_sensitive and not violations
+    return is_clean
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1, help="for files, links and commands")
+    parser.add_argument("--export", action="store_true", help="export to a directory, and evict")
+    parser.add_argument("--directory", help="parent of the output; default: the temporary one")
+    parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
+    options = parser.parse_args()
+    record = read_record(options.record or record_scenario(
+        Path(tempfile.mkdtemp(prefix="haul-audit-", dir=options.directory)).resolve(),
+        options.seed, options.export))
+    print_summary(record)
+    is_clean = check_record(record)
+    print("audit passed" if is_clean else "audit FAILED")
+    return 0 if is_clean else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

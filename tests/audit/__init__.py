@@ -1,0 +1,1 @@
+"""Records a shift change under faults, and checks the record against the documented promises."""

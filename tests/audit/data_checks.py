@@ -1,0 +1,239 @@
+"""Checks of what the answers say about stored data. Each check yields its violations."""
+
+import collections
+import dataclasses
+import functools
+import hashlib
+import math
+from collections.abc import Iterator
+
+from audit.record import Entry, generate_content, select_entries
+
+# Truck, name and SHA-256.
+Identity = tuple[str, str, str]
+
+
+@dataclasses.dataclass
+class Observation:
+    """Bounds on a version's progress at some time in [start, end].
+
+    Progress is the committed offset, or size + 1 for a complete version.
+    """
+
+    start: float
+    end: float
+    minimum: float
+    maximum: float
+    source: str
+    generation: int | None = None
+
+
+@dataclasses.dataclass
+class Version:
+    file: Entry
+    observations: list[Observation] = dataclasses.field(default_factory=list)
+    # Intervals in which a request may take effect. One with an unknown outcome never ends.
+    uploads: list[tuple[float, float]] = dataclasses.field(default_factory=list)
+    removals: list[tuple[float, float]] = dataclasses.field(default_factory=list)
+
+    def has_removal(self, start: float, end: float) -> bool:
+        return any(first < end and last > start for first, last in self.removals)
+
+    def has_upload(self, start: float, end: float) -> bool:
+        return any(first < end and last > start for first, last in self.uploads)
+
+    def add_answer(self, answer: Entry, minimum: float, maximum: float,
+                   generation: int | None = None) -> None:
+        self.observations.append(Observation(answer["start"], answer["end"], minimum, maximum,
+                                             f"{answer['kind']} on {answer['server']}", generation))
+
+
+def get_identity(entry: Entry) -> Identity:
+    return entry["truck"], entry["name"], entry["sha256"]
+
+
+@functools.cache
+def compute_prefix_sha256(seed: str, size: int) -> str:
+    return hashlib.sha256(generate_content(seed, size)).hexdigest()
+
+
+def add_send(versions: dict[Identity, Version], send: Entry) -> None:
+    for name, sha256 in send["versions"].items():
+        version = versions[send["truck"], name, sha256]
+        version.uploads.append((send["start"], send["end"] if send["exit_code"] == 0 else math.inf))
+        for event in send["events"]:
+            if event["name"] == name:
+                progress = event["committed_offset"] + (event["event"] == "completed")
+                is_answer = event["event"] == "opened" and progress < version.file["size"]
+                version.observations.append(Observation(
+                    send["start"], event["time"], progress, progress if is_answer else math.inf,
+                    f"send event {event['event']}", event.get("generation") or None))
+
+
+def add_get(candidates: list[Version], get: Entry) -> None:
+    for version in candidates:
+        size = version.file["size"]
+        if get["sha256"] not in (None, version.file["sha256"]):
+            continue
+        if get["exit_code"] == 3:
+            version.add_answer(get, 0, 0 if get["is_partial"] else size)
+        elif get["exit_code"] == 0 and get["is_partial"]:
+            offset = get["output_size"]
+            version.add_answer(get, offset, offset + (offset == size))
+        elif get["exit_code"] == 0 and get["output_sha256"] == version.file["sha256"]:
+            version.add_answer(get, size + 1, size + 1)
+
+
+def build_versions(record: list[Entry]) -> dict[Identity, Version]:
+    versions = {get_identity(file): Version(file) for file in select_entries(record, "file")}
+    by_truck = collections.defaultdict(list)
+    by_name = collections.defaultdict(list)
+    for (truck, name, _), version in versions.items():
+        by_truck[truck].append(version)
+        by_name[truck, name].append(version)
+    for send in select_entries(record, "send"):
+        add_send(versions, send)
+    for spool in select_entries(record, "spool"):
+        version = versions[get_identity(spool)]
+        version.uploads.append((spool["start"], spool["end"] or math.inf))
+        if spool["end"]:
+            version.observations.append(Observation(
+                spool["start"], spool["end"], version.file["size"] + 1, math.inf, "agent deletion"))
+    for removal in select_entries(record, "remove"):
+        version = versions[get_identity(removal)]
+        if removal["exit_code"] == 3:
+            version.add_answer(removal, 0, 0)
+        else:
+            version.removals.append(
+                (removal["start"], removal["end"] if removal["exit_code"] == 0 else math.inf))
+    for get in select_entries(record, "get"):
+        add_get(by_name[get["truck"], get["name"]], get)
+    for listing in select_entries(record, "list", exit_code=0):
+        rows = {get_identity(row): row for row in listing["rows"]}
+        for version in by_truck[listing["truck"]] if listing["truck"] else versions.values():
+            row = rows.get(get_identity(version.file), {})
+            progress = row["committed_offset"] + row["complete"] if row else 0
+            version.add_answer(listing, progress, progress, row.get("generation"))
+    return versions
+
+
+def check_returned_bytes(record: list[Entry]) -> Iterator[str]:
+    """P1: `get` returns the requested version, or with --partial a prefix of it."""
+    files = {get_identity(file): file for file in select_entries(record, "file")}
+    for get in select_entries(record, "get", exit_code=0):
+        file = files.get((get["truck"], get["name"], get["sha256"] or get["output_sha256"]))
+        if not file or get["output_size"] > file["size"] or get["output_sha256"] != (
+                compute_prefix_sha256(file["seed"], get["output_size"]) if get["is_partial"]
+                else file["sha256"]):
+            yield f"wrong bytes: {get}"
+
+
+def check_listed_rows(record: list[Entry]) -> Iterator[str]:
+    """`list` shows each version once, under its own truck, with its true size."""
+    files = {get_identity(file): file for file in select_entries(record, "file")}
+    for listing in select_entries(record, "list", exit_code=0):
+        if len(set(map(get_identity, listing["rows"]))) != len(listing["rows"]):
+            yield f"duplicate row from {listing['server']} at {listing['start']:.2f} s"
+        for row in listing["rows"]:
+            file = row if row["truck"].startswith("load-") else files.get(get_identity(row))
+            if (not file or listing["truck"] not in (None, row["truck"])
+                    or not row["committed_offset"] <= row["size"] == file["size"]
+                    or row["complete"] and row["committed_offset"] != row["size"]):
+                yield f"invalid row from {listing['server']} at {listing['start']:.2f} s: {row}"
+
+
+def check_durability(record: list[Entry]) -> Iterator[str]:
+    """P4, P7: no answer shows less than an earlier commit, answer or deletion by an agent."""
+    for identity, version in build_versions(record).items():
+        commits = [commit for commit in version.observations if commit.minimum > 0]
+        for answer in version.observations:
+            if answer.maximum > version.file["size"]:
+                continue
+            for commit in commits:
+                if (commit.minimum > answer.maximum and commit.end < answer.start
+                        and not version.has_removal(commit.start, answer.end)):
+                    yield f"{identity}: {commit} precedes {answer}"
+                    break
+
+
+def check_provenance(record: list[Entry]) -> Iterator[str]:
+    """No answer shows data before its upload, or after its removal without another upload."""
+    for identity, version in build_versions(record).items():
+        for answer in version.observations:
+            removal_start = max((start for start, end in version.removals if end < answer.start),
+                                default=-math.inf)
+            if answer.minimum > 0 and not version.has_upload(removal_start, answer.end):
+                yield f"{identity}: no upload explains {answer}"
+
+
+def check_generations(record: list[Entry]) -> Iterator[str]:
+    """Only a removal ends a generation, and within one a client's offset never decreases."""
+    versions = build_versions(record)
+    for identity, version in versions.items():
+        generations = {answer.generation for answer in version.observations} - {None}
+        if len(generations) > 1 + len(version.removals):
+            yield f"{identity}: generations {generations} with {len(version.removals)} removals"
+    for send in select_entries(record, "send"):
+        offsets: dict[tuple[str, int], int] = {}
+        for event in send["events"]:
+            key = event["name"], event.get("generation", 0)
+            if event["committed_offset"] < offsets.get(key, 0):
+                yield f"{send['truck']}: the offset fell from {offsets[key]} in {event}"
+            offsets[key] = event["committed_offset"]
+
+
+def check_latest_version(record: list[Entry]) -> Iterator[str]:
+    """`get` without --sha256 returns the version that was completed last."""
+    versions = build_versions(record)
+    completions = collections.defaultdict(list)
+    for send in select_entries(record, "send", exit_code=0):
+        for name, sha256 in send["versions"].items():
+            completions[send["truck"], name].append((send, versions[send["truck"], name, sha256]))
+    for get in select_entries(record, "get", exit_code=0, sha256=None):
+        returned = versions.get((get["truck"], get["name"], get["output_sha256"]))
+        for send, version in completions[get["truck"], get["name"]]:
+            if (returned and send["end"] < get["start"]
+                    and not returned.has_upload(send["start"], get["end"])
+                    and not version.has_removal(send["start"], get["end"])):
+                yield f"{get} is older than {version.file}, saved at {send['end']:.2f} s"
+                break
+
+
+def check_final_agreement(record: list[Entry]) -> Iterator[str]:
+    """Without traffic, every server gives the same listing."""
+    first, *others = select_entries(record, "list", is_final=True)
+    for listing in others:
+        if listing["rows"] != first["rows"]:
+            difference = set(map(str, listing["rows"])) ^ set(map(str, first["rows"]))
+            yield f"{listing['server']} and {first['server']} differ in {sorted(difference)[:4]}"
+
+
+def check_replica_count(record: list[Entry]) -> Iterator[str]:
+    """After the replacement, each zone stores as many bytes as are committed and not exported."""
+    rows = select_entries(record, "list", is_final=True)[-1]["rows"]
+    expected_bytes = sum(row["committed_offset"] for row in rows if not row["export_key"])
+    stored_bytes: collections.Counter[str] = collections.Counter()
+    for status in select_entries(record, "status"):
+        stored_bytes[status["zone"]] += status["metrics"]["stored_bytes"]
+    for zone, byte_count in stored_bytes.items():
+        if byte_count < expected_bytes:
+            yield f"zone {zone} stores {byte_count} of {expected_bytes} committed bytes"
+
+
+def check_webhook(record: list[Entry]) -> Iterator[str]:
+    """Each complete version has an event, and each event describes an uploaded file."""
+    files = set(map(get_identity, select_entries(record, "file")))
+    announced = set(map(get_identity, select_entries(record, "webhook")))
+    for identity in announced - files:
+        if not identity[0].startswith("load-"):
+            yield f"event for the unknown file {identity}"
+    for row in select_entries(record, "list", is_final=True)[-1]["rows"]:
+        if row["complete"] and get_identity(row) not in announced:
+            yield f"no event for {row}"
+
+
+def check_exported_objects(record: list[Entry]) -> Iterator[str]:
+    """With an export target, each complete version's object has its SHA-256."""
+    for export in select_entries(record, "export"):
+        if export["object_sha256"] != export["sha256"]:
+            yield f"absent or wrong object: {export}"

@@ -1,0 +1,192 @@
+"""Recorded trucks. Each has two emulated modems and a carrier NAT."""
+
+import contextlib
+import hashlib
+import json
+import random
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from audit.cluster import Cluster
+from audit.record import Entry, Recorder, generate_content
+from harness import Process
+from harness.deployment import MASQUERADE_RULES
+
+PATH_OUTAGE = {"at_s": 8, "for_s": 8}
+# The first file is still in progress during the path outage and the first server fault.
+FIRST_FILE_DURATION_S = 30
+# For the first modem, which fails, and for the second.
+MIDDLEBOX_PROFILES: list[tuple[list[Entry], list[Entry]]] = [
+    ([], []),
+    ([{"type": "nat", "rebind_at_s": [40, 130]}], [{"type": "rewrite_sequence"}]),
+    ([{"type": "strip_options"}], [{"type": "strip_options"}]),
+    ([{"type": "split"}], [{"type": "merge"}]),
+    ([{"type": "rewrite_payload", "mode": "swap_words", "probability": 0.003}], []),
+    ([{"type": "forge_data_ack", "probability": 0.003}], []),
+    ([{"type": "terminating_proxy"}], [{"type": "reorder"}, {"type": "duplicate"}]),
+]
+
+
+class Truck:
+    def __init__(self, cluster: Cluster, recorder: Recorder, index: int, seed: int) -> None:
+        self.testbed = cluster.testbed
+        self.recorder = recorder
+        self.name = f"truck-{index}"
+        self.generator = random.Random(f"{seed}/{index}")
+        self.files: list[Entry] = []
+        self.directory = self.testbed.make_path(self.name)
+        self.directory.mkdir()
+        self.namespace = self.testbed.create_namespace(self.name)
+        carrier, self.host = cluster.create_host("carrier")
+        carrier.set_sysctls({"net.ipv4.ip_forward": 1})
+        carrier.run_command("nft", MASQUERADE_RULES)
+        rate_mbit = 4 if index % 10 == 0 else 1
+        self.bytes_per_s = rate_mbit * 125_000
+        first, second = MIDDLEBOX_PROFILES[index % len(MIDDLEBOX_PROFILES)]
+        self.emulator = self.testbed.start_tun_emulator({"seed": seed * 1000 + index, "paths": [
+            {"name": "modem1", "rate_mbit": 0.6 * rate_mbit, "rtt_ms": 45, "loss": 0.002,
+             "middleboxes": first, "outages": [PATH_OUTAGE]},
+            {"name": "modem2", "rate_mbit": 0.5 * rate_mbit, "rtt_ms": 80, "middleboxes": second},
+        ]}, self.namespace, carrier)
+        carrier.run_ip("route add 10.0.0.0/24 dev core")
+        addresses = [server.listen for server in self.generator.sample(cluster.servers, 4)]
+        self.arguments = ["--server", ",".join(addresses),
+                          "--credentials", self.testbed.get_credentials("truck", self.name)]
+
+    def run_uploads(self, stop_time_s: float) -> None:
+        """Queues files until `stop_time_s`, and returns when they are saved."""
+        raise NotImplementedError
+
+    def record_path_outage(self) -> None:
+        start_s = self.emulator.get_start_time() - self.recorder.origin_s + PATH_OUTAGE["at_s"]
+        self.recorder.add_entry("path_outage", truck=self.name, start=start_s,
+                                end=start_s + PATH_OUTAGE["for_s"])
+
+    def _create_file(self, name: str, size: int) -> Entry:
+        seed = f"{self.name}/{self.generator.getrandbits(64)}"
+        file = self.recorder.add_entry(
+            "file", truck=self.name, name=name, size=size, seed=seed,
+            sha256=hashlib.sha256(generate_content(seed, size)).hexdigest())
+        self.files.append(file)
+        return file
+
+    def _draw_size(self) -> int:
+        if not self.files:
+            return FIRST_FILE_DURATION_S * self.bytes_per_s
+        return int(self.bytes_per_s * 10 ** self.generator.uniform(-2.5, 0.9))
+
+    def _write_file(self, file: Entry, path: Path) -> None:
+        path.write_bytes(generate_content(file["seed"], file["size"]))
+
+
+class SendTruck(Truck):
+    """Runs `haul send` with new files, new versions of one name, and files that it sent before."""
+
+    def run_uploads(self, stop_time_s: float) -> None:
+        while self.recorder.get_time() < stop_time_s:
+            is_first = not self.files
+            files = list({file["name"]: file for file in (
+                self._select_file() for _ in range(1 if is_first else 3))}.values())
+            if not is_first and self.generator.random() < 0.15:
+                # The truck never returns for these files, which leaves committed prefixes.
+                self._send_files(files, kill_after_s=self.generator.uniform(0.3, 3))
+                continue
+            for _ in range(3):
+                if self._send_files(files) != 75:
+                    break
+            time.sleep(self.generator.uniform(0, 2))
+
+    def _select_file(self) -> Entry:
+        choice = self.generator.random()
+        if len(self.files) > 1 and choice < 0.2:
+            return self.generator.choice(self.files[1:])
+        name = "trip.log" if self.files and choice < 0.5 else f"clip {len(self.files)}%.mp4"
+        return self._create_file(name, self._draw_size())
+
+    def _send_files(self, files: list[Entry], kill_after_s: float | None = None) -> int:
+        paths = [self.directory / file["name"] for file in files]
+        for file, path in zip(files, paths):
+            self._write_file(file, path)
+        start_s = self.recorder.get_time()
+        process = self.testbed.start_haul("send", "--json", *self.arguments, *paths,
+                                          namespace=self.namespace, stdout=subprocess.PIPE)
+        timer = threading.Timer(kill_after_s or 150, process.popen.kill)
+        timer.start()
+        assert process.popen.stdout is not None
+        with process.popen.stdout as stream:
+            events = [json.loads(line) | {"time": self.recorder.get_time()} for line in stream]
+        exit_code = process.popen.wait()
+        timer.cancel()
+        self.recorder.add_entry(
+            "send", truck=self.name, versions={file["name"]: file["sha256"] for file in files},
+            start=start_s, end=self.recorder.get_time(), exit_code=exit_code, events=events,
+            is_killed=kill_after_s is not None and exit_code < 0,
+            error=process.read_stderr()[-500:])
+        for path in paths:
+            path.unlink()
+        return exit_code
+
+
+class AgentTruck(Truck):
+    """Fills the spool of a `haul agent`, which is killed once, and records each deletion."""
+
+    KILL_TIME_S = 125
+    DRAIN_TIMEOUT_S = 55
+
+    def run_uploads(self, stop_time_s: float) -> None:
+        spool = self.directory / "spool"
+        (spool / "camera").mkdir(parents=True)
+        process = self._start_agent(spool)
+        is_restarted = False
+        pending: dict[Path, Entry] = {}
+        log_offset = 0
+        next_file_time_s = next_status_time_s = 0.0
+        while True:
+            for path in [path for path in pending if not path.exists()]:
+                pending.pop(path)["end"] = self.recorder.get_time()
+            log_offset = self._record_log(process, log_offset)
+            now_s = self.recorder.get_time()
+            if now_s > stop_time_s + (self.DRAIN_TIMEOUT_S if pending else 0):
+                break
+            if next_file_time_s <= now_s < stop_time_s and len(pending) < 6:
+                file = self._create_file(f"camera/{len(self.files)}.mp4", self._draw_size())
+                self._write_file(file, self.directory / "staged")
+                pending[spool / file["name"]] = self.recorder.add_entry(
+                    "spool", truck=self.name, name=file["name"], sha256=file["sha256"],
+                    start=now_s, end=None)
+                (self.directory / "staged").rename(spool / file["name"])
+                next_file_time_s = now_s + self.generator.expovariate(0.5)
+            if now_s >= next_status_time_s:
+                self._record_status()
+                next_status_time_s = now_s + 1
+            if now_s > self.KILL_TIME_S and not is_restarted and process.is_running():
+                process.kill()
+                process, log_offset, is_restarted = self._start_agent(spool), 0, True
+            time.sleep(0.05)
+        with contextlib.suppress(TimeoutError):
+            process.stop()
+        self.recorder.add_entry("exit", process=self.name, exit_code=process.popen.returncode)
+
+    def _start_agent(self, spool: Path) -> Process:
+        return self.testbed.start_process(f"{self.name}-agent", [
+            self.testbed.binary, "agent", "--spool-dir", spool,
+            "--state-dir", self.directory / "state", *self.arguments], self.namespace)
+
+    def _record_status(self) -> None:
+        result = subprocess.run([self.testbed.binary, "agent", "status", "--json", "--state-dir",
+                                 self.directory / "state"], capture_output=True, timeout=60)
+        if result.returncode == 0:
+            self.recorder.add_entry(
+                "agent_status", truck=self.name, time=self.recorder.get_time(),
+                states=[entry["state"] for entry in json.loads(result.stdout)["classes"]])
+
+    def _record_log(self, process: Process, offset: int) -> int:
+        """Records the complete lines after `offset`, and returns the next offset."""
+        text = process.read_stderr()
+        end = text.rfind("\n") + 1
+        for line in text[offset:end].splitlines():
+            self.recorder.add_entry("agent_log", truck=self.name, line=line,
+                                    time=self.recorder.get_time())
+        return end
