@@ -32,6 +32,13 @@ constexpr double kHeldWindowGain = 1.25;
 constexpr double kHeldBandwidthFraction = 0.7;
 constexpr double kCompetingBandwidthFraction = 0.8;
 
+// Links that share a volatile queue can measure neither its owner nor their share, so they use a
+// slower increase and a deeper decrease than CUBIC's. See journal/congestion-control.md.
+constexpr Duration kVolatileCellLifetime = 30s;
+constexpr double kVolatileCellIncrease = 0.5;  // Segments per round trip.
+constexpr double kVolatileCellDecrease = 0.5;
+constexpr double kVolatileCellCongestedRttFactor = 3;  // Of the minimum RTT.
+
 // Competitors count as gone after this long without a queue. A shallow queue is empty for longer
 // after their back-off.
 constexpr double kEmptyQueueSeconds = 0.6;
@@ -92,15 +99,13 @@ void LinkController::handle_sample(const LinkSample& sample) {
 
   const bool is_overflow = loss_classifier_.handle_sample(sample, model_, is_round_complete);
   conditions_.random_loss_rate = loss_classifier_.get_random_loss_rate();
-  if (is_overflow || (sample.lost_bytes > 0 && is_policed(sample.now))) {
-    handle_overflow(sample);
-  }
+  if (is_overflow || is_congestion_loss(sample)) handle_overflow(sample);
   if (model_.is_volatile()) experiment_.reset();
   if (experiment_) {
-    if (const auto result =
-            experiment_->handle_sample(sample, mode_ != Mode::kCompete && is_base_rtt_verified_)) {
+    const bool stops_early = mode_ != Mode::kCompete && is_base_rtt_verified_ &&
+                             !has_unmeasured_shared_queue(sample.now);
+    if (const auto result = experiment_->handle_sample(sample, stops_early))
       finish_experiment(sample.now, *result);
-    }
   } else if (mode_ == Mode::kCompete) {
     increase_window(sample);
   } else if (mode_ == Mode::kModel) {
@@ -200,6 +205,24 @@ bool LinkController::has_policed_neighbor(TimePoint now) const {
 bool LinkController::has_shallow_queue() const {
   return overflow_queue_delay_ < kShallowQueueRttFraction * model_.get_base_rtt() &&
          conditions_.random_loss_rate < kMaxShallowLossRate;
+}
+
+// A link with a small part of the cell's rate has too few RTT samples to detect volatility, so the
+// verdict of any link in the queue applies to all.
+bool LinkController::is_in_volatile_cell(TimePoint now) const {
+  return std::ranges::any_of(relations_, [&](const Relation& relation) {
+    return relation.comparison.shares_queue &&
+           now - kVolatileCellLifetime < std::max(model_.get_confirmed_jump_time(),
+                                                  relation.link->model_.get_confirmed_jump_time());
+  });
+}
+
+// Returns true for a loss that counts as congestion even if LossClassifier takes it for random.
+bool LinkController::is_congestion_loss(const LinkSample& sample) const {
+  if (sample.lost_bytes == 0) return false;
+  return is_policed(sample.now) ||
+         (is_in_volatile_cell(sample.now) &&
+          model_.get_rtt() > kVolatileCellCongestedRttFactor * model_.get_min_rtt());
 }
 
 // Returns to the model when the other flows are gone or are model-based themselves.
@@ -312,6 +335,10 @@ void LinkController::reduce_window(TimePoint now) {
     segment_count *= kSharedPolicerDecrease;
     cubic_ = {};
   }
+  if (is_in_volatile_cell(now)) {
+    segment_count = std::min(segment_count, kVolatileCellDecrease * window_before_loss_ / mss);
+    cubic_ = {};
+  }
   competing_window_ = std::max(segment_count, kMinCompetingSegmentCount) * mss;
   share_estimator_.skip_rounds();
   reduction_time_ = congestion_time_ = now;
@@ -327,10 +354,15 @@ void LinkController::increase_window(const LinkSample& sample) {
     competing_window_ *= factor;
     return cubic_.scale_windows(factor);
   }
+  const double segment_count = competing_window_ / sample.mss;
+  if (is_in_volatile_cell(sample.now)) {
+    competing_window_ +=
+        kVolatileCellIncrease * conditions_.rate_share * sample.acked_bytes / segment_count;
+    return;
+  }
   CubicFunction::Growth growth;
   growth.cubic_scale *= conditions_.rate_share;
   growth.reno_increase *= conditions_.rate_share;
-  const double segment_count = competing_window_ / sample.mss;
   const double increase =
       cubic_.compute_increase(sample.now, segment_count, sample.acked_bytes / sample.mss,
                               from_seconds(model_.get_base_rtt()), growth);
@@ -380,6 +412,14 @@ bool LinkController::can_start_experiment() const {
   return !experiment_ && !cycle_.is_in_startup() && !model_.is_volatile();
 }
 
+// Several links have overflowed one queue before any experiment. If other flows had filled it
+// before the first RTT sample, the base RTT includes their delay and no standing queue would ever
+// show.
+bool LinkController::has_unmeasured_shared_queue(TimePoint now) const {
+  return experiment_end_time_ == TimePoint::min() && overflow_queue_delay_ > 0 &&
+         select_sharing_links(now, false).size() > 1;
+}
+
 bool LinkController::is_experiment_due(TimePoint now) const {
   const double threshold =
       mode_ == Mode::kCompete
@@ -389,6 +429,11 @@ bool LinkController::is_experiment_due(TimePoint now) const {
   const bool may_be_full =
       !is_base_rtt_verified_ && conditions_.random_loss_rate > kMaxShallowLossRate;
   if (may_be_full) return can_start_experiment();
+  if (mode_ == Mode::kModel && has_unmeasured_shared_queue(now) &&
+      std::ranges::all_of(select_sharing_links(now, false),
+                          &LinkController::can_start_experiment)) {
+    return true;
+  }
   return can_start_experiment() && now >= next_experiment_time_ &&
          model_.get_standing_queue_delay() > threshold;
 }

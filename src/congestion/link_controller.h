@@ -59,6 +59,8 @@ class LinkController {
   [[nodiscard]] bool is_policed(TimePoint now) const { return now < policer_expiry_time_; }
   [[nodiscard]] bool has_policed_neighbor(TimePoint now) const;
   [[nodiscard]] bool has_shallow_queue() const;
+  [[nodiscard]] bool is_in_volatile_cell(TimePoint now) const;
+  [[nodiscard]] bool is_congestion_loss(const LinkSample& sample) const;
   void review_contention(TimePoint now);
   void correct_share(TimePoint now);
   void scale_rate(double factor);
@@ -75,6 +77,7 @@ class LinkController {
   void resume_model(TimePoint now);
 
   [[nodiscard]] bool can_start_experiment() const;
+  [[nodiscard]] bool has_unmeasured_shared_queue(TimePoint now) const;
   [[nodiscard]] bool is_experiment_due(TimePoint now) const;
   void finish_experiment(TimePoint now, DrainExperiment::Result result);
 

@@ -21,6 +21,9 @@ constexpr double kMaxJumpWeight = 3;
 constexpr double kMaxJumpScore = 6;
 constexpr double kJumpLifetimeSeconds = 5;
 constexpr double kVolatileJumpScore = 1.6;
+// The slow start of other flows causes jumps too, but only short ones and only for a few seconds.
+constexpr double kMinStallSeconds = 0.3;
+constexpr Duration kMinVolatileDuration = 4s;
 // The most data that one ACK covers.
 constexpr double kAckedSegmentCount = 4;
 
@@ -116,6 +119,10 @@ void PathModel::record_jump(TimePoint now, double rtt) {
   if (jump <= kMinJump) return;
   jump_score_ =
       std::min(jump_score_ + std::min(jump / kMinJump / 2, kMaxJumpWeight), kMaxJumpScore);
+  if (!is_volatile()) return;
+  first_jump_time_ = std::min(first_jump_time_, now);
+  if (jump > kMinStallSeconds || now - first_jump_time_ > kMinVolatileDuration)
+    confirmed_jump_time_ = now;
 }
 
 void PathModel::add_rtt(TimePoint now, double rtt) {

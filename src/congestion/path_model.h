@@ -84,6 +84,9 @@ class PathModel {
   [[nodiscard]] double get_jitter() const { return jitter_; }
   // The RTT jumps often, so the link's rate varies within a round trip, as on a moving vehicle.
   [[nodiscard]] bool is_volatile() const;
+  // Of the latest jump that confirmed volatility, by its length or by its distance from the first
+  // one; TimePoint::min() if there was none.
+  [[nodiscard]] TimePoint get_confirmed_jump_time() const { return confirmed_jump_time_; }
   // The most bytes that recently arrived ahead of the bandwidth, in a burst of ACKs.
   [[nodiscard]] double get_ack_excess() const { return ack_excess_.get_max(); }
   [[nodiscard]] const Round& get_current_round() const { return round_; }
@@ -116,6 +119,8 @@ class PathModel {
   double jump_score_ = 0;
   TimePoint last_sample_time_;
   TimePoint rtt_time_;
+  TimePoint first_jump_time_ = kNever;  // Of the first jump that made the link volatile.
+  TimePoint confirmed_jump_time_ = TimePoint::min();
   TimePoint slot_start_time_;
   int rtt_sample_count_ = 0;
 };

@@ -118,6 +118,18 @@ TEST_F(CongestionTest, TakesAboutOneShareOfACell) {
   }
 }
 
+TEST_F(CongestionTest, TakesAboutOneShareOfACellWhoseRateIsVolatile) {
+  share_cell(emulator::CompetitorAlgorithm::kReno);
+  scenario_.workload.upload_bytes = 3'000'000;
+  auto& cell = scenario_.workload.bottlenecks[0].queue;
+  cell = {.rate_mbit = 3, .max_delay = 500ms};
+  for (Duration time = 500ms; time < 100s; time += 1200ms) {
+    cell.rate_steps.insert(cell.rate_steps.end(),
+                           {{time, 0}, {time + 300ms, 8}, {time + 700ms, 2}});
+  }
+  EXPECT_NEAR(measure_share(), 1, 0.3);
+}
+
 TEST_F(CongestionTest, TakesSeveralSharesWithoutCoupling) {
   share_cell(emulator::CompetitorAlgorithm::kReno);
   scenario_.congestion_control = "reno";
