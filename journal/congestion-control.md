@@ -72,7 +72,8 @@ where they went. The steps, in order, each including the earlier ones:
 | Fast growth while its queue is empty; no copies on a repeated silence | 30.0 |
 
 Changing the RTTs by up to 10% moves the result between 29.7 and 30.9 s, and real packets took 30.0
-to 31.4 s shortly before the last change, so the target of 30.0 s is not reliably met. What remains is
+to 31.4 s shortly before the last change, so the target of 30.0 s is not reliably met. Ten
+later real runs fell into two groups, six at 29.8 to 30.1 s and four at 30.8 to 30.9 s. What remains is
 about 450 kB unused in the first three seconds (handshake, startup, the first stall) and 300 kB of
 copies that keep the stream moving within 2 s through the stalls. Eight rotations of the same traces,
 not used for tuning the constants, take 1.02 to 1.07 times their ideal.
@@ -82,6 +83,7 @@ not used for tuning the constants, take 1.02 to 1.07 times their ideal.
 - **Ignoring overflow on volatile links took 16 shares** of a trace-driven cell from CUBIC. No
   reference workload has such a cell; it showed only in one written to check the `driving` gain.
   Counting overflow as congestion there, and not counting stalls as CUBIC's growth time, left 2 to 2.5.
+  The next section has the remedy.
 - **A probe of 25% for one RTT overflows a short queue on a long path.** The second overflow was taken
   for a competitor, and the link alternated between modes at 60% utilization.
 - **Faster startup gained nothing.** Growth of 4 instead of 2.5 per round trip: mean 1.084 against
@@ -105,6 +107,59 @@ not used for tuning the constants, take 1.02 to 1.07 times their ideal.
 - **A pacing credit of 2 ms** lost rate whenever the event loop woke late, and the model then followed
   the lower rate downward. The credit is 10 ms while only the pacer holds data back.
 
+## A volatile cell: from 2.5 shares to 1
+
+With an LTE driving trace as the cell's rate, the truck took 2.5 shares in simulation and 2.6 on real
+packets. A log of the windows showed why. Neither the drain experiment nor the slope estimator runs on
+a volatile link, so nothing undid three startups. The window regrew by 25% per round trip whenever the
+queue emptied. The two links with small windows had too few samples to look volatile, and took the
+cell's loss for a policer or for random loss.
+
+Each design applies only to links that share a queue, so `driving` is unaffected. Means of 10 seeds,
+or of 16 runs over eight rotations of a trace. The last column is time over the ideal for three modems
+alone in the LTE cell, with 2% random loss.
+
+| Design | LTE: Reno | CUBIC | UMTS rotations: Reno | CUBIC | Alone, lossy |
+|---|---|---|---|---|---|
+| Before | 2.47 | 2.85 | 2.11 | 2.25 | 1.12 |
+| All links in the queue are volatile if one is | 2.47 | 2.89 | 2.16 | 2.20 | |
+| That, and no fast growth on an empty queue | 1.75 | 2.19 | 2.18 | 2.21 | |
+| A verdict that lasts 30 s, with additive increase of 0.53 | 1.75 | 2.09 | 1.78 | 1.64 | 1.15 |
+| The same verdict, with halving instead | 1.49 | 1.23 | 1.83 | 1.94 | 1.19 |
+| Both | 1.12 | 0.94 | 1.39 | 1.44 | 1.20 |
+| Both, no fast growth, and every loss counts | 0.75 | 0.69 | 1.15 | 1.06 | 1.71 |
+| Both, and a loss counts above three times the minimum RTT | 1.02 | 0.88 | 1.23 | 1.13 | 1.25 |
+| **That, with a confirmed verdict and an increase of 0.5** | 1.09 | 0.89 | 1.40 | 1.18 | 1.24 |
+
+The confirmation was forced by the 500 ms queue at a constant rate. The competitors' slow start made
+it look volatile for a few seconds, and the share against Reno fell from 0.87 to 0.43. The verdict now
+needs a jump of 0.3 s, or jumps more than 4 s apart. On real packets the medians went from 2.58 to 0.93
+against Reno and from 1.90 to 0.68 against CUBIC. One run of ten still took 10 shares; it was not traced.
+
+The cost is the last column. Exempting links with measured random loss recovered half of it, but
+overflow passes for random loss in a queue that is never empty: the UMTS shares returned to 1.52 and
+1.87. The UMTS cell stays above 1.3 against Reno. Its RTT jumps less often, so the verdict lapses, and
+three minimum windows of two segments are near a whole share of 0.5 to 1 Mbit/s. A single modem has no
+second link to show a shared queue, and takes 2.0 shares from Reno and 1.3 from CUBIC.
+
+## A queue that is full at the start
+
+When Reno flows started 8 s earlier, the first RTT was 115 ms, of which 65 ms were their queue. The
+overflow came 35 ms above that, below the threshold for a drain experiment, so the truck kept its
+startup rate of two shares for 3 to 20 s.
+
+| Design | Simulation, mean of 20 | Real packets, median (runs) |
+|---|---|---|
+| Before | 1.21 | 1.36 (10), 1.32 (22) |
+| Overflows 12 s apart count as repeated, instead of 6 s | 1.18 | |
+| An experiment at a standing queue of 5% of the RTT plus 20 ms, instead of 70% | 1.16 | 1.29 (14) |
+| **One experiment once several links have overflowed one queue** | 1.06 | 1.19 (14), 1.10 (10) |
+
+The lower threshold also raised the ordinary cell's shares by 0.1.
+
+The 20 ms queue was not changed. Three further real series against Reno had medians of 0.81, 1.00 and
+1.08, so the 2.01 of one series is attributed to its host jitter of up to 25 ms, more than the queue.
+
 ## Generated workloads
 
 Development used seeds 0 to 399. The first fresh set (100000 to 100999) missed the target: median
@@ -117,10 +172,20 @@ Development used seeds 0 to 399. The first fresh set (100000 to 100999) missed t
 The reported set (300000 to 300999) was drawn after those fixes and run once, at 9ae0b56: 1.023 and
 1.308. `baseline` has a median of 1.24 on its first 100 workloads.
 
+A third set (700000 to 700999) **misses the target**: median 1.023, p99 1.42. Eleven workloads exceed
+1.35. Ten are shared cells, the same ten before and after the two changes above, and eight of those
+have BBR competitors and a queue of 32 to 72 ms. BBR overflows such a queue constantly, and the truck
+yields. Two designs would meet the target, and both break fairness in a crowded cell:
+
+| Design | Shared cells above 1.35, of 100 | Share, 20 ms queue: 3 BBR flows | 12 Reno flows |
+|---|---|---|---|
+| **Default** | 10 | 0.16 | 1.04 |
+| A decrease of only 5% within 8 RTTs of the last one | 4 | 0.39 | 2.84 |
+| No decrease below 30 segments | 3 | 0.62 | 2.82 |
+
+Loss alone does not tell three BBR flows from twelve Reno flows. Fairness is a guarantee, so neither
+was kept.
+
 ## Open
 
 A false policer verdict on a link with bursty random loss lasts 30 s (`lossy_300621`: 2.19 of the ideal).
-
-BBR flows behind a policer or a short queue cause constant loss, and the truck yields to 0.15 shares.
-A floor on the window would cure that, but loss alone does not tell three BBR flows from thirty Reno
-flows, against which the floor would be unfair. It was not built.
