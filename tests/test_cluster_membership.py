@@ -1,6 +1,7 @@
 """Map changes through a real etcd, and its loss."""
 
 import json
+import time
 
 import pytest
 
@@ -57,8 +58,9 @@ def test_add_drain_and_remove_move_every_copy(testbed, etcd):
 
 
 def test_server_that_stays_lost_is_replaced_unless_two_are_missing(testbed, etcd):
+    # Longer than the 5 s lease, so that both servers are missing before either is overdue.
     cluster = LocalCluster(testbed, 5, "--etcd", etcd.url,
-                           config="cluster.replacement_timeout = '3s'")
+                           config="cluster.replacement_timeout = '8s'")
     lost, returning, *others = cluster.servers
     cluster.save_files(lost, TRUCK_COUNT)
     cluster.wait_for_stored_bytes(cluster.servers, REPLICATED_BYTES)
@@ -73,6 +75,24 @@ def test_server_that_stays_lost_is_replaced_unless_two_are_missing(testbed, etcd
     wait_until(lambda: read_states(etcd)[lost["name"]] == "drained", "the replacement")
     cluster.wait_for_stored_bytes([returning, *others], REPLICATED_BYTES)
     cluster.check_saved_files(returning)
+
+
+def test_last_server_to_return_from_a_partition_is_not_replaced(testbed, etcd):
+    cluster = LocalCluster(testbed, 5, "--etcd", etcd.url,
+                           config="cluster.replacement_timeout = '10s'")
+    last, first, *others = cluster.servers
+    key = f"/haul/servers/{last['name']}/epoch"
+    wait_until(lambda: etcd.read_value(key), "the first report")
+    with cluster.pause_server(last):
+        with cluster.pause_server(first):
+            for server in others:
+                wait_until(lambda: cluster.read_metric(server, "cluster_missing_servers") == 2,
+                           "a turn at supervision")
+            wait_until(lambda: not etcd.read_value(key), "the replacement timeout")
+            time.sleep(3)  # Until the pause of `first` exceeds the timeout too.
+        wait_until(lambda: any(cluster.read_metric(server, "cluster_missing_servers") == 1
+                               for server in others), "a turn after the first has returned")
+    assert set(read_states(etcd).values()) == {"active"}
 
 
 def test_uploads_and_restarts_continue_without_etcd(testbed, etcd):

@@ -17,6 +17,12 @@ std::vector<std::string> list_missing_servers(const ClusterMap& map, const Serve
   return names;
 }
 
+bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports) {
+  const auto missing_count = std::ssize(list_missing_servers(map, reports));
+  return missing_count > 1 &&
+         missing_count * 10 > std::ranges::count_if(map.servers, &ServerEntry::is_member);
+}
+
 std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
                                                  const ServerReports& reports) {
   if (map.find_handoff_server() == nullptr) return {};
@@ -50,13 +56,8 @@ std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const Ser
   if (map.find_handoff_server() != nullptr && list_unfinished_servers(map, reports).empty()) {
     return finish_handoff(map);
   }
-  const std::vector<std::string> missing = list_missing_servers(map, reports);
-  const auto member_count =
-      static_cast<std::size_t>(std::ranges::count_if(map.servers, &ServerEntry::is_member));
-  if (!may_replace || (missing.size() > 1 && missing.size() * 10 > member_count)) {
-    return std::nullopt;
-  }
-  for (const std::string& name : missing) {
+  if (!may_replace || is_partition_suspected(map, reports)) return std::nullopt;
+  for (const std::string& name : list_missing_servers(map, reports)) {
     if (reports.contains(name)) continue;
     if (Expected<ClusterMap> next = plan_drain(map, reports, name, false)) return std::move(*next);
   }

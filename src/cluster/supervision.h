@@ -20,6 +20,9 @@ using ServerReports = std::map<std::string, ServerReport, std::less<>>;
 
 // The members that are not alive.
 std::vector<std::string> list_missing_servers(const ClusterMap& map, const ServerReports& reports);
+
+// True if more than one member, and more than a tenth of them, are missing.
+bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports);
 // The servers that have not yet received all that the running handoff gives them.
 std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
                                                  const ServerReports& reports);

@@ -44,7 +44,9 @@ void EtcdAgent::run_rounds(const std::stop_token& stop_token) {
     const std::uint64_t finished_epoch = finished_epoch_;
     lock.unlock();
     const Expected<> result = run_round(placement.get(), finished_epoch);
-    if (!result) reachable_since_.reset();
+    const TimePoint now = runtime::read_clock();
+    if (!result || was_paused(now)) reachable_since_.reset();
+    last_round_time_ = now;
     const std::string failure = result ? "" : result.error().message;
     if (!result && last_failure_.empty()) spdlog::warn("map changes are suspended: {}", failure);
     if (result && !last_failure_.empty()) spdlog::info("etcd is available again");
@@ -81,11 +83,22 @@ Expected<> EtcdAgent::run_round(const cluster::Placement* placement, std::uint64
   return has_turn || has_just_finished ? supervise_cluster() : Expected<>{};
 }
 
+bool EtcdAgent::was_paused(TimePoint now) const {
+  return now - last_round_time_ >= replacement_timeout_ + kRoundInterval;
+}
+
+// An absent key proves nothing until every server has had time to write its own: after an outage of
+// etcd, after a partition, and after a pause in which this server may have missed either.
+bool EtcdAgent::update_replacement_delay(bool is_partitioned) {
+  const TimePoint now = runtime::read_clock();
+  if (std::exchange(was_partitioned_, is_partitioned) || was_paused(now)) reachable_since_ = now;
+  return now - *reachable_since_ >= replacement_timeout_;
+}
+
 Expected<> EtcdAgent::supervise_cluster() {
-  // An absent key proves nothing until every server has had time to write its own.
-  const bool may_replace = runtime::read_clock() - *reachable_since_ >= replacement_timeout_;
   const Expected<ClusterMap> map =
       registry_.change_map([&](const ClusterMap& latest, const cluster::ServerReports& reports) {
+        const bool may_replace = update_replacement_delay(is_partition_suspected(latest, reports));
         std::optional<ClusterMap> next = plan_automatic_change(latest, reports, may_replace);
         if (next && next->epoch != latest.epoch) {
           spdlog::warn("replacing server {}, which has been missing for {} s",

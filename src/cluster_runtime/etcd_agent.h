@@ -35,6 +35,9 @@ class EtcdAgent {
   void run_rounds(const std::stop_token& stop_token);
   Expected<> run_round(const cluster::Placement* placement, std::uint64_t finished_epoch);
   Expected<> supervise_cluster();
+  [[nodiscard]] bool was_paused(TimePoint now) const;
+  // Returns true if a missing server may be replaced.
+  bool update_replacement_delay(bool is_partitioned);
 
   MapRegistry registry_;
   const std::string server_name_;
@@ -44,6 +47,8 @@ class EtcdAgent {
   std::optional<cluster::ClusterMap> delivered_map_;
   std::uint64_t published_epoch_ = 0;
   std::optional<TimePoint> reachable_since_;
+  TimePoint last_round_time_;
+  bool was_partitioned_ = false;  // At the last turn at supervision.
   std::string last_failure_;
 
   mutable std::mutex mutex_;
