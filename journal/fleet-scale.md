@@ -37,6 +37,51 @@ have seen, so they kept echoing the old position, and the entry server never saw
 been dropped. The unit test for a running upload had too few requests before the change to notice.
 After `fc078fa` the longest gap of such an upload during a handoff was 0.44 s.
 
+## The file that stayed unsaved was not stalled
+
+Its 8 Mbit/s truck had 154 MB queued, of which about 3 MB were sent before the outage. From the links'
+return at 305 s that takes until 456 s, and the generator stopped at 440 s. The three files ahead
+were saved at 380, 414 and 420 s, at the link's rate. The truck has no commit gap above 0.2 s after
+331 s, and the generator also records a gap that is open when it stops.
+
+## 10.8 s after the outage is the reconnection of idle connections
+
+It is not a retry schedule: the generator queues a failed file again at once. A road generator reopens
+2,189 connections on three threads, and its trucks with files wait among them. A depot generator
+reopens 100, with the same client and the same servers. Seconds until the next commit, median / p99:
+
+| Servers | Depot generators | Road generators |
+|---|---|---|
+| 40, 4 vCPUs | 0.7 / about 3 | 3.5 / about 11 |
+| 6, 4 vCPUs | 0.6 / 1.5 | 2.3 / 4.4 |
+| 6, 8 vCPUs | 0.4 / 0.6 | 2.8 / 4.7 |
+
+More cores help the depots but not the road generators, which keep their three threads. I did not
+vary the thread count.
+
+## Small files under the fleet load
+
+I looked for a cheap cause of the 267 ms over the ideal at p99 and found none. Files behind a large one
+give the worst cases (8.6 s), but without them p99 is still 249 ms on the road and 160 ms in depots.
+It is spread over all generators. Batching never delays a file's last byte, and the first 256 KiB do
+not wait for the open.
+
+Six servers with the same load each meet the target for 100 kB files. Even there a UDP echo between
+servers takes 15 to 29 ms at p99, and a file crosses that network in three quorum rounds besides its
+own round trip. On 4 vCPUs a server's threads ran for 0.9 s per second and waited 1.6 s for a CPU; the
+tunnels ran for 1.2 s. On 8 vCPUs they waited 0.6 s, but steal time rose from 0.2 to 1.4 s, so p99 fell only
+from 90 to 79 ms. The 40-server run had less spare CPU and was not repeated.
+
+## Two faults of supervision
+
+- **A healed partition drained a healthy server.** Servers return one by one, so the last was the only
+  one missing, and long overdue. A server that has seen a partition, or was paused, now waits a full
+  `replacement_timeout` again. One that had no turn at supervision during the partition does not. With
+  a timeout of 5 s or less, the first of two servers can be overdue before the second is missing.
+- **A restored etcd blocked a handoff.** The snapshot kept a server's lease with an older finished epoch,
+  and the server wrote only changed values. It now reads the key back during a handoff. Writing it
+  every second would grow etcd's history without bound.
+
 ## Left as it is
 
 - An idle truck learns that its server is dead only when it has a file, and then loses 1.6 s. Probing
@@ -44,9 +89,4 @@ After `fc078fa` the longest gap of such an upload during a handoff was 0.44 s.
 - With three zones of unequal size, the smallest limits the cluster: five servers (2, 2, 1) commit 573
   Mbit/s each, ten 717. Placing two copies in one zone would fix that, but a zone's loss could
   then take both.
-- After the 90 s outage, 66,000 connections reopen at once and p99 is 10.8 s. Most of them are idle
-  connections of the benchmark, on machines that were already near their CPU limit.
-- One slow replica raised p99 commit latency by more than 20% in three of six intervals. Chain and
-  deferred replication were no better or far worse ([the shape](replication-shape.md)). I suspected
-  page faults on the slow server, whose whole disk was capped, but a second run counted only 23 in
-  190 s; it also had no stall as long as the first run's.
+- One slow replica raises p99 commit latency: see [its entry](slow-replica.md).
