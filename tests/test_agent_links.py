@@ -194,3 +194,19 @@ def test_wrong_clock_stops_neither_uploads_nor_certificate_checks(testbed, monke
         assert each.process.wait() == exit_code, each.process.describe()
     assert agent.fetch_stored_hashes() == agent.hashes
     assert misled_agent.list_files() == {"engine"}
+
+
+def test_paused_agent_reports_its_backlog_and_uses_no_metered_link_beside_wifi(testbed):
+    agent = open_agent(testbed, [MODEM, WIFI], make_policy("unmetered_only"))
+    agent.add_file("first", 1_000_000)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    agent.start()
+    assert agent.run_control("pause")["links"][0] == {
+        "name": "modem", "state": "idle", "metered": True, "month_bytes": 0, "monthly_quota": None}
+    agent.process.stop()
+    agent.add_file("second", 1234)
+    agent.start()
+    wait_until(lambda: '"backlog_bytes":1234'
+               in agent.route.server.run_admin("status", "--json").stdout.replace(" ", ""),
+               "the check-in")
+    assert agent.list_files() == {"second"}

@@ -64,7 +64,7 @@ void add_emulate_command(Command& root) {
   const auto options = std::make_shared<EmulateOptions>();
   Command command = root.add_subcommand(
       "emulate", "Run a workload's links and middleboxes in real time, until SIGINT or SIGTERM",
-      "haul emulate workloads/three_paths.json --listen 127.0.0.1:4460 --server 127.0.0.1:4450");
+      "haul emulate workloads/three_paths.json --listen 127.0.0.1:7410 --server 127.0.0.1:7400");
   command.add_option("WORKLOAD", &options->workload_path, "Workload file (JSON)").require();
   command.add_option("--server", &options->udp.servers, "UDP: the servers to relay to");
   command.add_option("--listen", &options->udp.listen_addresses,

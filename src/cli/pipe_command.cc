@@ -106,7 +106,7 @@ void add_pipe_command(Command& root) {
   const auto options = std::make_shared<PipeOptions>();
   Command command = root.add_subcommand(
       "pipe", "Copy the client's standard input to the listener's standard output",
-      "haul pipe --server 192.0.2.1:7000 --credentials truck-17 < video.mp4");
+      "haul pipe --server 192.0.2.1:7400 --credentials truck-17 < video.mp4");
   command.add_option("--listen", &options->listen_address, "Wait for one client on this address");
   command.add_option("--server", &options->server, "Connect to the listener at this address");
   command

@@ -130,7 +130,7 @@ void add_send_command(Command& root) {
   auto options = std::make_shared<SendOptions>();
   Command command =
       root.add_subcommand("send", "Upload files; running it again resumes them",
-                          "haul send clip.mp4 --server 192.0.2.1:7443 --credentials truck-17");
+                          "haul send clip.mp4 --server 192.0.2.1:7400 --credentials truck-17");
   command.add_option("FILE", &options->paths, "Files, each stored under its base name").require();
   command.add_option("--server", &options->servers, "Ingest servers, tried in order").require();
   command.add_option("--credentials", &options->credentials_directory, "The truck's credentials")

@@ -73,7 +73,7 @@ const CommandRegistration kRegistration([](Command& root) {
   auto options = std::make_shared<SimulateOptions>();
   Command command = root.add_subcommand(
       "simulate", "Upload over a workload's links in virtual time, and check the result",
-      "haul simulate workloads/tunnel.json --report tunnel.html");
+      "haul simulate workloads/underpass.json --report underpass.html");
   command.add_option("WORKLOAD", &options->workload_paths, "Workload files (JSON)").require();
   command.add_option("--seed", &options->seed, "Replaces the workload's seed");
   command.add_option("--runs", &options->run_count, "Runs per workload, with consecutive seeds")
