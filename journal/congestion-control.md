@@ -72,8 +72,9 @@ where they went. The steps, in order, each including the earlier ones:
 | Fast growth while its queue is empty; no copies on a repeated silence | 30.0 |
 
 Changing the RTTs by up to 10% moves the result between 29.7 and 30.9 s, and real packets took 30.0
-to 31.4 s shortly before the last change, so the target of 30.0 s is not reliably met. Ten
-later real runs fell into two groups, six at 29.8 to 30.1 s and four at 30.8 to 30.9 s. What remains is
+to 31.4 s shortly before the last change, so the target of 30.0 s is not reliably met. Thirteen
+real runs of the final code had a median of 30.01 s: eight took 29.8 to 30.1 s and five 30.6 to 31.5 s.
+What remains is
 about 450 kB unused in the first three seconds (handshake, startup, the first stall) and 300 kB of
 copies that keep the stream moving within 2 s through the stalls. Eight rotations of the same traces,
 not used for tuning the constants, take 1.02 to 1.07 times their ideal.
