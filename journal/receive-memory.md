@@ -31,3 +31,15 @@ One run each, two cores.
 
 Connections that got a large window while few were active keep it until they use it, so dropping
 remains as the last resort.
+
+## The limit left out the batch buffers
+
+The last run above grew by 285 MB against a limit of 268 MB. Receive buffers had half of the limit and
+unsynced bytes a quarter, but the store's four lanes keep up to 20 MiB each, and a payload could keep a
+buffer of twice its size alive. Nothing remained for the allocator's overhead.
+
+The batch buffers now come off the limit first (a quarter, at most 80 MiB, with fewer lanes below
+320 MiB), and a payload is copied unless it fills three quarters of its buffer. On a busy host the growth
+went from 247 MB (one run) to 204, 220, 195 and 236 MB. Goodput there varied too much to compare (0.59
+before, 0.27 to 0.88 after). Charging every allocation to one counter would be exact, but puts a shared
+write on the packet path; it was not built.

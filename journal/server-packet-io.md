@@ -97,3 +97,10 @@ gave 238 ms again. The link's counters, added meanwhile, point elsewhere: the mo
 small queue, which dropped 4,100 packets a second on a contended host, and a lost SYN waits 250 ms. A
 link with several queues would test that. Packet threads also ask for a 0.5 ms time slice so that they
 preempt hashing threads; that change was not measured by itself.
+
+With four queues on the link, nothing was dropped, and the p99 was 3.5, 4.4 and 4.5 ms at 2,000, 20,000
+and 200,000 connections (one run each). The 238 ms came from the benchmark's link. The same build had the
+[longer turns](receive-fast-path.md#slow-connections-and-collapse), which act only on a backlog of 20 ms.
+Two other suspects were cleared. Pending joins already expire on each insertion, not in batches. Huge pages for
+the whole heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864`) gave a p99 of
+4.6 ms at 200,000, with 9% less CPU time and 79 MB more memory in one run; they were not adopted.
