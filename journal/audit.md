@@ -36,8 +36,12 @@ would hide a lost replica.
 | 055ecdb | | 535, 427, 5,779 | Clean |
 | 6e51fec | | 459, 395, 4,683 | Clean |
 | 6e51fec | `--seed 2 --export` | 421, 359, 4,402 | Findings 6 and 7 |
+| 6e51fec | `--seed 3 --export` | 497, 368, 5,760 | Clean |
+| 571d369 | | 485, 396, 5,974 | Clean |
+| 571d369 | `--seed 2 --export` | 459, 364, 5,455 | Clean |
 
-AMD EPYC, 32 vCPUs under KVM, at a load average of 25 to 80. The two runs of 6e51fec ran at the same time.
+AMD EPYC, 32 vCPUs under KVM, at a load average of 25 to 80. Most runs overlapped with another.
+The last three have the MTU of finding 7; their longest commit gaps during a path outage were 0.8 to 1.4 s.
 
 ## Promises that the record shows
 
@@ -59,7 +63,7 @@ Every check also runs on a tampered copy of the record, and the audit fails unle
 | Nothing is overwritten; `get` returns the version completed last, a repeated one too | `latest_version`, `durability` | Holds |
 | Every server gives the same answers; trucks' names do not mix | `final_agreement`, `listed_rows` | Holds |
 | Healthy servers answer during one fault; an isolated one is never wrong | `availability`, `durability` | Holds |
-| A lost server is replaced, and an isolated zone is not | `replacement` | **Finding 6** |
+| A lost server is replaced, and an isolated zone is not | `replacement` | Violated once (**finding 6**); holds in the runs after the fix |
 | Repair restores three copies in three zones | `replica_count` | Holds for each zone's byte total, as the servers report it |
 | Each completion reaches the webhook | `webhook` | Holds for each version; repeated completions are not counted |
 | Exported objects match, and answers do not change after eviction | `exported_objects` and all others, with `--export` | Holds for a directory |
@@ -100,7 +104,8 @@ No evidence was found for the agent's hourly report, its limit of 2,000,000 file
 
 ## Findings
 
-The first five concern wording that claimed more than the evidence when the audit read it.
+The first five concern wording that claimed more than the evidence when the audit read it. The manual now
+states the conditions of 1 to 3; 1, 2 and 5 remain misses of the design.
 
 1. **P6 was stated without conditions.** Measured medians are 1.36 shares against Reno with a full queue, 1.21
    and once 2.01 with a 20 ms queue, and 2.0 to 2.5 on a simulated LTE trace. The test accepts 0.65 to 1.45.
@@ -112,15 +117,19 @@ The first five concern wording that claimed more than the evidence when the audi
    target in three of six intervals.
 6. **The end of a partition drained a healthy server.** The zone's two servers regained their leases 120 ms apart.
    In between only one was missing, so the partition rule no longer applied, and it had been missing for longer
-   than the timeout. No data was lost, but the server stayed drained.
+   than the timeout. No data was lost, but the server stayed drained. Since 571d369 the timeout restarts when
+   a partition ends. The race appeared in one of six earlier runs, so the two clean runs alone prove little;
+   that commit adds a test to `test_cluster_membership.py`.
 7. **A path that drops every merged segment stalls.** After the loss of its other path, one truck had commit gaps
    of 2.7 and 3.1 s. Its `merge` middlebox produced packets above the MTU of the audit's own router. Six trucks
    with each MTU confirmed the cause: the longest delivery gap was 0.8 to 1.8 s at 1,500 bytes, and under 0.2 s
    at 9,000. The scenario now uses 9,000, as the emulator's `merge` assumes; the limit of the check is unchanged.
    The behaviour on such a path remains, and can exceed the 2 s of P2 on a loaded host.
 
-No promise bounds the commit gap during a server's fault, so the audit prints it without a verdict. The longest per
-fault was 1.7 to 4.9 s, and 3.1 to 7.9 s during the isolation, when some trucks still reached the isolated zone.
+No promise bounds the commit gap during a server's fault, so the audit prints it without a verdict. The longest
+was 1.2 to 2.6 s for a power loss or pause alone, and 3.1 to 7.9 s during the isolation, when some trucks still reached
+the isolated zone. With a destroyed and a paused server it was 2.1 to 2.4 s without export and 4.9 to 7.9 s with
+it; the cause of that difference was not identified.
 
 ## Mistakes of the audit itself
 
