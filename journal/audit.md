@@ -100,7 +100,8 @@ The audit did not run these tests. *Read* means that it compared the assertions 
 | Interoperation with Linux | `test_kernel_interoperation.py` | Named |
 | Files above 4 GiB | One manual run of 8 GB in the [baseline](baseline.md) | Not in CI |
 
-No evidence was found for the agent's hourly report, its limit of 2,000,000 files, or uploads near the size limit.
+No evidence was found for the hourly repetition of the agent's report (the one at its start is tested), its limit of
+2,000,000 files, or uploads near the size limit.
 
 ## Findings
 
@@ -112,7 +113,8 @@ states the conditions of 1 to 3; 1, 2 and 5 remain misses of the design.
 2. **P2 has an exception that the design does not.** Before a standby is ready, the pause is about 3 s if the
    other path has an RTT of 700 ms.
 3. **"With more faults, an answer is never wrong"** in the cluster's page omitted the loss of both disks that hold a commit.
-4. **"`unmetered_only` carries not even handshakes"** is tested only as less than 50 kB on the metered link.
+4. **"`unmetered_only` carries not even handshakes"** was tested only as less than 50 kB on the metered link.
+   `test_paused_agent_reports_its_backlog_and_uses_no_metered_link_beside_wifi` now expects 0 bytes while Wi-Fi works.
 5. **"A slow third replica delays nothing"** holds in simulation and for the median; the measured p99 missed its
    target in three of six intervals.
 6. **The end of a partition drained a healthy server.** The zone's two servers regained their leases 120 ms apart.
