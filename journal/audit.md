@@ -110,13 +110,14 @@ states the conditions of 1 to 3; 1, 2 and 5 remain misses of the design.
 
 1. **P6 was stated without conditions.** Measured medians are 1.36 shares against Reno with a full queue, 1.21
    and once 2.01 with a 20 ms queue, and 2.0 to 2.5 on a simulated LTE trace. The test accepts 0.65 to 1.45.
+   A later change brought the full queue to 1.10 and the LTE trace to 0.93.
 2. **P2 has an exception that the design does not.** Before a standby is ready, the pause is about 3 s if the
    other path has an RTT of 700 ms.
 3. **"With more faults, an answer is never wrong"** in the cluster's page omitted the loss of both disks that hold a commit.
 4. **"`unmetered_only` carries not even handshakes"** was tested only as less than 50 kB on the metered link.
    `test_paused_agent_reports_its_backlog_and_uses_no_metered_link_beside_wifi` now expects 0 bytes while Wi-Fi works.
 5. **"A slow third replica delays nothing"** holds in simulation and for the median; the measured p99 missed its
-   target in three of six intervals.
+   target in three of six intervals; [slow-replica.md](slow-replica.md) has the later, larger series.
 6. **The end of a partition drained a healthy server.** The zone's two servers regained their leases 120 ms apart.
    In between only one was missing, so the partition rule no longer applied, and it had been missing for longer
    than the timeout. No data was lost, but the server stayed drained. Since 571d369 the timeout restarts when

@@ -18,6 +18,7 @@ were fixed before the next. See [checker-findings.md](checker-findings.md) for t
 | 16f16ee | 1 to 200,000 | 2, both P2 |
 | The first fix below, unrefined | 1 to 200,000 | 2: one of P2, one of P5 |
 | 348c117 | 1 to 200,000 | **0** |
+| 3386531, after the change for volatile cells | 1 to 200,000 | **0** |
 | 348c117 | 1,000,001 to 1,100,000, never run before | 2, both P2 (1049917, 1062538) |
 
 A run of 200,000 takes about 44 CPU-minutes. No run showed a wrong byte, an attached forged join or an unsynced

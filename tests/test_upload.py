@@ -63,8 +63,13 @@ def test_packet_network_uses_every_ethernet_interface(testbed):
     path = testbed.directory / "video.bin"
     sha256 = write_random_file(path, 50_000_000)
     route = open_route(testbed, "packet")
+    # Without a limit one link carries all that the sender can produce, and no other is needed.
+    for index in range(3):
+        route.client_namespace.run_command(
+            "tc", "qdisc", "add", "dev", f"eth{index}", "root", "tbf",
+            "rate", "40mbit", "burst", "32kb", "latency", "50ms")
     assert route.start_send(path).wait() == 0
     assert route.server.fetch_sha256(path.name) == sha256
     for index in range(3):
         counter_path = f"/sys/class/net/eth{index}/statistics/tx_bytes"
-        assert int(route.client_namespace.run_command("cat", counter_path)) > 100_000
+        assert int(route.client_namespace.run_command("cat", counter_path)) > 5_000_000
