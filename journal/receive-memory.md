@@ -41,5 +41,7 @@ buffer of twice its size alive. Nothing remained for the allocator's overhead.
 The batch buffers now come off the limit first (a quarter, at most 80 MiB, with fewer lanes below
 320 MiB), and a payload is copied unless it fills three quarters of its buffer. On a busy host the growth
 went from 247 MB (one run) to 204, 220, 195 and 236 MB. Goodput there varied too much to compare (0.59
-before, 0.27 to 0.88 after). Charging every allocation to one counter would be exact, but puts a shared
+before, 0.27 to 0.88 after). Two runs side by side on the idle host grew by 223 and 237 MB, at 0.94 and
+0.98 Gbit/s against 1.23 before, so the smaller buffers may cost a fifth of the goodput under overload.
+Charging every allocation to one counter would be exact, but puts a shared
 write on the packet path; it was not built.

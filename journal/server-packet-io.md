@@ -104,3 +104,5 @@ and 200,000 connections (one run each). The 238 ms came from the benchmark's lin
 Two other suspects were cleared. Pending joins already expire on each insertion, not in batches. Huge pages for
 the whole heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864`) gave a p99 of
 4.6 ms at 200,000, with 9% less CPU time and 79 MB more memory in one run; they were not adopted.
+The run at 200,000 lasted 16 s. One of 60 s hit a 135 s timeout, where about 120 s were expected, on a
+host whose vCPUs waited five times as long in total; the cause is unknown.
