@@ -1,4 +1,4 @@
-// The cost of TLS per byte, per handshake and per idle connection. See docs/performance/tls.md.
+// The cost of TLS per byte, per handshake and per idle connection. See docs/performance.md#tls.
 #include <malloc.h>
 
 #include <algorithm>

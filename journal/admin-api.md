@@ -30,7 +30,7 @@ Contact now means a handshake or a report, and the newest report wins.
 
 ## Speed
 
-`benchmarks/admin_cost.py`; the current figures are in `docs/performance/operations.md`.
+`benchmarks/admin_cost.py`; the current figures are in `docs/performance.md#operator-commands`.
 
 `get` requested one block of at most 4 MiB at a time, so the server's disk read and the transfer took turns. It now fetches
 ranges of 16 MiB on three connections. For 1 GB, five runs each on an idle machine: 3.05 s (2.56-3.21) with one connection,

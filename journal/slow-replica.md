@@ -40,7 +40,7 @@ that from a slow link without a second connection.
 
 ## The remaining rise
 
-The [final measurement](../docs/performance/cluster.md#one-slow-replica) has two runs on three
+The [final measurement](../docs/performance.md#one-slow-replica) has two runs on three
 clusters. Rise of each cluster's pooled p99 over its healthy intervals:
 
 | Added RTT | Run 1, before the lock | Run 2, with it |
