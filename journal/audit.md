@@ -39,6 +39,7 @@ would hide a lost replica.
 | 6e51fec | `--seed 3 --export` | 497, 368, 5,760 | Clean |
 | 571d369 | | 485, 396, 5,974 | Clean |
 | 571d369 | `--seed 2 --export` | 459, 364, 5,455 | Clean |
+| 443b3bb | `--seed 4 --export` | not recorded | Clean |
 
 AMD EPYC, 32 vCPUs under KVM, at a load average of 25 to 80. Most runs overlapped with another.
 The last three have the MTU of finding 7; their longest commit gaps during a path outage were 0.8 to 1.4 s.

@@ -106,3 +106,9 @@ the whole heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=6710
 4.6 ms at 200,000, with 9% less CPU time and 79 MB more memory in one run; they were not adopted.
 The run at 200,000 lasted 16 s. One of 60 s hit a 135 s timeout, where about 120 s were expected, on a
 host whose vCPUs waited five times as long in total; the cause is unknown.
+
+## The storm at full length
+
+A run with `--seconds 60` takes 172 s, of which 36 s open the connections, so the earlier timeout of 135 s
+could not have been met. Two such runs on the idle host refused no join, attached no forged one, and had a
+p99 of 4.2 and 4.3 ms.
