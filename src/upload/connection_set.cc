@@ -38,6 +38,11 @@ bool is_handshake_queued(const Connection& connection) {
          connection.session.get_status().acked_offset > 0 && connection.has_active_path();
 }
 
+// A terminating proxy also acknowledges for a dead server, but only on plain TCP and without data.
+bool is_server_confirmed(const Connection& connection) {
+  return connection.is_multipath() || connection.session.get_status().received_offset > 0;
+}
+
 void demote_to_standby(Connection& connection) {
   connection.sender.close_all_openings();
   connection.role = ConnectionRole::kStandby;
@@ -214,6 +219,9 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
   if (active_ != nullptr && !active_->sender.is_commit_expected()) {
     active_->session.get_stall_detector().handle_commit();
   }
+  if (active_ != nullptr) {
+    commit_timeout_.record_wait(now, active_->session.get_stall_detector().get_commit_wait_time());
+  }
   if (probe_) {
     if (now >= redundancy_end_time_) last_probe_start_time_ = now;
     redundancy_end_time_ = now + kRedundancyTime;
@@ -300,12 +308,15 @@ void ConnectionSet::race_new_connection(TimePoint now) {
   // A further handshake would lengthen the queue. See journal/upload-handshake-overload.md.
   std::uint32_t queued_count = 0;
   TimePoint last_start_time;
+  bool is_queue_confirmed = false;
   for (const auto& connection : connections_) {
     if (!is_handshake_queued(*connection)) continue;
     ++queued_count;
     last_start_time = std::max(last_start_time, connection->start_time);
+    is_queue_confirmed |= is_server_confirmed(*connection);
   }
-  if (queued_count > 0 && now < last_start_time + kQueuedHandshakeTimeout * queued_count) return;
+  const bool is_waiting = now < last_start_time + kQueuedHandshakeTimeout * queued_count;
+  if (is_waiting && is_queue_confirmed) return;
 
   Connection* replaced = nullptr;
   if (count_connections(ConnectionRole::kChallenger) >= kMaxChallengerCount) {
@@ -319,7 +330,9 @@ void ConnectionSet::race_new_connection(TimePoint now) {
   }
   const auto server = servers_.select_server(now, [&](const SocketAddress& address) {
     return std::ranges::none_of(connections_, [&](const auto& connection) {
-      return connection->session.get_server() == address && is_attempt_viable(now, *connection) &&
+      if (connection->session.get_server() != address) return false;
+      if (is_waiting && is_handshake_queued(*connection)) return true;
+      return is_attempt_viable(now, *connection) &&
              !(connection.get() == active_ && is_active_redundant(now));
     });
   });

@@ -25,8 +25,9 @@ class OverloadTest : public UploadFixture {
   }
 
   // Returns when every truck has saved a file, or after 60 s.
-  void run_trucks(std::size_t server_count) {
-    start_hosts({make_path(20, 50ms)}, server_count);
+  void run_trucks(std::size_t server_count,
+                  std::vector<emulator::MiddleboxConfig> middleboxes = {}) {
+    start_hosts({make_path(20, 50ms, std::move(middleboxes))}, server_count);
     for (std::size_t index = 0; index < kTruckCount; ++index) {
       trucks_.push_back(std::make_unique<Client>(
           driver_, client_config_, [this](TimePoint, const UploadEvent& event) {
@@ -71,6 +72,14 @@ TEST_P(OverloadedServersTest, DoNotReceiveEverMoreHandshakes) {
   EXPECT_EQ(saved_count_, kTruckCount);
   EXPECT_LT(get_time(), 28s);
   EXPECT_LE(count_opened_connections(), 3 * kTruckCount);
+}
+
+// The trucks cannot distinguish these servers' ACKs from those of a proxy before a dead server.
+TEST_P(OverloadedServersTest, ServeEveryTruckOnPlainTcp) {
+  server_config_.max_queued_handshake_step_count = 10;
+  run_trucks(GetParam(), {{emulator::StripOptionsConfig{}}});
+  EXPECT_EQ(saved_count_, kTruckCount);
+  EXPECT_LT(get_time(), 22s);
 }
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, OverloadedServersTest, testing::Values(1, 3));

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tls/record.h"
+
 namespace haul::upload {
 namespace {
 
@@ -39,10 +41,13 @@ void StallDetector::restart(TimePoint now) {
   last_message_time_ = now;
   last_advance_time_ = now + rtt_ / 2;
   unconfirmed_ack_time_ = kNever;
-  commit_wait_time_ = kNever;
+  handle_commit();
 }
 
-void StallDetector::handle_commit() { commit_wait_time_ = kNever; }
+void StallDetector::handle_commit() {
+  commit_wait_time_ = kNever;
+  offset_at_commit_ = confirmation_.offset;
+}
 
 void StallDetector::handle_progress(TimePoint now, const Progress& progress,
                                     std::uint64_t written_offset) {
@@ -54,7 +59,8 @@ void StallDetector::handle_progress(TimePoint now, const Progress& progress,
   }
   // Bytes of an incomplete record cannot be committed, and are all that a very slow path delivers.
   if (is_everything_confirmed_ || progress.is_blocked ||
-      progress.received_offset >= confirmation_.offset + kMinCommittableSize) {
+      progress.received_offset >= confirmation_.offset + kMinCommittableSize ||
+      progress.received_offset >= offset_at_commit_ + tls::kMaxRecordSize) {
     commit_wait_time_ = std::min(commit_wait_time_, now);
   }
   confirmation_ = {progress.received_offset, now};

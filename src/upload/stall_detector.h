@@ -53,6 +53,7 @@ class StallDetector {
   // Since when the DATA_ACK has been ahead of `confirmation_`.
   TimePoint unconfirmed_ack_time_ = kNever;
   TimePoint commit_wait_time_ = kNever;
+  std::uint64_t offset_at_commit_ = 0;  // Of `confirmation_`, at the last handle_commit().
   std::uint64_t acked_offset_ = 0;
   Duration rtt_{};
   bool is_multipath_ = false;
