@@ -80,3 +80,32 @@ count.
 The live buffers are about 300 MB. The rest was free memory in one `malloc` arena per worker thread.
 A small upload makes four requests and three index commits in sequence, so its export is bound by
 latency; a server's mean load is below ten files per second, and `concurrency` raises the rate.
+
+## An evicted prefix had no checksum
+
+`get --partial` returned 311,221 zero bytes with exit code 0 after the object was overwritten. The
+identity's SHA-256 covers only a whole file, and eviction dropped both the extents' CRCs and the hash
+state. A second path was worse: when a truck resumes an evicted prefix in a cluster, the replicas copy
+it from the target to their disks, where altered bytes got fresh CRCs.
+
+Records, peer messages and manifests have a fixed encoding that release 0.1.0 must still parse, so the
+only free field is the object's key.
+
+| Option | Fault |
+|---|---|
+| Keep the hash state after eviction | It is local: a refilled replica and a rebuilt index lack it. |
+| The prefix's SHA-256 in the key, checked by `get` | Repair reads ranges, and stays unverified. |
+| The same, with the server reading the whole object before the first range | A prefix of several GiB exceeds the 15 s timeout of `get`, and needs a cache. |
+| A checksum list under a key derived from the object's | A deleted list looks like an export of 0.1.0. |
+| **A checksum list whose hash ends the object's key** (chosen) | The export reads the copy twice, and each block read fetches the list (32 bytes per 4 MiB). |
+
+The hash has 128 bits because a file name has only 255 bytes. Records that 0.1.0 evicted hold nothing
+to verify against; refusing them would lose data, so they stay readable and the manual says so.
+
+Refusing an altered prefix would have stalled a resumed upload in a cluster for good, since only the
+final hash mismatch used to end that generation (a missing object already had this effect). Two
+replicas that cannot restore the prefix now end it. A cluster also reported an unreadable object as
+exit code 75, against the manual; it now lists the upload again and reports 1 if it is unchanged.
+
+Complete files need no list: `get` withholds the last block until the SHA-256 matches, and a repaired
+copy is served only once it is verified. A list would add a request to every export.

@@ -258,11 +258,10 @@ def test_get_fails_if_the_exported_object_was_altered(testbed, target):
         assert cause in result.stderr
 
 
-@pytest.mark.parametrize("server_count", [1, 3])
-def test_exports_an_idle_prefix_and_completes_the_upload_later(testbed, target, server_count):
+def evict_prefix(testbed, target, server_count):
+    """Returns the tier, the file's path and SHA-256, and an offset that was reported committed."""
     config = make_config(target, 'partial_idle_time = "3s"', export_delay="2s")
     tier = IngestTier(testbed, config, server_count, is_slow=True)
-    server = tier.servers[0]
     [(path, sha256)] = write_files(testbed, {"front.mp4": 8_000_000}).items()
     client = tier.start_send([path])
     reported_offset = client.wait_for_event("committed")["committed_offset"]
@@ -271,7 +270,13 @@ def test_exports_an_idle_prefix_and_completes_the_upload_later(testbed, target, 
     tier.kill()  # Ends the session of the killed client, which would delay the eviction.
     tier.start()
     wait_for_eviction(tier)
+    return tier, path, sha256, reported_offset
 
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_exports_an_idle_prefix_and_completes_the_upload_later(testbed, target, server_count):
+    tier, path, sha256, reported_offset = evict_prefix(testbed, target, server_count)
+    server = tier.servers[0]
     [upload] = list_uploads(server)
     assert not upload["complete"] and upload["committed_offset"] >= reported_offset
     prefix_sha256 = hashlib.sha256(path.read_bytes()[:upload["committed_offset"]]).hexdigest()
@@ -280,6 +285,21 @@ def test_exports_an_idle_prefix_and_completes_the_upload_later(testbed, target, 
     assert server.fetch_sha256(path.name, "--partial") == prefix_sha256
     tier.send_files([path])
     wait_for_eviction(tier)
+    assert server.fetch_sha256(path.name) == sha256
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_an_altered_prefix_is_never_returned_and_the_truck_sends_it_again(testbed, server_count):
+    target = DirectoryTarget(testbed)
+    tier, path, sha256, _ = evict_prefix(testbed, target, server_count)
+    server = tier.servers[0]
+    [upload] = list_uploads(server)
+    target.replace_object(upload["export_key"], bytes(upload["committed_offset"]))
+    result = server.run_admin("get", "--partial", "--truck", "truck-1", path.name)
+    assert (result.returncode, len(result.stdout)) == (1, 0)
+    assert upload["export_key"] in result.stderr
+
+    tier.send_files([path])
     assert server.fetch_sha256(path.name) == sha256
 
 

@@ -23,6 +23,21 @@ Expected<CatalogEntry> select_intact_version(const storage::VersionQuery& query,
   return entry;
 }
 
+// No replica has the bytes that a read of `entry` asked for. That is temporary if the entry has
+// changed meanwhile. Otherwise every replica has failed to read its exported object.
+void explain_absent_data(Context& context, const CatalogEntry& entry, const std::string& cause,
+                         const Callback<SharedBytes>& callback) {
+  list_versions(
+      context, entry.identity.truck, entry.identity.name,
+      [entry, cause, callback](const Expected<Versions>& versions) {
+        if (!versions || std::ranges::count(*versions, entry) == 0) {
+          return callback(make_unexpected(Error{ErrorKind::kTemporary, cause}));
+        }
+        callback(make_error(ErrorKind::kPermanent, "{}: exported object {} is missing or altered",
+                            cause, entry.export_key));
+      });
+}
+
 // Ends the generations one after another.
 void end_generations(Context& context, Versions versions, Callback<> callback) {
   if (versions.empty()) {
@@ -112,10 +127,12 @@ void Node::find_version(storage::VersionQuery query, Callback<CatalogEntry> call
 
 void Node::read_data(CatalogEntry entry, std::uint64_t offset, Callback<SharedBytes> callback) {
   Context& context = components_->context;
-  auto trim_data = [remaining_size = entry.committed_offset - offset,
+  auto trim_data = [&context, entry, remaining_size = entry.committed_offset - offset,
                     callback = std::move(callback)](Expected<SharedBytes> data) {
     if (data) {
       callback(data->slice(0, std::min<std::uint64_t>(data->size(), remaining_size)));
+    } else if (data.error().kind == ErrorKind::kNotFound && !entry.export_key.empty()) {
+      explain_absent_data(context, entry, data.error().message, callback);
     } else {
       // Only a new find_version() can tell whether the upload was removed.
       callback(make_unexpected(Error{ErrorKind::kTemporary, data.error().message}));

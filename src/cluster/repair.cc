@@ -158,7 +158,10 @@ void RepairQueue::store_data(Position repair, std::uint64_t generation, std::uin
     repair->second.generation = std::min(repair->second.generation, copy->write_generation);
     commit_data(repair, /*has_advanced=*/false);
   } else {
-    if (needs_repair(copy->record)) copies_.set_unrepairable(*copy);
+    // A truck cannot continue an evicted prefix whose exported object is missing or altered.
+    if (needs_repair(copy->record) || offset < copy->record.get_committed_offset()) {
+      copies_.set_unrepairable(*copy);
+    }
     finish_repair(repair);
   }
 }

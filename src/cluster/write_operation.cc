@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kRepairRequestInterval = 1s;
 constexpr std::size_t kMaxAppendSize = 4 * kMebibyte;
 
+// Appends continue a local copy, so the replica must first fetch what only the export target holds.
+bool cannot_restore_evicted_prefix(const UploadReply& reply) {
+  return reply.copy.is_unrepairable && reply.accepted_size < reply.copy.held_size;
+}
+
 }  // namespace
 
 WriteOperation::WriteOperation(Context& context, SendWindows& send_windows,
@@ -175,6 +180,12 @@ void WriteOperation::advance_upload(std::size_t rank) {
     fail_writer({reply.is_refusal_permanent ? ErrorKind::kPermanent : ErrorKind::kTemporary,
                  "two replicas refuse the upload: " + reply.refusal},
                 /*should_reopen=*/false);
+    return;
+  }
+  if (quorum_.count_replies(cannot_restore_evicted_prefix) >= 2) {
+    ++context_.counters.lost_upload_count;
+    end_generation(
+        fmt::format("the exported prefix of {:?} is missing or altered", identity_.name));
     return;
   }
   update_follower(rank);

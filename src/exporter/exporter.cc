@@ -1,5 +1,8 @@
+#include <spdlog/spdlog.h>
+
 #include "exporter/export_queue.h"
 #include "exporter/index_rebuild.h"
+#include "exporter/prefix_checksums.h"
 #include "exporter/target_monitor.h"
 
 namespace haul::exporter {
@@ -39,17 +42,21 @@ class StoreExporter final : public Exporter {
                    storage::Callback<SharedBytes> callback) {
     context_.jobs.submit(
         [target = context_.destinations.target, record, offset, length]() -> Expected<SharedBytes> {
-          Expected<Buffer> bytes = target->read_range(record.key, offset, length);
-          if (bytes && bytes->size() == length) return SharedBytes::take(std::move(*bytes));
+          Expected<SharedBytes> bytes = read_exported_range(*target, record, offset, length);
+          if (bytes) return bytes;
           // Eviction needed an external target, so one that is not external now is not mounted.
           if (const Expected<> external = target->check_external(); !external) {
             bytes = make_unexpected(external.error());
           }
           // The upload exists, so a missing object must not read as "not found".
-          const bool is_temporary = !bytes && bytes.error().kind == ErrorKind::kTemporary;
-          return make_error(is_temporary ? ErrorKind::kTemporary : ErrorKind::kPermanent,
-                            "cannot read exported object {} at offset {}: {}", record.key, offset,
-                            bytes ? "it is too short" : bytes.error().message);
+          const bool is_temporary = bytes.error().kind == ErrorKind::kTemporary;
+          const auto error =
+              make_error(is_temporary ? ErrorKind::kTemporary : ErrorKind::kPermanent,
+                         "cannot read exported object {} at offset {}: {}", record.key, offset,
+                         bytes.error().message);
+          // A replica's reply to another server does not carry the cause.
+          if (!is_temporary) spdlog::error("{}", error.value().message);
+          return error;
         },
         std::move(callback));
   }

@@ -289,6 +289,106 @@ TEST_F(ExporterTest, ExportsAPrefixAfterSevenIdleDays) {
   EXPECT_TRUE(is_exported(file_));
 }
 
+class PrefixExportTest : public ExporterTest {
+ protected:
+  static constexpr std::uint64_t kPrefixSize = 4 * kMebibyte + 1000;
+
+  PrefixExportTest() {
+    config_.partial_idle_time = 1min;
+    file_ = make_test_file("file", kPrefixSize + 1);
+    upload_prefix(file_, kPrefixSize);
+  }
+
+  std::string get_export_key() { return find_record(file_.identity).state.export_record->key; }
+  Expected<SharedBytes> read_range(std::uint64_t offset) {
+    return wait_for_result<SharedBytes>([&](const auto& callback) {
+      get_store().read_record_data(file_.identity, 1, offset, callback);
+    });
+  }
+  // As release 0.1.0 did.
+  void export_without_checksums() {
+    const std::string key = fmt::format(".partial/{}.{}-of-{}.1", make_object_key(file_.identity),
+                                        kPrefixSize, file_.identity.size);
+    ASSERT_TRUE(target_->write_object(key, file_.content.view.first(kPrefixSize)));
+    ASSERT_TRUE(
+        merge_state(file_.identity, {.generation = 1, .export_record = {{kPrefixSize, key}}}));
+  }
+};
+
+TEST_F(PrefixExportTest, VerifiesEveryRangeOfAnEvictedPrefix) {
+  start_exporter();
+  run_for(2min);
+  ASSERT_TRUE(is_evicted(file_));
+  Buffer& object = target_->objects.at(get_export_key());
+  for (const std::uint64_t offset : {0UL, 77UL, 4 * kMebibyte, kPrefixSize - 1}) {
+    const SharedBytes bytes = read_range(offset).value();
+    EXPECT_TRUE(std::ranges::equal(bytes.view, file_.content.view.subspan(offset, bytes.size())));
+    object[offset] ^= 1;
+    const Expected<SharedBytes> altered = read_range(offset);
+    ASSERT_FALSE(altered) << offset;
+    EXPECT_EQ(altered.error().kind, ErrorKind::kPermanent);
+    object[offset] ^= 1;
+  }
+  EXPECT_TRUE(is_prefix(read_file(file_), file_, kPrefixSize));
+}
+
+TEST_F(PrefixExportTest, RefusesAPrefixWhoseChecksumsAreReplacedOrMissing) {
+  start_exporter();
+  run_for(2min);
+  Buffer& object = target_->objects.at(get_export_key());
+  const auto checksums = target_->objects.lower_bound(".haul/checksums/");
+  ASSERT_THAT(checksums->first, HasSubstr("checksums"));
+  object[0] ^= 1;
+  std::ranges::copy(compute_sha256(Bytes(object).first(4 * kMebibyte)), checksums->second.begin());
+  EXPECT_FALSE(read_range(0));
+  target_->objects.erase(checksums);
+  EXPECT_FALSE(read_range(0));
+}
+
+TEST_F(PrefixExportTest, VerifiesAPrefixAfterAnIndexRebuild) {
+  start_exporter();
+  run_for(2min);
+  close_store();
+  get_disk().wipe();
+  config_.rebuild_index = true;
+  restart_exporter();
+  run_for(1min);
+  EXPECT_TRUE(is_prefix(read_file(file_), file_, kPrefixSize));
+  target_->objects.at(get_export_key()).back() ^= 1;
+  EXPECT_FALSE(read_file(file_));
+}
+
+TEST_F(PrefixExportTest, ReadsAPrefixThatWasEvictedWithoutChecksums) {
+  export_without_checksums();
+  ASSERT_TRUE(wait_for_result<storage::UploadRecord>(
+      [&](const auto& callback) { get_store().drop_data(file_.identity, 1, true, callback); }));
+  start_exporter();
+  run_for(2min);
+  ASSERT_TRUE(is_evicted(file_));
+  EXPECT_TRUE(is_prefix(read_file(file_), file_, kPrefixSize));
+}
+
+TEST_F(PrefixExportTest, AddsChecksumsToAnOlderExportBeforeItEvicts) {
+  export_without_checksums();
+  target_->objects.at(get_export_key()).back() ^= 1;
+  start_exporter();
+  run_for(2min);
+  ASSERT_TRUE(is_evicted(file_));
+  EXPECT_TRUE(is_prefix(read_file(file_), file_, kPrefixSize));
+  target_->objects.at(get_export_key()).back() ^= 1;
+  EXPECT_FALSE(read_file(file_));
+}
+
+TEST_F(PrefixExportTest, ComputesNoChecksumsFromAnOlderExportWhenTheCopyIsDamaged) {
+  export_without_checksums();
+  const std::string old_key = get_export_key();
+  ASSERT_TRUE(get_disk().flip_bit("data-"));
+  get_store().reload_config({.scrub_bytes_per_second = 0});
+  start_exporter();
+  run_for(5min);
+  EXPECT_EQ(get_export_key(), old_key);
+}
+
 TEST_F(ExporterTest, LosesNothingToAPowerLossAtAnyStep) {
   start_exporter();
   for (int step_count = 0; step_count < 80; ++step_count) {

@@ -7,8 +7,13 @@
 namespace haul::exporter {
 namespace {
 
-// With the hash and a partial file's suffix, a component stays within 255 bytes (NAME_MAX) and a
-// key within the 1,024 bytes of S3, with room for a prefix.
+constexpr std::string_view kPartialDirectory = ".partial/";
+constexpr std::string_view kChecksumDirectory = ".haul/checksums/";
+// Hexadecimal digits of a SHA-256. More than the 20 digits of a generation.
+constexpr std::size_t kChecksumListHashLength = 32;
+constexpr std::size_t kMaxFileNameLength = 255;  // NAME_MAX
+// With the hash and a partial file's suffix, a key stays within the 1,024 bytes of S3, with room
+// for a prefix.
 constexpr std::size_t kMaxComponentLength = 120;
 constexpr std::size_t kMaxPathLength = 600;
 
@@ -36,6 +41,15 @@ std::string escape_path(std::string_view name) {
   return path.size() <= kMaxPathLength ? path : "%long/" + hash_text(name);
 }
 
+std::string escape_truck(std::string_view truck) {
+  const std::string escaped = escape_component(truck);
+  return escaped.size() <= kMaxComponentLength ? escaped : hash_text(truck);
+}
+
+std::string hash_checksum_list(Bytes checksum_list) {
+  return to_hex(compute_sha256(checksum_list)).substr(0, kChecksumListHashLength);
+}
+
 }  // namespace
 
 std::string escape_bytes(std::string_view text, std::string_view kept_characters) {
@@ -52,17 +66,32 @@ std::string escape_bytes(std::string_view text, std::string_view kept_characters
 
 // Only the last component contains "@", so no key is the directory of another.
 std::string make_object_key(const storage::UploadIdentity& identity) {
-  const std::string truck = escape_component(identity.truck);
-  std::string key = (truck.size() <= kMaxComponentLength ? truck : hash_text(identity.truck)) +
-                    "/" + escape_path(identity.name);
+  std::string key = escape_truck(identity.truck) + "/" + escape_path(identity.name);
   const std::size_t separator = key.find_last_of("./");
   return key.insert(key[separator] == '.' ? separator : key.size(), "@" + to_hex(identity.sha256));
 }
 
 std::string make_partial_key(const storage::UploadIdentity& identity, std::uint64_t generation,
-                             std::uint64_t committed_offset) {
-  return fmt::format(".partial/{}.{}-of-{}.{}", make_object_key(identity), committed_offset,
-                     identity.size, generation);
+                             std::uint64_t committed_offset, Bytes checksum_list) {
+  const std::string suffix = fmt::format(".{}-of-{}.{}.{}", committed_offset, identity.size,
+                                         generation, hash_checksum_list(checksum_list));
+  std::string key = fmt::format("{}{}{}", kPartialDirectory, make_object_key(identity), suffix);
+  if (key.size() - key.rfind('/') - 1 <= kMaxFileNameLength) return key;
+  // "~" sorts after every byte of an escaped name.
+  return fmt::format("{}{}/~{}@{}{}", kPartialDirectory, escape_truck(identity.truck),
+                     hash_text(identity.name), to_hex(identity.sha256), suffix);
+}
+
+std::string make_checksum_list_key(Bytes checksum_list) {
+  return fmt::format("{}{}", kChecksumDirectory, hash_checksum_list(checksum_list));
+}
+
+std::optional<std::string> find_checksum_list_key(std::string_view object_key) {
+  const std::string_view hash = object_key.substr(object_key.rfind('.') + 1);
+  if (!object_key.starts_with(kPartialDirectory) || hash.size() != kChecksumListHashLength) {
+    return std::nullopt;
+  }
+  return fmt::format("{}{}", kChecksumDirectory, hash);
 }
 
 std::string make_manifest_key(Bytes encoded_manifest) {

@@ -13,8 +13,13 @@ std::string escape_bytes(std::string_view text, std::string_view kept_characters
 
 // TRUCK/DIRECTORIES/STEM@SHA256.EXTENSION
 std::string make_object_key(const storage::UploadIdentity& identity);
+// Ends with the hash of `checksum_list`; see prefix_checksums.h. It sorts after the key that
+// release 0.1.0 gives the same prefix, so merge_states() prefers it.
 std::string make_partial_key(const storage::UploadIdentity& identity, std::uint64_t generation,
-                             std::uint64_t committed_offset);
+                             std::uint64_t committed_offset, Bytes checksum_list);
+std::string make_checksum_list_key(Bytes checksum_list);
+// Empty for a complete upload, and for a prefix that release 0.1.0 exported.
+std::optional<std::string> find_checksum_list_key(std::string_view object_key);
 
 // What the index can be rebuilt from: a snapshot of an upload's state. Snapshots are never
 // replaced, and merging all of them in any order gives the latest state.

@@ -55,7 +55,13 @@ TEST(KeysTest, GivesEveryNameADistinctSafePath) {
   for (const std::string& truck : {".."s, "t"s, "t/x"s, std::string(255, ' ')}) {
     for (const std::string& name : names) {
       const storage::UploadIdentity identity{truck, name, UINT64_MAX};
-      const std::string partial_key = make_partial_key(identity, UINT64_MAX, UINT64_MAX);
+      const std::string partial_key = make_partial_key(identity, UINT64_MAX, UINT64_MAX, {});
+      const std::string older_partial_key =
+          fmt::format(".partial/{0}.{1}-of-{1}.{1}", make_object_key(identity), UINT64_MAX);
+      EXPECT_GT(partial_key, older_partial_key);
+      EXPECT_EQ(find_checksum_list_key(partial_key), make_checksum_list_key({}));
+      EXPECT_FALSE(find_checksum_list_key(older_partial_key));
+      EXPECT_TRUE(keys.insert(partial_key).second) << partial_key;
       EXPECT_TRUE(keys.insert(make_object_key(identity)).second) << partial_key;
       EXPECT_LT(partial_key.size(), 900U);
       EXPECT_LE(std::filesystem::path(partial_key).filename().native().size(), 255U);

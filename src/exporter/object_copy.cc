@@ -9,10 +9,9 @@ constexpr std::uint64_t kMaxPartCount = 10'000;  // The limit of S3.
 struct Transfer {
   std::shared_ptr<Target> target;
   storage::ExportRecord destination;
-  std::optional<Sha256Digest> expected_sha256;  // Unknown for a prefix.
+  Sha256Digest expected_sha256{};
   std::unique_ptr<ObjectWriter> writer;
   Buffer part;
-  Sha256State prefix_hash;
 
   Expected<> write_part(const std::vector<SharedBytes>& chunks, bool is_last) {
     if (!writer) {
@@ -22,7 +21,6 @@ struct Transfer {
     }
     part.clear();
     for (const SharedBytes& chunk : chunks) Encoder(part).write_raw(chunk.view);
-    if (!expected_sha256) prefix_hash.update(part);
     HAUL_TRY(writer->write_part(part));
     if (!is_last) return {};
     HAUL_TRY(writer->finish());
@@ -31,22 +29,22 @@ struct Transfer {
   }
 
   [[nodiscard]] Expected<> verify_object() const {
-    return target->verify_object(destination.key, destination.size,
-                                 expected_sha256.value_or(prefix_hash.compute_digest()));
+    return target->verify_object(destination.key, destination.size, expected_sha256);
   }
 };
 
 class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
  public:
   ObjectCopy(Context& context, storage::UploadRecord record,
-             const storage::ExportRecord& destination, CopyCallback callback)
+             const storage::ExportRecord& destination, const Sha256Digest& sha256,
+             CopyCallback callback)
       : context_(context),
         record_(std::move(record)),
         size_(destination.size),
         part_size_(std::max(context.config.part_bytes, size_ / kMaxPartCount + 1)),
-        transfer_(std::make_shared<Transfer>(Transfer{context.destinations.target, destination})),
+        transfer_(
+            std::make_shared<Transfer>(Transfer{context.destinations.target, destination, sha256})),
         callback_(std::move(callback)) {
-    if (size_ == record_.identity.size) transfer_->expected_sha256 = record_.identity.sha256;
     // On this thread, since the malloc arena of every worker would keep a part.
     transfer_->part.reserve(std::min(size_, part_size_));
   }
@@ -54,9 +52,7 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
   // An interrupted export or another replica may have written the object. Writing it again would
   // add a version to a versioned bucket, and repeat the bucket's notification.
   void start() {
-    if (!transfer_->expected_sha256 || !transfer_->target->is_durable_when_visible()) {
-      return read_part();
-    }
+    if (!transfer_->target->is_durable_when_visible()) return read_part();
     context_.jobs.submit([transfer = transfer_] { return transfer->verify_object(); },
                          [this, self = shared_from_this()](const Expected<>& result) {
                            if (result) return callback_({});
@@ -120,8 +116,9 @@ class ObjectCopy : public std::enable_shared_from_this<ObjectCopy> {
 }  // namespace
 
 void copy_to_target(Context& context, const storage::UploadRecord& record,
-                    const storage::ExportRecord& destination, CopyCallback callback) {
-  std::make_shared<ObjectCopy>(context, record, destination, std::move(callback))->start();
+                    const storage::ExportRecord& destination, const Sha256Digest& sha256,
+                    CopyCallback callback) {
+  std::make_shared<ObjectCopy>(context, record, destination, sha256, std::move(callback))->start();
 }
 
 }  // namespace haul::exporter

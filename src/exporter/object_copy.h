@@ -11,8 +11,10 @@ struct CopyFailure {
 };
 using CopyCallback = std::function<void(Expected<void, CopyFailure>)>;
 
-// Succeeds once the target has an object with the first `destination.size` bytes of `record`.
+// Succeeds once the target has an object with the first `destination.size` bytes of `record`,
+// whose hash is `sha256`.
 void copy_to_target(Context& context, const storage::UploadRecord& record,
-                    const storage::ExportRecord& destination, CopyCallback callback);
+                    const storage::ExportRecord& destination, const Sha256Digest& sha256,
+                    CopyCallback callback);
 
 }  // namespace haul::exporter

@@ -4,6 +4,7 @@
 
 #include "exporter/keys.h"
 #include "exporter/object_copy.h"
+#include "exporter/prefix_checksums.h"
 
 namespace haul::exporter {
 namespace {
@@ -12,17 +13,33 @@ constexpr Duration kRetryInterval = 5s;
 
 enum class ObjectState : std::uint8_t { kExternal, kMissing, kTargetNotExternal };
 
+// Blocking. Reads the last byte, and for a prefix also its checksum list.
+Expected<bool> has_object(Target& target, const storage::ExportRecord& object) {
+  const Expected<std::size_t> tail_size =
+      object.size > 0
+          ? read_exported_range(target, object, object.size - 1, 1).map(&SharedBytes::size)
+          : target.read_range(object.key, 0, kWholeObject).map(&Buffer::size);
+  if (tail_size) return *tail_size == std::min<std::uint64_t>(object.size, 1);
+  if (tail_size.error().kind == ErrorKind::kTemporary) return make_unexpected(tail_size.error());
+  return false;
+}
+
+// True for a prefix that release 0.1.0 exported, while this disk can still supply its checksums.
+bool can_add_checksums(const storage::UploadRecord& record) {
+  const std::optional<storage::ExportRecord>& object = record.state.export_record;
+  return object && !find_checksum_list_key(object->key) && !record.is_fully_exported() &&
+         object->size == record.stored_size && !record.is_damaged;
+}
+
 // Blocking. `is_verified` means that this server has just read the object back.
 Expected<ObjectState> find_object_state(Target& target, const storage::ExportRecord& object,
                                         bool is_verified) {
   const bool is_external = target.check_external().has_value();
   if (is_external && is_verified && target.is_durable_when_visible()) return ObjectState::kExternal;
-  const std::uint64_t tail_size = std::min<std::uint64_t>(object.size, 1);
-  const Expected<Buffer> tail =
-      target.read_range(object.key, object.size - tail_size, tail_size > 0 ? 1 : kWholeObject);
-  if (!tail && tail.error().kind != ErrorKind::kNotFound) return make_unexpected(tail.error());
+  const Expected<bool> is_present = has_object(target, object);
+  HAUL_TRY(is_present);
   if (!is_external) return ObjectState::kTargetNotExternal;
-  return tail && tail->size() == tail_size ? ObjectState::kExternal : ObjectState::kMissing;
+  return *is_present ? ObjectState::kExternal : ObjectState::kMissing;
 }
 
 class UploadExport : public std::enable_shared_from_this<UploadExport> {
@@ -52,7 +69,7 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
     if (!state.is_live()) return write_manifest();
     if (is_partial && !is_due) return callback_(turn_time_);
     if (state.export_record && state.export_record->size >= record_.stored_size &&
-        (is_partial || record_.is_fully_exported())) {
+        (is_partial || record_.is_fully_exported()) && !can_add_checksums(record_)) {
       // A backlog that waits only for the webhook makes no requests to the target.
       const bool needs_eviction = context_.config.evict && record_.stored_size > 0;
       if (!needs_eviction && is_event_pending() && get_event_time() > get_time()) {
@@ -103,13 +120,33 @@ class UploadExport : public std::enable_shared_from_this<UploadExport> {
   }
 
   void copy_object(bool is_partial) {
-    const storage::ExportRecord destination{
-        record_.stored_size,
-        is_partial
-            ? make_partial_key(record_.identity, record_.state.generation, record_.stored_size)
-            : make_object_key(record_.identity)};
+    if (!is_partial)
+      return write_object(make_object_key(record_.identity), record_.identity.sha256);
+    compute_prefix_checksums(
+        context_, record_,
+        [this, self = shared_from_this()](const Expected<PrefixChecksums>& checksums) {
+          if (!checksums) return delay_this_upload(checksums.error());
+          write_prefix(*checksums);
+        });
+  }
+
+  void write_prefix(const PrefixChecksums& checksums) {
+    context_.jobs.submit(
+        [target = target_, checksums] {
+          return write_checksum_list(*target, checksums.checksum_list);
+        },
+        [this, self = shared_from_this(), checksums](const Expected<>& result) {
+          if (!result) return delay_all_uploads(result.error());
+          write_object(make_partial_key(record_.identity, record_.state.generation,
+                                        record_.stored_size, checksums.checksum_list),
+                       checksums.sha256);
+        });
+  }
+
+  void write_object(std::string key, const Sha256Digest& sha256) {
+    const storage::ExportRecord destination{record_.stored_size, std::move(key)};
     record_.state.export_record = destination;
-    copy_to_target(context_, record_, destination,
+    copy_to_target(context_, record_, destination, sha256,
                    [this, self = shared_from_this()](const Expected<void, CopyFailure>& result) {
                      if (result) return handle_object_verified();
                      if (result.error().is_local) return delay_this_upload(result.error().error);
