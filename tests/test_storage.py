@@ -123,3 +123,32 @@ def test_only_worker_threads_read_and_write_upload_data(testbed):
             map(int, re.findall(r"^[rw]char: (\d+)", (thread / "io").read_text(), re.MULTILINE)))
     assert byte_counts[True] >= 40_000_000
     assert byte_counts[False] < 2_000_000
+
+
+def test_a_replica_replaces_a_segment_that_it_cannot_read_and_still_frees_space(testbed):
+    tier = IngestTier(testbed, "", 3)
+    server = tier.servers[0]
+    path, sha256 = write_file(testbed, "file", 100_000)
+    tier.send_files([path])
+    tier.wait_for_metric("stored_bytes", 3 * 100_000)
+    tier.kill()
+    # EISDIR needs no privilege, and the store treats it as it does EIO.
+    for segment_path in server.data_directory.glob("data-*"):
+        segment_path.unlink()
+        segment_path.mkdir()
+
+    def get_segment_bytes():
+        return sum(segment.stat().st_blocks * 512
+                   for segment in server.data_directory.glob("data-*") if segment.is_file())
+
+    tier.start()
+    assert server.fetch_sha256("file") == sha256
+    wait_until(lambda: get_segment_bytes() >= 100_000, "the replacement segment")
+    tier.wait_for_metric("damaged_uploads", 0)
+    error_count = tier.sum_metric("disk_errors_total")
+    assert server.fetch_sha256("file") == sha256
+    assert tier.sum_metric("disk_errors_total") == error_count > 0
+
+    assert server.run_admin("remove", "--truck", "truck-1", "--sha256", sha256,
+                            "file").returncode == 0
+    wait_until(lambda: get_segment_bytes() == 0, "free space")

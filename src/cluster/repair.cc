@@ -20,7 +20,27 @@ std::uint64_t get_step_bytes(const storage::UploadIdentity& identity) {
   return std::clamp<std::uint64_t>(identity.size, kMinStepBytes, storage::kMaxReadSize);
 }
 
+// For the store, which replaces unreadable extents by itself.
+void fetch_for_store(Context& context, const storage::UploadIdentity& identity,
+                     std::uint64_t generation, std::uint64_t offset,
+                     storage::Callback<SharedBytes> callback) {
+  context.post_event([&context, request = ReadRequest{identity, generation, offset},
+                      callback = std::move(callback)] {
+    read_from_replicas(context, request, ReadSources::kOtherReplicas,
+                       [&context, callback](const Expected<SharedBytes>& data) {
+                         if (data) context.counters.repaired_byte_count += data->size();
+                         callback(data);
+                       });
+  });
+}
+
 }  // namespace
+
+RepairQueue::RepairQueue(Context& context, LocalCopies& copies)
+    : context_(context), copies_(copies) {
+  context.store.set_replica_reader(std::bind_front(fetch_for_store, std::ref(context)),
+                                   context.config.repair_bytes_per_second);
+}
 
 void RepairQueue::request_repair(const storage::UploadIdentity& identity, Priority priority,
                                  std::uint64_t generation, std::uint64_t size) {

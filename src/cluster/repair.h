@@ -16,7 +16,7 @@ class RepairQueue {
     kDelayed,  // Appends that are still in flight may make it unnecessary.
   };
 
-  RepairQueue(Context& context, LocalCopies& copies) : context_(context), copies_(copies) {}
+  RepairQueue(Context& context, LocalCopies& copies);
 
   // Repairs up to the record's expected size, and to `size` if `generation` is still open.
   void request_repair(const storage::UploadIdentity& identity, Priority priority,

@@ -153,7 +153,8 @@ void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& m
     metrics.add("stored_uploads", "Uploads in this server's index.", count, "state", state);
   }
   metrics.add("exported_uploads", "Uploads with an exported copy.", storage.exported_upload_count);
-  metrics.add("damaged_uploads", "Uploads whose copy failed a checksum.",
+  metrics.add("damaged_uploads",
+              "Uploads whose copy failed a checksum, or awaits repair after a read error.",
               storage.damaged_upload_count);
   metrics.add("stored_bytes", "File bytes on this server's disk.", storage.stored_bytes);
   metrics.add("reserved_bytes", "Bytes still expected from admitted uploads.",

@@ -25,19 +25,19 @@ ClusterFaults::ClusterFaults(SimulatedCluster& cluster, const ClusterShape& shap
   // Each run uses a random subset of the kinds, so that rare combinations repeat within it.
   using Self = ClusterFaults;
   while (injectors_.size() < 2) {
-    for (const Injector injector :
-         {&Self::crash_server,      &Self::crash_server,
-          &Self::cut_all_power,     &Self::restart_in_turn,
-          &Self::pause_server,      &Self::partition_servers,
-          &Self::partition_servers, &Self::cut_link,
-          &Self::hide_from_trucks,  &Self::degrade_peer_network,
-          &Self::degrade_disk,      &Self::degrade_disk,
-          &Self::jump_clock,        &Self::wipe_disk,
-          &Self::wipe_disk,         &Self::restore_old_disk,
-          &Self::flip_bits,         &Self::cut_map_service,
-          &Self::change_membership, &Self::change_membership,
-          &Self::destroy_server,    &Self::kill_truck,
-          &Self::stall_links,       &Self::change_membership_in_partition}) {
+    for (const Injector injector : {&Self::crash_server,      &Self::crash_server,
+                                    &Self::cut_all_power,     &Self::restart_in_turn,
+                                    &Self::pause_server,      &Self::partition_servers,
+                                    &Self::partition_servers, &Self::cut_link,
+                                    &Self::hide_from_trucks,  &Self::degrade_peer_network,
+                                    &Self::degrade_disk,      &Self::degrade_disk,
+                                    &Self::jump_clock,        &Self::wipe_disk,
+                                    &Self::wipe_disk,         &Self::restore_old_disk,
+                                    &Self::flip_bits,         &Self::cut_map_service,
+                                    &Self::change_membership, &Self::change_membership,
+                                    &Self::destroy_server,    &Self::kill_truck,
+                                    &Self::stall_links,       &Self::change_membership_in_partition,
+                                    &Self::fail_sectors}) {
       if (random_.draw_bool(0.4)) injectors_.push_back(injector);
     }
   }
@@ -256,6 +256,16 @@ void ClusterFaults::flip_bits(std::size_t index) {
     cluster_.get_server(index).get_disk().flip_bit(prefix);
   }
   log_event(fmt::format("{} bits flip in {}* of {}", count, prefix, get_server_name(index)));
+}
+
+void ClusterFaults::fail_sectors(std::size_t index) {
+  index = select_damaged_server(index);
+  has_latent_damage_ = true;
+  const std::size_t count = 1 + random_.draw_below(5);
+  for (std::size_t sector = 0; sector < count; ++sector) {
+    cluster_.get_server(index).get_disk().fail_sector("data-");
+  }
+  log_event(fmt::format("{} sectors of {} become unreadable", count, get_server_name(index)));
 }
 
 void ClusterFaults::cut_map_service(std::size_t index) {

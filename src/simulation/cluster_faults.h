@@ -47,6 +47,7 @@ class ClusterFaults {
   void wipe_disk(std::size_t index);
   void restore_old_disk(std::size_t index);
   void flip_bits(std::size_t index);
+  void fail_sectors(std::size_t index);
   void cut_map_service(std::size_t index);
   void change_membership(std::size_t index);
   void destroy_server(std::size_t index);

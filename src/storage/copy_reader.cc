@@ -27,15 +27,26 @@ void CopyReader::read_data(const UploadIdentity& identity, std::uint64_t generat
     if (offset >= record.stored_size || (record.is_damaged && can_read_export(record, offset))) {
       return read_export(record, offset, callback);
     }
-    parts_.data_log.read(stored->copy_id, offset,
-                         [this, stored = *stored, offset, callback](Expected<SharedBytes> bytes) {
-                           if (!bytes && bytes.error().kind == ErrorKind::kPermanent) {
-                             return handle_damage(stored, bytes.error(), offset, callback);
-                           }
-                           if (!bytes) ++parts_.counters.disk_error_count;
-                           callback(std::move(bytes));
-                         });
+    read_stored_data(*stored, offset, callback);
   });
+}
+
+void CopyReader::read_stored_data(const StoredRecord& stored, std::uint64_t offset,
+                                  Callback<SharedBytes> callback) {
+  parts_.data_log.read(
+      stored.copy_id, offset,
+      [this, stored, offset, callback = std::move(callback)](Expected<SharedBytes> bytes) {
+        if (!bytes && bytes.error().kind == ErrorKind::kPermanent) {
+          return handle_damage(stored, bytes.error(), offset, callback);
+        }
+        if (!bytes) report_read_error(stored.record.identity, offset);
+        callback(std::move(bytes));
+      });
+}
+
+void CopyReader::report_read_error(const UploadIdentity& identity, std::uint64_t offset) {
+  ++parts_.counters.disk_error_count;
+  if (read_error_handler_) read_error_handler_(identity, offset);
 }
 
 void CopyReader::read_export(const UploadRecord& record, std::uint64_t offset,
@@ -88,8 +99,11 @@ void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoi
       upload.stored.copy_id, offset,
       [=, this, &upload, callback = std::move(callback)](const Expected<SharedBytes>& bytes) {
         if (bytes) return check_range(upload, offset + bytes->size(), deadline, callback);
-        const bool is_damaged = bytes.error().kind == ErrorKind::kPermanent;
-        ++(is_damaged ? parts_.counters.checksum_failure_count : parts_.counters.disk_error_count);
+        if (bytes.error().kind == ErrorKind::kPermanent) {
+          ++parts_.counters.checksum_failure_count;
+        } else {
+          report_read_error(upload.get_identity(), offset);
+        }
         callback(make_unexpected(bytes.error()));
       });
 }

@@ -19,14 +19,17 @@ KeyRange make_extent_range(std::uint64_t copy_id, std::uint64_t offset) {
           make_key(KeyKind::kExtent, {copy_id + 1})};
 }
 
-struct ReadPlan {
-  std::vector<Extent> extents;
-  std::size_t skipped_size = 0;  // Of the first extent.
-};
+void put_extents(Index& index, std::uint64_t copy_id, std::uint64_t offset,
+                 const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    offset += extent.size;
+    index.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode(extent));
+  }
+}
 
 // Selects consecutive extents, the first of which contains `offset`.
-Expected<ReadPlan> plan_read(const IndexPage& page, std::uint64_t offset) {
-  ReadPlan plan;
+Expected<ExtentRange> plan_read(const IndexPage& page, std::uint64_t offset) {
+  ExtentRange plan;
   std::uint64_t next_offset = offset;
   for (const IndexEntry& entry : page.entries) {
     const auto extent = decode_index_value<Extent>(entry.get_bytes());
@@ -35,7 +38,7 @@ Expected<ReadPlan> plan_read(const IndexPage& page, std::uint64_t offset) {
     if (extent->size > kMaxExtentSize || extent->size > end) break;
     const std::uint64_t start = end - extent->size;
     if (start > next_offset || end <= next_offset || end - offset > kMaxReadSize) break;
-    if (plan.extents.empty()) plan.skipped_size = offset - start;
+    if (plan.extents.empty()) plan.offset = start;
     plan.extents.push_back(*extent);
     next_offset = end;
   }
@@ -46,6 +49,12 @@ Expected<ReadPlan> plan_read(const IndexPage& page, std::uint64_t offset) {
 }
 
 }  // namespace
+
+std::uint64_t ExtentRange::get_end_offset() const {
+  std::uint64_t end_offset = offset;
+  for (const Extent& extent : extents) end_offset += extent.size;
+  return end_offset;
+}
 
 DataLog::DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config)
     : jobs_(jobs),
@@ -109,12 +118,20 @@ void DataLog::seal_segment(Lane& lane) {
 void DataLog::add_extents(std::uint64_t copy_id, std::uint64_t offset,
                           const std::vector<Extent>& extents) {
   if (extents.empty()) return;
-  for (const Extent& extent : extents) {
-    offset += extent.size;
-    index_.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode(extent));
-  }
+  put_extents(index_, copy_id, offset, extents);
   const std::uint64_t number = extents.front().segment_number;
   set_extent_count(number, extent_counts_[number] + extents.size());
+}
+
+void DataLog::replace_extents(std::uint64_t copy_id, const ExtentRange& old_range,
+                              const ExtentRange& new_range, std::uint64_t unused_copy_id) {
+  add_extents(copy_id, new_range.offset, new_range.extents);
+  put_extents(index_, unused_copy_id, old_range.offset, old_range.extents);
+  index_.put(make_key(KeyKind::kGarbage, {unused_copy_id}), encode(unused_copy_id));
+  index_.commit([this, unused_copy_id] {
+    ++replacement_count_;
+    reclaim_copy(unused_copy_id);
+  });
 }
 
 void DataLog::set_extent_count(std::uint64_t segment_number, std::uint64_t count) {
@@ -140,31 +157,49 @@ bool DataLog::is_segment_open(std::uint64_t segment_number) const {
   });
 }
 
-void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback) {
+void DataLog::find_extents(std::uint64_t copy_id, std::uint64_t offset,
+                           Callback<ExtentRange> callback) {
   index_.scan(
       make_extent_range(copy_id, offset), kMaxExtentsPerRead,
-      [this, offset, callback = std::move(callback)](const Expected<IndexPage>& page) {
-        auto plan = page.and_then([&](const auto& found) { return plan_read(found, offset); });
-        if (!plan) return callback(make_unexpected(plan.error()));
-        const auto buffer = allocate_read_buffer(plan->extents);
+      [offset, callback = std::move(callback)](const Expected<IndexPage>& page) {
+        callback(page.and_then([&](const auto& found) { return plan_read(found, offset); }));
+      });
+}
+
+void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback) {
+  // An extent that was replaced during the read may already be freed, which is not damage.
+  Callback<SharedBytes> finish = [this, copy_id, offset, replacement_count = replacement_count_,
+                                  callback = std::move(callback)](Expected<SharedBytes> bytes) {
+    if (!bytes && replacement_count != replacement_count_) return read(copy_id, offset, callback);
+    callback(std::move(bytes));
+  };
+  find_extents(
+      copy_id, offset, [this, offset, finish = std::move(finish)](Expected<ExtentRange> range) {
+        if (!range) return finish(make_unexpected(range.error()));
+        const auto buffer = allocate_read_buffer(range->extents);
         jobs_.submit(
-            [&file_system = file_system_, buffer, plan = std::move(*plan)] {
-              return read_extents(file_system, plan.extents, buffer).map([&](const auto& bytes) {
-                return bytes.slice(plan.skipped_size);
+            [&file_system = file_system_, buffer, offset, range = std::move(*range)] {
+              return read_extents(file_system, range.extents, buffer).map([&](const auto& bytes) {
+                return bytes.slice(offset - range.offset);
               });
             },
-            callback);
+            finish);
       });
 }
 
 void DataLog::process(TimePoint now) {
+  if (now >= failed_retry_time_) {
+    garbage_copy_ids_.merge(failed_copy_ids_);
+    failed_retry_time_ = kNever;
+  }
   if (now < get_next_deadline()) return;
   is_reclaiming_ = true;
   collect_garbage(std::make_shared<Garbage>());
 }
 
 TimePoint DataLog::get_next_deadline() const {
-  return is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_;
+  return std::min(failed_retry_time_,
+                  is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_);
 }
 
 void DataLog::collect_garbage(const std::shared_ptr<Garbage>& garbage) {
@@ -191,37 +226,47 @@ void DataLog::collect_garbage(const std::shared_ptr<Garbage>& garbage) {
 
 // The space is freed before the index forgets it, so a crash repeats the work and leaks nothing.
 void DataLog::free_garbage(const std::shared_ptr<Garbage>& garbage) {
-  std::vector<Extent> extents;
-  absl::btree_set<std::uint64_t> sealed_segments;
+  struct SegmentGarbage {
+    std::vector<Extent> extents;
+    bool is_open = false;
+  };
+  absl::btree_map<std::uint64_t, SegmentGarbage> segments;
   for (GarbageCopy& copy : garbage->copies) {
     for (const Extent& extent : copy.extents) {
-      extents.push_back(extent);
-      if (is_segment_open(extent.segment_number)) {
-        copy.open_segment = extent.segment_number;
-      } else {
-        sealed_segments.insert(extent.segment_number);
-      }
+      SegmentGarbage& segment = segments[extent.segment_number];
+      segment.extents.push_back(extent);
+      segment.is_open = is_segment_open(extent.segment_number);
+      if (segment.is_open) copy.open_segment = extent.segment_number;
     }
   }
   jobs_.submit(
-      [&file_system = file_system_, extents = std::move(extents),
-       sealed_segments = std::move(sealed_segments)]() -> Expected<> {
-        HAUL_TRY(punch_extents(file_system, extents));
-        for (const std::uint64_t number : sealed_segments) {
-          HAUL_TRY(sync_segment(file_system, number));
+      [&file_system = file_system_, segments = std::move(segments)] {
+        absl::btree_set<std::uint64_t> failed_segments;
+        for (const auto& [number, segment] : segments) {
+          if (!punch_extents(file_system, segment.extents) ||
+              (!segment.is_open && !sync_segment(file_system, number))) {
+            failed_segments.insert(number);
+          }
         }
-        return {};
+        return failed_segments;
       },
-      [this, garbage](const Expected<>& result) {
-        if (result) erase_garbage(*garbage);
-        finish_reclaim(!result);
+      [this, garbage](const absl::btree_set<std::uint64_t>& failed_segments) {
+        erase_garbage(*garbage, failed_segments);
+        finish_reclaim(false);
       });
 }
 
-void DataLog::erase_garbage(const Garbage& garbage) {
+void DataLog::erase_garbage(const Garbage& garbage,
+                            const absl::btree_set<std::uint64_t>& failed_segments) {
+  const auto has_failed = [&](const Extent& extent) {
+    return failed_segments.contains(extent.segment_number);
+  };
   absl::btree_map<std::uint64_t, std::uint64_t> freed_counts;
   for (const GarbageCopy& copy : garbage.copies) {
-    if (!copy.open_segment) {
+    if (std::ranges::any_of(copy.extents, has_failed)) {
+      failed_copy_ids_.insert(copy.copy_id);
+      failed_retry_time_ = std::min(failed_retry_time_, jobs_.get_time() + kReclaimRetryInterval);
+    } else if (!copy.open_segment) {
       for (const std::string& key : copy.keys) index_.erase(key);
       for (const Extent& extent : copy.extents) ++freed_counts[extent.segment_number];
     } else if (is_segment_open(*copy.open_segment)) {

@@ -10,6 +10,14 @@
 
 namespace haul::storage {
 
+// Consecutive extents of one copy.
+struct ExtentRange {
+  std::uint64_t offset = 0;  // In the upload.
+  std::vector<Extent> extents;
+
+  [[nodiscard]] std::uint64_t get_end_offset() const;
+};
+
 class DataLog {
  public:
   DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config);
@@ -25,6 +33,16 @@ class DataLog {
   // Returns between 1 and kMaxReadSize bytes at `offset`. Damage is ErrorKind::kPermanent, but so
   // is a copy that was dropped meanwhile.
   void read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback);
+
+  // The extents that read() would read.
+  void find_extents(std::uint64_t copy_id, std::uint64_t offset, Callback<ExtentRange> callback);
+
+  // For a segment that the caller writes, and then passes to one of the next two functions.
+  std::uint64_t allocate_segment_number() { return next_segment_number_++; }
+  void discard_segment(std::uint64_t segment_number) { set_extent_count(segment_number, 0); }
+  // Both ranges hold the same bytes. The old extents become the dropped copy `unused_copy_id`.
+  void replace_extents(std::uint64_t copy_id, const ExtentRange& old_range,
+                       const ExtentRange& new_range, std::uint64_t unused_copy_id);
 
   // Call when the record that dropped the copy is durable.
   void reclaim_copy(std::uint64_t copy_id) { garbage_copy_ids_.insert(copy_id); }
@@ -55,7 +73,7 @@ class DataLog {
   [[nodiscard]] bool is_segment_open(std::uint64_t segment_number) const;
   void collect_garbage(const std::shared_ptr<Garbage>& garbage);
   void free_garbage(const std::shared_ptr<Garbage>& garbage);
-  void erase_garbage(const Garbage& garbage);
+  void erase_garbage(const Garbage& garbage, const absl::btree_set<std::uint64_t>& failed_segments);
   void finish_reclaim(bool has_failed);
 
   JobQueue& jobs_;
@@ -70,6 +88,10 @@ class DataLog {
   // By open segment. Only its lane may sync a segment, since a sync can consume a write error, so
   // the holes of these copies are not durable yet and are punched again after it is sealed.
   absl::btree_map<std::uint64_t, std::vector<std::uint64_t>> deferred_copy_ids_;
+  // Copies in a segment that could not be freed. They wait apart, so that they delay no others.
+  absl::btree_set<std::uint64_t> failed_copy_ids_;
+  TimePoint failed_retry_time_ = kNever;
+  std::uint64_t replacement_count_ = 0;  // Durable calls of replace_extents().
   bool is_reclaiming_ = false;
   TimePoint reclaim_time_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/append_file.h"
 #include "storage/file_names.h"
 #include "storage/frame.h"
 
@@ -63,6 +64,27 @@ Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Ex
     }
   }
   return SharedBytes{buffer, {start, content_end}};
+}
+
+Expected<std::vector<Extent>> copy_extents(FileSystem& file_system, std::uint64_t segment_number,
+                                           std::vector<Extent> extents, Bytes content,
+                                           const std::shared_ptr<AlignedBuffer>& buffer) {
+  const MutableBytes blocks = buffer->get_bytes();
+  std::ranges::fill(blocks, 0);
+  std::uint64_t position = 0;
+  for (Extent& extent : extents) {
+    extent.segment_number = segment_number;
+    extent.position = position;
+    std::copy_n(content.data(), extent.size, &blocks[position]);
+    content = content.subspan(extent.size);
+    position += round_up(extent.size);
+  }
+  HAUL_TRY(AppendFile(file_system, kSegmentPrefix, segment_number).append_and_sync(blocks));
+  if (const auto read_back = read_extents(file_system, extents, buffer); !read_back) {
+    file_system.remove_file(make_file_name(kSegmentPrefix, segment_number));
+    return make_unexpected(read_back.error());
+  }
+  return extents;
 }
 
 Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents) {

@@ -70,4 +70,8 @@ bool SimulatedDisk::flip_bit(std::string_view name_prefix) {
   return file_system_->flip_bit(name_prefix);
 }
 
+bool SimulatedDisk::fail_sector(std::string_view name_prefix) {
+  return file_system_->fail_sector(name_prefix);
+}
+
 }  // namespace haul::storage

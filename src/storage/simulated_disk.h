@@ -52,6 +52,8 @@ class SimulatedDisk final : public Disk, public Task {
   // Flips one random bit of a file whose name starts with `name_prefix`: "data-" for upload data,
   // "index-" for the index, "" for any. Returns false if no such file has content.
   bool flip_bit(std::string_view name_prefix);
+  // Makes every read of one random block of such a file fail, until the block is freed.
+  bool fail_sector(std::string_view name_prefix);
 
  private:
   struct Jobs;

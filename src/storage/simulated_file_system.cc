@@ -32,7 +32,11 @@ class SimulatedFileSystem::SimulatedFile final : public File {
       return make_error(ErrorKind::kPermanent, "cannot read: the file ends before offset {}",
                         offset + output.size());
     }
-    if (file_system_.conditions_.unreadable_offset - offset < output.size()) {
+    const auto is_read = [&](std::uint64_t index) {
+      return index * kDiskBlockSize - offset < output.size() && content.blocks.contains(index);
+    };
+    if (file_system_.conditions_.unreadable_offset - offset < output.size() ||
+        std::ranges::any_of(inode_->unreadable_blocks, is_read)) {
       return make_error(ErrorKind::kTemporary, "cannot read: Input/output error");
     }
     static constexpr SimulatedBlock kHole{};
@@ -192,7 +196,8 @@ void SimulatedFileSystem::restore_image(const DiskImage& image) {
   kill_process();
 }
 
-bool SimulatedFileSystem::flip_bit(std::string_view name_prefix) {
+std::optional<std::pair<SimulatedFileSystem::Inode*, std::uint64_t>>
+SimulatedFileSystem::draw_block(std::string_view name_prefix) {
   std::vector<std::pair<Inode*, std::uint64_t>> candidates;
   for (const auto& [name, inode] : visible_directory_) {
     if (!name.starts_with(name_prefix)) continue;
@@ -200,8 +205,20 @@ bool SimulatedFileSystem::flip_bit(std::string_view name_prefix) {
       if (inode->visible.blocks.contains(index)) candidates.emplace_back(inode.get(), index);
     }
   }
-  if (candidates.empty()) return false;
-  const auto [inode, index] = candidates[random_.draw_below(candidates.size())];
+  if (candidates.empty()) return std::nullopt;
+  return candidates[random_.draw_below(candidates.size())];
+}
+
+bool SimulatedFileSystem::fail_sector(std::string_view name_prefix) {
+  const auto location = draw_block(name_prefix);
+  if (location) location->first->unreadable_blocks.insert(location->second);
+  return location.has_value();
+}
+
+bool SimulatedFileSystem::flip_bit(std::string_view name_prefix) {
+  const auto location = draw_block(name_prefix);
+  if (!location) return false;
+  const auto [inode, index] = *location;
   auto block = std::make_shared<SimulatedBlock>(*inode->durable.blocks[index]);
   // Trailing zeros are usually padding, where a flipped bit would test nothing.
   const auto last_byte = std::find_if(block->rbegin(), block->rend() - 1, std::identity());

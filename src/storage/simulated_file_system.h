@@ -4,6 +4,8 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 
 #include "base/random.h"
 #include "storage/simulated_disk.h"
@@ -47,6 +49,7 @@ class SimulatedFileSystem final : public FileSystem {
   [[nodiscard]] DiskImage copy_durable_image() const;
   void restore_image(const DiskImage& image);
   bool flip_bit(std::string_view name_prefix);
+  bool fail_sector(std::string_view name_prefix);
 
  private:
   class SimulatedFile;
@@ -60,6 +63,7 @@ class SimulatedFileSystem final : public FileSystem {
     SimulatedContent visible;
     SimulatedContent durable;
     std::vector<Write> unsynced_writes;
+    std::set<std::uint64_t> unreadable_blocks;  // By index.
   };
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
   // Atomic: unlinks `removed_name` and links `added_name`. Either may be empty.
@@ -75,6 +79,8 @@ class SimulatedFileSystem final : public FileSystem {
   [[nodiscard]] Duration get_transfer_latency(std::size_t byte_count) const;
   void write_blocks(const std::shared_ptr<Inode>& inode, Write write, Duration latency);
   Expected<> sync_inode(const std::shared_ptr<Inode>& inode);
+  // The inode and index of a random synced block.
+  std::optional<std::pair<Inode*, std::uint64_t>> draw_block(std::string_view name_prefix);
   void change_directory(DirectoryChange change);
   void tear_write(const Write& write, SimulatedContent& content);
 

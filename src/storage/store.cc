@@ -1,3 +1,4 @@
+#include "storage/extent_repair.h"
 #include "storage/scrubber.h"
 #include "storage/store_catalog.h"
 #include "storage/upload_opener.h"
@@ -41,6 +42,7 @@ class DiskStore final : public StoreCatalog {
       committer_.process(now);
       data_log_.process(now);
       scrubber_.process(now);
+      extent_repair_.process(now);
     } while (jobs_.has_callbacks());
     index_.process(now);
   }
@@ -49,7 +51,7 @@ class DiskStore final : public StoreCatalog {
     if (jobs_.has_callbacks()) return TimePoint{};
     return std::min({index_.get_next_deadline(), uploads_.get_next_deadline(),
                      committer_.get_next_deadline(), data_log_.get_next_deadline(),
-                     scrubber_.get_next_deadline()});
+                     scrubber_.get_next_deadline(), extent_repair_.get_next_deadline()});
   }
 
   void reload_config(const StoreConfig& config) override { config_ = config; }
@@ -184,6 +186,9 @@ class DiskStore final : public StoreCatalog {
   void set_export_reader(ExportReader reader) override {
     reader_.set_export_reader(std::move(reader));
   }
+  void set_replica_reader(ReplicaReader reader, std::uint64_t bytes_per_second) override {
+    extent_repair_.set_replica_reader(std::move(reader), bytes_per_second);
+  }
 
   [[nodiscard]] bool is_idle() const override {
     return counters_.buffered_bytes == 0 && index_.is_idle() && !jobs_.has_callbacks();
@@ -196,7 +201,7 @@ class DiskStore final : public StoreCatalog {
     statistics.complete_upload_count = totals.complete_count;
     statistics.partial_upload_count = totals.partial_count;
     statistics.exported_upload_count = totals.exported_count;
-    statistics.damaged_upload_count = totals.damaged_count;
+    statistics.damaged_upload_count = totals.damaged_count + extent_repair_.get_pending_count();
     statistics.active_upload_count = uploads_.get_writer_count();
     statistics.stored_bytes = totals.stored_bytes;
     statistics.reserved_bytes = admission_.get_reserved_bytes();
@@ -265,6 +270,7 @@ class DiskStore final : public StoreCatalog {
   BatchCommitter committer_{parts_, uploads_, reader_};
   UploadOpener opener_{parts_, uploads_, reader_, committer_};
   Scrubber scrubber_{parts_, reader_};
+  ExtentRepair extent_repair_{parts_, file_system_, uploads_, reader_};
 };
 
 }  // namespace

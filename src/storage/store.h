@@ -43,6 +43,9 @@ class Store : public Task, public Catalog {
   // Reads up to `length` bytes at `offset` of an exported copy.
   using ExportReader = std::function<void(const ExportRecord& record, std::uint64_t offset,
                                           std::size_t length, Callback<SharedBytes>)>;
+  // Reads at least one byte at `offset` of a generation from another server.
+  using ReplicaReader = std::function<void(const UploadIdentity& identity, std::uint64_t generation,
+                                           std::uint64_t offset, Callback<SharedBytes>)>;
 
   // Blocks while it recovers the directory, or formats an empty one. `unix_seconds` is the wall
   // clock at `now`. Every index block is stored twice; kPermanent means that both copies of one
@@ -112,6 +115,9 @@ class Store : public Task, public Catalog {
   // `observer` is called after each durable change of a record, damage found by the scrub included.
   virtual void add_observer(std::function<void(const UploadRecord&)> observer) = 0;
   virtual void set_export_reader(ExportReader reader) = 0;
+  // From now on, bytes that this disk fails to read twice are fetched with `reader` and stored
+  // anew.
+  virtual void set_replica_reader(ReplicaReader reader, std::uint64_t bytes_per_second) = 0;
   // While `cause` is set, a single server, or the whole cluster, refuses uploads and Catalog calls:
   // the index is incomplete, so "not found" and the order of versions could be wrong.
   virtual void set_unavailable(std::optional<Error> cause) = 0;
