@@ -9,6 +9,7 @@ import json
 import os
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -17,12 +18,14 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import Testbed, find_missing_namespace_support, open_route, wait_until  # noqa: E402
 from harness.agents import Agent  # noqa: E402
+from harness.processes import Process  # noqa: E402
 
 Figures = dict[str, float]
 
 MODEMS = [{"name": "modem_a", "rate_mbit": 30, "rtt_ms": 55},
           {"name": "modem_b", "rate_mbit": 15, "rtt_ms": 70}]
 WIFI = {"name": "wifi", "rate_mbit": 60, "rtt_ms": 10}
+MEMORY_SAMPLE_INTERVAL_S = 0.002
 SECONDS_PER_DAY = 86_400
 # The agent checks in at most this often.
 CHECK_IN_INTERVAL_S = 0.9 * 3600
@@ -31,6 +34,13 @@ CHECK_IN_INTERVAL_S = 0.9 * 3600
 def read_cpu_seconds(agent: Agent) -> float:
     fields = Path(f"/proc/{agent.process.pid}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def sample_peak_memory(process: Process) -> None:
+    """The peak is unreadable after the exit, and a short run ends before wait() samples it."""
+    while process.is_running():
+        process.get_peak_memory()
+        time.sleep(MEMORY_SAMPLE_INTERVAL_S)
 
 
 def verify_hashes(agent: Agent) -> None:
@@ -46,9 +56,11 @@ def measure_backlog(testbed: Testbed, file_count: int) -> Figures:
         agent.add_file(f"telemetry/day-{index // 1000:04}/engine-sample-{index:010}.log", 100)
     start_time = time.monotonic()
     agent.start("--once")
+    threading.Thread(target=sample_peak_memory, args=[agent.process], daemon=True).start()
     agent.wait_for_log("saved")
     first_saved_s = time.monotonic() - start_time
-    agent.process.wait(3600)
+    if agent.process.wait(3600) != 0:
+        sys.exit(f"failed: {agent.process.describe()}")
     drain_s = time.monotonic() - start_time
     verify_hashes(agent)
     return {"first_saved_s": first_saved_s, "drain_s": drain_s,
@@ -128,11 +140,15 @@ SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
     "incident": measure_incident,
     "wifi-return": measure_wifi_return,
 }
+# Past the limit of 2,000,000 tracked files. Needs 10 GB in the temporary directory.
+LONG_SCENARIOS = {"backlog-2100000": lambda testbed: measure_backlog(testbed, 2_100_000)}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="default: all")
+    scenarios = SCENARIOS | LONG_SCENARIOS
+    parser.add_argument("--scenario", action="append", choices=scenarios,
+                        help=f"default: all but {', '.join(LONG_SCENARIOS)}")
     parser.add_argument("--runs", type=int, default=3)
     arguments = parser.parse_args()
     if reason := find_missing_namespace_support():
@@ -140,7 +156,7 @@ def main() -> None:
     for name in arguments.scenario or SCENARIOS:
         for _ in range(arguments.runs):
             with tempfile.TemporaryDirectory() as directory, Testbed(Path(directory)) as testbed:
-                figures = {key: round(value, 3) for key, value in SCENARIOS[name](testbed).items()}
+                figures = {key: round(value, 3) for key, value in scenarios[name](testbed).items()}
             print(json.dumps({"scenario": name, **figures}), flush=True)
 
 

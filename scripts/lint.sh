@@ -17,6 +17,15 @@ check_python_types() {
 
 check_shell_scripts() { list_files '*.sh' .ci/run | xargs -0 shellcheck; }
 
+# As strict as scripts/plant_bugs.sh, which is too slow for CI: the context lines must match.
+check_planted_bugs() {
+  local path result=0
+  for path in tests/planted_bugs/*.patch; do
+    git apply --check "$path" || { echo "$path no longer applies" && result=1; }
+  done
+  return $result
+}
+
 run_clang_tidy() {
   clang-tidy-16 --quiet --extra-arg=-Wno-unknown-warning-option "$@" 2>&1 |
     sed '/ warnings* generated\.$/d'
@@ -45,7 +54,8 @@ check_cpp() {
 }
 
 exit_code=0
-for check in check_format check_python_style check_python_types check_shell_scripts check_cpp; do
+for check in check_format check_python_style check_python_types check_shell_scripts \
+  check_planted_bugs check_cpp; do
   if "$check"; then echo "$check: passed"; else echo "$check: FAILED" && exit_code=1; fi
 done
 exit $exit_code

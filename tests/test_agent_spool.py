@@ -223,3 +223,21 @@ def test_refuses_unsafe_directories(testbed):
     agent.spool = testbed.directory / "missing"
     assert agent.start().wait() == 2
     assert "cannot open the spool directory" in agent.process.read_stderr()
+
+
+def test_once_saves_a_spool_of_many_times_the_file_limit(testbed):
+    agent = Agent(open_route(testbed), "[spool]\nmax_files = 3\n")
+    for index in range(20):
+        agent.add_file(f"{index}.log", 100)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert agent.list_files() == set()
+    assert list_complete_hashes(agent.route) == sorted(agent.hashes.values())
+    assert agent.process.read_stderr().count("more than max_files=3 files") == 1
+
+
+def test_once_fails_when_open_files_fill_the_file_limit(testbed):
+    agent = Agent(open_route(testbed), SHORT_SETTLE_TIME + "max_files = 1\n")
+    with agent.add_file("first", 100).open("ab"), agent.add_file("second", 100).open("ab"):
+        assert agent.start("--once").wait() == 75, agent.process.describe()
+    assert "files beyond max_files=1 are left" in agent.process.read_stderr()
+    assert agent.list_files() == {"first", "second"}

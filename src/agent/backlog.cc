@@ -35,7 +35,10 @@ void Backlog::observe_file(TimePoint now, const Observation& observation) {
 
 void Backlog::add_file(TimePoint now, const Observation& observation) {
   const Rule& rule = rules_.find_rule(observation.name);
-  if (entries_.size() >= kMaxBacklogFileCount && rule.upload_class.priority == 0) return;
+  if (!has_room() && rule.upload_class.priority == 0) {
+    has_skipped_file_ = true;
+    return;
+  }
   Entry entry{.version = *observation.version, .rule = &rule};
   if (rule.deadline && rule.upload_class.link_policy != LinkPolicy::kAny) {
     entry.deadline = now + *rule.deadline - observation.age;
@@ -50,10 +53,11 @@ Backlog::Entries::iterator Backlog::erase_file(Entries::iterator file) {
   return entries_.erase(file);
 }
 
-void Backlog::finish_scan() {
+bool Backlog::finish_scan() {
   for (auto file = entries_.begin(); file != entries_.end();) {
     file = std::exchange(file->second.is_observed, false) ? std::next(file) : erase_file(file);
   }
+  return std::exchange(has_skipped_file_, false);
 }
 
 void Backlog::expire_timers(TimePoint now) {

@@ -14,7 +14,6 @@
 
 namespace haul::agent {
 
-// Further files wait for a later scan, unless they have a priority.
 inline constexpr std::size_t kMaxBacklogFileCount = 2'000'000;
 
 struct Observation {
@@ -41,14 +40,17 @@ struct BacklogTotals {
 // Performs no I/O and reads no clock. Calls that name a revoked ticket are ignored.
 class Backlog {
  public:
+  // Files beyond `max_file_count` are skipped until a later scan, unless they have a priority.
   // `random` must outlive the backlog.
-  Backlog(RuleSet rules, RandomSource& random) : rules_(std::move(rules)), random_(random) {}
+  Backlog(RuleSet rules, RandomSource& random, std::size_t max_file_count = kMaxBacklogFileCount)
+      : rules_(std::move(rules)), random_(random), max_file_count_(max_file_count) {}
   Backlog(const Backlog&) = delete;
   Backlog& operator=(const Backlog&) = delete;
 
   void observe_file(TimePoint now, const Observation& observation);
-  // Forgets the files that were not observed since the previous call.
-  void finish_scan();
+  // Forgets the files that were not observed since the previous call. Returns whether a file was
+  // skipped in that time.
+  bool finish_scan();
   void expire_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
@@ -73,6 +75,7 @@ class Backlog {
   void retain_file(const TakenFile& file);
 
   [[nodiscard]] BacklogTotals get_totals() const;
+  [[nodiscard]] bool has_room() const { return entries_.size() < max_file_count_; }
 
  private:
   enum class State : std::uint8_t { kSettling, kReady, kTaken, kFailed, kRetained, kCount };
@@ -101,6 +104,8 @@ class Backlog {
 
   RuleSet rules_;
   RandomSource& random_;
+  std::size_t max_file_count_;
+  bool has_skipped_file_ = false;
   Entries entries_;
   // By modification time and ticket.
   std::map<UploadClass, absl::btree_map<std::pair<std::int64_t, std::uint64_t>, Entries::iterator>>

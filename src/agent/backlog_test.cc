@@ -100,5 +100,23 @@ TEST_F(BacklogTest, ScanForgetsUnobservedFiles) {
   EXPECT_EQ(backlog_.take_file(kDefaultClass).name, "kept");
 }
 
+TEST(BacklogLimitTest, SkipsFilesWithoutAPriorityUntilThereIsRoom) {
+  SeededRandom random(1);
+  Backlog backlog({{{"incidents/*", kUrgentClass}}}, random, /*max_file_count=*/2);
+  const auto scan_files = [&](const std::vector<std::string>& names) {
+    for (const std::string& name : names) backlog.observe_file({}, {name, upload::FileVersion{}});
+    return backlog.finish_scan();
+  };
+  EXPECT_FALSE(scan_files({"a", "b"}));
+  EXPECT_TRUE(scan_files({"a", "b", "c", "incidents/clip"}));
+  backlog.expire_timers(TimePoint(1min));
+  EXPECT_EQ(backlog.get_ready_count(kDefaultClass), 2U);
+  EXPECT_EQ(backlog.get_ready_count(kUrgentClass), 1U);
+
+  for (const char* name : {"a", "incidents/clip"}) backlog.observe_file({}, {name});
+  EXPECT_FALSE(scan_files({"b", "c"}));
+  EXPECT_EQ(backlog.get_totals().file_count, 2U);
+}
+
 }  // namespace
 }  // namespace haul::agent

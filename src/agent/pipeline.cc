@@ -19,10 +19,11 @@ Duration find_longest_settle_time(const RuleSet& rules) {
 Pipeline::Pipeline(runtime::EventLoop& loop, runtime::WorkerPool& readers,
                    upload::ClientDriver& driver, const LinkBudget& budget, const Settings& settings,
                    const upload::ClientConfig& config)
-    : backlog_(settings.rules, driver.get_random()),
+    : backlog_(settings.rules, driver.get_random(), settings.spool.max_file_count),
       spool_(loop, readers, settings.spool,
              [this, &loop](const ScanReport& report) { handle_report(loop.get_time(), report); }),
       dispatcher_(driver, config, backlog_, spool_, budget),
+      max_file_count_(settings.spool.max_file_count),
       writer_timeout_(find_longest_settle_time(settings.rules) + kWriterWaitTime),
       registration_(loop.add_task(dispatcher_)) {}
 
@@ -31,7 +32,11 @@ void Pipeline::handle_report(TimePoint now, const ScanReport& report) {
     backlog_.observe_file(now, observation);
   dispatcher_.request_update();
   if (!report.finishes_scan) return;
-  backlog_.finish_scan();
+  const bool was_full = std::exchange(is_full_, backlog_.finish_scan());
+  if (is_full_ && !was_full) {
+    spdlog::warn("the spool has more than max_files={} files; the others wait for a later scan",
+                 max_file_count_);
+  }
   if (report.error && (!scan_error_ || scan_error_->message != report.error->message)) {
     spdlog::error("{}", report.error->message);
   }
@@ -55,6 +60,10 @@ AgentStatus Pipeline::get_status() const {
 
 bool Pipeline::poll_drained(TimePoint now) {
   if (finished_scan_number_ != scan_number_ || !dispatcher_.is_drained()) return false;
+  if (is_full_ && backlog_.has_room()) {
+    request_scan();
+    return false;
+  }
   if (backlog_.get_totals().settling_count == 0) return true;
   // Each saved file restarts the wait.
   const std::uint64_t count = dispatcher_.get_status().saved_file_count;
@@ -72,6 +81,10 @@ Expected<> Pipeline::report_outcome() const {
     return make_unexpected(*failure);
   }
   if (scan_error_) return make_unexpected(*scan_error_);
+  if (is_full_) {
+    return make_error(ErrorKind::kTemporary, "files beyond max_files={} are left in the spool",
+                      max_file_count_);
+  }
   return {};
 }
 

@@ -33,6 +33,8 @@ class Pipeline {
   std::uint64_t scan_number_ = 0;
   std::optional<std::uint64_t> finished_scan_number_;
   std::optional<Error> scan_error_;
+  bool is_full_ = false;  // The last scan skipped a file, because of `max_file_count_`.
+  std::size_t max_file_count_;
   Duration writer_timeout_;
   TimePoint writer_deadline_ = kNever;
   std::uint64_t saved_file_count_ = 0;

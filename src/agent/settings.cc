@@ -125,6 +125,7 @@ void read_settings(config::Table root, Settings& settings) {
   spool.read("saved_dir", settings.spool.saved_directory);
   spool.read("ignore", settings.spool.ignore_patterns);
   spool.read("rescan_interval", settings.spool.rescan_interval, 1s);
+  spool.read("max_files", settings.spool.max_file_count, 1, kMaxBacklogFileCount);
   spool.read("detect_writers", settings.spool.detects_writers);
   spool.read("settle_time", settings.rules.default_rule.settle_time, kMinSettleTime);
   read_rules(root, settings.rules);

@@ -21,6 +21,7 @@ struct SpoolOptions {
   std::filesystem::path saved_directory;
   std::vector<std::string> ignore_patterns{"*.tmp", "*.part"};
   Duration rescan_interval = 60s;
+  std::size_t max_file_count = kMaxBacklogFileCount;
   // Needs the file's owner or CAP_LEASE, and a local file system.
   bool detects_writers = true;
 };

@@ -1,6 +1,8 @@
 // Both networks on loopback, without a transport.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "runtime/interface_selector.h"
 #include "runtime/packet_network.h"
 #include "runtime/packet_socket.h"
@@ -112,6 +114,23 @@ TEST_P(NetworkTest, DeliversABatchOfMixedSizesInOrder) {
     EXPECT_EQ(parse_segment(requests_[index]).sequence, index);
     EXPECT_EQ(parse_segment(requests_[index]).payload.size(), sizes[index]);
   }
+}
+
+// An overloaded shard then sends one ACK per subflow for its backlog. See
+// journal/receive-fast-path.md.
+TEST_P(NetworkTest, PacketRingDeliversAnOldBacklogInOneTurn) {
+  if (std::get<0>(GetParam()) != NetworkKind::kPacket) GTEST_SKIP() << "udp has no ring";
+  constexpr std::size_t kPacketCount = 3000;  // Twice the 16 blocks of an ordinary turn.
+  const Buffer payload(1200);
+  wire::Segment segment = make_segment(wire::kAck);
+  segment.payload = payload;
+  for (std::size_t count = 0; count < kPacketCount; ++count) {
+    queue_packet(*client_, {.interface_id = interface_.id}, segment);
+  }
+  client_->flush();
+  std::this_thread::sleep_for(200ms);
+  ASSERT_TRUE(wait_for_packets(requests_, 1));
+  EXPECT_EQ(requests_.size(), kPacketCount);
 }
 
 // On the packet network, a RST from the kernel would arrive before the reply.

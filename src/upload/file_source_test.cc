@@ -138,5 +138,26 @@ TEST_F(FileSourceTest, StaysBelowTheRootDirectory) {
   EXPECT_FALSE(open_file({"../file", "name", root}));
 }
 
+// Hashing 4 TiB takes an hour; benchmarks/size_limit.py does that.
+TEST_F(FileSourceTest, StartsHashingAtTheSizeLimitAndRefusesOneMoreByte) {
+  constexpr std::uint64_t kLimit = std::uint64_t{4096} * kGibibyte;
+  write_file(0);
+  std::error_code error;
+  fs::resize_file(path_, kLimit + 1, error);
+  if (error) GTEST_SKIP() << "cannot create a sparse file of 4 TiB: " << error.message();
+  const Expected<OpenedFile> refused = open_file({path_, "file"});
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().kind, ErrorKind::kPermanent);
+  EXPECT_THAT(refused.error().message, HasSubstr("size=4398046511105, above the limit"));
+
+  fs::resize_file(path_, kLimit);
+  open_file_source(
+      {path_, "file"}, [this](auto work, auto completion) { jobs_.emplace_back(work, completion); },
+      [](const Expected<OpenedFile>&) { ADD_FAILURE() << "the hashing pass ended at its start"; });
+  jobs_.front().first();
+  jobs_.front().second();
+  EXPECT_EQ(jobs_.size(), 2U);
+}
+
 }  // namespace
 }  // namespace haul::upload

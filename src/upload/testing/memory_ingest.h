@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -23,6 +24,7 @@ class MemoryIngest {
   std::optional<std::string> blocked_name;           // Never committed.
   bool is_blocked = false;                           // Nothing is committed or released.
   std::uint64_t appended_bytes = 0;
+  std::function<void(const SharedBytes&)> append_observer;
 
   explicit MemoryIngest(storage::IngestReplySink reply_sink) : reply_sink_(std::move(reply_sink)) {}
 
@@ -81,6 +83,7 @@ class MemoryIngest {
   };
 
   void append_bytes(storage::WriterId id, const storage::AppendRequest& append) {
+    if (append_observer) append_observer(append.data);
     appended_bytes += append.data.size();
     unreleased_bytes_[id] += append.data.size();
     const auto writer = writers_.find(id);
