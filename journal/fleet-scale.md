@@ -76,7 +76,13 @@ from 90 to 79 ms. The 40-server run had less spare CPU and was not repeated.
 
 - **A healed partition drained a healthy server.** Servers return one by one, so the last was the only
   one missing, and long overdue. A server that has seen a partition, or was paused, now waits a full
-  `replacement_timeout` again. One that had no turn at supervision during the partition does not. With
+  `replacement_timeout` again. That left out a server with no turn at supervision during the partition
+  (turns are 13 s apart on average with 40 servers, and 133 s with 400), and one that was itself cut off
+  for less than the timeout. A turn now also counts every server whose `alive` key has another creation
+  revision than at the previous turn: whoever was missing at any moment in between is either still
+  missing or has created its key again. A marker key in etcd was rejected, because some server must have
+  a turn to write it; a turn in every round, because etcd's load would be quadratic. The cost: restarts
+  of more than a tenth of the servers between two turns delay that server's replacement too. With
   a timeout of 5 s or less, the first of two servers can be overdue before the second is missing.
 - **A restored etcd blocked a handoff.** The snapshot kept a server's lease with an older finished epoch,
   and the server wrote only changed values. It now reads the key back during a handoff. Writing it

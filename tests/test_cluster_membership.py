@@ -95,6 +95,24 @@ def test_last_server_to_return_from_a_partition_is_not_replaced(testbed, etcd):
     assert set(read_states(etcd).values()) == {"active"}
 
 
+def test_server_that_had_no_turn_during_a_partition_waits_a_full_timeout_after_it(testbed, etcd):
+    timeout_s = 12
+    cluster = LocalCluster(testbed, 5, "--etcd", etcd.url,
+                           config=f"cluster.replacement_timeout = '{timeout_s}s'")
+    last, first = cluster.servers[:2]
+    for server in cluster.servers:
+        wait_until(lambda: etcd.read_value(f"/haul/servers/{server['name']}/epoch"), "a report")
+    with cluster.pause_server(last):
+        # Shorter than the timeout, so `first` does not count it as a pause.
+        with cluster.pause_server(first):
+            wait_until(lambda: not etcd.has_key(f"/haul/servers/{first['name']}/alive"),
+                       "the end of the lease")
+            time.sleep(3)
+            heal_time = time.monotonic()
+        wait_until(lambda: read_states(etcd)[last["name"]] != "active", "the replacement")
+        assert time.monotonic() - heal_time >= timeout_s
+
+
 def test_uploads_and_restarts_continue_without_etcd(testbed, etcd):
     cluster = LocalCluster(testbed, 3, "--etcd", etcd.url)
     first, second, third = cluster.servers

@@ -64,4 +64,17 @@ std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const Ser
   return std::nullopt;
 }
 
+bool ReplacementTimer::take_turn(TimePoint now, const ClusterMap& map,
+                                 const ServerReports& reports) {
+  ServerReports continuously_alive = reports;
+  std::erase_if(continuously_alive, [&](const auto& entry) {
+    const auto previous = previous_reports_.find(entry.first);
+    return previous == previous_reports_.end() || !previous->second.is_alive ||
+           previous->second.alive_revision != entry.second.alive_revision;
+  });
+  previous_reports_ = reports;
+  if (!start_time_ || is_partition_suspected(map, continuously_alive)) start_time_ = now;
+  return now - *start_time_ >= timeout_;
+}
+
 }  // namespace haul::cluster

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
 #include "cluster/map.h"
 
 namespace haul::cluster {
@@ -13,6 +14,7 @@ namespace haul::cluster {
 struct ServerReport {
   bool is_alive = false;             // It renewed its lease in the last few seconds.
   std::uint64_t finished_epoch = 0;  // See Node::get_finished_epoch().
+  std::int64_t alive_revision = 0;   // Changes when it returns after its lease had expired.
 };
 
 // By server name. A server without an entry has been missing for the replacement timeout.
@@ -36,5 +38,24 @@ Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& repo
 // suggests a partition.
 std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const ServerReports& reports,
                                                 bool may_replace);
+
+// Decides `may_replace` for one server's turns at supervision. Servers return from a partition one
+// by one, so the last is the only one missing, and long overdue; it gets a full timeout from the
+// end of the partition. Turns may be minutes apart, so a partition is inferred from the servers
+// that have returned since the previous turn, and need not have been seen.
+class ReplacementTimer {
+ public:
+  explicit ReplacementTimer(Duration timeout) : timeout_(timeout) {}
+
+  // Returns true if no partition can have existed during the timeout before `now`.
+  bool take_turn(TimePoint now, const ClusterMap& map, const ServerReports& reports);
+  // The timeout starts again at the next turn.
+  void reset_timeout() { start_time_.reset(); }
+
+ private:
+  Duration timeout_;
+  std::optional<TimePoint> start_time_;
+  ServerReports previous_reports_;
+};
 
 }  // namespace haul::cluster

@@ -45,7 +45,7 @@ void EtcdAgent::run_rounds(const std::stop_token& stop_token) {
     lock.unlock();
     const Expected<> result = run_round(placement.get(), finished_epoch);
     const TimePoint now = runtime::read_clock();
-    if (!result || was_paused(now)) reachable_since_.reset();
+    if (!result || was_paused(now)) replacement_timer_.reset_timeout();
     last_round_time_ = now;
     const std::string failure = result ? "" : result.error().message;
     if (!result && last_failure_.empty()) spdlog::warn("map changes are suspended: {}", failure);
@@ -65,7 +65,7 @@ Expected<> EtcdAgent::run_round(const cluster::Placement* placement, std::uint64
       (!stored->map || stored->map->version < placement->get_map().version)) {
     // etcd is new, or was restored from an older snapshot.
     spdlog::warn("writing cluster map version={} back to etcd", placement->get_map().version);
-    reachable_since_.reset();
+    replacement_timer_.reset_timeout();
     HAUL_TRY(registry_.replace_map(placement->get_map(), stored->revision));
     return registry_.publish_report(server_name_, finished_epoch, replacement_timeout_);
   }
@@ -75,7 +75,6 @@ Expected<> EtcdAgent::run_round(const cluster::Placement* placement, std::uint64
   }
   HAUL_TRY(registry_.publish_report(server_name_, finished_epoch, replacement_timeout_));
   if (!stored->map) return {};
-  if (!reachable_since_) reachable_since_ = runtime::read_clock();
   const bool has_just_finished =
       std::exchange(published_epoch_, finished_epoch) != finished_epoch &&
       stored->map->find_handoff_server() != nullptr;
@@ -87,18 +86,12 @@ bool EtcdAgent::was_paused(TimePoint now) const {
   return now - last_round_time_ >= replacement_timeout_ + kRoundInterval;
 }
 
-// An absent key proves nothing until every server has had time to write its own: after an outage of
-// etcd, after a partition, and after a pause in which this server may have missed either.
-bool EtcdAgent::update_replacement_delay(bool is_partitioned) {
-  const TimePoint now = runtime::read_clock();
-  if (std::exchange(was_partitioned_, is_partitioned) || was_paused(now)) reachable_since_ = now;
-  return now - *reachable_since_ >= replacement_timeout_;
-}
-
 Expected<> EtcdAgent::supervise_cluster() {
   const Expected<ClusterMap> map =
       registry_.change_map([&](const ClusterMap& latest, const cluster::ServerReports& reports) {
-        const bool may_replace = update_replacement_delay(is_partition_suspected(latest, reports));
+        const TimePoint now = runtime::read_clock();
+        if (was_paused(now)) replacement_timer_.reset_timeout();
+        const bool may_replace = replacement_timer_.take_turn(now, latest, reports);
         std::optional<ClusterMap> next = plan_automatic_change(latest, reports, may_replace);
         if (next && next->epoch != latest.epoch) {
           spdlog::warn("replacing server {}, which has been missing for {} s",

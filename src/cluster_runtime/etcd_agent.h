@@ -36,8 +36,6 @@ class EtcdAgent {
   Expected<> run_round(const cluster::Placement* placement, std::uint64_t finished_epoch);
   Expected<> supervise_cluster();
   [[nodiscard]] bool was_paused(TimePoint now) const;
-  // Returns true if a missing server may be replaced.
-  bool update_replacement_delay(bool is_partitioned);
 
   MapRegistry registry_;
   const std::string server_name_;
@@ -46,9 +44,10 @@ class EtcdAgent {
   SecureRandom random_;
   std::optional<cluster::ClusterMap> delivered_map_;
   std::uint64_t published_epoch_ = 0;
-  std::optional<TimePoint> reachable_since_;
+  // An absent key proves nothing until every server has had time to write its own, so this is reset
+  // after an outage of etcd, and after a pause in which this server may have missed one.
+  cluster::ReplacementTimer replacement_timer_{replacement_timeout_};
   TimePoint last_round_time_;
-  bool was_partitioned_ = false;  // At the last turn at supervision.
   std::string last_failure_;
 
   mutable std::mutex mutex_;

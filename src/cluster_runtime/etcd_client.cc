@@ -119,7 +119,8 @@ Expected<std::vector<EtcdEntry>> EtcdClient::read_entries(const std::string& pre
         std::vector<EtcdEntry> entries;
         for (const Json& entry : response.value("kvs", Json::array())) {
           entries.push_back({get_bytes(entry, "key").substr(key_prefix_.size()),
-                             get_bytes(entry, "value"), get_integer(entry, "mod_revision")});
+                             get_bytes(entry, "value"), get_integer(entry, "mod_revision"),
+                             get_integer(entry, "create_revision")});
         }
         return entries;
       });

@@ -26,6 +26,7 @@ struct EtcdEntry {
   std::string key;  // Without the key prefix.
   std::string value;
   std::int64_t revision = 0;  // Of the last change.
+  std::int64_t creation_revision = 0;
 };
 
 // Keys are relative to config.key_prefix, and reads are linearizable. Failures are kTemporary, and

@@ -57,6 +57,7 @@ Expected<cluster::ServerReports> MapRegistry::read_reports() {
     cluster::ServerReport& report = reports[entry.key.substr(kServersPrefix.size(), name_size)];
     if (entry.key.ends_with(kAliveSuffix)) {
       report.is_alive = true;
+      report.alive_revision = entry.creation_revision;
     } else if (!absl::SimpleAtoi(entry.value, &report.finished_epoch)) {
       report.finished_epoch = 0;
     }

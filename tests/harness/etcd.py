@@ -60,6 +60,10 @@ class Etcd:
         return run_checked(["etcdctl", *self._client_arguments, "get", "--print-value-only",
                             key]).strip()
 
+    def has_key(self, key: str) -> bool:
+        return bool(run_checked(["etcdctl", *self._client_arguments, "get", "--keys-only",
+                                 key]).strip())
+
     def replace_value(self, key: str, value: str) -> None:
         """Keeps the key's lease."""
         assert self._run_etcdctl("put", "--ignore-lease", key, value) == 0
