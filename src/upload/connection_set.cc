@@ -38,11 +38,6 @@ bool is_handshake_queued(const Connection& connection) {
          connection.session.get_status().acked_offset > 0 && connection.has_active_path();
 }
 
-// A terminating proxy also acknowledges for a dead server, but only on plain TCP and without data.
-bool is_server_confirmed(const Connection& connection) {
-  return connection.is_multipath() || connection.session.get_status().received_offset > 0;
-}
-
 void demote_to_standby(Connection& connection) {
   connection.sender.close_all_openings();
   connection.role = ConnectionRole::kStandby;
@@ -313,7 +308,8 @@ void ConnectionSet::race_new_connection(TimePoint now) {
     if (!is_handshake_queued(*connection)) continue;
     ++queued_count;
     last_start_time = std::max(last_start_time, connection->start_time);
-    is_queue_confirmed |= is_server_confirmed(*connection);
+    // A terminating proxy also acknowledges for a dead server, but only on plain TCP.
+    is_queue_confirmed |= connection->is_multipath();
   }
   const bool is_waiting = now < last_start_time + kQueuedHandshakeTimeout * queued_count;
   if (is_waiting && is_queue_confirmed) return;

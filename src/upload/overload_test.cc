@@ -79,7 +79,7 @@ TEST_P(OverloadedServersTest, ServeEveryTruckOnPlainTcp) {
   server_config_.max_queued_handshake_step_count = 10;
   run_trucks(GetParam(), {{emulator::StripOptionsConfig{}}});
   EXPECT_EQ(saved_count_, kTruckCount);
-  EXPECT_LT(get_time(), 22s);
+  EXPECT_LT(get_time(), 25s);
 }
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, OverloadedServersTest, testing::Values(1, 3));

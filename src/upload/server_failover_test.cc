@@ -51,6 +51,26 @@ TEST_F(ServerFailoverTest, StartsOneHandshakePerServerWhileAProxyAcknowledgesFor
   EXPECT_EQ(client_->get_status().counters.opened_connection_count, servers_.size());
 }
 
+// The parameters are the middleboxes, and the time of the server's failure in milliseconds.
+class HandshakeFailoverTest
+    : public ServerFailoverTest,
+      public testing::WithParamInterface<std::tuple<std::vector<emulator::MiddleboxConfig>, int>> {
+};
+
+TEST_P(HandshakeFailoverTest, LeavesAServerThatDiesAtAnyStepOfTheHandshakes) {
+  start_hosts({make_path(1, 80ms, std::get<0>(GetParam()))}, 2);
+  enqueue_file("file", 100'000);
+  run_until(std::chrono::milliseconds(std::get<1>(GetParam())));
+  kill_server(0);
+  run_until(get_time() + 200ms);
+  EXPECT_LT(measure_commit_delay() + 0.2, kMaxCommitGapSeconds);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachStep, HandshakeFailoverTest,
+                         testing::Combine(testing::Values(std::vector<emulator::MiddleboxConfig>(),
+                                                          std::vector{kStrip}, std::vector{kProxy}),
+                                          testing::Range(30, 330, 40)));
+
 // Each Progress message confirms less than 8 KiB: 100 ms at 0.5 Mbit/s.
 TEST_F(ServerFailoverTest, LeavesAServerThatDoesNotCommitOnSlowPlainTcp) {
   start_hosts({make_path(0.5, 45ms, {kStrip})}, 3);
