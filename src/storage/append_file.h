@@ -8,6 +8,9 @@
 
 namespace haul::storage {
 
+// The largest append that preallocation aims to cover.
+inline constexpr std::uint64_t kMaxSmallAppendSize = 256 * kKibibyte;
+
 // Blocking, and used by one job at a time. The first append creates the file.
 class AppendFile {
  public:
@@ -17,17 +20,28 @@ class AppendFile {
   // the caller must continue in a new file; an empty one is removed.
   Expected<> append_and_sync(Bytes data);
 
+  // Writes and syncs `size` zero bytes after the file's end. An append that overwrites them changes
+  // no metadata, so its sync needs no commit of the file system's journal; see
+  // journal/slow-replica.md. Precondition: get_size() > 0. Fails as append_and_sync() does.
+  Expected<> preallocate(std::uint64_t size);
+  // The size for preallocate(), so that the file ends at `max_file_size` at the latest. 0 while
+  // enough zeros remain, or while the file is too short to suggest further appends.
+  [[nodiscard]] std::uint64_t compute_preallocation_size(std::uint64_t max_file_size) const;
+
   [[nodiscard]] std::uint64_t get_number() const { return number_; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  [[nodiscard]] std::uint64_t get_preallocated_size() const { return file_size_ - size_; }
 
  private:
-  Expected<> write_and_sync(Bytes data);
+  Expected<> write_and_sync(std::uint64_t offset, Bytes data);
+  Expected<> store_bytes(std::uint64_t offset, Bytes data);
 
   FileSystem& file_system_;
   std::string name_;
   std::uint64_t number_;
   std::shared_ptr<File> file_;
-  std::uint64_t size_ = 0;
+  std::uint64_t size_ = 0;       // Of the appended bytes.
+  std::uint64_t file_size_ = 0;  // With the zeros that follow them.
   bool has_failed_ = false;
 };
 

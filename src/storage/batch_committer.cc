@@ -34,8 +34,10 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
 void BatchCommitter::write_batch(const std::vector<ActiveUpload*>& batch) {
   std::vector<BatchMember> members;
   std::vector<BatchPiece> pieces;
+  bool has_last_byte = false;
   for (ActiveUpload* upload : batch) {
     upload->is_busy = true;
+    has_last_byte |= upload->received_size == upload->get_identity().size;
     if (const auto& failure = parts_.index.get_failure()) {
       fail_upload(*upload, *failure);
     } else if (upload->unchecked_size > 0 && upload->received_size == upload->get_identity().size) {
@@ -46,7 +48,7 @@ void BatchCommitter::write_batch(const std::vector<ActiveUpload*>& batch) {
   }
   if (pieces.empty()) return;
   ++parts_.counters.batch_count;
-  parts_.data_log.write(std::move(pieces),
+  parts_.data_log.write(std::move(pieces), /*is_urgent=*/has_last_byte,
                         [this, members = std::move(members)](const BatchResult& result) {
                           handle_batch_written(members, result);
                         });

@@ -41,10 +41,15 @@ void copy_piece(BatchPiece& piece, MutableBytes output, Extent location) {
 
 }  // namespace
 
-Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
-                       AppendFile& segment) {
+std::size_t compute_batch_size(const std::vector<BatchPiece>& pieces) {
   std::size_t batch_size = 0;
   for (const BatchPiece& piece : pieces) batch_size += round_up(piece.size);
+  return batch_size;
+}
+
+Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
+                       AppendFile& segment) {
+  const std::size_t batch_size = compute_batch_size(pieces);
   grow_buffer(buffer, batch_size);
 
   // The checksums and the hash are both computed from the bytes that the disk receives.

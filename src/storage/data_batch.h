@@ -27,4 +27,7 @@ struct BatchResult {
 // Blocks. `buffer` is scratch memory, and grows as needed.
 Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer, AppendFile& segment);
 
+// With the padding of each piece.
+std::size_t compute_batch_size(const std::vector<BatchPiece>& pieces);
+
 }  // namespace haul::storage

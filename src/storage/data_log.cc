@@ -13,6 +13,10 @@ constexpr std::size_t kMaxExtentsPerReclaim = 4096;
 // Lets neighbouring garbage accumulate, so that one call frees it.
 constexpr Duration kReclaimInterval = 20ms;
 constexpr Duration kReclaimRetryInterval = 5s;
+// Limits the zeros to 40 MiB per second.
+constexpr Duration kMinPreallocationInterval = 25ms;
+// Admission does not count the zeros, so they must be small beside its margin.
+constexpr std::uint64_t kMinFreeBytesToPreallocate = 512 * kMebibyte;
 
 KeyRange make_extent_range(std::uint64_t copy_id, std::uint64_t offset) {
   return {make_key(KeyKind::kExtent, {copy_id, offset + 1}),
@@ -82,14 +86,10 @@ Expected<> DataLog::load() {
   return {};
 }
 
-void DataLog::write(std::vector<BatchPiece> pieces, std::function<void(BatchResult)> callback) {
-  Lane& lane = *std::ranges::find(lanes_, false, &Lane::is_busy);
-  lane.is_busy = true;
-  ++busy_lane_count_;
-  if (!lane.segment) {
-    lane.segment =
-        std::make_shared<AppendFile>(file_system_, kSegmentPrefix, next_segment_number_++);
-  }
+void DataLog::write(std::vector<BatchPiece> pieces, bool is_urgent,
+                    std::function<void(BatchResult)> callback) {
+  const bool prefers_preallocated = is_urgent && compute_batch_size(pieces) <= kMaxSmallAppendSize;
+  Lane& lane = acquire_lane(prefers_preallocated);
   jobs_.submit(
       [&file_system = file_system_, segment = lane.segment, buffer = lane.buffer,
        pieces = std::move(pieces)]() mutable {
@@ -98,13 +98,55 @@ void DataLog::write(std::vector<BatchPiece> pieces, std::function<void(BatchResu
         if (const auto space = file_system.get_space()) result.space = *space;
         return result;
       },
-      [this, &lane, callback = std::move(callback)](BatchResult result) {
-        lane.is_busy = false;
-        --busy_lane_count_;
+      [this, &lane, prefers_preallocated, callback = std::move(callback)](BatchResult result) {
         const bool has_failed = !result.status;
+        const bool has_space =
+            result.space && result.space->free_bytes >= kMinFreeBytesToPreallocate;
         callback(std::move(result));
-        if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane);
+        release_lane(lane, has_failed);
+        if (prefers_preallocated && has_space) preallocate_segment(lane);
       });
+}
+
+DataLog::Lane& DataLog::acquire_lane(bool prefers_preallocated) {
+  Lane* best = nullptr;
+  for (Lane& lane : lanes_) {
+    if (lane.is_busy) continue;
+    if (best == nullptr ||
+        (prefers_preallocated ? lane.get_preallocated_size() > best->get_preallocated_size()
+                              : lane.get_preallocated_size() < best->get_preallocated_size())) {
+      best = &lane;
+    }
+  }
+  HAUL_CHECK(best != nullptr);
+  best->is_busy = true;
+  ++busy_lane_count_;
+  if (!best->segment) {
+    best->segment =
+        std::make_shared<AppendFile>(file_system_, kSegmentPrefix, next_segment_number_++);
+  }
+  return *best;
+}
+
+void DataLog::release_lane(Lane& lane, bool has_failed) {
+  lane.is_busy = false;
+  --busy_lane_count_;
+  if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane);
+}
+
+// Only while the disk has time to spare, since these bytes are then written twice.
+void DataLog::preallocate_segment(Lane& lane) {
+  if (!lane.segment || 2 * busy_lane_count_ >= lanes_.size() ||
+      jobs_.get_time() < next_preallocation_time_) {
+    return;
+  }
+  const std::uint64_t size = lane.segment->compute_preallocation_size(max_segment_bytes_);
+  if (size == 0) return;
+  next_preallocation_time_ = jobs_.get_time() + kMinPreallocationInterval;
+  lane.is_busy = true;
+  ++busy_lane_count_;
+  jobs_.submit([segment = lane.segment, size] { return segment->preallocate(size); },
+               [this, &lane](const Expected<>& result) { release_lane(lane, !result); });
 }
 
 void DataLog::seal_segment(Lane& lane) {

@@ -26,7 +26,9 @@ class DataLog {
 
   [[nodiscard]] bool has_free_lane() const { return busy_lane_count_ < lanes_.size(); }
   // Precondition: has_free_lane(). `callback` calls add_extents() for the pieces that it keeps.
-  void write(std::vector<BatchPiece> pieces, std::function<void(BatchResult)> callback);
+  // A small batch that `is_urgent` prefers preallocated space.
+  void write(std::vector<BatchPiece> pieces, bool is_urgent,
+             std::function<void(BatchResult)> callback);
   // Puts the extents, which start at `offset` of the copy, in the index.
   void add_extents(std::uint64_t copy_id, std::uint64_t offset, const std::vector<Extent>& extents);
 
@@ -55,6 +57,10 @@ class DataLog {
     std::shared_ptr<AppendFile> segment;
     std::shared_ptr<AlignedBuffer> buffer = std::make_shared<AlignedBuffer>();
     bool is_busy = false;
+
+    [[nodiscard]] std::uint64_t get_preallocated_size() const {
+      return segment ? segment->get_preallocated_size() : 0;
+    }
   };
   // A dropped copy, and the keys to erase once its space is durably free.
   struct GarbageCopy {
@@ -68,6 +74,9 @@ class DataLog {
     std::size_t key_count = 0;
   };
 
+  Lane& acquire_lane(bool prefers_preallocated);
+  void release_lane(Lane& lane, bool has_failed);
+  void preallocate_segment(Lane& lane);
   void seal_segment(Lane& lane);
   void set_extent_count(std::uint64_t segment_number, std::uint64_t count);
   [[nodiscard]] bool is_segment_open(std::uint64_t segment_number) const;
@@ -83,6 +92,7 @@ class DataLog {
   std::vector<Lane> lanes_;
   std::size_t busy_lane_count_ = 0;
   std::uint64_t next_segment_number_ = 1;
+  TimePoint next_preallocation_time_;
   absl::btree_map<std::uint64_t, std::uint64_t> extent_counts_;  // By segment; never 0.
   absl::btree_set<std::uint64_t> garbage_copy_ids_;
   // By open segment. Only its lane may sync a segment, since a sync can consume a write error, so

@@ -141,13 +141,19 @@ void Index::scrub_files(std::function<void(const IndexScrubResult&)> callback) {
 }
 
 void Index::process(TimePoint now) {
-  if (!unwritten_ && !frozen_ &&
+  if (!unwritten_ && !is_writing_ && !frozen_ &&
       (is_flush_requested_ || journal_bytes_ >= max_journal_bytes_ ||
        journal_numbers_.size() > kMaxJournalCount)) {
     freeze_memory_table();
   }
-  if (!unwritten_ && has_pending_changes()) seal_record();
-  if (unwritten_ && !is_writing_ && now >= write_retry_time_) write_record();
+  if (!is_writing_) {
+    if (!unwritten_ && has_pending_changes()) seal_record();
+    if (!unwritten_) {
+      preallocate_journal();
+    } else if (now >= write_retry_time_) {
+      write_record();
+    }
+  }
 
   if (maintenance_retry_time_ != kNever && now < maintenance_retry_time_) return;
   maintenance_retry_time_ = kNever;
@@ -215,6 +221,21 @@ void Index::handle_record_written(const Expected<>& result) {
     memory_table_.insert_or_assign(std::move(entry.key), std::move(entry.value));
   }
   for (const auto& callback : written.callbacks) callback();
+}
+
+// Only between records, so a busy journal, whose syncs are shared anyway, writes no zeros.
+void Index::preallocate_journal() {
+  const std::uint64_t size =
+      journal_ ? journal_->compute_preallocation_size(max_journal_bytes_) : 0;
+  if (size == 0) return;
+  is_writing_ = true;
+  jobs_.submit([journal = journal_, size] { return journal->preallocate(size); },
+               [this](const Expected<>& result) {
+                 is_writing_ = false;
+                 if (result) return;
+                 ++error_count_;
+                 journal_.reset();
+               });
 }
 
 void Index::freeze_memory_table() {

@@ -69,6 +69,7 @@ class Index {
   void seal_record();
   void write_record();
   void handle_record_written(const Expected<>& result);
+  void preallocate_journal();
   void freeze_memory_table();
   void flush_frozen_table();
   // The index of the oldest table that should be merged with all newer ones.
