@@ -1,5 +1,7 @@
 #include "agent/thread_spool.h"
 
+#include "runtime/thread_attributes.h"
+
 namespace haul::agent {
 
 ThreadSpool::ThreadSpool(runtime::EventLoop& loop, runtime::WorkerPool& readers,

@@ -10,6 +10,7 @@
 #include "cluster_runtime/peer_connection.h"
 #include "runtime/channel.h"
 #include "runtime/socket.h"
+#include "runtime/thread_attributes.h"
 
 namespace haul::cluster_runtime {
 namespace {
@@ -62,7 +63,8 @@ class PeerTransport::Worker {
             loop_.add_timer(kHealthInterval, [this](TimePoint) { check_connections(); })) {
     apply_credentials(credentials);
     thread_ = std::jthread([this] {
-      pthread_setname_np(pthread_self(), "haul-peer");
+      runtime::set_thread_name("haul-peer");
+      runtime::request_short_time_slice();
       runtime::block_signals({SIGPIPE});
       loop_.run();
       // Closing may write, so it happens where SIGPIPE is blocked.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "runtime/log.h"
-#include "runtime/worker_pool.h"
+#include "runtime/thread_attributes.h"
 
 namespace haul {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/file.h"
 #include "load/fleet.h"
-#include "runtime/worker_pool.h"
+#include "runtime/thread_attributes.h"
 #include "tls/authority.h"
 
 namespace haul::load {

@@ -1,9 +1,5 @@
 #include "runtime/server_host.h"
 
-#include <sched.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-
 #include <atomic>
 #include <optional>
 #include <thread>
@@ -12,8 +8,8 @@
 #include "runtime/endpoint_driver.h"
 #include "runtime/interface_selector.h"
 #include "runtime/packet_network.h"
+#include "runtime/thread_attributes.h"
 #include "runtime/udp_network.h"
-#include "runtime/worker_pool.h"
 
 namespace haul::runtime {
 namespace {
@@ -102,23 +98,6 @@ class Shard final : private Task {
   std::atomic<std::size_t> forwarded_bytes_ = 0;
   EventLoop::Registration registration_;
 };
-
-// From Linux 6.12, a waking thread preempts one that has a longer time slice, such as a thread that
-// hashes a batch. Its share of the processor stays the same. Older kernels ignore the request.
-void request_short_time_slice() {
-  static constexpr Duration kTimeSlice = 500us;
-  // The first version of struct sched_attr, which glibc does not declare.
-  struct Attributes {
-    std::uint32_t size = sizeof(Attributes);
-    std::uint32_t policy = SCHED_OTHER;
-    std::uint64_t flags = 0;
-    std::int32_t nice = ::getpriority(PRIO_PROCESS, 0);
-    std::uint32_t priority = 0;
-    std::uint64_t runtime_nanoseconds = kTimeSlice / 1ns;
-    std::array<std::uint64_t, 2> deadline_parameters{};
-  } attributes;
-  if (::sched_getscheduler(0) == SCHED_OTHER) ::syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
 
 Expected<> check_options(const ServerHostOptions& options) {
   if (options.shard_count == 0 || options.shard_count > mptcp::kMaxShardCount) {

@@ -1,10 +1,8 @@
 #include "runtime/worker_pool.h"
 
-#include <sys/prctl.h>
+#include "runtime/thread_attributes.h"
 
 namespace haul::runtime {
-
-void set_thread_name(const std::string& name) { prctl(PR_SET_NAME, name.c_str()); }
 
 WorkerPool::WorkerPool(std::size_t thread_count, const std::string& thread_name) {
   for (std::size_t index = 0; index < thread_count; ++index) {

@@ -13,9 +13,6 @@
 
 namespace haul::runtime {
 
-// Names the calling thread, for top and perf. Linux keeps 15 characters.
-void set_thread_name(const std::string& name);
-
 // Starts jobs in submission order. Thread-safe. The queue is unbounded: callers limit their jobs.
 class WorkerPool {
  public:

@@ -16,7 +16,8 @@
 #include <optional>
 #include <thread>
 
-#include "runtime/worker_pool.h"
+#include "base/time.h"
+#include "runtime/thread_attributes.h"
 
 namespace haul::server {
 namespace {

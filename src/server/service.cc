@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "runtime/thread_attributes.h"
 #include "server/admin_service.h"
 #include "server/backend.h"
 #include "server/shard.h"
@@ -101,6 +102,7 @@ class Service {
     const auto snapshot_timer = loop_.add_timer(kSnapshotInterval, [this](TimePoint /*now*/) {
       file_pool_.submit([this] { save_truck_snapshot(); });
     });
+    runtime::request_short_time_slice();
     loop_.run();
     spdlog::info("stopping");
     is_stopping_ = true;
