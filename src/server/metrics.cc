@@ -157,6 +157,8 @@ void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& m
               "Uploads whose copy failed a checksum, or awaits repair after a read error.",
               storage.damaged_upload_count);
   metrics.add("stored_bytes", "File bytes on this server's disk.", storage.stored_bytes);
+  metrics.add("index_bytes", "Size of the index tables on this server's disk.",
+              storage.index_bytes);
   metrics.add("reserved_bytes", "Bytes still expected from admitted uploads.",
               storage.reserved_bytes);
   metrics.add("disk_capacity_bytes", "Size of the data file system.", storage.capacity_bytes);

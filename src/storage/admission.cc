@@ -34,7 +34,7 @@ void Admission::reserve(const UploadIdentity& identity, std::uint64_t byte_count
 
 Expected<> Admission::try_reserve(const UploadIdentity& identity, std::uint64_t byte_count) {
   const std::uint64_t margin =
-      std::min(config_.minimum_free_bytes, space_.capacity_bytes / 20) + index_.get_table_bytes();
+      std::min(config_.minimum_free_bytes, space_.capacity_bytes / 20) + index_.get_merge_bytes();
   if (margin + reserved_bytes_ + byte_count > space_.free_bytes) {
     return make_error(ErrorKind::kTemporary,
                       "the server's disk is full: {} needs {} bytes, and of {} free bytes {} are "

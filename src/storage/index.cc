@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kWriteRetryInterval = 200ms;
 constexpr Duration kMaintenanceRetryInterval = 5s;
-// Tables are merged when this many have a similar size, so their count grows logarithmically.
+// Tables are merged when this many have a similar size, so their count grows logarithmically until
+// they reach StoreConfig::max_merge_bytes.
 constexpr std::size_t kMergeWidth = 4;
 // Each start adds a journal file.
 constexpr std::size_t kMaxJournalCount = 16;
@@ -38,10 +39,11 @@ Expected<> remove_journals(FileSystem& file_system, const std::vector<std::uint6
 }  // namespace
 
 Index::Index(JobQueue& jobs, FileSystem& file_system, RecoveredIndex recovered,
-             std::uint64_t max_journal_bytes)
+             std::uint64_t max_journal_bytes, std::uint64_t max_merge_bytes)
     : jobs_(jobs),
       file_system_(file_system),
       max_journal_bytes_(max_journal_bytes),
+      max_merge_bytes_(max_merge_bytes),
       store_id_(recovered.store_id),
       durable_sequence_(recovered.last_sequence),
       next_file_number_(recovered.next_file_number),
@@ -158,8 +160,7 @@ void Index::process(TimePoint now) {
   if (maintenance_retry_time_ != kNever && now < maintenance_retry_time_) return;
   maintenance_retry_time_ = kNever;
   if (frozen_ && !is_flushing_) flush_frozen_table();
-  if (is_merging_) return;
-  if (const auto first_index = select_merge()) merge_tables(*first_index);
+  if (!is_merging_) start_due_merge();
 }
 
 TimePoint Index::get_next_deadline() const {
@@ -169,10 +170,14 @@ TimePoint Index::get_next_deadline() const {
 
 std::uint64_t Index::get_table_bytes() const {
   std::uint64_t byte_count = 0;
-  for (const auto& table : tables_) {
-    const auto& blocks = table->get_summary().blocks;
-    if (!blocks.empty()) byte_count += blocks.back().offset + 2 * blocks.back().frame_size;
-  }
+  for (const auto& table : tables_) byte_count += table->get_byte_count();
+  return byte_count;
+}
+
+std::uint64_t Index::get_merge_bytes() const {
+  std::uint64_t byte_count = std::min(get_table_bytes(), max_merge_bytes_);
+  // Release 0.1.0 had no limit, and a damaged table is rewritten whatever its size.
+  for (const auto& table : tables_) byte_count = std::max(byte_count, table->get_byte_count());
   return byte_count;
 }
 
@@ -252,8 +257,9 @@ void Index::flush_frozen_table() {
       tables_.empty() ? 1 : tables_.back()->get_summary().last_sequence + 1;
   jobs_.submit(
       [&file_system = file_system_, name = make_file_name(kTablePrefix, next_file_number_++),
-       salt = store_id_, frozen = frozen_, first_sequence]() -> TableResult {
-        TableResult table = write_table(file_system, name, salt, frozen->entries, {},
+       salt = store_id_, frozen = frozen_, older_tables = tables_,
+       first_sequence]() -> TableResult {
+        TableResult table = write_table(file_system, name, salt, frozen->entries, {}, older_tables,
                                         first_sequence, frozen->last_sequence);
         HAUL_TRY(table);
         remove_journals(file_system, frozen->journal_numbers);
@@ -269,29 +275,35 @@ void Index::flush_frozen_table() {
       });
 }
 
-std::optional<std::size_t> Index::select_merge() const {
+void Index::start_due_merge() {
   for (std::size_t index = unmergeable_table_count_; index < tables_.size(); ++index) {
-    if (std::ranges::count(damaged_tables_, tables_[index]) > 0) return index;
+    if (std::ranges::count(damaged_tables_, tables_[index]) > 0)
+      return merge_tables(index, index + 1);
   }
   std::size_t first_index = tables_.size();
   std::uint64_t newer_entry_count = 0;
+  std::uint64_t byte_count = 0;
   while (first_index > unmergeable_table_count_) {
-    const std::uint64_t entry_count = tables_[first_index - 1]->get_summary().entry_count;
+    const IndexTable& table = *tables_[first_index - 1];
+    const std::uint64_t entry_count = table.get_summary().entry_count;
+    byte_count += table.get_byte_count();
+    if (byte_count > max_merge_bytes_) break;
     if (newer_entry_count > 0 && entry_count > newer_entry_count * 3 / 2) break;
     newer_entry_count += entry_count;
     --first_index;
   }
-  if (tables_.size() - first_index >= kMergeWidth) return first_index;
-  return std::nullopt;
+  if (tables_.size() - first_index >= kMergeWidth) merge_tables(first_index, tables_.size());
 }
 
-void Index::merge_tables(std::size_t first_index) {
+void Index::merge_tables(std::size_t first_index, std::size_t end_index) {
   is_merging_ = true;
   const auto first = static_cast<std::ptrdiff_t>(first_index);
+  const auto end = static_cast<std::ptrdiff_t>(end_index);
   jobs_.submit(
       [&file_system = file_system_, name = make_file_name(kTablePrefix, next_file_number_++),
-       salt = store_id_, inputs = TableList(tables_.begin() + first, tables_.end())] {
-        TableResult table = write_table(file_system, name, salt, {}, inputs,
+       salt = store_id_, inputs = TableList(tables_.begin() + first, tables_.begin() + end),
+       older_tables = TableList(tables_.begin(), tables_.begin() + first)] {
+        TableResult table = write_table(file_system, name, salt, {}, inputs, older_tables,
                                         inputs.front()->get_summary().first_sequence,
                                         inputs.back()->get_summary().last_sequence);
         if (!table) return table;
@@ -299,7 +311,7 @@ void Index::merge_tables(std::size_t first_index) {
         file_system.sync_directory();  // A damaged input that reappeared would prevent a start.
         return table;
       },
-      [this, first, end = std::ssize(tables_)](TableResult table) {
+      [this, first, end](TableResult table) {
         is_merging_ = false;
         if (!table && table.error().kind == ErrorKind::kPermanent) {
           damage_ = table.error();

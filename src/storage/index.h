@@ -20,7 +20,7 @@ struct IndexPage {
 class Index {
  public:
   Index(JobQueue& jobs, FileSystem& file_system, RecoveredIndex recovered,
-        std::uint64_t max_journal_bytes);
+        std::uint64_t max_journal_bytes, std::uint64_t max_merge_bytes);
 
   void put(std::string key, Buffer value);
   void erase(std::string key);
@@ -43,8 +43,9 @@ class Index {
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
   // Set once both copies of a table's block are found damaged, which nothing here can repair.
   [[nodiscard]] const std::optional<Error>& get_damage() const { return damage_; }
-  // The free space that the largest merge needs.
   [[nodiscard]] std::uint64_t get_table_bytes() const;
+  // The free space that the largest merge needs.
+  [[nodiscard]] std::uint64_t get_merge_bytes() const;
   [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
   [[nodiscard]] std::uint64_t get_store_id() const { return store_id_; }
   [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
@@ -72,9 +73,9 @@ class Index {
   void preallocate_journal();
   void freeze_memory_table();
   void flush_frozen_table();
-  // The index of the oldest table that should be merged with all newer ones.
-  [[nodiscard]] std::optional<std::size_t> select_merge() const;
-  void merge_tables(std::size_t first_index);
+  void start_due_merge();
+  // Replaces the tables from `first_index` to before `end_index` by one.
+  void merge_tables(std::size_t first_index, std::size_t end_index);
   void delay_maintenance();
   [[nodiscard]] std::vector<IndexEntry> collect_memory_entries(const KeyRange& range,
                                                                std::size_t limit) const;
@@ -82,6 +83,7 @@ class Index {
   JobQueue& jobs_;
   FileSystem& file_system_;
   std::uint64_t max_journal_bytes_;
+  std::uint64_t max_merge_bytes_;
   std::uint64_t store_id_;
   std::uint64_t durable_sequence_;
   std::uint64_t next_file_number_;

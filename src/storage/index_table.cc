@@ -174,6 +174,11 @@ Expected<std::shared_ptr<const IndexTable>> IndexTable::open(FileSystem& file_sy
   return std::make_shared<const IndexTable>(*file, name, salt, std::move(*summary));
 }
 
+std::uint64_t IndexTable::get_byte_count() const {
+  if (summary_.blocks.empty()) return 0;
+  return summary_.blocks.back().offset + 2 * std::uint64_t{summary_.blocks.back().frame_size};
+}
+
 bool IndexTable::may_contain(const std::string& key) const {
   const Buffer& filter = summary_.bloom_filter;
   return test_bloom_bits(key, filter.size(), [&](std::size_t index, std::uint8_t mask) {
@@ -249,12 +254,10 @@ Expected<> merge_entries(std::vector<IndexEntry> newest_entries, const TableList
   }
 }
 
-Expected<std::shared_ptr<const IndexTable>> write_table(FileSystem& file_system,
-                                                        const std::string& name, std::uint64_t salt,
-                                                        const MemoryTable& memory_table,
-                                                        const TableList& tables,
-                                                        std::uint64_t first_sequence,
-                                                        std::uint64_t last_sequence) {
+Expected<std::shared_ptr<const IndexTable>> write_table(
+    FileSystem& file_system, const std::string& name, std::uint64_t salt,
+    const MemoryTable& memory_table, const TableList& tables, const TableList& older_tables,
+    std::uint64_t first_sequence, std::uint64_t last_sequence) {
   std::vector<IndexEntry> newest_entries;
   newest_entries.reserve(memory_table.size());
   for (const auto& [key, value] : memory_table) newest_entries.push_back({key, value});
@@ -268,7 +271,10 @@ Expected<std::shared_ptr<const IndexTable>> write_table(FileSystem& file_system,
     TableWriter writer(output, salt, summary);
     Expected<> write_result;
     HAUL_TRY(merge_entries(std::move(newest_entries), tables, {}, [&](IndexEntry& entry) {
-      if (entry.value.bytes || first_sequence > 1) write_result = writer.add_entry(entry);
+      const auto may_contain_key = [&](const auto& table) { return table->may_contain(entry.key); };
+      if (entry.value.bytes || std::ranges::any_of(older_tables, may_contain_key)) {
+        write_result = writer.add_entry(entry);
+      }
       return write_result.has_value();
     }));
     HAUL_TRY(write_result);

@@ -42,6 +42,8 @@ class IndexTable {
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] const TableSummary& get_summary() const { return summary_; }
+  // Of the blocks, which is nearly the file's size.
+  [[nodiscard]] std::uint64_t get_byte_count() const;
   // Does not block. False means that the key is absent.
   [[nodiscard]] bool may_contain(const std::string& key) const;
   // The first block that can hold `key` or a later key; the block count if there is none.
@@ -68,12 +70,11 @@ Expected<> merge_entries(std::vector<IndexEntry> newest_entries, const TableList
                          const KeyRange& range, const std::function<bool(IndexEntry&)>& visitor);
 
 // Durably writes the merge of `memory_table` and `tables`, which hold the journal records from
-// `first_sequence` to `last_sequence`. Erased keys are dropped if no older table can exist.
-Expected<std::shared_ptr<const IndexTable>> write_table(FileSystem& file_system,
-                                                        const std::string& name, std::uint64_t salt,
-                                                        const MemoryTable& memory_table,
-                                                        const TableList& tables,
-                                                        std::uint64_t first_sequence,
-                                                        std::uint64_t last_sequence);
+// `first_sequence` to `last_sequence`. An erased key is dropped unless one of `older_tables`, which
+// hold all earlier records, may contain it.
+Expected<std::shared_ptr<const IndexTable>> write_table(
+    FileSystem& file_system, const std::string& name, std::uint64_t salt,
+    const MemoryTable& memory_table, const TableList& tables, const TableList& older_tables,
+    std::uint64_t first_sequence, std::uint64_t last_sequence);
 
 }  // namespace haul::storage

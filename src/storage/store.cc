@@ -22,7 +22,8 @@ class DiskStore final : public StoreCatalog {
         start_time_(now),
         start_unix_seconds_(unix_seconds),
         jobs_(disk, now),
-        index_(jobs_, file_system_, std::move(recovered), config.journal_bytes) {}
+        index_(jobs_, file_system_, std::move(recovered), config.journal_bytes,
+               config.max_merge_bytes) {}
 
   Expected<> load() {
     HAUL_TRY(records_.load());
@@ -204,6 +205,7 @@ class DiskStore final : public StoreCatalog {
     statistics.damaged_upload_count = totals.damaged_count + extent_repair_.get_pending_count();
     statistics.active_upload_count = uploads_.get_writer_count();
     statistics.stored_bytes = totals.stored_bytes;
+    statistics.index_bytes = index_.get_table_bytes();
     statistics.reserved_bytes = admission_.get_reserved_bytes();
     statistics.capacity_bytes = admission_.get_space().capacity_bytes;
     statistics.free_bytes = admission_.get_space().free_bytes;

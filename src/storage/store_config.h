@@ -32,6 +32,9 @@ struct StoreConfig {
   // File sizes.
   std::uint64_t segment_bytes = 256 * kMebibyte;
   std::uint64_t journal_bytes = 16 * kMebibyte;
+  // Bounds the time, memory and free space of one merge of index tables; see
+  // journal/index-growth.md.
+  std::uint64_t max_merge_bytes = 16 * kGibibyte;
 };
 
 }  // namespace haul::storage
