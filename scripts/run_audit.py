@@ -9,6 +9,7 @@ import argparse
 import collections
 import json
 import math
+import statistics
 import sys
 import tempfile
 from pathlib import Path
@@ -43,11 +44,17 @@ def print_summary(record: list[Entry]) -> None:
                 for outage in select_entries(record, "path_outage", truck=send["truck"]))
     print(f"longest commit gap during a path outage: {gap_s:.2f} s")
     connected = [send for send in sends if send["truck"] not in get_link_outage(record)["targets"]]
+    gaps_s = []
     for fault in select_entries(record, "fault")[:-1]:
         if fault["fault"] != "link outage":
-            gap_s = max(get_longest_gap(send, fault["start"], fault["end"]) for send in connected)
+            fault_gaps_s = [get_longest_gap(send, fault["start"], fault["end"])
+                            for send in connected
+                            if send["start"] < fault["end"] and fault["start"] < send["end"]]
+            gaps_s += fault_gaps_s
             print(f"longest commit gap during the {fault['fault']} from {fault['start']:.0f} s "
-                  f"to {fault['end']:.0f} s: {gap_s:.2f} s")
+                  f"to {fault['end']:.0f} s: {max(fault_gaps_s):.2f} s")
+    print(f"p99 of the longest gap, over {len(gaps_s)} pairs of a send and a server's fault: "
+          f"{statistics.quantiles(gaps_s, n=100, method='inclusive')[-1]:.2f} s")
     print("seconds from the last commit to exit code 75:",
           sorted(round(get_longest_gap(send, 0, math.inf), 1) for send in sends
                  if send["exit_code"] == 75))
