@@ -23,7 +23,7 @@ check_planted_bugs() {
   for path in tests/planted_bugs/*.patch; do
     git apply --check "$path" || { echo "$path no longer applies" && result=1; }
   done
-  return $result
+  return "$result"
 }
 
 run_clang_tidy() {
