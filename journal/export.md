@@ -109,3 +109,7 @@ exit code 75, against the manual; it now lists the upload again and reports 1 if
 
 Complete files need no list: `get` withholds the last block until the SHA-256 matches, and a repaired
 copy is served only once it is verified. A list would add a request to every export.
+
+One path remained between the two cases. A slow `get --partial` can outlast the upload's completion and
+eviction, and then reads a part of the complete object, which nothing verified. Before its last block,
+`get` now looks the upload up again, and hashes the rest of the file if it has been exported whole.

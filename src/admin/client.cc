@@ -129,6 +129,27 @@ Expected<std::vector<SharedBytes>> Client::fetch_range(const storage::CatalogEnt
   return blocks;
 }
 
+// The server verifies a prefix, unless the upload has been completed and evicted meanwhile. The
+// bytes may then come from the complete object, which only its SHA-256 verifies.
+Expected<> Client::verify_download(const storage::UploadIdentity& identity, Sha256State hash) {
+  if (hash.byte_count < identity.size) {
+    const auto latest = call(FindCall{{identity.truck, identity.name, identity.sha256, true}});
+    HAUL_TRY(latest);
+    if (latest->identity != identity || latest->committed_offset < identity.size ||
+        latest->export_key.empty()) {
+      return {};
+    }
+    while (hash.byte_count < identity.size) {
+      const auto blocks = fetch_range(*latest, hash.byte_count);
+      HAUL_TRY(blocks);
+      for (const SharedBytes& block : *blocks) hash.update(block.view);
+    }
+  }
+  if (hash.compute_digest() == identity.sha256) return {};
+  return make_error(ErrorKind::kPermanent, "the stored bytes have the SHA-256 {}, expected {}",
+                    to_hex(hash.compute_digest()), to_hex(identity.sha256));
+}
+
 Expected<> Client::download(const storage::VersionQuery& query,
                             const std::function<Expected<>(Bytes)>& consume) {
   const auto entry = call(FindCall{query});
@@ -155,12 +176,8 @@ Expected<> Client::download(const storage::VersionQuery& query,
     start_range(index + kConcurrentRangeCount);
     for (const SharedBytes& block : *blocks) {
       hash.update(block.view);
-      if (hash.byte_count == entry->identity.size &&
-          hash.compute_digest() != entry->identity.sha256) {
-        return make_error(ErrorKind::kPermanent,
-                          "the stored bytes have the SHA-256 {}, expected {}",
-                          to_hex(hash.compute_digest()), to_hex(entry->identity.sha256));
-      }
+      if (hash.byte_count == entry->committed_offset)
+        HAUL_TRY(verify_download(entry->identity, hash));
       HAUL_TRY(consume(block.view));
     }
   }

@@ -40,6 +40,8 @@ class Client {
   Expected<Buffer> post(std::string_view path, Bytes body);
   Expected<std::vector<SharedBytes>> fetch_range(const storage::CatalogEntry& entry,
                                                  std::uint64_t offset);
+  // `hash` is the state after the last byte that download() has fetched.
+  Expected<> verify_download(const storage::UploadIdentity& identity, Sha256State hash);
 
   class Connection;
   SocketAddress address_;

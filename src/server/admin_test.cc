@@ -18,6 +18,7 @@ class MemoryCatalog final : public storage::Catalog {
  public:
   std::vector<storage::CatalogEntry> entries;
   Buffer content;
+  std::optional<storage::CatalogEntry> entry_after_read;  // Replaces the first entry.
 
   void find_version(storage::VersionQuery query,
                     storage::Callback<storage::CatalogEntry> callback) override {
@@ -25,6 +26,7 @@ class MemoryCatalog final : public storage::Catalog {
   }
   void read_data(storage::CatalogEntry entry, std::uint64_t offset,
                  storage::Callback<SharedBytes> callback) override {
+    if (entry_after_read) entries[0] = *entry_after_read;
     callback(SharedBytes::take(content).slice(
         offset, std::min(kBlockSize, entry.committed_offset - offset)));
   }
@@ -68,8 +70,16 @@ class AdminTest : public testing::Test {
   }
 
   Expected<> download(admin::Client& client) {
-    return client.download({.truck = "truck", .name = "file"},
+    return client.download({.truck = "truck", .name = "file", .allow_partial = true},
                            [&](Bytes block) { return write_(to_string_view(block)); });
+  }
+
+  // The upload is a prefix of 1,500 bytes until its first read, and then complete and exported.
+  void complete_upload_during_download() {
+    catalog_.entry_after_read = catalog_.entries[0];
+    catalog_.entry_after_read->export_key = "key";
+    catalog_.entries[0].committed_offset = 1500;
+    catalog_.entries[0].completion_sequence = 0;
   }
 
   MemoryCatalog catalog_;
@@ -96,6 +106,23 @@ TEST_F(AdminTest, WithholdsTheLastBlockOnAHashMismatch) {
   admin::Client client = connect();
   EXPECT_THAT(download(client).error().message, HasSubstr("SHA-256"));
   EXPECT_EQ(output_.size(), 3 * kBlockSize);
+}
+
+TEST_F(AdminTest, DownloadsOnlyThePrefixOfAnUploadThatIsExportedMeanwhile) {
+  complete_upload_during_download();
+  admin::Client client = connect();
+  ASSERT_TRUE(download(client));
+  EXPECT_EQ(output_, to_string_view(catalog_.content).substr(0, 1500));
+}
+
+TEST_F(AdminTest, VerifiesAPrefixThatCameFromTheObjectOfTheCompleteUpload) {
+  complete_upload_during_download();
+  catalog_.content[0] ^= 1;
+  admin::Client client = connect();
+  const Expected<> result = download(client);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("SHA-256"));
+  EXPECT_EQ(output_.size(), kBlockSize);
 }
 
 TEST_F(AdminTest, KeepsTheKindOfAnError) {
