@@ -5,3 +5,6 @@ foreach(benchmark_source IN LISTS benchmark_sources)
   add_executable(${benchmark} ${benchmark_source})
   target_link_libraries(${benchmark} PRIVATE haul_runtime haul_storage haul_tls)
 endforeach()
+
+add_library(slow_sync MODULE preload/slow_sync.cc)
+set_target_properties(slow_sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
