@@ -120,6 +120,7 @@ TEST_F(ExporterTest, ExportsEvictsAndStillServesEverySize) {
   }
   EXPECT_EQ(events_.size(), 5U);
   EXPECT_EQ(exporter_->get_statistics().exported_object_count, 5U);
+  run_for(2min);  // The scrub replaces the journal, which has preallocated space, by a table.
   EXPECT_LT(get_disk().get_used_bytes(), 500'000U);
   EXPECT_TRUE(scan_records({.set = storage::RecordSet::kUnprocessed}).empty());
 }
