@@ -53,6 +53,7 @@ struct MergeConfig {
   enum class Options : std::uint8_t { kFirst, kLast };
   Duration hold = 5ms;
   Options options = Options::kFirst;
+  std::uint32_t mtu = UINT16_MAX;  // Of the next link, which drops a larger merged packet.
 };
 
 struct DropUnseenAckConfig {

@@ -38,6 +38,7 @@ void read_fields(ObjectReader& reader, SplitConfig& config) {
 void read_fields(ObjectReader& reader, MergeConfig& config) {
   read_duration(reader, "hold_ms", config.hold);
   reader.read_choice("options", {"first", "last"}, config.options);
+  reader.read_integer("mtu", {128, UINT16_MAX}, config.mtu);
 }
 
 void read_fields(ObjectReader& reader, RewritePayloadConfig& config) {

@@ -34,6 +34,9 @@ struct ConnectOptions {
   std::shared_ptr<congestion::Group> congestion_group;
   // False opens plain TCP.
   bool offers_multipath = true;
+  // A stream of the same endpoint and server. If a long path answered its SYN after another had won
+  // the race, and `interface_policy` enables that path, the new stream continues that handshake.
+  Stream* handshake_source = nullptr;
 };
 
 // Applies to first subflows and to joins.

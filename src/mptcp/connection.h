@@ -66,6 +66,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   [[nodiscard]] const StreamConfig& get_config() const { return config_; }
   [[nodiscard]] const Key& get_local_key() const { return local_key_; }
   [[nodiscard]] const Key& get_remote_key() const { return remote_key_; }
+  [[nodiscard]] PathManager& get_path_manager() { return *path_manager_; }  // Of an opener.
   [[nodiscard]] const Subflows& get_subflows() const { return subflows_; }
   [[nodiscard]] const SocketAddress& get_first_local_address() const {
     return first_local_address_;
@@ -80,6 +81,9 @@ class Connection final : public Stream, public TimerWheel::Timer {
   [[nodiscard]] StreamState get_state() const override { return state_; }
   [[nodiscard]] StreamFailure get_failure() const override { return failure_; }
   [[nodiscard]] StreamStatus get_status() const override;
+  [[nodiscard]] std::uint64_t get_written_offset() const override {
+    return sender_.get_written_offset();
+  }
   [[nodiscard]] std::size_t get_write_capacity() const override;
   void set_backlog_limit(std::optional<std::uint32_t> size) override {
     sender_.set_backlog_limit(size.value_or(UINT32_MAX));

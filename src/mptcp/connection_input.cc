@@ -222,7 +222,7 @@ void Connection::fall_back(Counter cause) {
   ++context_.counters[cause];
   mode_ = SendMode::kFallback;
   data_fin_deadline_ = kNever;
-  if (is_opener()) path_manager_->cancel_attempts();
+  if (is_opener()) path_manager_->cancel_joins();
   if (cause != Counter::kFallbackInfiniteMapping)
     infinite_mapping_offset_ = sender_.get_sent_offset();
   raise_event();

@@ -35,18 +35,20 @@ PathManager::PathManager(TimePoint now, Context& context, Connection& connection
       start_time_(now),
       last_turn_time_(now),
       server_port_(options.server.port),
-      offers_multipath_(options.offers_multipath) {}
+      offers_multipath_(options.offers_multipath) {
+  if (options.handshake_source == nullptr) return;
+  take_spare_handshake(dynamic_cast<Connection&>(*options.handshake_source).get_path_manager());
+}
 
 TimePoint PathManager::manage_paths(TimePoint now) {
   last_turn_time_ = now;
   if (!std::exchange(are_paths_current_, true)) update_paths();
-  if (plain_candidate_ && plain_candidate_->deadline <= now) {
-    const PlainCandidate candidate = *std::exchange(plain_candidate_, nullptr);
-    if (candidate.cause) ++context_.counters[*candidate.cause];
-    establish_connection(now, candidate.parameters, candidate.identity, std::nullopt);
+  if (candidate_ && candidate_->deadline <= now) {
+    establish_connection(now, *std::exchange(candidate_, nullptr));
   }
-  TimePoint deadline = plain_candidate_ ? plain_candidate_->deadline : kNever;
+  TimePoint deadline = candidate_ ? candidate_->deadline : kNever;
   for (Path& path : paths_) {
+    deadline = std::min(deadline, expire_spare_handshake(now, path));
     if (path.use == InterfaceUse::kDisabled || select_remote_address(path) == nullptr) continue;
     if (connection_.get_state() == StreamState::kConnecting) {
       deadline = std::min(deadline, race_first_subflow(now, path));
@@ -68,9 +70,9 @@ TimePoint PathManager::race_first_subflow(TimePoint now, Path& path) {
   }
   if (!path.attempt && now < get_retry_time(path)) return get_retry_time(path);
   if (!offers_multipath_) return run_attempt(now, path, path.attempt, AttemptKind::kPlain);
-  if (plain_candidate_ && !path.attempt) return kNever;
+  if (candidate_ && !path.attempt) return kNever;
   const TimePoint deadline = run_attempt(now, path, path.attempt, AttemptKind::kCapable);
-  if (plain_candidate_ || !path.attempt || path.attempt->send_count < kCapableOnlySynCount)
+  if (candidate_ || !path.attempt || path.attempt->send_count < kCapableOnlySynCount)
     return deadline;
   return std::min(deadline, run_attempt(now, path, path.plain_attempt, AttemptKind::kPlain));
 }
@@ -184,8 +186,7 @@ void PathManager::update_paths() {
 
 void PathManager::update_path(InterfaceId interface_id) {
   const NetworkInterface* interface = context_.find_interface(interface_id);
-  const auto entry = policy_.overrides.find(interface_id);
-  InterfaceUse use = entry == policy_.overrides.end() ? policy_.default_use : entry->second;
+  InterfaceUse use = get_interface_use(policy_, interface_id);
   if (interface == nullptr) use = InterfaceUse::kDisabled;
   Path* path = find_path(interface_id);
   if (path == nullptr) {
@@ -210,8 +211,10 @@ void PathManager::update_path(InterfaceId interface_id) {
 void PathManager::close_path(Path& path, bool is_address_usable) {
   cancel_attempt(path.attempt);
   cancel_attempt(path.plain_attempt);
-  if (plain_candidate_ && plain_candidate_->identity.route.interface_id == path.interface.id) {
-    discard_plain_candidate();
+  cancel_attempt(path.late_attempt);
+  discard_candidate(path.spare);
+  if (candidate_ && candidate_->identity.route.interface_id == path.interface.id) {
+    discard_candidate(candidate_);
   }
   for (const auto& subflow : connection_.get_subflows()) {
     if (!is_on_interface(*subflow, path.interface.id)) continue;
@@ -253,6 +256,7 @@ std::vector<PathStatus> PathManager::get_path_statuses() const {
   for (const Path& path : paths_) {
     PathStatus& status = statuses.emplace_back(path.history);
     status.state = get_path_state(path);
+    status.has_spare_handshake = path.spare != nullptr;
     for (const auto& subflow : connection_.get_subflows()) {
       if (is_on_interface(*subflow, path.interface.id)) add_subflow_status(*subflow, status);
     }

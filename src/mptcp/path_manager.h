@@ -21,6 +21,7 @@ class PathManager {
   void handle_handshake_reply(TimePoint now, const Route& route, const wire::Segment& segment);
   void handle_join_completed(const Subflow& subflow);
   void handle_subflow_closed(const Subflow& subflow, CloseCause cause);
+  void cancel_joins();
   void cancel_attempts();
 
   void add_remote_address(const wire::AddAddress& option);
@@ -50,24 +51,30 @@ class PathManager {
     double jitter = 1;  // Scales the interval after the last SYN.
   };
 
+  // A first subflow whose SYN/ACK has arrived and is not yet acknowledged.
+  struct Candidate {
+    tcp::Parameters parameters;
+    SubflowIdentity identity;
+    std::optional<std::uint64_t> remote_key;  // Unset for plain TCP.
+    std::optional<Counter> cause;             // Of the fallback.
+    wire::Segment reset;                      // The reply that refuses the SYN/ACK.
+    TimePoint deadline;
+    bool allows_joins_to_source = true;
+  };
+
   struct Path {
     NetworkInterface interface;
     InterfaceUse use = InterfaceUse::kDisabled;
     std::unique_ptr<Attempt> attempt;
     std::unique_ptr<Attempt>
         plain_attempt;  // Beside `attempt`, in case SYNs with options are dropped.
+    // `attempt` after it has lost the race, and then its answer. Neither is retransmitted.
+    std::unique_ptr<Attempt> late_attempt;
+    std::unique_ptr<Candidate> spare;
     CloseCause last_cause = CloseCause::kLocal;
     int failure_count = 0;  // Consecutive.
     TimePoint failure_time;
     PathStatus history;  // Of the closed subflows.
-  };
-
-  // A handshake that succeeded as plain TCP, held briefly in case a multipath one follows.
-  struct PlainCandidate {
-    tcp::Parameters parameters;
-    SubflowIdentity identity;
-    std::optional<Counter> cause;
-    TimePoint deadline;
   };
 
   Path* find_path(InterfaceId interface_id);
@@ -88,7 +95,7 @@ class PathManager {
   std::unique_ptr<Attempt> create_attempt(TimePoint now, const Path& path, AttemptKind kind);
   void send_syn(TimePoint now, Attempt& attempt);
   void cancel_attempt(std::unique_ptr<Attempt>& attempt);
-  void discard_plain_candidate();
+  void discard_candidate(std::unique_ptr<Candidate>& candidate);
   std::uint8_t allocate_address_id();
 
   void handle_refusal(TimePoint now, Path& path, AttemptKind kind, const wire::Options& options);
@@ -96,19 +103,27 @@ class PathManager {
                             const wire::Segment& segment);
   void handle_join_syn_ack(TimePoint now, Path& path, const Attempt& attempt,
                            const wire::Segment& segment);
-  void establish_connection(TimePoint now, const tcp::Parameters& parameters,
-                            const SubflowIdentity& identity,
-                            std::optional<std::uint64_t> remote_key);
+  static Candidate make_candidate(TimePoint now, const Attempt& attempt,
+                                  const wire::Segment& syn_ack);
+  void establish_connection(TimePoint now, const Candidate& candidate);
+
+  void keep_spare_handshake(TimePoint now, Candidate candidate);
+  void take_spare_handshake(PathManager& source);
+  // Returns the time of the next expiry.
+  TimePoint expire_spare_handshake(TimePoint now, Path& path);
 
   Context& context_;
   Connection& connection_;
   InterfacePolicy policy_;
   std::vector<Path> paths_;
   std::vector<RemoteAddress> remote_addresses_;
-  std::unique_ptr<PlainCandidate> plain_candidate_;
+  // Becomes the first subflow at its deadline. A plain one is held briefly in case a multipath
+  // one follows.
+  std::unique_ptr<Candidate> candidate_;
   TimePoint start_time_;
   TimePoint last_turn_time_;
   Duration probe_interval_ = 1s;
+  Duration first_handshake_rtt_{};  // Of the subflow that won the race.
   std::uint16_t server_port_;
   std::uint8_t last_address_id_ = 0;
   bool offers_multipath_;

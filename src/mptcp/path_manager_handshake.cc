@@ -16,6 +16,12 @@ constexpr Duration kMultipathGrace = 30ms;
 // The limits of that wait: for other paths, whose SYNs left at the same time, and for a new SYN.
 constexpr Duration kMaxRaceWait = 150ms;
 constexpr Duration kMaxRetryWait = 1250ms;
+// A new connection delivers data after 3.5 round trips, so on a path with at least this RTT one
+// that starts only after a failure is too late for the 2 s failover limit.
+constexpr Duration kMinSpareRtt = 350ms;
+// After the last SYN of an attempt that lost the race, and after its answer.
+constexpr Duration kLateAttemptLifetime = 1s;
+constexpr Duration kSpareLifetime = 500ms;
 
 FlowKey get_flow_key(const tcp::Offer& offer) { return {offer.local, offer.remote}; }
 
@@ -104,16 +110,22 @@ void PathManager::cancel_attempt(std::unique_ptr<Attempt>& attempt) {
   attempt.reset();
 }
 
-void PathManager::discard_plain_candidate() {
-  if (plain_candidate_) context_.flows.erase(get_flow_key(plain_candidate_->parameters.offer));
-  plain_candidate_.reset();
+void PathManager::discard_candidate(std::unique_ptr<Candidate>& candidate) {
+  if (candidate) context_.flows.erase(get_flow_key(candidate->parameters.offer));
+  candidate.reset();
+}
+
+void PathManager::cancel_joins() {
+  for (Path& path : paths_) cancel_attempt(path.attempt);
 }
 
 void PathManager::cancel_attempts() {
-  discard_plain_candidate();
+  discard_candidate(candidate_);
   for (Path& path : paths_) {
     cancel_attempt(path.attempt);
     cancel_attempt(path.plain_attempt);
+    cancel_attempt(path.late_attempt);
+    discard_candidate(path.spare);
   }
 }
 
@@ -121,7 +133,8 @@ void PathManager::handle_handshake_reply(TimePoint now, const Route& route,
                                          const wire::Segment& segment) {
   last_turn_time_ = now;
   for (Path& path : paths_) {
-    for (std::unique_ptr<Attempt>* slot : {&path.attempt, &path.plain_attempt}) {
+    for (std::unique_ptr<Attempt>* slot :
+         {&path.attempt, &path.plain_attempt, &path.late_attempt}) {
       if (!*slot || (*slot)->offer.local != segment.destination ||
           (*slot)->offer.remote != segment.source)
         continue;
@@ -135,7 +148,9 @@ void PathManager::handle_handshake_reply(TimePoint now, const Route& route,
       }
       if (!is_reset && !segment.has_flag(wire::kSyn)) return;
       cancel_attempt(*slot);
-      if (is_reset) {
+      if (slot == &path.late_attempt) {
+        if (!is_reset) keep_spare_handshake(now, make_candidate(now, attempt, segment));
+      } else if (is_reset) {
         handle_refusal(now, path, attempt.kind, segment.options);
       } else if (attempt.kind == AttemptKind::kJoin) {
         handle_join_syn_ack(now, path, attempt, segment);
@@ -155,7 +170,7 @@ void PathManager::handle_refusal(TimePoint now, Path& path, AttemptKind kind,
       return other.use == InterfaceUse::kDisabled || select_remote_address(other) == nullptr ||
              other.last_cause == CloseCause::kRefused;
     });
-    if (are_all_refused && !plain_candidate_) connection_.fail(StreamFailure::kRefused);
+    if (are_all_refused && !candidate_) connection_.fail(StreamFailure::kRefused);
     return;
   }
   ++context_.counters[Counter::kJoinsResetByPeer];
@@ -168,23 +183,33 @@ void PathManager::handle_refusal(TimePoint now, Path& path, AttemptKind kind,
   }
 }
 
-void PathManager::handle_first_syn_ack(TimePoint now, Path& path, const Attempt& attempt,
-                                       const wire::Segment& segment) {
-  const tcp::Parameters parameters =
-      negotiate_parameters(now, attempt.offer, attempt.first_send_time, segment);
-  const auto& option = segment.options.mp_capable;
+PathManager::Candidate PathManager::make_candidate(TimePoint now, const Attempt& attempt,
+                                                   const wire::Segment& syn_ack) {
+  Candidate candidate{
+      .parameters = negotiate_parameters(now, attempt.offer, attempt.first_send_time, syn_ack),
+      .identity = attempt.identity,
+      .reset = tcp::make_reset_reply(syn_ack),
+      .deadline = now};
+  if (attempt.kind != AttemptKind::kCapable) return candidate;
+  const auto& option = syn_ack.options.mp_capable;
   // A middlebox that mirrors the SYN's option returns it without a key.
-  if (attempt.kind == AttemptKind::kCapable && option && option->sender_key &&
-      !option->receiver_key && option->version == 1 && is_usable(*option)) {
-    if ((option->flags & wire::MpCapable::kNoJoinsToSource) != 0) remove_remote_address(0);
-    establish_connection(now, parameters, attempt.identity, option->sender_key);
-    return;
-  }
-
-  PlainCandidate candidate{.parameters = parameters, .identity = attempt.identity, .deadline = now};
-  if (attempt.kind == AttemptKind::kCapable) {
+  if (option && option->sender_key && !option->receiver_key && option->version == 1 &&
+      is_usable(*option)) {
+    candidate.remote_key = option->sender_key;
+    candidate.allows_joins_to_source = (option->flags & wire::MpCapable::kNoJoinsToSource) == 0;
+  } else {
     candidate.cause =
         option ? Counter::kFallbackUnusableOption : Counter::kFallbackSynAckWithoutOption;
+  }
+  return candidate;
+}
+
+void PathManager::handle_first_syn_ack(TimePoint now, Path& path, const Attempt& attempt,
+                                       const wire::Segment& segment) {
+  Candidate candidate = make_candidate(now, attempt, segment);
+  if (candidate.remote_key) return establish_connection(now, candidate);
+
+  if (attempt.kind == AttemptKind::kCapable) {
     record_failure(now, path, CloseCause::kStripsOptions);
   } else if (offers_multipath_) {
     // The path works now, so one more MP_CAPABLE distinguishes an outage from a middlebox.
@@ -195,24 +220,79 @@ void PathManager::handle_first_syn_ack(TimePoint now, Path& path, const Attempt&
       std::ranges::any_of(paths_, [](const Path& other) { return other.attempt != nullptr; })) {
     const Duration max_wait = attempt.kind == AttemptKind::kPlain ? kMaxRetryWait : kMaxRaceWait;
     candidate.deadline =
-        now + std::min(parameters.handshake_rtt * 5 / 4 + kMultipathGrace, max_wait);
-  } else if (plain_candidate_) {
-    plain_candidate_->deadline = now;
+        now + std::min(candidate.parameters.handshake_rtt * 5 / 4 + kMultipathGrace, max_wait);
+  } else if (candidate_) {
+    candidate_->deadline = now;
   }
-  if (plain_candidate_) return;
-  plain_candidate_ = std::make_unique<PlainCandidate>(candidate);
+  if (candidate_) {
+    if (candidate_->identity.route.interface_id != path.interface.id)
+      keep_spare_handshake(now, candidate);
+    return;
+  }
+  candidate_ = std::make_unique<Candidate>(candidate);
   // Without its flow, the SYN/ACK for a repeated SYN would be answered with a RST.
   context_.flows.emplace(get_flow_key(attempt.offer), FlowOwner{.connection = &connection_});
 }
 
-void PathManager::establish_connection(TimePoint now, const tcp::Parameters& parameters,
-                                       const SubflowIdentity& identity,
-                                       std::optional<std::uint64_t> remote_key) {
-  cancel_attempts();
-  Subflow& subflow = connection_.establish(now, parameters, identity, remote_key);
+void PathManager::establish_connection(TimePoint now, const Candidate& candidate) {
+  const SubflowIdentity& identity = candidate.identity;
+  first_handshake_rtt_ = candidate.parameters.handshake_rtt;
+  if (candidate_) keep_spare_handshake(now, *std::exchange(candidate_, nullptr));
+  for (Path& path : paths_) {
+    if (path.interface.id != identity.route.interface_id)
+      path.late_attempt = std::move(path.attempt);
+    cancel_attempt(path.attempt);
+    cancel_attempt(path.plain_attempt);
+  }
+  discard_candidate(find_path(identity.route.interface_id)->spare);
+  if (candidate.cause) ++context_.counters[*candidate.cause];
+  if (!candidate.allows_joins_to_source) remove_remote_address(0);
+  Subflow& subflow =
+      connection_.establish(now, candidate.parameters, identity, candidate.remote_key);
   subflow.flow.get_receiver().request_ack();
   subflow.identity.is_backup = find_path(identity.route.interface_id)->use == InterfaceUse::kBackup;
   if (subflow.identity.is_backup) subflow.pending_priority_count = 2;
+}
+
+void PathManager::keep_spare_handshake(TimePoint now, Candidate candidate) {
+  Path& path = *find_path(candidate.identity.route.interface_id);
+  discard_candidate(path.spare);
+  const Duration rtt = candidate.parameters.handshake_rtt;
+  // An overloaded server delays every path alike, and must not get a second handshake for that.
+  const bool is_needed =
+      rtt >= kMinSpareRtt &&
+      (!candidate.remote_key || connection_.has_fallen_back() || rtt >= 2 * first_handshake_rtt_);
+  candidate.deadline = is_needed ? now + kSpareLifetime : now;
+  context_.flows[get_flow_key(candidate.parameters.offer)] = {.connection = &connection_};
+  path.spare = std::make_unique<Candidate>(candidate);
+  expire_spare_handshake(now, path);
+  if (is_needed) connection_.raise_event();
+}
+
+void PathManager::take_spare_handshake(PathManager& source) {
+  for (Path& path : source.paths_) {
+    if (!path.spare || get_interface_use(policy_, path.interface.id) == InterfaceUse::kDisabled) {
+      continue;
+    }
+    // The interface may be removed before the first turn, which then discards the candidate.
+    paths_.push_back({.interface = path.interface, .history = {.interface_id = path.interface.id}});
+    candidate_ = std::move(path.spare);
+    candidate_->deadline = start_time_;
+    context_.flows[get_flow_key(candidate_->parameters.offer)] = {.connection = &connection_};
+    return;
+  }
+}
+
+TimePoint PathManager::expire_spare_handshake(TimePoint now, Path& path) {
+  if (path.spare && path.spare->deadline <= now) {
+    context_.enqueue_control_segment(path.spare->identity.route, path.spare->reset);
+    discard_candidate(path.spare);
+  }
+  const auto get_attempt_deadline = [&] {
+    return path.late_attempt ? path.late_attempt->last_send_time + kLateAttemptLifetime : kNever;
+  };
+  if (get_attempt_deadline() <= now) cancel_attempt(path.late_attempt);
+  return std::min(get_attempt_deadline(), path.spare ? path.spare->deadline : kNever);
 }
 
 void PathManager::handle_join_syn_ack(TimePoint now, Path& path, const Attempt& attempt,

@@ -64,14 +64,23 @@ Duration get_copy_rtt(const SubflowSelection& usable, std::uint64_t offset) {
   return Duration::max();
 }
 
+// A subflow whose receive window is closed, as by a proxy that has fallen behind, takes no copy.
+bool has_faster_alternative(const Subflow& subflow, const SubflowSelection& usable,
+                            std::uint64_t offset) {
+  return std::ranges::any_of(usable, [&](const Subflow* other) {
+    return subflow.get_smoothed_rtt() > 2 * other->get_smoothed_rtt() + kMinCheckInterval &&
+           !other->carried.find(offset) &&
+           other->get_sender().get_window_space() >= other->get_sender().get_mss();
+  });
+}
+
 std::optional<tcp::Range> select_from_queue(tcp::RangeSet& queue, const Subflow& subflow,
                                             const SubflowSelection& usable) {
   while (!queue.empty()) {
     tcp::Range range = queue.front();
-    const Duration copy_rtt = get_copy_rtt(usable, range.begin);
-    if (copy_rtt != Duration::max()) {
-      const bool is_too_slow = subflow.get_smoothed_rtt() > 2 * copy_rtt + kMinCheckInterval;
-      if (is_too_slow || subflow.carried.find(range.begin)) break;
+    if (get_copy_rtt(usable, range.begin) != Duration::max()) {
+      if (has_faster_alternative(subflow, usable, range.begin) || subflow.carried.find(range.begin))
+        break;
       return subflow.carried.find_gap(range);
     }
     // Every usable subflow has its own copy, which it retransmits until it arrives.
@@ -123,11 +132,16 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
   deferral_ratio_ = has_volatile_holder ? kVolatileDeferralRatio : kDeferralRatio;
   const bool is_stalled = detect_stall(now, unacked.begin);
   bool is_held = urgent_.find(unacked.begin) || deferred_.find(unacked.begin);
+  const bool has_usable_carrier = std::ranges::any_of(usable, [&](const Subflow* subflow) {
+    return subflow->carried.find(unacked.begin).has_value();
+  });
   bool has_retransmission = false;
   for (const auto& subflow : subflows) {
     if (subflow->state != SubflowState::kOpen) continue;
     if (is_stalled) has_retransmission |= copy_blocking_data(now, *subflow, unacked.begin, usable);
-    is_held = is_held || holds_offset(*subflow, unacked.begin);
+    // A silent subflow does not repair a copy of its data that has lost its mapping.
+    is_held = is_held || ((subflow->is_working() || !has_usable_carrier) &&
+                          holds_offset(*subflow, unacked.begin));
     copy_late_data(now, *subflow, usable);
     if (idle_subflow != nullptr) copy_to_idle_subflow(now, *subflow, *idle_subflow);
   }

@@ -44,4 +44,9 @@ std::string_view to_string(PathState state) {
   return "unknown";
 }
 
+InterfaceUse get_interface_use(const InterfacePolicy& policy, InterfaceId id) {
+  const auto entry = policy.overrides.find(id);
+  return entry == policy.overrides.end() ? policy.default_use : entry->second;
+}
+
 }  // namespace haul::mptcp

@@ -65,6 +65,7 @@ struct PathStatus {
   std::uint64_t reinjected_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::optional<TimePoint> last_receive_time;
+  bool has_spare_handshake = false;  // See ConnectOptions::handshake_source.
 };
 
 // Offsets count stream bytes from 0.
@@ -92,6 +93,8 @@ struct InterfacePolicy {
   bool operator==(const InterfacePolicy&) const = default;
 };
 
+InterfaceUse get_interface_use(const InterfacePolicy& policy, InterfaceId id);
+
 class Stream;
 
 class StreamObserver {
@@ -110,6 +113,9 @@ class Stream {
   [[nodiscard]] virtual StreamState get_state() const = 0;
   [[nodiscard]] virtual StreamFailure get_failure() const = 0;
   [[nodiscard]] virtual StreamStatus get_status() const = 0;
+  [[nodiscard]] virtual std::uint64_t get_written_offset() const {
+    return get_status().written_offset;
+  }
 
   // How much the transport can use soon. Write while it is positive, then wait for an event.
   [[nodiscard]] virtual std::size_t get_write_capacity() const = 0;

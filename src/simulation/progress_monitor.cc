@@ -10,8 +10,13 @@ namespace {
 constexpr Duration kMaxDeliveryGap = 2s;
 // A path or host that has just returned gets this long to be found, on top of kMaxDeliveryGap.
 constexpr Duration kDiscoveryTime = 3s;
-// After the truck starts, no path can carry data before its handshakes: a join, or TCP and TLS.
-constexpr int kHandshakeRoundTripCount = 2;
+// After the truck starts, no path can carry data before its handshakes. TCP, TLS and the resume
+// offset take a round trip each, and the data half of one.
+constexpr double kConnectRoundTripCount = 3.5;
+// For the transmission of the first record, and the intervals of the client's timers.
+constexpr Duration kConnectMargin = 250ms;
+// On a path that may drop a packet of the handshakes, the 2 s begin after this many round trips.
+constexpr int kLossyRoundTripCount = 2;
 constexpr Duration kMinFailureTime = 60s;
 // The deadline of 61 s, its one extension of 5 s, and 1 s of tolerance.
 constexpr Duration kMaxFailureTime = 67s;
@@ -37,6 +42,15 @@ bool is_harmless(const emulator::MiddleboxConfig& middlebox) {
          holds_any<StripOptionsConfig, RewriteSequenceConfig, SplitConfig, DropUnseenAckConfig,
                    ClampMssConfig, ClampWindowConfig, DuplicateConfig, ReorderConfig>(
              middlebox.behavior);
+}
+
+// The time after the truck's start from which `path` must prevent a delivery gap.
+Duration compute_connect_time(const emulator::PathConfig& path) {
+  const Duration lossy_time = kMaxDeliveryGap + kLossyRoundTripCount * path.rtt;
+  if (path.loss > 0) return lossy_time;
+  const Duration connect_time =
+      from_seconds(kConnectRoundTripCount * to_seconds(path.rtt + path.jitter)) + kConnectMargin;
+  return std::min(connect_time, lossy_time);
 }
 
 TimePoint to_time(Duration offset) { return TimePoint(offset); }
@@ -68,7 +82,7 @@ ProgressMonitor::ProgressMonitor(World& world, const Scenario& scenario)
         scenario.ipv6_path_indexes.contains(index)) {
       continue;
     }
-    reliable_paths_.push_back({workload.paths[index].rtt});
+    reliable_paths_.push_back({compute_connect_time(workload.paths[index])});
     Interruptions& interruptions = reliable_paths_.back().interruptions;
     for (const emulator::Outage& outage : workload.paths[index].outages) {
       interruptions.push_back({to_time(outage.begin), to_time(outage.end)});
@@ -146,8 +160,7 @@ void ProgressMonitor::check_deadlines() {
   // After the last byte is delivered, what remains of the upload is its commit.
   if (checks_delivery_gap_ && last_delivery_time_ &&
       now - std::max(*last_delivery_time_, last_commit_time_) > kMaxDeliveryGap &&
-      has_worked_since(now - kMaxDeliveryGap - kDiscoveryTime,
-                       (now - kMaxDeliveryGap - start_time_) / kHandshakeRoundTripCount)) {
+      has_worked_since(now - kMaxDeliveryGap - kDiscoveryTime, now - start_time_)) {
     world_.report_violation(fmt::format("P2: nothing was delivered for {:.3f} s while a path works",
                                         to_seconds(now - *last_delivery_time_)));
   }
@@ -169,7 +182,7 @@ std::uint64_t ProgressMonitor::get_committed_bytes() const {
   return sum;
 }
 
-bool ProgressMonitor::has_worked_since(TimePoint begin, Duration max_rtt) const {
+bool ProgressMonitor::has_worked_since(TimePoint begin, Duration max_connect_time) const {
   const auto is_uninterrupted = [&](const Interruptions& interruptions) {
     return std::ranges::none_of(interruptions, [&](const Interruption& interruption) {
       return interruption.begin <= world_.get_time() && interruption.end > begin;
@@ -177,7 +190,7 @@ bool ProgressMonitor::has_worked_since(TimePoint begin, Duration max_rtt) const 
   };
   return is_uninterrupted(host_interruptions_) &&
          std::ranges::any_of(reliable_paths_, [&](const ReliablePath& path) {
-           return path.rtt <= max_rtt && is_uninterrupted(path.interruptions);
+           return path.connect_time <= max_connect_time && is_uninterrupted(path.interruptions);
          });
 }
 

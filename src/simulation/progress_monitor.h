@@ -44,12 +44,13 @@ class ProgressMonitor {
   };
   using Interruptions = std::vector<Interruption>;
   struct ReliablePath {
-    Duration rtt;
+    Duration connect_time;
     Interruptions interruptions;
   };
 
   // Whether both hosts and one reliable path worked from `begin` until now.
-  [[nodiscard]] bool has_worked_since(TimePoint begin, Duration max_rtt = Duration::max()) const;
+  [[nodiscard]] bool has_worked_since(TimePoint begin,
+                                      Duration max_connect_time = Duration::max()) const;
   void check_failure(const SeededFile& file, const upload::UploadEvent& event);
 
   World& world_;

@@ -23,6 +23,12 @@ class MtuProber {
   // The oldest segment is being sent again although the peer has answered since its last
   // transmission. Returns true if get_size() decreased.
   bool handle_answered_loss(TimePoint now, std::uint16_t size);
+  // Selects a size at which merged segments pass. Returns true if get_size() decreased.
+  bool handle_merging(TimePoint now);
+  // Only a probe with an immediate successor shows whether merged segments pass.
+  [[nodiscard]] bool needs_successor(std::uint16_t size) const {
+    return merge_count_ > 0 && size > size_;
+  }
 
  private:
   void schedule_probe(TimePoint now);
@@ -32,6 +38,8 @@ class MtuProber {
   std::uint16_t search_limit_ = 0;  // The largest size that is not known to fail.
   std::uint16_t lost_size_ = 0;
   std::uint8_t answered_loss_count_ = 0;
+  std::uint8_t merge_count_ = 0;  // Times that handle_merging() reduced the size; saturates.
+  TimePoint merge_time_;          // Of the latest reduction.
   TimePoint next_probe_time_ = kNever;
 };
 

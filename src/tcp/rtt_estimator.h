@@ -13,6 +13,11 @@ class RttEstimator {
       : smoothed_(first_sample), variation_(first_sample / 2), minimum_(first_sample) {}
 
   void add_sample(Duration sample) {
+    // The handshake has included an outage or a pause of the peer.
+    if (!has_data_sample_ && smoothed_ > std::max<Duration>(1s, 2 * sample)) {
+      *this = RttEstimator(sample);
+    }
+    has_data_sample_ = true;
     variation_ += (std::chrono::abs(smoothed_ - sample) - variation_) / 4;
     smoothed_ += (sample - smoothed_) / 8;
     minimum_ = std::min(minimum_, sample);
@@ -31,6 +36,7 @@ class RttEstimator {
   Duration smoothed_;
   Duration variation_;
   Duration minimum_;
+  bool has_data_sample_ = false;
 };
 
 }  // namespace haul::tcp

@@ -60,6 +60,7 @@ void Scoreboard::mark_sent(SentSegment& segment, TimePoint now) {
     --unsent_count_;
   } else {
     segment.is_retransmitted = true;
+    if (segment.retransmission_count < UINT8_MAX) ++segment.retransmission_count;
     retransmissions_.push_back({segment.offset, now});
     set_state(segment, SegmentState::kInFlight);
   }

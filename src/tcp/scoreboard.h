@@ -37,6 +37,7 @@ struct SentSegment {
   DeliverySnapshot snapshot;
   std::uint16_t payload_sum = 0;
   SegmentState state = SegmentState::kUnsent;
+  std::uint8_t retransmission_count = 0;  // Saturates.
   bool is_retransmitted = false;
   bool is_application_limited = false;
 

@@ -57,7 +57,7 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   controller_->handle_send(now, segment.get_size(), bytes_in_flight);
   scoreboard_.mark_sent(segment, now);
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
-  if (!is_probe) {
+  if (!is_probe && !mtu_prober_.needs_successor(segment.get_size())) {
     const Duration credit =
         std::exchange(is_pacing_limited_, true) ? kLateTurnCredit : kPacingCredit;
     next_send_time_ =
@@ -72,7 +72,10 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
 SentSegment& Sender::select_segment(TimePoint now) {
   SentSegment& segment = scoreboard_.get_next_sendable();
   bool must_split = false;
-  if (segment.state == SegmentState::kLost && segment.get_size() > get_mss()) {
+  if (merge_detector_.is_merging()) {
+    merge_detector_ = {};
+    must_split = mtu_prober_.handle_merging(now);
+  } else if (segment.state == SegmentState::kLost && segment.get_size() > get_mss()) {
     mtu_prober_.handle_probe_loss(now, segment.get_size());
     must_split = true;
   } else if (&segment == &scoreboard_[0] && std::exchange(has_answer_since_head_sent_, false) &&
@@ -80,6 +83,7 @@ SentSegment& Sender::select_segment(TimePoint now) {
     must_split = mtu_prober_.handle_answered_loss(now, segment.get_size());
   }
   if (!must_split) return segment;
+  merge_detector_ = {};
   scoreboard_.split_segments(get_mss() - kSplitMargin);
   return scoreboard_.get_next_sendable();
 }

@@ -7,6 +7,7 @@
 
 #include "congestion/controller.h"
 #include "tcp/handshake.h"
+#include "tcp/merge_detector.h"
 #include "tcp/mtu_prober.h"
 #include "tcp/rtt_estimator.h"
 #include "tcp/scoreboard.h"
@@ -116,6 +117,7 @@ class Sender {
   RangeSet sacked_;
   RttEstimator rtt_;
   MtuProber mtu_prober_;
+  MergeDetector merge_detector_;
 
   std::uint64_t acked_offset_ = 1;
   std::uint64_t sent_offset_ = 1;

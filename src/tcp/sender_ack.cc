@@ -9,6 +9,7 @@ constexpr std::uint8_t kMaxReorderWindowMultiplier = 16;
 // The reordering window returns to its initial size after this long without a D-SACK.
 constexpr Duration kReorderWindowLifetime = 10s;
 constexpr Duration kInitialReorderWindow = 4ms;
+constexpr Duration kMaxReorderDelay = 250ms;
 constexpr std::size_t kMaxForeignBlockCount = 256;
 constexpr std::uint64_t kForeignBlockOrigin = 1ULL << 48;
 constexpr Duration kTimestampResolution = 1ms;
@@ -200,13 +201,18 @@ void Sender::record_foreign_block(wire::SackBlock block, bool is_first) {
 void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
   congestion::AckSample& sample = result.sample;
   sample.acked_bytes += segment.get_size();
+  merge_detector_.handle_delivery(sample.now, segment, get_mss());
   mtu_prober_.handle_delivery(sample.now, segment.get_size());
   const bool is_cumulative = segment.get_range().end <= acked_offset_;
   const bool has_echo = is_cumulative && result.echo_time;
   // The ACK came too early for the latest copy, or echoes an earlier one (RFC 8985 section 6.2).
+  // An old first copy does not arrive out of order, so an early SACK shows an RTT below the
+  // minimum.
+  const bool is_first_copy_lost = !is_cumulative && sample.now - segment.first_send_time >
+                                                        2 * rtt_.get_minimum() + kMaxReorderDelay;
   const bool is_earlier_copy =
       segment.is_retransmitted &&
-      (sample.now - segment.send_time < rtt_.get_minimum() ||
+      ((sample.now - segment.send_time < rtt_.get_minimum() && !is_first_copy_lost) ||
        (has_echo && *result.echo_time + kTimestampResolution <= segment.send_time));
   const TimePoint send_time = is_earlier_copy ? segment.first_send_time : segment.send_time;
   if (reorder_window_multiplier_ == 0 && send_time < result.prior_rack_send_time &&
@@ -246,6 +252,11 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
     if (!is_in_recovery && duplicate_ack_bytes_ >= kDuplicateAckThreshold * get_mss()) {
       loss_count = partial_ack_loss_count_ = 1;
     }
+  } else if (!ack.sack_blocks.empty() && scoreboard_.get_sent_count() > 1 &&
+             result.sample.now - scoreboard_[0].send_time >
+                 rtt_.get_minimum() + get_reorder_window()) {
+    // Small segments never reach the threshold, but a foreign block shows a hole (RFC 5827).
+    loss_count = partial_ack_loss_count_ = 1;
   }
   // Duplicate ACKs that outlast a retransmission's round trip show that it was lost too.
   SentSegment& head = scoreboard_[0];
@@ -302,6 +313,7 @@ void Sender::detect_losses(congestion::AckSample& sample) {
 
 void Sender::mark_lost(SentSegment& segment, congestion::AckSample& sample) {
   scoreboard_.set_state(segment, SegmentState::kLost);
+  merge_detector_.handle_loss(sample.now, segment, get_mss());
   // A lost MTU probe does not indicate congestion, and a timeout was reported already.
   if (segment.get_size() > get_mss() || segment.send_time <= last_timeout_time_) return;
   sample.lost_bytes += segment.get_size();

@@ -104,5 +104,33 @@ TEST_F(SenderTest, AppliesShiftedSackBlocksOnceTheShiftIsKnown) {
   EXPECT_THAT(run_for(50ms), ElementsAre(5));
 }
 
+TEST_F(SenderTest, DetectsLossFromAProbeWhoseRttIsBelowTheMinimum) {
+  enqueue_segments(4);
+  // The probe leaves after 210 ms, and the timeout would follow 300 ms later.
+  ASSERT_THAT(run_for(480ms), ElementsAre(0, 1, 2, 3, 3));
+  sender_.request_retransmission(sender_.get_scoreboard()[3]);
+  ASSERT_THAT(run_for(10ms), ElementsAre(3));
+  acknowledge(0, start_time_ - 1s, {{get_offset(3), get_offset(4)}});
+  EXPECT_THAT(run_for(10ms), ElementsAre(0, 1, 2));
+}
+
+TEST_F(SenderTest, RetransmitsASmallSegmentBelowAShiftedSackBlock) {
+  constexpr std::uint32_t kShift = 0x7654'3210;
+  for (int index = 0; index < 3; ++index) {
+    sender_.enqueue_segment({nullptr, Bytes(payload_).first(40)}, 0, {});
+  }
+  run_for(110ms);
+  for (const std::uint32_t end : {81, 121})
+    acknowledge(0, start_time_, {{kShift + 41, kShift + end}});
+  EXPECT_THAT(run_for(10ms), ElementsAre(0));
+}
+
+TEST(RttEstimatorTest, FirstSampleReplacesAHandshakeThatIncludedAPause) {
+  RttEstimator estimator(7s);
+  estimator.add_sample(20ms);
+  EXPECT_EQ(estimator.get_smoothed(), 20ms);
+  EXPECT_EQ(estimator.get_timeout(), 220ms);
+}
+
 }  // namespace
 }  // namespace haul::tcp

@@ -41,6 +41,10 @@ struct Connection {
     if (is_new(now) && is_silent(now)) return Health::kStalled;
     return session.get_stall_detector().get_health(now);
   }
+  [[nodiscard]] bool is_delivery_overdue(TimePoint now) const {
+    return sender.has_open_handles() && sender.get_delivery_tracker().is_delivery_overdue(
+                                            now, session.get_stall_detector().get_rtt());
+  }
   // Younger than the three round trips that a path with an RTT of 1 s needs to carry data.
   [[nodiscard]] bool is_new(TimePoint now) const { return now < start_time + 3s; }
   // Replies still arrive through an MTU black hole, which the transport repairs.

@@ -16,6 +16,8 @@ constexpr Duration kMaxChallengeDelay = 6s;
 // For this long after a rate comparison, a connection is replaced after this long without a commit.
 constexpr Duration kRedundancyTime = 2s;
 constexpr Duration kRedundancyTimeout = 1s;
+// For this long after a stall, an answered challenger sends beside the active connection.
+constexpr Duration kRecoveryTime = 1s;
 constexpr std::size_t kMaxChallengerCount = 4;
 constexpr std::uint32_t kRedundantBacklogLimit = 32 * kKibibyte;
 // How long a connection attempt is protected from replacement.
@@ -28,8 +30,8 @@ constexpr Duration kMoveRetryDelay = 30s;
 
 // True if another connection to the same server has no better prospects than `connection`.
 bool is_attempt_viable(TimePoint now, const Connection& connection) {
-  return connection.is_connecting() ? !connection.handshake_interfaces
-                                    : connection.get_health(now) != Health::kStalled;
+  return !connection.handshake_interfaces && !connection.is_delivery_overdue(now) &&
+         (connection.is_connecting() || connection.get_health(now) != Health::kStalled);
 }
 
 // True if the server acknowledges the TLS handshake but has not finished it, as under overload.
@@ -67,6 +69,7 @@ void ConnectionSet::receive_replies(TimePoint now) {
 void ConnectionSet::receive_from(TimePoint now, Connection& connection) {
   ClientSession& session = connection.session;
   const std::vector<UploadReply> replies = session.receive_replies(now);
+  connection.sender.track_delivery();
   if (session.get_last_message_time() == now &&
       now - std::exchange(last_message_time_, now) >= kMinOutageTime) {
     queue_.extend_deadline(now);
@@ -78,11 +81,8 @@ void ConnectionSet::receive_from(TimePoint now, Connection& connection) {
   }
   for (const UploadReply& reply : replies) {
     if (!connection.sender.is_expected(reply)) continue;
-    if (connection.role == ConnectionRole::kChallenger && active_ != nullptr &&
-        active_->session.is_authenticated() && get_active_health(now) == Health::kWorking) {
-      demote_to_standby(connection);
-      break;
-    }
+    update_answered_role(now, connection);
+    if (connection.role == ConnectionRole::kStandby) break;
     if (&connection != active_ && connection.role != ConnectionRole::kDuplicate) {
       // A server that cannot open the upload either is no better than the active one.
       const auto* failed = std::get_if<Failed>(&reply);
@@ -92,6 +92,26 @@ void ConnectionSet::receive_from(TimePoint now, Connection& connection) {
   }
   if (session.get_failure()) handle_failure(now, connection);
 }
+
+// A connection that is a challenger after this call takes over.
+void ConnectionSet::update_answered_role(TimePoint now, Connection& connection) {
+  if (active_ == nullptr || !active_->session.is_authenticated()) return;
+  if (connection.role == ConnectionRole::kDuplicate) {
+    if (!may_challenge(now) || active_->get_health(now) == Health::kWorking ||
+        connection.get_health(now) != Health::kWorking) {
+      return;
+    }
+    probe_.reset();
+    connection.role = ConnectionRole::kChallenger;
+  } else if (connection.role == ConnectionRole::kChallenger &&
+             get_active_health(now) == Health::kWorking) {
+    if (is_recovery_unproven(now) && may_compare(connection)) return start_probe(now, connection);
+    demote_to_standby(connection);
+  }
+}
+
+// The first replies after a stall may confirm only bytes that had arrived before it.
+bool ConnectionSet::is_recovery_unproven(TimePoint now) const { return now < recovery_end_time_; }
 
 void ConnectionSet::handle_answer(TimePoint now, Connection& connection) {
   connection.has_answered = true;
@@ -136,22 +156,23 @@ void ConnectionSet::promote_connection(TimePoint now, Connection& connection) {
       next_move_time_ = now + kMoveRetryDelay;
     }
     counters_.takeover_count += active_->has_answered ? 1 : 0;
-    // Closing discards only what is in flight; the server keeps what was delivered. A multipath
-    // connection that has committed and is merely suspect stays as a standby, since the challenger
-    // is unproven.
-    const bool may_recover = active_->is_multipath() &&
-                             queue_.get_last_progress_time() > active_->start_time &&
-                             get_active_health(now) == Health::kSuspect;
-    active_->is_closed |= connection.role == ConnectionRole::kChallenger && !may_recover;
-    if (connection.role == ConnectionRole::kChallenger) redundancy_end_time_ = {};
-    if (connection.role == ConnectionRole::kChallenger) delay_challenge_after_takeover(now);
-    if (active_->is_closed && active_->get_health(now) == Health::kStalled) {
-      rewrite_tracker_.record_rewrite(now, active_->session.find_stall_suspects());
+    if (connection.role == ConnectionRole::kChallenger) {
+      redundancy_end_time_ = {};
+      delay_challenge_after_takeover(now);
+    }
+    // The challenger's path may pass only small packets, so the replaced connection goes on sending
+    // what it holds, as a standby. Closing discards only what is in flight.
+    if (connection.role == ConnectionRole::kChallenger &&
+        active_->get_health(now) == Health::kStalled) {
+      const std::vector<InterfaceId> suspects = active_->session.find_stall_suspects();
+      rewrite_tracker_.record_rewrite(now, suspects);
+      active_->is_closed |= !suspects.empty() || !active_->has_active_path();
     }
     demote_to_standby(*active_);
   }
   active_ = &connection;
   active_->role = ConnectionRole::kActive;
+  promotion_time_ = now;
   request_supervision();
 }
 
@@ -179,7 +200,13 @@ bool ConnectionSet::is_active_redundant(TimePoint now) const {
 
 Health ConnectionSet::get_active_health(TimePoint now) const {
   if (is_active_redundant(now)) return Health::kStalled;
-  return active_ == nullptr || is_commit_overdue(now) ? Health::kStalled : active_->get_health(now);
+  return active_ == nullptr || is_commit_overdue(now) ? Health::kStalled : get_path_health(now);
+}
+
+// During a rate comparison, the slower connection is expected to send redundant bytes.
+Health ConnectionSet::get_path_health(TimePoint now) const {
+  const bool is_overdue = !probe_ && active_->is_delivery_overdue(now);
+  return std::max(active_->get_health(now), is_overdue ? Health::kSuspect : Health::kWorking);
 }
 
 bool ConnectionSet::is_commit_overdue(TimePoint now) const {
@@ -211,6 +238,7 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
   for (const auto& connection : connections_) connection->session.refresh_status(now);
   apply_interface_policy(now);
   if (active_ == nullptr) replace_missing_connection(now);
+  if (is_busy) continue_spare_handshakes(now);
   if (active_ != nullptr && !active_->sender.is_commit_expected()) {
     active_->session.get_stall_detector().handle_commit();
   }
@@ -222,7 +250,9 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
     redundancy_end_time_ = now + kRedundancyTime;
   }
   const Health health = get_active_health(now);
+  if (health == Health::kStalled) recovery_end_time_ = now + kRecoveryTime;
   if (health != Health::kWorking) {
+    if (is_busy) open_failover_standby(now);
     challenge_active_connection(now, health);
   } else if (active_->session.is_authenticated()) {
     withdraw_challengers(now);
@@ -278,20 +308,20 @@ void ConnectionSet::replace_missing_connection(TimePoint now) {
   promote_connection(now, **best);
 }
 
+bool ConnectionSet::may_challenge(TimePoint now) const {
+  return active_ == nullptr || queue_.get_last_progress_time() > active_->start_time ||
+         now >= next_challenge_time_;
+}
+
 void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
-  const bool is_unproven =
-      active_ != nullptr && queue_.get_last_progress_time() <= active_->start_time;
-  if (is_unproven && now < next_challenge_time_) return;
-  // A standby leads to the same server, so it helps only if the fault is on the path. During a rate
-  // comparison, the duplicate's bytes are as stale as the active connection's.
-  if (active_ == nullptr || active_->get_health(now) != Health::kWorking ||
+  if (!may_challenge(now)) return;
+  // A standby leads to the same server, so it helps only if the fault is on the path. The duplicate
+  // of a rate comparison goes on sending, and takes over in receive_from().
+  if (active_ == nullptr || get_path_health(now) != Health::kWorking ||
       (is_active_redundant(now) && !probe_)) {
-    probe_.reset();
     for (const auto& connection : connections_) {
-      if (connection->role == ConnectionRole::kStandby ||
-          connection->role == ConnectionRole::kDuplicate) {
+      if (connection->role == ConnectionRole::kStandby)
         connection->role = ConnectionRole::kChallenger;
-      }
     }
   }
   if (health != Health::kStalled || active_ == nullptr) return;
@@ -348,6 +378,7 @@ void ConnectionSet::withdraw_challengers(TimePoint now) {
     if (connection->role != ConnectionRole::kChallenger && !is_failed_successor) continue;
     connection->is_closed |= connection->get_health(now) == Health::kStalled ||
                              (!connection->has_answered && !connection->handshake_interfaces);
+    if (!connection->is_closed && is_recovery_unproven(now) && may_compare(*connection)) continue;
     demote_to_standby(*connection);
   }
 }
@@ -389,11 +420,13 @@ TimePoint ConnectionSet::get_next_deadline() const {
 
 Connection& ConnectionSet::open_connection(TimePoint now, const SocketAddress& server,
                                            ConnectionRole role,
-                                           std::optional<std::vector<InterfaceId>> interfaces) {
+                                           std::optional<std::vector<InterfaceId>> interfaces,
+                                           mptcp::Stream* handshake_source) {
   const mptcp::ConnectOptions options{.server = server,
                                       .stream = config_.stream,
                                       .interface_policy = make_policy(interfaces),
-                                      .congestion_group = config_.congestion_group};
+                                      .congestion_group = config_.congestion_group,
+                                      .handshake_source = handshake_source};
   Connection& connection = *connections_.emplace_back(std::make_unique<Connection>(
       now, driver_.get_endpoint(), *config_.tls_context, options, observer_, queue_));
   connection.role = role;

@@ -39,15 +39,22 @@ class ConnectionSet {
 
  private:
   void receive_from(TimePoint now, Connection& connection);
+  void update_answered_role(TimePoint now, Connection& connection);
   void handle_answer(TimePoint now, Connection& connection);
   void handle_failure(TimePoint now, Connection& connection);
   void promote_connection(TimePoint now, Connection& connection);
   void delay_challenge_after_takeover(TimePoint now);
   void remove_closed_connections();
+  [[nodiscard]] bool may_compare(const Connection& other) const;
+  void start_probe(TimePoint now, Connection& duplicate);
   void stop_probe();
-  // Also kStalled if the server answers but has not committed for a while, and there are others.
+  [[nodiscard]] bool is_recovery_unproven(TimePoint now) const;
   [[nodiscard]] bool is_active_redundant(TimePoint now) const;
+  // Also kStalled if the server answers but has not committed for a while, and there are others.
   [[nodiscard]] Health get_active_health(TimePoint now) const;
+  // Of the active connection, without the faults that another path to its server would share.
+  [[nodiscard]] Health get_path_health(TimePoint now) const;
+  [[nodiscard]] bool may_challenge(TimePoint now) const;
   [[nodiscard]] bool is_commit_overdue(TimePoint now) const;
 
   void apply_interface_policy(TimePoint now);
@@ -57,12 +64,16 @@ class ConnectionSet {
   void withdraw_challengers(TimePoint now);
   void move_to_preferred_server(TimePoint now);
   void maintain_standbys(TimePoint now, bool is_busy);
+  void continue_spare_handshakes(TimePoint now);
+  void open_failover_standby(TimePoint now);
+  [[nodiscard]] std::vector<InterfaceId> list_enabled_interfaces(const SocketAddress& server) const;
   void retry_multipath(TimePoint now, const std::vector<InterfaceId>& interfaces);
   void select_best_connection(TimePoint now, bool is_busy);
   void schedule_supervision(TimePoint now, bool is_busy);
 
   Connection& open_connection(TimePoint now, const SocketAddress& server, ConnectionRole role,
-                              std::optional<std::vector<InterfaceId>> interfaces = std::nullopt);
+                              std::optional<std::vector<InterfaceId>> interfaces = std::nullopt,
+                              mptcp::Stream* handshake_source = nullptr);
   [[nodiscard]] mptcp::InterfacePolicy make_policy(
       const std::optional<std::vector<InterfaceId>>& interfaces) const;
   [[nodiscard]] std::size_t count_connections(ConnectionRole role) const;
@@ -84,9 +95,12 @@ class ConnectionSet {
   TimePoint next_supervision_time_;
   TimePoint last_probe_start_time_;
   TimePoint redundancy_end_time_;
+  TimePoint recovery_end_time_;
+  TimePoint promotion_time_;
   TimePoint next_challenge_time_;
   TimePoint next_race_time_;
   TimePoint next_standby_time_;
+  TimePoint next_failover_standby_time_;
   TimePoint next_move_time_;
   TimePoint next_multipath_time_ = kNever;
   // Consecutive challengers that replaced a connection on which nothing was committed.

@@ -6,25 +6,45 @@ namespace haul::upload {
 namespace {
 
 constexpr ExponentialBackoff kMultipathBackoff{.first_delay = 30s, .max_delay = 8min};
+constexpr Duration kFailoverStandbyInterval = 1s;
 
 }  // namespace
 
 void ConnectionSet::maintain_standbys(TimePoint now, bool is_busy) {
+  const bool is_takeover_unproven =
+      is_busy && active_->sender.get_delivery_tracker().get_delivery_time() <= promotion_time_;
   for (const auto& connection : connections_) {
     if (connection->role != ConnectionRole::kStandby || connection->is_closed) continue;
+    if (is_takeover_unproven &&
+        connection->sender.get_delivery_tracker().has_unconfirmed_payload() &&
+        connection->session.get_server() == active_->session.get_server()) {
+      continue;
+    }
     connection->is_closed = !config_.keeps_standby_connections ||
                             is_standby_obsolete(now, connections_, *active_, *connection);
     if (!connection->is_closed || !connection->is_multipath() || !active_->is_multipath()) continue;
     // The standby shows that an interface no longer strips options.
-    next_standby_time_ = now + kStandbyRetryDelay;
     for (const mptcp::PathStatus& path : active_->session.get_status().paths) {
-      if (path.state != mptcp::PathState::kStripsOptions) continue;
+      if (path.state != mptcp::PathState::kStripsOptions ||
+          connection->get_path_state(path.interface_id) != mptcp::PathState::kActive)
+        continue;
+      next_standby_time_ = now + kStandbyRetryDelay;
       active_->session.get_stream().replace_subflow(path.interface_id);
     }
   }
   if (!is_busy || now < next_standby_time_) return;
 
   const SocketAddress server = active_->session.get_server();
+  const std::vector<InterfaceId> interfaces = list_enabled_interfaces(server);
+  std::vector<InterfaceId> uncovered = find_uncovered_interfaces(connections_, interfaces);
+  if (config_.keeps_standby_connections && !uncovered.empty()) {
+    open_connection(now, server, ConnectionRole::kStandby, std::move(uncovered));
+  } else if (!interfaces.empty()) {
+    retry_multipath(now, interfaces);
+  }
+}
+
+std::vector<InterfaceId> ConnectionSet::list_enabled_interfaces(const SocketAddress& server) const {
   std::vector<InterfaceId> interfaces;
   for (const NetworkInterface& interface : driver_.get_endpoint().get_interfaces()) {
     if (interface.address.is_v4() == server.ip.is_v4() &&
@@ -32,12 +52,40 @@ void ConnectionSet::maintain_standbys(TimePoint now, bool is_busy) {
       interfaces.push_back(interface.id);
     }
   }
-  std::vector<InterfaceId> uncovered = find_uncovered_interfaces(connections_, interfaces);
-  if (config_.keeps_standby_connections && !uncovered.empty()) {
-    open_connection(now, server, ConnectionRole::kStandby, std::move(uncovered));
-  } else if (!interfaces.empty()) {
-    retry_multipath(now, interfaces);
+  return interfaces;
+}
+
+// Whether a long path can join is known only after two of its round trips, so its standby starts
+// with the SYN that lost the race. The standby is closed if the join succeeds.
+void ConnectionSet::continue_spare_handshakes(TimePoint now) {
+  if (!config_.keeps_standby_connections) return;
+  // open_connection() appends to `connections_`.
+  for (std::size_t index = 0, count = connections_.size(); index < count; ++index) {
+    const ClientSession& session = connections_[index]->session;
+    for (const mptcp::PathStatus& path : session.get_status().paths) {
+      if (!path.has_spare_handshake || is_interface_in_use(connections_, path.interface_id))
+        continue;
+      open_connection(now, session.get_server(), ConnectionRole::kStandby, {{path.interface_id}},
+                      &session.get_stream());
+    }
   }
+}
+
+// A new connection that races on every interface may settle on the failing one again, so an
+// interface that cannot join the active connection gets a connection of its own.
+void ConnectionSet::open_failover_standby(TimePoint now) {
+  if (!config_.keeps_standby_connections || active_ == nullptr || !active_->has_answered ||
+      now < next_failover_standby_time_ || get_path_health(now) == Health::kWorking) {
+    return;
+  }
+  const SocketAddress server = active_->session.get_server();
+  std::vector<InterfaceId> interfaces = list_enabled_interfaces(server);
+  std::erase_if(interfaces, [this](InterfaceId id) {
+    return covers_interface(*active_, id) || is_interface_in_use(connections_, id);
+  });
+  if (interfaces.empty()) return;
+  next_failover_standby_time_ = now + kFailoverStandbyInterval;
+  open_connection(now, server, ConnectionRole::kStandby, std::move(interfaces));
 }
 
 // A plain TCP connection never learns that its path would now pass the options.
@@ -75,13 +123,22 @@ void ConnectionSet::select_best_connection(TimePoint now, bool is_busy) {
       standby->role = ConnectionRole::kSuccessor;
       return;
     }
-    if (config_.selects_faster_connection && has_preferred_path(*standby, policy_) &&
+    if (may_compare(*standby) &&
         RateProbe::is_worthwhile(now, *active_, *standby, queue_.get_unsent_bytes())) {
-      standby->role = ConnectionRole::kDuplicate;
-      probe_.emplace(now, *active_, *standby);
-      return;
+      return start_probe(now, *standby);
     }
   }
+}
+
+bool ConnectionSet::may_compare(const Connection& other) const {
+  return !probe_ && config_.selects_faster_connection && has_preferred_path(other, policy_) &&
+         other.session.get_server() == active_->session.get_server() &&
+         !has_common_interface(other, *active_);
+}
+
+void ConnectionSet::start_probe(TimePoint now, Connection& duplicate) {
+  duplicate.role = ConnectionRole::kDuplicate;
+  probe_.emplace(now, *active_, duplicate);
 }
 
 }  // namespace haul::upload

@@ -13,11 +13,6 @@ constexpr Duration kMemoryTime = 30min;
 
 }  // namespace
 
-mptcp::InterfaceUse get_interface_use(const mptcp::InterfacePolicy& policy, InterfaceId id) {
-  const auto entry = policy.overrides.find(id);
-  return entry == policy.overrides.end() ? policy.default_use : entry->second;
-}
-
 void RewriteTracker::record_rewrite(TimePoint now, const std::vector<InterfaceId>& suspects) {
   if (suspects.empty()) return;
   std::erase_if(records_,

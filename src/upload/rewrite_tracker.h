@@ -8,8 +8,6 @@
 
 namespace haul::upload {
 
-mptcp::InterfaceUse get_interface_use(const mptcp::InterfacePolicy& policy, InterfaceId id);
-
 class RewriteTracker {
  public:
   // One of `suspects` altered bytes. Among several, one is avoided on trial; the next failure

@@ -107,6 +107,9 @@ bool Sender::send_upload(TimePoint now, Upload& upload, Opening& opening,
         std::min({block->size(), capacity, opening.send_limit - opening.send_offset});
     session_.send_data(now, *opening.handle, opening.send_offset, block->first(size));
     opening.send_offset += size;
+    delivery_tracker_.record_message(
+        now, session_.get_stall_detector().get_rtt(),
+        {session_.get_stream().get_written_offset(), upload.id, opening.send_offset});
     sent_bytes += size;
     queue_.set_sent_offset(upload, std::max(upload.sent_offset, opening.send_offset));
   }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "upload/client_session.h"
+#include "upload/delivery_tracker.h"
 #include "upload/upload_queue.h"
 
 namespace haul::upload {
@@ -21,6 +22,11 @@ class Sender {
   // Precondition: is_expected(reply). Fails the session if the reply is invalid.
   void handle_reply(TimePoint now, const UploadReply& reply);
   void close_all_openings();
+  // Call it after the session has read its input, and before handle_reply().
+  void track_delivery() {
+    delivery_tracker_.handle_confirmation(session_.get_stall_detector().get_confirmation(), queue_);
+  }
+  [[nodiscard]] const DeliveryTracker& get_delivery_tracker() const { return delivery_tracker_; }
 
   // The server owes a reply.
   [[nodiscard]] bool has_open_handles() const { return !upload_ids_.empty(); }
@@ -60,6 +66,7 @@ class Sender {
   UploadQueue& queue_;
   ClientSession& session_;
   Openings openings_;
+  DeliveryTracker delivery_tracker_;
   std::map<Handle, UploadId> upload_ids_;
   UploadId last_upload_id_ = 0;
   bool has_opened_upload_ = false;

@@ -63,7 +63,7 @@ void StallDetector::handle_progress(TimePoint now, const Progress& progress,
       progress.received_offset >= offset_at_commit_ + tls::kMaxRecordSize) {
     commit_wait_time_ = std::min(commit_wait_time_, now);
   }
-  confirmation_ = {progress.received_offset, now};
+  confirmation_ = {progress.received_offset, now, progress.is_blocked};
 }
 
 void StallDetector::handle_write(TimePoint now) {

@@ -22,6 +22,7 @@ class StallDetector {
   struct Confirmation {
     std::uint64_t offset = 0;
     TimePoint time;
+    bool is_blocked = false;  // See Progress.
   };
 
   explicit StallDetector(TimePoint now) { restart(now); }

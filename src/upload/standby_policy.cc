@@ -1,7 +1,5 @@
 #include "upload/standby_policy.h"
 
-#include "upload/rewrite_tracker.h"
-
 namespace haul::upload {
 namespace {
 
@@ -18,6 +16,8 @@ std::optional<InterfaceId> find_fallback_interface(const Connection& connection)
   return path->interface_id;
 }
 
+}  // namespace
+
 bool covers_interface(const Connection& connection, InterfaceId id) {
   if (connection.is_closed) return false;
   if (connection.is_connecting() && connection.handshake_interfaces) {
@@ -28,7 +28,20 @@ bool covers_interface(const Connection& connection, InterfaceId id) {
   return connection.is_connecting() || state == PathState::kActive || state == PathState::kSilent;
 }
 
-}  // namespace
+bool is_interface_in_use(const Connections& connections, InterfaceId id) {
+  return std::ranges::any_of(connections, [id](const auto& connection) {
+    return connection->handshake_interfaces && connection->is_connecting()
+               ? covers_interface(*connection, id)
+               : !connection->is_closed && connection->get_path_state(id) == PathState::kActive;
+  });
+}
+
+bool has_common_interface(const Connection& first, const Connection& second) {
+  return std::ranges::any_of(first.session.get_status().paths, [&](const mptcp::PathStatus& path) {
+    return path.state == PathState::kActive &&
+           second.get_path_state(path.interface_id) == PathState::kActive;
+  });
+}
 
 std::vector<InterfaceId> find_uncovered_interfaces(const Connections& connections,
                                                    const std::vector<InterfaceId>& interfaces) {

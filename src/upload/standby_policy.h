@@ -11,6 +11,15 @@ namespace haul::upload {
 // After a standby connection could not be set up.
 inline constexpr Duration kStandbyRetryDelay = 5s;
 
+// True if `connection` uses interface `id`, could join on it, or is trying it.
+bool covers_interface(const Connection& connection, InterfaceId id);
+
+// True if a connection has a working subflow on interface `id`, or a standby is connecting on it.
+bool is_interface_in_use(const Connections& connections, InterfaceId id);
+
+// True if both connections have a working subflow on one interface.
+bool has_common_interface(const Connection& first, const Connection& second);
+
 // Those of `interfaces` that no connection uses, could join, or is trying.
 std::vector<InterfaceId> find_uncovered_interfaces(const Connections& connections,
                                                    const std::vector<InterfaceId>& interfaces);

@@ -301,6 +301,16 @@ TEST_P(MiddleboxTest, MergeJoinsContiguousSegmentsAndKeepsOneSetOfOptions) {
   }
 }
 
+TEST_P(MiddleboxTest, MergeDropsOnlyAMergedPacketAboveItsMtu) {
+  start_middlebox(MergeConfig{.mtu = 200});
+  send_up(make_data(0, std::string(300, 'a')));
+  send_up(make_data(300, "b"));
+  send_up(make_data(301, std::string(300, 'c')));
+  advance_to(5ms);
+  ASSERT_THAT(to_server_, SizeIs(1));
+  EXPECT_EQ(get_text(to_server_[0]), std::string(300, 'c'));
+}
+
 TEST_P(MiddleboxTest, MergeReleasesASegmentAtAGapOrAfterItsHoldTime) {
   start_middlebox(MergeConfig{});
   send_up(make_data(0, "abc"));

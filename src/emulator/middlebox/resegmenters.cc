@@ -47,7 +47,9 @@ class Merge final : public Middlebox {
       if (packet.has_stream_data() && packet.get_sequence() == first.get_end_sequence() &&
           first.get_size() + packet.get_size() <= UINT16_MAX) {
         context.count_action();
-        return context.send_packet(merge_packets(first, packet));
+        TcpPacket merged = merge_packets(first, packet);
+        if (merged.get_size() <= config_.mtu) context.send_packet(std::move(merged));
+        return;
       }
       context.send_packet(std::move(first));
     }
