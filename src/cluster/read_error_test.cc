@@ -108,6 +108,47 @@ TEST_F(ReadErrorTest, LongTransientErrorKeepsTheOnlyCopy) {
   }
 }
 
+class UnreadablePrefixTest : public ReadErrorTest {
+ protected:
+  // Only server 0 holds the prefix, so it was never committed.
+  UnreadablePrefixTest() {
+    const storage::WriterId writer_id = cluster_.open_writer(0, {file_.identity});
+    cluster_.run_for(100ms);
+    cluster_.isolate_servers({0});
+    cluster_.append_range(writer_id, file_, 0, 300'000);
+    cluster_.run_for(10s);
+  }
+};
+
+TEST_F(UnreadablePrefixTest, DoesNotBlockTheTruck) {
+  ASSERT_TRUE(cluster_.get_disk(0).fail_sector("data-"));
+  cluster_.isolate_servers({});
+  cluster_.run_for(5s);
+  // After a restart a server cannot know that it never acknowledged those bytes.
+  for (const std::size_t index : {1, 2}) {
+    cluster_.cut_power(index);
+    cluster_.start_server(index);
+  }
+  cluster_.run_for(1min);
+  EXPECT_TRUE(cluster_.list_uploads(1));
+  upload_to_all_replicas();
+  cluster_.run_for(2min);
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(is_content(read_local_copy(index), file_)) << index;
+  }
+}
+
+TEST_F(UnreadablePrefixTest, IsStillReplicatedOnceTheErrorEnds) {
+  cluster_.get_disk(0).get_conditions().unreadable_offset = 100'000;
+  cluster_.isolate_servers({});
+  cluster_.run_for(5min);
+  cluster_.get_disk(0).get_conditions() = {};
+  cluster_.run_for(20s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(is_prefix(read_local_copy(index), file_, 300'000)) << index;
+  }
+}
+
 TEST_F(ReadErrorTest, KeepsTheExtentIfAReplicaSendsOtherBytes) {
   upload_to_all_replicas();
   ASSERT_TRUE(cluster_.get_disk(0).fail_sector("data-"));

@@ -28,6 +28,7 @@ class ReadOperation final : public Operation {
     std::ranges::stable_partition(
         sources_, [&](ServerId server) { return !context_.silent_peers.contains(server); });
     absent_sources_.clear();
+    answered_sources_.clear();
     asked_count_ = 0;
     ask_next_source();
   }
@@ -52,9 +53,12 @@ class ReadOperation final : public Operation {
   void handle_timeout() override {
     if (context_.now >= expiry_time_) {
       finish();
-      callback_(make_unexpected(context_.make_unavailable_error(
-          fmt::format("no replica that holds offset {} of {:?} answers", request_.offset,
-                      request_.identity.name))));
+      const bool is_unreadable = answered_sources_.size() == sources_.size();
+      Error error = context_.make_unavailable_error(
+          fmt::format("no replica that holds offset {} of {:?} {}", request_.offset,
+                      request_.identity.name, is_unreadable ? "can read it" : "answers"));
+      if (is_unreadable) error.kind = ErrorKind::kPermanent;
+      callback_(make_unexpected(std::move(error)));
       return;
     }
     const ServerId last_source = sources_[(asked_count_ - 1) % sources_.size()];

@@ -7,7 +7,8 @@ namespace haul::cluster {
 
 enum class ReadSources : std::uint8_t { kAllReplicas, kOtherReplicas };
 
-// Fails with ErrorKind::kNotFound only if every source answered that it lacks the bytes.
+// Fails with ErrorKind::kNotFound only if every source answered that it lacks the bytes, and with
+// kPermanent if, until the timeout, each answered either that or that its read has failed.
 void read_from_replicas(Context& context, ReadRequest request, ReadSources sources,
                         storage::Callback<SharedBytes> callback);
 

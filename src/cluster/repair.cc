@@ -13,6 +13,8 @@ constexpr std::array<std::uint64_t, 2> kMaxRunningBytes{16 * kMebibyte, 32 * kMe
 constexpr std::uint64_t kMinStepBytes = 512 * kKibibyte;
 constexpr Duration kRepairDelay = 1s;
 constexpr ExponentialBackoff kRepairBackoff{.first_delay = 50ms, .max_delay = 6400ms};
+// Each of these reads repeats its request for NodeConfig::operation_timeout.
+constexpr std::uint32_t kPersistentErrorReadCount = 5;
 constexpr Duration kMaxRateBurst = 100ms;
 
 // What a running repair counts against kMaxRunningBytes.
@@ -159,6 +161,11 @@ void RepairQueue::run_step(Position repair, LocalCopy& copy) {
 void RepairQueue::store_data(Position repair, std::uint64_t generation, std::uint64_t offset,
                              const Expected<SharedBytes>& data) {
   LocalCopy* copy = copies_.find_copy(repair->first);
+  if (copy != nullptr && !data && data.error().kind == ErrorKind::kPermanent &&
+      !expects_more(copy->record.state, repair->second.read_state)) {
+    return handle_unreadable_source(repair, *copy, offset);
+  }
+  repair->second.unreadable_count = 0;
   if (copy == nullptr || (!data && (data.error().kind != ErrorKind::kNotFound ||
                                     expects_more(copy->record.state, repair->second.read_state)))) {
     retry_repair(repair);
@@ -184,6 +191,21 @@ void RepairQueue::store_data(Position repair, std::uint64_t generation, std::uin
     }
     finish_repair(repair);
   }
+}
+
+// Bytes that only one disk holds were normally never committed. If it cannot read them, queries and
+// the truck stop waiting for them, and the truck sends them again. That disk keeps its copy, and
+// the repair continues, since the error may end. An export target that is down fails reads too, but
+// its bytes are certainly committed, as are those of a complete upload.
+void RepairQueue::handle_unreadable_source(Position repair, LocalCopy& copy, std::uint64_t offset) {
+  const storage::UploadState& state = copy.record.state;
+  const bool is_committed =
+      state.is_complete() || (state.export_record && offset < state.export_record->size);
+  if (++repair->second.unreadable_count >= kPersistentErrorReadCount && !is_committed &&
+      needs_repair(copy.record)) {
+    copies_.set_unrepairable(copy);
+  }
+  retry_repair(repair);
 }
 
 void RepairQueue::commit_data(Position repair, bool has_advanced) {

@@ -43,6 +43,7 @@ class RepairQueue {
     bool is_running = false;
     storage::UploadState read_state;  // The local state when the running read began.
     std::uint32_t retry_count = 0;
+    std::uint32_t unreadable_count = 0;  // Consecutive reads that only met read errors.
     TimePoint due_time;
   };
   using Repairs = std::map<storage::UploadIdentity, Repair>;
@@ -65,6 +66,7 @@ class RepairQueue {
   void run_step(Position repair, LocalCopy& copy);
   void store_data(Position repair, std::uint64_t generation, std::uint64_t offset,
                   const Expected<SharedBytes>& data);
+  void handle_unreadable_source(Position repair, LocalCopy& copy, std::uint64_t offset);
   void commit_data(Position repair, bool has_advanced);
   void end_step(Position repair);
   void retry_repair(Position repair);
