@@ -101,8 +101,8 @@ The audit did not run these tests. *Read* means that it compared the assertions 
 | Interoperation with Linux | `test_kernel_interoperation.py` | Named |
 | Files above 4 GiB | One manual run of 8 GB in the [baseline](baseline.md) | Not in CI |
 
-No evidence was found for the hourly repetition of the agent's report (the one at its start is tested), its limit of
-2,000,000 files, or uploads near the size limit.
+The audit found no evidence for the hourly repetition of the agent's report, its limit of 2,000,000 files, or uploads near
+the size limit. [Tests at the limits](limits.md) has it now.
 
 ## Findings
 
@@ -133,7 +133,7 @@ states the conditions of 1 to 3; 1, 2 and 5 remain misses of the design.
 No promise bounds the commit gap during a server's fault, so the audit prints it without a verdict. The longest
 was 1.2 to 2.6 s for a power loss or pause alone, and 3.1 to 7.9 s during the isolation, when some trucks still reached
 the isolated zone. With a destroyed and a paused server it was 2.1 to 2.4 s without export and 4.9 to 7.9 s with
-it; the cause of that difference was not identified.
+it. Export was not the cause; [server-failover.md](server-failover.md) has the causes, the fixes and later runs.
 
 ## Mistakes of the audit itself
 

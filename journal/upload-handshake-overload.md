@@ -26,4 +26,5 @@ truck wrote its first 256 KiB of data behind its `Finished`.
 A longer wait is better here, but it is also how long a truck is stuck behind a proxy that
 acknowledges for a dead server, or behind an altered handshake. So the truck waits 5 s, and the server
 keeps its queue shorter than that: beyond 4,096 queued steps per thread it resets new connections, which
-costs it no cryptography. A dead or paused server acknowledges nothing, so failover is unaffected.
+costs it no cryptography. A dead or paused server acknowledges nothing, so failover is unaffected,
+except behind a proxy; [server-failover.md](server-failover.md) narrows the rule for plain TCP.
