@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Measures the time to saved of small files while each of three servers in turn syncs slowly.
 
+    cmake --build build/release --target slow_sync
     PYTHONPATH=tests benchmarks/slow_replica.py --scratch-dir DISK_DIRECTORY
 """
 
@@ -81,6 +82,8 @@ def main() -> None:
     parser.add_argument("--fault-count", type=int, default=6)
     parser.add_argument("--library", type=Path, default=DEFAULT_LIBRARY)
     arguments = parser.parse_args()
+    if not arguments.library.exists():
+        parser.error(f"{arguments.library} does not exist; build the target slow_sync")
     with (tempfile.TemporaryDirectory(dir=arguments.scratch_dir) as directory,
           Testbed(Path(directory)) as testbed):
         compare_intervals(testbed, arguments.library.resolve(), arguments.fault_count)
