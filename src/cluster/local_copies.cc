@@ -168,9 +168,11 @@ void LocalCopies::apply_record(Entry& entry, const UploadRecord& record) {
   if (has_shrunk || expects_more(record.state, copy.record.state) || !needs_repair(record)) {
     copy.is_unrepairable = false;
   }
+  const bool is_erased = record.state.generation < copy.record.state.generation;
   copy.record = record;
   const std::uint64_t generation = get_open_generation(record.state);
-  if (generation > copy.write_generation || (has_shrunk && generation == copy.write_generation) ||
+  if (is_erased || generation > copy.write_generation ||
+      (has_shrunk && generation == copy.write_generation) ||
       (holds_verified_copy(record) && copy.unreleased_bytes == 0 &&
        generation == copy.write_generation)) {
     close_writer(entry);
