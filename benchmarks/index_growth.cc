@@ -1,5 +1,5 @@
 // What the index costs after many uploads were stored, exported and evicted. See
-// docs/performance.md#storage-and-export-performance.
+// docs/performance.md#index-growth.
 //
 //   index_growth DIRECTORY UPLOAD_COUNT
 //
