@@ -38,6 +38,9 @@ constexpr Duration kVolatileCellLifetime = 30s;
 constexpr double kVolatileCellIncrease = 0.5;  // Segments per round trip.
 constexpr double kVolatileCellDecrease = 0.5;
 constexpr double kVolatileCellCongestedRttFactor = 3;  // Of the minimum RTT.
+// A single link does the same once its queue has not emptied for this long. Other flows keep it
+// full; without them, a smaller window costs nothing until the queue empties.
+constexpr Duration kVolatileCellBusyTime = 3s;
 
 // Competitors count as gone after this long without a queue. A shallow queue is empty for longer
 // after their back-off.
@@ -72,6 +75,7 @@ LinkController::LinkController(TimePoint now, double handshake_rtt, double mss,
       relation_update_time_(now),
       model_(now, handshake_rtt, mss),
       cycle_(now, model_, conditions_),
+      empty_queue_time_(now),
       reduction_time_(now),
       congestion_time_(now),
       policer_expiry_time_(now),
@@ -96,6 +100,7 @@ void LinkController::handle_sample(const LinkSample& sample) {
   const bool is_round_complete = model_.handle_sample(sample, is_rate_reduced);
   if (sample.rtt > 0) signature_.add_sample(sample.acked_send_time, sample.rtt);
   update_relations(sample.now);
+  if (model_.get_queue_delay() < kSpareQueueDelay) empty_queue_time_ = sample.now;
 
   const bool is_overflow = loss_classifier_.handle_sample(sample, model_, is_round_complete);
   conditions_.random_loss_rate = loss_classifier_.get_random_loss_rate();
@@ -210,6 +215,10 @@ bool LinkController::has_shallow_queue() const {
 // A link with a small part of the cell's rate has too few RTT samples to detect volatility, so the
 // verdict of any link in the queue applies to all.
 bool LinkController::is_in_volatile_cell(TimePoint now) const {
+  if (now - kVolatileCellLifetime < model_.get_confirmed_jump_time() &&
+      now - empty_queue_time_ >= kVolatileCellBusyTime) {
+    return true;
+  }
   return std::ranges::any_of(relations_, [&](const Relation& relation) {
     return relation.comparison.shares_queue &&
            now - kVolatileCellLifetime < std::max(model_.get_confirmed_jump_time(),

@@ -112,6 +112,7 @@ class LinkController {
   bool has_only_startup_overflow_ = false;
   TimePoint overflow_time_ = TimePoint::min();
   TimePoint competition_end_time_ = TimePoint::min();
+  TimePoint empty_queue_time_;
   TimePoint reduction_time_;
   TimePoint congestion_time_;  // Of the latest queue or overflow.
 

@@ -103,8 +103,7 @@ void Connection::expire_subflow_timers(TimePoint now, Subflow& subflow) {
 // A proxy's ACK precedes the peer's by less than one RTT, so only a longer lack of options counts.
 TimePoint Connection::get_missing_options_deadline(const Subflow& subflow) const {
   if (subflow.options_missing_time == kNever) return kNever;
-  return subflow.options_missing_time + std::min<Duration>(subflow.get_end_to_end_rtt(), 1s) +
-         100ms;
+  return subflow.options_missing_time + subflow.get_end_to_end_rtt() + 100ms;
 }
 
 void Connection::mark_silent(TimePoint now, Subflow& subflow) {

@@ -130,7 +130,7 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
     return is_volatile(*subflow) && subflow->carried.find(unacked.begin);
   });
   deferral_ratio_ = has_volatile_holder ? kVolatileDeferralRatio : kDeferralRatio;
-  const bool is_stalled = detect_stall(now, unacked.begin);
+  const bool is_stall_timeout = detect_stall(now, unacked.begin);
   bool is_held = urgent_.find(unacked.begin) || deferred_.find(unacked.begin);
   const bool has_usable_carrier = std::ranges::any_of(usable, [&](const Subflow* subflow) {
     return subflow->carried.find(unacked.begin).has_value();
@@ -138,7 +138,9 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
   bool has_retransmission = false;
   for (const auto& subflow : subflows) {
     if (subflow->state != SubflowState::kOpen) continue;
-    if (is_stalled) has_retransmission |= copy_blocking_data(now, *subflow, unacked.begin, usable);
+    if (is_stalled_) {
+      has_retransmission |= copy_blocking_data(now, *subflow, usable, is_stall_timeout);
+    }
     // A silent subflow does not repair a copy of its data that has lost its mapping.
     is_held = is_held || ((subflow->is_working() || !has_usable_carrier) &&
                           holds_offset(*subflow, unacked.begin));
@@ -177,7 +179,7 @@ void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked,
     // A proxy that has fallen behind holds the subflow's later data too.
     if (subflow->has_plain_acks && has_alternative) {
       for (const tcp::Range range : subflow->carried.get_ranges()) {
-        if (range.begin < unacked.begin + kLostMappingBurstSize) urgent_.add(range);
+        (range.begin < unacked.begin + kLostMappingBurstSize ? urgent_ : deferred_).add(range);
       }
     }
     lost.end = std::min(lost.end, carried->end);
@@ -193,16 +195,18 @@ bool Reinjector::detect_stall(TimePoint now, std::uint64_t acked_offset) {
   if (!has_progress && now - progress_time_ < kStallTime) return false;
   progress_time_ = now;
   progress_offset_ = acked_offset;
+  is_stalled_ = !has_progress;
   return !has_progress;
 }
 
-bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_t acked_offset,
-                                    const SubflowSelection& usable) {
+bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, const SubflowSelection& usable,
+                                    bool may_repeat) {
+  const std::uint64_t acked_offset = progress_offset_;
   const tcp::Range blocking{acked_offset, acked_offset + kBlockingSize};
   tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
   // A slow link stalls for lack of capacity, and a second copy would only add to that.
   const bool can_repeat =
-      holder.is_working() &&
+      may_repeat && holder.is_working() &&
       holder.get_sender().get_controller().get_bandwidth_estimate() > kMinRepeatBandwidth;
   bool has_retransmission = false;
   bool is_sack_trusted = true;

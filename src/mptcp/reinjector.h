@@ -34,8 +34,8 @@ class Reinjector {
   void recover_lost_mapping(TimePoint now, tcp::Range unacked, const SubflowSelection& usable);
   bool detect_stall(TimePoint now, std::uint64_t acked_offset);
   // Returns true if `holder` has to retransmit.
-  bool copy_blocking_data(TimePoint now, Subflow& holder, std::uint64_t acked_offset,
-                          const SubflowSelection& usable);
+  bool copy_blocking_data(TimePoint now, Subflow& holder, const SubflowSelection& usable,
+                          bool may_repeat);
   void copy_late_data(TimePoint now, const Subflow& holder, const SubflowSelection& usable);
   void copy_to_idle_subflow(TimePoint now, const Subflow& holder, const Subflow& idle_subflow);
 
@@ -47,6 +47,9 @@ class Reinjector {
   // When the DATA_ACK last passed a milestone, or a stall was last handled.
   TimePoint progress_time_ = kNever;
   std::uint64_t progress_offset_ = 0;
+  // Lasts until the next milestone, since a subflow that can take the copies may appear at any
+  // time.
+  bool is_stalled_ = false;
   // Since when no subflow has held the unacknowledged offset `unheld_offset_`.
   TimePoint unheld_time_ = kNever;
   std::uint64_t unheld_offset_ = 0;

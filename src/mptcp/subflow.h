@@ -70,9 +70,11 @@ struct Subflow {
   tcp::Sender& get_sender() { return flow.get_sender(); }
   [[nodiscard]] const tcp::Sender& get_sender() const { return flow.get_sender(); }
   [[nodiscard]] Duration get_smoothed_rtt() const { return get_sender().get_rtt().get_smoothed(); }
-  // At least the handshake's RTT, because a proxy's ACKs shorten the smoothed RTT.
+  // At least the handshake's RTT, because a proxy's ACKs shorten the smoothed RTT. At most 1 s,
+  // since a longer one has included an outage, a collapse of the rate or a pause of the peer.
   [[nodiscard]] Duration get_end_to_end_rtt() const {
-    return std::max(get_smoothed_rtt(), flow.get_parameters().handshake_rtt);
+    return std::min<Duration>(std::max(get_smoothed_rtt(), flow.get_parameters().handshake_rtt),
+                              1s);
   }
 
   SubflowIdentity identity;

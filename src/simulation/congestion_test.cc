@@ -31,6 +31,17 @@ class CongestionTest : public ScenarioTest {
     }
   }
 
+  void share_volatile_cell() {
+    share_cell(emulator::CompetitorAlgorithm::kReno);
+    scenario_.workload.upload_bytes = 3'000'000;
+    auto& cell = scenario_.workload.bottlenecks[0].queue;
+    cell = {.rate_mbit = 3, .max_delay = 500ms};
+    for (Duration time = 500ms; time < 100s; time += 1200ms) {
+      cell.rate_steps.insert(cell.rate_steps.end(),
+                             {{time, 0}, {time + 300ms, 8}, {time + 700ms, 2}});
+    }
+  }
+
   // The upload's rate over the mean competitor's, averaged over seeds.
   double measure_share() {
     constexpr int kSeedCount = 2;
@@ -119,14 +130,14 @@ TEST_F(CongestionTest, TakesAboutOneShareOfACell) {
 }
 
 TEST_F(CongestionTest, TakesAboutOneShareOfACellWhoseRateIsVolatile) {
-  share_cell(emulator::CompetitorAlgorithm::kReno);
-  scenario_.workload.upload_bytes = 3'000'000;
-  auto& cell = scenario_.workload.bottlenecks[0].queue;
-  cell = {.rate_mbit = 3, .max_delay = 500ms};
-  for (Duration time = 500ms; time < 100s; time += 1200ms) {
-    cell.rate_steps.insert(cell.rate_steps.end(),
-                           {{time, 0}, {time + 300ms, 8}, {time + 700ms, 2}});
-  }
+  share_volatile_cell();
+  EXPECT_NEAR(measure_share(), 1, 0.3);
+}
+
+TEST_F(CongestionTest, OneModemTakesAboutOneShareOfACellWhoseRateIsVolatile) {
+  share_volatile_cell();
+  scenario_.workload.paths.resize(1);
+  for (auto& flow : scenario_.workload.competing_flows) flow.path_index = 0;
   EXPECT_NEAR(measure_share(), 1, 0.3);
 }
 

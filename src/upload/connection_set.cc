@@ -110,7 +110,8 @@ void ConnectionSet::update_answered_role(TimePoint now, Connection& connection) 
   }
 }
 
-// The first replies after a stall may confirm only bytes that had arrived before it.
+// The first replies after a stall may confirm only bytes that had arrived before it, or one record
+// of a path that is too slow to deliver the next in time.
 bool ConnectionSet::is_recovery_unproven(TimePoint now) const { return now < recovery_end_time_; }
 
 void ConnectionSet::handle_answer(TimePoint now, Connection& connection) {
@@ -239,6 +240,7 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
   apply_interface_policy(now);
   if (active_ == nullptr) replace_missing_connection(now);
   if (is_busy) continue_spare_handshakes(now);
+  close_superseded_handshakes();
   if (active_ != nullptr && !active_->sender.is_commit_expected()) {
     active_->session.get_stall_detector().handle_commit();
   }
@@ -250,7 +252,10 @@ void ConnectionSet::supervise_connections(TimePoint now, bool is_busy) {
     redundancy_end_time_ = now + kRedundancyTime;
   }
   const Health health = get_active_health(now);
-  if (health == Health::kStalled) recovery_end_time_ = now + kRecoveryTime;
+  if (health == Health::kStalled ||
+      (health == Health::kSuspect && active_->is_delivery_overdue(now))) {
+    recovery_end_time_ = now + kRecoveryTime;
+  }
   if (health != Health::kWorking) {
     if (is_busy) open_failover_standby(now);
     challenge_active_connection(now, health);
@@ -317,8 +322,7 @@ void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
   if (!may_challenge(now)) return;
   // A standby leads to the same server, so it helps only if the fault is on the path. The duplicate
   // of a rate comparison goes on sending, and takes over in receive_from().
-  if (active_ == nullptr || get_path_health(now) != Health::kWorking ||
-      (is_active_redundant(now) && !probe_)) {
+  if (active_ == nullptr || get_path_health(now) != Health::kWorking || is_active_redundant(now)) {
     for (const auto& connection : connections_) {
       if (connection->role == ConnectionRole::kStandby)
         connection->role = ConnectionRole::kChallenger;

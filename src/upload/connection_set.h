@@ -65,6 +65,7 @@ class ConnectionSet {
   void move_to_preferred_server(TimePoint now);
   void maintain_standbys(TimePoint now, bool is_busy);
   void continue_spare_handshakes(TimePoint now);
+  void close_superseded_handshakes();
   void open_failover_standby(TimePoint now);
   [[nodiscard]] std::vector<InterfaceId> list_enabled_interfaces(const SocketAddress& server) const;
   void retry_multipath(TimePoint now, const std::vector<InterfaceId>& interfaces);

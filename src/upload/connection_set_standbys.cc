@@ -63,11 +63,24 @@ void ConnectionSet::continue_spare_handshakes(TimePoint now) {
   for (std::size_t index = 0, count = connections_.size(); index < count; ++index) {
     const ClientSession& session = connections_[index]->session;
     for (const mptcp::PathStatus& path : session.get_status().paths) {
-      if (!path.has_spare_handshake || is_interface_in_use(connections_, path.interface_id))
+      if (!path.has_spare_handshake || has_working_subflow(connections_, path.interface_id))
         continue;
       open_connection(now, session.get_server(), ConnectionRole::kStandby, {{path.interface_id}},
                       &session.get_stream());
     }
+  }
+}
+
+// A standby on interfaces that have joined the active connection could only compete with it.
+void ConnectionSet::close_superseded_handshakes() {
+  if (active_ == nullptr || !active_->is_multipath()) return;
+  const auto has_joined = [this](InterfaceId id) {
+    return active_->get_path_state(id) == mptcp::PathState::kActive;
+  };
+  for (const auto& connection : connections_) {
+    connection->is_closed |= connection.get() != active_ && connection->handshake_interfaces &&
+                             connection->session.get_server() == active_->session.get_server() &&
+                             std::ranges::all_of(*connection->handshake_interfaces, has_joined);
   }
 }
 
@@ -81,7 +94,8 @@ void ConnectionSet::open_failover_standby(TimePoint now) {
   const SocketAddress server = active_->session.get_server();
   std::vector<InterfaceId> interfaces = list_enabled_interfaces(server);
   std::erase_if(interfaces, [this](InterfaceId id) {
-    return covers_interface(*active_, id) || is_interface_in_use(connections_, id);
+    return covers_interface(*active_, id) || has_working_subflow(connections_, id) ||
+           has_connecting_standby(connections_, id);
   });
   if (interfaces.empty()) return;
   next_failover_standby_time_ = now + kFailoverStandbyInterval;
@@ -133,6 +147,7 @@ void ConnectionSet::select_best_connection(TimePoint now, bool is_busy) {
 bool ConnectionSet::may_compare(const Connection& other) const {
   return !probe_ && config_.selects_faster_connection && has_preferred_path(other, policy_) &&
          other.session.get_server() == active_->session.get_server() &&
+         !(other.is_multipath() && active_->is_multipath()) &&
          !has_common_interface(other, *active_);
 }
 

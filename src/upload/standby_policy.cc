@@ -28,11 +28,16 @@ bool covers_interface(const Connection& connection, InterfaceId id) {
   return connection.is_connecting() || state == PathState::kActive || state == PathState::kSilent;
 }
 
-bool is_interface_in_use(const Connections& connections, InterfaceId id) {
+bool has_working_subflow(const Connections& connections, InterfaceId id) {
   return std::ranges::any_of(connections, [id](const auto& connection) {
-    return connection->handshake_interfaces && connection->is_connecting()
-               ? covers_interface(*connection, id)
-               : !connection->is_closed && connection->get_path_state(id) == PathState::kActive;
+    return !connection->is_closed && connection->get_path_state(id) == PathState::kActive;
+  });
+}
+
+bool has_connecting_standby(const Connections& connections, InterfaceId id) {
+  return std::ranges::any_of(connections, [id](const auto& connection) {
+    return connection->handshake_interfaces && connection->is_connecting() &&
+           covers_interface(*connection, id);
   });
 }
 

@@ -14,8 +14,9 @@ inline constexpr Duration kStandbyRetryDelay = 5s;
 // True if `connection` uses interface `id`, could join on it, or is trying it.
 bool covers_interface(const Connection& connection, InterfaceId id);
 
-// True if a connection has a working subflow on interface `id`, or a standby is connecting on it.
-bool is_interface_in_use(const Connections& connections, InterfaceId id);
+// Each is true if it holds for one of `connections` on interface `id`.
+bool has_working_subflow(const Connections& connections, InterfaceId id);
+bool has_connecting_standby(const Connections& connections, InterfaceId id);
 
 // True if both connections have a working subflow on one interface.
 bool has_common_interface(const Connection& first, const Connection& second);
