@@ -79,6 +79,7 @@ DataSender::Selection DataSender::select_new_data(const Subflow& subflow,
     const Backlog backlog{
         .unsent_bytes = range.size(),
         .has_more = is_write_blocked_,
+        .has_unacked_data = sent_offset_ > acked_offset_,
         .window_size = std::min(window_end_ - acked_offset_, config_.send_buffer_size)};
     if (!should_send_new_data(subflow, usable, backlog))
       return tl::unexpected(FillResult::kDeclined);

@@ -61,6 +61,8 @@ bool should_send_new_data(const Subflow& subflow, const SubflowSelection& usable
   const double return_delay = to_seconds(usable.front()->get_sender().get_rtt().get_minimum()) / 2;
   for (const Subflow* faster : usable) {
     if (faster == &subflow) break;
+    // It must first retransmit bytes that other subflows have delivered, which can take seconds.
+    if (!backlog.has_unacked_data && faster->get_sender().get_scoreboard().has_sendable()) continue;
     const double lead = get_forward_delay(subflow) - get_forward_delay(*faster);
     overtaking_bytes += get_bandwidth(*faster) * std::max(0.0, lead);
     window_bytes += get_bandwidth(*faster) * (get_forward_delay(subflow) + return_delay);

@@ -9,7 +9,8 @@ namespace haul::mptcp {
 
 struct Backlog {
   std::uint64_t unsent_bytes = 0;
-  bool has_more = false;          // The application is waiting to write more.
+  bool has_more = false;  // The application is waiting to write more.
+  bool has_unacked_data = false;
   std::uint64_t window_size = 0;  // From the DATA_ACK: the receive window or the send buffer.
 };
 

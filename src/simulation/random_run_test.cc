@@ -24,7 +24,7 @@ TEST(RandomRunTest, TransportSeedsKeepThePromises) {
 TEST(RandomRunTest, RareTransportSeedsKeepThePromises) {
   for (const std::uint64_t seed :
        {3279, 5809, 25842, 110965, 120439, 140968, 206479, 406290, 407009, 1049917, 1062538,
-        3035398, 3036610, 3086863, 3148346, 3299824, 3300287}) {
+        3035398, 3036610, 3086863, 3148346, 3299824, 3300287, 3441335}) {
     run_transport_seed(seed);
   }
 }
