@@ -120,6 +120,9 @@ bool Connection::handle_fourth_ack(TimePoint now, Subflow& subflow, const wire::
   subflow.liveness.record_answer(now);
   ++context_.counters[Counter::kJoinsCompleted];
   path_manager_->handle_join_completed(subflow);
+  sender_.get_reinjector().handle_subflow_joined(
+      now, {sender_.get_acked_offset(), sender_.get_sent_offset()}, subflows_,
+      select_usable_subflows(subflows_, is_opener()));
   raise_event();
   return true;
 }

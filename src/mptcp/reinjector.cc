@@ -64,22 +64,26 @@ Duration get_copy_rtt(const SubflowSelection& usable, std::uint64_t offset) {
   return Duration::max();
 }
 
-// A subflow whose receive window is closed, as by a proxy that has fallen behind, takes no copy.
+// A subflow takes no copy while its receive window is closed, as by a proxy that has fallen behind.
+// A stalled stream does not wait for its congestion window either, since its rate may have
+// collapsed.
 bool has_faster_alternative(const Subflow& subflow, const SubflowSelection& usable,
-                            std::uint64_t offset) {
+                            std::uint64_t offset, bool is_stalled) {
   return std::ranges::any_of(usable, [&](const Subflow* other) {
+    const tcp::Sender& sender = other->get_sender();
     return subflow.get_smoothed_rtt() > 2 * other->get_smoothed_rtt() + kMinCheckInterval &&
-           !other->carried.find(offset) &&
-           other->get_sender().get_window_space() >= other->get_sender().get_mss();
+           !other->carried.find(offset) && sender.get_window_space() >= sender.get_mss() &&
+           (!is_stalled || sender.can_accept_data());
   });
 }
 
 std::optional<tcp::Range> select_from_queue(tcp::RangeSet& queue, const Subflow& subflow,
-                                            const SubflowSelection& usable) {
+                                            const SubflowSelection& usable, bool is_stalled) {
   while (!queue.empty()) {
     tcp::Range range = queue.front();
     if (get_copy_rtt(usable, range.begin) != Duration::max()) {
-      if (has_faster_alternative(subflow, usable, range.begin) || subflow.carried.find(range.begin))
+      if (has_faster_alternative(subflow, usable, range.begin, is_stalled) ||
+          subflow.carried.find(range.begin))
         break;
       return subflow.carried.find_gap(range);
     }
@@ -106,6 +110,16 @@ void Reinjector::handle_subflow_silent(const Subflow& subflow) {
 
 void Reinjector::handle_subflow_resumed(const Subflow& subflow) {
   for (const tcp::Range range : subflow.carried.get_ranges()) deferred_.remove(range);
+}
+
+void Reinjector::handle_subflow_joined(TimePoint now, tcp::Range unacked, const Subflows& subflows,
+                                       const SubflowSelection& usable) {
+  if (unacked.size() == 0) return;
+  detect_stall(now, unacked.begin);
+  if (!is_stalled_) return;
+  for (const auto& subflow : subflows) {
+    if (subflow->state == SubflowState::kOpen) copy_blocking_data(now, *subflow, usable, false);
+  }
 }
 
 bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflows& subflows,
@@ -277,11 +291,11 @@ std::optional<tcp::Range> Reinjector::select_range(const Subflow& subflow,
                                                    std::uint64_t acked_offset, bool has_new_data) {
   urgent_.remove_below(acked_offset);
   deferred_.remove_below(acked_offset);
-  if (const auto range = select_from_queue(urgent_, subflow, usable)) return range;
+  if (const auto range = select_from_queue(urgent_, subflow, usable, is_stalled_)) return range;
   if (has_new_data && deferred_debt_ >= deferral_ratio_ * kDeferredBurstSize) {
     return std::nullopt;
   }
-  return select_from_queue(deferred_, subflow, usable);
+  return select_from_queue(deferred_, subflow, usable, false);
 }
 
 void Reinjector::handle_range_sent(tcp::Range range) {

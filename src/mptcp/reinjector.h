@@ -17,6 +17,11 @@ class Reinjector {
   // A silent subflow answered, and will deliver its own data.
   void handle_subflow_resumed(const Subflow& subflow);
 
+  // A joined subflow gets the data that stalls the stream before any other: the rest of its first
+  // flight may overflow the path's queue.
+  void handle_subflow_joined(TimePoint now, tcp::Range unacked, const Subflows& subflows,
+                             const SubflowSelection& usable);
+
   // Looks for lost mappings and late data. `idle_subflow`, if not null, has room but nothing to
   // send. Returns true if it has data to send.
   bool check_progress(TimePoint now, tcp::Range unacked, const Subflows& subflows,
