@@ -22,9 +22,10 @@ TEST(RandomRunTest, TransportSeedsKeepThePromises) {
 
 // Each once paused for more than 2 s or made no progress; journal/long-runs.md has the causes.
 TEST(RandomRunTest, RareTransportSeedsKeepThePromises) {
-  for (const std::uint64_t seed : {3279,    5809,    25842,   110965,  120439,  140968,  206479,
-                                   406290,  407009,  1049917, 1062538, 3035398, 3036610, 3086863,
-                                   3148346, 3299824, 3300287, 3441335, 3286838, 4083777, 4086993}) {
+  for (const std::uint64_t seed :
+       {3279,    5809,    25842,   110965,  120439,  140968,  206479,  406290,
+        407009,  1049917, 1062538, 3035398, 3036610, 3086863, 3148346, 3299824,
+        3300287, 3441335, 3286838, 4083777, 4086993, 4135499}) {
     run_transport_seed(seed);
   }
 }

@@ -324,8 +324,12 @@ void ConnectionSet::challenge_active_connection(TimePoint now, Health health) {
   // of a rate comparison goes on sending, and takes over in receive_from().
   if (active_ == nullptr || get_path_health(now) != Health::kWorking || is_active_redundant(now)) {
     for (const auto& connection : connections_) {
-      if (connection->role == ConnectionRole::kStandby)
-        connection->role = ConnectionRole::kChallenger;
+      if (connection->role != ConnectionRole::kStandby) continue;
+      // A replaced connection on the same path would only repeat the active one's flight.
+      if (health == Health::kSuspect && active_ != nullptr &&
+          has_common_interface(*connection, *active_))
+        continue;
+      connection->role = ConnectionRole::kChallenger;
     }
   }
   if (health != Health::kStalled || active_ == nullptr) return;
