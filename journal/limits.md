@@ -28,6 +28,7 @@ files, and lets a truck with little memory lower the 493 MiB.
 |---|---|---|---|
 | 1 TiB | 1 TiB, the default | 844 s | Accepted; the prefix matches; peaks of 161 MiB on the truck and 87 MiB on the server |
 | 1 TiB + 1 | 1 TiB | 847 s | Exit code 1, and the message names the setting |
+| 4 TiB | 4 TiB | 3,357 s | Accepted; the prefix matches; peaks of 318 and 86 MiB |
 | 4 TiB + 1 | 1 TiB | 0.06 s | Exit code 1, before hashing |
 
 No upload of these sizes ran to its end: no disk here holds one. The server's refusal comes only after the truck's hashing pass,

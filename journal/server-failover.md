@@ -39,13 +39,16 @@ so it was not built.
 ## Audit runs
 
 `sudo scripts/run_audit.py --seed N --export`, at a load average of 15 to 35. Each cell has the longest commit gap during any
-server's fault, and the p99 over the 400 to 445 pairs of a `haul send` and a fault. Every run passed the audit's checks.
+server's fault, and the p99 over the 398 to 445 pairs of a `haul send` and a fault. Every run passed the audit's checks but that of
+seed 5, which is [finding 8](audit.md#findings).
 
-| Seed | 9655c32 | With the first version, 1065b09 | 2e911c6 |
-|---|---|---|---|
-| 2 | 3.42 s, 2.69 s | 2.76 s, 2.61 s | 2.83 s, 2.62 s |
-| 3 | 6.04 s, 5.88 s | 7.28 s, 2.32 s | 2.64 s, 2.26 s |
-| 4 | 15.77 s, 2.11 s | 3.05 s, 2.76 s | 2.68 s, 2.09 s |
+| Seed | 9655c32 | With the first version, 1065b09 | 2e911c6 | 5f04510 |
+|---|---|---|---|---|
+| 1, without export | | | | 2.90 s, 2.50 s |
+| 2 | 3.42 s, 2.69 s | 2.76 s, 2.61 s | 2.83 s, 2.62 s | 2.76 s, 2.62 s |
+| 3 | 6.04 s, 5.88 s | 7.28 s, 2.32 s | 2.64 s, 2.26 s | 4.06 s, 2.20 s |
+| 4 | 15.77 s, 2.11 s | 3.05 s, 2.76 s | 2.68 s, 2.09 s | 2.38 s, 2.11 s |
+| 5 | | | | 2.88 s, 2.23 s |
 
 The p99 hides a stuck truck, which starts few sends, so the longest gap says more. A seed does not fix which server is the busiest,
 so its runs may fail different servers.
@@ -55,6 +58,7 @@ so its runs may fail different servers.
 - **A forged ACK of a handshake segment** still passes for a queue, and costs 5 s. The gap of 7.3 s above belonged to a truck behind
   `forge_data_ack`, and its timing fits a forgery in the data and another in the next handshake; the record cannot prove that.
   With that middlebox at 0.3% and two of five servers dead, 17 of 5,000 simulated uploads had a gap above 3 s; six of the seven
-  that were traced had this delay. The transport could report that later DATA_ACKs are lower than the forged one.
+  that were traced had this delay. The transport could report that later DATA_ACKs are lower than the forged one. The gap of 4.06 s
+  belonged to the same truck, which changed servers twice in it.
 - **A process that starts at an isolated but reachable server** needs 2.5 to 3.1 s: two handshakes, the commit timeout of 1.25 s,
   and 0.5 to 0.8 s for the first commit.

@@ -172,6 +172,15 @@ Expected<> Client::download(const storage::VersionQuery& query,
   for (std::uint64_t index = 0; index < range_count; ++index) {
     const auto blocks = ranges.front().get();
     ranges.pop_front();
+    if (!blocks && index == 0 && blocks.error().kind == ErrorKind::kTemporary) {
+      // The version may have been removed since it was found, and nothing is consumed yet.
+      ranges.clear();
+      const auto latest = call(FindCall{query});
+      HAUL_TRY(latest);
+      if (latest->identity != entry->identity || latest->generation != entry->generation) {
+        return download(query, consume);
+      }
+    }
     HAUL_TRY(blocks);
     start_range(index + kConcurrentRangeCount);
     for (const SharedBytes& block : *blocks) {

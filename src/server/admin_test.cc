@@ -19,6 +19,7 @@ class MemoryCatalog final : public storage::Catalog {
   std::vector<storage::CatalogEntry> entries;
   Buffer content;
   std::optional<storage::CatalogEntry> entry_after_read;  // Replaces the first entry.
+  bool removes_at_read = false;
 
   void find_version(storage::VersionQuery query,
                     storage::Callback<storage::CatalogEntry> callback) override {
@@ -26,6 +27,10 @@ class MemoryCatalog final : public storage::Catalog {
   }
   void read_data(storage::CatalogEntry entry, std::uint64_t offset,
                  storage::Callback<SharedBytes> callback) override {
+    if (std::exchange(removes_at_read, false)) {
+      std::erase(entries, entry);
+      return callback(make_error(ErrorKind::kTemporary, "no replica holds the offset"));
+    }
     if (entry_after_read) entries[0] = *entry_after_read;
     callback(SharedBytes::take(content).slice(
         offset, std::min(kBlockSize, entry.committed_offset - offset)));
@@ -96,6 +101,24 @@ class AdminTest : public testing::Test {
 };
 
 TEST_F(AdminTest, DownloadsInBlocks) {
+  admin::Client client = connect();
+  ASSERT_TRUE(download(client));
+  EXPECT_EQ(output_, to_string_view(catalog_.content));
+}
+
+TEST_F(AdminTest, AnUploadThatIsRemovedBeforeItsFirstReadIsAbsent) {
+  catalog_.removes_at_read = true;
+  admin::Client client = connect();
+  EXPECT_EQ(download(client).error().kind, ErrorKind::kNotFound);
+  EXPECT_EQ(output_, "");
+}
+
+TEST_F(AdminTest, DownloadsThePreviousVersionIfTheLatestIsRemovedBeforeItsFirstRead) {
+  catalog_.entries.push_back({.identity = {"truck", "file", 10},
+                              .generation = 1,
+                              .committed_offset = 10,
+                              .completion_sequence = 2});
+  catalog_.removes_at_read = true;
   admin::Client client = connect();
   ASSERT_TRUE(download(client));
   EXPECT_EQ(output_, to_string_view(catalog_.content));
