@@ -8,7 +8,8 @@
 namespace haul::storage {
 namespace {
 
-constexpr std::uint64_t kMinSizeToPreallocate = 128 * kKibibyte;
+constexpr std::uint64_t kMinPreallocationSize = 128 * kKibibyte;
+constexpr std::uint64_t kMaxPreallocationSize = kMebibyte;
 
 }  // namespace
 
@@ -22,14 +23,19 @@ Expected<> AppendFile::append_and_sync(Bytes data) {
 }
 
 Expected<> AppendFile::preallocate(std::uint64_t size) {
+  HAUL_CHECK(size_ > 0);
   const AlignedBuffer zeros(size);
   std::ranges::fill(zeros.get_bytes(), 0);
   return store_bytes(file_size_, zeros.get_bytes());
 }
 
-bool AppendFile::is_preallocation_due() const {
-  return size_ >= kMinSizeToPreallocate &&
-         get_preallocated_size() < std::min(size_, kMaxSmallAppendSize);
+std::uint64_t AppendFile::compute_preallocation_size(std::uint64_t max_file_size) const {
+  if (size_ < kMinPreallocationSize ||
+      get_preallocated_size() >= std::min(size_, kMaxSmallAppendSize) ||
+      file_size_ >= max_file_size) {
+    return 0;
+  }
+  return round_up(std::min({size_, kMaxPreallocationSize, max_file_size - file_size_}));
 }
 
 Expected<> AppendFile::store_bytes(std::uint64_t offset, Bytes data) {
@@ -48,15 +54,14 @@ Expected<> AppendFile::store_bytes(std::uint64_t offset, Bytes data) {
 }
 
 Expected<> AppendFile::write_and_sync(std::uint64_t offset, Bytes data) {
-  const bool is_new = !file_;
-  if (is_new) {
+  if (!file_) {
     auto file = file_system_.create_file(name_);
     HAUL_TRY(file);
     file_ = std::move(*file);
   }
   HAUL_TRY(file_->write(offset, data));
   HAUL_TRY(file_->sync());
-  return is_new ? file_system_.sync_directory() : Expected<>();
+  return size_ == 0 ? file_system_.sync_directory() : Expected<>();
 }
 
 }  // namespace haul::storage

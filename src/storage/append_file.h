@@ -22,10 +22,11 @@ class AppendFile {
 
   // Writes and syncs `size` zero bytes after the file's end. An append that overwrites them changes
   // no metadata, so its sync needs no commit of the file system's journal; see
-  // journal/slow-replica.md. Fails as append_and_sync() does.
+  // journal/slow-replica.md. Precondition: get_size() > 0. Fails as append_and_sync() does.
   Expected<> preallocate(std::uint64_t size);
-  // True if few zeros remain, and the file is long enough to suggest further appends.
-  [[nodiscard]] bool is_preallocation_due() const;
+  // The size for preallocate(), so that the file ends at `max_file_size` at the latest. 0 while
+  // enough zeros remain, or while the file is too short to suggest further appends.
+  [[nodiscard]] std::uint64_t compute_preallocation_size(std::uint64_t max_file_size) const;
 
   [[nodiscard]] std::uint64_t get_number() const { return number_; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }

@@ -13,7 +13,6 @@ constexpr std::size_t kMaxExtentsPerReclaim = 4096;
 // Lets neighbouring garbage accumulate, so that one call frees it.
 constexpr Duration kReclaimInterval = 20ms;
 constexpr Duration kReclaimRetryInterval = 5s;
-constexpr std::uint64_t kMaxPreallocationSize = kMebibyte;
 // Limits the zeros to 40 MiB per second.
 constexpr Duration kMinPreallocationInterval = 25ms;
 // Admission does not count the zeros, so they must be small beside its margin.
@@ -137,12 +136,12 @@ void DataLog::release_lane(Lane& lane, bool has_failed) {
 
 // Only while the disk has time to spare, since these bytes are then written twice.
 void DataLog::preallocate_segment(Lane& lane) {
-  if (!lane.segment || !lane.segment->is_preallocation_due() ||
-      2 * busy_lane_count_ >= lanes_.size() || jobs_.get_time() < next_preallocation_time_) {
+  if (!lane.segment || 2 * busy_lane_count_ >= lanes_.size() ||
+      jobs_.get_time() < next_preallocation_time_) {
     return;
   }
-  const std::uint64_t size = std::min(lane.segment->get_size(), kMaxPreallocationSize);
-  if (lane.segment->get_size() + lane.get_preallocated_size() + size > max_segment_bytes_) return;
+  const std::uint64_t size = lane.segment->compute_preallocation_size(max_segment_bytes_);
+  if (size == 0) return;
   next_preallocation_time_ = jobs_.get_time() + kMinPreallocationInterval;
   lane.is_busy = true;
   ++busy_lane_count_;

@@ -10,7 +10,7 @@ constexpr Duration kMaintenanceRetryInterval = 5s;
 // Tables are merged when this many have a similar size, so their count grows logarithmically until
 // they reach StoreConfig::max_merge_bytes.
 constexpr std::size_t kMergeWidth = 4;
-// Each start adds a journal file, and so does each spare.
+// Each start adds a journal file.
 constexpr std::size_t kMaxJournalCount = 16;
 
 using TableResult = Expected<std::shared_ptr<const IndexTable>>;
@@ -143,13 +143,19 @@ void Index::scrub_files(std::function<void(const IndexScrubResult&)> callback) {
 }
 
 void Index::process(TimePoint now) {
-  if (!unwritten_ && !frozen_ &&
+  if (!unwritten_ && !is_writing_ && !frozen_ &&
       (is_flush_requested_ || journal_bytes_ >= max_journal_bytes_ ||
        journal_numbers_.size() > kMaxJournalCount)) {
     freeze_memory_table();
   }
-  if (!unwritten_ && has_pending_changes()) seal_record();
-  if (unwritten_ && !is_writing_ && now >= write_retry_time_) write_record();
+  if (!is_writing_) {
+    if (!unwritten_ && has_pending_changes()) seal_record();
+    if (!unwritten_) {
+      preallocate_journal();
+    } else if (now >= write_retry_time_) {
+      write_record();
+    }
+  }
 
   if (maintenance_retry_time_ != kNever && now < maintenance_retry_time_) return;
   maintenance_retry_time_ = kNever;
@@ -186,22 +192,11 @@ void Index::seal_record() {
   unwritten_ = {std::move(record), std::move(payload), std::exchange(pending_callbacks_, {})};
 }
 
-void Index::select_journal(std::uint64_t append_size) {
-  if (journal_ && journal_->get_preallocated_size() >= append_size) return;
-  if (std::shared_ptr<AppendFile> spare = spare_journal_.take_file()) {
-    journal_ = std::move(spare);
-  } else if (!journal_) {
-    spare_journal_.discard_file();
-    journal_ = std::make_shared<AppendFile>(file_system_, kJournalPrefix, next_file_number_++);
-  } else {
-    return;
-  }
-  journal_numbers_.push_back(journal_->get_number());
-}
-
 void Index::write_record() {
-  select_journal(2 * get_frame_size(unwritten_->payload.size()));
-  spare_journal_.prepare_file(*journal_, max_journal_bytes_, next_file_number_);
+  if (!journal_) {
+    journal_ = std::make_shared<AppendFile>(file_system_, kJournalPrefix, next_file_number_);
+    journal_numbers_.push_back(next_file_number_++);
+  }
   is_writing_ = true;
   jobs_.submit(
       [journal = journal_, salt = store_id_, payload = unwritten_->payload] {
@@ -233,13 +228,27 @@ void Index::handle_record_written(const Expected<>& result) {
   for (const auto& callback : written.callbacks) callback();
 }
 
+// Only between records, so a busy journal, whose syncs are shared anyway, writes no zeros.
+void Index::preallocate_journal() {
+  const std::uint64_t size =
+      journal_ ? journal_->compute_preallocation_size(max_journal_bytes_) : 0;
+  if (size == 0) return;
+  is_writing_ = true;
+  jobs_.submit([journal = journal_, size] { return journal->preallocate(size); },
+               [this](const Expected<>& result) {
+                 is_writing_ = false;
+                 if (result) return;
+                 ++error_count_;
+                 journal_.reset();
+               });
+}
+
 void Index::freeze_memory_table() {
   frozen_ = std::make_shared<const FrozenTable>(FrozenTable{
       std::exchange(memory_table_, {}), durable_sequence_, std::exchange(journal_numbers_, {})});
   journal_.reset();
   journal_bytes_ = 0;
-  // The periodic flush also frees the spare of a store that has become idle.
-  if (std::exchange(is_flush_requested_, false)) spare_journal_.discard_file();
+  is_flush_requested_ = false;
 }
 
 void Index::flush_frozen_table() {

@@ -6,7 +6,6 @@
 #include "storage/index_recovery.h"
 #include "storage/index_scrub.h"
 #include "storage/job_queue.h"
-#include "storage/spare_journal.h"
 
 namespace haul::storage {
 
@@ -71,7 +70,7 @@ class Index {
   void seal_record();
   void write_record();
   void handle_record_written(const Expected<>& result);
-  void select_journal(std::uint64_t append_size);
+  void preallocate_journal();
   void freeze_memory_table();
   void flush_frozen_table();
   void start_due_merge();
@@ -98,7 +97,6 @@ class Index {
   std::uint64_t error_count_ = 0;
 
   std::shared_ptr<AppendFile> journal_;
-  SpareJournal spare_journal_{jobs_, file_system_};
   std::vector<std::uint64_t> journal_numbers_;  // The files behind memory_table_.
   std::uint64_t journal_bytes_;
   MemoryTable memory_table_;

@@ -86,31 +86,5 @@ TEST(PreallocationTest, LosesNoCompletionToFailedSyncsAndAPowerLoss) {
   }
 }
 
-// Recovery lets a journal override those with lower numbers, so a spare must not follow a journal
-// that started while the spare was being written.
-TEST(PreallocationTest, SkipsASpareJournalThatANewerJournalHasOvertaken) {
-  constexpr std::size_t kRecordCount = 60;
-  for (std::size_t failing_index = 0; failing_index < kRecordCount / 2; ++failing_index) {
-    StoreHarness harness(failing_index, kConfig);
-    DiskConditions& conditions = harness.get_disk().get_conditions();
-    conditions.bytes_per_second = 20e6;
-    for (std::size_t index = 0; index < kRecordCount; ++index) {
-      bool is_durable = false;
-      conditions.write_failure_probability = index == failing_index ? 1 : 0;
-      harness.get_store().put_metadata(std::to_string(index), {1}, [&](const Expected<>& result) {
-        is_durable = result.has_value();
-      });
-      harness.run_for(10us);
-      conditions.write_failure_probability = 0;
-      ASSERT_TRUE(harness.run_until([&] { return is_durable; }));
-    }
-    harness.restart_after_power_loss();
-    for (std::size_t index = 0; index < kRecordCount; ++index) {
-      ASSERT_EQ(harness.get_store().get_metadata(std::to_string(index)), Buffer{1})
-          << "record " << index << " after a failure at " << failing_index;
-    }
-  }
-}
-
 }  // namespace
 }  // namespace haul::storage::testing
