@@ -132,7 +132,7 @@ states the conditions of 1 to 3; 1, 2 and 5 remain misses of the design.
 8. **A `get` that raced a removal was unavailable on a healthy server** (5f04510, `--seed 5 --export`). The version was removed 0.25 s
    after the command began, during the zone's isolation. The read waited 5 s for the isolated replica, and the exit code was 75, not 3.
    `haul get` now looks the version up again when its first read fails; `AdminTest` has the regression tests. The 5 s remain, and a
-   removal after the first output is still exit code 75.
+   removal after the first output is still exit code 75. Seed 5 then passed, which proves little for so rare a race.
 
 No promise bounds the commit gap during a server's fault, so the audit prints it without a verdict. The longest
 was 1.2 to 2.6 s for a power loss or pause alone, and 3.1 to 7.9 s during the isolation, when some trucks still reached
