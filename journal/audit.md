@@ -128,7 +128,7 @@ states the conditions of 1 to 3; 1, 2 and 5 remain misses of the design.
    of 2.7 and 3.1 s. Its `merge` middlebox produced packets above the MTU of the audit's own router. Six trucks
    with each MTU confirmed the cause: the longest delivery gap was 0.8 to 1.8 s at 1,500 bytes, and under 0.2 s
    at 9,000. The scenario now uses 9,000, as the emulator's `merge` assumes; the limit of the check is unchanged.
-   The behaviour on such a path remains, and can exceed the 2 s of P2 on a loaded host.
+   The transport now detects such a path; see [failover-pauses.md](failover-pauses.md).
 8. **A `get` that raced a removal was unavailable on a healthy server** (5f04510, `--seed 5 --export`). The version was removed 0.25 s
    after the command began, during the zone's isolation. The read waited 5 s for the isolated replica, and the exit code was 75, not 3.
    `haul get` now looks the version up again when its first read fails; `AdminTest` has the regression tests. The 5 s remain, and a

@@ -72,7 +72,8 @@ The count over seeds 1 to 200,000 at each stage is in [long-runs.md](long-runs.m
   equivalent of `cluster remove --lost`, and replaces a disk whose server reports an unusable index.
 - **P2 before the first handshake.** The only connected path died at 0.17 s, and the survivor had an RTT of
   700 ms. No path can carry data before two round trips, so at the start of a run the 2 s now begin after
-  those. This excused 2 of the first 15,000 seeds, with gaps of 2.1 s and 3.1 s.
+  those. This excused 2 of the first 15,000 seeds, with gaps of 2.1 s and 3.1 s. The allowance was
+  later reduced; see [failover-pauses.md](failover-pauses.md).
 - **A repeated offset after a truck's restart.** The monitor counted every `opened` event of a restarted truck as
   progress until data flowed, and so called a failure after 61 s early. It now tracks the offsets that the
   current process has seen, as the promise does. This affected 1 seed in 200,000.

@@ -140,8 +140,27 @@ against Reno and from 1.90 to 0.68 against CUBIC. One run of ten still took 10 s
 The cost is the last column. Exempting links with measured random loss recovered half of it, but
 overflow passes for random loss in a queue that is never empty: the UMTS shares returned to 1.52 and
 1.87. The UMTS cell stays above 1.3 against Reno. Its RTT jumps less often, so the verdict lapses, and
-three minimum windows of two segments are near a whole share of 0.5 to 1 Mbit/s. A single modem has no
-second link to show a shared queue, and takes 2.0 shares from Reno and 1.3 from CUBIC.
+three minimum windows of two segments are near a whole share of 0.5 to 1 Mbit/s.
+
+### One modem
+
+A single modem has no second link to show a shared queue, and took two to three shares. It need not know
+whose queue it is: while the queue never empties, a smaller window costs a lone flow nothing. So the same law
+now applies to any volatile link whose queue has not emptied for some time. Means of 16 runs over eight
+rotations, with three competitors; the last column is time over the ideal for two modems alone, with 200 ms queues.
+
+| Time without an empty queue | LTE: Reno | CUBIC | UMTS: Reno | CUBIC | Alone |
+|---|---|---|---|---|---|
+| Never applies | 2.98 | 2.06 | 1.64 | 1.65 | 1.122 |
+| 0 s | 0.91 | 0.53 | 1.02 | 0.94 | 1.194 |
+| 1 s | 1.09 | 0.56 | 1.04 | 0.94 | 1.127 |
+| **3 s** | 1.18 | 0.62 | 1.04 | 0.95 | 1.125 |
+| 5 s | 1.50 | 0.67 | 1.03 | 0.95 | 1.123 |
+
+On cells that guided no choice (other rotations, 80 ms, queues of 300 and 800 ms, two and five competitors), the four
+shares went from 1.83, 1.37, 2.07 and 1.69 to 1.05, 0.64, 1.38 and 1.18. The 1.38 still exceeds 1.3, and beside CUBIC
+in the LTE cell the truck now takes too little, as it does with three modems. 60 generated `driving` workloads are
+unchanged.
 
 ## A queue that is full at the start
 

@@ -33,8 +33,29 @@ the rate of pauses beyond 2 s fell from 1 in 10,000 to about 1 in 50,000. The la
 | 5809 | Exposed by the first fix: two paths with MTU black holes took the upload from each other for 61 s, each before the other had recovered. The delay after unproductive takeovers applied to new connections but not to standbys. | It applies to both. |
 | 406290 | After an outage, an old ACK ended the retransmission timeout. The answers to later probes were then ignored as evidence of loss, and 120 kB stayed in flight for 2.7 s. | Any answer that echoes a time after the timeout counts. |
 
-Seed 407009 still fails: after a total outage only a 700 ms path that strips options returns, and the client needs
-more than the checker's 5 s to find it and connect.
+Seeds 407009, 1049917 and 1062538 were fixed later; [failover-pauses.md](failover-pauses.md) has the causes. The failures of
+each range below guided the next build. All are P2. From the third row on, the check of the first
+seconds is stricter; * marks a seed that fails only that check.
+
+| Build | Seeds | Failures |
+|---|---|---|
+| 9655c32 | 3,000,000 to 3,099,999 | 3035398, 3086863 |
+| Before cbdac2f | 3,000,000 to 3,199,999 | 3036610, 3148346 |
+| cbdac2f | 3,200,000 to 3,399,999 | 3286838*, 3299824*, 3300287 |
+| b9cc9d6 | 3,400,000 to 3,499,999 | 3441335 |
+| 1a38bd2 | 4,000,000 to 4,135,499 | 4008847* (open), 4083777*, 4086993*, 4135499 |
+| 6184525 | 5,000,000 to 5,088,898 | 5088898 (open) |
+| cef3acf | 6,000,000 to 6,299,999; no fix followed | 6083592, 6174403, 6262679, 6283249 |
+
+The last range fails 1 seed in 75,000, against 4 in 200,000 unseen seeds for the first release. Those counts are too
+small to show a change of the rate, although the check is now stricter. In all four seeds the only reliable path has an RTT of 700 ms:
+
+| Seed | Gap when reported | Scenario | At 9655c32 |
+|---|---|---|---|
+| 6083592 | 2.02 s | The active path dies during a rate comparison, and the duplicate is behind | Passes the old check, with a gap of 2.3 s |
+| 6174403 | 2.49 s | The active path trickles, and is suspected 1.5 s after its last record | The same failure |
+| 6262679 | 2.47 s | Two paths fail, and the survivor has a 45 ms queue | The same failure |
+| 6283249 | 5.11 s | The server loses power, and the new connection's TLS handshake takes 3.2 s on a survivor with a 21 ms queue | Passes |
 
 ## Cluster seeds
 
