@@ -34,6 +34,10 @@ std::uint64_t get_expected_size(const UploadRecord& record) {
   return record.state.is_complete() ? record.identity.size : record.state.known_size;
 }
 
+std::uint64_t get_export_only_size(const UploadRecord& record) {
+  return get_held_size(record) - get_append_offset(record);
+}
+
 bool expects_more(const storage::UploadState& later, const storage::UploadState& earlier) {
   return later.generation > earlier.generation || later.known_size > earlier.known_size ||
          later.completion_sequence > earlier.completion_sequence;
@@ -165,7 +169,10 @@ void LocalCopies::handle_record(const UploadRecord& record) {
 void LocalCopies::apply_record(Entry& entry, const UploadRecord& record) {
   LocalCopy& copy = entry.copy;
   const bool has_shrunk = get_held_size(record) < get_held_size(copy.record);
-  if (has_shrunk || expects_more(record.state, copy.record.state) || !needs_repair(record)) {
+  // Together with bytes that only the export target holds, the flag ends the generation, so it must
+  // result from a read of those bytes.
+  if (has_shrunk || get_export_only_size(record) > get_export_only_size(copy.record) ||
+      expects_more(record.state, copy.record.state) || !needs_repair(record)) {
     copy.is_unrepairable = false;
   }
   const bool is_erased = record.state.generation < copy.record.state.generation;

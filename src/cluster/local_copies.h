@@ -12,6 +12,8 @@ namespace haul::cluster {
 std::uint64_t get_expected_size(const storage::UploadRecord& record);
 // Where a new writer would continue.
 std::uint64_t get_append_offset(const storage::UploadRecord& record);
+// Of a prefix: the bytes that the export target holds and the local copy lacks.
+std::uint64_t get_export_only_size(const storage::UploadRecord& record);
 // True if `later` shows that some replica has synced bytes since `earlier`.
 bool expects_more(const storage::UploadState& later, const storage::UploadState& earlier);
 // True if bytes are missing, or all are stored and not yet verified.

@@ -67,7 +67,7 @@ struct CopyStatus {
   std::uint64_t required_size = 0;
   bool is_verified = false;  // All bytes are held, and they matched the SHA-256.
   bool has_hash_mismatch = false;
-  bool is_unrepairable = false;  // Every other replica answered that it holds no more.
+  bool is_unrepairable = false;  // No other replica can supply the next byte.
   HAUL_FIELDS(state, held_size, required_size, is_verified, has_hash_mismatch, is_unrepairable)
 };
 

@@ -163,7 +163,7 @@ void RepairQueue::store_data(Position repair, std::uint64_t generation, std::uin
   LocalCopy* copy = copies_.find_copy(repair->first);
   if (copy != nullptr && !data && data.error().kind == ErrorKind::kPermanent &&
       !expects_more(copy->record.state, repair->second.read_state)) {
-    return handle_unreadable_source(repair, *copy, offset);
+    return handle_unreadable_source(repair, *copy);
   }
   repair->second.unreadable_count = 0;
   if (copy == nullptr || (!data && (data.error().kind != ErrorKind::kNotFound ||
@@ -197,10 +197,9 @@ void RepairQueue::store_data(Position repair, std::uint64_t generation, std::uin
 // the truck stop waiting for them, and the truck sends them again. That disk keeps its copy, and
 // the repair continues, since the error may end. An export target that is down fails reads too, but
 // its bytes are certainly committed, as are those of a complete upload.
-void RepairQueue::handle_unreadable_source(Position repair, LocalCopy& copy, std::uint64_t offset) {
-  const storage::UploadState& state = copy.record.state;
+void RepairQueue::handle_unreadable_source(Position repair, LocalCopy& copy) {
   const bool is_committed =
-      state.is_complete() || (state.export_record && offset < state.export_record->size);
+      copy.record.state.is_complete() || get_export_only_size(copy.record) > 0;
   if (++repair->second.unreadable_count >= kPersistentErrorReadCount && !is_committed &&
       needs_repair(copy.record)) {
     copies_.set_unrepairable(copy);

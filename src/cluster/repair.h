@@ -66,7 +66,7 @@ class RepairQueue {
   void run_step(Position repair, LocalCopy& copy);
   void store_data(Position repair, std::uint64_t generation, std::uint64_t offset,
                   const Expected<SharedBytes>& data);
-  void handle_unreadable_source(Position repair, LocalCopy& copy, std::uint64_t offset);
+  void handle_unreadable_source(Position repair, LocalCopy& copy);
   void commit_data(Position repair, bool has_advanced);
   void end_step(Position repair);
   void retry_repair(Position repair);
