@@ -7,6 +7,8 @@
 #include <set>
 
 #include "exporter/keys.h"
+#include "storage/aligned_buffer.h"
+#include "storage/file_names.h"
 #include "storage/testing/store_harness.h"
 
 namespace haul::exporter {
@@ -94,6 +96,24 @@ class ExporterTest : public ::testing::Test, public StoreHarness {
     return object != target_->objects.end() && is_content(object->second, file);
   }
   bool is_evicted(const TestFile& file) { return find_record(file.identity).stored_size == 0; }
+  // Of the preallocated blocks after each journal's last record.
+  std::uint64_t count_journal_zero_bytes() {
+    FileSystem& file_system = get_disk().get_file_system();
+    const auto numbers =
+        storage::find_file_numbers(file_system.list_files().value(), storage::kJournalPrefix);
+    std::uint64_t byte_count = 0;
+    for (const std::uint64_t number : numbers) {
+      const auto file =
+          file_system.open_file(storage::make_file_name(storage::kJournalPrefix, number)).value();
+      const storage::AlignedBuffer buffer(file->get_size().value());
+      const MutableBytes bytes = buffer.get_bytes();
+      EXPECT_TRUE(file->read(0, bytes));
+      const std::uint64_t zero_count =
+          std::find_if(bytes.rbegin(), bytes.rend(), std::identity()) - bytes.rbegin();
+      byte_count += zero_count / kDiskBlockSize * kDiskBlockSize;
+    }
+    return byte_count;
+  }
   std::size_t count_event_ids() {
     std::set<std::string> ids;
     for (const CompletionEvent& event : events_) ids.insert(event.id);
@@ -120,8 +140,7 @@ TEST_F(ExporterTest, ExportsEvictsAndStillServesEverySize) {
   }
   EXPECT_EQ(events_.size(), 5U);
   EXPECT_EQ(exporter_->get_statistics().exported_object_count, 5U);
-  run_for(2min);  // The scrub replaces the journal, which has preallocated space, by a table.
-  EXPECT_LT(get_disk().get_used_bytes(), 500'000U);
+  EXPECT_LT(get_disk().get_used_bytes() - count_journal_zero_bytes(), 500'000U);
   EXPECT_TRUE(scan_records({.set = storage::RecordSet::kUnprocessed}).empty());
 }
 

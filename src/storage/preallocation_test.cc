@@ -60,6 +60,26 @@ TEST(PreallocationTest, WritesNoZerosForLargeBatchesOrOnANearlyFullDisk) {
   EXPECT_EQ(sum_file_sizes(full_harness, kSegmentPrefix), kWarmUpFileCount * 5 * kDiskBlockSize);
 }
 
+// Another program has filled the disk, and the remaining space holds records but not the zeros.
+TEST(PreallocationTest, RemovesFilesOnADiskWithoutSpaceForZeros) {
+  constexpr std::size_t kFileCount = 80;
+  StoreHarness harness(1, kConfig);
+  upload_small_files(harness, 0, kFileCount);
+  for (std::size_t index = 0; index < kFileCount; index += 2) {
+    harness.get_disk().get_conditions().capacity_bytes =
+        harness.get_disk().get_used_bytes() + 64 * kKibibyte;
+    ASSERT_TRUE(harness.remove_file(make_small_file(index))) << index;
+    harness.run_for(100ms);
+  }
+  EXPECT_GT(harness.get_store().get_statistics().disk_error_count, 0U);
+  harness.restart_after_power_loss();
+  for (std::size_t index = 0; index < kFileCount; ++index) {
+    const TestFile file = make_small_file(index);
+    EXPECT_EQ(static_cast<bool>(is_content(harness.read_file(file), file)), index % 2 == 1)
+        << index;
+  }
+}
+
 TEST(PreallocationTest, LosesNoCompletionToFailedSyncsAndAPowerLoss) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     StoreHarness harness(seed, kConfig);
