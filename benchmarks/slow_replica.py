@@ -18,6 +18,8 @@ from harness.processes import Process
 
 DEFAULT_LIBRARY = Path(__file__).resolve().parents[1] / "build/release/libslow_sync.so"
 CONNECT_S = 5
+# Until nearly every connection has sent report.WARM_UP_FILE_COUNT files.
+WARM_UP_S = 15
 HEALTHY_S = 11
 SLOW_S = 9
 TRUCK_MBIT_BY_RTT_MS = {0: 1000, 55: 50}
@@ -53,11 +55,11 @@ def compare_intervals(testbed: Testbed, library: Path, fault_count: int) -> None
     cluster = LocalCluster(testbed, 3)
     del os.environ["LD_PRELOAD"]
     period_s = HEALTHY_S + SLOW_S
-    faults = [report.Fault(index * period_s + HEALTHY_S, (index + 1) * period_s, [])
-              for index in range(fault_count)]
+    starts_s = [WARM_UP_S + HEALTHY_S + index * period_s for index in range(fault_count)]
+    faults = [report.Fault(start_s, start_s + SLOW_S, []) for start_s in starts_s]
     start_unix_s = int(time.time()) + CONNECT_S
     generators = start_generators(testbed, cluster, start_unix_s,
-                                  fault_count * period_s + HEALTHY_S)
+                                  WARM_UP_S + fault_count * period_s + HEALTHY_S)
     for index, fault in enumerate(faults):
         server = cluster.servers[index % len(cluster.servers)]
         flag_path = testbed.directory / str(server["pid"])

@@ -15,8 +15,9 @@ SUMMED_FIELDS = ["live_connection_count", "reopened_connection_count", "saved_fi
                  "failed_file_count", "accepted_join_count", "refused_join_count",
                  "unanswered_join_count", "forged_join_count", "attached_forged_join_count",
                  "verified_file_count", "committed_gbit_per_s"]
-# A comparison omits the files queued at the start, around a fault's limits and after its end.
-WARM_UP_S = 4
+# A connection's first files include its slow start, and would raise the healthy p99 alone.
+WARM_UP_FILE_COUNT = 3
+# Files that are queued this long before a fault or after its end do not count as healthy.
 MARGIN_S = 1
 RECOVERY_S = 3
 
@@ -38,11 +39,14 @@ def read_events(directory: Path) -> dict[str, list[Event]]:
     return events
 
 
+def compute_quantile(values: Sequence[float], fraction: float) -> float:
+    return sorted(values)[math.ceil(fraction * len(values)) - 1] if values else math.nan
+
+
 def format_quantiles(values: Sequence[float]) -> str:
     """The median, the 99th percentile and the maximum."""
-    ordered = sorted(values)
-    return " / ".join(f"{ordered[math.ceil(fraction * len(ordered)) - 1]:.3f}"
-                      for fraction in (0.5, 0.99, 1)) if ordered else "-"
+    return " / ".join(f"{compute_quantile(values, fraction):.3f}"
+                      for fraction in (0.5, 0.99, 1)) if values else "-"
 
 
 def print_totals(summaries: list[Event]) -> None:
@@ -80,18 +84,46 @@ def print_fault_gaps(gaps: list[Event], fault: Fault) -> None:
               format_quantiles(values), "s")
 
 
+def omit_warm_up_files(files: list[Event]) -> list[Event]:
+    files_by_truck = collections.defaultdict(list)
+    for file in sorted(files, key=lambda file: file["arrival_s"]):
+        files_by_truck[file["truck"]].append(file)
+    return [file for truck_files in files_by_truck.values()
+            for file in truck_files[WARM_UP_FILE_COUNT:]]
+
+
+def group_by_interval(files: list[Event], faults: Sequence[Fault]) -> dict[str, list[Event]]:
+    """`faulty` starts with each fault, so it includes the time that a system takes to react."""
+    starts_s = [-math.inf, *(fault.end_s + RECOVERY_S for fault in faults)]
+    ends_s = [*(fault.start_s - MARGIN_S for fault in faults), math.inf]
+    healthy = list(zip(starts_s, ends_s))
+    groups = {"faulty": [(fault.start_s, fault.end_s) for fault in faults],
+              "recovering": [(fault.end_s, fault.end_s + RECOVERY_S) for fault in faults],
+              "healthy": healthy, "healthy, even": healthy[::2], "healthy, odd": healthy[1::2],
+              "healthy, first": healthy[:1]}
+    return {name: [file for file in files
+                   if any(start_s <= file["arrival_s"] < end_s for start_s, end_s in intervals)]
+            for name, intervals in groups.items()}
+
+
 def print_comparison(directory: Path, faults: Sequence[Fault]) -> None:
-    """Time to saved during and between the faults. Alternate healthy intervals are the control."""
-    starts_s = [-math.inf, *(fault.end_s for fault in faults)]
-    ends_s = [*(fault.start_s for fault in faults), math.inf]
-    files = [file for file in read_events(directory)["file"] if file["arrival_s"] >= WARM_UP_S]
-    healthy = [(start_s + RECOVERY_S, end_s - MARGIN_S) for start_s, end_s in zip(starts_s, ends_s)]
-    faulty = [(fault.start_s + MARGIN_S, fault.end_s - MARGIN_S) for fault in faults]
-    for name, intervals in (("faulty", faulty), ("healthy", healthy),
-                            ("healthy, even", healthy[::2]), ("healthy, odd", healthy[1::2])):
-        values = [1e3 * (file["saved_s"] or math.inf) for file in files
-                  if any(start_s <= file["arrival_s"] < end_s for start_s, end_s in intervals)]
-        print(f"{name}: {len(values)} files, median / p99 / worst: {format_quantiles(values)} ms")
+    """Time to saved during and between the faults, with and without the time on the truck's link.
+
+    The even and odd healthy intervals show the noise. The first shows a lasting effect of a fault,
+    which would raise every later healthy interval.
+    """
+    groups = group_by_interval(omit_warm_up_files(read_events(directory)["file"]), faults)
+    for title, is_ideal_subtracted in (("time to saved", False), ("minus ideal", True)):
+        latencies_ms = {
+            name: [math.inf if file["saved_s"] is None
+                   else 1e3 * (file["saved_s"] - (file["ideal_s"] if is_ideal_subtracted else 0))
+                   for file in files]
+            for name, files in groups.items()}
+        healthy_p99_ms = compute_quantile(latencies_ms["healthy"], 0.99)
+        print(f"{title}, median / p99 / worst, and the p99 against the healthy one:")
+        for name, values in latencies_ms.items():
+            print(f"  {name}: {len(values)} files, {format_quantiles(values)} ms,",
+                  f"{compute_quantile(values, 0.99) / healthy_p99_ms - 1:+.0%}")
 
 
 def sum_metric(sample: Event, name: str) -> float:
