@@ -81,7 +81,7 @@ The count over seeds 1 to 200,000 at each stage is in [long-runs.md](long-runs.m
 ## A copy that was erased and regained
 
 A longer run (seed 6530 of 12,000, after a new fault kind had reshuffled the seeds) left a handoff
-waiting for one repair for ever. One handoff had erased a copy of generation 2, and the next returned it
+waiting for one repair indefinitely. One handoff had erased a copy of generation 2, and the next returned it
 within the 12 s of its cache entry. An erased record's open generation is 1, so the entry kept
 generation 2 with every byte accepted, and no append was new. The retries kept the entry alive. An
 erasure now resets the entry.

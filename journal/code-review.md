@@ -1,9 +1,11 @@
-# Code review before 0.1.0
+# Code reviews
+
+## Before 0.1.0
 
 A reader who had written none of the code looked for lost data, wrong answers, files with several
 jobs, layers that reach upward, repeated logic and dead code.
 
-## Method
+### Method
 
 | Aid | Result |
 |---|---|
@@ -17,7 +19,7 @@ jobs, layers that reach upward, repeated logic and dead code.
 `congestion`, `tcp`, `emulator`, `emulation`, `simulation`, `history`, `load` and the packet I/O of
 `runtime` had only the mechanical checks.
 
-## Defects
+### Defects
 
 | Defect | Effect | Fix |
 |---|---|---|
@@ -32,7 +34,7 @@ jobs, layers that reach upward, repeated logic and dead code.
 | The library logged through spdlog's default logger | Warnings on the host program's stdout | They go to stderr |
 | `haul send` had its own escaping, for ASCII control characters only | U+009B in a name reached the terminal | It uses `escape_unprintable()` |
 
-## Structure
+### Structure
 
 | Finding | Change |
 |---|---|
@@ -46,7 +48,7 @@ jobs, layers that reach upward, repeated logic and dead code.
 | `ConnectionSet` also summed traffic and kept the commit timeout | `PathTotals`, `CommitTimeout` |
 | `Lane` also kept the suspension and its probe | `LaneSuspension` |
 
-## Left as it is
+### Left as it is
 
 - `LinkController` is the largest file, with about 520 lines. Its modes share most of their state, and
   any split needs the fairness measurements again.
@@ -55,9 +57,78 @@ jobs, layers that reach upward, repeated logic and dead code.
   `SSL_write()`. Its tests interoperate with OpenSSL.
 - The three libcurl clients (S3, etcd, admin) differ in TLS, timeouts and reuse of connections, and
   share about ten lines.
-- `get --partial` of an evicted prefix checks only its length. No hash of a prefix is stored, so a check
-  would change the stored format.
-- A read error such as `EIO` counts as temporary and never marks a copy as damaged, so a cluster does
-  not replace a copy on an unreadable sector; reads use the other replicas, and an alert
-  fires. Marking it would stop the
-  export of a single server's only copy after one transient error.
+- An evicted prefix had no checksum, and a copy on an unreadable sector was not replaced. Both were
+  fixed later; see [export.md](export.md) and [read-errors.md](read-errors.md).
+
+## The changes after 0.1.0
+
+Again by a reader who had written none of them. The changes to `storage`, `exporter`, `cluster`,
+`cluster_runtime`, `admin` and `agent` were read whole, those to `upload`, `mptcp` and `tcp` in part.
+
+### Defects
+
+**An intact evicted prefix could be discarded.** The coordinator ends a generation when two replicas
+are unrepairable and hold less locally than the export target does. But the flag has a second cause,
+uncommitted bytes *after* the prefix that nobody can supply, and it survived an eviction. A returning
+truck then ended the generation with "the exported prefix is missing or altered", and the committed
+bytes were lost unless it sent them again. `EvictedPrefixTest` reproduced it. The flag is now cleared
+whenever more bytes come to depend on the target, and a read error cannot set it while any do. A
+replica of release 0.1.0 still keeps the flag for the 12 s of its cache entry.
+
+**The condition of P7 had become untrue.** If one disk of a committed prefix is wiped and the other
+fails its reads for 30 s, `list` gives a shorter prefix until the error ends; release 0.1.0 answered
+"unavailable". A restarted replica cannot tell this from bytes that it never acknowledged, and waiting
+blocks a truck permanently after one bad sector. The behaviour stays, since nothing is deleted and a
+truck that knows its offset waits. A test now holds both properties, and the guarantee states the case.
+A durable note of the unacknowledged size would remove it, at the price of a format change.
+
+### Suspicions that were wrong
+
+| Suspicion | Why not |
+|---|---|
+| The copy id of replaced extents is reused after a crash, and its reclamation frees live data | The totals are in the same journal record |
+| An erased key is dropped while an older table holds its value | Every key is in its table's Bloom filter, and a concurrent merge only removes keys |
+| The journal's zeros stop removals on a full disk | The write fails, its blocks are freed, and a new file follows; now a test |
+| An outage of the target, a wrong secret or a missing mount ends a generation | Only `NoSuchKey`, `ENOENT` on a mounted target, a short object and a wrong checksum are permanent; the outage is now a test |
+| Release 0.1.0 misreads files that end in zeros | Three servers were upgraded and rolled back one at a time, with uploads through each server at each step: 154 files, 10 files with zeros, no error |
+| The new supervision replaces a server sooner than before | It restarts the timeout in every case in which the old one did |
+
+### Changed tests
+
+One had become weaker: the check of the space that eviction frees had gained a wait of two minutes,
+which also delayed the check of the unprocessed set. Both are immediate again, with the old limit, and
+only the journal's trailing zeros are subtracted. The progress monitor's new start-up allowance is the
+minimum of the old one and another, so it is stricter. The other changes add cases.
+
+### The slow-replica benchmark
+
+The comparison had three biases, all in the product's favour, and one blind spot.
+
+| Fault of the method | Change |
+|---|---|
+| A connection's first files, with their slow start, fell into the first healthy interval only | Each truck's first three files are omitted, after a warm-up of 15 s |
+| The first second of each fault was omitted, so a system that waited until it had detected the slow replica passed | The faulty interval starts with the fault, and the 3 s after it are reported |
+| At 55 ms, 71 of the median's 74 ms are spent on the link, so 20% allowed the commit's p99 to more than double | The rise is also given without the ideal time |
+| A lasting effect of the first fault would raise the control too | The first healthy interval is reported apart |
+
+`tests/test_fleet_report.py` has a synthetic case for each. To show that the benchmark can fail, a
+temporary patch made `try_complete()` wait for three verified copies. Each cell is the p99 in ms,
+healthy and with one slow replica, on a shared machine:
+
+| Build | No added RTT | 55 ms | 55 ms, minus ideal |
+|---|---|---|---|
+| Waits for three, 3 faults | 15.3, 383 (+2,403%) | 86.9, 455 (+424%) | 13.3, 384 (+2,776%) |
+| Unchanged, 6 faults, light other load | 13.1, 15.2 (+16%) | 84.8, 85.4 (+1%) | 10.2, 11.8 (+15%) |
+| Unchanged, 6 faults, heavy other load | 30.2, 31.2 (+3%) | 100.9, 96.4 (-5%) | 29.5, 24.6 (-17%) |
+
+So no commit waits for the slow replica. The 20% itself is near the method's resolution: without added
+RTT, the even and odd healthy intervals differed from their pooled p99 by 3% in one run and by over 20%
+in the others. The benchmark slows only `fdatasync()`, not a replica's network or processor.
+
+### Left as it is
+
+- Each read of an evicted prefix fetches its whole checksum list, which is 32 bytes per 4 MiB. That
+  doubles the traffic at 512 GiB.
+- Zeros that end a segment at a restart, at most 1.25 MiB, stay until the segment is removed.
+- `LinkController` has grown to about 580 lines, and `connection_set.cc` to 500.
+- The search for repeated lines found no logic that the changes wrote twice.

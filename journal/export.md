@@ -102,7 +102,7 @@ only free field is the object's key.
 The hash has 128 bits because a file name has only 255 bytes. Records that 0.1.0 evicted hold nothing
 to verify against; refusing them would lose data, so they stay readable and the manual says so.
 
-Refusing an altered prefix would have stalled a resumed upload in a cluster for good, since only the
+Refusing an altered prefix would have stalled a resumed upload in a cluster permanently, since only the
 final hash mismatch used to end that generation (a missing object already had this effect). Two
 replicas that cannot restore the prefix now end it. A cluster also reported an unreadable object as
 exit code 75, against the manual; it now lists the upload again and reports 1 if it is unchanged.

@@ -31,7 +31,7 @@ and no peer message changes, so release 0.1.0 serves as a source and opens the d
   wait apart.
 
 The cluster simulation has a new fault, unreadable sectors, which outlasts the end of the other faults.
-One of its first 5,000 seeds (3396) stalled a truck for good: an uncommitted prefix lay on one disk alone,
+One of its first 5,000 seeds (3396) stalled a truck permanently: an uncommitted prefix lay on one disk alone,
 unreadable, and the two others had restarted and could not know that they had never acknowledged it.
 Release 0.1.0 waits in the same way. Having the failing replica answer "absent" would end their repair,
 so the prefix would keep one copy after a transient error. They now mark their own copy as unrepairable

@@ -1,4 +1,4 @@
-// Disks that cannot read stored data, for a while or for good.
+// Disks that cannot read stored data, temporarily or permanently.
 #include <gtest/gtest.h>
 
 #include "cluster/testing/test_cluster.h"
@@ -147,6 +147,26 @@ TEST_F(UnreadablePrefixTest, IsStillReplicatedOnceTheErrorEnds) {
   for (std::size_t index = 0; index < 3; ++index) {
     EXPECT_TRUE(is_prefix(read_local_copy(index), file_, 300'000)) << index;
   }
+}
+
+// Two faults: of the two disks that hold a commit, one is wiped and the other cannot read it.
+TEST_F(ReadErrorTest, CommittedPrefixIsUnlistedOnlyWhileItsLastCopyIsUnreadable) {
+  cluster_.isolate_servers({2});
+  cluster_.upload_prefix(0, file_, 300'000);
+  cluster_.get_disk(0).get_conditions().unreadable_offset = 100'000;
+  cluster_.wipe_server(1);
+  cluster_.isolate_servers({});
+  cluster_.run_for(2min);
+  const auto entries = cluster_.list_uploads(1);
+  ASSERT_TRUE(entries);
+  for (const storage::CatalogEntry& entry : *entries) EXPECT_EQ(entry.committed_offset, 0U);
+  // A truck that knows of the commit waits, and ends no generation.
+  const storage::WriterId writer_id = cluster_.open_writer(1, {file_.identity, 1, 300'000});
+  cluster_.run_for(20s);
+  EXPECT_FALSE(cluster_.get_log(writer_id).opened);
+  cluster_.get_disk(0).get_conditions() = {};
+  cluster_.run_for(20s);
+  EXPECT_TRUE(is_prefix(cluster_.read_file(1, file_), file_, 300'000));
 }
 
 TEST_F(ReadErrorTest, KeepsTheExtentIfAReplicaSendsOtherBytes) {
