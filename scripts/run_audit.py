@@ -18,20 +18,22 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from audit.progress_checks import get_link_outage, get_longest_gap  # noqa: E402
 from audit.record import Entry, Recorder, read_record, select_entries  # noqa: E402
-from audit.scenario import Scenario  # noqa: E402
-from audit.tampering import TAMPERINGS  # noqa: E402
+from audit.tampering import TAMPERINGS, VARIANT_TAMPERINGS  # noqa: E402
+from audit.variants import SCENARIOS  # noqa: E402
 from harness import Testbed  # noqa: E402
 
 MAX_PRINTED_VIOLATIONS = 5
 
 
-def record_scenario(directory: Path, seed: int, has_export: bool) -> Path:
+def record_scenario(directory: Path, options: argparse.Namespace) -> Path:
     recorder = Recorder()
+    recorder.add_entry("scenario", name=options.scenario)
     path = directory / "record.jsonl"
     print(f"writing logs and {path}", flush=True)
     with Testbed(directory) as testbed:
         testbed.callback(recorder.write_record, path)
-        Scenario(testbed, recorder, seed, has_export).record_run()
+        SCENARIOS[options.scenario](testbed, recorder, options.seed, options.export,
+                                    options.old_binary).record_run()
     return path
 
 
@@ -64,7 +66,10 @@ def check_record(record: list[Entry]) -> bool:
     """Prints each check's verdict, and returns whether all passed."""
     is_clean = True
     serialized_record = json.dumps(record)
-    for check, tamper_record in TAMPERINGS.items():
+    tamperings = dict(TAMPERINGS)
+    for scenario in select_entries(record, "scenario"):
+        tamperings |= VARIANT_TAMPERINGS.get(scenario["name"], {})
+    for check, tamper_record in tamperings.items():
         violations = list(check(record))
         tampered_record = json.loads(serialized_record)
         tamper_record(tampered_record)
@@ -83,10 +88,16 @@ def main() -> int:
     parser.add_argument("--export", action="store_true", help="export to a directory, and evict")
     parser.add_argument("--directory", help="parent of the output; default: the temporary one")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
+    parser.add_argument("--scenario", choices=SCENARIOS, default="shift-change")
+    parser.add_argument("--old-binary", type=lambda text: Path(text).resolve(),
+                        help="the release that the scenario 'upgrade' starts from")
     options = parser.parse_args()
+    if (options.scenario == "upgrade") != bool(options.old_binary):
+        parser.error("--scenario upgrade and --old-binary require each other")
+    if options.scenario == "altered-prefixes" and not options.export:
+        parser.error("--scenario altered-prefixes requires --export")
     record = read_record(options.record or record_scenario(
-        Path(tempfile.mkdtemp(prefix="haul-audit-", dir=options.directory)).resolve(),
-        options.seed, options.export))
+        Path(tempfile.mkdtemp(prefix="haul-audit-", dir=options.directory)).resolve(), options))
     print_summary(record)
     is_clean = check_record(record)
     print("audit passed" if is_clean else "audit FAILED")

@@ -35,6 +35,7 @@ class Server:
         self.name = name
         self.zone = zone
         self.is_destroyed = False
+        self.binary = cluster.initial_binary
         self.namespace, self.host = cluster.create_host(name)
         self.listen, self.admin, self.peer = (f"{self.host}:{port}" for port in (7400, 7401, 7403))
         self.image_path = self.testbed.make_path(f"{name}.img")
@@ -45,7 +46,7 @@ class Server:
 
     def start(self) -> None:
         self.process = self.testbed.start_process(self.name, [
-            self.testbed.binary, "serve", "--listen", self.listen, "--admin-listen", self.admin,
+            self.binary, "serve", "--listen", self.listen, "--admin-listen", self.admin,
             "--peer-listen", self.peer, "--data-dir", self.mount_directory / "data",
             "--threads", 2, "--etcd", self.cluster.etcd.url, "--config", self.cluster.config_path,
             "--credentials", self.testbed.get_credentials("server", self.name)], self.namespace)
@@ -86,8 +87,11 @@ class Server:
 class Cluster:
     """The calling thread stays in the router's namespace until the testbed exits."""
 
-    def __init__(self, testbed: Testbed, has_export: bool) -> None:
+    def __init__(self, testbed: Testbed, has_export: bool, initial_binary: Path,
+                 extra_config: str) -> None:
+        """`extra_config` continues the [export] table."""
         self.testbed = testbed
+        self.initial_binary = initial_binary
         self._subnets = itertools.count(1)
         self._table_numbers = itertools.count()
         self.router = testbed.create_namespace("router")
@@ -101,13 +105,13 @@ class Cluster:
         self.config_path.write_text(
             f'[cluster]\nreplacement_timeout = "{REPLACEMENT_TIMEOUT_S}s"\nexport_delay = "10s"\n'
             f'[export]\n{self.export_target.get_config() if self.export_target else ""}'
-            + self.webhook.get_config())
+            + extra_config + self.webhook.get_config())
         self.servers = [Server(self, f"ingest-{index}", zone) for index, zone in enumerate(ZONES)]
         map_path = testbed.make_path("map.json")
         map_path.write_text(json.dumps({"servers": [
             {"name": server.name, "zone": server.zone, "listen": server.listen, "peer": server.peer}
             for server in self.servers]}))
-        run_checked([testbed.binary, "cluster", "init", "--etcd", self.etcd.url, "--map", map_path])
+        run_checked([initial_binary, "cluster", "init", "--etcd", self.etcd.url, "--map", map_path])
         for server in self.servers:
             server.start()
         for server in self.servers:

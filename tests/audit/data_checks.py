@@ -106,6 +106,9 @@ def build_versions(record: list[Entry]) -> dict[Identity, Version]:
         else:
             version.removals.append(
                 (removal["start"], removal["end"] if removal["exit_code"] == 0 else math.inf))
+    for alteration in select_entries(record, "alteration"):
+        # The only copy of this prefix is destroyed, so its generation may end at any later time.
+        versions[get_identity(alteration)].removals.append((alteration["time"], math.inf))
     for get in select_entries(record, "get"):
         add_get(by_name[get["truck"], get["name"]], get)
     for listing in select_entries(record, "list", exit_code=0):

@@ -1,6 +1,7 @@
 """A recorded operator."""
 
 import hashlib
+import itertools
 import json
 import random
 import subprocess
@@ -18,6 +19,8 @@ class Operator:
     def __init__(self, testbed: Testbed, recorder: Recorder) -> None:
         self.testbed = testbed
         self.recorder = recorder
+        # Each command uses the next one.
+        self.binaries = itertools.cycle([testbed.binary])
 
     def run_random_commands(self, server: Server, trucks: list[Truck], seed: str,
                             stop_time_s: float) -> None:
@@ -69,7 +72,7 @@ class Operator:
                      arguments: list[str]) -> tuple[Entry, bytes]:
         start_s = self.recorder.get_time()
         result = subprocess.run(
-            ["timeout", str(COMMAND_TIMEOUT_S), self.testbed.binary, command, "--admin",
+            ["timeout", str(COMMAND_TIMEOUT_S), next(self.binaries), command, "--admin",
              server.admin, "--credentials", self.testbed.get_credentials("operator"), *arguments],
             capture_output=True)
         return {"server": server.name, "start": start_s, "end": self.recorder.get_time(),

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Iterator
 
+from audit.data_checks import get_identity
 from audit.record import Entry, select_entries
 
 # The 2 s of P2, and the 1 s between commit reports.
@@ -89,6 +90,13 @@ def check_agents(record: list[Entry]) -> Iterator[str]:
             yield f"{truck} did not resume within {MAX_AGENT_RESUME_S} s"
 
 
+def is_altered_read(record: list[Entry], answer: Entry) -> bool:
+    """Whether `answer` is that of a read of a prefix that the scenario has altered."""
+    return answer["kind"] == "get" and answer["is_partial"] and any(
+        get_identity(alteration) == get_identity(answer) and alteration["time"] < answer["end"]
+        for alteration in select_entries(record, "alteration"))
+
+
 def check_availability(record: list[Entry]) -> Iterator[str]:
     """A healthy server answers during one server's or zone's fault. No error is permanent."""
     faults = [fault for fault in select_entries(record, "fault") if fault["fault"] != "link outage"]
@@ -97,6 +105,9 @@ def check_availability(record: list[Entry]) -> Iterator[str]:
             continue
         active = [fault for fault in faults
                   if fault["start"] < answer["end"] and answer["start"] < fault["end"]]
+        # An altered object is a fault too, and an absent replica may still have a copy of it.
+        if is_altered_read(record, answer) and answer["exit_code"] in ((1, 75) if active else (1,)):
+            continue
         is_faulty = any(answer["server"] in fault["targets"] and fault["start"] < answer["end"]
                         and answer["start"] < fault["end"] + RECOVERY_S
                         and len(fault["targets"]) <= 2 for fault in faults)
@@ -113,7 +124,8 @@ def check_forged_joins(record: list[Entry]) -> Iterator[str]:
 
 def check_replacement(record: list[Entry]) -> Iterator[str]:
     """A destroyed server is drained automatically, and an isolated zone is not."""
-    destroyed = select_entries(record, "fault", fault="destruction")[0]["targets"]
+    destroyed = [name for fault in select_entries(record, "fault", fault="destruction")
+                 for name in fault["targets"]]
     for snapshot in select_entries(record, "map"):
         for name, state in snapshot["states"].items():
             is_lost = snapshot["phase"] == "final" and name in destroyed

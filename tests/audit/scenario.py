@@ -4,11 +4,12 @@ import contextlib
 import signal
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from audit.cluster import Cluster, Server
 from audit.operators import Operator
 from audit.record import Entry, Recorder, select_entries
-from audit.trucks import AgentTruck, SendTruck
+from audit.trucks import MIDDLEBOX_PROFILES, AgentTruck, SendTruck
 from harness import Process, Testbed, wait_until
 
 TRUCK_COUNT = 36
@@ -19,14 +20,22 @@ LOAD_PREFIX = "10.64.0.0/16"
 
 
 class Scenario:
-    def __init__(self, testbed: Testbed, recorder: Recorder, seed: int, has_export: bool) -> None:
+    # Continues the servers' [export] table.
+    EXTRA_CONFIG = ""
+    MIDDLEBOX_PROFILES = MIDDLEBOX_PROFILES
+
+    def __init__(self, testbed: Testbed, recorder: Recorder, seed: int, has_export: bool,
+                 initial_binary: Path | None = None) -> None:
         self.testbed = testbed
         self.recorder = recorder
         self.seed = seed
-        self.cluster = Cluster(testbed, has_export)
+        self.cluster = Cluster(testbed, has_export, initial_binary or testbed.binary,
+                               self.EXTRA_CONFIG)
         self.servers = list(self.cluster.servers)
+        profiles = self.MIDDLEBOX_PROFILES
         self.trucks = [(AgentTruck if index % 4 == 3 else SendTruck)(
-            self.cluster, recorder, index, seed) for index in range(TRUCK_COUNT)]
+            self.cluster, recorder, index, seed, profiles[index % len(profiles)])
+            for index in range(TRUCK_COUNT)]
         self.operator = Operator(testbed, recorder)
 
     def record_run(self) -> None:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from audit import data_checks, progress_checks
+from audit import data_checks, progress_checks, variant_checks
 from audit.record import Entry, select_entries
 
 Check = Callable[[list[Entry]], Iterator[str]]
@@ -90,6 +90,35 @@ TAMPERINGS: dict[Check, Tampering] = {
     progress_checks.check_availability: update_last_entry("list", {}, exit_code=75),
     progress_checks.check_forged_joins: attach_forged_join,
     progress_checks.check_replacement: update_last_entry(
-        "map", {"phase": "isolation"}, states={"ingest-0": "draining"}),
+        "map", {}, states={"ingest-0": "draining"}),
     progress_checks.check_process_exits: update_last_entry("exit", {}, exit_code=-6),
+}
+
+
+def delete_entries(kind: str) -> Tampering:
+    def delete_from_record(record: list[Entry]) -> None:
+        record[:] = [entry for entry in record if entry["kind"] != kind]
+    return delete_from_record
+
+
+def alter_failed_reads(record: list[Entry]) -> None:
+    for get in select_entries(record, "get", exit_code=1):
+        get["output_sha256"] = "00"
+
+
+def delete_pause_commits(record: list[Entry]) -> None:
+    pause = select_entries(record, "fault", fault="pause")[0]
+    for send in select_entries(record, "send"):
+        send["events"] = [event for event in send["events"]
+                          if not pause["start"] < event["time"] < pause["start"] + 5.1]
+
+
+# The further checks of each scenario.
+VARIANT_TAMPERINGS: dict[str, dict[Check, Tampering]] = {
+    "upgrade": {variant_checks.check_upgrade: update_last_entry("upgrade", {}, exit_code=-6)},
+    "altered-prefixes": {variant_checks.check_altered_prefixes: alter_failed_reads},
+    "read-errors": {variant_checks.check_read_errors: update_last_entry(
+        "read_errors", {}, damaged_upload_count=1)},
+    "proxies": {variant_checks.check_server_failover: delete_pause_commits,
+                variant_checks.check_spool_limit: delete_entries("agent_log")},
 }

@@ -18,7 +18,8 @@ PATH_OUTAGE = {"at_s": 8, "for_s": 8}
 # The first file is still in progress during the path outage and the first server fault.
 FIRST_FILE_DURATION_S = 30
 # For the first modem, which fails, and for the second.
-MIDDLEBOX_PROFILES: list[tuple[list[Entry], list[Entry]]] = [
+MiddleboxProfile = tuple[list[Entry], list[Entry]]
+MIDDLEBOX_PROFILES: list[MiddleboxProfile] = [
     ([], []),
     ([{"type": "nat", "rebind_at_s": [40, 130]}], [{"type": "rewrite_sequence"}]),
     ([{"type": "strip_options"}], [{"type": "strip_options"}]),
@@ -30,8 +31,11 @@ MIDDLEBOX_PROFILES: list[tuple[list[Entry], list[Entry]]] = [
 
 
 class Truck:
-    def __init__(self, cluster: Cluster, recorder: Recorder, index: int, seed: int) -> None:
+    def __init__(self, cluster: Cluster, recorder: Recorder, index: int, seed: int,
+                 middlebox_profile: MiddleboxProfile) -> None:
         self.testbed = cluster.testbed
+        self.binary = self.testbed.binary
+        self.agent_arguments: list[object] = []
         self.recorder = recorder
         self.name = f"truck-{index}"
         self.generator = random.Random(f"{seed}/{index}")
@@ -44,7 +48,7 @@ class Truck:
         carrier.run_command("nft", MASQUERADE_RULES)
         rate_mbit = 4 if index % 10 == 0 else 1
         self.bytes_per_s = rate_mbit * 125_000
-        first, second = MIDDLEBOX_PROFILES[index % len(MIDDLEBOX_PROFILES)]
+        first, second = middlebox_profile
         self.emulator = self.testbed.start_tun_emulator({"seed": seed * 1000 + index, "paths": [
             {"name": "modem1", "rate_mbit": 0.6 * rate_mbit, "rtt_ms": 45, "loss": 0.002,
              "middleboxes": first, "outages": [PATH_OUTAGE]},
@@ -110,8 +114,9 @@ class SendTruck(Truck):
         for file, path in zip(files, paths):
             self._write_file(file, path)
         start_s = self.recorder.get_time()
-        process = self.testbed.start_haul("send", "--json", *self.arguments, *paths,
-                                          namespace=self.namespace, stdout=subprocess.PIPE)
+        process = self.testbed.start_process(
+            "send", [self.binary, "send", "--json", *self.arguments, *paths], self.namespace,
+            stdout=subprocess.PIPE)
         timer = threading.Timer(kill_after_s or 150, process.popen.kill)
         timer.start()
         assert process.popen.stdout is not None
@@ -171,11 +176,11 @@ class AgentTruck(Truck):
 
     def _start_agent(self, spool: Path) -> Process:
         return self.testbed.start_process(f"{self.name}-agent", [
-            self.testbed.binary, "agent", "--spool-dir", spool,
+            self.binary, "agent", "--spool-dir", spool, *self.agent_arguments,
             "--state-dir", self.directory / "state", *self.arguments], self.namespace)
 
     def _record_status(self) -> None:
-        result = subprocess.run([self.testbed.binary, "agent", "status", "--json", "--state-dir",
+        result = subprocess.run([self.binary, "agent", "status", "--json", "--state-dir",
                                  self.directory / "state"], capture_output=True, timeout=60)
         if result.returncode == 0:
             self.recorder.add_entry(

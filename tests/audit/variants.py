@@ -1,0 +1,157 @@
+"""Scenarios with the load of the shift change, and other faults, binaries or settings."""
+
+import contextlib
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from audit.cluster import Server
+from audit.record import Entry, generate_content, select_entries
+from audit.scenario import STOP_TIME_S, Scenario
+from harness import wait_until
+
+PROXY: list[Entry] = [{"type": "terminating_proxy"}]
+IDLE_PREFIX_CONFIG = 'partial_idle_time = "3s"\n'
+
+
+class UpgradeScenario(Scenario):
+    """Upgrades one server at a time. The mixed cluster has a power loss and a pause.
+
+    Half of the trucks and of the operators' commands use the old binary.
+    """
+
+    EXTRA_CONFIG = IDLE_PREFIX_CONFIG
+
+    def record_run(self) -> None:
+        old_binary = self.cluster.initial_binary
+        for index, truck in enumerate(self.trucks):
+            if index // 4 % 2 == 0:
+                truck.binary = old_binary
+        self.operator.binaries = itertools.cycle([old_binary, self.testbed.binary])
+        super().record_run()
+
+    def _apply_server_faults(self) -> None:
+        for server, time_s in zip(self.servers[:3], (22, 37, 52)):
+            self._upgrade_server(server, time_s)
+        self.recorder.sleep_until(65)
+        self._cycle_power([self.servers[4]], 73)
+        self.recorder.sleep_until(85)
+        self._pause_server(self.servers[2], 95)
+        for server, time_s in zip(self.servers[3:], (112, 127, 142)):
+            self._upgrade_server(server, time_s)
+
+    def _upgrade_server(self, server: Server, time_s: float) -> None:
+        self.recorder.sleep_until(time_s)
+        with self._record_fault("upgrade", [server.name]):
+            self.recorder.add_entry("upgrade", server=server.name, exit_code=server.process.stop())
+            server.binary = self.testbed.binary
+            server.start()
+            wait_until(server.is_ready, f"{server.name} to be ready after its upgrade")
+
+
+class AlteredPrefixScenario(Scenario):
+    """Keeps one byte wrong in the exported prefixes of half of the versions.
+
+    Each server loses power early in the link outage. That ends the disconnected trucks' sessions,
+    so their prefixes are evicted before they return, which they do during a further power loss.
+    """
+
+    EXTRA_CONFIG = IDLE_PREFIX_CONFIG
+
+    def _apply_server_faults(self) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            task = pool.submit(self._alter_prefixes)
+            for index, server in enumerate(self.servers):
+                self.recorder.sleep_until(25 + 8 * index)
+                self._cycle_power([server], 0)
+            self.recorder.sleep_until(85)
+            self._pause_server(self.servers[1], 95)
+            self.recorder.sleep_until(108)
+            self._cycle_power([self.servers[2]], 118)
+            task.result()
+
+    def _alter_prefixes(self) -> None:
+        """Repeats each alteration, because a server rewrites the object while it has its copy."""
+        assert self.cluster.export_target
+        directory = self.cluster.export_target.directory / ".partial"
+        paths: list[Path] = []
+        altered_hashes = set()
+        while self.recorder.get_time() < STOP_TIME_S:
+            # The delay lets the exporter finish its own verification of a new object.
+            time.sleep(2)
+            for path in paths:
+                sha256 = path.name.partition("@")[2][:64]
+                if int(sha256, 16) % 2:
+                    continue
+                [file] = select_entries(self.recorder.entries, "file", sha256=sha256)
+                if sha256 not in altered_hashes:
+                    altered_hashes.add(sha256)
+                    self.recorder.add_entry("alteration", truck=file["truck"], name=file["name"],
+                                            sha256=sha256, time=self.recorder.get_time())
+                offset = int(sha256, 16) // 2 % path.stat().st_size
+                with path.open("r+b") as stream:
+                    stream.seek(offset)
+                    stream.write(bytes([generate_content(file["seed"], offset + 1)[-1] ^ 1]))
+            paths = list(directory.glob("truck-*/**/*@*-of-*." + "[0-9a-f]" * 32))
+
+
+class ReadErrorScenario(Scenario):
+    """Makes every segment of every server unreadable, one zone at a time.
+
+    No copy that was written before the first fault stays readable, so only repair keeps the data.
+    """
+
+    EXTRA_CONFIG = '[storage]\nscrub_bytes_per_second = "100MiB"\n'
+    # The scrub begins 10 s after the start.
+    SCRUB_TIME_S = 20
+
+    def _apply_server_faults(self) -> None:
+        for zone, time_s in zip("abc", (25, 70, 115)):
+            self.recorder.sleep_until(time_s)
+            servers = [server for server in self.servers if server.zone == zone]
+            with self._record_fault("restart with read errors", [item.name for item in servers]):
+                self._record_crashes(servers)
+                for server in servers:
+                    self._restart_with_read_errors(server)
+                for server in servers:
+                    wait_until(server.is_ready, f"{server.name} to be ready with read errors")
+            time.sleep(self.SCRUB_TIME_S)
+            for server in servers:
+                self._record_repair(server)
+
+    def _restart_with_read_errors(self, server: Server) -> None:
+        server.process.kill()
+        for path in list((server.mount_directory / "data").glob("data-*")):
+            # Each read then fails with EISDIR.
+            path.unlink()
+            path.mkdir()
+        server.start()
+
+    def _record_repair(self, server: Server) -> None:
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not server.fetch_status()["metrics"]["damaged_uploads"],
+                       f"the repair of {server.name}", 20)
+        metrics = server.fetch_status()["metrics"]
+        self.recorder.add_entry(
+            "read_errors", server=server.name, time=self.recorder.get_time(),
+            error_count=metrics["disk_errors_total"],
+            damaged_upload_count=metrics["damaged_uploads"])
+
+
+class ProxyScenario(Scenario):
+    """The shift change with terminating proxies, and agents that track only two files."""
+
+    MIDDLEBOX_PROFILES = [(PROXY, PROXY), (PROXY, PROXY), (PROXY, []), ([], PROXY), (PROXY, PROXY)]
+
+    def record_run(self) -> None:
+        config_path = self.testbed.make_path("agent.toml")
+        config_path.write_text("[spool]\nmax_files = 2\n")
+        for truck in self.trucks:
+            truck.agent_arguments = ["--config", config_path]
+        super().record_run()
+
+
+SCENARIOS: dict[str, type[Scenario]] = {
+    "shift-change": Scenario, "upgrade": UpgradeScenario, "altered-prefixes": AlteredPrefixScenario,
+    "read-errors": ReadErrorScenario, "proxies": ProxyScenario}
