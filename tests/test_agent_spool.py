@@ -235,6 +235,15 @@ def test_once_saves_a_spool_of_many_times_the_file_limit(testbed):
     assert agent.process.read_stderr().count("more than max_files=3 files") == 1
 
 
+def test_scans_again_as_soon_as_the_file_limit_allows(testbed):
+    agent = Agent(open_route(testbed), '[spool]\nmax_files = 3\nrescan_interval = "1h"\n')
+    for index in range(10):
+        agent.add_file(f"{index}.log", 100)
+    agent.start()
+    agent.wait_until_empty()
+    assert list_complete_hashes(agent.route) == sorted(agent.hashes.values())
+
+
 def test_once_fails_when_open_files_fill_the_file_limit(testbed):
     agent = Agent(open_route(testbed), SHORT_SETTLE_TIME + "max_files = 1\n")
     with agent.add_file("first", 100).open("ab"), agent.add_file("second", 100).open("ab"):

@@ -76,6 +76,7 @@ class Backlog {
 
   [[nodiscard]] BacklogTotals get_totals() const;
   [[nodiscard]] bool has_room() const { return entries_.size() < max_file_count_; }
+  [[nodiscard]] bool is_half_empty() const { return 2 * entries_.size() <= max_file_count_; }
 
  private:
   enum class State : std::uint8_t { kSettling, kReady, kTaken, kFailed, kRetained, kCount };

@@ -7,6 +7,7 @@ namespace {
 
 // Beyond the settle time: how long --once waits for files that are still being written.
 constexpr Duration kWriterWaitTime = 2s;
+constexpr Duration kRefillInterval = 1s;
 
 Duration find_longest_settle_time(const RuleSet& rules) {
   Duration longest = rules.default_rule.settle_time;
@@ -25,7 +26,8 @@ Pipeline::Pipeline(runtime::EventLoop& loop, runtime::WorkerPool& readers,
       dispatcher_(driver, config, backlog_, spool_, budget),
       max_file_count_(settings.spool.max_file_count),
       writer_timeout_(find_longest_settle_time(settings.rules) + kWriterWaitTime),
-      registration_(loop.add_task(dispatcher_)) {}
+      registration_(loop.add_task(dispatcher_)),
+      loop_(loop) {}
 
 void Pipeline::handle_report(TimePoint now, const ScanReport& report) {
   for (const Observation& observation : report.observations)
@@ -36,7 +38,9 @@ void Pipeline::handle_report(TimePoint now, const ScanReport& report) {
   if (is_full_ && !was_full) {
     spdlog::warn("the spool has more than max_files={} files; the others wait for a later scan",
                  max_file_count_);
+    refill_timer_ = loop_.add_timer(kRefillInterval, [this](TimePoint) { refill_backlog(); });
   }
+  if (!is_full_) refill_timer_.reset();
   if (report.error && (!scan_error_ || scan_error_->message != report.error->message)) {
     spdlog::error("{}", report.error->message);
   }
@@ -47,6 +51,11 @@ void Pipeline::handle_report(TimePoint now, const ScanReport& report) {
   }
   scan_error_ = report.error;
   finished_scan_number_ = report.request_number;
+}
+
+// The periodic scan alone would save at most `max_file_count_` of the skipped files per interval.
+void Pipeline::refill_backlog() {
+  if (finished_scan_number_ == scan_number_ && backlog_.is_half_empty()) request_scan();
 }
 
 AgentStatus Pipeline::get_status() const {

@@ -26,6 +26,7 @@ class Pipeline {
 
  private:
   void handle_report(TimePoint now, const ScanReport& report);
+  void refill_backlog();
 
   Backlog backlog_;
   ThreadSpool spool_;
@@ -39,6 +40,8 @@ class Pipeline {
   TimePoint writer_deadline_ = kNever;
   std::uint64_t saved_file_count_ = 0;
   runtime::EventLoop::Registration registration_;
+  runtime::EventLoop& loop_;
+  runtime::EventLoop::Registration refill_timer_;  // Runs while `is_full_`.
 };
 
 }  // namespace haul::agent

@@ -59,7 +59,7 @@ void Sender::send_open(TimePoint now, Upload& upload, Opening& opening) {
   // Once a server may hold a prefix, sending from 0 would probably only repeat it.
   const bool is_new = upload.sent_offset == 0 && upload.committed_offset == 0;
   opening.send_limit = is_new ? std::min(description.size, kMaxSpeculativeSize) : 0;
-  opening.known_committed_offset = upload.committed_offset;
+  opening.known_commit = upload.get_commit();
   upload_ids_.emplace(last_handle_, upload.id);
   session_.queue_message(Open{last_handle_, description.name, description.size, description.sha256,
                               upload.generation, upload.committed_offset});
@@ -184,19 +184,13 @@ void Sender::handle_opened(TimePoint now, Upload& upload, Opening& opening, cons
       !check_offset(upload, opened.committed_offset, opened.resume_offset)) {
     return;
   }
-  // The previous connection may have reported a later commit while this reply was on its way. A
-  // reply below what was known when the Open left is reported as it is: that server lost data.
-  std::uint64_t committed_offset = opened.committed_offset;
-  if (opened.generation == upload.generation &&
-      committed_offset >= opening.known_committed_offset) {
-    committed_offset = std::max(committed_offset, upload.committed_offset);
-  }
   opening.send_offset = std::max(opening.send_offset, opened.resume_offset);
   opening.send_limit = opening.size;
   opening.is_opened = has_opened_upload_ = true;
   session_.get_stall_detector().handle_commit();
   queue_.set_sent_offset(upload, opening.send_offset);
-  queue_.record_opening(now, upload, session_.get_server(), opened.generation, committed_offset);
+  queue_.record_opening(now, upload, session_.get_server(), opening.known_commit,
+                        {opened.generation, opened.committed_offset});
 }
 
 void Sender::handle_failed(TimePoint now, Upload& upload, Opening& opening, const Failed& failed) {

@@ -47,7 +47,7 @@ class Sender {
     std::uint64_t size = 0;
     std::uint64_t send_offset = 0;
     std::uint64_t send_limit = 0;  // Below `size` until the resume offset is known.
-    std::uint64_t known_committed_offset = 0;
+    Commit known_commit;
     TimePoint reopen_time;
     std::uint32_t reopen_count = 0;
     bool is_opened = false;

@@ -56,8 +56,12 @@ void UploadQueue::summarize(ClientStatus& status) const {
 }
 
 void UploadQueue::record_opening(TimePoint now, Upload& upload, const SocketAddress& server,
-                                 std::uint64_t generation, std::uint64_t committed_offset) {
-  if (set_committed_offset(upload, generation, committed_offset)) restart_deadline(now, upload);
+                                 Commit known, Commit opened) {
+  // Another connection may have reported a later commit while the reply was on its way. A reply
+  // below `known` is reported as it is: that server lost data.
+  const auto [generation, offset] =
+      opened >= known ? std::max(opened, upload.get_commit()) : opened;
+  if (set_committed_offset(upload, generation, offset)) restart_deadline(now, upload);
   queue_event(EventKind::kOpened, upload, server);
   if (upload.restart_count <= kMaxRestartCount) return;
   fail_upload(upload, server,
@@ -69,10 +73,7 @@ void UploadQueue::record_opening(TimePoint now, Upload& upload, const SocketAddr
 void UploadQueue::record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
                                 std::uint64_t generation, std::uint64_t committed_offset) {
   // Two connections may report on one upload, and either may be behind the other.
-  if (std::pair(generation, committed_offset) <=
-      std::pair(upload.generation, upload.committed_offset)) {
-    return;
-  }
+  if (Commit{generation, committed_offset} <= upload.get_commit()) return;
   if (set_committed_offset(upload, generation, committed_offset)) restart_deadline(now, upload);
   queue_event(EventKind::kCommitted, upload, server);
 }

@@ -9,6 +9,13 @@
 
 namespace haul::upload {
 
+struct Commit {
+  std::uint64_t generation = 0;
+  std::uint64_t offset = 0;
+
+  auto operator<=>(const Commit&) const = default;
+};
+
 struct Upload {
   UploadId id = 0;
   std::shared_ptr<Source> source;
@@ -20,6 +27,7 @@ struct Upload {
   std::uint32_t restart_count = 0;  // Generations that ended after a commit.
 
   [[nodiscard]] std::uint64_t get_size() const { return source->get_description().size; }
+  [[nodiscard]] Commit get_commit() const { return {generation, committed_offset}; }
 };
 
 class UploadQueue {
@@ -42,8 +50,9 @@ class UploadQueue {
   [[nodiscard]] std::uint64_t get_unsent_bytes() const { return queued_bytes_ - sent_bytes_; }
 
   // Each queues an event. `upload` is destroyed by the last three.
-  void record_opening(TimePoint now, Upload& upload, const SocketAddress& server,
-                      std::uint64_t generation, std::uint64_t committed_offset);
+  // `known` is what the Open named, and `opened` what the server answered.
+  void record_opening(TimePoint now, Upload& upload, const SocketAddress& server, Commit known,
+                      Commit opened);
   void record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
                      std::uint64_t generation, std::uint64_t committed_offset);
   void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server,
