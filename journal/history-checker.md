@@ -26,6 +26,8 @@ checker must treat it as an operation that never returned. The simulation first 
 the client's takeover counter, which a real `haul send` does not print; a timing heuristic would have
 raised false alarms. The client now reports `open_count`, and an upload is exempt only if it is above 1.
 
+That exemption was a mistake: it hid a wrong answer, and [has been removed](abandoned-opens.md).
+
 ## The recorder
 
 It runs the real commands, one process per operation, so that exit codes and output are checked too. On

@@ -23,6 +23,8 @@ WriteOperation::WriteOperation(Context& context, SendWindows& send_windows,
       writer_id_(writer_id),
       known_generation_(request.known_generation),
       known_committed_offset_(std::min(request.known_committed_offset, identity_.size)),
+      may_be_abandoned_(request.may_be_abandoned),
+      confirmed_sequence_(request.confirmed_sequence),
       reply_sink_(reply_sink) {}
 
 void WriteOperation::append_data(storage::AppendRequest request) {
@@ -140,7 +142,7 @@ void WriteOperation::try_open() {
   const bool lacks_known_bytes =
       committed.generation == known_generation_ && !committed.covers(known);
   if (!lacks_known_bytes && (committed.completion_sequence == 0 || committed.is_verified)) {
-    report_open();
+    if (!request_confirmation()) report_open();
   } else if (!lacks_known_bytes || quorum_.is_lost(known)) {
     ++context_.counters.lost_upload_count;
     end_generation(fmt::format("every copy of {:?} is damaged after offset {}", identity_.name,
@@ -263,17 +265,40 @@ void WriteOperation::try_complete() {
   const std::size_t ready_count = quorum_.count_replies([&](const UploadReply& reply) {
     return reply.is_current && reply.copy.is_verified && reply.copy.state.generation == generation_;
   });
-  if (ready_count < 2 || !quorum_.get_committed().is_verified) return;
+  if (ready_count < 2 || !quorum_.get_committed().is_verified || request_confirmation()) return;
+  // A new number would be wrong if this server was paused since the confirmation.
+  const bool is_repeated = confirmed_sequence_ && quorum_.get_merged_state().is_complete();
+  phase_ = Phase::kCompleting;
+  desired_state_ = {
+      .generation = generation_,
+      .completion_sequence = is_repeated ? *confirmed_sequence_ : compute_next_sequence()};
+  note_progress();
+  write_back();
+}
+
+std::uint64_t WriteOperation::compute_next_sequence() const {
   std::uint64_t highest_sequence = 0;
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     if (const auto& reply = quorum_.get_reply(rank)) {
       highest_sequence = std::max(highest_sequence, reply->highest_completion_sequence);
     }
   }
-  phase_ = Phase::kCompleting;
-  desired_state_ = {.generation = generation_, .completion_sequence = highest_sequence + 1};
-  note_progress();
-  write_back();
+  return highest_sequence + 1;
+}
+
+// The truck may have finished elsewhere while this server was paused or cut off. A new completion
+// would then hide a later version, and a new generation would undo a removal.
+bool WriteOperation::request_confirmation() {
+  const storage::UploadState state = quorum_.get_merged_state();
+  const bool has_ended = state.generation > 0 && !state.is_live();
+  if (!may_be_abandoned_ || confirmed_sequence_ || (!state.is_complete() && !has_ended))
+    return false;
+  end_writer(storage::FailedReply{
+      {ErrorKind::kTemporary,
+       fmt::format("{:?} was sent before; open it again to confirm", identity_.name)},
+      /*should_reopen=*/true,
+      storage::Confirmation{identity_, compute_next_sequence()}});
+  return true;
 }
 
 // One mismatch may be that replica's own fault, and it then repairs its copy from the others.

@@ -50,6 +50,9 @@ class WriteOperation final : public UploadOperation {
   bool release_appends();
   bool report_commit();
   void try_complete();
+  [[nodiscard]] std::uint64_t compute_next_sequence() const;
+  // Returns true if it has ended the writer, because only a waiting truck may continue.
+  bool request_confirmation();
   bool detect_hash_mismatch(std::size_t rank);
   void end_generation(std::string cause);
 
@@ -68,6 +71,8 @@ class WriteOperation final : public UploadOperation {
   const storage::WriterId writer_id_;
   const std::uint64_t known_generation_;
   const std::uint64_t known_committed_offset_;
+  const bool may_be_abandoned_;
+  const std::optional<std::uint64_t> confirmed_sequence_;
   const storage::IngestReplySink& reply_sink_;
 
   Phase phase_ = Phase::kOpening;

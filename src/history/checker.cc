@@ -115,10 +115,9 @@ class Checker {
   void add_upload(const Upload& upload) {
     VersionHistory& record = versions_[upload.version];
     const bool is_complete = upload.outcome == Outcome::kSucceeded;
-    const bool has_ended = is_complete && !upload.has_abandoned_request;
     record.size = upload.size;
     record.uploads.push_back(
-        {upload.interval.invoked_at, has_ended ? upload.interval.answered_at : kNever});
+        {upload.interval.invoked_at, is_complete ? upload.interval.answered_at : kNever});
     for (const OffsetReport& offset_report : upload.reports) {
       observe_offset(upload.version, {upload.interval.invoked_at, offset_report.received_at},
                      offset_report.offset, "upload");

@@ -165,8 +165,6 @@ TEST_F(CheckerTest, RejectsSupersededVersionAfterRepeatedCompletion) {
   add_upload(4, 5, "x");
   add_get(6, 7, "y");
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
-  history_.uploads[1].has_abandoned_request = true;
-  EXPECT_THAT(find_violated_rules(), IsEmpty());
 }
 
 TEST_F(CheckerTest, RejectsReadsThatDisagreeOnConcurrentCompletions) {

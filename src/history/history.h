@@ -41,9 +41,6 @@ struct Upload {
   Version version;
   std::uint64_t size = 0;
   Outcome outcome = Outcome::kUnknown;
-  // The client may have left an open request behind on another connection. Like an unknown outcome,
-  // that request may take effect at any later time.
-  bool has_abandoned_request = false;
   std::vector<OffsetReport> reports;  // In the order received.
 };
 

@@ -43,7 +43,7 @@ Outcome read_outcome(const json& record) {
 
 Upload read_upload(const json& record) {
   Upload upload{read_interval(record), read_version(record), read_count(record, "size"),
-                read_outcome(record), record.value("has_abandoned_request", false)};
+                read_outcome(record)};
   for (const json& report : record.at("reports")) {
     upload.reports.push_back({read_time(report, "received_ns"), read_count(report, "offset")});
   }

@@ -98,7 +98,6 @@ void SimulatedTruck::handle_event(const upload::UploadEvent& event) {
     record.reports.push_back({world_.get_time(), event.committed_offset});
   } else {
     record.interval.answered_at = world_.get_time();
-    record.has_abandoned_request = event.open_count != 1;
     if (event.kind == upload::EventKind::kCompleted) record.outcome = history::Outcome::kSucceeded;
     queue_.erase(queued);
   }

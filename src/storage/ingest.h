@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -35,6 +36,10 @@ struct OpenRequest {
   // The last commit that the truck saw for this upload; 0 and 0 if none.
   std::uint64_t known_generation = 0;
   std::uint64_t known_committed_offset = 0;
+  // The truck may have left this request behind, so a cluster answers with a Confirmation before it
+  // repeats a completion or restarts an ended upload.
+  bool may_be_abandoned = false;
+  std::optional<std::uint64_t> confirmed_sequence;  // From that Confirmation.
 };
 
 // May follow OpenRequest before its reply. Bytes already held are skipped. An append that would
@@ -70,12 +75,20 @@ struct CompletedReply {
   std::uint64_t generation = 0;
 };
 
+// To be returned if the truck opens the upload again, which proves that it was still waiting when
+// `completion_sequence` was chosen. See journal/abandoned-opens.md.
+struct Confirmation {
+  UploadIdentity identity;
+  std::uint64_t completion_sequence = 0;
+};
+
 // Ends the writer, and may replace OpenedReply.
 struct FailedReply {
   Error error;
   // True: open again at once (the generation ended, or the replicas changed). False: report
   // `error`.
   bool should_reopen = false;
+  std::optional<Confirmation> confirmation;
 };
 
 // Flow control: `byte_count` more appended bytes have left memory. Also sent after a writer ends.

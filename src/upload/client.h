@@ -43,8 +43,7 @@ struct UploadEvent {
   std::uint64_t committed_offset = 0;
   SocketAddress server;  // That sent the reply; unspecified for a local failure.
   Error error;
-  // Open messages sent so far, on all connections. One left on an abandoned connection may still
-  // take effect after this event.
+  // Open messages sent so far, on all connections.
   std::uint64_t open_count = 0;
 
   // The upload failed without a server's refusal, so the next one would probably fail too.

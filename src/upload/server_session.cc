@@ -63,6 +63,7 @@ void ServerSession::handle_stream_event(TimePoint, mptcp::Stream& stream) {
 void ServerSession::process(TimePoint now) {
   is_ready_ = false;
   if (has_ended_) return;
+  confirmations_.expire_entries(now);
   tls_.process();
   if (tls_.is_established() && !is_authenticated_) finish_handshake();
   bool has_input = is_authenticated_;
@@ -204,10 +205,13 @@ Expected<> ServerSession::handle_open(Open open, Requests& requests) {
   ++shard_.counters.opened_upload_count;
   const storage::WriterId writer_id = shard_.writers.add_writer({id_, open.handle});
   uploads_.emplace(open.handle, OpenUpload{writer_id, open.size});
-  requests.push_back({writer_id, storage::OpenRequest{{tls_.get_peer().name, std::move(open.name),
-                                                       open.size, open.sha256},
-                                                      open.known_generation,
-                                                      open.known_committed_offset}});
+  storage::OpenRequest request{
+      .identity = {tls_.get_peer().name, std::move(open.name), open.size, open.sha256},
+      .known_generation = open.known_generation,
+      .known_committed_offset = open.known_committed_offset,
+      .may_be_abandoned = true};
+  request.confirmed_sequence = confirmations_.take_sequence(request.identity);
+  requests.push_back({writer_id, std::move(request)});
   return {};
 }
 
@@ -223,6 +227,7 @@ Expected<> ServerSession::handle_data(const Data& data) {
 }
 
 void ServerSession::handle_close(const Close& close, Requests& requests) {
+  confirmations_.remove_handle(close.handle);
   const auto upload = uploads_.find(close.handle);
   if (upload == uploads_.end()) return;  // Its Completed or Failed is on the way.
   requests.push_back({upload->second.writer_id, storage::CloseRequest{}});
@@ -259,7 +264,11 @@ void ServerSession::handle_reply(const storage::IngestReply& reply) {
     queue_message(Completed{handle, completed->generation});
   } else {
     const auto& failed = std::get<storage::FailedReply>(reply.body);
-    ++shard_.counters.failed_upload_count;
+    if (failed.confirmation) {
+      confirmations_.add_confirmation(handle, *failed.confirmation);
+    } else {
+      ++shard_.counters.failed_upload_count;
+    }
     queue_message(Failed{handle, Refusal::from_error(failed.error), failed.should_reopen});
   }
   uploads_.erase(handle);

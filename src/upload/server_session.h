@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tls/session.h"
+#include "upload/pending_confirmations.h"
 #include "upload/protocol.h"
 #include "upload/server.h"
 #include "upload/writer_table.h"
@@ -87,6 +88,7 @@ class ServerSession final : private mptcp::StreamObserver {
   FrameReader<ClientMessage> frame_reader_;
   Buffer output_;
   absl::btree_map<Handle, OpenUpload> uploads_;
+  PendingConfirmations confirmations_;
   Data pending_data_;  // What is left of the current Data payload.
   Handle last_handle_ = 0;
   std::uint64_t unreleased_bytes_ = 0;

@@ -86,7 +86,6 @@ class HistoryRecorder:
             "operation": "upload", **version.get_fields(), "size": version.size,
             "invoked_ns": invoked_ns, "answered_ns": self._read_clock(),
             "outcome": "succeeded" if completion else "unknown",
-            "has_abandoned_request": not completion or completion.get("open_count") != 1,
             "reports": [{"received_ns": event["received_ns"], "offset": event["committed_offset"]}
                         for event in events if event["event"] in ("opened", "committed")]})
         return completion is not None
