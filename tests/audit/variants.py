@@ -18,7 +18,8 @@ IDLE_PREFIX_CONFIG = 'partial_idle_time = "3s"\n'
 class UpgradeScenario(Scenario):
     """Upgrades one server at a time. The mixed cluster has a power loss and a pause.
 
-    Half of the trucks and of the operators' commands use the old binary.
+    Half of the trucks and of the operators' commands use the old binary. One zone returns to it at
+    the final power loss.
     """
 
     EXTRA_CONFIG = IDLE_PREFIX_CONFIG
@@ -40,6 +41,12 @@ class UpgradeScenario(Scenario):
         self._pause_server(self.servers[2], 95)
         for server, time_s in zip(self.servers[3:], (112, 127, 142)):
             self._upgrade_server(server, time_s)
+
+    def _record_final_state(self) -> None:
+        for server in self.servers:
+            if server.zone == "a":
+                server.binary = self.cluster.initial_binary
+        super()._record_final_state()
 
     def _upgrade_server(self, server: Server, time_s: float) -> None:
         self.recorder.sleep_until(time_s)
