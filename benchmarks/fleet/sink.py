@@ -110,8 +110,11 @@ class SinkHandler(http.server.BaseHTTPRequestHandler):
     def _read_request(self) -> tuple[str, str, bytes]:
         """Returns the key, the upload id and the body."""
         url = urllib.parse.urlsplit(self.path)
-        return (urllib.parse.unquote(url.path), url.query.partition("uploadId=")[2],
-                self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        expected_size = int(self.headers.get("Content-Length", 0))
+        body = self.rfile.read(expected_size)
+        if len(body) < expected_size:  # S3 stores nothing of an interrupted request either.
+            raise ConnectionError(f"the body ended after {len(body)} of {expected_size} bytes")
+        return urllib.parse.unquote(url.path), url.query.partition("uploadId=")[2], body
 
     def _send_response(self, status: int, body: bytes = b"") -> None:
         self.send_response(status)
