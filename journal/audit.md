@@ -3,7 +3,7 @@
 The suites were written with the product, so they may share its assumptions. This audit was written from
 the design and the manual alone: it records what clients send and receive, and checks that record.
 
-    sudo scripts/run_audit.py [--seed N] [--export]
+    sudo scripts/run_audit.py [--seed N] [--export] [--scenario NAME]
 
 ## The scenario
 
@@ -44,6 +44,30 @@ would hide a lost replica.
 AMD EPYC, 32 vCPUs under KVM, at a load average of 25 to 80. Most runs overlapped with another.
 The last three have the MTU of finding 7; their longest commit gaps during a path outage were 0.8 to 1.4 s.
 
+The runs for 0.1.1 were at a load average of 10 to 40. Gaps are the longest times without a commit, in seconds.
+
+| Commit | Scenario | Seed | Export | Gap in a path outage | Gap in a server's fault | Result |
+|---|---|---|---|---|---|---|
+| 533adf4 | `upgrade` | 21 | Yes | 0.8 | 2.0 | Clean |
+| 533adf4 | `upgrade` | 25 | | 1.0 | 2.5 | Clean |
+| 533adf4 | `read-errors` | 23 | | 1.1 | 1.7 | Clean |
+| 533adf4 | `proxies` | 24 | | 0.8 | 3.3 | Findings 9 and 10 |
+| 533adf4 | `altered-prefixes`, first version | 22 | Yes | 0.8 | 3.2 | No verdict; see the audit's mistakes |
+| 533adf4 | `altered-prefixes` | 22 | Yes | 0.8 | 3.4 | Finding 11, and a wrong check |
+| f44d03e | `proxies` | 24 | | 1.0 | 2.7 | Clean |
+| fa0735f | `shift-change` | 11 | Yes | 0.8 | 2.7 | Clean |
+| fa0735f | `shift-change` | 12 | | 0.7 | 2.7 | Clean |
+| fa0735f | `shift-change` | 13 | Yes | 0.8 | 2.7 | Clean |
+| fa0735f | `upgrade` | 21 | Yes | 0.7 | 2.3 | Clean |
+| fa0735f | `upgrade` | 25 | | 0.7 | 2.1 | Clean |
+| fa0735f | `altered-prefixes` | 22 | Yes | 0.8 | 2.1 | Clean |
+| fa0735f | `read-errors` | 23 | | 0.8 | 1.8 | Clean |
+| fa0735f | `proxies` | 24 | | 0.9 | 2.7 | Clean |
+
+A seed does not fix the timing, so clean runs prove little for the races of findings 9 and 11. On fa0735f,
+`scripts/plant_bugs.sh` detected all nine patches. On 533adf4, the manual's new commands ran from a fresh clone; its 300,000
+transport seeds gave the stated four pauses, of 2.0, 2.5, 2.5 and 5.1 s.
+
 ## Promises that the record shows
 
 Every check also runs on a tampered copy of the record, and the audit fails unless it reports the change.
@@ -60,8 +84,8 @@ Every check also runs on a tampered copy of the record, and the audit fails unle
 | The agent logs the outage, resumes after it and empties its spool | `agents` | Holds |
 | A committed prefix stays readable if the truck never returns | `durability` and `returned_bytes` on killed uploads | Holds |
 | Removed data does not return, and a removal does not delete a later upload | `provenance`, `durability` | Holds |
-| Offsets never decrease within a generation, which only an explicit cause ends | `generations` | Holds |
-| Nothing is overwritten; `get` returns the version completed last, a repeated one too | `latest_version`, `durability` | Holds |
+| Offsets never decrease within a generation, which only an explicit cause ends | `generations` | Violated once (**finding 9**); holds in the runs after the fix |
+| Nothing is overwritten; `get` returns the version completed last, a repeated one too | `latest_version`, `durability` | Violated once (**finding 11**); holds in the runs after the fix |
 | Every server gives the same answers; trucks' names do not mix | `final_agreement`, `listed_rows` | Holds |
 | Healthy servers answer during one fault; an isolated one is never wrong | `availability`, `durability` | Holds |
 | A lost server is replaced, and an isolated zone is not | `replacement` | Violated once (**finding 6**); holds in the runs after the fix |
@@ -69,6 +93,27 @@ Every check also runs on a tampered copy of the record, and the audit fails unle
 | Each completion reaches the webhook | `webhook` | Holds for each version; repeated completions are not counted |
 | Exported objects match, and answers do not change after eviction | `exported_objects` and all others, with `--export` | Holds for a directory |
 | No crash; SIGTERM exits with 0 | `process_exits` | Holds |
+
+## Promises added in 0.1.1
+
+The shift change reaches few of them, so `--scenario` applies other faults to the same load. All checks above run too.
+Between 0.1.0 and this audit, the audit changed only in its printed summary. The simulation's P2 check changed too, and is at
+least as strict for every path.
+
+| Promise | Scenario and check | Verdict |
+|---|---|---|
+| A rolling upgrade from 0.1.0 loses nothing and fails no upload, with old and new trucks and operators | `upgrade`, with and without export | Holds; only an upgraded server is paused, and a paused 0.1.0 still has finding 11 |
+| Release 0.1.0 opens a directory that 0.1.1 wrote | `upgrade`: one zone is downgraded before the final reads | Holds |
+| An altered exported prefix is never returned, `get` exits with 1, and the truck sends it again | `altered-prefixes`: `returned_bytes`, `altered_prefixes`, `send_results` | Holds; the exit code is 75 while a replica is down |
+| A truck resumes from an intact evicted prefix | The same: `durability`, `generations` | Holds |
+| A member replaces data that it cannot read | `read-errors`: every segment of all three zones in turn, then `durability` and `read_errors` | Holds for `EISDIR` on whole segments; `EIO` on single sectors is only simulated |
+| A truck behind a proxy leaves a dead server in under 5 s | `proxies`: `server_failover` | Holds |
+| An agent beyond `spool.max_files` warns, and saves every file | `proxies`: `spool_limit`, `agents` | Violated once (**finding 10**); holds in the runs after the fix |
+
+No record shows the others. The audit read the tests of the timeout after an unseen partition, and of `--once` beyond the
+limit. It did not inspect the evidence for the 16 GiB merge, the handoff's stall, the 30 s wait for an unreadable
+uncommitted prefix, the shorter pauses on long paths or the single modem's share.
+The index's sizing above 10 million records is an extrapolation, and the bound of 32,768 tracked copies was not reached.
 
 ## Promises that rest on other evidence
 
@@ -133,6 +178,15 @@ states the conditions of 1 to 3; 1, 2 and 5 remain misses of the design.
    after the command began, during the zone's isolation. The read waited 5 s for the isolated replica, and the exit code was 75, not 3.
    `haul get` now looks the version up again when its first read fails; `AdminTest` has the regression tests. The 5 s remain, and a
    removal after the first output is still exit code 75. Seed 5 then passed, which proves little for so rare a race.
+9. **`haul send` reported a lower offset within one generation** (533adf4, `proxies`, seed 24). After a removal, a delayed
+   `Opened` of the new generation was compared with the offset known in the old one, and passed for a loss. No byte was lost. Fixed in f44d03e.
+10. **Files beyond `spool.max_files` starved** (the same run). Each scan, 60 s apart, admitted at most that many, and new files took the
+    free entries first. 20 files were never saved; one had waited for 204 s. Since f44d03e the agent scans when it has room.
+11. **A paused server made an older version the latest, permanently** (533adf4, `altered-prefixes`, seed 22). An `Open` that the truck had
+    abandoned waited in the server's packet ring, and took a new completion sequence number 10 s after its `haul send` had exited. With an agent's idle
+    connection this happened every time, also in 0.1.0, and it restored a removed upload too. `haul check-history` exempted the case, and the
+    manual promised the opposite. `tests/test_stale_open.py` has both cases. Fixed in fa0735f;
+    [abandoned-opens.md](abandoned-opens.md) has two exceptions that remain, which no scenario provokes.
 
 No promise bounds the commit gap during a server's fault, so the audit prints it without a verdict. The longest
 was 1.2 to 2.6 s for a power loss or pause alone, and 3.1 to 7.9 s during the isolation, when some trucks still reached
@@ -145,3 +199,7 @@ it. Export was not the cause; [server-failover.md](server-failover.md) has the c
   of progress reported that; the checks of data had nothing to object to.
 - Operators that chose a random server spent each fault waiting for the faulty one. Each now has its own server.
 - A check that a truck's certificate cannot read files was removed: `haul get` refuses it before it connects.
+- The first `altered-prefixes` scenario read no altered object: the sessions of disconnected trucks delayed the eviction. Its tampering
+  step failed for that reason. The scenario now restarts each server, and its check requires such a read.
+- That scenario's check first required exit code 1 for an altered prefix while a replica was paused. That replica may have a copy, so
+  75 is right, as for any two faults. The check accepts 75 only during a recorded fault.
