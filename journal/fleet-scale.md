@@ -70,7 +70,28 @@ Six servers with the same load each meet the target for 100 kB files. Even there
 servers takes 15 to 29 ms at p99, and a file crosses that network in three quorum rounds besides its
 own round trip. On 4 vCPUs a server's threads ran for 0.9 s per second and waited 1.6 s for a CPU; the
 tunnels ran for 1.2 s. On 8 vCPUs they waited 0.6 s, but steal time rose from 0.2 to 1.4 s, so p99 fell only
-from 90 to 79 ms. The 40-server run had less spare CPU and was not repeated.
+from 90 to 79 ms. The 40-server run had less spare CPU.
+
+I had looked in the wrong place: timestamps on the replicas showed [three slow syncs](slow-replica.md) per
+file. After that fix, 40 servers with 4 vCPUs needed 141 ms at p99, rising with the load: 68 ms
+in the first 20 s, 86 ms at about 6 Gbit/s, and 150 to 180 ms at 9. The tunnels' threads ran for 1.3 s per second and waited up
+to 4 s for a CPU, and a bare echo took 24 to 37 ms at p99.
+
+I expected 8 vCPUs to settle it. The median fell from 34 to 23 ms and the server's threads hardly
+waited, but the echo did not improve, and p99 rose to 189 ms: three generators and four servers lost 1 to 2 vCPUs
+to the hypervisor. The other generators' p99 was 73 to 239 ms. I made those three machines sinks for the
+later runs. Half the file rates then gave 56 ms, and the first 60 s of the fault run, while the load rose to 9 Gbit/s, 95 ms.
+
+The fleet generators' own small files are slower than the probes. Each is the first on its
+connection, which costs 39 ms over the ideal on loopback. Their median also fell from 63 to 27 ms during a run, as joins replaced the
+original subflows, and p99 from 263 ms in the first 20 s to about 110 ms. My guess, not tested, is that RTT samples from the start's burst of
+handshakes lower the pacing rate until new samples replace them.
+
+## One wrong hash at a sink
+
+The fault run's sinks counted one object with a wrong SHA-256. It had 6,815,744 of 14,214,479 bytes, and
+the same key arrived again, intact. The sink had stored a request that ended before its `Content-Length`, as no S3 server
+does. It now rejects such a request.
 
 ## Two faults of supervision
 
@@ -95,4 +116,3 @@ from 90 to 79 ms. The 40-server run had less spare CPU and was not repeated.
 - With three zones of unequal size, the smallest limits the cluster: five servers (2, 2, 1) commit 573
   Mbit/s each, ten 717. Placing two copies in one zone would fix that, but a zone's loss could
   then take both.
-- One slow replica raises p99 commit latency: see [its entry](slow-replica.md).
