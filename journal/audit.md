@@ -203,3 +203,7 @@ it. Export was not the cause; [server-failover.md](server-failover.md) has the c
   step failed for that reason. The scenario now restarts each server, and its check requires such a read.
 - That scenario's check first required exit code 1 for an altered prefix while a replica was paused. That replica may have a copy, so
   75 is right, as for any two faults. The check accepts 75 only during a recorded fault.
+  An independent review agrees that the first check was wrong: each replica evicts separately, so a silent one may hold the only
+  intact copy, and exit code 1 would report a loss that no server has established, which P7 forbids. The exemption was too wide, because it
+  accepted any 75 during any server's fault; it now requires the read timeout's message and a fault of one of that truck's three replicas.
+  Both recorded runs still pass, with six such reads each, and the check now reports a 75 that is inserted during another server's fault.

@@ -1,9 +1,11 @@
 """Checks of timing, availability and exit codes. Each check yields its violations."""
 
 import itertools
+import re
 from collections.abc import Iterator
 
 from audit.data_checks import get_identity
+from audit.placement import compute_replicas
 from audit.record import Entry, select_entries
 
 # The 2 s of P2, and the 1 s between commit reports.
@@ -97,6 +99,14 @@ def is_altered_read(record: list[Entry], answer: Entry) -> bool:
         for alteration in select_entries(record, "alteration"))
 
 
+def is_replica_timeout(answer: Entry, active_faults: list[Entry]) -> bool:
+    """Whether a read timed out on its replicas while `active_faults` affected one of them."""
+    return (answer["exit_code"] == 75
+            and bool(re.search(r"no replica that holds offset .* answers", answer["error"]))
+            and any(compute_replicas(answer["truck"]) & set(fault["targets"])
+                    for fault in active_faults))
+
+
 def check_availability(record: list[Entry]) -> Iterator[str]:
     """A healthy server answers during one server's or zone's fault. No error is permanent."""
     faults = [fault for fault in select_entries(record, "fault") if fault["fault"] != "link outage"]
@@ -106,7 +116,8 @@ def check_availability(record: list[Entry]) -> Iterator[str]:
         active = [fault for fault in faults
                   if fault["start"] < answer["end"] and answer["start"] < fault["end"]]
         # An altered object is a fault too, and an absent replica may still have a copy of it.
-        if is_altered_read(record, answer) and answer["exit_code"] in ((1, 75) if active else (1,)):
+        if is_altered_read(record, answer) and (answer["exit_code"] == 1
+                                                or is_replica_timeout(answer, active)):
             continue
         is_faulty = any(answer["server"] in fault["targets"] and fault["start"] < answer["end"]
                         and answer["start"] < fault["end"] + RECOVERY_S
