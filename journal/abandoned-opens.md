@@ -27,6 +27,10 @@ attempt was still running when it was chosen. A late use of it is therefore harm
 message: released trucks already obey `Failed` with *should reopen*. The session keeps the number for
 30 s, or until a `Close` of the failed handle, so that a later attempt cannot inherit it.
 
+A review found three holes in the first version. The truck sent no `Close` for a handle that had failed.
+A delayed second `Open` could undo a removal that followed the confirmation, which now names the last ended
+generation. And an upload that resumed with fewer than two current replicas could take its number from too few.
+
 A first upload costs nothing more. A repeated or removed one costs one round trip. Without the
 exemption, seeds 1 to 2,500 of `haul stress cluster` pass.
 
@@ -37,3 +41,6 @@ exemption, seeds 1 to 2,500 of `haul stress cluster` pass.
   version's. Numbers per name would close that, at the cost of an index scan per completion.
 - A single server does not ask. Its truck has no other server, so only a middlebox that holds back a whole
   abandoned connection could do the same.
+- A truck of release 0.1.0 sends no such `Close`. If it drops an upload between the two `Open` messages, and then
+  sends another version and that one again within 30 s, the other version stays the latest.
+- A session's pending numbers, at most 256, do not count toward the memory limit.

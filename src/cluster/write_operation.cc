@@ -24,7 +24,7 @@ WriteOperation::WriteOperation(Context& context, SendWindows& send_windows,
       known_generation_(request.known_generation),
       known_committed_offset_(std::min(request.known_committed_offset, identity_.size)),
       may_be_abandoned_(request.may_be_abandoned),
-      confirmed_sequence_(request.confirmed_sequence),
+      confirmation_(std::move(request.confirmation)),
       reply_sink_(reply_sink) {}
 
 void WriteOperation::append_data(storage::AppendRequest request) {
@@ -142,7 +142,8 @@ void WriteOperation::try_open() {
   const bool lacks_known_bytes =
       committed.generation == known_generation_ && !committed.covers(known);
   if (!lacks_known_bytes && (committed.completion_sequence == 0 || committed.is_verified)) {
-    if (!request_confirmation()) report_open();
+    // Only two current replicas can supply the sequence number; try_complete() waits for them.
+    if (!quorum_.is_settled() || !request_confirmation()) report_open();
   } else if (!lacks_known_bytes || quorum_.is_lost(known)) {
     ++context_.counters.lost_upload_count;
     end_generation(fmt::format("every copy of {:?} is damaged after offset {}", identity_.name,
@@ -267,11 +268,11 @@ void WriteOperation::try_complete() {
   });
   if (ready_count < 2 || !quorum_.get_committed().is_verified || request_confirmation()) return;
   // A new number would be wrong if this server was paused since the confirmation.
-  const bool is_repeated = confirmed_sequence_ && quorum_.get_merged_state().is_complete();
+  const bool is_repeated = confirmation_ && quorum_.get_merged_state().is_complete();
   phase_ = Phase::kCompleting;
-  desired_state_ = {
-      .generation = generation_,
-      .completion_sequence = is_repeated ? *confirmed_sequence_ : compute_next_sequence()};
+  desired_state_ = {.generation = generation_,
+                    .completion_sequence =
+                        is_repeated ? confirmation_->completion_sequence : compute_next_sequence()};
   note_progress();
   write_back();
 }
@@ -291,13 +292,14 @@ std::uint64_t WriteOperation::compute_next_sequence() const {
 bool WriteOperation::request_confirmation() {
   const storage::UploadState state = quorum_.get_merged_state();
   const bool has_ended = state.generation > 0 && !state.is_live();
-  if (!may_be_abandoned_ || confirmed_sequence_ || (!state.is_complete() && !has_ended))
-    return false;
+  const bool is_confirmed =
+      confirmation_ && confirmation_->ended_generation >= state.ended_generation;
+  if (!may_be_abandoned_ || is_confirmed || (!state.is_complete() && !has_ended)) return false;
   end_writer(storage::FailedReply{
       {ErrorKind::kTemporary,
        fmt::format("{:?} was sent before; open it again to confirm", identity_.name)},
       /*should_reopen=*/true,
-      storage::Confirmation{identity_, compute_next_sequence()}});
+      storage::Confirmation{identity_, compute_next_sequence(), state.ended_generation}});
   return true;
 }
 

@@ -72,7 +72,7 @@ class WriteOperation final : public UploadOperation {
   const std::uint64_t known_generation_;
   const std::uint64_t known_committed_offset_;
   const bool may_be_abandoned_;
-  const std::optional<std::uint64_t> confirmed_sequence_;
+  const std::optional<storage::Confirmation> confirmation_;
   const storage::IngestReplySink& reply_sink_;
 
   Phase phase_ = Phase::kOpening;

@@ -31,6 +31,14 @@ struct UploadIdentity {
 using WriterId = std::uint64_t;
 inline constexpr int kWriterShardShift = 56;
 
+// To be returned if the truck opens the upload again, which proves that it was still waiting when
+// the server read these numbers. See journal/abandoned-opens.md.
+struct Confirmation {
+  UploadIdentity identity;
+  std::uint64_t completion_sequence = 0;  // For a repeated completion.
+  std::uint64_t ended_generation = 0;     // A later removal needs a new confirmation.
+};
+
 struct OpenRequest {
   UploadIdentity identity;
   // The last commit that the truck saw for this upload; 0 and 0 if none.
@@ -39,7 +47,7 @@ struct OpenRequest {
   // The truck may have left this request behind, so a cluster answers with a Confirmation before it
   // repeats a completion or restarts an ended upload.
   bool may_be_abandoned = false;
-  std::optional<std::uint64_t> confirmed_sequence;  // From that Confirmation.
+  std::optional<Confirmation> confirmation;
 };
 
 // May follow OpenRequest before its reply. Bytes already held are skipped. An append that would
@@ -73,13 +81,6 @@ struct CommittedReply {
 // an empty or already complete upload. Ends the writer.
 struct CompletedReply {
   std::uint64_t generation = 0;
-};
-
-// To be returned if the truck opens the upload again, which proves that it was still waiting when
-// `completion_sequence` was chosen. See journal/abandoned-opens.md.
-struct Confirmation {
-  UploadIdentity identity;
-  std::uint64_t completion_sequence = 0;
 };
 
 // Ends the writer, and may replace OpenedReply.

@@ -112,6 +112,22 @@ TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
   EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
 }
 
+TEST_F(ClientTest, ALaterAttemptDoesNotInheritTheConfirmationOfACancelledOne) {
+  start_hosts({make_path(20, 20ms)});
+  MemoryIngest& ingest = *servers_[0].ingest;
+  ingest.open_failure = storage::FailedReply{{ErrorKind::kTemporary, "confirm"}, true};
+  const UploadId id = enqueue_file("file", 10);
+  ASSERT_TRUE(run_until(1s, [&] { return !ingest.open_requests.empty(); }));
+  ingest.open_failure->confirmation = {ingest.open_requests[0].identity, 7};
+  ASSERT_TRUE(run_until(2s, [&] { return ingest.open_requests.size() == 4; }));
+  EXPECT_TRUE(ingest.open_requests.back().confirmation);
+  run_until(get_time() + 50ms);  // The truck has the refusal, and delays its next Open.
+  client_->cancel_upload(id);
+  enqueue_file("file", 10);
+  ASSERT_TRUE(run_until(3s, [&] { return ingest.open_requests.size() == 5; }));
+  EXPECT_FALSE(ingest.open_requests.back().confirmation);
+}
+
 TEST_F(ClientTest, ReportsTheServersRefusal) {
   start_two_paths();
   servers_[0].ingest->open_failure =

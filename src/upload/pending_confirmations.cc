@@ -19,15 +19,15 @@ void PendingConfirmations::remove_handle(Handle handle) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.handle == handle; });
 }
 
-std::optional<std::uint64_t> PendingConfirmations::take_sequence(
+std::optional<storage::Confirmation> PendingConfirmations::take_confirmation(
     const storage::UploadIdentity& identity) {
   const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
     return candidate.confirmation.identity == identity;
   });
   if (entry == entries_.end()) return std::nullopt;
-  const std::uint64_t sequence = entry->confirmation.completion_sequence;
+  storage::Confirmation confirmation = std::move(entry->confirmation);
   entries_.erase(entry);
-  return sequence;
+  return confirmation;
 }
 
 void PendingConfirmations::expire_entries(TimePoint now) {

@@ -17,7 +17,7 @@ class PendingConfirmations {
   // `handle` is the one that failed.
   void add_confirmation(Handle handle, storage::Confirmation confirmation);
   void remove_handle(Handle handle);
-  std::optional<std::uint64_t> take_sequence(const storage::UploadIdentity& identity);
+  std::optional<storage::Confirmation> take_confirmation(const storage::UploadIdentity& identity);
   // Also starts the timeout of each new entry.
   void expire_entries(TimePoint now);
 

@@ -53,6 +53,7 @@ void Sender::send_open(TimePoint now, Upload& upload, Opening& opening) {
   const SourceDescription& description = upload.source->get_description();
   ++upload.open_count;
   opening.handle = ++last_handle_;
+  opening.failed_handle.reset();
   opening.size = description.size;
   opening.send_offset = 0;
   opening.is_opened = false;
@@ -69,6 +70,8 @@ Sender::Openings::iterator Sender::close_opening(Openings::iterator opening) {
   if (const std::optional<Handle> handle = opening->second.handle) {
     session_.queue_message(Close{*handle});
     upload_ids_.erase(*handle);
+  } else if (const std::optional<Handle> failed_handle = opening->second.failed_handle) {
+    session_.queue_message(Close{*failed_handle});
   }
   return openings_.erase(opening);
 }
@@ -198,6 +201,7 @@ void Sender::handle_failed(TimePoint now, Upload& upload, Opening& opening, cons
   error.message = fmt::format("server {}: {}", session_.get_server().to_string(), error.message);
   if (!failed.should_reopen) return queue_.fail_upload(upload, session_.get_server(), error);
   opening.is_opened = false;
+  opening.failed_handle = failed.handle;
   reopen_cause_ = std::move(error.message);
   opening.reopen_time = now + std::min(opening.reopen_count++ * kReopenDelayStep, kMaxReopenDelay);
 }

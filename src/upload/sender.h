@@ -44,6 +44,8 @@ class Sender {
  private:
   struct Opening {
     std::optional<Handle> handle;  // Unset while waiting for `reopen_time`.
+    // The handle that failed. Its Close tells the server that no second Open will follow.
+    std::optional<Handle> failed_handle;
     std::uint64_t size = 0;
     std::uint64_t send_offset = 0;
     std::uint64_t send_limit = 0;  // Below `size` until the resume offset is known.

@@ -210,7 +210,7 @@ Expected<> ServerSession::handle_open(Open open, Requests& requests) {
       .known_generation = open.known_generation,
       .known_committed_offset = open.known_committed_offset,
       .may_be_abandoned = true};
-  request.confirmed_sequence = confirmations_.take_sequence(request.identity);
+  request.confirmation = confirmations_.take_confirmation(request.identity);
   requests.push_back({writer_id, std::move(request)});
   return {};
 }

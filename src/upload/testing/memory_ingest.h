@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "storage/ingest.h"
 
@@ -24,12 +25,14 @@ class MemoryIngest {
   std::optional<std::string> blocked_name;           // Never committed.
   bool is_blocked = false;                           // Nothing is committed or released.
   std::uint64_t appended_bytes = 0;
+  std::vector<storage::OpenRequest> open_requests;
   std::function<void(const SharedBytes&)> append_observer;
 
   explicit MemoryIngest(storage::IngestReplySink reply_sink) : reply_sink_(std::move(reply_sink)) {}
 
   void handle_request(const storage::IngestRequest& request) {
     if (const auto* open = std::get_if<storage::OpenRequest>(&request.body)) {
+      open_requests.push_back(*open);
       if (open_failure) return reply_sink_({request.writer_id, *open_failure});
       const Content& content = contents[open->identity];
       writers_[request.writer_id] = {open->identity, content.committed_offset};
