@@ -207,3 +207,11 @@ it. Export was not the cause; [server-failover.md](server-failover.md) has the c
   intact copy, and exit code 1 would report a loss that no server has established, which P7 forbids. The exemption was too wide, because it
   accepted any 75 during any server's fault; it now requires the read timeout's message and a fault of one of that truck's three replicas.
   Both recorded runs still pass, with six such reads each, and the check now reports a 75 that is inserted during another server's fault.
+
+## After the review of the confirmation
+
+On `e38cb2b`, the shift change passed with seeds 31 (with export) and 32, and the upgrade with seed 33.
+`altered-prefixes` with seed 34 **failed** `check_agents`: one file was still in a spool at the end. That truck had
+lost one modem for good, and had to send two altered prefixes again. From 125 s on it saved 3.75 MB, 445 kB and 622 kB in 63, 6.7 and 10.6 s,
+which is its remaining link's 0.5 Mbit/s, and it was sending the last file when the scenario ended at 210 s. So the
+scenario's fixed end is too early for that seed. The check was left as it is.

@@ -85,3 +85,11 @@ waiting for one repair indefinitely. One handoff had erased a copy of generation
 within the 12 s of its cache entry. An erased record's open generation is 1, so the entry kept
 generation 2 with every byte accepted, and no append was new. The retries kept the entry alive. An
 erasure now resets the entry.
+
+## A source that was listed twice
+
+Seed 101990 of `haul stress cluster` stalled one truck and a handoff. Two interrupted handoffs both named the
+same departing server, so a read compared its set of four answers with a list of five sources, and never concluded that no
+replica could supply the bytes. I first suspected a slow answer from the disk with unreadable sectors; a trace
+showed every answer within 4 ms. `list_sources` now lists each server once.
+The duplicate could also count twice among the two merges that let a new replica commit.

@@ -114,7 +114,10 @@ void trace_moved_replica(const Handoffs& handoffs, PartitionIndex partition, Rep
 
 std::vector<ServerId> ReplicaSet::list_sources(ServerId self) const {
   std::vector<ServerId> sources(servers.begin(), servers.end());
-  sources.insert(sources.end(), departing.begin(), departing.end());
+  // Interrupted handoffs can name a server twice, and callers count the sources.
+  for (const ServerId server : departing) {
+    if (std::ranges::count(sources, server) == 0) sources.push_back(server);
+  }
   std::erase(sources, self);
   return sources;
 }

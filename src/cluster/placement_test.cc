@@ -95,5 +95,10 @@ TEST(SupervisionTest, ReplacementStopsWhenManyServersAreMissing) {
   EXPECT_FALSE(is_replaced(40, 5));
 }
 
+TEST(PlacementTest, ListsEachSourceOnce) {
+  const ReplicaSet replicas{.servers = {1, 2, 3}, .gaining = 1, .departing = {4, 5, 4, 2}};
+  EXPECT_EQ(replicas.list_sources(1), (std::vector<ServerId>{2, 3, 4, 5}));
+}
+
 }  // namespace
 }  // namespace haul::cluster
