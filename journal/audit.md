@@ -215,3 +215,4 @@ On `e38cb2b`, the shift change passed with seeds 31 (with export) and 32, and th
 lost one modem for good, and had to send two altered prefixes again. From 125 s on it saved 3.75 MB, 445 kB and 622 kB in 63, 6.7 and 10.6 s,
 which is its remaining link's 0.5 Mbit/s, and it was sending the last file when the scenario ended at 210 s. So the
 scenario's fixed end is too early for that seed. The check was left as it is.
+On `87cc0bc`, the last change of the code, the shift change passed with seeds 41 (with export) and 42.
