@@ -82,13 +82,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("--scratch-dir", type=Path, help="for 2 GB per fault; not tmpfs")
     parser.add_argument("--fault-count", type=int, default=6)
-    parser.add_argument("--library", type=Path, default=DEFAULT_LIBRARY)
+    parser.add_argument("--preload", type=Path, default=DEFAULT_LIBRARY)
     arguments = parser.parse_args()
-    if not arguments.library.exists():
-        parser.error(f"{arguments.library} does not exist; build the target slow_sync")
+    if not arguments.preload.exists():
+        parser.error(f"{arguments.preload} does not exist; build the target slow_sync")
     with (tempfile.TemporaryDirectory(dir=arguments.scratch_dir) as directory,
           Testbed(Path(directory)) as testbed):
-        compare_intervals(testbed, arguments.library.resolve(), arguments.fault_count)
+        compare_intervals(testbed, arguments.preload.resolve(), arguments.fault_count)
 
 
 if __name__ == "__main__":
