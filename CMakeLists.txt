@@ -40,9 +40,11 @@ endif()
 
 include(cmake/layer.cmake)
 
-file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt examples/CMakeLists.txt
-     benchmarks/CMakeLists.txt fuzz/CMakeLists.txt packaging/CMakeLists.txt)
-foreach(component_list IN LISTS component_lists)
-  cmake_path(GET component_list PARENT_PATH component_directory)
-  add_subdirectory(${component_directory})
+file(GLOB_RECURSE layer_lists CONFIGURE_DEPENDS src/CMakeLists.txt)
+foreach(layer_list IN LISTS layer_lists)
+  cmake_path(GET layer_list PARENT_PATH layer_directory)
+  add_subdirectory(${layer_directory})
+endforeach()
+foreach(directory benchmarks examples fuzz packaging)
+  add_subdirectory(${directory})
 endforeach()

@@ -3,7 +3,8 @@ file(GLOB benchmark_sources CONFIGURE_DEPENDS *.cc)
 foreach(benchmark_source IN LISTS benchmark_sources)
   cmake_path(GET benchmark_source STEM benchmark)
   add_executable(${benchmark} ${benchmark_source})
-  target_link_libraries(${benchmark} PRIVATE haul_runtime haul_storage haul_tls)
+  target_link_libraries(${benchmark} PRIVATE haul_os_runtime haul_server_storage
+                                             haul_tools_simulated_disk haul_transport_tls_authority)
 endforeach()
 
 add_library(slow_sync MODULE preload/slow_sync.cc)

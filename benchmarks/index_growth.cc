@@ -9,8 +9,8 @@
 
 #include <ctime>
 
-#include "runtime/thread_disk.h"
-#include "storage/store.h"
+#include "os/runtime/thread_disk.h"
+#include "server/storage/store.h"
 
 namespace haul::storage {
 namespace {
@@ -171,5 +171,5 @@ int main(int argc, char** argv) {
   }
   const auto result = haul::storage::run_benchmark(argv[1], std::stoull(argv[2]));
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
-  return result ? 0 : static_cast<int>(result.error().kind);
+  return result ? 0 : 1;
 }

@@ -14,9 +14,9 @@
 #include <list>
 
 #include "base/sha256.h"
-#include "runtime/socket.h"
-#include "runtime/worker_pool.h"
-#include "tls/credentials.h"
+#include "os/runtime/socket.h"
+#include "os/runtime/worker_pool.h"
+#include "transport/tls/credentials.h"
 
 namespace haul {
 namespace {

@@ -9,9 +9,9 @@
 #include <map>
 #include <thread>
 
-#include "runtime/thread_disk.h"
-#include "storage/parallel_sha256.h"
-#include "storage/store.h"
+#include "os/runtime/thread_disk.h"
+#include "server/storage/parallel_sha256.h"
+#include "server/storage/store.h"
 
 namespace haul::storage {
 namespace {
@@ -39,7 +39,7 @@ Expected<Options> parse_options(std::span<char*> arguments) {
     const std::size_t separator = argument.find('=');
     const auto field = fields.find(argument.substr(0, separator));
     if (separator == std::string::npos || field == fields.end()) {
-      return make_error(ErrorKind::kUsage, "unknown option '{}'", argument);
+      return make_error(ErrorCause::kInvalidArgument, "unknown option '{}'", argument);
     }
     *field->second = std::stod(argument.substr(separator + 1));
   }
@@ -268,7 +268,8 @@ void measure_hashing() {
 }
 
 Expected<> run_benchmark(std::span<char*> arguments) {
-  if (arguments.empty()) return make_error(ErrorKind::kUsage, "expected 'hash' or a directory");
+  if (arguments.empty())
+    return make_error(ErrorCause::kInvalidArgument, "expected 'hash' or a directory");
   if (std::string_view(arguments[0]) != "hash") {
     return parse_options(arguments.subspan(1)).and_then([&](const Options& options) {
       return measure_ingest(arguments[0], options);
@@ -284,5 +285,5 @@ Expected<> run_benchmark(std::span<char*> arguments) {
 int main(int argc, char** argv) {
   const auto result = haul::storage::run_benchmark(std::span(argv, argc).subspan(1));
   if (!result) fmt::print(stderr, "{}\n", result.error().message);
-  return result ? 0 : static_cast<int>(result.error().kind);
+  return result ? 0 : 1;
 }

@@ -5,9 +5,9 @@
 #include <ctime>
 #include <list>
 
-#include "tls/aes_gcm.h"
-#include "tls/authority.h"
-#include "tls/testing/session_pair.h"
+#include "transport/tls/aes_gcm.h"
+#include "transport/tls/authority/authority.h"
+#include "transport/tls/testing/session_pair.h"
 
 namespace haul::tls {
 namespace {

@@ -1,5 +1,5 @@
 // Decodes arbitrary bytes as each request and response of the admin API.
-#include "admin/protocol.h"
+#include "server/api/protocol.h"
 
 namespace haul::admin {
 namespace {

@@ -7,9 +7,9 @@
 #include <deque>
 
 #include "base/codec.h"
-#include "mptcp/endpoint.h"
-#include "wire/checksum.h"
-#include "wire/layout.h"
+#include "transport/mptcp/endpoint.h"
+#include "transport/wire/checksum.h"
+#include "transport/wire/layout.h"
 
 namespace haul {
 namespace {

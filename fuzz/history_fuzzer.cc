@@ -2,8 +2,8 @@
 #include <sstream>
 
 #include "base/bytes.h"
-#include "history/checker.h"
-#include "history/history_file.h"
+#include "tools/history/checker.h"
+#include "tools/history/history_file.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   std::istringstream input{std::string(haul::to_string_view({data, size}))};

@@ -1,7 +1,7 @@
 // Sends arbitrary segments of a few flows through arbitrary chains of middleboxes.
 #include "base/error.h"
-#include "emulator/addresses.h"
-#include "emulator/middlebox/chain.h"
+#include "tools/emulator/addresses.h"
+#include "tools/emulator/middlebox/chain.h"
 
 namespace haul::emulator {
 namespace {

@@ -1,5 +1,5 @@
 // Whatever decodes as a peer message must decode again after it is encoded.
-#include "cluster/messages.h"
+#include "server/cluster/messages.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace haul;

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "wire/segment.h"
+#include "transport/wire/segment.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace haul::wire;

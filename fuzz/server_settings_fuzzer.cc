@@ -1,5 +1,5 @@
 // Parses arbitrary text as a server's configuration file.
-#include "server/settings.h"
+#include "server/service/settings.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   haul::server::Settings settings;

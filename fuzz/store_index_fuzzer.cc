@@ -1,9 +1,9 @@
 // A journal record with a valid checksum and arbitrary content, and the queries that decode it.
-#include "storage/append_file.h"
-#include "storage/file_names.h"
-#include "storage/frame.h"
-#include "storage/simulated_disk.h"
-#include "storage/store.h"
+#include "server/storage/append_file.h"
+#include "server/storage/file_names.h"
+#include "server/storage/frame.h"
+#include "server/storage/store.h"
+#include "tools/simulated_disk/simulated_disk.h"
 
 namespace haul::storage {
 namespace {

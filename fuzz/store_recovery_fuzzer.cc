@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/codec.h"
-#include "simulation/synced_state.h"
-#include "simulation/upload_simulation.h"
-#include "storage/aligned_buffer.h"
+#include "server/storage/aligned_buffer.h"
+#include "tools/simulation/synced_state.h"
+#include "tools/simulation/upload_simulation.h"
 
 namespace haul::simulation {
 namespace {

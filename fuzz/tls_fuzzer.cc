@@ -1,8 +1,8 @@
 // Feeds a TLS session a hostile handshake, hostile ciphertext, or hostile authenticated records.
 #include "base/codec.h"
-#include "tls/authority.h"
-#include "tls/handshake.h"
-#include "tls/testing/session_pair.h"
+#include "transport/tls/authority/authority.h"
+#include "transport/tls/handshake.h"
+#include "transport/tls/testing/session_pair.h"
 
 namespace haul::tls {
 namespace {

@@ -2,7 +2,7 @@
 // bytes.
 #include <algorithm>
 
-#include "upload/protocol.h"
+#include "upload/protocol/protocol.h"
 
 namespace haul::upload {
 namespace {

@@ -1,7 +1,8 @@
 // Feeds arbitrary plaintext to an authenticated server session.
-#include "tls/testing/memory_stream.h"
-#include "upload/server_session.h"
-#include "upload/testing/memory_ingest.h"
+#include "transport/tls/authority/authority.h"
+#include "transport/tls/testing/memory_stream.h"
+#include "upload/client/testing/memory_ingest.h"
+#include "upload/server/server_session.h"
 
 namespace haul::upload {
 namespace {

@@ -1,7 +1,7 @@
 // Parses arbitrary workloads and traces, and sends packets through those that are accepted.
-#include "emulator/ideal_time.h"
-#include "emulator/network.h"
-#include "emulator/workload_parser.h"
+#include "tools/emulator/ideal_time.h"
+#include "tools/emulator/network.h"
+#include "tools/emulator/workload_parser.h"
 
 namespace haul::emulator {
 namespace {

@@ -10,7 +10,11 @@ sysroot=$PWD/build/arm64-sysroot
 libraries=(libabsl-dev libboost-dev libc6-dev libcli11-dev libcurl4-openssl-dev libexpected-dev
   libfmt-dev libgmock-dev libisal-dev libmnl-dev libpugixml-dev librapidcheck-dev libspdlog-dev libssl-dev
   libtomlplusplus-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev)
-truck_layers=(base wire congestion tcp mptcp tls config runtime upload agent library)
+truck_layers=(
+  base os/config os/runtime transport/wire transport/congestion transport/tcp transport/mptcp
+  transport/tls transport/io upload/protocol upload/client truck/source truck/send truck/agent
+  truck/agent/io truck/library
+)
 
 # qemu-user 7.2 implements neither openat2 nor the socket options of a listening server.
 unsupported_tests=('Loopback/NetworkTest.*' FileSourceTest.StaysBelowTheRootDirectory
@@ -52,7 +56,7 @@ cmake --preset release -B build/arm64 --toolchain "$PWD/cmake/arm64.cmake" -DCMA
 
 tested_layers=()
 for layer in "${truck_layers[@]}"; do
-  if compgen -G "src/$layer/*_test.cc" > /dev/null; then tested_layers+=("$layer"); fi
+  if compgen -G "src/$layer/*_test.cc" > /dev/null; then tested_layers+=("${layer//\//_}"); fi
 done
 cmake --build build/arm64 --target haul haul_shared "${tested_layers[@]/%/_test}"
 echo "Skipped under qemu-user: ${unsupported_tests[*]}"

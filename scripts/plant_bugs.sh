@@ -50,7 +50,7 @@ rm -rf build/planted/{src,tests,fuzz}
 git ls-files -z | xargs -0 cp --parents -t build/planted
 cd build/planted
 cmake --preset release -DHAUL_WARNINGS_AS_ERRORS=OFF > /dev/null
-test_programs=(simulation_test cluster_test)
+test_programs=(tools_simulation_test server_cluster_test)
 build_programs
 cp build/release/haul "${test_programs[@]/#/build/release/}" unchanged
 
@@ -58,7 +58,7 @@ exit_code=0
 for name in "${names[@]}"; do
   patch_path=tests/planted_bugs/$name.patch
   suite=transport batch_size=1000
-  if grep -q '^+++ b/src/cluster/' "$patch_path"; then suite=cluster batch_size=100; fi
+  if grep -q '^+++ b/src/server/cluster/' "$patch_path"; then suite=cluster batch_size=100; fi
   needs_seed=true
   if grep -q '^Needs no seed:' "$patch_path"; then needs_seed=false; fi
   patch --silent --forward --fuzz=0 -p1 < "$patch_path"

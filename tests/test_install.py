@@ -18,7 +18,7 @@ def complete_words(prefix, *words):
 
 def test_installed_tree_saves_a_file_and_describes_itself(testbed, monkeypatch):
     build_directory = testbed.binary.parent
-    if not (build_directory / "src/library/libhaul.so").exists():
+    if not (build_directory / "src/truck/library/libhaul.so").exists():
         pytest.skip("needs a complete build directory")
     prefix = testbed.make_path("prefix")
     run_checked(["cmake", "--install", build_directory, "--prefix", prefix])

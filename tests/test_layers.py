@@ -1,35 +1,45 @@
-"""Every include between the directories of src/ follows a dependency that CMake declares."""
+"""Includes between the directories of src/ follow CMake's dependencies and the group order."""
 
 import graphlib
 import re
+from pathlib import PurePath
 
 from harness.testbed import REPOSITORY_ROOT
 
 SOURCE_ROOT = REPOSITORY_ROOT / "src"
-# Targets that provide only some headers of a layer.
-INTERFACE_HEADERS = {"storage_interface": "storage/ingest.h"}
+# A group may use only the groups before it.
+GROUPS = ["base", "os", "transport", "upload", "truck", "server", "admin", "tools"]
+# Layers that perform no I/O and read no clock.
+PROTOCOL_LAYERS = ["server/cluster", "server/exporter", "tools/emulator", "tools/simulation",
+                   "truck/agent", "upload/client", "upload/server"]
 
 
 def read_dependencies():
     """Returns the direct dependencies of each layer, without those of its tests."""
-    dependencies = {name: {"base"} for name in INTERFACE_HEADERS}
-    for path in SOURCE_ROOT.glob("*/CMakeLists.txt"):
-        if match := re.search(r"add_layer\((\w+)(.*?)(TEST_DEPENDS|\))", path.read_text(), re.S):
-            dependencies[match[1]] = set(re.findall(r"haul_(\w+)", match[2]))
-    return dependencies
+    targets = {}
+    for path in SOURCE_ROOT.rglob("CMakeLists.txt"):
+        if match := re.search(r"add_layer\((.*?)(TEST_DEPENDS|\))", path.read_text(), re.S):
+            targets[str(path.parent.relative_to(SOURCE_ROOT))] = re.findall(r"haul_(\w+)", match[1])
+    layers = {layer.replace("/", "_"): layer for layer in targets}
+    return {layer: {layers[name] for name in names} for layer, names in targets.items()}
 
 
-def find_reachable_layers(dependencies):
+def find_reachable_layers():
     """Raises graphlib.CycleError if layers depend on each other."""
+    dependencies = read_dependencies()
     reachable = {}
     for layer in graphlib.TopologicalSorter(dependencies).static_order():
         reachable[layer] = {layer}.union(*(reachable[other] for other in dependencies[layer]))
     return reachable
 
 
-def list_includes(layer):
+def find_layer(path, layers):
+    return next((str(parent) for parent in PurePath(path).parents if str(parent) in layers), None)
+
+
+def list_includes():
     """Yields the source file and the header of each include from src/ in production code."""
-    for path in (SOURCE_ROOT / layer).rglob("*"):
+    for path in SOURCE_ROOT.rglob("*"):
         if (path.suffix not in (".h", ".cc") or path.stem.endswith("_test")
                 or path.parent.name in ("testing", "benchmark")):
             continue
@@ -39,19 +49,23 @@ def list_includes(layer):
 
 
 def test_includes_follow_the_declared_dependencies():
-    reachable = find_reachable_layers(read_dependencies())
-    assert {"base", "mptcp", "server"} <= reachable.keys()
-    violations = [
-        f"{path} includes {header}" for layer, allowed in reachable.items()
-        for path, header in list_includes(layer)
-        if header.partition("/")[0] not in allowed
-        and header not in {INTERFACE_HEADERS.get(name) for name in allowed}]
-    assert violations == []
+    reachable = find_reachable_layers()
+    includes = [(path, header) for path, header in list_includes() if path.parts[0] != "cli"]
+    assert len(includes) > 1000
+    assert [f"{path} includes {header}" for path, header in includes
+            if find_layer(header, reachable) not in reachable[find_layer(path, reachable)]] == []
 
 
-def test_protocol_layers_and_truck_programs_stay_below_the_server():
-    reachable = find_reachable_layers(read_dependencies())
-    for layer in ("cluster", "emulator", "simulation", "upload"):
-        assert "runtime" not in reachable[layer], layer
-    for layer in ("agent", "library", "send"):
-        assert "storage" not in reachable[layer], layer
+def test_groups_use_only_earlier_groups_and_the_server_uses_no_truck_code():
+    for layer, used_layers in find_reachable_layers().items():
+        group = PurePath(layer).parts[0]
+        used_groups = {PurePath(other).parts[0] for other in used_layers}
+        assert used_groups <= set(GROUPS[:GROUPS.index(group) + 1]), layer
+        assert group != "server" or "truck" not in used_groups, layer
+
+
+def test_protocol_layers_use_no_io_layer():
+    reachable = find_reachable_layers()
+    for layer in PROTOCOL_LAYERS:
+        assert [other for other in reachable[layer]
+                if other == "os/runtime" or other.endswith("/io")] == [], layer

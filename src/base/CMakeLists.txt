@@ -1,2 +1,2 @@
-add_layer(base DEPENDS fmt::fmt tl::expected OpenSSL::Crypto absl::flat_hash_map absl::flat_hash_set
-                       absl::btree absl::inlined_vector absl::strings)
+add_layer(DEPENDS fmt::fmt tl::expected OpenSSL::Crypto absl::flat_hash_map absl::flat_hash_set
+                  absl::btree absl::inlined_vector absl::strings)

@@ -43,7 +43,7 @@ Expected<IpAddress> parse_ip_address(std::string_view text) {
   const bool is_v6 = text.find(':') != std::string_view::npos;
   std::array<std::uint8_t, 16> bytes{};
   if (inet_pton(is_v6 ? AF_INET6 : AF_INET, terminated.c_str(), bytes.data()) != 1) {
-    return make_error(ErrorKind::kUsage, "'{}' is not an IPv4 or IPv6 address", text);
+    return make_error(ErrorCause::kInvalidArgument, "'{}' is not an IPv4 or IPv6 address", text);
   }
   return IpAddress::from_bytes(Bytes(bytes).first(is_v6 ? 16 : 4));
 }
@@ -57,7 +57,7 @@ Expected<SocketAddress> parse_socket_address(std::string_view text) {
   std::uint32_t port = 0;
   if (colon_index == std::string_view::npos || !ip || (!ip->is_v4() && !has_brackets) ||
       !absl::SimpleAtoi(std::string(text.substr(colon_index + 1)), &port) || port > UINT16_MAX) {
-    return make_error(ErrorKind::kUsage,
+    return make_error(ErrorCause::kInvalidArgument,
                       "'{}' is not ADDRESS:PORT, such as 192.0.2.1:7400 or [2001:db8::1]:7400",
                       text);
   }
@@ -73,7 +73,7 @@ Expected<IpPrefix> parse_ip_prefix(std::string_view text) {
   if (slash_index != std::string_view::npos &&
       (!absl::SimpleAtoi(std::string(text.substr(slash_index + 1)), &bit_count) ||
        bit_count > max_bit_count)) {
-    return make_error(ErrorKind::kUsage, "prefix '{}' needs a length from 0 to {}", text,
+    return make_error(ErrorCause::kInvalidArgument, "prefix '{}' needs a length from 0 to {}", text,
                       max_bit_count);
   }
   return IpPrefix{*ip, static_cast<std::uint8_t>(bit_count)};

@@ -69,7 +69,7 @@ struct IpPrefix {
   bool operator==(const IpPrefix&) const = default;
 };
 
-// Each fails with ErrorKind::kUsage. A prefix without "/bits" names one address.
+// Each fails with ErrorCause::kInvalidArgument. A prefix without "/bits" names one address.
 Expected<IpAddress> parse_ip_address(std::string_view text);
 Expected<SocketAddress> parse_socket_address(std::string_view text);
 Expected<IpPrefix> parse_ip_prefix(std::string_view text);

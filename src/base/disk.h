@@ -21,7 +21,7 @@ inline constexpr std::size_t kDiskBlockSize = 4096;
 class File {
  public:
   virtual ~File() = default;
-  // Fails with ErrorKind::kPermanent if the file ends before `output` is full.
+  // Fails with ErrorCause::kFailed if the file ends before `output` is full.
   virtual Expected<> read(std::uint64_t offset, MutableBytes output) = 0;
   virtual Expected<> write(std::uint64_t offset, Bytes data) = 0;
   virtual Expected<> sync() = 0;
@@ -36,7 +36,7 @@ struct DiskSpace {
 };
 
 // Thread-safe. A change of the directory may be lost until sync_directory() succeeds. A missing
-// file is ErrorKind::kNotFound; every other failure is ErrorKind::kTemporary.
+// file is ErrorCause::kNotFound; every other failure is ErrorCause::kUnavailable.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;

@@ -9,12 +9,36 @@
 
 namespace haul {
 
-// Each value is the exit code of a command that ends with this kind of error.
-enum class ErrorKind : std::uint8_t { kPermanent = 1, kUsage = 2, kNotFound = 3, kTemporary = 75 };
+// The values are sent in messages, so they never change. Those from kUnavailable upward are
+// temporary, which also classifies a cause that only a later release defines.
+enum class ErrorCause : std::uint8_t {
+  kFailed = 0,  // No more specific permanent cause applies.
+  kInvalidArgument = 1,
+  kNotFound = 2,
+  kPermissionDenied = 3,
+  kProtocolViolation = 4,
+  kDamaged = 5,          // Stored bytes fail their checksum, or are truncated or lost.
+  kContentMismatch = 6,  // Bytes differ from those that a hash or a hash state names.
+  kRemoved = 7,          // A tombstone covers the attempt.
+  kLimitExceeded = 8,
+  kWrongCluster = 9,
+
+  kUnavailable = 128,  // No more specific temporary cause applies.
+  kTimeout = 129,
+  kIo = 130,
+  kNoSpace = 131,
+  kQuotaExceeded = 132,
+  kOverloaded = 133,
+  kCancelled = 134,
+  kUnsupportedVersion = 135,
+};
 
 struct Error {
-  ErrorKind kind = ErrorKind::kPermanent;
+  ErrorCause cause = ErrorCause::kFailed;
   std::string message;
+
+  // The same operation may succeed later.
+  [[nodiscard]] bool is_temporary() const { return cause >= ErrorCause::kUnavailable; }
 };
 
 template <typename Value = void, typename Failure = Error>
@@ -22,9 +46,9 @@ using Expected = tl::expected<Value, Failure>;
 using tl::make_unexpected;
 
 template <typename... Arguments>
-tl::unexpected<Error> make_error(ErrorKind kind, fmt::format_string<Arguments...> format,
+tl::unexpected<Error> make_error(ErrorCause cause, fmt::format_string<Arguments...> format,
                                  Arguments&&... arguments) {
-  return make_unexpected(Error{kind, fmt::format(format, std::forward<Arguments>(arguments)...)});
+  return make_unexpected(Error{cause, fmt::format(format, std::forward<Arguments>(arguments)...)});
 }
 
 [[noreturn]] void fail_check(const char* condition, const char* file, int line);

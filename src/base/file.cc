@@ -11,7 +11,7 @@ namespace {
 
 tl::unexpected<Error> make_file_error(std::string_view operation,
                                       const std::filesystem::path& path) {
-  return make_system_error(errno == ENOENT ? ErrorKind::kNotFound : ErrorKind::kPermanent,
+  return make_system_error(errno == ENOENT ? ErrorCause::kNotFound : ErrorCause::kFailed,
                            "cannot {} {}", operation, path.native());
 }
 
@@ -40,11 +40,11 @@ Expected<FileDescriptor> lock_directory(const std::filesystem::path& path, std::
   FileDescriptor directory = open_directory(path);
   if (directory.is_valid() && ::flock(directory.get(), LOCK_EX | LOCK_NB) == 0) return directory;
   if (errno == EWOULDBLOCK) {
-    return make_error(ErrorKind::kUsage, "another {} uses the {} directory {:?}", program, purpose,
-                      path.native());
+    return make_error(ErrorCause::kInvalidArgument, "another {} uses the {} directory {:?}",
+                      program, purpose, path.native());
   }
-  return make_system_error(ErrorKind::kUsage, "cannot open the {} directory {:?}", purpose,
-                           path.native());
+  return make_system_error(ErrorCause::kInvalidArgument, "cannot open the {} directory {:?}",
+                           purpose, path.native());
 }
 
 Expected<std::string> read_file(const std::filesystem::path& path, std::size_t max_size) {
@@ -56,7 +56,7 @@ Expected<std::string> read_file(const std::filesystem::path& path, std::size_t m
     if (size < 0) return make_file_error("read", path);
     content.append(block.data(), size);
     if (content.size() > max_size) {
-      return make_error(ErrorKind::kPermanent, "{} exceeds the limit of {} bytes", path.string(),
+      return make_error(ErrorCause::kFailed, "{} exceeds the limit of {} bytes", path.string(),
                         max_size);
     }
   }

@@ -39,10 +39,10 @@ class FileDescriptor {
 
 // The formatted text followed by ": " and the description of errno.
 template <typename... Arguments>
-tl::unexpected<Error> make_system_error(ErrorKind kind, fmt::format_string<Arguments...> format,
+tl::unexpected<Error> make_system_error(ErrorCause cause, fmt::format_string<Arguments...> format,
                                         Arguments&&... arguments) {
   const int error_number = errno;
-  return make_error(kind, "{}: {}", fmt::format(format, std::forward<Arguments>(arguments)...),
+  return make_error(cause, "{}: {}", fmt::format(format, std::forward<Arguments>(arguments)...),
                     std::generic_category().message(error_number));
 }
 

@@ -19,11 +19,11 @@ class FileTest : public ::testing::Test {
 
 TEST_F(FileTest, ReplacesAFileAndReadsItUpToTheLimit) {
   const std::filesystem::path path = directory_ / "file";
-  EXPECT_EQ(read_file(path, 3).error().kind, ErrorKind::kNotFound);
+  EXPECT_EQ(read_file(path, 3).error().cause, ErrorCause::kNotFound);
   ASSERT_TRUE(write_file_atomically(path, "older"));
   ASSERT_TRUE(write_file_atomically(path, "new"));
   EXPECT_EQ(read_file(path, 3).value(), "new");
-  EXPECT_EQ(read_file(path, 2).error().kind, ErrorKind::kPermanent);
+  EXPECT_EQ(read_file(path, 2).error().cause, ErrorCause::kFailed);
 }
 
 TEST_F(FileTest, LocksADirectoryUntilItsDescriptorIsClosed) {

@@ -53,7 +53,8 @@ std::string to_hex(Bytes bytes) {
 Expected<Sha256Digest> parse_sha256(std::string_view text) {
   Sha256Digest digest;
   if (text.size() != 2 * digest.size() || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
-    return make_error(ErrorKind::kUsage, "SHA-256 '{}' is not 64 hexadecimal digits", text);
+    return make_error(ErrorCause::kInvalidArgument, "SHA-256 '{}' is not 64 hexadecimal digits",
+                      text);
   }
   std::ranges::copy(absl::HexStringToBytes({text.data(), text.size()}), digest.begin());
   return digest;

@@ -29,7 +29,7 @@ Sha256Digest compute_sha256(Bytes data);
 
 // Lowercase hexadecimal.
 std::string to_hex(Bytes bytes);
-// Accepts either letter case; fails with ErrorKind::kUsage.
+// Accepts either letter case; fails with ErrorCause::kInvalidArgument.
 Expected<Sha256Digest> parse_sha256(std::string_view text);
 
 }  // namespace haul

@@ -1,11 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(haul ${sources})
 target_compile_definitions(haul PRIVATE HAUL_VERSION="${PROJECT_VERSION}")
-
-file(GLOB layer_lists CONFIGURE_DEPENDS ../*/CMakeLists.txt)
-foreach(layer_list IN LISTS layer_lists)
-  cmake_path(GET layer_list PARENT_PATH layer_directory)
-  cmake_path(GET layer_directory FILENAME layer)
-  target_link_libraries(haul PRIVATE $<TARGET_NAME_IF_EXISTS:haul_${layer}>)
-endforeach()
-target_link_libraries(haul PRIVATE nlohmann_json::nlohmann_json spdlog::spdlog)
+target_link_libraries(haul PRIVATE haul_admin_client haul_base haul_os_config haul_server_cluster_io
+  haul_server_service haul_tools_emulator haul_tools_emulator_io haul_tools_history haul_tools_load
+  haul_tools_local_cluster haul_tools_simulation haul_transport_io haul_transport_mptcp
+  haul_transport_tls_authority haul_truck_agent_io haul_truck_library haul_truck_send)

@@ -2,8 +2,8 @@
 #include <cstdio>
 #include <memory>
 
-#include "admin/client.h"
-#include "admin/report.h"
+#include "admin/client/client.h"
+#include "admin/client/report.h"
 #include "base/file_descriptor.h"
 #include "cli/command.h"
 
@@ -24,7 +24,7 @@ Expected<> write_output(std::string_view text) {
   if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
     return {};
   }
-  return make_system_error(ErrorKind::kPermanent, "cannot write to stdout");
+  return make_system_error(ErrorCause::kFailed, "cannot write to stdout");
 }
 
 Expected<> run_get(admin::Client& client, const Arguments& arguments) {

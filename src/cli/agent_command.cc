@@ -2,11 +2,11 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "agent/control_socket.h"
-#include "agent/service.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
+#include "truck/agent/io/control_socket.h"
+#include "truck/agent/io/service.h"
 
 namespace haul::cli {
 namespace {

@@ -6,17 +6,18 @@
 
 #include "base/file_descriptor.h"
 #include "cli/command.h"
-#include "history/checker.h"
-#include "history/history_file.h"
+#include "tools/history/checker.h"
+#include "tools/history/history_file.h"
 
 namespace haul::cli {
 namespace {
 
 Expected<> check_history_file(const std::string& path) {
   std::ifstream input(path);
-  if (!input) return make_system_error(ErrorKind::kUsage, "cannot open {}", path);
+  if (!input) return make_system_error(ErrorCause::kInvalidArgument, "cannot open {}", path);
   const auto parsed = history::parse_history(input);
-  if (!parsed) return make_error(ErrorKind::kUsage, "{}: {}", path, parsed.error().message);
+  if (!parsed)
+    return make_error(ErrorCause::kInvalidArgument, "{}: {}", path, parsed.error().message);
   const history::CheckResult result = history::check_history(*parsed);
   for (const history::Violation& violation : result.violations) {
     fmt::print("{}: {}\n", to_string(violation.rule), violation.message);
@@ -25,7 +26,7 @@ Expected<> check_history_file(const std::string& path) {
              parsed->uploads.size(), parsed->removes.size(), parsed->gets.size(),
              parsed->lists.size(), result.observation_count, result.violations.size());
   if (result.violations.empty()) return {};
-  return make_error(ErrorKind::kPermanent, "{} has {} violations", path, result.violations.size());
+  return make_error(ErrorCause::kFailed, "{} has {} violations", path, result.violations.size());
 }
 
 const CommandRegistration kRegistration([](Command& root) {

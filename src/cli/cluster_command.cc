@@ -4,9 +4,9 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "cluster_runtime/map_json.h"
-#include "cluster_runtime/membership.h"
-#include "local_cluster/launcher.h"
+#include "server/cluster/io/map_json.h"
+#include "server/cluster/io/membership.h"
+#include "tools/local_cluster/launcher.h"
 
 namespace haul::cli {
 namespace {
@@ -60,8 +60,8 @@ Expected<> finish_change(MapRegistry& registry, const MapOptions& options, Expec
   }
   const cluster::ServerEntry* server = map->find_server(name);
   if (server == nullptr || server->state != expected_state) {
-    return make_error(ErrorKind::kTemporary, "another change of the map replaced this one for {}",
-                      name);
+    return make_error(ErrorCause::kUnavailable,
+                      "another change of the map replaced this one for {}", name);
   }
   fmt::print("{} is {}\n", name, to_string(server->state));
   return {};

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 #include <type_traits>
+#include "truck/library/exception_bridge.h"
 
 namespace haul::cli {
 namespace {
@@ -79,6 +80,11 @@ struct OptionBinder {
   }
 };
 
+// Each value of Exception::Kind is the documented exit code of that kind of failure.
+int get_exit_code(const Error& error) {
+  return static_cast<int>(library::to_exception(error).get_kind());
+}
+
 }  // namespace
 
 Option& Option::require() {
@@ -137,12 +143,12 @@ int run_command_line(int argument_count, char** arguments) {
   try {
     application.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
-    return application.exit(error) == 0 ? 0 : static_cast<int>(ErrorKind::kUsage);
+    return application.exit(error) == 0 ? 0 : get_exit_code({ErrorCause::kInvalidArgument});
   }
   const Expected<> result = selected_action();
   if (result) return 0;
   fmt::print(stderr, "haul: {}\n", result.error().message);
-  return static_cast<int>(result.error().kind);
+  return get_exit_code(result.error());
 }
 
 }  // namespace haul::cli

@@ -1,9 +1,9 @@
 // haul config check
 #include <memory>
 
-#include "agent/settings.h"
 #include "cli/command.h"
-#include "server/settings.h"
+#include "server/service/settings.h"
+#include "truck/agent/io/settings.h"
 
 namespace haul::cli {
 namespace {

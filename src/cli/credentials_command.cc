@@ -2,7 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "tls/authority_directory.h"
+#include "transport/tls/authority/authority_directory.h"
 
 namespace haul::cli {
 namespace {
@@ -71,7 +71,7 @@ Expected<> run_retire(const Arguments& arguments) {
 
 Expected<> run_revoke(const Arguments& arguments) {
   if (arguments.name.empty() && arguments.serial.empty()) {
-    return make_error(ErrorKind::kUsage, "credentials revoke needs --name or --serial");
+    return make_error(ErrorCause::kInvalidArgument, "credentials revoke needs --name or --serial");
   }
   const auto revoked =
       tls::revoke_certificates(arguments.directory, arguments.name, arguments.serial);

@@ -1,8 +1,8 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "emulation/emulation.h"
-#include "emulator/workload_parser.h"
+#include "tools/emulator/io/emulation.h"
+#include "tools/emulator/workload_parser.h"
 
 namespace haul::cli {
 namespace {
@@ -29,7 +29,7 @@ Expected<emulation::EmulationConfig> build_config(const EmulateOptions& options)
   const bool has_client_namespace = !options.tun.client_namespace.empty();
   if (has_client_namespace == options.tun.server_namespace.empty() ||
       has_client_namespace != options.udp.servers.empty()) {
-    return make_error(ErrorKind::kUsage,
+    return make_error(ErrorCause::kInvalidArgument,
                       "pass either --server, or --client-namespace and --server-namespace");
   }
   if (has_client_namespace) {

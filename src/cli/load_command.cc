@@ -5,10 +5,10 @@
 #include "base/file_descriptor.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
-#include "load/cluster_file.h"
-#include "load/generator.h"
-#include "load/report.h"
-#include "load/verification.h"
+#include "tools/load/cluster_file.h"
+#include "tools/load/generator.h"
+#include "tools/load/report.h"
+#include "tools/load/verification.h"
 
 namespace haul::cli {
 namespace {
@@ -50,21 +50,24 @@ Expected<> apply_cluster_file(LoadArguments& arguments) {
 Expected<> resolve_options(LoadArguments& arguments) {
   load::Options& options = arguments.load;
   if (arguments.cluster_path.empty() == options.servers.empty()) {
-    return make_error(ErrorKind::kUsage, "exactly one of --cluster and --server is required");
+    return make_error(ErrorCause::kInvalidArgument,
+                      "exactly one of --cluster and --server is required");
   }
   if (!arguments.cluster_path.empty()) HAUL_TRY(apply_cluster_file(arguments));
-  if (options.servers.empty()) return make_error(ErrorKind::kUsage, "the cluster has no server");
+  if (options.servers.empty())
+    return make_error(ErrorCause::kInvalidArgument, "the cluster has no server");
   if (options.credentials_directory.empty() && options.authority_directory.empty()) {
-    return make_error(ErrorKind::kUsage, "--server needs --credentials or --ca-dir");
+    return make_error(ErrorCause::kInvalidArgument, "--server needs --credentials or --ca-dir");
   }
   if (arguments.verification.admin_addresses.empty() !=
       arguments.verification.credentials_directory.empty()) {
-    return make_error(ErrorKind::kUsage, "--admin and --operator-credentials need each other");
+    return make_error(ErrorCause::kInvalidArgument,
+                      "--admin and --operator-credentials need each other");
   }
   options.network = arguments.network.get_network_kind();
   if (arguments.source_prefix.empty()) {
     if (options.network == runtime::NetworkKind::kPacket) {
-      return make_error(ErrorKind::kUsage, "the packet network needs --source-prefix");
+      return make_error(ErrorCause::kInvalidArgument, "the packet network needs --source-prefix");
     }
     arguments.source_prefix = options.servers[0].ip.is_v4() ? "100.64.0.0/10" : "fd00::/64";
   }
@@ -78,7 +81,7 @@ Expected<> resolve_options(LoadArguments& arguments) {
   options.truck_bytes_per_second = arguments.truck_megabits * 1e6 / 8;
   if (arguments.file_size) options.file_size = arguments.file_size->value;
   if (options.file_size > 64 * kGibibyte) {
-    return make_error(ErrorKind::kUsage, "--file-size is {}; the limit is 64 GiB",
+    return make_error(ErrorCause::kInvalidArgument, "--file-size is {}; the limit is 64 GiB",
                       *options.file_size);
   }
   if (arguments.reconnect_seconds)
@@ -96,7 +99,7 @@ void print_line(const std::string& line) {
 Expected<> write_records(const std::string& path, const load::Statistics& statistics) {
   if (path.empty()) return {};
   if (std::ofstream(path) << load::format_records(statistics) << std::flush) return {};
-  return make_system_error(ErrorKind::kUsage, "cannot write the record file {:?}", path);
+  return make_system_error(ErrorCause::kInvalidArgument, "cannot write the record file {:?}", path);
 }
 
 Expected<> run_load(LoadArguments& arguments) {
@@ -125,7 +128,7 @@ Expected<> run_load(LoadArguments& arguments) {
       load::format_summary(format, options.duration, *statistics, verified_count.value_or(0)));
   HAUL_TRY(verified_count);
   if (statistics->counts.attached_forged_join_count == 0) return {};
-  return make_error(ErrorKind::kPermanent, "the server attached {} forged joins",
+  return make_error(ErrorCause::kFailed, "the server attached {} forged joins",
                     statistics->counts.attached_forged_join_count);
 }
 

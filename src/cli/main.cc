@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "config/logging.h"
+#include "os/config/logging.h"
 
 int main(int argument_count, char** arguments) {
   // spdlog's default is stdout, to which several commands write data.

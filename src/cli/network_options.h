@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cli/command.h"
-#include "runtime/network_kind.h"
+#include "transport/io/network_kind.h"
 
 namespace haul::cli {
 

@@ -10,7 +10,7 @@
 #include "cli/command.h"
 #include "cli/network_options.h"
 #include "haul/stream.h"
-#include "library/exception_bridge.h"
+#include "truck/library/exception_bridge.h"
 
 namespace haul::cli {
 namespace {
@@ -27,7 +27,7 @@ struct PipeOptions {
 
 [[noreturn]] void throw_system_error(const char* operation) {
   throw Exception(Exception::Kind::kPermanent,
-                  make_system_error(ErrorKind::kPermanent, "cannot {}", operation).value().message);
+                  make_system_error(ErrorCause::kFailed, "cannot {}", operation).value().message);
 }
 
 void copy_to_output(Stream& stream) {
@@ -87,10 +87,11 @@ Expected<> run_client(const PipeOptions& options) {
 
 Expected<> run_pipe(PipeOptions& options) {
   if (options.listen_address.has_value() == options.server.has_value()) {
-    return make_error(ErrorKind::kUsage, "exactly one of --listen and --server is required");
+    return make_error(ErrorCause::kInvalidArgument,
+                      "exactly one of --listen and --server is required");
   }
   if (options.stream.is_plaintext != options.stream.credentials_directory.empty()) {
-    return make_error(ErrorKind::kUsage,
+    return make_error(ErrorCause::kInvalidArgument,
                       "exactly one of --credentials and --plaintext is required");
   }
   std::signal(SIGPIPE, SIG_IGN);

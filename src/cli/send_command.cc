@@ -8,8 +8,8 @@
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
-#include "send/file_uploader.h"
-#include "send/progress_display.h"
+#include "truck/send/file_uploader.h"
+#include "truck/send/progress_display.h"
 
 namespace haul::cli {
 namespace {
@@ -115,14 +115,14 @@ Expected<> send_files(const SendOptions& options) {
     }
     if (event.kind != upload::EventKind::kFailed) return;
     display.record_failure(sizes[index]);
-    if (failure_count++ == 0) first_error = {event.error.kind, describe_failure(event)};
+    if (failure_count++ == 0) first_error = {event.error.cause, describe_failure(event)};
     region.erase_lines();
     if (files.size() > 1) print_text(stderr, describe_failure(event) + '\n');
   });
   region.erase_lines();
   if (!first_error) return {};
   if (files.size() == 1) return make_unexpected(*first_error);
-  return make_error(first_error->kind, "{} of {} files were not saved", failure_count,
+  return make_error(first_error->cause, "{} of {} files were not saved", failure_count,
                     files.size());
 }
 

@@ -3,8 +3,8 @@
 
 #include "cli/command.h"
 #include "cli/network_options.h"
-#include "mptcp/steering.h"
-#include "server/service.h"
+#include "server/service/service.h"
+#include "transport/mptcp/steering.h"
 
 namespace haul::cli {
 namespace {

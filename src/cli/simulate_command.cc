@@ -5,9 +5,9 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "emulator/workload_parser.h"
-#include "simulation/scenario_runner.h"
-#include "simulation/summary.h"
+#include "tools/emulator/workload_parser.h"
+#include "tools/simulation/scenario_runner.h"
+#include "tools/simulation/summary.h"
 
 namespace haul::cli {
 namespace {
@@ -32,7 +32,7 @@ Expected<std::vector<simulation::Scenario>> load_scenarios(const SimulateOptions
     workload->seed = options.seed.value_or(workload->seed);
     if (options.upload_bytes) workload->upload_bytes = options.upload_bytes->value;
     if (workload->upload_bytes > simulation::kMaxUploadBytes) {
-      return make_error(ErrorKind::kUsage,
+      return make_error(ErrorCause::kInvalidArgument,
                         "{}: upload_bytes={} exceeds {}; the simulated disk is held in memory",
                         path, workload->upload_bytes, simulation::kMaxUploadBytes);
     }
@@ -47,7 +47,7 @@ Expected<std::vector<simulation::Scenario>> load_scenarios(const SimulateOptions
 Expected<> simulate_workloads(const SimulateOptions& options) {
   const std::uint64_t total_run_count = options.workload_paths.size() * options.run_count;
   if (total_run_count > 1 && (options.output_paths.report || options.output_paths.pcap)) {
-    return make_error(ErrorKind::kUsage,
+    return make_error(ErrorCause::kInvalidArgument,
                       "--report and --pcap describe one run, but {} are requested",
                       total_run_count);
   }
@@ -65,7 +65,7 @@ Expected<> simulate_workloads(const SimulateOptions& options) {
     }
   }
   if (unexpected_count == 0) return {};
-  return make_error(ErrorKind::kPermanent, "{} of {} runs did not end as their workload expects",
+  return make_error(ErrorCause::kFailed, "{} of {} runs did not end as their workload expects",
                     unexpected_count, total_run_count);
 }
 

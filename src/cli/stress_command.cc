@@ -4,11 +4,11 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "simulation/random_cluster.h"
-#include "simulation/random_scenario.h"
-#include "simulation/scenario_runner.h"
-#include "simulation/seed_runner.h"
-#include "simulation/summary.h"
+#include "tools/simulation/random_cluster.h"
+#include "tools/simulation/random_scenario.h"
+#include "tools/simulation/scenario_runner.h"
+#include "tools/simulation/seed_runner.h"
+#include "tools/simulation/summary.h"
 
 namespace haul::cli {
 namespace {
@@ -23,7 +23,7 @@ Expected<> check_seed_range(const simulation::SeedRange& range, const std::strin
   const auto failure_count = simulation::run_seeds(range, command, check);
   HAUL_TRY(failure_count);
   if (*failure_count > 0) {
-    return make_error(ErrorKind::kPermanent, "{} of {} seeds failed", *failure_count,
+    return make_error(ErrorCause::kFailed, "{} of {} seeds failed", *failure_count,
                       range.seed_count);
   }
   fmt::print("{} seeds passed, from {} on\n", range.seed_count, range.first_seed);
@@ -32,13 +32,13 @@ Expected<> check_seed_range(const simulation::SeedRange& range, const std::strin
 
 Expected<> check_violations(const std::vector<std::string>& violations) {
   if (violations.empty()) return {};
-  return make_error(ErrorKind::kPermanent, "{}", violations.front());
+  return make_error(ErrorCause::kFailed, "{}", violations.front());
 }
 
 Expected<> stress_transport(const StressOptions& options) {
   if (options.range.seed_count > 1) {
     if (options.output_paths.report || options.output_paths.pcap) {
-      return make_error(ErrorKind::kUsage, "--report and --pcap need --count 1");
+      return make_error(ErrorCause::kInvalidArgument, "--report and --pcap need --count 1");
     }
     return check_seed_range(options.range, "haul stress transport", [](std::uint64_t seed) {
       return simulation::UploadSimulation(simulation::draw_scenario(seed)).run().violations;

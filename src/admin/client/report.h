@@ -1,0 +1,22 @@
+// The output of `haul list` and `haul status`.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "admin/client/client.h"
+
+namespace haul::admin {
+
+using OutputWriter = std::function<Expected<>(std::string_view text)>;
+
+// Each writes page by page, so its memory does not depend on the number of entries.
+
+// A table, or one JSON object per line.
+Expected<> write_upload_list(Client& client, const std::optional<std::string>& truck, bool is_json,
+                             const OutputWriter& write);
+// A summary and a table of trucks, or one JSON object.
+Expected<> write_status(Client& client, bool is_json, const OutputWriter& write);
+
+}  // namespace haul::admin

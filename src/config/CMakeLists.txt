@@ -1,3 +1,0 @@
-find_package(tomlplusplus REQUIRED)
-add_layer(config DEPENDS haul_base absl::time spdlog::spdlog)
-target_link_libraries(haul_config PRIVATE nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)

@@ -1,1 +1,0 @@
-add_layer(congestion DEPENDS haul_base)

@@ -1,1 +1,0 @@
-add_layer(local_cluster DEPENDS haul_admin haul_cluster_runtime)

@@ -1,1 +1,0 @@
-add_layer(send DEPENDS haul_runtime haul_tls haul_upload)

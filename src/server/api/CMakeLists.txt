@@ -1,0 +1,6 @@
+find_package(Boost 1.74 REQUIRED)
+add_layer(DEPENDS haul_os_runtime haul_server_storage haul_transport_tls haul_upload_protocol)
+target_link_libraries(haul_server_api PRIVATE Boost::boost)
+# One thread runs every Asio handler, so the fences around them order nothing, and ThreadSanitizer
+# does not support them.
+target_compile_definitions(haul_server_api PRIVATE BOOST_ASIO_DISABLE_FENCED_BLOCK)

@@ -1,0 +1,49 @@
+// A background scan of the local index, after a start and after a map change. It queues the copies
+// that need repair and deletes those that a finished handoff moved away.
+#pragma once
+
+#include "server/cluster/currency.h"
+#include "server/cluster/repair.h"
+
+namespace haul::cluster {
+
+class Audit {
+ public:
+  Audit(Context& context, const Currency& currency, LocalCopies& copies, RepairQueue& repairs)
+      : context_(context), currency_(currency), copies_(copies), repairs_(repairs) {}
+
+  void handle_map_change();
+  // Call it a few times a second.
+  void advance_scan();
+
+  [[nodiscard]] bool is_running() const { return is_scan_needed_ || scan_.has_value(); }
+  // See Node::get_finished_epoch().
+  [[nodiscard]] std::uint64_t get_finished_epoch() const { return finished_epoch_; }
+
+ private:
+  struct Scan {
+    std::uint64_t map_version = 0;
+    bool covers_handoff = false;  // It began after every gained partition became current.
+    bool is_at_end = false;
+    std::optional<storage::UploadIdentity> after;
+    std::size_t pending_count = 0;  // Store calls and checks for the present page.
+  };
+
+  void read_page();
+  void handle_page(const Expected<storage::ScanPage>& page);
+  void release_copy(const storage::UploadRecord& record);
+  void finish_page_item();
+  void schedule_rescan();
+
+  Context& context_;
+  const Currency& currency_;
+  LocalCopies& copies_;
+  RepairQueue& repairs_;
+  std::optional<Scan> scan_;
+  bool is_scan_needed_ = true;
+  bool has_scanned_handoff_ = false;
+  TimePoint rescan_time_ = kNever;
+  std::uint64_t finished_epoch_ = 0;
+};
+
+}  // namespace haul::cluster

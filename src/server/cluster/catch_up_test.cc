@@ -1,0 +1,207 @@
+// Restarts with an intact, an empty, an old and a damaged disk.
+#include <gtest/gtest.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+class CatchUpTest : public ::testing::Test {
+ protected:
+  void upload_without(std::size_t isolated, const TestFile& file) {
+    cluster_.isolate_servers({isolated});
+    ASSERT_TRUE(cluster_.upload_file((isolated + 1) % 3, file).is_completed);
+  }
+
+  void restore_disk(std::size_t index, const storage::DiskImage& image) {
+    cluster_.cut_power(index);
+    cluster_.get_disk(index).restore_snapshot(image);
+    cluster_.start_server(index);
+  }
+
+  TestCluster cluster_;
+  const TestFile file_ = make_test_file("file", 500'000);
+};
+
+TEST_F(CatchUpTest, WipedReplicaAndLaggingReplicaDoNotReportAbsence) {
+  upload_without(2, file_);
+  cluster_.isolate_servers({0});
+  cluster_.wipe_server(1);
+  EXPECT_TRUE(has_error(cluster_.read_file(1, file_), ErrorCause::kUnavailable));
+  EXPECT_TRUE(has_error(cluster_.list_uploads(2), ErrorCause::kUnavailable));
+  EXPECT_FALSE(cluster_.upload_file(2, file_).opened);
+
+  cluster_.isolate_servers({});
+  EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
+  cluster_.run_for(5s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_TRUE(cluster_.find_record(index, file_).is_verified) << index;
+  }
+}
+
+TEST_F(CatchUpTest, CaughtUpReplicaWithoutTheBytesDoesNotLowerTheOffset) {
+  cluster_.isolate_servers({2});
+  ASSERT_EQ(cluster_.upload_prefix(0, file_, 300'000).committed_offset, 300'000U);
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ReadReply>(message.body);
+  });
+  cluster_.wipe_server(1);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(1));
+  cluster_.isolate_servers({0});
+  EXPECT_TRUE(has_error(cluster_.read_file(2, file_), ErrorCause::kUnavailable));
+  cluster_.isolate_servers({});
+  EXPECT_TRUE(is_prefix(cluster_.read_file(2, file_), file_, 300'000));
+}
+
+TEST_F(CatchUpTest, AcknowledgementOfAWipedIncarnationDoesNotCount) {
+  // Server 0 is the entry server and the second to sync. Server 2 never receives the bytes.
+  bool is_wiped = false;
+  cluster_.set_filter([&](std::size_t from, std::size_t to, const PeerMessage& message) {
+    const auto* request = std::get_if<UploadRequest>(&message.body);
+    const auto* changes = std::get_if<ChangesReply>(&message.body);
+    if (std::holds_alternative<ReadReply>(message.body)) return false;
+    if (changes != nullptr) return changes->changes.empty();
+    return request == nullptr || (to == 1 ? !is_wiped : !request->data && from == 0);
+  });
+  const storage::WriterId writer = cluster_.open_writer(0, {file_.identity});
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer).opened.has_value(); }));
+  cluster_.get_disk(0).get_conditions().sync_latency = 1s;
+  cluster_.append_range(writer, file_, 0, 100'000);
+  cluster_.run_for(200ms);
+  ASSERT_EQ(cluster_.find_record(1, file_).stored_size, 100'000U);
+  is_wiped = true;
+  cluster_.wipe_server(1);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(1, 500ms));
+  cluster_.run_for(4s);
+  ASSERT_EQ(cluster_.find_record(0, file_).stored_size, 100'000U);
+  EXPECT_EQ(cluster_.get_log(writer).committed_offset, 0U);
+}
+
+TEST_F(CatchUpTest, ResumesFromTheTrucksOffsetWhileCatchUpIsImpossible) {
+  ASSERT_EQ(cluster_.upload_prefix(0, file_, 200'000).committed_offset, 200'000U);
+  cluster_.cut_power(2);
+  cluster_.wipe_server(1);
+  const storage::WriterId writer = cluster_.open_writer(1, {file_.identity, 1, 200'000});
+  cluster_.append_range(writer, file_, 200'000, 400'000);
+  EXPECT_TRUE(
+      cluster_.run_until([&] { return cluster_.get_log(writer).committed_offset == 400'000; }, 3s));
+  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kUnavailable));
+}
+
+TEST_F(CatchUpTest, SurvivesPowerLossOfAllServers) {
+  upload_without(2, file_);
+  cluster_.isolate_servers({});
+  for (std::size_t index = 0; index < 3; ++index) cluster_.cut_power(index);
+  for (std::size_t index = 0; index < 3; ++index) cluster_.start_server(index);
+  EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
+}
+
+TEST_F(CatchUpTest, CostFollowsTheChanges) {
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(cluster_.upload_file(0, make_test_file(std::to_string(index), 10)).is_completed);
+  }
+  cluster_.run_for(30s);
+  cluster_.cut_power(2);
+  ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
+  cluster_.start_server(2);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(2));
+  EXPECT_EQ(cluster_.get_node(2).get_status().counters.received_change_count, 2U);
+}
+
+TEST_F(CatchUpTest, RestoredDiskDoesNotHideItsLaterChanges) {
+  const auto image = cluster_.get_disk(0).take_snapshot();
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(cluster_.upload_file(0, make_test_file(std::to_string(index), 10)).is_completed);
+  }
+  cluster_.run_for(30s);
+  // Server 1's cursor into server 0 is now beyond the sequence numbers that the old disk issues.
+  const auto cursor_image = cluster_.get_disk(1).take_snapshot();
+  restore_disk(0, *image);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(0));
+  upload_without(2, file_);
+  cluster_.set_filter([](std::size_t, std::size_t to, const PeerMessage& message) {
+    return to != 2 || !std::holds_alternative<ChangesReply>(message.body);
+  });
+  restore_disk(1, *cursor_image);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(1));
+  EXPECT_TRUE(cluster_.find_record(1, file_).state.is_complete());
+}
+
+TEST_F(CatchUpTest, RepairNeitherRevivesARemovedFileNorDeletesItsSuccessor) {
+  ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
+  cluster_.run_for(1s);
+  const auto image = cluster_.get_disk(2).take_snapshot();
+  ASSERT_TRUE(cluster_.remove_file(0, file_));
+  restore_disk(2, *image);
+  cluster_.run_for(5s);
+  EXPECT_TRUE(has_error(cluster_.read_file(2, file_), ErrorCause::kNotFound));
+  EXPECT_TRUE(has_error(cluster_.remove_file(2, file_), ErrorCause::kNotFound));
+
+  upload_without(2, file_);
+  cluster_.isolate_servers({});
+  cluster_.run_for(5s);
+  EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
+  EXPECT_EQ(cluster_.find_record(2, file_).state.generation, 2U);
+  EXPECT_TRUE(cluster_.find_record(2, file_).is_verified);
+}
+
+TEST_F(CatchUpTest, DamagedCopyIsBypassedAndRepaired) {
+  ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
+  cluster_.run_for(1s);
+  ASSERT_TRUE(cluster_.get_disk(0).flip_bit("data-"));
+  EXPECT_TRUE(is_content(cluster_.read_file(0, file_), file_));
+  cluster_.run_for(5s);
+  EXPECT_EQ(cluster_.get_node(0).get_status().counters.repaired_byte_count, file_.identity.size);
+  cluster_.isolate_servers({1});
+  EXPECT_TRUE(is_content(cluster_.read_file(0, file_), file_));
+}
+
+TEST_F(CatchUpTest, LossOfEveryCopyIsAnExplicitErrorAndTheTruckCanSendAgain) {
+  ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
+  cluster_.run_for(1s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(cluster_.get_disk(index).flip_bit("data-"));
+  }
+  EXPECT_FALSE(cluster_.read_file(0, file_));
+  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kFailed));
+  EXPECT_TRUE(cluster_.upload_file(1, file_).failure.value().should_reopen);
+  EXPECT_TRUE(cluster_.upload_file(1, file_).is_completed);
+  EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
+}
+
+TEST(RepairTest, DoesNotRepeatAReadWhoseSourceIsBusyButAnswers) {
+  TestCluster cluster({.node = {.anti_entropy_interval = 100ms}});
+  const TestFile file = make_test_file("file", 100'000);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  cluster.run_for(1s);
+  std::size_t read_count = 0;
+  cluster.set_filter([&](std::size_t, std::size_t, const PeerMessage& message) {
+    read_count += std::holds_alternative<ReadRequest>(message.body) ? 1 : 0;
+    return !std::holds_alternative<ReadReply>(message.body);
+  });
+  cluster.wipe_server(2);
+  ASSERT_TRUE(cluster.run_until([&] { return read_count > 0; }));
+  cluster.run_for(1500ms);
+  EXPECT_EQ(read_count, 1U);
+  cluster.run_for(1s);
+  EXPECT_GT(read_count, 1U);
+}
+
+TEST(RepairTest, KeepsToItsRate) {
+  TestCluster cluster({.node = {.repair_bytes_per_second = kMebibyte}});
+  for (int index = 0; index < 60; ++index) {
+    ASSERT_TRUE(
+        cluster.upload_file(0, make_test_file(std::to_string(index), 100'000)).is_completed);
+  }
+  cluster.wipe_server(2);
+  const auto get_repaired_size = [&] {
+    return cluster.get_node(2).get_status().counters.repaired_byte_count;
+  };
+  cluster.run_for(3s);
+  EXPECT_LT(get_repaired_size(), 5'000'000U);
+  cluster.run_for(6s);
+  EXPECT_EQ(get_repaired_size(), 6'000'000U);
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing

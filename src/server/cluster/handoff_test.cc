@@ -1,0 +1,197 @@
+// Map changes.
+#include <gtest/gtest.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+class HandoffTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (std::size_t index = 0; index < 24; ++index) {
+      files_.push_back(make_test_file("file", 20'000, index, fmt::format("truck-{}", index)));
+      ASSERT_TRUE(cluster_.upload_file(index % 4, files_.back()).is_completed);
+    }
+  }
+
+  // Each file is on its three replicas and on no other server in `running`.
+  void expect_placed_files(std::initializer_list<std::size_t> running) {
+    cluster_.run_for(10s);
+    for (const TestFile& file : files_) {
+      const std::vector<std::size_t> replicas = cluster_.get_replicas(file.identity.truck);
+      for (const std::size_t index : running) {
+        EXPECT_EQ(cluster_.find_record(index, file).is_verified,
+                  std::ranges::count(replicas, index) == 1)
+            << file.identity.truck << " on server " << index;
+      }
+      EXPECT_TRUE(is_content(cluster_.read_file(*running.begin(), file), file));
+    }
+  }
+
+  ClusterMap plan_addition() {
+    return add_server(cluster_.get_map(), cluster_.make_entry(4)).value();
+  }
+
+  TestCluster cluster_{{.server_count = 4, .spare_count = 1}};
+  std::vector<TestFile> files_;
+};
+
+TEST_F(HandoffTest, AddsAndDrainsAServer) {
+  cluster_.publish_map(plan_addition());
+  EXPECT_TRUE(
+      has_error(drain_server(cluster_.get_map(), "server-0", false), ErrorCause::kUnavailable));
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 1, 2, 3, 4});
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-0", false).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 1, 2, 3, 4});
+}
+
+TEST_F(HandoffTest, ReplacesAServerThatStaysLost) {
+  cluster_.cut_power(1);
+  cluster_.publish_map(
+      plan_automatic_change(cluster_.get_map(), cluster_.collect_reports(), true).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 2, 3});
+}
+
+TEST_F(HandoffTest, AddsAServerWhileAnotherIsDown) {
+  cluster_.cut_power(1);
+  cluster_.publish_map(plan_addition());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.start_server(1);
+  expect_placed_files({0, 1, 2, 3, 4});
+}
+
+TEST_F(HandoffTest, AbandonsAJoiningServerThatDies) {
+  cluster_.publish_map(plan_addition());
+  cluster_.cut_power(4);
+  ASSERT_FALSE(cluster_.run_handoff(5s));
+  cluster_.publish_map(
+      plan_automatic_change(cluster_.get_map(), cluster_.collect_reports(), true).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 1, 2, 3});
+}
+
+TEST_F(HandoffTest, InterruptedHandoffStillReadsFromTheFirstDepartingReplica) {
+  // Only the departing server-0 and server-1, which is then wiped, hold these files.
+  cluster_.isolate_servers({0, 1});
+  for (std::size_t index = 0; index < 24; ++index) {
+    const TestFile file = make_test_file("late", 20'000, index, fmt::format("truck-{}", index));
+    if (cluster_.upload_file(0, file).is_completed) files_.push_back(file);
+  }
+  ASSERT_GT(files_.size(), 24U);
+  cluster_.cut_power(4);
+  cluster_.publish_map(plan_addition());
+  cluster_.publish_map(interrupt_handoff(cluster_.get_map(), "server-4", false).value());
+  cluster_.wipe_server(1);
+  cluster_.start_server(4);
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 1, 2, 3});
+}
+
+TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
+  cluster_.cut_power(1);
+  cluster_.wipe_server(2);
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-1", false).value());
+  ASSERT_FALSE(cluster_.run_handoff(10s));
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-1", true).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 2, 3});
+}
+
+TEST_F(HandoffTest, FormerReplicaKeepsTheOnlyRecordOfAnEvictedUpload) {
+  const TestFile& file = files_.front();
+  const std::size_t former = cluster_.get_replicas(file.identity.truck)[0];
+  ASSERT_TRUE(cluster_.wait_for_result<void>([&](auto callback) {
+    cluster_.get_node(former).replicate_state(
+        file.identity,
+        {.generation = 1, .export_record = storage::ExportRecord{file.identity.size, "key"}},
+        callback);
+  }));
+  ASSERT_TRUE(cluster_.wait_for_result<storage::UploadRecord>([&](auto callback) {
+    cluster_.get_store(former).drop_data(file.identity, 1, /*only_if_exported=*/false, callback);
+  }));
+  cluster_.cut_power(former);
+  for (std::size_t index = 0; index < 4; ++index) {
+    if (index != former) cluster_.wipe_server(index);
+  }
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(former).name, true).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.start_server(former);
+  cluster_.run_for(10s);
+  EXPECT_TRUE(cluster_.find_record(former, file).is_fully_exported());
+}
+
+TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {
+  const TestFile file = make_test_file("large", 2'000'000);
+  const std::size_t entry = cluster_.get_replicas("truck")[0];
+  const storage::WriterId writer = cluster_.open_writer(entry, {file.identity});
+  cluster_.append_range(writer, file, 0, 1'000'000);
+  cluster_.run_for(20ms);
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(entry).name, false).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.append_range(writer, file, 1'000'000, 2'000'000);
+  EXPECT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer).is_completed; }, 1s));
+  files_.push_back(file);
+  expect_placed_files({0, 1, 2, 3});
+}
+
+TEST_F(HandoffTest, AppendsThatAMapChangeDroppedAreSentAgainAtOnce) {
+  const TestFile file = make_test_file("large", 8'000'000);
+  const std::size_t entry = cluster_.get_replicas("truck")[0];
+  const storage::WriterId writer = cluster_.open_writer(entry, {file.identity});
+  cluster_.append_range(writer, file, 0, 6'000'000);
+  cluster_.run_for(1s);
+  ClusterMap map = cluster_.get_map();
+  ++map.version;
+  cluster_.publish_map(map, /*excluded=*/{entry});
+  cluster_.append_range(writer, file, 6'000'000, 7'000'000);
+  EXPECT_TRUE(cluster_.run_until(
+      [&] { return cluster_.get_log(writer).committed_offset == 7'000'000; }, 300ms));
+}
+
+TEST_F(HandoffTest, OldMapCannotCommitEvenWithAReplicaThatForgotTheNewOne) {
+  const TestFile file = make_test_file("stale", 200'000);
+  const std::vector<std::size_t> replicas = cluster_.get_replicas("truck");
+  const std::size_t stale = replicas[0];
+  const std::size_t restored = replicas[1];
+  ASSERT_EQ(cluster_.upload_prefix(stale, file, 100'000).committed_offset, 100'000U);
+  cluster_.run_for(1s);
+  const auto image = cluster_.get_disk(restored).take_snapshot();
+  cluster_.isolate_servers({stale});
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(stale).name, false).value(), {stale});
+  cluster_.run_for(5s);
+  ASSERT_TRUE(list_unfinished_servers(cluster_.get_map(), cluster_.collect_reports()).empty());
+
+  cluster_.isolate_servers({stale, restored});
+  cluster_.cut_power(restored);
+  cluster_.get_disk(restored).restore_snapshot(*image);
+  cluster_.start_server(restored, /*knows_map=*/false);
+  const storage::WriterId writer = cluster_.open_writer(stale, {file.identity, 1, 100'000});
+  cluster_.append_range(writer, file, 100'000, 150'000);
+  cluster_.run_for(10s);
+  EXPECT_LE(cluster_.get_log(writer).committed_offset, 100'000U);
+
+  cluster_.isolate_servers({});
+  EXPECT_TRUE(cluster_.upload_file(stale, file).is_completed);
+}
+
+TEST_F(HandoffTest, RefusesAMapThatContradictsTheStoredOne) {
+  ClusterMap map = cluster_.get_map();
+  map.servers[0].zone = "other";
+  EXPECT_TRUE(has_error(cluster_.get_node(0).update_map(map), ErrorCause::kInvalidArgument));
+  ++map.version;
+  EXPECT_TRUE(has_error(cluster_.get_node(0).update_map(map), ErrorCause::kInvalidArgument));
+  map.servers[0].zone = "";
+  ++map.servers[0].listen_address.port;
+  EXPECT_TRUE(cluster_.get_node(0).update_map(map));
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing

@@ -1,0 +1,61 @@
+// A server's thread for etcd: renews its leases, follows the map and takes its turn at supervision.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "base/random.h"
+#include "server/cluster/io/map_registry.h"
+#include "server/cluster/placement.h"
+
+namespace haul::cluster_runtime {
+
+struct EtcdStatus {
+  bool is_reachable = false;
+  std::vector<std::string> missing_servers;  // As of this server's last turn at supervision.
+};
+
+// Thread-safe. Nothing on the data path waits for it.
+class EtcdAgent {
+ public:
+  // Runs on the agent's thread, for the first map that it reads and for each change.
+  using MapHandler = std::function<void(cluster::ClusterMap)>;
+
+  // `placement` is the node's stored one, or null.
+  EtcdAgent(EtcdConfig config, std::string server_name, Duration replacement_timeout,
+            std::shared_ptr<const cluster::Placement> placement, MapHandler map_handler);
+
+  void set_node_state(std::shared_ptr<const cluster::Placement> placement,
+                      std::uint64_t finished_epoch);
+  [[nodiscard]] EtcdStatus get_status() const;
+
+ private:
+  void run_rounds(const std::stop_token& stop_token);
+  Expected<> run_round(const cluster::Placement* placement, std::uint64_t finished_epoch);
+  Expected<> supervise_cluster();
+  [[nodiscard]] bool was_paused(TimePoint now) const;
+
+  MapRegistry registry_;
+  const std::string server_name_;
+  const Duration replacement_timeout_;
+  MapHandler map_handler_;
+  SecureRandom random_;
+  std::optional<cluster::ClusterMap> delivered_map_;
+  std::uint64_t published_epoch_ = 0;
+  // An absent key proves nothing until every server has had time to write its own, so this is reset
+  // after an outage of etcd, and after a pause in which this server may have missed one.
+  cluster::ReplacementTimer replacement_timer_{replacement_timeout_};
+  TimePoint last_round_time_;
+  std::string last_failure_;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any wakeup_;
+  std::shared_ptr<const cluster::Placement> placement_;  // Guarded by mutex_.
+  std::uint64_t finished_epoch_ = 0;                     // Guarded by mutex_.
+  EtcdStatus status_;                                    // Guarded by mutex_.
+  std::jthread thread_;
+};
+
+}  // namespace haul::cluster_runtime

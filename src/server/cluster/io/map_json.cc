@@ -1,0 +1,127 @@
+#include "server/cluster/io/map_json.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+
+namespace haul::cluster_runtime {
+namespace {
+
+using cluster::ClusterMap;
+using cluster::ServerEntry;
+using cluster::ServerState;
+using Json = nlohmann::json;
+
+constexpr std::size_t kMaxFileSize = kMebibyte;
+
+Expected<> check_keys(const Json& object, std::initializer_list<std::string_view> known_keys) {
+  if (!object.is_object()) {
+    return make_error(ErrorCause::kInvalidArgument, "expected an object, found {}",
+                      object.type_name());
+  }
+  for (const auto& item : object.items()) {
+    if (std::ranges::count(known_keys, item.key()) == 0) {
+      return make_error(ErrorCause::kInvalidArgument, "unknown key {:?}", item.key());
+    }
+  }
+  return {};
+}
+
+template <typename Integer>
+Expected<> read_count(const Json& object, const char* key, Integer& value) {
+  const auto field = object.find(key);
+  if (field == object.end()) return {};
+  if (!field->is_number_unsigned() ||
+      field->get<std::uint64_t>() > std::numeric_limits<Integer>::max()) {
+    return make_error(ErrorCause::kInvalidArgument, "{} must be a positive integer of {} bits", key,
+                      sizeof(Integer) * 8);
+  }
+  value = field->get<Integer>();
+  return {};
+}
+
+Expected<ServerState> parse_state(std::string_view text) {
+  for (const ServerState state :
+       {ServerState::kActive, ServerState::kJoining, ServerState::kLeaving, ServerState::kLost,
+        ServerState::kDrained}) {
+    if (to_string(state) == text) return state;
+  }
+  return make_error(ErrorCause::kInvalidArgument, "unknown server state {:?}", text);
+}
+
+Expected<ServerEntry> convert_server(const Json& object) {
+  HAUL_TRY(check_keys(object, {"name", "zone", "listen", "peer", "state"}));
+  const auto listen_address = parse_socket_address(object.at("listen").get<std::string>());
+  HAUL_TRY(listen_address);
+  const auto peer_address = parse_socket_address(object.at("peer").get<std::string>());
+  HAUL_TRY(peer_address);
+  const auto state = parse_state(object.value("state", "active"));
+  HAUL_TRY(state);
+  return ServerEntry{object.at("name").get<std::string>(), object.value("zone", ""),
+                     *listen_address, *peer_address, *state};
+}
+
+Expected<> read_servers(const Json& object, const char* key, std::vector<ServerEntry>& servers) {
+  for (const Json& entry : object.value(key, Json::array())) {
+    Expected<ServerEntry> server = convert_server(entry);
+    if (!server) {
+      return make_error(ErrorCause::kInvalidArgument, "{}[{}]: {}", key, servers.size(),
+                        server.error().message);
+    }
+    servers.push_back(std::move(*server));
+  }
+  return {};
+}
+
+Json format_servers(const std::vector<ServerEntry>& servers) {
+  Json entries = Json::array();
+  for (const ServerEntry& server : servers) {
+    entries.push_back({{"name", server.name},
+                       {"zone", server.zone},
+                       {"listen", server.listen_address.to_string()},
+                       {"peer", server.peer_address.to_string()},
+                       {"state", to_string(server.state)}});
+  }
+  return entries;
+}
+
+Expected<ClusterMap> convert_map(const Json& object) {
+  HAUL_TRY(check_keys(object,
+                      {"version", "epoch", "partition_count", "servers", "interrupted_handoffs"}));
+  ClusterMap map;
+  HAUL_TRY(read_count(object, "version", map.version));
+  HAUL_TRY(read_count(object, "epoch", map.epoch));
+  HAUL_TRY(read_count(object, "partition_count", map.partition_count));
+  HAUL_TRY(read_servers(object, "servers", map.servers));
+  HAUL_TRY(read_servers(object, "interrupted_handoffs", map.interrupted_handoffs));
+  HAUL_TRY(validate_map(map));
+  return map;
+}
+
+}  // namespace
+
+Expected<ClusterMap> parse_map(std::string_view text) {
+  try {
+    return convert_map(Json::parse(text));
+  } catch (const Json::exception& error) {
+    return make_error(ErrorCause::kInvalidArgument, "{}", error.what());
+  }
+}
+
+Expected<ClusterMap> read_map_file(const std::filesystem::path& path) {
+  return read_file(path, kMaxFileSize).and_then(parse_map).map_error([&](const Error& error) {
+    return Error{ErrorCause::kInvalidArgument,
+                 fmt::format("cluster map {}: {}", path.string(), error.message)};
+  });
+}
+
+std::string format_map(const ClusterMap& map) {
+  const Json object{{"version", map.version},
+                    {"epoch", map.epoch},
+                    {"partition_count", map.partition_count},
+                    {"servers", format_servers(map.servers)},
+                    {"interrupted_handoffs", format_servers(map.interrupted_handoffs)}};
+  return object.dump(2) + '\n';
+}
+
+}  // namespace haul::cluster_runtime

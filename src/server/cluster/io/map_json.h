@@ -1,0 +1,18 @@
+// The cluster map as JSON, in a file or in etcd.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "server/cluster/map.h"
+
+namespace haul::cluster_runtime {
+
+// Both validate the map, and fail with ErrorCause::kInvalidArgument.
+Expected<cluster::ClusterMap> parse_map(std::string_view text);
+Expected<cluster::ClusterMap> read_map_file(const std::filesystem::path& path);
+
+std::string format_map(const cluster::ClusterMap& map);
+
+}  // namespace haul::cluster_runtime

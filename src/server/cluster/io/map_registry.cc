@@ -1,0 +1,124 @@
+#include "server/cluster/io/map_registry.h"
+
+#include <absl/strings/numbers.h>
+
+#include "server/cluster/io/map_json.h"
+
+namespace haul::cluster_runtime {
+namespace {
+
+using cluster::ClusterMap;
+
+constexpr const char* kMapKey = "map";
+constexpr std::string_view kServersPrefix = "servers/";
+constexpr std::string_view kAliveSuffix = "/alive";
+constexpr std::string_view kEpochSuffix = "/epoch";
+constexpr Duration kAliveLifetime = 5s;
+constexpr int kMaxChangeAttemptCount = 10;
+
+}  // namespace
+
+Expected<StoredMap> MapRegistry::read_map() {
+  // After a failure etcd may have been replaced, and then issues the same revisions again.
+  StoredMap stored = std::exchange(stored_map_, {});
+  const Expected<std::int64_t> revision = client_.read_revision(kMapKey);
+  HAUL_TRY(revision);
+  if (*revision != stored.revision) {
+    const Expected<std::vector<EtcdEntry>> entries = client_.read_entries(kMapKey);
+    HAUL_TRY(entries);
+    stored = {};
+    if (!entries->empty() && entries->front().key == kMapKey) {
+      Expected<ClusterMap> map = parse_map(entries->front().value);
+      if (!map) {
+        return make_error(ErrorCause::kFailed, "the cluster map in etcd is invalid: {}",
+                          map.error().message);
+      }
+      stored = {std::move(*map), entries->front().revision};
+    }
+  }
+  stored_map_ = stored;
+  return stored;
+}
+
+Expected<ClusterMap> MapRegistry::require_map() {
+  Expected<StoredMap> stored = read_map();
+  HAUL_TRY(stored);
+  if (stored->map) return std::move(*stored->map);
+  return make_error(ErrorCause::kNotFound, "etcd has no cluster map; run `haul cluster init`");
+}
+
+Expected<cluster::ServerReports> MapRegistry::read_reports() {
+  const Expected<std::vector<EtcdEntry>> entries =
+      client_.read_entries(std::string(kServersPrefix));
+  HAUL_TRY(entries);
+  cluster::ServerReports reports;
+  for (const EtcdEntry& entry : *entries) {
+    const std::size_t name_size = entry.key.rfind('/') - kServersPrefix.size();
+    cluster::ServerReport& report = reports[entry.key.substr(kServersPrefix.size(), name_size)];
+    if (entry.key.ends_with(kAliveSuffix)) {
+      report.is_alive = true;
+      report.alive_revision = entry.creation_revision;
+    } else if (!absl::SimpleAtoi(entry.value, &report.finished_epoch)) {
+      report.finished_epoch = 0;
+    }
+  }
+  return reports;
+}
+
+Expected<bool> MapRegistry::replace_map(const ClusterMap& map, std::int64_t revision) {
+  return client_.replace_entry(kMapKey, format_map(map), revision);
+}
+
+Expected<ClusterMap> MapRegistry::change_map(const MapChange& change) {
+  for (int attempt = 0; attempt < kMaxChangeAttemptCount; ++attempt) {
+    const Expected<ClusterMap> map = require_map();
+    HAUL_TRY(map);
+    const Expected<cluster::ServerReports> reports = read_reports();
+    HAUL_TRY(reports);
+    Expected<ClusterMap> next = change(*map, *reports);
+    if (!next || *next == *map) return next;
+    const Expected<bool> is_replaced = replace_map(*next, stored_map_.revision);
+    HAUL_TRY(is_replaced);
+    if (*is_replaced) return next;
+  }
+  return make_error(ErrorCause::kUnavailable, "the cluster map changed during each of {} attempts",
+                    kMaxChangeAttemptCount);
+}
+
+Expected<> MapRegistry::publish_report(const std::string& name, std::uint64_t finished_epoch,
+                                       Duration replacement_timeout) {
+  const std::string prefix = std::string(kServersPrefix) + name;
+  const std::string key = prefix + std::string(kEpochSuffix);
+  // A restored snapshot keeps the lease but has an older epoch, which would block the handoff.
+  if (stored_map_.map && stored_map_.map->find_handoff_server() != nullptr) {
+    const Expected<std::vector<EtcdEntry>> entries = client_.read_entries(key);
+    HAUL_TRY(entries);
+    if (entries->empty() || entries->front().value != epoch_key_.value) epoch_key_.value.reset();
+  }
+  HAUL_TRY(refresh_key(epoch_key_, key, std::to_string(finished_epoch), replacement_timeout));
+  return refresh_key(alive_key_, prefix + std::string(kAliveSuffix), "",
+                     std::min(kAliveLifetime, replacement_timeout));
+}
+
+Expected<> MapRegistry::refresh_key(LeasedKey& state, const std::string& key,
+                                    const std::string& value, Duration lifetime) {
+  if (state.lease) {
+    const Expected<bool> is_renewed = client_.renew_lease(*state.lease);
+    // After a failure etcd may have been restored with an older value.
+    if (!is_renewed) state.value.reset();
+    HAUL_TRY(is_renewed);
+    if (!*is_renewed) state = {};
+  }
+  if (!state.lease) {
+    const Expected<EtcdClient::LeaseId> lease = client_.grant_lease(lifetime);
+    HAUL_TRY(lease);
+    state.lease = *lease;
+  }
+  if (state.value == value) return {};
+  state.value.reset();
+  HAUL_TRY(client_.write_entry(key, value, *state.lease));
+  state.value = value;
+  return {};
+}
+
+}  // namespace haul::cluster_runtime

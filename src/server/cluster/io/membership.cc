@@ -1,0 +1,97 @@
+#include "server/cluster/io/membership.h"
+
+#include <thread>
+
+#include "os/runtime/event_loop.h"
+
+namespace haul::cluster_runtime {
+namespace {
+
+using cluster::ClusterMap;
+using cluster::ServerReports;
+
+constexpr Duration kPollInterval = 250ms;
+
+bool is_alive(const ServerReports& reports, const std::string& name) {
+  const auto report = reports.find(name);
+  return report != reports.end() && report->second.is_alive;
+}
+
+}  // namespace
+
+Expected<> initialize_cluster(MapRegistry& registry, const ClusterMap& map) {
+  if (map.find_handoff_server() != nullptr) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the first map of a cluster must not have a handoff");
+  }
+  HAUL_TRY(registry.replace_map(map, 0));
+  const Expected<ClusterMap> stored = registry.require_map();
+  HAUL_TRY(stored);
+  if (*stored == map) return {};
+  return make_error(ErrorCause::kInvalidArgument,
+                    "etcd already holds another cluster map, version={}", stored->version);
+}
+
+Expected<ClusterMap> start_addition(MapRegistry& registry, const cluster::ServerEntry& server) {
+  return registry.change_map([&](const ClusterMap& map,
+                                 const ServerReports& reports) -> Expected<ClusterMap> {
+    if (const cluster::ServerEntry* existing = map.find_server(server.name)) {
+      cluster::ServerEntry expected = server;
+      expected.state = existing->state;
+      if (existing->is_member() && *existing == expected) return map;
+    }
+    if (!is_alive(reports, server.name)) {
+      return make_error(ErrorCause::kUnavailable,
+                        "server {} has no lease in etcd; start it before adding it", server.name);
+    }
+    return add_server(map, server);
+  });
+}
+
+Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name, bool is_lost) {
+  return registry.change_map(
+      [&](const ClusterMap& map, const ServerReports& reports) -> Expected<ClusterMap> {
+        const cluster::ServerEntry* server = map.find_server(name);
+        if (server != nullptr && !server->is_member() && !(is_lost && map.is_leaving(name))) {
+          return map;
+        }
+        if (is_lost && is_alive(reports, name)) {
+          return make_error(ErrorCause::kInvalidArgument,
+                            "server {} still has a lease in etcd, so it is not lost; a lease ends "
+                            "5 s after its server",
+                            name);
+        }
+        return plan_drain(map, reports, name, is_lost);
+      });
+}
+
+Expected<> erase_drained_server(MapRegistry& registry, const std::string& name) {
+  HAUL_TRY(registry.change_map(
+      [&](const ClusterMap& map, const ServerReports&) { return erase_server(map, name); }));
+  return {};
+}
+
+Expected<ClusterMap> wait_for_handoff(
+    MapRegistry& registry, std::uint64_t epoch, Duration timeout,
+    const std::function<void(const std::vector<std::string>&)>& report_progress) {
+  const TimePoint deadline = runtime::read_clock() + timeout;
+  std::vector<std::string> reported_servers;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    Expected<ClusterMap> map = registry.require_map();
+    if (map && (map->epoch > epoch || map->find_handoff_server() == nullptr)) return map;
+    if (runtime::read_clock() >= deadline) {
+      HAUL_TRY(map);
+      return make_error(ErrorCause::kUnavailable,
+                        "the handoff is still running after {} s, and continues in the background",
+                        to_seconds(timeout));
+    }
+    const Expected<ServerReports> reports = registry.read_reports();
+    if (!map || !reports) continue;
+    const std::vector<std::string> servers = list_unfinished_servers(*map, *reports);
+    if (!servers.empty() && std::exchange(reported_servers, servers) != servers) {
+      report_progress(servers);
+    }
+  }
+}
+
+}  // namespace haul::cluster_runtime

@@ -1,0 +1,26 @@
+// An operator's changes to a cluster map in etcd. Each call blocks.
+#pragma once
+
+#include "server/cluster/io/map_registry.h"
+
+namespace haul::cluster_runtime {
+
+// Fails if etcd already holds another map.
+Expected<> initialize_cluster(MapRegistry& registry, const cluster::ClusterMap& map);
+
+// Each starts a handoff and returns the map that runs it. Repeating a call changes nothing.
+// The server must be running, with the same etcd.
+Expected<cluster::ClusterMap> start_addition(MapRegistry& registry,
+                                             const cluster::ServerEntry& server);
+Expected<cluster::ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
+                                          bool is_lost);
+// The server must be drained.
+Expected<> erase_drained_server(MapRegistry& registry, const std::string& name);
+
+// Returns the map once the handoff of `epoch` has ended. Passes each new set of servers that it
+// waits for to `report_progress`.
+Expected<cluster::ClusterMap> wait_for_handoff(
+    MapRegistry& registry, std::uint64_t epoch, Duration timeout,
+    const std::function<void(const std::vector<std::string>&)>& report_progress);
+
+}  // namespace haul::cluster_runtime

@@ -1,0 +1,215 @@
+#include "server/cluster/io/peer_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <list>
+#include <set>
+#include <thread>
+
+#include "os/runtime/channel.h"
+#include "os/runtime/socket.h"
+#include "os/runtime/thread_attributes.h"
+#include "server/cluster/io/peer_connection.h"
+
+namespace haul::cluster_runtime {
+namespace {
+
+using cluster::PeerMessage;
+using cluster::ServerId;
+
+constexpr Duration kHealthInterval = 500ms;
+constexpr Duration kReconnectDelay = 100ms;
+constexpr Duration kWarningInterval = 30s;
+constexpr std::size_t kMaxAcceptedCount = 2 * cluster::kMaxServerCount;  // Per thread.
+
+struct OutgoingMessage {
+  ServerId recipient = 0;
+  std::string name;  // For the log; empty if the map does not list the recipient.
+  SocketAddress address;
+  PeerMessage message;
+};
+
+struct IncomingMessage {
+  ServerId sender = 0;
+  std::variant<SocketAddress, PeerMessage> content;
+};
+
+}  // namespace
+
+// One thread and its connections. The public functions are called on the owner's thread.
+class PeerTransport::Worker {
+ public:
+  Worker(PeerTransport& owner, const tls::CredentialsPtr& credentials,
+         const MessageHandler& handler)
+      : own_address_(owner.address_),
+        outgoing_(owner.loop_, loop_, [this](OutgoingMessage item) { forward_message(item); }),
+        incoming_(loop_, owner.loop_,
+                  [&owner, handler](IncomingMessage item) {
+                    if (auto* message = std::get_if<PeerMessage>(&item.content)) {
+                      handler(item.sender, std::move(*message));
+                    } else {
+                      owner.announced_addresses_[item.sender] =
+                          std::get<SocketAddress>(item.content);
+                    }
+                  }),
+        handlers_{[this](ServerId sender, const SocketAddress& address) {
+                    incoming_.send({sender, address});
+                  },
+                  [this](ServerId sender, PeerMessage message) {
+                    incoming_.send({sender, std::move(message)});
+                  }},
+        health_timer_(
+            loop_.add_timer(kHealthInterval, [this](TimePoint) { check_connections(); })) {
+    apply_credentials(credentials);
+    thread_ = std::jthread([this] {
+      runtime::set_thread_name("haul-peer");
+      runtime::request_short_time_slice();
+      runtime::block_signals({SIGPIPE});
+      loop_.run();
+      // Closing may write, so it happens where SIGPIPE is blocked.
+      senders_.clear();
+      receivers_.clear();
+    });
+  }
+  ~Worker() { loop_.stop(); }
+
+  void send_message(OutgoingMessage message) { outgoing_.send(std::move(message)); }
+
+  void set_credentials(const tls::CredentialsPtr& credentials) {
+    loop_.post([this, credentials] { apply_credentials(credentials); });
+  }
+
+  void add_socket(FileDescriptor socket, const SocketAddress& address) {
+    loop_.post([this, socket = std::move(socket), address]() mutable {
+      if (receivers_.size() == kMaxAcceptedCount) return;
+      receivers_.emplace_back(loop_, *tls_context_, std::move(socket), address, handlers_);
+    });
+  }
+
+ private:
+  void apply_credentials(const tls::CredentialsPtr& credentials) {
+    credentials_ = credentials;
+    tls_context_ = credentials->create_ssl_context({tls::Role::kServer});
+  }
+
+  void forward_message(OutgoingMessage& item) {
+    std::unique_ptr<PeerConnection>& connection = senders_[item.recipient];
+    const bool should_reconnect =
+        connection && connection->is_closed() &&
+        (connection->get_failure().empty() ||
+         loop_.get_time() - connection->get_activity_time() >= kReconnectDelay);
+    if (connection) log_sender_state(item, *connection);
+    if (!connection || should_reconnect || connection->get_address() != item.address) {
+      connection = std::make_unique<PeerConnection>(loop_, *tls_context_, item.recipient,
+                                                    item.address, own_address_);
+    }
+    connection->queue_message(std::move(item.message));
+  }
+
+  void check_connections() {
+    for (auto& [recipient, connection] : senders_) connection->check_health(*credentials_);
+    receivers_.remove_if([&](PeerConnection& connection) {
+      connection.check_health(*credentials_);
+      if (connection.is_closed()) log_receiver_failure(connection);
+      return connection.is_closed();
+    });
+    std::erase_if(warning_times_, [&](const auto& entry) {
+      return loop_.get_time() - entry.second >= kWarningInterval;
+    });
+  }
+
+  // One line when a peer becomes unreachable, and one when it is reachable again.
+  void log_sender_state(const OutgoingMessage& item, const PeerConnection& connection) {
+    if (!connection.get_failure().empty()) {
+      if (!unreachable_peers_.insert(item.recipient).second) return;
+      spdlog::warn("server {:?} at {} is unreachable: {}", item.name,
+                   connection.get_address().to_string(), connection.get_failure());
+    } else if (connection.is_established() && unreachable_peers_.erase(item.recipient) > 0) {
+      spdlog::info("server {:?} at {} is reachable again", item.name,
+                   connection.get_address().to_string());
+    }
+  }
+
+  void log_receiver_failure(const PeerConnection& connection) {
+    if (connection.get_failure().empty() ||
+        !warning_times_.emplace(connection.get_address().ip, loop_.get_time()).second)
+      return;
+    spdlog::warn("peer connection from {} failed: {}", connection.get_address().to_string(),
+                 connection.get_failure());
+  }
+
+  runtime::EventLoop loop_;
+  const SocketAddress own_address_;
+  runtime::Channel<OutgoingMessage> outgoing_;
+  runtime::Channel<IncomingMessage> incoming_;
+  const PeerConnection::Handlers handlers_;
+  tls::CredentialsPtr credentials_;
+  tls::SslContextPtr tls_context_;
+  std::map<ServerId, std::unique_ptr<PeerConnection>> senders_;
+  std::list<PeerConnection> receivers_;
+  std::set<ServerId> unreachable_peers_;
+  std::map<IpAddress, TimePoint> warning_times_;
+  runtime::EventLoop::Registration health_timer_;
+  std::jthread thread_;
+};
+
+Expected<std::unique_ptr<PeerTransport>> PeerTransport::start(
+    runtime::EventLoop& loop, const SocketAddress& listen_address, std::size_t thread_count,
+    const tls::CredentialsPtr& credentials, const MessageHandler& handler) {
+  auto listener = runtime::open_socket(runtime::get_address_family(listen_address.ip), SOCK_STREAM);
+  HAUL_TRY(listener);
+  runtime::set_socket_option(*listener, SOL_SOCKET, SO_REUSEADDR, 1);
+  HAUL_TRY(runtime::bind_socket(*listener, listen_address));
+  if (::listen(listener->get(), SOMAXCONN) != 0) {
+    return make_system_error(ErrorCause::kInvalidArgument, "cannot listen for peers on {}",
+                             listen_address.to_string());
+  }
+  std::unique_ptr<PeerTransport> transport(new PeerTransport(loop, std::move(*listener)));
+  do {
+    transport->workers_.push_back(std::make_unique<Worker>(*transport, credentials, handler));
+  } while (transport->workers_.size() < thread_count);
+  return transport;
+}
+
+PeerTransport::PeerTransport(runtime::EventLoop& loop, FileDescriptor listener)
+    : loop_(loop),
+      listener_(std::move(listener)),
+      address_(runtime::get_local_address(listener_)),
+      listener_watch_(loop.watch_descriptor(listener_.get(), EPOLLIN,
+                                            [this](std::uint32_t) { accept_connections(); })) {}
+
+PeerTransport::~PeerTransport() = default;
+
+void PeerTransport::send_message(ServerId recipient, const cluster::ServerEntry* entry,
+                                 PeerMessage message) {
+  Worker& worker = *workers_[recipient % workers_.size()];
+  if (entry != nullptr) {
+    worker.send_message({recipient, entry->name, entry->peer_address, std::move(message)});
+  } else if (const auto announced = announced_addresses_.find(recipient);
+             announced != announced_addresses_.end()) {
+    worker.send_message({recipient, "", announced->second, std::move(message)});
+  }
+}
+
+void PeerTransport::set_credentials(const tls::CredentialsPtr& credentials) {
+  for (const auto& worker : workers_) worker->set_credentials(credentials);
+}
+
+void PeerTransport::accept_connections() {
+  runtime::NativeAddress remote{};
+  socklen_t size = sizeof(remote);
+  FileDescriptor socket(
+      ::accept4(listener_.get(), &remote.generic, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (socket.is_valid()) {
+    workers_[accepted_count_++ % workers_.size()]->add_socket(std::move(socket),
+                                                              runtime::from_native_address(remote));
+  } else if (errno == EMFILE || errno == ENFILE) {
+    // The connection stays in the backlog, so a level-triggered watch would spin.
+    loop_.set_watched_events(listener_.get(), 0);
+    resume_timer_ = loop_.add_timer(
+        kHealthInterval, [this](TimePoint) { loop_.set_watched_events(listener_.get(), EPOLLIN); });
+  }
+}
+
+}  // namespace haul::cluster_runtime

@@ -1,0 +1,50 @@
+// Carries messages between servers over TCP with mutual TLS, on its own threads.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "os/runtime/event_loop.h"
+#include "server/cluster/messages.h"
+#include "transport/tls/credentials.h"
+
+namespace haul::cluster_runtime {
+
+// Accepts only certificates with the server role. Connects on demand, closes idle connections, and
+// drops the messages for a peer that it cannot reach. Use it on the thread of `loop`.
+class PeerTransport {
+ public:
+  using MessageHandler = std::function<void(cluster::ServerId sender, cluster::PeerMessage)>;
+
+  // `handler` runs on the thread of `loop`, which must not run after the transport's destruction.
+  static Expected<std::unique_ptr<PeerTransport>> start(runtime::EventLoop& loop,
+                                                        const SocketAddress& listen_address,
+                                                        std::size_t thread_count,
+                                                        const tls::CredentialsPtr& credentials,
+                                                        const MessageHandler& handler);
+  ~PeerTransport();
+
+  // `entry` is the recipient's in the map. If it is null, uses the address that the recipient
+  // announced.
+  void send_message(cluster::ServerId recipient, const cluster::ServerEntry* entry,
+                    cluster::PeerMessage message);
+  void set_credentials(const tls::CredentialsPtr& credentials);
+  [[nodiscard]] const SocketAddress& get_address() const { return address_; }
+
+ private:
+  class Worker;
+
+  PeerTransport(runtime::EventLoop& loop, FileDescriptor listener);
+  void accept_connections();
+
+  runtime::EventLoop& loop_;
+  FileDescriptor listener_;
+  SocketAddress address_;
+  std::map<cluster::ServerId, SocketAddress> announced_addresses_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::size_t accepted_count_ = 0;
+  runtime::EventLoop::Registration listener_watch_;
+  runtime::EventLoop::Registration resume_timer_;
+};
+
+}  // namespace haul::cluster_runtime

@@ -1,0 +1,154 @@
+#include "server/cluster/io/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/cluster/io/code_pages.h"
+#include "server/cluster/io/etcd_agent.h"
+#include "server/cluster/io/map_json.h"
+#include "server/cluster/io/peer_transport.h"
+
+namespace haul::cluster_runtime {
+namespace {
+
+constexpr Duration kLogInterval = 250ms;
+
+}  // namespace
+
+Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime::EventLoop& loop,
+                                                  storage::Store& store,
+                                                  const tls::CredentialsPtr& credentials) {
+  if (config.map_file.empty() == config.etcd.endpoints.empty()) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "a cluster needs either a map file or etcd endpoints");
+  }
+  if (config.map_file.empty() && !config.peer_listen_address) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "a server that uses etcd needs a peer listen address");
+  }
+  config.node.name = credentials->get_identity().name;
+  std::unique_ptr<Service> owner(new Service);
+  Service& service = *owner;
+  auto node =
+      cluster::Node::create(config.node, store, service.random_, runtime::read_clock(),
+                            [&service](cluster::ServerId recipient, cluster::PeerMessage message) {
+                              service.send_message(recipient, std::move(message));
+                            });
+  HAUL_TRY(node);
+  service.node_ = std::move(*node);
+  if (!config.map_file.empty()) HAUL_TRY(service.apply_static_map(config));
+
+  service.queries_.emplace(loop, service.random_.draw_u64() >> 1,
+                           std::bind_front(&Service::send_message, &service));
+  auto transport =
+      PeerTransport::start(loop, *config.peer_listen_address, config.peer_thread_count, credentials,
+                           [&service](cluster::ServerId sender, cluster::PeerMessage message) {
+                             if (service.queries_->handle_message(sender, message)) return;
+                             service.node_->handle_peer_message(sender, std::move(message));
+                           });
+  if (!transport) {
+    return make_error(transport.error().cause,
+                      "the peer address of {:?}, from cluster.peer_listen or the map: {}",
+                      config.node.name, transport.error().message);
+  }
+  service.transport_ = std::move(*transport);
+  if (config.map_file.empty()) service.start_etcd_agent(config, loop);
+  if (const Expected<> result = lock_code_pages(); !result) {
+    spdlog::info("a slow disk may stall this server unless RLIMIT_MEMLOCK is 128 MiB or more: {}",
+                 result.error().message);
+  }
+  service.registration_ = loop.add_task(service);
+  return owner;
+}
+
+Service::~Service() = default;
+
+Expected<> Service::apply_static_map(ServiceConfig& config) {
+  const Expected<cluster::ClusterMap> map = read_map_file(config.map_file);
+  HAUL_TRY(map);
+  const cluster::ServerEntry* server = map->find_server(config.node.name);
+  if (server == nullptr) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "cluster map {} has no server named {:?}, the name in the certificate",
+                      config.map_file, config.node.name);
+  }
+  const std::shared_ptr<const cluster::Placement> stored = node_->get_placement();
+  if (map->find_handoff_server() != nullptr || (stored && stored->get_map().epoch != map->epoch)) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "cluster map {} has a running handoff or another epoch than the stored map; "
+                      "membership changes need etcd",
+                      config.map_file);
+  }
+  if (!config.peer_listen_address) config.peer_listen_address = server->peer_address;
+  return node_->update_map(*map);
+}
+
+void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& loop) {
+  etcd_agent_ = std::make_unique<EtcdAgent>(
+      config.etcd, config.node.name, config.replacement_timeout, node_->get_placement(),
+      [this, &loop](cluster::ClusterMap map) {
+        loop.post([this, map = std::move(map)] {
+          if (const Expected<> result = node_->update_map(map); !result) {
+            spdlog::error("refusing the cluster map in etcd: {}", result.error().message);
+          }
+        });
+      });
+}
+
+ServiceStatus Service::get_status() const {
+  ServiceStatus status{node_->get_status(), node_->get_placement()};
+  if (etcd_agent_) {
+    EtcdStatus etcd = etcd_agent_->get_status();
+    status.is_etcd_reachable = etcd.is_reachable;
+    status.missing_servers = std::move(etcd.missing_servers);
+  }
+  return status;
+}
+
+void Service::set_credentials(const tls::CredentialsPtr& credentials) {
+  transport_->set_credentials(credentials);
+}
+
+void Service::send_message(cluster::ServerId recipient, cluster::PeerMessage message) {
+  const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
+  transport_->send_message(recipient, placement ? placement->find_server(recipient) : nullptr,
+                           std::move(message));
+}
+
+std::shared_ptr<const cluster::Placement> Service::get_published_placement() const {
+  const std::scoped_lock lock(placement_mutex_);
+  return placement_;
+}
+
+void Service::log_catch_up() {
+  const cluster::NodeStatus status = node_->get_status();
+  if (status.map_version == 0 || is_caught_up_ == status.is_caught_up()) return;
+  is_caught_up_ = status.is_caught_up();
+  if (status.is_caught_up()) {
+    spdlog::info("caught up with the other replicas; {} copies await repair",
+                 status.pending_repair_count);
+  } else {
+    spdlog::info("catching up: {} of {} partitions need an answer from another replica",
+                 status.stale_partition_count, status.partition_count);
+  }
+}
+
+void Service::process(TimePoint now) {
+  node_->process(now);
+  if (now >= next_log_time_) {
+    next_log_time_ = now + kLogInterval;
+    log_catch_up();
+  }
+  const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
+  if (placement == placement_ && node_->get_finished_epoch() == finished_epoch_) return;
+  finished_epoch_ = node_->get_finished_epoch();
+  if (etcd_agent_) etcd_agent_->set_node_state(placement, finished_epoch_);
+  if (placement == placement_) return;
+  spdlog::info("using cluster map version={} with {} servers", placement->get_map().version,
+               placement->get_map().servers.size());
+  const std::scoped_lock lock(placement_mutex_);
+  placement_ = placement;
+}
+
+TimePoint Service::get_next_deadline() const { return node_->get_next_deadline(); }
+
+}  // namespace haul::cluster_runtime

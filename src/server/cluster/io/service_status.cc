@@ -1,0 +1,58 @@
+#include "server/cluster/io/service_status.h"
+
+namespace haul::cluster_runtime {
+
+std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
+  const cluster::NodeCounters& counters = node.counters;
+  const bool has_handoff = placement && placement->get_map().find_handoff_server() != nullptr;
+  std::vector<Metric> metrics{
+      {"cluster_map_version", "Version of the cluster map in use", node.map_version},
+      {"cluster_handoff_running", "1 while a server joins or leaves", has_handoff ? 1U : 0U},
+      {"cluster_partitions", "Partitions that this server is a replica of", node.partition_count},
+      {"cluster_stale_partitions", "Partitions that await catch-up", node.stale_partition_count},
+      {"cluster_pending_repairs", "Incomplete copies in the repair queue",
+       node.pending_repair_count},
+      {"cluster_audit_running", "1 during the scan for incomplete copies",
+       node.is_auditing ? 1U : 0U},
+      {"cluster_operations", "Running writes, reads and merges", node.operation_count},
+      {"cluster_buffered_bytes", "Replicated bytes that await this disk", node.buffered_bytes},
+      {"cluster_sent_messages_total", "Messages to other servers", counters.sent_message_count},
+      {"cluster_committed_bytes_total", "Bytes committed with this server as the entry point",
+       counters.committed_byte_count},
+      {"cluster_completions_total", "Uploads completed with this server as the entry point",
+       counters.completion_count},
+      {"cluster_unavailable_total", "Operations that timed out", counters.unavailable_count},
+      {"cluster_discarded_appends_total", "Appends discarded because this disk was too far behind",
+       counters.discarded_append_count},
+      {"cluster_received_changes_total", "Records examined by catch-up and anti-entropy",
+       counters.received_change_count},
+      {"cluster_merged_changes_total", "Examined records that this disk lacked",
+       counters.merged_change_count},
+      {"cluster_repaired_bytes_total", "Bytes fetched by repair", counters.repaired_byte_count},
+      {"cluster_unrepairable_total", "Repairs that no other replica had the bytes for",
+       counters.unrepairable_count},
+      {"cluster_lost_uploads_total", "Uploads restarted because no replica held committed bytes",
+       counters.lost_upload_count},
+      {"cluster_released_uploads_total", "Copies deleted after a handoff",
+       counters.released_upload_count},
+      {"cluster_map_conflicts_total", "Messages under a map that contradicts this server's",
+       counters.map_conflict_count},
+  };
+  if (is_etcd_reachable) {
+    metrics.push_back(
+        {"cluster_etcd_reachable", "1 if etcd answers", *is_etcd_reachable ? 1U : 0U});
+    metrics.push_back(
+        {"cluster_missing_servers", "Members without a lease in etcd", missing_servers.size()});
+  }
+  return metrics;
+}
+
+std::string ServiceStatus::get_unready_cause() const {
+  if (!placement) return "the cluster map is not known yet";
+  if (node.is_caught_up()) return node.rebuild_cause;
+  return fmt::format("catching up: {} of {} partitions need an answer from another replica{}",
+                     node.stale_partition_count, node.partition_count,
+                     node.counters.map_conflict_count > 0 ? "; a peer has a conflicting map" : "");
+}
+
+}  // namespace haul::cluster_runtime

@@ -1,0 +1,30 @@
+// What a cluster server reports to `haul status` and to Prometheus.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/cluster/node_config.h"
+#include "server/cluster/placement.h"
+
+namespace haul::cluster_runtime {
+
+struct ServiceStatus {
+  cluster::NodeStatus node;
+  std::shared_ptr<const cluster::Placement> placement;  // Null until a map is known.
+  std::optional<bool> is_etcd_reachable;                // Empty with a static map.
+  std::vector<std::string> missing_servers;             // According to etcd.
+
+  struct Metric {
+    std::string_view name;  // A counter if it ends in "_total".
+    std::string_view help;
+    std::uint64_t value = 0;
+  };
+  [[nodiscard]] std::vector<Metric> list_metrics() const;
+  // Empty if the node has a map and has caught up.
+  [[nodiscard]] std::string get_unready_cause() const;
+};
+
+}  // namespace haul::cluster_runtime

@@ -1,0 +1,216 @@
+#include "server/cluster/map.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/sha256.h"
+
+namespace haul::cluster {
+namespace {
+
+bool is_valid_name(std::string_view name) {
+  return name.size() <= kMaxNameLength &&
+         std::ranges::all_of(name, [](char letter) { return letter > ' ' && letter <= '~'; });
+}
+
+Expected<> validate_server(const ServerEntry& server) {
+  if (server.name.empty() || !is_valid_name(server.name) || !is_valid_name(server.zone)) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "server name={:?} and zone={:?} must each have at most {} printable ASCII "
+                      "characters and no space, and the name must not be empty",
+                      server.name, server.zone, kMaxNameLength);
+  }
+  if (server.state > ServerState::kDrained) {
+    return make_error(ErrorCause::kInvalidArgument, "server {} has an unknown state", server.name);
+  }
+  for (const SocketAddress& address : {server.listen_address, server.peer_address}) {
+    if (address.port == 0 || address.ip.is_unspecified()) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "address {} of server {} needs a host and a port", address.to_string(),
+                        server.name);
+    }
+  }
+  return {};
+}
+
+// Undoes the handoffs one by one; each must have started from a valid membership.
+Expected<> validate_interrupted_handoffs(const ClusterMap& map) {
+  std::set<std::string_view> members;
+  for (const ServerEntry& server : map.servers) {
+    if (server.is_member() != server.is_in_handoff()) members.insert(server.name);
+  }
+  for (const ServerEntry& entry : map.interrupted_handoffs) {
+    const ServerEntry* server = map.find_server(entry.name);
+    const bool is_undone =
+        entry.is_member() ? members.erase(entry.name) == 1 : members.insert(entry.name).second;
+    if (!is_undone || entry.state > ServerState::kDrained || !entry.is_in_handoff() ||
+        server == nullptr || server->zone != entry.zone || members.size() < kReplicaCount ||
+        map.find_handoff_server() == nullptr) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "the interrupted handoff of server {:?} does not match the servers",
+                        entry.name);
+    }
+  }
+  return {};
+}
+
+Expected<> require_no_handoff(const ClusterMap& map) {
+  const ServerEntry* server = map.find_handoff_server();
+  if (server == nullptr) return {};
+  return make_error(ErrorCause::kUnavailable,
+                    "the handoff for server {} (state {}) is still running; map changes run one at "
+                    "a time",
+                    server->name, to_string(server->state));
+}
+
+Expected<ServerEntry*> require_server(ClusterMap& map, std::string_view name) {
+  auto server = std::ranges::find(map.servers, name, &ServerEntry::name);
+  if (server != map.servers.end()) return &*server;
+  return make_error(ErrorCause::kNotFound, "the cluster map has no server named {:?}", name);
+}
+
+Expected<ClusterMap> raise_version(ClusterMap map) {
+  ++map.version;
+  HAUL_TRY(validate_map(map));
+  return map;
+}
+
+}  // namespace
+
+ServerId compute_server_id(std::string_view name) {
+  return load_big_endian<ServerId>(compute_sha256(to_bytes(name)).data());
+}
+
+std::string_view to_string(ServerState state) {
+  static constexpr std::array<std::string_view, 5> kNames{"active", "joining", "leaving", "lost",
+                                                          "drained"};
+  return kNames.at(static_cast<std::size_t>(state));
+}
+
+const ServerEntry* ClusterMap::find_server(std::string_view name) const {
+  auto server = std::ranges::find(servers, name, &ServerEntry::name);
+  return server == servers.end() ? nullptr : &*server;
+}
+
+const ServerEntry* ClusterMap::find_handoff_server() const {
+  auto server = std::ranges::find_if(servers, &ServerEntry::is_in_handoff);
+  return server == servers.end() ? nullptr : &*server;
+}
+
+bool ClusterMap::is_leaving(std::string_view name) const {
+  const auto is_match = [&](const ServerEntry& server) {
+    return server.name == name && server.state == ServerState::kLeaving;
+  };
+  return std::ranges::any_of(servers, is_match) ||
+         std::ranges::any_of(interrupted_handoffs, is_match);
+}
+
+Expected<> validate_map(const ClusterMap& map) {
+  if (map.version == 0 || map.epoch == 0) {
+    return make_error(ErrorCause::kInvalidArgument, "version={} and epoch={} must be at least 1",
+                      map.version, map.epoch);
+  }
+  if (map.partition_count == 0 || map.partition_count > kMaxPartitionCount) {
+    return make_error(ErrorCause::kInvalidArgument, "partition_count={} must be from 1 to {}",
+                      map.partition_count, kMaxPartitionCount);
+  }
+  if (map.servers.size() > kMaxServerCount) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the cluster map has {} servers; the limit is {}", map.servers.size(),
+                      kMaxServerCount);
+  }
+  if (map.interrupted_handoffs.size() > map.servers.size()) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the cluster map has more interrupted handoffs than servers");
+  }
+  std::set<ServerId> ids;
+  std::set<SocketAddress> peer_addresses;
+  for (const ServerEntry& server : map.servers) {
+    HAUL_TRY(validate_server(server));
+    if (!ids.insert(compute_server_id(server.name)).second ||
+        !peer_addresses.insert(server.peer_address).second) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "server name {} or peer address {} occurs twice", server.name,
+                        server.peer_address.to_string());
+    }
+  }
+  const auto active_count =
+      std::ranges::count(map.servers, ServerState::kActive, &ServerEntry::state);
+  if (static_cast<std::size_t>(active_count) < kReplicaCount) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "a cluster needs {} active servers; this map has {}", kReplicaCount,
+                      active_count);
+  }
+  if (std::ranges::count_if(map.servers, &ServerEntry::is_in_handoff) > 1) {
+    return make_error(ErrorCause::kInvalidArgument, "more than one server is joining or leaving");
+  }
+  return validate_interrupted_handoffs(map);
+}
+
+Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server) {
+  const ServerEntry* existing = map.find_server(server.name);
+  if (existing != nullptr && existing->is_member()) {
+    return make_error(ErrorCause::kInvalidArgument, "server {} is already a member", server.name);
+  }
+  HAUL_TRY(require_no_handoff(map));
+  std::erase_if(map.servers, [&](const ServerEntry& entry) { return entry.name == server.name; });
+  server.state = ServerState::kJoining;
+  map.servers.push_back(std::move(server));
+  ++map.epoch;
+  return raise_version(std::move(map));
+}
+
+Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is_lost) {
+  auto server = require_server(map, name);
+  HAUL_TRY(server);
+  if (is_lost && map.is_leaving(name)) {
+    for (auto* entries : {&map.servers, &map.interrupted_handoffs}) {
+      for (ServerEntry& entry : *entries) {
+        if (entry.name == name && entry.state == ServerState::kLeaving)
+          entry.state = ServerState::kLost;
+      }
+    }
+    return raise_version(std::move(map));
+  }
+  HAUL_TRY(require_no_handoff(map));
+  if ((*server)->state == ServerState::kDrained) {
+    return make_error(ErrorCause::kInvalidArgument, "server {} is already drained", name);
+  }
+  (*server)->state = is_lost ? ServerState::kLost : ServerState::kLeaving;
+  ++map.epoch;
+  return raise_version(std::move(map));
+}
+
+Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name) {
+  auto server = require_server(map, name);
+  HAUL_TRY(server);
+  if ((*server)->state != ServerState::kDrained) {
+    return make_error(ErrorCause::kUnavailable, "server {} is {}, not drained", name,
+                      to_string((*server)->state));
+  }
+  if (std::ranges::count(map.interrupted_handoffs, name, &ServerEntry::name) > 0) {
+    HAUL_TRY(require_no_handoff(map));
+  }
+  std::erase_if(map.servers, [&](const ServerEntry& entry) { return entry.name == name; });
+  return raise_version(std::move(map));
+}
+
+ClusterMap finish_handoff(ClusterMap map) {
+  for (ServerEntry& server : map.servers) {
+    server.state = server.is_member() ? ServerState::kActive : ServerState::kDrained;
+  }
+  map.interrupted_handoffs.clear();
+  ++map.version;
+  return map;
+}
+
+Expected<ClusterMap> interrupt_handoff(ClusterMap map, std::string_view name, bool is_lost) {
+  std::vector<ServerEntry> interrupted = map.interrupted_handoffs;
+  interrupted.insert(interrupted.begin(), *map.find_handoff_server());
+  return drain_server(finish_handoff(std::move(map)), name, is_lost).map([&](ClusterMap next) {
+    next.interrupted_handoffs = std::move(interrupted);
+    return next;
+  });
+}
+
+}  // namespace haul::cluster

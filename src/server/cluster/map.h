@@ -1,0 +1,86 @@
+// The versioned list of servers, and the changes that an operator or the replacement policy makes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/codec.h"
+#include "base/error.h"
+
+namespace haul::cluster {
+
+inline constexpr std::size_t kReplicaCount = 3;
+inline constexpr std::size_t kMaxServerCount = 1024;
+inline constexpr std::size_t kMaxNameLength = 64;
+inline constexpr std::uint32_t kDefaultPartitionCount = 16384;
+inline constexpr std::uint32_t kMaxPartitionCount = 65536;
+
+// A hash of the server's name, which is the name in its certificate.
+using ServerId = std::uint64_t;
+ServerId compute_server_id(std::string_view name);
+
+enum class ServerState : std::uint8_t {
+  kActive,
+  kJoining,  // Receives replicas in the running handoff.
+  kLeaving,  // Gives up its replicas in the running handoff.
+  kLost,     // As kLeaving, but an operator declared its data gone, so nothing waits for it.
+  kDrained,  // Holds no replicas, and still accepts trucks.
+};
+std::string_view to_string(ServerState state);
+
+struct ServerEntry {
+  std::string name;
+  std::string zone;
+  SocketAddress listen_address;  // For trucks.
+  SocketAddress peer_address;    // For other servers.
+  ServerState state = ServerState::kActive;
+
+  HAUL_FIELDS(name, zone, listen_address, peer_address, state)
+  [[nodiscard]] bool is_in_handoff() const {
+    return state != ServerState::kActive && state != ServerState::kDrained;
+  }
+  [[nodiscard]] bool is_member() const {
+    return state == ServerState::kActive || state == ServerState::kJoining;
+  }
+  bool operator==(const ServerEntry&) const = default;
+};
+
+struct ClusterMap {
+  std::uint64_t version = 1;  // Raised by every change. 0 means that no map is known.
+  std::uint64_t epoch = 1;    // Raised when a handoff starts.
+  std::uint32_t partition_count = kDefaultPartitionCount;  // Fixed for the life of a cluster.
+  std::vector<ServerEntry> servers;
+  // The handoffs that were interrupted on the way to the running one, the latest first: the server
+  // of each, in the state that it had then.
+  std::vector<ServerEntry> interrupted_handoffs;
+
+  HAUL_FIELDS(version, epoch, partition_count, servers, interrupted_handoffs)
+  [[nodiscard]] const ServerEntry* find_server(std::string_view name) const;
+  // The server that joins or leaves, or null if no handoff is running.
+  [[nodiscard]] const ServerEntry* find_handoff_server() const;
+  // True if it is leaving in the running handoff, or was in an interrupted one, and is not lost.
+  [[nodiscard]] bool is_leaving(std::string_view name) const;
+  bool operator==(const ClusterMap&) const = default;
+};
+
+// Fails with ErrorCause::kInvalidArgument.
+Expected<> validate_map(const ClusterMap& map);
+
+// Each returns the next version. They fail with ErrorCause::kUnavailable while a handoff is
+// running, because a handoff may move only one of a partition's replicas.
+Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server);
+// With `is_lost`, also applies to a server that is already leaving.
+Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is_lost);
+// The server must be drained.
+Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name);
+
+// Precondition: every server that receives replicas has reported Node::get_finished_epoch() equal
+// to map.epoch.
+ClusterMap finish_handoff(ClusterMap map);
+// Drains `name` during a handoff. Precondition: as for finish_handoff(), except for `name`.
+Expected<ClusterMap> interrupt_handoff(ClusterMap map, std::string_view name, bool is_lost);
+
+}  // namespace haul::cluster

@@ -1,0 +1,197 @@
+// Writes and reads without faults, and with servers that are down or slow.
+#include <gtest/gtest.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+TEST(NodeTest, EveryServerAcceptsAndReturnsEveryTruck) {
+  TestCluster cluster({.server_count = 5});
+  std::vector<TestFile> files;
+  for (const std::size_t size : {0U, 1U, 100'000U, 5'000'000U, 70'000U}) {
+    files.push_back(make_test_file("file", size, size, fmt::format("truck-{}", size)));
+    ASSERT_TRUE(cluster.upload_file(files.size() - 1, files.back()).is_completed) << size;
+  }
+  for (std::size_t entry = 0; entry < 5; ++entry) {
+    for (const TestFile& file : files)
+      EXPECT_TRUE(is_content(cluster.read_file(entry, file), file));
+    EXPECT_EQ(cluster.list_uploads(entry).value().size(), files.size());
+  }
+  for (const TestFile& file : files) {
+    const std::vector<std::size_t> replicas = cluster.get_replicas(file.identity.truck);
+    for (std::size_t index = 0; index < 5; ++index) {
+      EXPECT_EQ(cluster.find_record(index, file).is_verified,
+                std::ranges::count(replicas, index) == 1);
+    }
+  }
+  EXPECT_TRUE(has_error(cluster.read_file(0, make_test_file("absent", 1)), ErrorCause::kNotFound));
+}
+
+TEST(NodeTest, ListsInPagesWithoutGapsOrRepeats) {
+  TestCluster cluster({.server_count = 6});
+  std::set<storage::UploadIdentity> expected;
+  for (std::size_t index = 0; index < 150; ++index) {
+    const TestFile file = make_test_file(std::to_string(index), 10, 1, std::to_string(index % 11));
+    ASSERT_TRUE(cluster.upload_file(index % 6, file).is_completed);
+    expected.insert(file.identity);
+  }
+  const auto entries = cluster.list_uploads(0, {.limit = 7}).value();
+  EXPECT_TRUE(std::ranges::equal(entries, expected, {}, &storage::CatalogEntry::identity));
+  EXPECT_EQ(cluster.list_uploads(1, {.truck = "3", .limit = 5}).value().size(), 14U);
+}
+
+TEST(NodeTest, OneSyncCommitsNothing) {
+  TestCluster cluster;
+  cluster.get_disk(1).get_conditions().is_blocked = true;
+  cluster.get_disk(2).get_conditions().is_blocked = true;
+  const TestFile file = make_test_file("file", 200'000);
+  const WriterLog log = cluster.upload_file(0, file);
+  EXPECT_EQ(log.committed_offset, 0U);
+  EXPECT_TRUE(log.failure.value().should_reopen);
+  EXPECT_EQ(log.unreleased_bytes, 0U);
+  EXPECT_TRUE(cluster.find_record(0, file).is_verified);
+}
+
+TEST(NodeTest, ResumesOnAnotherServerAfterTheEntryServerDies) {
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 1'000'000);
+  ASSERT_EQ(cluster.upload_prefix(0, file, 400'000).committed_offset, 400'000U);
+  cluster.cut_power(0);
+  EXPECT_TRUE(is_prefix(cluster.read_file(2, file), file, 400'000));
+  const TimePoint start = cluster.get_time();
+  const WriterLog log = cluster.upload_file(1, file);
+  EXPECT_EQ(log.opened.value().committed_offset, 400'000U);
+  EXPECT_TRUE(log.is_completed);
+  EXPECT_LT(cluster.get_time() - start, 100ms);
+}
+
+TEST(NodeTest, BlockedReplicaCostsNoLatencyAndBoundedMemory) {
+  TestCluster cluster({.node = {.max_peer_unacknowledged_bytes = 512 * kKibibyte,
+                                .max_replica_buffered_bytes = 2 * kMebibyte}});
+  const auto time_upload = [&](const TestFile& file) {
+    const TimePoint start = cluster.get_time();
+    const storage::WriterId writer = cluster.open_writer(0, {file.identity});
+    for (std::uint64_t offset = 0; offset < file.identity.size; offset += 500'000) {
+      cluster.append_range(writer, file, offset, offset + 500'000);
+      EXPECT_TRUE(cluster.run_until([&] { return cluster.get_log(writer).unreleased_bytes == 0; }));
+    }
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.get_log(writer).is_completed; }));
+    return cluster.get_time() - start;
+  };
+  const Duration healthy_time = time_upload(make_test_file("first", 6'000'000));
+  cluster.get_disk(2).get_conditions().is_blocked = true;
+  const TestFile file = make_test_file("second", 6'000'000);
+  EXPECT_LT(time_upload(file), healthy_time * 1.2);
+  EXPECT_LT(cluster.get_node(2).get_status().buffered_bytes, 3 * kMebibyte);
+
+  cluster.get_disk(2).get_conditions().is_blocked = false;
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.find_record(2, file).is_verified);
+}
+
+TEST(NodeTest, LaggingReplicaTakesOverWhenAnotherDies) {
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 3'000'000);
+  cluster.isolate_servers({2});
+  const storage::WriterId writer = cluster.open_writer(0, {file.identity});
+  cluster.append_range(writer, file, 0, 2'000'000);
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_log(writer).committed_offset == 2'000'000; }));
+  cluster.isolate_servers({1});
+  cluster.append_range(writer, file, 2'000'000, 3'000'000);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_log(writer).is_completed; }, 1s));
+}
+
+TEST(NodeTest, CompletesThroughLossAndDuplication) {
+  TestCluster cluster({.server_count = 4});
+  SeededRandom random(7);
+  cluster.set_filter([&](std::size_t from, std::size_t to, const PeerMessage& message) {
+    if (random.draw_bool(0.1)) cluster.deliver_message(from, to, message);
+    return random.draw_bool(0.9);
+  });
+  for (std::size_t index = 0; index < 20; ++index) {
+    const TestFile file = make_test_file("file", 700'000, index, std::to_string(index));
+    ASSERT_TRUE(cluster.upload_file(index % 4, file).is_completed) << index;
+    EXPECT_TRUE(is_content(cluster.read_file(0, file), file));
+  }
+}
+
+TEST(NodeTest, OrdersVersionsByTheirLastCompletion) {
+  TestCluster cluster;
+  const TestFile first = make_test_file("name", 1000, 1);
+  const TestFile second = make_test_file("name", 1000, 2);
+  std::size_t isolated = 0;
+  for (const TestFile* file : {&first, &second, &first}) {
+    cluster.isolate_servers({isolated});
+    ASSERT_TRUE(cluster.upload_file((isolated + 1) % 3, *file).is_completed);
+    isolated = (isolated + 1) % 3;
+    cluster.isolate_servers({isolated});
+    EXPECT_TRUE(is_content(cluster.read_version((isolated + 1) % 3, {"truck", "name"}), *file));
+  }
+}
+
+TEST(NodeTest, HashMismatchEndsTheGeneration) {
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 300'000, 1);
+  const TestFile altered{file.identity, make_test_file("file", 300'000, 2).content};
+  const WriterLog failed = cluster.upload_file(0, altered);
+  EXPECT_EQ(failed.failure.value().error.cause, ErrorCause::kFailed);
+  EXPECT_TRUE(has_error(cluster.read_file(1, file), ErrorCause::kNotFound));
+  const WriterLog log = cluster.upload_file(1, file);
+  EXPECT_EQ(log.opened.value().generation, 2U);
+  EXPECT_TRUE(log.is_completed);
+}
+
+TEST(NodeTest, OneFullDiskIsToleratedAndTwoRefuse) {
+  TestCluster cluster;
+  cluster.get_disk(1).get_conditions().capacity_bytes = kMebibyte;
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.upload_file(1, make_test_file("first", 3'000'000)).is_completed);
+  cluster.get_disk(2).get_conditions().capacity_bytes = 4 * kMebibyte;
+  cluster.run_for(5s);
+  const storage::FailedReply failure =
+      cluster.upload_file(0, make_test_file("second", 3'000'000)).failure.value();
+  EXPECT_EQ(failure.error.cause, ErrorCause::kUnavailable);
+  EXPECT_FALSE(failure.should_reopen);
+}
+
+TEST(NodeTest, OversizedUploadIsRefusedPermanently) {
+  TestCluster cluster({.store = {.max_upload_bytes = 1000}});
+  const WriterLog log = cluster.upload_file(0, make_test_file("file", 1001));
+  EXPECT_EQ(log.failure.value().error.cause, ErrorCause::kFailed);
+}
+
+TEST(NodeTest, ExportRecordNeedsTwoReplicas) {
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 1000);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  const auto replicate = [&] {
+    return cluster.wait_for_result<void>([&](auto callback) {
+      cluster.get_node(0).replicate_state(
+          file.identity, {.generation = 1, .export_record = storage::ExportRecord{1000, "key"}},
+          callback);
+    });
+  };
+  cluster.isolate_servers({0});
+  EXPECT_TRUE(has_error(replicate(), ErrorCause::kUnavailable));
+  cluster.isolate_servers({1});
+  EXPECT_TRUE(replicate());
+  EXPECT_EQ(cluster.list_uploads(2).value().at(0).export_key, "key");
+  EXPECT_EQ(cluster.get_node(cluster.get_replicas("truck")[0]).get_export_delay(file.identity), 0s);
+}
+
+TEST(NodeTest, IdleTrafficIsLinearInTheServerCount) {
+  const auto count_messages_per_server = [](std::size_t server_count) {
+    TestCluster cluster({.server_count = server_count, .partition_count = 512});
+    cluster.run_for(1s);
+    const std::uint64_t initial_count = cluster.get_message_count();
+    cluster.run_for(20s);
+    return static_cast<double>(cluster.get_message_count() - initial_count) /
+           static_cast<double>(server_count);
+  };
+  EXPECT_LE(count_messages_per_server(24), count_messages_per_server(6) * 1.1);
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing

@@ -1,0 +1,152 @@
+#include "server/cluster/placement.h"
+
+#include <set>
+
+#include "base/random.h"
+#include "base/sha256.h"
+
+namespace haul::cluster {
+namespace {
+
+using Replicas = std::array<ServerId, kReplicaCount>;
+using Zones = std::map<std::string_view, std::vector<ServerId>>;
+using ScoredServer = std::pair<std::uint64_t, ServerId>;
+
+std::uint64_t hash_bytes(Bytes bytes) {
+  return load_big_endian<std::uint64_t>(compute_sha256(bytes).data());
+}
+
+// The kReplicaCount highest scores seen, in descending order.
+struct HighestScores {
+  std::array<ScoredServer, kReplicaCount> entries{};
+
+  void insert(ScoredServer candidate) {
+    if (candidate < entries.back()) return;
+    for (ScoredServer& entry : entries) {
+      if (entry < candidate) std::swap(entry, candidate);
+    }
+  }
+};
+
+// Takes the highest score of each of the best zones, then the highest remaining scores.
+Replicas select_replicas(const Zones& zones, PartitionIndex partition) {
+  const std::uint64_t salt = SeededRandom(partition).draw_u64();
+  HighestScores zone_winners;
+  HighestScores all_servers;
+  for (const auto& [zone, servers] : zones) {
+    ScoredServer winner{};
+    for (const ServerId server : servers) {
+      const ScoredServer candidate{SeededRandom(server ^ salt).draw_u64(), server};
+      winner = std::max(winner, candidate);
+      all_servers.insert(candidate);
+    }
+    zone_winners.insert(winner);
+  }
+  std::size_t selected_count = std::min(zones.size(), kReplicaCount);
+  for (const ScoredServer& candidate : all_servers.entries) {
+    if (selected_count < kReplicaCount &&
+        std::ranges::count(zone_winners.entries, candidate) == 0) {
+      zone_winners.insert(candidate);
+      ++selected_count;
+    }
+  }
+  Replicas replicas{};
+  std::ranges::transform(zone_winners.entries, replicas.begin(), &ScoredServer::second);
+  return replicas;
+}
+
+std::optional<ServerId> find_difference(const Replicas& included, const Replicas& excluded) {
+  for (const ServerId server : included) {
+    if (std::ranges::count(excluded, server) == 0) return server;
+  }
+  return std::nullopt;
+}
+
+// The membership before the handoff of `server`, given the one after it.
+Zones undo_handoff(Zones zones, const ServerEntry& server) {
+  const ServerId id = compute_server_id(server.name);
+  std::vector<ServerId>& servers = zones[server.zone];
+  if (std::erase(servers, id) == 0) servers.push_back(id);
+  if (servers.empty()) zones.erase(server.zone);
+  return zones;
+}
+
+// The running handoff, then those that it interrupted.
+struct Handoffs {
+  std::vector<Zones> previous_zones;
+  std::set<ServerId> lost_servers;
+};
+
+Handoffs list_handoffs(const ClusterMap& map, Zones zones) {
+  const ServerEntry* running = map.find_handoff_server();
+  if (running == nullptr) return {};
+  Handoffs handoffs;
+  const auto add_handoff = [&](const ServerEntry& server) {
+    zones = undo_handoff(std::move(zones), server);
+    handoffs.previous_zones.push_back(zones);
+    if (server.state == ServerState::kLost)
+      handoffs.lost_servers.insert(compute_server_id(server.name));
+  };
+  add_handoff(*running);
+  std::ranges::for_each(map.interrupted_handoffs, add_handoff);
+  return handoffs;
+}
+
+// Follows the moved replica back until a server that had received the partition fully.
+void trace_moved_replica(const Handoffs& handoffs, PartitionIndex partition, ReplicaSet& replicas) {
+  Replicas later = replicas.servers;
+  std::optional<ServerId> departed;
+  for (const Zones& zones : handoffs.previous_zones) {
+    const Replicas earlier = select_replicas(zones, partition);
+    const std::optional<ServerId> gained = find_difference(later, earlier);
+    if (!gained || (departed && gained != departed)) return;
+    if (!departed) replicas.gaining = gained;
+    replicas.has_complete_departing = !departed;
+    departed = find_difference(earlier, later);
+    if (!handoffs.lost_servers.contains(*departed) && !replicas.contains(*departed)) {
+      replicas.departing.push_back(*departed);
+    }
+    later = earlier;
+  }
+}
+
+}  // namespace
+
+std::vector<ServerId> ReplicaSet::list_sources(ServerId self) const {
+  std::vector<ServerId> sources(servers.begin(), servers.end());
+  // Interrupted handoffs can name a server twice, and callers count the sources.
+  for (const ServerId server : departing) {
+    if (std::ranges::count(sources, server) == 0) sources.push_back(server);
+  }
+  std::erase(sources, self);
+  return sources;
+}
+
+Placement::Placement(ClusterMap map)
+    : map_(std::move(map)), fingerprint_(hash_bytes(encode(map_))) {
+  Zones zones;
+  for (std::size_t index = 0; index < map_.servers.size(); ++index) {
+    const ServerEntry& server = map_.servers[index];
+    const ServerId id = compute_server_id(server.name);
+    server_indexes_[id] = index;
+    if (server.is_member()) zones[server.zone].push_back(id);
+  }
+  const Handoffs handoffs = list_handoffs(map_, zones);
+  partitions_.resize(map_.partition_count);
+  for (PartitionIndex partition = 0; partition < map_.partition_count; ++partition) {
+    ReplicaSet& replicas = partitions_[partition];
+    replicas.servers = select_replicas(zones, partition);
+    trace_moved_replica(handoffs, partition, replicas);
+  }
+}
+
+const ServerEntry* Placement::find_server(ServerId server) const {
+  const auto entry = server_indexes_.find(server);
+  return entry == server_indexes_.end() ? nullptr : &map_.servers[entry->second];
+}
+
+PartitionIndex Placement::get_partition(std::string_view truck) const {
+  return static_cast<PartitionIndex>(hash_bytes(to_bytes(truck)) % map_.partition_count);
+}
+
+}  // namespace haul::cluster

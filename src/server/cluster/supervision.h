@@ -1,0 +1,61 @@
+// Decides the map changes that need no operator. Any server may apply one with a compare-and-swap.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "server/cluster/map.h"
+
+namespace haul::cluster {
+
+struct ServerReport {
+  bool is_alive = false;             // It renewed its lease in the last few seconds.
+  std::uint64_t finished_epoch = 0;  // See Node::get_finished_epoch().
+  std::int64_t alive_revision = 0;   // Changes when it returns after its lease had expired.
+};
+
+// By server name. A server without an entry has been missing for the replacement timeout.
+using ServerReports = std::map<std::string, ServerReport, std::less<>>;
+
+// The members that are not alive.
+std::vector<std::string> list_missing_servers(const ClusterMap& map, const ServerReports& reports);
+
+// True if more than one member, and more than a tenth of them, are missing.
+bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports);
+// The servers that have not yet received all that the running handoff gives them.
+std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
+                                                 const ServerReports& reports);
+
+// As drain_server(), but also during a handoff that waits for `name` alone.
+Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,
+                                std::string_view name, bool is_lost);
+
+// Finishes a handoff that nothing waits for, or, with `may_replace`, drains a server that stays
+// missing. Replacement stops while more than one server and more than 10% of all are missing, which
+// suggests a partition.
+std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const ServerReports& reports,
+                                                bool may_replace);
+
+// Decides `may_replace` for one server's turns at supervision. Servers return from a partition one
+// by one, so the last is the only one missing, and long overdue; it gets a full timeout from the
+// end of the partition. Turns may be minutes apart, so a partition is inferred from the servers
+// that have returned since the previous turn, and need not have been seen.
+class ReplacementTimer {
+ public:
+  explicit ReplacementTimer(Duration timeout) : timeout_(timeout) {}
+
+  // Returns true if no partition can have existed during the timeout before `now`.
+  bool take_turn(TimePoint now, const ClusterMap& map, const ServerReports& reports);
+  // The timeout starts again at the next turn.
+  void reset_timeout() { start_time_.reset(); }
+
+ private:
+  Duration timeout_;
+  std::optional<TimePoint> start_time_;
+  ServerReports previous_reports_;
+};
+
+}  // namespace haul::cluster

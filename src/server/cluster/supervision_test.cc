@@ -1,0 +1,67 @@
+#include "server/cluster/supervision.h"
+
+#include <gtest/gtest.h>
+
+namespace haul::cluster {
+namespace {
+
+constexpr Duration kTimeout = 10min;
+
+class ReplacementTimerTest : public ::testing::Test {
+ protected:
+  ReplacementTimerTest() {
+    for (int index = 0; index < 40; ++index) {
+      map_.servers.push_back({.name = std::to_string(index)});
+      renew_report(index);
+    }
+  }
+
+  // As after an expired lease.
+  void renew_report(int index) {
+    reports_[std::to_string(index)] = {.is_alive = true, .alive_revision = ++last_revision_};
+  }
+  bool take_turn_after(Duration delay) { return timer_.take_turn(now_ += delay, map_, reports_); }
+
+  ClusterMap map_;
+  ServerReports reports_;
+  std::int64_t last_revision_ = 0;
+  TimePoint now_;
+  ReplacementTimer timer_{kTimeout};
+};
+
+TEST_F(ReplacementTimerTest, StartsAtTheFirstTurnAndAfterAReset) {
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_FALSE(take_turn_after(1h));
+    EXPECT_FALSE(take_turn_after(kTimeout - 1s));
+    EXPECT_TRUE(take_turn_after(1s));
+    timer_.reset_timeout();
+  }
+}
+
+TEST_F(ReplacementTimerTest, RestartsAfterAPartitionBetweenTwoTurns) {
+  take_turn_after(0s);
+  reports_.erase("0");
+  for (int index = 1; index < 5; ++index) renew_report(index);
+  EXPECT_FALSE(take_turn_after(1h));
+  EXPECT_FALSE(take_turn_after(kTimeout - 1s));
+  EXPECT_TRUE(take_turn_after(1s));
+}
+
+TEST_F(ReplacementTimerTest, RestartsAtTheTurnAfterAPartitionThatItSaw) {
+  take_turn_after(0s);
+  for (int index = 0; index < 5; ++index) reports_.erase(std::to_string(index));
+  EXPECT_FALSE(take_turn_after(1h));
+  for (int index = 1; index < 5; ++index) renew_report(index);
+  EXPECT_FALSE(take_turn_after(1h));
+  EXPECT_TRUE(take_turn_after(kTimeout));
+}
+
+TEST_F(ReplacementTimerTest, ContinuesWhileATenthOfTheServersIsMissingOrReturns) {
+  take_turn_after(0s);
+  reports_.erase("0");
+  for (int index = 1; index < 4; ++index) renew_report(index);
+  EXPECT_TRUE(take_turn_after(kTimeout));
+}
+
+}  // namespace
+}  // namespace haul::cluster

@@ -1,0 +1,51 @@
+// What runs on the ingest thread: the store, and whatever replicates and exports its uploads.
+#pragma once
+
+#include <memory>
+
+#include "os/runtime/event_loop.h"
+#include "server/cluster/io/service.h"
+#include "server/exporter/exporter.h"
+#include "server/service/metrics.h"
+#include "server/service/settings.h"
+#include "server/storage/store.h"
+
+namespace haul::server {
+
+// Use it only on the thread of its loop, which must outlive it.
+class Backend {
+ public:
+  // Blocks while the store recovers.
+  static Expected<std::unique_ptr<Backend>> open(runtime::EventLoop& loop, const Settings& settings,
+                                                 const tls::CredentialsPtr& credentials,
+                                                 storage::IngestReplySink reply_sink);
+
+  void handle_request(storage::IngestRequest request);
+  [[nodiscard]] storage::Catalog& get_catalog() const;
+  void apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials);
+  // Thread-safe.
+  [[nodiscard]] upload::PreferredServers find_preferred_servers(const std::string& truck) const;
+  // On a single server, no query arrives and none is answered.
+  void set_query_handler(cluster_runtime::QueryHandler handler);
+  void send_query(const std::vector<std::string>& servers, Buffer request,
+                  std::function<void(cluster_runtime::QueryAnswers)> callback);
+  // True once everything received is durable.
+  [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
+  // Adds metrics, and a cause if uploads or queries cannot be served.
+  void describe(admin::ServerStatus& status, MetricSet& metrics) const;
+
+ private:
+  Backend() = default;
+  Expected<> start_exporter(runtime::EventLoop& loop, const StartupSettings& startup);
+
+  SecureRandom random_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<storage::Store> store_;
+  runtime::EventLoop::Registration store_task_;
+  std::unique_ptr<cluster_runtime::Service> cluster_;  // Null on a single server.
+  std::unique_ptr<Executor> export_executor_;
+  std::unique_ptr<exporter::Exporter> exporter_;  // Null without an [export] destination.
+  runtime::EventLoop::Registration exporter_task_;
+};
+
+}  // namespace haul::server

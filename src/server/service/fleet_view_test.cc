@@ -1,0 +1,115 @@
+#include "server/service/fleet_view.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <thread>
+
+#include "base/file.h"
+#include "base/random.h"
+
+namespace haul::server {
+namespace {
+
+class FleetViewTest : public testing::Test {
+ protected:
+  void send_query(const std::vector<std::string>& servers, const Buffer& request,
+                  const std::function<void(cluster_runtime::QueryAnswers)>& callback) {
+    cluster_runtime::QueryAnswers answers;
+    for (const std::string& name : servers) {
+      if (!registries_.contains(name)) continue;
+      make_view(name).answer_query(
+          request, [&](Buffer answer) { answers[name] = SharedBytes::take(std::move(answer)); });
+    }
+    callback(answers);
+  }
+
+  FleetView make_view(const std::string& name) {
+    return {registries_[name],
+            [name](const StatusCallback& callback) {
+              callback({.name = name, .version = name, .members = {{"a"}, {"b"}, {"silent"}}});
+            },
+            std::bind_front(&FleetViewTest::send_query, this)};
+  }
+
+  std::vector<admin::TruckStatus> list_all(const std::string& name,
+                                           const std::vector<std::string>& others) {
+    std::vector<admin::TruckStatus> trucks;
+    for (std::optional<std::string> next = ""; next;) {
+      make_view(name).list_trucks({*next, others}, [&](Expected<admin::TruckPage> page) {
+        trucks.insert(trucks.end(), page.value().trucks.begin(), page->trucks.end());
+        next = page->next;
+      });
+    }
+    return trucks;
+  }
+
+  std::map<std::string, TruckRegistry> registries_;
+};
+
+TEST_F(FleetViewTest, ListsEachTruckOnceAcrossUnevenPages) {
+  SeededRandom random(1);
+  std::set<std::string> expected_names;
+  for (const auto& [server, truck_count] : {std::pair("a", 2000), {"b", 700}, {"c", 3}}) {
+    for (int index = 0; index < truck_count; ++index) {
+      const std::string name = std::to_string(random.draw_u32() % 3000);
+      registries_[server].record_report(name, {});
+      expected_names.insert(name);
+    }
+  }
+  std::vector<std::string> names;
+  for (const admin::TruckStatus& truck : list_all("c", {"a", "b"})) names.push_back(truck.name);
+  EXPECT_EQ(names, std::vector(expected_names.begin(), expected_names.end()));
+}
+
+TEST_F(FleetViewTest, TakesTheLatestReportEvenIfAnOlderConnectionRemains) {
+  registries_["a"].record_connection_change("truck", true);
+  registries_["a"].record_report("truck", {.backlog_bytes = 1});
+  std::this_thread::sleep_for(2ms);
+  registries_["b"].record_report("truck", {.backlog_bytes = 2});
+  EXPECT_EQ(list_all("a", {"b"}).at(0).report.backlog_bytes, 2U);
+  EXPECT_EQ(list_all("b", {"a"}).at(0).report.backlog_bytes, 2U);
+  registries_["b"].record_connection_change("truck", true);
+  EXPECT_EQ(list_all("b", {"a"}).at(0).connection_count, 2U);
+}
+
+TEST_F(FleetViewTest, ReportsASilentServer) {
+  registries_["b"];
+  const FleetView view = make_view("a");
+  admin::ServerStatus status;
+  view.collect_status([&](admin::ServerStatus result) { status = std::move(result); });
+  EXPECT_EQ(status.members.at(0).summary.value().version, "a");
+  EXPECT_EQ(status.members.at(1).summary.value().version, "b");
+  EXPECT_FALSE(status.members.at(2).summary);
+  EXPECT_EQ(status.warnings.size(), 1U);
+  Expected<admin::TruckPage> page;
+  view.list_trucks({"", {"b", "silent"}},
+                   [&](Expected<admin::TruckPage> result) { page = std::move(result); });
+  ASSERT_FALSE(page);
+  EXPECT_EQ(page.error().cause, ErrorCause::kUnavailable);
+}
+
+TEST_F(FleetViewTest, SnapshotKeepsRecentTrucksAndDetectsDamage) {
+  const std::string path =
+      fmt::format("{}trucks-{}", testing::TempDir(), SecureRandom().draw_u64());
+  const tls::UnixTime now = tls::read_system_clock().seconds;
+  EXPECT_TRUE(registries_["a"].load_snapshot(path, now));
+  registries_["a"].record_connection_change("truck", true);
+  registries_["a"].record_report("truck", {.backlog_bytes = 7});
+  ASSERT_TRUE(registries_["a"].save_snapshot(path));
+
+  ASSERT_TRUE(registries_["b"].load_snapshot(path, now));
+  EXPECT_EQ(list_all("b", {}).at(0).report.backlog_bytes, 7U);
+  EXPECT_EQ(list_all("b", {}).at(0).connection_count, 0U);
+  ASSERT_TRUE(registries_["c"].load_snapshot(path, now + TruckRegistry::kRetentionSeconds + 1000));
+  EXPECT_EQ(registries_["c"].get_truck_count(), 0U);
+
+  std::string content = read_file(path, kMebibyte).value();
+  content[10] ^= 1;
+  ASSERT_TRUE(write_file_atomically(path, content));
+  EXPECT_FALSE(registries_["c"].load_snapshot(path, now));
+  std::filesystem::remove(path);
+}
+
+}  // namespace
+}  // namespace haul::server

@@ -1,0 +1,278 @@
+#include "server/service/service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "os/runtime/thread_attributes.h"
+#include "server/service/admin_service.h"
+#include "server/service/backend.h"
+#include "server/service/shard.h"
+
+namespace haul::server {
+namespace {
+
+// How long a stop waits for the disk. Bytes that miss it were never reported as committed.
+constexpr Duration kStopTimeout = 10s;
+constexpr Duration kSnapshotInterval = 5min;
+
+struct Configuration {
+  Settings settings;
+  tls::CredentialsPtr credentials;
+};
+
+Expected<Configuration> load_configuration(const SettingsSource& source) {
+  auto settings = load_settings(source);
+  HAUL_TRY(settings);
+  auto credentials = load_credentials(*settings);
+  HAUL_TRY(credentials);
+  return Configuration{std::move(*settings), std::move(*credentials)};
+}
+
+runtime::ServerHostOptions make_host_options(const Settings& settings) {
+  const StartupSettings& startup = settings.startup;
+  runtime::ServerHostOptions options{.network = startup.network,
+                                     .shard_count = startup.thread_count,
+                                     .memory_limit = startup.get_receive_memory()};
+  options.listen.addresses = startup.additional_listen;
+  options.listen.addresses.insert(options.listen.addresses.begin(), *startup.listen);
+  options.listen.stream.receive_buffer_size = startup.receive_buffer_size;
+  options.listen.join_policy = settings.join_policy;
+  options.listen.max_connection_count = startup.divide_among_shards(startup.max_connection_count);
+  return options;
+}
+
+tl::unexpected<Error> attribute_error(std::string_view key, const Error& error) {
+  return make_error(error.cause, "{}: {}", key, error.message);
+}
+
+class Service {
+ public:
+  Service(SettingsSource source, Configuration configuration)
+      : source_(std::move(source)),
+        configuration_(std::move(configuration)),
+        http_(configuration_.credentials, std::bind_front(&Service::post_http_request, this)) {}
+
+  ~Service() {
+    http_.stop();
+    if (host_) host_->stop();
+  }
+
+  Expected<> start() {
+    const Settings& settings = configuration_.settings;
+    HAUL_TRY(check_map_entry(settings, get_identity().name));
+    auto backend = Backend::open(
+        loop_, settings, configuration_.credentials, [this](storage::IngestReply reply) {
+          const std::size_t shard_index = reply.writer_id >> storage::kWriterShardShift;
+          replies_.at(shard_index)->send(std::move(reply));
+        });
+    HAUL_TRY(backend);
+    backend_ = std::move(*backend);
+    if (const auto result = trucks_.load_snapshot(snapshot_path_, start_time_); !result) {
+      spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);
+    }
+    fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this),
+                   std::bind_front(&Backend::send_query, backend_.get()));
+    backend_->set_query_handler(std::bind_front(&FleetView::answer_query, &*fleet_));
+    admin_.emplace(backend_->get_catalog(), *fleet_);
+
+    auto host = runtime::ServerHost::open(make_host_options(settings));
+    if (!host) return attribute_error("listen", host.error());
+    host_ = std::move(*host);
+    create_shards();
+    const auto admin_address = http_.listen(*settings.startup.admin_listen, /*uses_tls=*/true);
+    if (!admin_address) return attribute_error("admin_listen", admin_address.error());
+    if (settings.startup.metrics_listen) {
+      const auto address = http_.listen(*settings.startup.metrics_listen, /*uses_tls=*/false);
+      if (!address) return attribute_error("metrics_listen", address.error());
+      spdlog::info("metrics on http://{}/metrics", address->to_string());
+    }
+    host_->start();
+    http_.start();
+    spdlog::info("server {:?} listening on {}, admin API on {}, packet threads: {}",
+                 get_identity().name, host_->get_address().to_string(), admin_address->to_string(),
+                 shards_.size());
+    return {};
+  }
+
+  void run() {
+    const auto signals = loop_.watch_signals({SIGHUP, SIGINT, SIGTERM}, [this](int signal_number) {
+      signal_number == SIGHUP ? start_reload() : loop_.stop();
+    });
+    const auto snapshot_timer = loop_.add_timer(kSnapshotInterval, [this](TimePoint /*now*/) {
+      file_pool_.submit([this] { save_truck_snapshot(); });
+    });
+    runtime::request_short_time_slice();
+    loop_.run();
+    spdlog::info("stopping");
+    is_stopping_ = true;
+    // Shared, because the wait below may end before the shards answer.
+    const auto are_sessions_closed = std::make_shared<bool>(false);
+    visit_shards([](Shard& shard) { shard.begin_stop(); }, [=] { *are_sessions_closed = true; });
+    const bool is_drained =
+        loop_.run_until([&] { return *are_sessions_closed && backend_->is_idle(); },
+                        runtime::read_clock() + kStopTimeout);
+    if (!is_drained) spdlog::warn("stopping with unsynced bytes, which trucks will send again");
+    if (is_drained) save_truck_snapshot();
+  }
+
+ private:
+  [[nodiscard]] const tls::Identity& get_identity() const {
+    return configuration_.credentials->get_identity();
+  }
+
+  void save_truck_snapshot() {
+    const std::lock_guard lock(snapshot_mutex_);
+    if (const auto result = trucks_.save_snapshot(snapshot_path_); !result) {
+      spdlog::warn("cannot save the list of trucks: {}", result.error().message);
+    }
+  }
+
+  void create_shards() {
+    const Settings& settings = configuration_.settings;
+    const Shard::Environment environment{
+        .host = *host_,
+        .ingest_loop = loop_,
+        .backend = *backend_,
+        .handshake_pool = handshake_pool_.emplace(settings.startup.handshake_thread_count),
+        .trucks = trucks_};
+    for (std::uint32_t index = 0; index < host_->get_shard_count(); ++index) {
+      Shard& shard = *shards_.emplace_back(
+          std::make_unique<Shard>(index, environment, settings, configuration_.credentials));
+      replies_.push_back(std::make_unique<runtime::Channel<storage::IngestReply>>(
+          loop_, shard.get_loop(), std::bind_front(&Shard::handle_reply, &shard)));
+    }
+  }
+
+  // Runs `visit` on the thread of each shard, one after another, then `completion` on this thread.
+  void visit_shards(std::function<void(Shard&)> visit, std::function<void()> completion,
+                    std::size_t index = 0) {
+    if (index == shards_.size()) return loop_.post(std::move(completion));
+    shards_[index]->get_loop().post(
+        [this, index, visit = std::move(visit), completion = std::move(completion)]() mutable {
+          visit(*shards_[index]);
+          visit_shards(std::move(visit), std::move(completion), index + 1);
+        });
+  }
+
+  void post_http_request(HttpRequest request, HttpResponder respond) {
+    loop_.post([this, request = std::move(request), respond = std::move(respond)] {
+      admin_->handle_request(request, respond);
+    });
+  }
+
+  void collect_status(StatusCallback callback) {
+    const auto statistics = std::make_shared<std::vector<ShardStatistics>>();
+    visit_shards(
+        [=](Shard& shard) { statistics->push_back(shard.get_statistics()); },
+        [this, statistics, callback = std::move(callback)] { callback(make_status(*statistics)); });
+  }
+
+  [[nodiscard]] admin::ServerStatus make_status(const std::vector<ShardStatistics>& shards) const {
+    admin::ServerStatus status{.name = get_identity().name,
+                               .version = HAUL_VERSION,
+                               .listen_address = host_->get_address(),
+                               .time = tls::read_system_clock().seconds};
+    MetricSet metrics;
+    backend_->describe(status, metrics);
+    if (status.time > get_identity().not_after)
+      status.unready_cause = "the certificate has expired";
+    if (is_stopping_) status.unready_cause = "the server is stopping";
+    for (const ShardStatistics& shard : shards) add_shard_metrics(shard, metrics);
+    add_process_metrics(metrics);
+    metrics.add("ready", "1 if the server can serve uploads and queries.",
+                status.unready_cause.empty());
+    metrics.add("start_timestamp_seconds", "When the process started.", start_time_);
+    metrics.add("certificate_expiry_timestamp_seconds", "When the server's certificate expires.",
+                get_identity().not_after);
+    metrics.add("config_reloads_total", "Attempts to reload the configuration.", reload_count_);
+    metrics.add("config_last_reload_successful", "0 if the last reload was refused.",
+                !has_reload_failed_);
+    metrics.add("trucks", "Trucks that this server lists.", trucks_.get_truck_count());
+    status.metrics = metrics.get_metrics();
+    return status;
+  }
+
+  void start_reload() {
+    file_pool_.submit(
+        loop_, [this] { return load_configuration(source_); },
+        [this](Expected<Configuration> loaded) {
+          const auto result =
+              std::move(loaded).and_then(std::bind_front(&Service::reconfigure, this));
+          if (result) return;
+          ++reload_count_;
+          has_reload_failed_ = true;
+          spdlog::error("reload refused, the previous configuration stays: {}",
+                        result.error().message);
+        });
+  }
+
+  Expected<> reconfigure(Configuration configuration) {
+    if (const std::string& name = configuration.credentials->get_identity().name;
+        name != get_identity().name) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "the certificate has the name {:?}, expected {:?}", name,
+                        get_identity().name);
+    }
+    if (configuration.settings.startup != configuration_.settings.startup ||
+        configuration.settings.cluster != configuration_.settings.cluster) {
+      configuration.settings.cluster = configuration_.settings.cluster;
+      spdlog::warn(
+          "changed addresses, directories, threads, [limits], [cluster] and [export] apply after a "
+          "restart");
+      configuration.settings.startup = configuration_.settings.startup;
+    }
+    configuration_ = std::move(configuration);
+    config::apply_log_config(configuration_.settings.log);
+    backend_->apply_settings(configuration_.settings, configuration_.credentials);
+    http_.set_credentials(configuration_.credentials);
+    visit_shards([copy = configuration_](
+                     Shard& shard) { shard.apply_settings(copy.settings, copy.credentials); },
+                 [this] {
+                   ++reload_count_;
+                   has_reload_failed_ = false;
+                   spdlog::info("reloaded; the certificate expires at {}",
+                                tls::format_unix_time(get_identity().not_after));
+                 });
+    return {};
+  }
+
+  const SettingsSource source_;
+  Configuration configuration_;
+  const tls::UnixTime start_time_ = tls::read_system_clock().seconds;
+  const std::filesystem::path snapshot_path_ =
+      configuration_.settings.startup.data_directory / "trucks";
+  std::mutex snapshot_mutex_;
+  std::uint64_t reload_count_ = 0;
+  bool has_reload_failed_ = false;
+  bool is_stopping_ = false;
+
+  // Destroyed from the last to the first. Queued callbacks hold HTTP connections, so `http_` must
+  // outlive every loop; each pool posts to loops, so they must outlive it.
+  HttpServer http_;
+  TruckRegistry trucks_;
+  runtime::EventLoop loop_;
+  std::unique_ptr<runtime::ServerHost> host_;
+  std::vector<std::unique_ptr<Shard>> shards_;
+  std::vector<std::unique_ptr<runtime::Channel<storage::IngestReply>>> replies_;
+  std::unique_ptr<Backend> backend_;
+  std::optional<FleetView> fleet_;
+  std::optional<AdminService> admin_;
+  std::optional<HandshakePool> handshake_pool_;
+  runtime::WorkerPool file_pool_{1, "haul-files"};
+};
+
+}  // namespace
+
+Expected<> run_service(const SettingsSource& source) {
+  runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGXFSZ});
+  auto configuration = load_configuration(source);
+  HAUL_TRY(configuration);
+  config::apply_log_config(configuration->settings.log);
+  Service service(source, std::move(*configuration));
+  HAUL_TRY(service.start());
+  service.run();
+  return {};
+}
+
+}  // namespace haul::server

@@ -1,0 +1,98 @@
+// The settings of `haul serve`, from its configuration file and its command line.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "os/config/logging.h"
+#include "server/cluster/io/service_config.h"
+#include "server/exporter/config.h"
+#include "server/storage/store_config.h"
+#include "transport/io/network_kind.h"
+#include "transport/mptcp/config.h"
+#include "transport/tls/credentials.h"
+
+namespace haul::server {
+
+// A stream must hold a whole TLS record, and should hold several.
+inline constexpr std::uint64_t kMinReceiveBufferSize = 32 * kKibibyte;
+inline constexpr std::uint64_t kMaxReceiveBufferSize = kGibibyte;
+
+// A quarter of the usable processors, from 1 to 8; the rest do hashing, disk I/O and TLS.
+std::uint64_t get_default_thread_count();
+// One for each usable processor, up to 16. More would together outweigh a packet thread.
+std::uint64_t get_default_handshake_thread_count();
+
+// A change needs a restart.
+struct StartupSettings {
+  std::optional<SocketAddress> listen;
+  std::vector<SocketAddress> additional_listen;  // Announced to trucks with ADD_ADDR.
+  std::optional<SocketAddress> admin_listen;
+  std::optional<SocketAddress> metrics_listen;
+  std::filesystem::path data_directory;
+  runtime::NetworkKind network = runtime::NetworkKind::kPacket;
+  std::uint64_t thread_count = get_default_thread_count();
+  std::uint64_t handshake_thread_count = get_default_handshake_thread_count();
+  std::uint64_t receive_buffer_size = mptcp::StreamConfig{}.receive_buffer_size;
+  std::uint64_t memory_limit = 2 * kGibibyte;
+  std::uint64_t max_connection_count = 262'144;
+  std::uint64_t max_handshake_count = 16'384;
+  exporter::ExportConfig export_config;
+
+  // How `memory_limit` is divided: the store's batch buffers, out-of-order and unread bytes, and
+  // bytes that await the disk. The remainder covers allocator overhead and per-upload state.
+  [[nodiscard]] std::uint64_t get_batch_memory() const {
+    return std::min(memory_limit / 4, storage::StoreConfig{}.lane_count * storage::kLaneMemorySize);
+  }
+  [[nodiscard]] std::uint64_t get_receive_memory() const {
+    return (memory_limit - get_batch_memory()) / 2;
+  }
+  [[nodiscard]] std::uint64_t get_unsynced_memory() const { return get_receive_memory() / 2; }
+  [[nodiscard]] std::uint64_t divide_among_shards(std::uint64_t limit) const {
+    return (limit + thread_count - 1) / thread_count;
+  }
+  bool operator==(const StartupSettings&) const = default;
+};
+
+struct Settings {
+  StartupSettings startup;
+  cluster_runtime::ServiceConfig cluster;  // A change needs a restart.
+
+  // The rest is applied again on SIGHUP.
+  std::filesystem::path credentials_directory;
+  mptcp::JoinPolicy join_policy;
+  std::set<std::string> revoked_trucks;
+  storage::StoreConfig store;
+  config::LogConfig log;
+};
+
+// The command line. A value here overrides the file's.
+struct SettingsSource {
+  std::optional<std::string> config_file;
+  std::optional<SocketAddress> listen;
+  std::optional<SocketAddress> admin_listen;
+  std::optional<SocketAddress> metrics_listen;
+  std::optional<std::string> data_directory;
+  std::optional<std::string> credentials_directory;
+  std::optional<runtime::NetworkKind> network;
+  std::optional<std::uint64_t> thread_count;
+  std::optional<std::uint64_t> receive_buffer_size;
+  std::optional<SocketAddress> peer_listen;
+  std::optional<std::string> cluster_map_file;
+  std::vector<std::string> etcd_endpoints;
+};
+
+void read_settings(config::Table root, Settings& settings);
+
+// Each fails with ErrorCause::kInvalidArgument.
+Expected<Settings> load_settings(const SettingsSource& source);
+// Also fails if the certificate is expired or revoked.
+Expected<tls::CredentialsPtr> load_credentials(const Settings& settings);
+// Checks that a fixed cluster map agrees with `name`, the one in the certificate.
+Expected<> check_map_entry(const Settings& settings, const std::string& name);
+// Requires no key, since the command line may supply it.
+Expected<> check_settings_file(const std::filesystem::path& path);
+
+}  // namespace haul::server

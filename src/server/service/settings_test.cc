@@ -1,0 +1,39 @@
+#include "server/service/settings.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+namespace haul::server {
+namespace {
+
+Settings load_with_memory_limit(std::uint64_t limit) {
+  const std::string path = fmt::format("{}server_settings_{}.toml", testing::TempDir(), ::getpid());
+  std::ofstream(path) << fmt::format("[limits]\nmemory = {}\n", limit);
+  const SocketAddress address = parse_socket_address("127.0.0.1:7400").value();
+  const Expected<Settings> settings = load_settings({.config_file = path,
+                                                     .listen = address,
+                                                     .admin_listen = address,
+                                                     .data_directory = "data",
+                                                     .credentials_directory = "credentials"});
+  std::filesystem::remove(path);
+  return settings.value();
+}
+
+// See journal/receive-memory.md.
+TEST(ServerSettingsTest, AllBuffersTogetherStayBelowTheMemoryLimit) {
+  for (const std::uint64_t limit_mib : {64, 128, 256, 320, 2048}) {
+    const Settings settings = load_with_memory_limit(limit_mib * kMebibyte);
+    // An unsynced payload may keep a buffer alive that is a third larger.
+    const std::uint64_t buffer_bytes = settings.store.lane_count * storage::kLaneMemorySize +
+                                       settings.startup.get_receive_memory() +
+                                       settings.startup.get_unsynced_memory() * 4 / 3;
+    EXPECT_LT(buffer_bytes, limit_mib * kMebibyte * 95 / 100) << limit_mib << " MiB";
+    EXPECT_GT(buffer_bytes, limit_mib * kMebibyte * 75 / 100) << limit_mib << " MiB";
+    EXPECT_LT(settings.store.max_buffered_bytes, settings.startup.get_unsynced_memory());
+  }
+}
+
+}  // namespace
+}  // namespace haul::server

@@ -1,0 +1,85 @@
+#include "server/service/shard.h"
+
+#include <spdlog/spdlog.h>
+
+namespace haul::server {
+namespace {
+
+// Peers cause these messages, so their rate is limited. The metrics count all of them.
+constexpr std::size_t kMaxLoggedErrorsPerSecond = 10;
+
+upload::ServerConfig make_upload_config(std::uint32_t index, const StartupSettings& startup,
+                                        std::shared_ptr<tls::Context> tls_context) {
+  return {.tls_context = std::move(tls_context),
+          .shard_index = index,
+          .max_unreleased_bytes = startup.get_unsynced_memory() / startup.thread_count,
+          .max_handshake_count = startup.divide_among_shards(startup.max_handshake_count)};
+}
+
+}  // namespace
+
+Shard::Shard(std::uint32_t index, const Environment& environment, const Settings& settings,
+             tls::CredentialsPtr credentials)
+    : loop_(environment.host.get_loop(index)),
+      endpoint_(environment.host.get_endpoint(index)),
+      tls_context_(std::make_shared<tls::Context>(
+          std::move(credentials),
+          tls::ContextOptions{.executor = environment.handshake_pool.make_executor(loop_)})),
+      requests_(loop_, environment.ingest_loop,
+                std::bind_front(&Backend::handle_request, &environment.backend)),
+      server_(
+          make_upload_config(index, settings.startup, tls_context_),
+          [this](storage::IngestRequest request) { requests_.send(std::move(request)); },
+          make_hooks(environment)),
+      server_task_(loop_.add_task(server_)) {
+  tls_context_->set_revoked_trucks(settings.revoked_trucks);
+  environment.host.listen(index, [this](TimePoint now, mptcp::StreamPtr stream) {
+    server_.accept_stream(now, std::move(stream));
+  });
+}
+
+upload::ServerHooks Shard::make_hooks(const Environment& environment) {
+  TruckRegistry& trucks = environment.trucks;
+  return {
+      .find_preferred_servers =
+          std::bind_front(&Backend::find_preferred_servers, &environment.backend),
+      .handle_session_change = std::bind_front(&TruckRegistry::record_connection_change, &trucks),
+      .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
+      .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
+}
+
+void Shard::log_session_error(const SocketAddress& address, const std::string& truck,
+                              const Error& error) {
+  if (loop_.get_time() >= log_window_end_) {
+    log_window_end_ = loop_.get_time() + 1s;
+    log_window_error_count_ = 0;
+  }
+  if (++log_window_error_count_ > kMaxLoggedErrorsPerSecond) return;
+  spdlog::log(error.is_temporary() ? spdlog::level::info : spdlog::level::warn,
+              "connection from {}{} ended: {}", address.to_string(),
+              truck.empty() ? "" : fmt::format(" (truck {:?})", truck), error.message);
+}
+
+void Shard::apply_settings(const Settings& settings, tls::CredentialsPtr credentials) {
+  endpoint_.set_join_policy(settings.join_policy);
+  tls_context_->set_credentials(std::move(credentials));
+  tls_context_->set_revoked_trucks(settings.revoked_trucks);
+  server_.close_revoked_sessions();
+}
+
+void Shard::begin_stop() {
+  endpoint_.set_accepting(false);
+  server_.close_all_sessions();
+  requests_.flush();
+}
+
+ShardStatistics Shard::get_statistics() const {
+  return {.transport = endpoint_.get_counters(),
+          .connection_count = endpoint_.get_connection_count(),
+          .subflow_count = endpoint_.get_subflow_count(),
+          .receive_buffer_bytes = endpoint_.get_buffered_bytes(),
+          .tls = tls_context_->get_counters(),
+          .upload = server_.get_counters()};
+}
+
+}  // namespace haul::server

@@ -1,0 +1,57 @@
+// What runs on one packet thread: TLS and the upload sessions of that thread's connections.
+#pragma once
+
+#include <memory>
+
+#include "os/runtime/channel.h"
+#include "server/fleet/truck_registry.h"
+#include "server/service/backend.h"
+#include "server/service/handshake_pool.h"
+#include "server/service/metrics.h"
+#include "server/service/settings.h"
+#include "transport/io/server_host.h"
+#include "upload/server/server.h"
+
+namespace haul::server {
+
+// Construct and destroy it while the host's threads are not running. In between, call it only on
+// the thread of get_loop().
+class Shard {
+ public:
+  // Each must outlive the shard.
+  struct Environment {
+    runtime::ServerHost& host;
+    runtime::EventLoop& ingest_loop;
+    Backend& backend;  // Runs on the thread of `ingest_loop`.
+    HandshakePool& handshake_pool;
+    TruckRegistry& trucks;
+  };
+
+  Shard(std::uint32_t index, const Environment& environment, const Settings& settings,
+        tls::CredentialsPtr credentials);
+
+  [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
+  void handle_reply(storage::IngestReply reply) { server_.handle_reply(std::move(reply)); }
+  // Also closes the sessions that the new settings or credentials revoke.
+  void apply_settings(const Settings& settings, tls::CredentialsPtr credentials);
+  // Refuses new connections and closes the others. Their last requests reach the ingest loop before
+  // anything that the caller then posts to it.
+  void begin_stop();
+  [[nodiscard]] ShardStatistics get_statistics() const;
+
+ private:
+  upload::ServerHooks make_hooks(const Environment& environment);
+  void log_session_error(const SocketAddress& address, const std::string& truck,
+                         const Error& error);
+
+  runtime::EventLoop& loop_;
+  mptcp::Endpoint& endpoint_;
+  std::shared_ptr<tls::Context> tls_context_;
+  runtime::Channel<storage::IngestRequest> requests_;
+  TimePoint log_window_end_;
+  std::size_t log_window_error_count_ = 0;
+  upload::Server server_;
+  runtime::EventLoop::Registration server_task_;
+};
+
+}  // namespace haul::server

@@ -1,0 +1,67 @@
+#include "server/storage/append_file.h"
+
+#include <algorithm>
+
+#include "server/storage/file_names.h"
+#include "server/storage/frame.h"
+
+namespace haul::storage {
+namespace {
+
+constexpr std::uint64_t kMinPreallocationSize = 128 * kKibibyte;
+constexpr std::uint64_t kMaxPreallocationSize = kMebibyte;
+
+}  // namespace
+
+AppendFile::AppendFile(FileSystem& file_system, std::string_view prefix, std::uint64_t number)
+    : file_system_(file_system), name_(make_file_name(prefix, number)), number_(number) {}
+
+Expected<> AppendFile::append_and_sync(Bytes data) {
+  HAUL_TRY(store_bytes(size_, data));
+  size_ += data.size();
+  return {};
+}
+
+Expected<> AppendFile::preallocate(std::uint64_t size) {
+  HAUL_CHECK(size_ > 0);
+  const AlignedBuffer zeros(size);
+  std::ranges::fill(zeros.get_bytes(), 0);
+  return store_bytes(file_size_, zeros.get_bytes());
+}
+
+std::uint64_t AppendFile::compute_preallocation_size(std::uint64_t max_file_size) const {
+  if (size_ < kMinPreallocationSize ||
+      get_preallocated_size() >= std::min(size_, kMaxSmallAppendSize) ||
+      file_size_ >= max_file_size) {
+    return 0;
+  }
+  return round_up(std::min({size_, kMaxPreallocationSize, max_file_size - file_size_}));
+}
+
+Expected<> AppendFile::store_bytes(std::uint64_t offset, Bytes data) {
+  HAUL_CHECK(!has_failed_);
+  file_size_ = std::max(file_size_, offset + data.size());
+  Expected<> result = write_and_sync(offset, data);
+  if (result) return result;
+  has_failed_ = true;
+  // Best effort: a write that ran out of space would otherwise keep the disk full.
+  if (size_ == 0) {
+    file_system_.remove_file(name_);
+  } else {
+    file_->punch_hole(size_, get_preallocated_size());
+  }
+  return result;
+}
+
+Expected<> AppendFile::write_and_sync(std::uint64_t offset, Bytes data) {
+  if (!file_) {
+    auto file = file_system_.create_file(name_);
+    HAUL_TRY(file);
+    file_ = std::move(*file);
+  }
+  HAUL_TRY(file_->write(offset, data));
+  HAUL_TRY(file_->sync());
+  return size_ == 0 ? file_system_.sync_directory() : Expected<>();
+}
+
+}  // namespace haul::storage

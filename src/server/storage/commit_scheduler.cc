@@ -1,0 +1,83 @@
+#include "server/storage/commit_scheduler.h"
+
+#include <algorithm>
+
+namespace haul::storage {
+namespace {
+
+constexpr std::uint64_t kMaxBatchSize = 12 * kMebibyte;
+// A piece of this size does not wait. Four fit in one batch.
+constexpr std::uint64_t kFullPieceSize = 3 * kMebibyte;
+// A smaller piece wastes much of its last block, so it waits for the longest interval.
+constexpr std::uint64_t kSmallPieceSize = 32 * kKibibyte;
+constexpr Duration kIntervalPerWriter = 2ms;
+// Due times are rounded to this fraction of the interval, so that uploads share batches.
+constexpr int kBatchesPerInterval = 8;
+// A piece of this size is worth hashing beside others, up to the lane count of update_hashes().
+constexpr std::uint64_t kMinParallelHashSize = 128 * kKibibyte;
+constexpr std::size_t kHashLaneCount = 16;
+
+std::uint64_t get_piece_size(const ActiveUpload& upload) {
+  return std::min(upload.pending_size, kMaxPieceSize);
+}
+
+}  // namespace
+
+TimePoint CommitScheduler::compute_due_time(const ActiveUpload& upload,
+                                            std::size_t writer_count) const {
+  if (upload.is_busy || upload.pending_size == 0) return kNever;
+  if (upload.received_size == upload.get_identity().size || !upload.operations.empty()) {
+    return TimePoint{};
+  }
+  if (upload.pending_size >= kFullPieceSize) return upload.first_pending_time;
+  Duration interval = config_.max_commit_interval;
+  if (upload.pending_size >= kSmallPieceSize) {
+    const Duration scaled = kIntervalPerWriter * std::bit_floor(writer_count);
+    interval = std::min(interval, std::max(scaled, config_.min_commit_interval));
+  }
+  const TimePoint due_time = upload.first_pending_time + interval;
+  return due_time - due_time.time_since_epoch() % (interval / kBatchesPerInterval + 1ns);
+}
+
+void CommitScheduler::update_upload(ActiveUpload& upload, std::size_t writer_count) {
+  const TimePoint due_time = compute_due_time(upload, writer_count);
+  if (due_time == upload.due_time) return;
+  if (upload.due_time != kNever) queue_.erase({upload.due_time, upload.serial_number});
+  upload.due_time = due_time;
+  if (due_time != kNever) queue_.insert({{due_time, upload.serial_number}, &upload});
+}
+
+std::vector<ActiveUpload*> CommitScheduler::take_batch(TimePoint now,
+                                                       std::uint64_t buffered_bytes) {
+  std::vector<ActiveUpload*> batch;
+  std::uint64_t batch_size = 0;
+  std::uint64_t largest_size = 0;
+  const auto take_upload = [&](auto entry) {
+    ActiveUpload& upload = *entry->second;
+    upload.due_time = kNever;
+    batch_size += get_piece_size(upload);
+    largest_size = std::max(largest_size, get_piece_size(upload));
+    batch.push_back(&upload);
+    return queue_.erase(entry);
+  };
+  while (batch_size < kMaxBatchSize && get_next_deadline(buffered_bytes) <= now) {
+    take_upload(queue_.begin());
+  }
+  if (largest_size < kMinParallelHashSize) return batch;
+
+  // Pieces of a similar size are committed early, to fill the lanes of the hash.
+  auto entry = queue_.begin();
+  for (std::size_t count = 0; count < 2 * kHashLaneCount && entry != queue_.end() &&
+                              batch.size() < kHashLaneCount && batch_size < kMaxBatchSize;
+       ++count) {
+    entry = 4 * entry->second->pending_size >= largest_size ? take_upload(entry) : std::next(entry);
+  }
+  return batch;
+}
+
+TimePoint CommitScheduler::get_next_deadline(std::uint64_t buffered_bytes) const {
+  if (queue_.empty()) return kNever;
+  return buffered_bytes > config_.max_buffered_bytes ? TimePoint{} : queue_.begin()->first.first;
+}
+
+}  // namespace haul::storage

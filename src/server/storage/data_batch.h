@@ -1,0 +1,33 @@
+// The per-byte work of one group commit, done on a worker: copy, checksum, hash, write and sync.
+#pragma once
+
+#include "server/storage/aligned_buffer.h"
+#include "server/storage/append_file.h"
+#include "server/storage/schema.h"
+
+namespace haul::storage {
+
+// The unit of checksums, and so the least that a read transfers.
+inline constexpr std::size_t kMaxExtentSize = kMebibyte;
+
+// The next bytes of one upload.
+struct BatchPiece {
+  std::vector<SharedBytes> chunks;  // Emptied by write_batch().
+  std::uint64_t size = 0;
+  Sha256State hash_state;       // Before the piece; write_batch() advances it.
+  std::vector<Extent> extents;  // Set by write_batch().
+};
+
+struct BatchResult {
+  std::vector<BatchPiece> pieces;
+  Expected<> status;
+  std::optional<DiskSpace> space;  // After the write.
+};
+
+// Blocks. `buffer` is scratch memory, and grows as needed.
+Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer, AppendFile& segment);
+
+// With the padding of each piece.
+std::size_t compute_batch_size(const std::vector<BatchPiece>& pieces);
+
+}  // namespace haul::storage

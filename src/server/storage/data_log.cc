@@ -1,0 +1,331 @@
+#include "server/storage/data_log.h"
+
+#include <algorithm>
+
+#include "server/storage/extent_io.h"
+#include "server/storage/file_names.h"
+
+namespace haul::storage {
+namespace {
+
+constexpr std::size_t kMaxExtentsPerRead = 64;
+constexpr std::size_t kMaxExtentsPerReclaim = 4096;
+// Lets neighbouring garbage accumulate, so that one call frees it.
+constexpr Duration kReclaimInterval = 20ms;
+constexpr Duration kReclaimRetryInterval = 5s;
+// Limits the zeros to 40 MiB per second.
+constexpr Duration kMinPreallocationInterval = 25ms;
+// Admission does not count the zeros, so they must be small beside its margin.
+constexpr std::uint64_t kMinFreeBytesToPreallocate = 512 * kMebibyte;
+
+KeyRange make_extent_range(std::uint64_t copy_id, std::uint64_t offset) {
+  return {make_key(KeyKind::kExtent, {copy_id, offset + 1}),
+          make_key(KeyKind::kExtent, {copy_id + 1})};
+}
+
+void put_extents(Index& index, std::uint64_t copy_id, std::uint64_t offset,
+                 const std::vector<Extent>& extents) {
+  for (const Extent& extent : extents) {
+    offset += extent.size;
+    index.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode(extent));
+  }
+}
+
+// Selects consecutive extents, the first of which contains `offset`.
+Expected<ExtentRange> plan_read(const IndexPage& page, std::uint64_t offset) {
+  ExtentRange plan;
+  std::uint64_t next_offset = offset;
+  for (const IndexEntry& entry : page.entries) {
+    const auto extent = decode_index_value<Extent>(entry.get_bytes());
+    HAUL_TRY(extent);
+    const std::uint64_t end = parse_last_number(entry.key);
+    if (extent->size > kMaxExtentSize || extent->size > end) break;
+    const std::uint64_t start = end - extent->size;
+    if (start > next_offset || end <= next_offset || end - offset > kMaxReadSize) break;
+    if (plan.extents.empty()) plan.offset = start;
+    plan.extents.push_back(*extent);
+    next_offset = end;
+  }
+  if (plan.extents.empty()) {
+    return make_error(ErrorCause::kFailed, "the index has no extent for offset {}", offset);
+  }
+  return plan;
+}
+
+}  // namespace
+
+std::uint64_t ExtentRange::get_end_offset() const {
+  std::uint64_t end_offset = offset;
+  for (const Extent& extent : extents) end_offset += extent.size;
+  return end_offset;
+}
+
+DataLog::DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config)
+    : jobs_(jobs),
+      file_system_(file_system),
+      index_(index),
+      max_segment_bytes_(config.segment_bytes),
+      lanes_(std::max(config.lane_count, 1U)) {}
+
+Expected<> DataLog::load() {
+  HAUL_TRY(load_values<std::uint64_t>(
+      index_, KeyKind::kSegment,
+      [&](const std::string& key, auto count) { extent_counts_[parse_last_number(key)] = count; }));
+  HAUL_TRY(load_values<std::uint64_t>(index_, KeyKind::kGarbage,
+                                      [&](const std::string&, auto id) { reclaim_copy(id); }));
+  const auto names = file_system_.list_files();
+  HAUL_TRY(names);
+  if (!extent_counts_.empty()) next_segment_number_ = extent_counts_.rbegin()->first + 1;
+  for (const std::uint64_t number : find_file_numbers(*names, kSegmentPrefix)) {
+    next_segment_number_ = std::max(next_segment_number_, number + 1);
+    // Until the index has written a record, a later recovery may still find more records.
+    if (!extent_counts_.contains(number) && index_.is_idle()) {
+      file_system_.remove_file(make_file_name(kSegmentPrefix, number));
+    }
+  }
+  return {};
+}
+
+void DataLog::write(std::vector<BatchPiece> pieces, bool is_urgent,
+                    std::function<void(BatchResult)> callback) {
+  const bool prefers_preallocated = is_urgent && compute_batch_size(pieces) <= kMaxSmallAppendSize;
+  Lane& lane = acquire_lane(prefers_preallocated);
+  jobs_.submit(
+      [&file_system = file_system_, segment = lane.segment, buffer = lane.buffer,
+       pieces = std::move(pieces)]() mutable {
+        Expected<> status = write_batch(pieces, *buffer, *segment);
+        BatchResult result{std::move(pieces), std::move(status)};
+        if (const auto space = file_system.get_space()) result.space = *space;
+        return result;
+      },
+      [this, &lane, prefers_preallocated, callback = std::move(callback)](BatchResult result) {
+        const bool has_failed = !result.status;
+        const bool has_space =
+            result.space && result.space->free_bytes >= kMinFreeBytesToPreallocate;
+        callback(std::move(result));
+        release_lane(lane, has_failed);
+        if (prefers_preallocated && has_space) preallocate_segment(lane);
+      });
+}
+
+DataLog::Lane& DataLog::acquire_lane(bool prefers_preallocated) {
+  Lane* best = nullptr;
+  for (Lane& lane : lanes_) {
+    if (lane.is_busy) continue;
+    if (best == nullptr ||
+        (prefers_preallocated ? lane.get_preallocated_size() > best->get_preallocated_size()
+                              : lane.get_preallocated_size() < best->get_preallocated_size())) {
+      best = &lane;
+    }
+  }
+  HAUL_CHECK(best != nullptr);
+  best->is_busy = true;
+  ++busy_lane_count_;
+  if (!best->segment) {
+    best->segment =
+        std::make_shared<AppendFile>(file_system_, kSegmentPrefix, next_segment_number_++);
+  }
+  return *best;
+}
+
+void DataLog::release_lane(Lane& lane, bool has_failed) {
+  lane.is_busy = false;
+  --busy_lane_count_;
+  if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane);
+}
+
+// Only while the disk has time to spare, since these bytes are then written twice.
+void DataLog::preallocate_segment(Lane& lane) {
+  if (!lane.segment || 2 * busy_lane_count_ >= lanes_.size() ||
+      jobs_.get_time() < next_preallocation_time_) {
+    return;
+  }
+  const std::uint64_t size = lane.segment->compute_preallocation_size(max_segment_bytes_);
+  if (size == 0) return;
+  next_preallocation_time_ = jobs_.get_time() + kMinPreallocationInterval;
+  lane.is_busy = true;
+  ++busy_lane_count_;
+  jobs_.submit([segment = lane.segment, size] { return segment->preallocate(size); },
+               [this, &lane](const Expected<>& result) { release_lane(lane, !result); });
+}
+
+void DataLog::seal_segment(Lane& lane) {
+  const std::uint64_t number = std::exchange(lane.segment, nullptr)->get_number();
+  if (!extent_counts_.contains(number)) set_extent_count(number, 0);
+  if (const auto deferred = deferred_copy_ids_.extract(number)) {
+    garbage_copy_ids_.insert(deferred.mapped().begin(), deferred.mapped().end());
+  }
+}
+
+void DataLog::add_extents(std::uint64_t copy_id, std::uint64_t offset,
+                          const std::vector<Extent>& extents) {
+  if (extents.empty()) return;
+  put_extents(index_, copy_id, offset, extents);
+  const std::uint64_t number = extents.front().segment_number;
+  set_extent_count(number, extent_counts_[number] + extents.size());
+}
+
+void DataLog::replace_extents(std::uint64_t copy_id, const ExtentRange& old_range,
+                              const ExtentRange& new_range, std::uint64_t unused_copy_id) {
+  add_extents(copy_id, new_range.offset, new_range.extents);
+  put_extents(index_, unused_copy_id, old_range.offset, old_range.extents);
+  index_.put(make_key(KeyKind::kGarbage, {unused_copy_id}), encode(unused_copy_id));
+  index_.commit([this, unused_copy_id] {
+    ++replacement_count_;
+    reclaim_copy(unused_copy_id);
+  });
+}
+
+void DataLog::set_extent_count(std::uint64_t segment_number, std::uint64_t count) {
+  const std::string key = make_key(KeyKind::kSegment, {segment_number});
+  if (count > 0) {
+    extent_counts_[segment_number] = count;
+    return index_.put(key, encode(count));
+  }
+  extent_counts_.erase(segment_number);
+  index_.erase(key);
+  if (is_segment_open(segment_number)) return;
+  // Only garbage refers to the file, so removing it before the index is durable loses nothing.
+  jobs_.submit(
+      [&file_system = file_system_, name = make_file_name(kSegmentPrefix, segment_number)] {
+        return file_system.remove_file(name);
+      },
+      [](const Expected<>&) {});
+}
+
+bool DataLog::is_segment_open(std::uint64_t segment_number) const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return lane.segment && lane.segment->get_number() == segment_number;
+  });
+}
+
+void DataLog::find_extents(std::uint64_t copy_id, std::uint64_t offset,
+                           Callback<ExtentRange> callback) {
+  index_.scan(
+      make_extent_range(copy_id, offset), kMaxExtentsPerRead,
+      [offset, callback = std::move(callback)](const Expected<IndexPage>& page) {
+        callback(page.and_then([&](const auto& found) { return plan_read(found, offset); }));
+      });
+}
+
+void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback) {
+  // An extent that was replaced during the read may already be freed, which is not damage.
+  Callback<SharedBytes> finish = [this, copy_id, offset, replacement_count = replacement_count_,
+                                  callback = std::move(callback)](Expected<SharedBytes> bytes) {
+    if (!bytes && replacement_count != replacement_count_) return read(copy_id, offset, callback);
+    callback(std::move(bytes));
+  };
+  find_extents(
+      copy_id, offset, [this, offset, finish = std::move(finish)](Expected<ExtentRange> range) {
+        if (!range) return finish(make_unexpected(range.error()));
+        const auto buffer = allocate_read_buffer(range->extents);
+        jobs_.submit(
+            [&file_system = file_system_, buffer, offset, range = std::move(*range)] {
+              return read_extents(file_system, range.extents, buffer).map([&](const auto& bytes) {
+                return bytes.slice(offset - range.offset);
+              });
+            },
+            finish);
+      });
+}
+
+void DataLog::process(TimePoint now) {
+  if (now >= failed_retry_time_) {
+    garbage_copy_ids_.merge(failed_copy_ids_);
+    failed_retry_time_ = kNever;
+  }
+  if (now < get_next_deadline()) return;
+  is_reclaiming_ = true;
+  collect_garbage(std::make_shared<Garbage>());
+}
+
+TimePoint DataLog::get_next_deadline() const {
+  return std::min(failed_retry_time_,
+                  is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_);
+}
+
+void DataLog::collect_garbage(const std::shared_ptr<Garbage>& garbage) {
+  const auto next =
+      garbage_copy_ids_.upper_bound(garbage->copies.empty() ? 0 : garbage->copies.back().copy_id);
+  if (next == garbage_copy_ids_.end() || garbage->key_count >= kMaxExtentsPerReclaim) {
+    return free_garbage(garbage);
+  }
+  const std::uint64_t copy_id = *next;
+  index_.scan(make_extent_range(copy_id, 0), SIZE_MAX,
+              [this, garbage, copy_id](const Expected<IndexPage>& page) {
+                if (!page) return finish_reclaim(true);
+                GarbageCopy& copy = garbage->copies.emplace_back(GarbageCopy{copy_id});
+                for (const IndexEntry& entry : page->entries) {
+                  const auto extent = decode_index_value<Extent>(entry.get_bytes());
+                  if (extent) copy.extents.push_back(*extent);
+                  copy.keys.push_back(entry.key);
+                }
+                copy.keys.push_back(make_key(KeyKind::kGarbage, {copy_id}));
+                garbage->key_count += copy.keys.size();
+                collect_garbage(garbage);
+              });
+}
+
+// The space is freed before the index forgets it, so a crash repeats the work and leaks nothing.
+void DataLog::free_garbage(const std::shared_ptr<Garbage>& garbage) {
+  struct SegmentGarbage {
+    std::vector<Extent> extents;
+    bool is_open = false;
+  };
+  absl::btree_map<std::uint64_t, SegmentGarbage> segments;
+  for (GarbageCopy& copy : garbage->copies) {
+    for (const Extent& extent : copy.extents) {
+      SegmentGarbage& segment = segments[extent.segment_number];
+      segment.extents.push_back(extent);
+      segment.is_open = is_segment_open(extent.segment_number);
+      if (segment.is_open) copy.open_segment = extent.segment_number;
+    }
+  }
+  jobs_.submit(
+      [&file_system = file_system_, segments = std::move(segments)] {
+        absl::btree_set<std::uint64_t> failed_segments;
+        for (const auto& [number, segment] : segments) {
+          if (!punch_extents(file_system, segment.extents) ||
+              (!segment.is_open && !sync_segment(file_system, number))) {
+            failed_segments.insert(number);
+          }
+        }
+        return failed_segments;
+      },
+      [this, garbage](const absl::btree_set<std::uint64_t>& failed_segments) {
+        erase_garbage(*garbage, failed_segments);
+        finish_reclaim(false);
+      });
+}
+
+void DataLog::erase_garbage(const Garbage& garbage,
+                            const absl::btree_set<std::uint64_t>& failed_segments) {
+  const auto has_failed = [&](const Extent& extent) {
+    return failed_segments.contains(extent.segment_number);
+  };
+  absl::btree_map<std::uint64_t, std::uint64_t> freed_counts;
+  for (const GarbageCopy& copy : garbage.copies) {
+    if (std::ranges::any_of(copy.extents, has_failed)) {
+      failed_copy_ids_.insert(copy.copy_id);
+      failed_retry_time_ = std::min(failed_retry_time_, jobs_.get_time() + kReclaimRetryInterval);
+    } else if (!copy.open_segment) {
+      for (const std::string& key : copy.keys) index_.erase(key);
+      for (const Extent& extent : copy.extents) ++freed_counts[extent.segment_number];
+    } else if (is_segment_open(*copy.open_segment)) {
+      deferred_copy_ids_[*copy.open_segment].push_back(copy.copy_id);
+    } else {
+      continue;  // Sealed meanwhile, so the next round can sync it.
+    }
+    garbage_copy_ids_.erase(copy.copy_id);
+  }
+  for (const auto& [number, count] : freed_counts) {
+    set_extent_count(number, extent_counts_[number] - count);
+  }
+}
+
+void DataLog::finish_reclaim(bool has_failed) {
+  is_reclaiming_ = false;
+  reclaim_time_ = jobs_.get_time() + (has_failed ? kReclaimRetryInterval : kReclaimInterval);
+}
+
+}  // namespace haul::storage

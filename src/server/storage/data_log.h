@@ -1,0 +1,109 @@
+// The segment files that hold upload data. Each lane appends batches to a segment of its own, so a
+// failed sync affects exactly one batch. The space of dropped copies is freed in the background.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "server/storage/data_batch.h"
+#include "server/storage/index.h"
+
+namespace haul::storage {
+
+// Consecutive extents of one copy.
+struct ExtentRange {
+  std::uint64_t offset = 0;  // In the upload.
+  std::vector<Extent> extents;
+
+  [[nodiscard]] std::uint64_t get_end_offset() const;
+};
+
+class DataLog {
+ public:
+  DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config);
+  // Blocks; call it once, first. Removes the segments that no extent refers to.
+  Expected<> load();
+
+  [[nodiscard]] bool has_free_lane() const { return busy_lane_count_ < lanes_.size(); }
+  // Precondition: has_free_lane(). `callback` calls add_extents() for the pieces that it keeps.
+  // A small batch that `is_urgent` prefers preallocated space.
+  void write(std::vector<BatchPiece> pieces, bool is_urgent,
+             std::function<void(BatchResult)> callback);
+  // Puts the extents, which start at `offset` of the copy, in the index.
+  void add_extents(std::uint64_t copy_id, std::uint64_t offset, const std::vector<Extent>& extents);
+
+  // Returns between 1 and kMaxReadSize bytes at `offset`. Damage is ErrorCause::kFailed, but so
+  // is a copy that was dropped meanwhile.
+  void read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback);
+
+  // The extents that read() would read.
+  void find_extents(std::uint64_t copy_id, std::uint64_t offset, Callback<ExtentRange> callback);
+
+  // For a segment that the caller writes, and then passes to one of the next two functions.
+  std::uint64_t allocate_segment_number() { return next_segment_number_++; }
+  void discard_segment(std::uint64_t segment_number) { set_extent_count(segment_number, 0); }
+  // Both ranges hold the same bytes. The old extents become the dropped copy `unused_copy_id`.
+  void replace_extents(std::uint64_t copy_id, const ExtentRange& old_range,
+                       const ExtentRange& new_range, std::uint64_t unused_copy_id);
+
+  // Call when the record that dropped the copy is durable.
+  void reclaim_copy(std::uint64_t copy_id) { garbage_copy_ids_.insert(copy_id); }
+
+  void process(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  struct Lane {
+    std::shared_ptr<AppendFile> segment;
+    std::shared_ptr<AlignedBuffer> buffer = std::make_shared<AlignedBuffer>();
+    bool is_busy = false;
+
+    [[nodiscard]] std::uint64_t get_preallocated_size() const {
+      return segment ? segment->get_preallocated_size() : 0;
+    }
+  };
+  // A dropped copy, and the keys to erase once its space is durably free.
+  struct GarbageCopy {
+    std::uint64_t copy_id = 0;
+    std::vector<Extent> extents;
+    std::vector<std::string> keys;
+    std::optional<std::uint64_t> open_segment;  // One that holds some of the extents.
+  };
+  struct Garbage {
+    std::vector<GarbageCopy> copies;
+    std::size_t key_count = 0;
+  };
+
+  Lane& acquire_lane(bool prefers_preallocated);
+  void release_lane(Lane& lane, bool has_failed);
+  void preallocate_segment(Lane& lane);
+  void seal_segment(Lane& lane);
+  void set_extent_count(std::uint64_t segment_number, std::uint64_t count);
+  [[nodiscard]] bool is_segment_open(std::uint64_t segment_number) const;
+  void collect_garbage(const std::shared_ptr<Garbage>& garbage);
+  void free_garbage(const std::shared_ptr<Garbage>& garbage);
+  void erase_garbage(const Garbage& garbage, const absl::btree_set<std::uint64_t>& failed_segments);
+  void finish_reclaim(bool has_failed);
+
+  JobQueue& jobs_;
+  FileSystem& file_system_;
+  Index& index_;
+  std::uint64_t max_segment_bytes_;
+  std::vector<Lane> lanes_;
+  std::size_t busy_lane_count_ = 0;
+  std::uint64_t next_segment_number_ = 1;
+  TimePoint next_preallocation_time_;
+  absl::btree_map<std::uint64_t, std::uint64_t> extent_counts_;  // By segment; never 0.
+  absl::btree_set<std::uint64_t> garbage_copy_ids_;
+  // By open segment. Only its lane may sync a segment, since a sync can consume a write error, so
+  // the holes of these copies are not durable yet and are punched again after it is sealed.
+  absl::btree_map<std::uint64_t, std::vector<std::uint64_t>> deferred_copy_ids_;
+  // Copies in a segment that could not be freed. They wait apart, so that they delay no others.
+  absl::btree_set<std::uint64_t> failed_copy_ids_;
+  TimePoint failed_retry_time_ = kNever;
+  std::uint64_t replacement_count_ = 0;  // Durable calls of replace_extents().
+  bool is_reclaiming_ = false;
+  TimePoint reclaim_time_;
+};
+
+}  // namespace haul::storage

@@ -1,0 +1,99 @@
+// Every release must open the data directories of the earlier ones.
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "base/file.h"
+#include "server/storage/file_names.h"
+#include "server/storage/frame.h"
+#include "server/storage/testing/store_harness.h"
+
+namespace haul::storage::testing {
+namespace {
+
+std::filesystem::path get_sample_directory(std::uint32_t format_version) {
+  return fmt::format("{}/src/server/storage/testing/format_{}", HAUL_SOURCE_DIR, format_version);
+}
+
+// Independent of the random generator, which may change.
+TestFile make_sample_file(const std::string& name, std::size_t size) {
+  Buffer content(size);
+  for (std::size_t index = 0; index < size; ++index) content[index] = name[index % name.size()];
+  return {{"truck", name, size, compute_sha256(content)}, SharedBytes::take(std::move(content))};
+}
+
+class FormatTest : public ::testing::Test, public StoreHarness {
+ protected:
+  void write_disk_file(const std::string& name, Bytes content) {
+    const AlignedBuffer buffer(content.size());
+    std::ranges::copy(content, buffer.get_bytes().begin());
+    ASSERT_TRUE(write_file_atomically(get_disk().get_file_system(), name, [&](File& file) {
+      return file.write(0, buffer.get_bytes());
+    }));
+  }
+
+  void load_sample(std::uint32_t format_version) {
+    close_store();
+    get_disk().wipe();
+    for (const auto& entry :
+         std::filesystem::directory_iterator(get_sample_directory(format_version))) {
+      write_disk_file(entry.path().filename(),
+                      to_bytes(haul::read_file(entry.path(), kMebibyte).value()));
+    }
+  }
+
+  TestFile in_table_ = make_sample_file("in/table", 5000);
+  TestFile in_journal_ = make_sample_file("in/journal", 100);
+  TestFile partial_ = make_sample_file("partial", 3000);
+  TestFile removed_ = make_sample_file("removed", 10);
+};
+
+TEST_F(FormatTest, OpensAndContinuesTheSampleOfEveryVersion) {
+  for (std::uint32_t version = 1; version <= kFormatVersion; ++version) {
+    load_sample(version);
+    ASSERT_TRUE(open_store());
+    EXPECT_TRUE(is_content(read_file(in_table_), in_table_));
+    EXPECT_TRUE(is_content(read_file(in_journal_), in_journal_));
+    EXPECT_EQ(find_record(in_table_.identity).state.export_record, (ExportRecord{5000, "key"}));
+    EXPECT_EQ(find_record(removed_.identity).state.ended_generation, 1U);
+    EXPECT_EQ(get_store().get_statistics().stored_bytes, 6101U);
+    const WriterLog log = upload_file(partial_);
+    EXPECT_EQ(log.opened.value_or(OpenedReply()).committed_offset, 1001U);
+    EXPECT_TRUE(log.is_completed);
+  }
+}
+
+TEST_F(FormatTest, RefusesANewerVersion) {
+  load_sample(kFormatVersion);
+  const AlignedBuffer frames = encode_frame(0, encode(std::uint64_t{1}));
+  const MutableBytes frame = frames.get_bytes().first(kFrameHeaderSize + sizeof(std::uint64_t));
+  store_big_endian(&frame[8], kFormatVersion + 1);
+  store_big_endian(&frame[4], compute_crc32c(frame.subspan(8)));
+  write_disk_file(std::string(kFormatFileName), frames.get_bytes());
+  EXPECT_THAT(open_store().error().message,
+              ::testing::HasSubstr(fmt::format("has format version {}", kFormatVersion + 1)));
+}
+
+// Run it once with --gtest_also_run_disabled_tests after raising kFormatVersion.
+TEST_F(FormatTest, DISABLED_WritesTheSampleOfTheCurrentVersion) {
+  for (const TestFile& file : {in_table_, removed_}) upload_file(file);
+  upload_prefix(partial_, 1001);
+  ASSERT_TRUE(remove_file(removed_));
+  ASSERT_TRUE(merge_state(in_table_.identity, {.generation = 1, .export_record = {{5000, "key"}}}));
+  run_for(2min);  // The scrub replaces the journal by a table.
+  upload_file(in_journal_);
+
+  const std::filesystem::path directory = get_sample_directory(kFormatVersion);
+  ASSERT_TRUE(std::filesystem::create_directory(directory));
+  FileSystem& file_system = get_disk().get_file_system();
+  const std::vector<std::string> names = file_system.list_files().value();
+  for (const std::string& name : names) {
+    const std::shared_ptr<File> file = file_system.open_file(name).value();
+    const AlignedBuffer content(file->get_size().value());
+    ASSERT_TRUE(file->read(0, content.get_bytes()));
+    ASSERT_TRUE(haul::write_file_atomically(directory / name, to_string_view(content.get_bytes())));
+  }
+}
+
+}  // namespace
+}  // namespace haul::storage::testing

@@ -1,0 +1,114 @@
+// A durable ordered map for the store's metadata: a journal, a table in memory, and sorted tables
+// that are merged in the background (a log-structured merge tree).
+#pragma once
+
+#include "server/storage/catalog.h"
+#include "server/storage/index_recovery.h"
+#include "server/storage/index_scrub.h"
+#include "server/storage/job_queue.h"
+
+namespace haul::storage {
+
+struct IndexPage {
+  std::vector<IndexEntry> entries;      // Without erased keys.
+  std::optional<std::string> last_key;  // Set if more may follow this key.
+};
+
+// Reads see only durable changes. Changes become durable in order, and those made between two calls
+// of process() atomically. A change never fails: after a disk error it is written again, to a new
+// file, and get_failure() is set meanwhile.
+class Index {
+ public:
+  Index(JobQueue& jobs, FileSystem& file_system, RecoveredIndex recovered,
+        std::uint64_t max_journal_bytes, std::uint64_t max_merge_bytes);
+
+  void put(std::string key, Buffer value);
+  void erase(std::string key);
+  // Calls `on_durable` once the changes so far are durable.
+  void commit(std::function<void()> on_durable);
+
+  void find(const std::string& key, Callback<std::optional<Buffer>> callback);
+  // Examines at most `limit` keys.
+  void scan(const KeyRange& range, std::size_t limit, Callback<IndexPage> callback);
+  // Blocks, so it is for start-up.
+  [[nodiscard]] Expected<std::vector<IndexEntry>> load_prefix(const std::string& prefix) const;
+
+  // Replaces the journals by a table from memory, verifies the other files and rewrites those with
+  // a damaged copy. `callback` runs after the verification.
+  void scrub_files(std::function<void(const IndexScrubResult&)> callback);
+
+  void process(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  // Set once both copies of a table's block are found damaged, which nothing here can repair.
+  [[nodiscard]] const std::optional<Error>& get_damage() const { return damage_; }
+  [[nodiscard]] std::uint64_t get_table_bytes() const;
+  // The free space that the largest merge needs.
+  [[nodiscard]] std::uint64_t get_merge_bytes() const;
+  [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
+  [[nodiscard]] std::uint64_t get_store_id() const { return store_id_; }
+  [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
+  [[nodiscard]] bool is_idle() const { return !unwritten_ && !has_pending_changes(); }
+
+ private:
+  struct UnwrittenRecord {
+    JournalRecord record;
+    Buffer payload;
+    std::vector<std::function<void()>> callbacks;
+  };
+  // A full table in memory, until a file replaces it and its journals.
+  struct FrozenTable {
+    MemoryTable entries;
+    std::uint64_t last_sequence = 0;
+    std::vector<std::uint64_t> journal_numbers;
+  };
+
+  [[nodiscard]] bool has_pending_changes() const {
+    return !pending_changes_.empty() || !pending_callbacks_.empty();
+  }
+  void seal_record();
+  void write_record();
+  void handle_record_written(const Expected<>& result);
+  void preallocate_journal();
+  void freeze_memory_table();
+  void flush_frozen_table();
+  void start_due_merge();
+  // Replaces the tables from `first_index` to before `end_index` by one.
+  void merge_tables(std::size_t first_index, std::size_t end_index);
+  void delay_maintenance();
+  [[nodiscard]] std::vector<IndexEntry> collect_memory_entries(const KeyRange& range,
+                                                               std::size_t limit) const;
+
+  JobQueue& jobs_;
+  FileSystem& file_system_;
+  std::uint64_t max_journal_bytes_;
+  std::uint64_t max_merge_bytes_;
+  std::uint64_t store_id_;
+  std::uint64_t durable_sequence_;
+  std::uint64_t next_file_number_;
+
+  absl::btree_map<std::string, std::optional<Buffer>> pending_changes_;
+  std::vector<std::function<void()>> pending_callbacks_;
+  std::optional<UnwrittenRecord> unwritten_;
+  bool is_writing_ = false;
+  std::optional<Error> failure_;
+  TimePoint write_retry_time_;
+  std::uint64_t error_count_ = 0;
+
+  std::shared_ptr<AppendFile> journal_;
+  std::vector<std::uint64_t> journal_numbers_;  // The files behind memory_table_.
+  std::uint64_t journal_bytes_;
+  MemoryTable memory_table_;
+  std::shared_ptr<const FrozenTable> frozen_;
+  TableList tables_;
+  TableList damaged_tables_;
+  std::optional<Error> damage_;
+  std::size_t unmergeable_table_count_ = 0;  // The oldest ones, among which damage_ lies.
+  bool is_flush_requested_ = false;
+  bool is_flushing_ = false;
+  bool is_merging_ = false;
+  TimePoint maintenance_retry_time_ = kNever;
+};
+
+}  // namespace haul::storage

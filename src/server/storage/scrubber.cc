@@ -1,0 +1,105 @@
+#include "server/storage/scrubber.h"
+
+namespace haul::storage {
+namespace {
+
+constexpr const char* kPositionKey = "scrub-position";
+constexpr Duration kStartDelay = 10s;
+constexpr Duration kIndexStartDelay = 1min;
+// The index is verified at full speed, and then waits for this multiple of its time at the rate.
+constexpr int kIndexPauseFactor = 10;
+constexpr Duration kPassInterval = 10min;
+constexpr Duration kSaveInterval = 10min;
+constexpr std::uint32_t kPageSize = 256;
+// What one step counts against the rate at least, for its fixed cost.
+constexpr std::uint64_t kMinStepBytes = 64 * kKibibyte;
+
+}  // namespace
+
+void Scrubber::start(TimePoint now) {
+  position_ = decode<UploadIdentity>(Bytes(parts_.records.get_metadata(kPositionKey)));
+  step_time_ = now + kStartDelay;
+  index_time_ = now + kIndexStartDelay;
+  save_time_ = now + kSaveInterval;
+}
+
+TimePoint Scrubber::get_next_deadline() const {
+  return std::min(get_data_deadline(), get_index_deadline());
+}
+
+TimePoint Scrubber::get_index_deadline() const {
+  return parts_.config.scrub_bytes_per_second > 0 ? index_time_ : kNever;
+}
+
+TimePoint Scrubber::get_data_deadline() const {
+  const bool has_work =
+      parts_.config.scrub_bytes_per_second > 0 && parts_.records.get_totals().stored_bytes > 0;
+  return has_work ? step_time_ : kNever;
+}
+
+void Scrubber::process(TimePoint now) {
+  if (now >= get_index_deadline()) scrub_index();
+  if (now < get_data_deadline()) return;
+  step_time_ = kNever;
+  if (!records_.empty()) return read_next_bytes();
+  if (now >= save_time_) {
+    save_time_ = now + kSaveInterval;
+    parts_.records.put_metadata(kPositionKey, position_ ? encode(*position_) : Buffer(), [] {});
+  }
+  if (std::exchange(is_pass_finished_, false)) {
+    step_time_ = now + kPassInterval;
+    return;
+  }
+  scan_next_page();
+}
+
+void Scrubber::scrub_index() {
+  index_time_ = kNever;
+  parts_.index.scrub_files([this](const IndexScrubResult& result) {
+    parts_.counters.checksum_failure_count += result.damaged_file_count;
+    index_time_ =
+        parts_.jobs.get_time() +
+        std::max(kPassInterval, kIndexPauseFactor * compute_read_duration(result.byte_count));
+  });
+}
+
+void Scrubber::scan_next_page() {
+  parts_.records.scan_records({.after = position_, .limit = kPageSize},
+                              [this](const Expected<ScanPage>& page) {
+                                position_ = page ? page->next : std::nullopt;
+                                is_pass_finished_ = !position_;
+                                const ScanPage found = page.value_or(ScanPage());
+                                for (const UploadRecord& record : found.records) {
+                                  if (record.stored_size > 0 && !record.is_damaged) {
+                                    records_.push_back(record);
+                                  }
+                                }
+                                schedule_next_step(0);
+                              });
+}
+
+// The reader records any damage.
+void Scrubber::read_next_bytes() {
+  const UploadRecord& record = records_.front();
+  reader_.read_data(record.identity, record.state.generation, offset_,
+                    [this](const Expected<SharedBytes>& bytes) {
+                      const std::uint64_t byte_count = bytes ? bytes->size() : 0;
+                      offset_ += byte_count;
+                      if (!bytes || offset_ >= records_.front().stored_size) {
+                        records_.pop_front();
+                        offset_ = 0;
+                      }
+                      schedule_next_step(byte_count);
+                    });
+}
+
+void Scrubber::schedule_next_step(std::uint64_t byte_count) {
+  step_time_ = parts_.jobs.get_time() + compute_read_duration(std::max(byte_count, kMinStepBytes));
+}
+
+Duration Scrubber::compute_read_duration(std::uint64_t byte_count) const {
+  const std::uint64_t rate = std::max<std::uint64_t>(parts_.config.scrub_bytes_per_second, 1);
+  return from_seconds(static_cast<double>(byte_count) / static_cast<double>(rate));
+}
+
+}  // namespace haul::storage

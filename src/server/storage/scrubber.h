@@ -1,0 +1,38 @@
+// Reads every stored byte at a limited rate, so that damage is found while it can be repaired.
+#pragma once
+
+#include "server/storage/copy_reader.h"
+
+namespace haul::storage {
+
+// Its position is saved now and then, so restarts do not keep it from the end of the store.
+class Scrubber {
+ public:
+  Scrubber(const StoreParts& parts, CopyReader& reader) : parts_(parts), reader_(reader) {}
+
+  // Call it once, after the records are loaded.
+  void start(TimePoint now);
+  void process(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  [[nodiscard]] TimePoint get_data_deadline() const;
+  [[nodiscard]] TimePoint get_index_deadline() const;
+  [[nodiscard]] Duration compute_read_duration(std::uint64_t byte_count) const;
+  void scrub_index();
+  void scan_next_page();
+  void read_next_bytes();
+  void schedule_next_step(std::uint64_t byte_count);
+
+  StoreParts parts_;
+  CopyReader& reader_;
+  TimePoint step_time_ = kNever;   // kNever during a step.
+  TimePoint index_time_ = kNever;  // kNever while the index is verified.
+  TimePoint save_time_;
+  std::optional<UploadIdentity> position_;  // Of the next page.
+  bool is_pass_finished_ = false;
+  std::deque<UploadRecord> records_;
+  std::uint64_t offset_ = 0;  // In records_.front().
+};
+
+}  // namespace haul::storage

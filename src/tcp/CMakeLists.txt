@@ -1,1 +1,0 @@
-add_layer(tcp DEPENDS haul_wire haul_congestion)

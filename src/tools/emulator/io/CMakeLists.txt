@@ -1,0 +1,1 @@
+add_layer(DEPENDS haul_os_runtime haul_tools_emulator haul_transport_wire)

@@ -1,0 +1,149 @@
+#include "tools/emulator/middlebox/proxy_socket.h"
+
+#include <algorithm>
+
+namespace haul::emulator {
+namespace {
+
+constexpr Duration kRetransmissionTimeout = 1s;
+constexpr std::size_t kMtu = 1500;
+constexpr std::size_t kMaxEarlyPacketCount = 8192;
+
+}  // namespace
+
+ProxySocket::ProxySocket(const FlowKey& flow, Direction direction, std::uint32_t initial_sequence,
+                         std::size_t buffer_size)
+    : flow_(flow),
+      direction_(direction),
+      buffer_size_(buffer_size),
+      unacknowledged_sequence_(initial_sequence) {}
+
+void ProxySocket::receive_packet(const TcpPacket& packet, ProxySocket& other) {
+  if (packet.has_any_flag(wire::kSyn)) receive_syn(packet);
+  if (!peer_initial_sequence_) return;
+  if (packet.has_any_flag(wire::kAck)) receive_ack(packet);
+  if (!packet.has_any_flag(wire::kSyn)) receive_data(packet, other);
+}
+
+void ProxySocket::receive_syn(const TcpPacket& packet) {
+  is_ack_due_ = true;
+  if (!is_syn_acknowledged_) sent_size_ = 0;
+  if (peer_initial_sequence_) return;
+  peer_initial_sequence_ = packet.get_sequence();
+  received_size_ = 1;
+  const wire::Options options = packet.parse_options();
+  peer_mss_ = std::clamp<std::size_t>(options.mss.value_or(peer_mss_), 1,
+                                      kMtu - wire::get_base_header_size(flow_.client.ip.is_v4()));
+  if (options.window_scale) peer_window_shift_ = std::min<std::uint8_t>(*options.window_scale, 14);
+}
+
+void ProxySocket::receive_ack(const TcpPacket& packet) {
+  const std::size_t size = packet.get_ack() - unacknowledged_sequence_;
+  if (size > get_unacknowledged_size()) return;
+  const int shift = packet.has_any_flag(wire::kSyn) ? 0 : peer_window_shift_.value_or(0);
+  peer_window_ = std::size_t{packet.get_window()} << shift;
+  timeout_count_ = 0;
+  if (size == 0) {
+    if (sent_size_ > 0 && packet.get_payload().empty()) ++duplicate_ack_count_;
+    return;
+  }
+  const std::size_t stream_size = std::exchange(is_syn_acknowledged_, true) ? size : size - 1;
+  if (stream_size > send_buffer_.size()) is_fin_queued_ = false;
+  send_buffer_.erase(send_buffer_.begin(),
+                     send_buffer_.begin() + std::min(stream_size, send_buffer_.size()));
+  unacknowledged_sequence_ += size;
+  sent_size_ -= std::min(sent_size_, size);
+  duplicate_ack_count_ = 0;
+  deadline_ = Duration::max();
+}
+
+void ProxySocket::receive_data(const TcpPacket& packet, ProxySocket& other) {
+  const std::uint32_t next_sequence = *peer_initial_sequence_ + received_size_;
+  const auto distance = static_cast<std::int32_t>(packet.get_sequence() - next_sequence);
+  const bool is_empty = packet.get_end_sequence() == packet.get_sequence();
+  is_ack_due_ |= !is_empty || distance < 0;
+  const std::int64_t end_distance = distance + std::ssize(packet.get_payload());
+  if (is_empty || end_distance < 0 || distance <= -static_cast<std::int64_t>(received_size_) ||
+      static_cast<std::size_t>(end_distance) > other.get_free_size() ||
+      (distance > 0 && early_packets_.size() >= kMaxEarlyPacketCount)) {
+    return;
+  }
+  early_packets_.insert_or_assign(received_size_ + distance, packet);
+  while (!early_packets_.empty() && early_packets_.begin()->first <= received_size_) {
+    const auto node = early_packets_.extract(early_packets_.begin());
+    const Bytes payload = node.mapped().get_payload();
+    const std::size_t known_size = received_size_ - node.key();
+    if (is_fin_received_ || known_size > payload.size()) continue;
+    other.send_buffer_.insert(other.send_buffer_.end(), payload.begin() + known_size,
+                              payload.end());
+    is_fin_received_ = other.is_fin_queued_ = node.mapped().has_any_flag(wire::kFin);
+    received_size_ += payload.size() - known_size + (is_fin_received_ ? 1 : 0);
+  }
+}
+
+void ProxySocket::send_packets(MiddleboxContext& context, const ProxySocket& other) {
+  receive_window_ = other.get_free_size();
+  if (deadline_ <= context.now) {
+    ++timeout_count_;
+    deadline_ = Duration::max();
+    sent_size_ = send_segment(context, 0, peer_mss_);  // Also probes a zero window.
+  } else if (duplicate_ack_count_ == 3) {
+    ++duplicate_ack_count_;
+    send_segment(context, 0, peer_mss_);
+  }
+  const std::size_t sendable_size =
+      is_syn_acknowledged_ ? std::min(get_unacknowledged_size(), peer_window_) : 1;
+  while (sent_size_ < sendable_size) {
+    sent_size_ +=
+        send_segment(context, sent_size_, std::min(peer_mss_, sendable_size - sent_size_));
+  }
+  const bool has_window_opened = receive_window_ >= advertised_window_ + buffer_size_ / 4;
+  if (is_syn_acknowledged_ && (is_ack_due_ || has_window_opened)) {
+    send_segment(context, sent_size_, 0);
+  }
+  if (get_unacknowledged_size() > 0) {
+    deadline_ = std::min(deadline_, context.now + kRetransmissionTimeout);
+  }
+}
+
+void ProxySocket::send_reset(MiddleboxContext& context) const {
+  wire::Segment reset = make_segment(flow_, direction_);
+  reset.sequence = unacknowledged_sequence_ + sent_size_;
+  reset.flags = wire::kRst;
+  context.send_packet(TcpPacket::build(direction_, reset));
+}
+
+std::size_t ProxySocket::get_unacknowledged_size() const {
+  return is_syn_acknowledged_ ? send_buffer_.size() + (is_fin_queued_ ? 1 : 0) : 1;
+}
+
+std::size_t ProxySocket::send_segment(MiddleboxContext& context, std::size_t offset,
+                                      std::size_t max_size) {
+  wire::Segment segment = make_segment(flow_, direction_);
+  segment.sequence = unacknowledged_sequence_ + offset;
+  if (peer_initial_sequence_) {
+    segment.flags = wire::kAck;
+    segment.ack = *peer_initial_sequence_ + received_size_;
+  }
+  const std::size_t length = std::min(max_size, get_unacknowledged_size() - offset);
+  Buffer payload;
+  if (!is_syn_acknowledged_) {
+    segment.flags |= wire::kSyn;
+    segment.options.mss = kMtu - wire::get_base_header_size(flow_.client.ip.is_v4());
+    if (!peer_initial_sequence_ || peer_window_shift_) segment.options.window_scale = kWindowShift;
+  } else if (length > 0) {
+    const std::size_t end = std::min(offset + length, send_buffer_.size());
+    payload.assign(send_buffer_.begin() + offset, send_buffer_.begin() + end);
+    if (payload.size() < length) segment.flags |= wire::kFin;
+  }
+  segment.payload = payload;
+  const int shift = is_syn_acknowledged_ && peer_window_shift_ ? kWindowShift : 0;
+  segment.window = std::min<std::size_t>(receive_window_ >> shift, UINT16_MAX);
+  advertised_window_ = receive_window_;
+  is_ack_due_ = false;
+  context.send_packet(TcpPacket::build(direction_, segment));
+  context.count_action();
+  return length;
+}
+
+}  // namespace haul::emulator

@@ -1,0 +1,105 @@
+#include "tools/history/history_file.h"
+
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+namespace haul::history {
+namespace {
+
+using nlohmann::json;
+
+// The library would convert a fraction or a negative number.
+std::uint64_t read_count(const json& record, const char* key) {
+  const json& value = record.at(key);
+  if (value.is_number_unsigned() && value.get<std::uint64_t>() <= INT64_MAX) return value;
+  throw std::invalid_argument(fmt::format("{} must be an integer from 0 to {}", key, INT64_MAX));
+}
+
+TimePoint read_time(const json& record, const char* key) {
+  return TimePoint(Duration(read_count(record, key)));
+}
+
+Interval read_interval(const json& record) {
+  return {read_time(record, "invoked_ns"), read_time(record, "answered_ns")};
+}
+
+Version read_version(const json& record) {
+  return {record.at("truck"), record.at("name"), record.at("sha256")};
+}
+
+std::optional<std::string> read_optional_text(const json& record, const char* key) {
+  if (!record.contains(key) || record.at(key).is_null()) return std::nullopt;
+  return record.at(key).get<std::string>();
+}
+
+Outcome read_outcome(const json& record) {
+  const std::string outcome = record.at("outcome");
+  if (outcome == "succeeded") return Outcome::kSucceeded;
+  if (outcome == "not_found") return Outcome::kNotFound;
+  if (outcome == "unknown") return Outcome::kUnknown;
+  throw std::invalid_argument(
+      fmt::format("outcome is \"{}\", expected succeeded, not_found or unknown", outcome));
+}
+
+Upload read_upload(const json& record) {
+  Upload upload{read_interval(record), read_version(record), read_count(record, "size"),
+                read_outcome(record)};
+  for (const json& report : record.at("reports")) {
+    upload.reports.push_back({read_time(report, "received_ns"), read_count(report, "offset")});
+  }
+  return upload;
+}
+
+Get read_get(const json& record) {
+  return {read_interval(record),
+          record.at("truck"),
+          record.at("name"),
+          read_optional_text(record, "sha256"),
+          record.value("allows_partial", false),
+          read_outcome(record),
+          record.contains("returned_size") ? read_count(record, "returned_size") : 0,
+          record.value("matching_sha256s", std::vector<std::string>())};
+}
+
+List read_list(const json& record) {
+  List list{read_interval(record), read_optional_text(record, "truck")};
+  for (const json& entry : record.at("entries")) {
+    list.entries.push_back({read_version(entry), read_count(entry, "size"),
+                            read_count(entry, "committed_offset"), entry.at("is_complete")});
+  }
+  return list;
+}
+
+void add_record(const json& record, History& history) {
+  const std::string operation = record.at("operation");
+  if (operation == "upload") {
+    history.uploads.push_back(read_upload(record));
+  } else if (operation == "remove") {
+    history.removes.push_back({read_interval(record), read_version(record), read_outcome(record)});
+  } else if (operation == "get") {
+    history.gets.push_back(read_get(record));
+  } else if (operation == "list") {
+    history.lists.push_back(read_list(record));
+  } else {
+    throw std::invalid_argument(
+        fmt::format("operation is \"{}\", expected upload, remove, get or list", operation));
+  }
+}
+
+}  // namespace
+
+Expected<History> parse_history(std::istream& input) {
+  History history;
+  std::string line;
+  for (std::size_t line_number = 1; std::getline(input, line); ++line_number) {
+    if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
+    try {
+      add_record(json::parse(line), history);
+    } catch (const std::exception& error) {
+      return make_error(ErrorCause::kInvalidArgument, "line {}: {}", line_number, error.what());
+    }
+  }
+  return history;
+}
+
+}  // namespace haul::history

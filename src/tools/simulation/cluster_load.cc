@@ -1,0 +1,85 @@
+#include "tools/simulation/cluster_load.h"
+
+#include <fmt/core.h>
+
+#include "tools/simulation/random_draw.h"
+
+namespace haul::simulation {
+
+ClusterLoad::ClusterLoad(SimulatedCluster& cluster, const ClusterShape& shape, TimePoint end)
+    : cluster_(cluster),
+      has_second_writers_(shape.has_second_writers),
+      end_(end),
+      random_(cluster.get_world().draw_seed()),
+      current_versions_(shape.truck_count) {
+  cluster.set_completion_handler([this](std::size_t index) {
+    if (index < current_versions_.size()) schedule_upload(index);
+  });
+  for (std::size_t index = 0; index < shape.truck_count; ++index) schedule_upload(index);
+  run_query();
+}
+
+void ClusterLoad::schedule_upload(std::size_t truck_index) {
+  cluster_.get_world().get_scheduler().call_after(
+      draw_log_uniform(random_, 10ms, 1s) * (truck_index + 1),
+      [this, truck_index] { start_upload(truck_index); });
+}
+
+void ClusterLoad::start_upload(std::size_t truck_index) {
+  if (cluster_.get_world().get_time() >= end_) return;
+  std::vector<const SeededFile*>& versions = current_versions_[truck_index];
+  if (random_.draw_bool(0.25)) versions.clear();
+  if (!versions.empty() && random_.draw_bool(0.5)) {
+    started_files_.push_back(versions[random_.draw_below(versions.size())]);
+  } else {
+    const std::string name = versions.empty() ? fmt::format("file-{}", started_files_.size())
+                                              : versions.front()->get_identity().name;
+    const double size = random_.draw_bool(0.03) ? 0 : draw_log_uniform(random_, 2e3, 5e5);
+    versions.push_back(&cluster_.create_file(truck_index, name, static_cast<std::uint64_t>(size),
+                                             random_.draw_u64()));
+    started_files_.push_back(versions.back());
+  }
+  cluster_.get_truck(truck_index).enqueue_file(*started_files_.back());
+  if (has_second_writers_ && random_.draw_bool(0.5))
+    schedule_second_writer(truck_index, *started_files_.back());
+}
+
+// Its open races with the first writer's open, commits or completion.
+void ClusterLoad::schedule_second_writer(std::size_t truck_index, const SeededFile& file) {
+  SimulatedTruck& truck = cluster_.get_truck(current_versions_.size() + truck_index);
+  cluster_.get_world().get_scheduler().call_after(
+      draw_log_uniform(random_, 1ms, 1s), [this, &truck, &file] {
+        if (truck.get_queued_file_count() == 0 && cluster_.get_world().get_time() < end_)
+          truck.enqueue_file(file);
+      });
+}
+
+// Prefers recent files, which are the ones that the current faults affect.
+void ClusterLoad::run_query() {
+  if (cluster_.get_world().get_time() >= end_) return;
+  cluster_.get_world().get_scheduler().call_after(draw_log_uniform(random_, 5ms, 200ms),
+                                                  [this] { run_query(); });
+  if (started_files_.empty()) return;
+  const auto age = static_cast<std::size_t>(
+      draw_log_uniform(random_, 1.0, static_cast<double>(started_files_.size()) + 0.999));
+  const SeededFile& file = *started_files_[started_files_.size() - age];
+  const storage::UploadIdentity& identity = file.get_identity();
+  SimulatedServer& server = cluster_.get_server(random_.draw_below(cluster_.get_server_count()));
+  SimulatedOperator& reader = cluster_.get_operator();
+  const double kind = random_.draw_fraction();
+  if (kind < 0.02) {
+    reader.remove_file(server, file);
+  } else if (kind < 0.05) {
+    reader.list_files(server, {});
+  } else if (kind < 0.25) {
+    reader.list_files(server,
+                      {.truck = identity.truck, .limit = draw_choice(random_, {3U, 1000U})});
+  } else if (kind < 0.6) {
+    reader.get_file(server, {identity.truck, identity.name});
+  } else {
+    reader.get_file(server,
+                    {identity.truck, identity.name, identity.sha256, random_.draw_bool(0.7)});
+  }
+}
+
+}  // namespace haul::simulation

@@ -1,0 +1,31 @@
+// Uneven random traffic for a simulated cluster: uploads, gets, lists and removes.
+#pragma once
+
+#include <vector>
+
+#include "tools/simulation/simulated_cluster.h"
+
+namespace haul::simulation {
+
+// Truck N pauses N + 1 times as long between uploads as truck 0. A truck sends several uploads
+// under one name, with repeats of earlier content, so that versions and removals interact.
+class ClusterLoad {
+ public:
+  // Starts the traffic, and starts no operation after `end`.
+  ClusterLoad(SimulatedCluster& cluster, const ClusterShape& shape, TimePoint end);
+
+ private:
+  void schedule_upload(std::size_t truck_index);
+  void start_upload(std::size_t truck_index);
+  void schedule_second_writer(std::size_t truck_index, const SeededFile& file);
+  void run_query();
+
+  SimulatedCluster& cluster_;
+  bool has_second_writers_;
+  TimePoint end_;
+  SeededRandom random_;
+  std::vector<std::vector<const SeededFile*>> current_versions_;  // By truck, of its current name.
+  std::vector<const SeededFile*> started_files_;
+};
+
+}  // namespace haul::simulation

@@ -1,0 +1,245 @@
+// Scripted schedules that break simpler replication protocols (P7).
+#include <gmock/gmock.h>
+
+#include "tools/simulation/cluster_audit.h"
+
+namespace haul::simulation {
+namespace {
+
+using history::Outcome;
+
+// One truck, whose replicas are first_, second_ and third_ in its order of preference. Every test
+// ends with audit_cluster(), which also checks each answer that the test received.
+class ClusterScheduleTest : public testing::Test {
+ protected:
+  explicit ClusterScheduleTest(std::size_t member_count = 3)
+      : cluster_({.member_count = member_count}) {}
+
+  void SetUp() override { ASSERT_TRUE(wait_until_healthy()); }
+  void TearDown() override {
+    cluster_.get_peer_network().heal_links();
+    EXPECT_GT(audit_cluster(cluster_), 0U);
+    EXPECT_THAT(cluster_.get_world().get_violations(), testing::IsEmpty());
+  }
+
+  bool wait_until_healthy() {
+    return cluster_.run_until(60s, [&] { return cluster_.is_healthy(); });
+  }
+  bool wait_for_uploads(Duration timeout = 30s) {
+    return cluster_.run_until(timeout, [&] { return cluster_.are_trucks_idle(); });
+  }
+  bool upload_file(const SeededFile& file) {
+    cluster_.get_truck(0).enqueue_file(file);
+    return wait_for_uploads();
+  }
+  void restart_server(std::size_t index, CrashKind kind) {
+    cluster_.crash_server(index, kind);
+    ASSERT_TRUE(cluster_.start_server(index));
+  }
+  void set_links_between(std::size_t left, std::size_t right, LinkState state) {
+    cluster_.get_peer_network().set_link_state(left, right, state);
+    cluster_.get_peer_network().set_link_state(right, left, state);
+  }
+  void isolate_server(std::size_t index, bool is_isolated) {
+    cluster_.set_peer_links(index, is_isolated ? LinkState::kDropping : LinkState::kUp);
+    cluster_.set_reachable_by_trucks(index, !is_isolated);
+  }
+
+  // `start` receives the completion handler of one operation.
+  template <typename Start>
+  Outcome await_outcome(Start start) {
+    auto outcome = std::make_shared<std::optional<Outcome>>();
+    start([outcome](Outcome value) { *outcome = value; });
+    cluster_.run_until(20s, [&] { return outcome->has_value(); });
+    return outcome->value_or(Outcome::kUnknown);
+  }
+  Outcome get_latest(std::size_t server_index) {
+    return await_outcome([&](auto done) {
+      cluster_.get_operator().get_file(cluster_.get_server(server_index), {"truck-0", "clip"},
+                                       done);
+    });
+  }
+  Outcome remove_file(std::size_t server_index, const SeededFile& file) {
+    return await_outcome([&](auto done) {
+      cluster_.get_operator().remove_file(cluster_.get_server(server_index), file, done);
+    });
+  }
+  void expect_latest(std::size_t server_index, const SeededFile& file) {
+    ASSERT_EQ(get_latest(server_index), Outcome::kSucceeded);
+    EXPECT_THAT(cluster_.get_world().get_history().gets.back().matching_sha256s,
+                testing::ElementsAre(file.get_version().sha256));
+  }
+
+  SimulatedCluster cluster_;
+  const std::size_t first_ = cluster_.find_replicas(0)[0];
+  const std::size_t second_ = cluster_.find_replicas(0)[1];
+  const std::size_t third_ = cluster_.find_replicas(0)[2];
+  const SeededFile& file_x_ = cluster_.create_file(0, "clip", 400'000, 1);
+  const SeededFile& file_y_ = cluster_.create_file(0, "clip", 300'000, 2);
+};
+
+TEST_F(ClusterScheduleTest, TwoReplicasCommitAndOneIsWipedWhileTheThirdLags) {
+  isolate_server(third_, true);
+  ASSERT_TRUE(upload_file(file_x_));
+
+  // The only copy is now out of reach of a majority that has never heard of the file.
+  isolate_server(second_, true);
+  restart_server(first_, CrashKind::kWipe);
+  set_links_between(first_, third_, LinkState::kUp);
+  cluster_.run_for(3s);
+  EXPECT_EQ(get_latest(first_), Outcome::kUnknown);
+  EXPECT_EQ(get_latest(third_), Outcome::kUnknown);
+
+  isolate_server(second_, false);
+  isolate_server(third_, false);
+  ASSERT_TRUE(wait_until_healthy());
+  expect_latest(first_, file_x_);
+}
+
+// The entry point is third_, whose own disk is blocked.
+TEST_F(ClusterScheduleTest, ReplicaAcknowledgesAndIsWipedBeforeTheSecondSync) {
+  const auto get_conditions = [&](std::size_t index) -> storage::DiskConditions& {
+    return cluster_.get_server(index).get_disk().get_conditions();
+  };
+  const auto get_stored_bytes = [&](std::size_t index) {
+    return cluster_.get_node(index)->get_statistics().stored_bytes;
+  };
+  cluster_.set_reachable_by_trucks(first_, false);
+  cluster_.set_reachable_by_trucks(second_, false);
+  cluster_.get_truck(0).enqueue_file(file_x_);
+  ASSERT_TRUE(cluster_.run_until(30s, [&] { return get_stored_bytes(first_) > 0; }));
+  get_conditions(first_).is_blocked = get_conditions(third_).is_blocked = true;
+  ASSERT_TRUE(cluster_.run_until(30s, [&] { return get_stored_bytes(second_) >= 400'000; }));
+  cluster_.run_for(100ms);
+
+  // Only first_ learns of the restart, so third_ keeps the acknowledgment of the wiped disk. The
+  // check of each commit requires two synced copies throughout.
+  set_links_between(second_, third_, LinkState::kDropping);
+  restart_server(second_, CrashKind::kWipe);
+  cluster_.set_damaged_server(std::nullopt);
+  cluster_.run_for(500ms);
+  get_conditions(second_).is_blocked = true;
+  get_conditions(first_) = {};
+  cluster_.run_for(2s);
+  EXPECT_FALSE(cluster_.are_trucks_idle());
+
+  for (const std::size_t index : {first_, second_, third_}) {
+    get_conditions(index) = {};
+    isolate_server(index, false);
+  }
+  ASSERT_TRUE(wait_for_uploads());
+}
+
+TEST_F(ClusterScheduleTest, ContentXThenYThenXWhileEachReplicaMissesOneCompletion) {
+  for (const auto& [absent_server, file] :
+       {std::pair(third_, &file_x_), std::pair(second_, &file_y_), std::pair(first_, &file_x_)}) {
+    isolate_server(absent_server, true);
+    ASSERT_TRUE(upload_file(*file));
+    isolate_server(absent_server, false);
+  }
+  isolate_server(second_, true);
+  expect_latest(first_, file_x_);
+  isolate_server(second_, false);
+  ASSERT_EQ(remove_file(second_, file_x_), Outcome::kSucceeded);
+  expect_latest(third_, file_y_);
+}
+
+TEST_F(ClusterScheduleTest, RemovedFileIsSentAgainWhileRepairRuns) {
+  ASSERT_TRUE(upload_file(file_x_));
+  restart_server(third_, CrashKind::kWipe);
+  cluster_.get_server(third_).get_disk().get_conditions().sync_latency = 400ms;
+  ASSERT_TRUE(cluster_.run_until(
+      30s, [&] { return cluster_.get_node(third_)->get_status().pending_repair_count > 0; }));
+
+  // The repair's requests, and their answers, wait until the file was removed and sent again.
+  cluster_.set_peer_links(third_, LinkState::kHolding);
+  ASSERT_EQ(remove_file(first_, file_x_), Outcome::kSucceeded);
+  EXPECT_EQ(get_latest(second_), Outcome::kNotFound);
+  cluster_.get_truck(0).enqueue_file(file_x_);
+  cluster_.run_for(700ms);
+  cluster_.set_peer_links(third_, LinkState::kUp);
+  ASSERT_TRUE(wait_for_uploads());
+
+  cluster_.get_server(third_).get_disk().get_conditions() = {};
+  ASSERT_TRUE(wait_until_healthy());
+  isolate_server(first_, true);
+  expect_latest(third_, file_x_);
+  isolate_server(first_, false);
+}
+
+TEST_F(ClusterScheduleTest, RemovedFileStaysRemovedWhenAnOldDiskReturns) {
+  ASSERT_TRUE(upload_file(file_x_));
+  cluster_.run_for(2s);
+  const auto old_disk = cluster_.get_server(first_).get_disk().take_snapshot();
+  ASSERT_EQ(remove_file(first_, file_x_), Outcome::kSucceeded);
+  cluster_.crash_server(first_, CrashKind::kKill);
+  cluster_.get_server(first_).get_disk().restore_snapshot(*old_disk);
+  ASSERT_TRUE(cluster_.start_server(first_));
+  ASSERT_TRUE(wait_until_healthy());
+  EXPECT_EQ(get_latest(first_), Outcome::kNotFound);
+}
+
+TEST_F(ClusterScheduleTest, OneSyncedCopyIsNeverCommitted) {
+  cluster_.get_server(second_).get_disk().get_conditions().is_blocked = true;
+  cluster_.get_server(third_).get_disk().get_conditions().is_blocked = true;
+  cluster_.get_truck(0).enqueue_file(file_x_);
+  EXPECT_FALSE(wait_for_uploads(10s));
+  restart_server(first_, CrashKind::kWipe);
+  for (const std::size_t index : {second_, third_}) {
+    cluster_.get_server(index).get_disk().get_conditions() = {};
+    restart_server(index, CrashKind::kPowerLoss);
+  }
+}
+
+// The fourth server becomes a replica when first_ is drained.
+class HandoffScheduleTest : public ClusterScheduleTest {
+ protected:
+  HandoffScheduleTest() : ClusterScheduleTest(4) {}
+
+  const std::size_t fourth_ = (0 + 1 + 2 + 3) - first_ - second_ - third_;
+};
+
+TEST_F(HandoffScheduleTest, ServerCutOffFromEtcdWritesUnderTheOldMap) {
+  for (const std::size_t index : {second_, third_, fourth_}) {
+    cluster_.set_reachable_by_trucks(index, false);
+  }
+  cluster_.set_map_service_reachable(first_, false);
+  cluster_.get_truck(0).enqueue_file(file_x_);
+  cluster_.run_for(4s / 5);
+
+  // first_ hears nothing, and its writes under the old map reach the others after the handoff
+  // began.
+  cluster_.set_peer_links(first_, LinkState::kHolding);
+  ASSERT_TRUE(cluster_.get_map_service().drain_server(get_server_name(first_), false));
+  cluster_.run_for(4s);
+  ASSERT_LT(cluster_.get_node(first_)->get_status().map_version,
+            cluster_.get_node(second_)->get_status().map_version);
+  cluster_.set_peer_links(first_, LinkState::kUp);
+  ASSERT_TRUE(wait_for_uploads());
+
+  // The new replicas alone must have what was committed.
+  cluster_.crash_server(first_, CrashKind::kWipe);
+  for (const std::size_t index : {second_, third_, fourth_}) {
+    cluster_.set_reachable_by_trucks(index, true);
+  }
+  cluster_.get_map_service().drain_server(get_server_name(first_), true);
+  ASSERT_TRUE(wait_until_healthy());
+  expect_latest(fourth_, file_x_);
+}
+
+TEST_F(HandoffScheduleTest, OldReplicaKeepsItsCopyUntilTheNewOnesHaveTheirs) {
+  isolate_server(third_, true);
+  ASSERT_TRUE(upload_file(file_x_));
+  isolate_server(fourth_, true);
+  ASSERT_TRUE(cluster_.get_map_service().drain_server(get_server_name(first_), false));
+  cluster_.run_for(20s);
+
+  restart_server(second_, CrashKind::kWipe);
+  isolate_server(third_, false);
+  isolate_server(fourth_, false);
+  ASSERT_TRUE(wait_until_healthy());
+  expect_latest(fourth_, file_x_);
+}
+
+}  // namespace
+}  // namespace haul::simulation

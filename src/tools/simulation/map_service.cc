@@ -1,0 +1,48 @@
+#include "tools/simulation/map_service.h"
+
+namespace haul::simulation {
+namespace {
+
+constexpr Duration kLeaseTimeout = 2s;
+
+}  // namespace
+
+MapService::MapService(cluster::ClusterMap map, Duration replacement_timeout)
+    : map_(std::move(map)), replacement_timeout_(replacement_timeout) {
+  for (const cluster::ServerEntry& server : map_.servers) leases_[server.name] = {};
+}
+
+bool MapService::add_server(cluster::ServerEntry server) {
+  leases_.try_emplace(server.name, Lease{now_});
+  return apply_change(cluster::add_server(map_, std::move(server)));
+}
+
+bool MapService::drain_server(const std::string& name, bool is_lost) {
+  return apply_change(cluster::plan_drain(map_, collect_reports(), name, is_lost));
+}
+
+Expected<> MapService::synchronize(TimePoint now, const std::string& name, cluster::Node& node) {
+  HAUL_TRY(node.update_map(map_));
+  now_ = now;
+  leases_[name] = {now, node.get_finished_epoch()};
+  if (auto next_map = cluster::plan_automatic_change(map_, collect_reports(), true)) {
+    map_ = std::move(*next_map);
+  }
+  return {};
+}
+
+cluster::ServerReports MapService::collect_reports() const {
+  cluster::ServerReports reports;
+  for (const auto& [name, lease] : leases_) {
+    const Duration age = now_ - lease.renewal_time;
+    if (age < replacement_timeout_) reports[name] = {age < kLeaseTimeout, lease.finished_epoch};
+  }
+  return reports;
+}
+
+bool MapService::apply_change(Expected<cluster::ClusterMap> next_map) {
+  if (next_map) map_ = std::move(*next_map);
+  return next_map.has_value();
+}
+
+}  // namespace haul::simulation

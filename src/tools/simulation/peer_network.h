@@ -1,0 +1,55 @@
+// The connections between the servers of a simulated cluster.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "tools/simulation/world.h"
+
+namespace haul::simulation {
+
+enum class LinkState : std::uint8_t {
+  kUp,
+  kDropping,
+  kHolding,  // Keeps its messages until the state changes, as a TCP connection does in a partition.
+};
+
+// May change at any time. Messages are in order unless `reorder_probability` is positive.
+struct PeerConditions {
+  Duration min_delay = 200us;
+  Duration max_delay = 2ms;
+  double loss_probability = 0;
+  double duplicate_probability = 0;
+  double reorder_probability = 0;  // A message is delayed by up to 2 s, behind later ones.
+};
+
+class PeerNetwork {
+ public:
+  using Receiver = std::function<void(std::size_t from, std::size_t to, const SharedBytes&)>;
+
+  PeerNetwork(World& world, Receiver receiver);
+
+  void send_message(std::size_t from, std::size_t to, SharedBytes message);
+  // Applies to one direction, and to the messages in flight.
+  void set_link_state(std::size_t from, std::size_t to, LinkState state);
+  void heal_links();
+  PeerConditions& get_conditions() { return conditions_; }
+
+ private:
+  struct Link {
+    LinkState state = LinkState::kUp;
+    TimePoint last_arrival_time;
+    std::vector<SharedBytes> held_messages;
+  };
+
+  void handle_arrival(std::size_t from, std::size_t to, const SharedBytes& message);
+
+  World& world_;
+  Receiver receiver_;
+  SeededRandom random_;
+  PeerConditions conditions_;
+  std::map<std::pair<std::size_t, std::size_t>, Link> links_;
+};
+
+}  // namespace haul::simulation

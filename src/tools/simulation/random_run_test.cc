@@ -1,0 +1,49 @@
+// A sample of the random simulations, for the sanitizers. tests/test_stress.py runs many more
+// seeds.
+#include <gmock/gmock.h>
+
+#include "tools/simulation/random_cluster.h"
+#include "tools/simulation/random_scenario.h"
+#include "tools/simulation/summary.h"
+
+namespace haul::simulation {
+namespace {
+
+std::string run_transport_seed(std::uint64_t seed) {
+  const Scenario scenario = draw_scenario(seed);
+  const UploadResult result = UploadSimulation(scenario).run();
+  EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress transport --seed " << seed;
+  return format_summary_json(scenario, result);
+}
+
+TEST(RandomRunTest, TransportSeedsKeepThePromises) {
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) run_transport_seed(seed);
+}
+
+// Each once paused for more than 2 s or made no progress; journal/long-runs.md has the causes.
+TEST(RandomRunTest, RareTransportSeedsKeepThePromises) {
+  for (const std::uint64_t seed :
+       {3279,    5809,    25842,   110965,  120439,  140968,  206479,  406290,
+        407009,  1049917, 1062538, 3035398, 3036610, 3086863, 3148346, 3299824,
+        3300287, 3441335, 3286838, 4083777, 4086993, 4135499}) {
+    run_transport_seed(seed);
+  }
+}
+
+TEST(RandomRunTest, ClusterSeedsKeepThePromises) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    const ClusterRunResult result = run_random_cluster(seed);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress cluster --seed " << seed;
+    EXPECT_GT(result.observation_count, 100U);
+  }
+}
+
+TEST(RandomRunTest, OneSeedReproducesARun) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    EXPECT_EQ(run_transport_seed(seed), run_transport_seed(seed));
+  }
+  EXPECT_EQ(run_random_cluster(1).log, run_random_cluster(1).log);
+}
+
+}  // namespace
+}  // namespace haul::simulation

@@ -1,0 +1,12 @@
+// Draws paths, middleboxes, outages, crashes and files from a seed.
+#pragma once
+
+#include "tools/simulation/scenario.h"
+
+namespace haul::simulation {
+
+// Every check of the scenario is on, except that the 2 s of P2 are not required while a middlebox
+// rewrites payload or forges acknowledgments. Failing explicitly may be its right outcome.
+Scenario draw_scenario(std::uint64_t seed);
+
+}  // namespace haul::simulation

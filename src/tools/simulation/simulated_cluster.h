@@ -1,0 +1,116 @@
+// Servers with the production replication code, trucks and an operator, in virtual time.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <set>
+
+#include "tools/simulation/map_service.h"
+#include "tools/simulation/peer_network.h"
+#include "tools/simulation/simulated_operator.h"
+#include "tools/simulation/simulated_server.h"
+#include "tools/simulation/simulated_truck.h"
+
+namespace haul::simulation {
+
+struct ClusterShape {
+  std::uint64_t seed = 1;
+  std::size_t member_count = 3;
+  std::size_t spare_count = 0;  // Further servers, which are neither running nor in the map.
+  std::size_t truck_count = 1;
+  // Whether truck `truck_count + N` exists, as a second process with the name of truck N.
+  bool has_second_writers = false;
+  double truck_rate_mbit = 2;
+  Duration truck_rtt = 20ms;
+  Duration replacement_timeout = 10min;
+  // The share of commits after which the disks are searched for two synced copies.
+  double commit_check_probability = 1;
+
+  [[nodiscard]] std::size_t get_process_count() const {
+    return truck_count * (has_second_writers ? 2 : 1);
+  }
+};
+
+// What a server has lost when it starts again.
+enum class CrashKind : std::uint8_t { kKill, kPowerLoss, kWipe };
+
+// Every client operation is recorded in the world's history. A truck repeats a failed upload.
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(const ClusterShape& shape);
+
+  World& get_world() { return world_; }
+  PeerNetwork& get_peer_network() { return peer_network_; }
+  MapService& get_map_service() { return map_service_; }
+  SimulatedOperator& get_operator() { return operator_; }
+  SimulatedTruck& get_truck(std::size_t index) { return trucks_[index]; }
+  SimulatedServer& get_server(std::size_t index) { return hosts_[index].server; }
+  [[nodiscard]] std::size_t get_server_count() const { return hosts_.size(); }
+  // Null while the server is not running.
+  [[nodiscard]] cluster::Node* get_node(std::size_t index) const;
+  // Server indexes under the current map, in order of preference.
+  [[nodiscard]] std::array<std::size_t, cluster::kReplicaCount> find_replicas(
+      std::size_t truck_index) const;
+  void set_completion_handler(std::function<void(std::size_t truck_index)> handler) {
+    completion_handler_ = std::move(handler);
+  }
+
+  // Files with the same truck, name, size and `content_seed` are the same version.
+  const SeededFile& create_file(std::size_t truck_index, const std::string& name,
+                                std::uint64_t size, std::uint64_t content_seed);
+
+  // Fails if the store cannot be opened.
+  Expected<> start_server(std::size_t index);
+  void crash_server(std::size_t index, CrashKind kind);
+  // Declares that this disk may have lost synced data, which P7 allows of one server at a time.
+  void set_damaged_server(std::optional<std::size_t> index) { damaged_server_ = index; }
+  [[nodiscard]] std::optional<std::size_t> get_damaged_server() const { return damaged_server_; }
+  // Both directions of the links to every other server.
+  void set_peer_links(std::size_t index, LinkState state);
+  void set_reachable_by_trucks(std::size_t index, bool is_reachable);
+  void set_map_service_reachable(std::size_t index, bool is_reachable);
+  // Starts a spare server and adds it to the map. False if the map service refuses.
+  bool add_server(std::size_t index);
+
+  // Each returns early, and false, at the first violation. run_until() is also false on timeout.
+  bool run_for(Duration duration);
+  bool run_until(Duration timeout, const std::function<bool()>& is_done);
+
+  [[nodiscard]] bool are_trucks_idle() const;
+  // What an operator checks before the next repair: no handoff runs, and every member is running,
+  // has caught up and has nothing to repair.
+  [[nodiscard]] bool is_healthy() const;
+  // The map, each server and each busy truck, for the diagnosis of a failure.
+  [[nodiscard]] std::string describe_state() const;
+
+ private:
+  struct Host {
+    Host(World& world, SimulatedServerConfig config) : server(world, std::move(config)) {}
+    SimulatedServer server;
+    bool reaches_map_service = true;
+  };
+
+  SimulatedServerConfig make_server_config(std::size_t index);
+  void add_truck(const ClusterShape& shape);
+  void deliver_peer_message(std::size_t from, std::size_t to, const SharedBytes& bytes);
+  void synchronize_map(std::size_t index);
+  void poll_map_service();
+  void check_commit(const SeededFile& file, std::uint64_t offset, bool is_complete);
+
+  World world_;
+  SeededRandom random_;
+  double commit_check_probability_;
+  PeerNetwork peer_network_;
+  MapService map_service_;
+  SimulatedOperator operator_;
+  std::map<cluster::ServerId, std::size_t> server_indexes_;
+  std::deque<Host> hosts_;
+  std::deque<SimulatedTruck> trucks_;
+  std::set<IpAddress> unreachable_addresses_;
+  std::optional<std::size_t> damaged_server_;
+  std::size_t pending_retry_count_ = 0;
+  std::function<void(std::size_t)> completion_handler_;
+};
+
+}  // namespace haul::simulation

@@ -1,0 +1,45 @@
+#include "tools/simulation/synced_state.h"
+
+#include <algorithm>
+
+namespace haul::simulation {
+
+SyncedState::SyncedState(const storage::SimulatedDisk& disk) {
+  disk_.restore_snapshot(*disk.take_snapshot());
+  auto store = storage::Store::open({.scrub_bytes_per_second = 0}, disk_, random_, now_, 0);
+  if (store) store_ = std::move(*store);
+}
+
+// Runs the store until the callback that `start` receives has been called.
+template <typename Value, typename Start>
+Expected<Value> SyncedState::await_result(Start start) {
+  std::optional<Expected<Value>> result;
+  start([&](Expected<Value> value) { result = std::move(value); });
+  while (!result) {
+    now_ = std::max(now_, std::min(disk_.get_next_deadline(), store_->get_next_deadline()));
+    HAUL_CHECK(now_ != kNever);
+    disk_.process(now_);
+    store_->process(now_);
+  }
+  return std::move(*result);
+}
+
+SyncedPrefix SyncedState::find_prefix(const SeededFile& file, std::uint64_t first_offset) {
+  if (!store_) return {};
+  const storage::UploadIdentity& identity = file.get_identity();
+  const auto entry = await_result<storage::CatalogEntry>([&](auto callback) {
+    store_->find_version({identity.truck, identity.name, identity.sha256, true}, callback);
+  });
+  if (!entry) return {};
+  std::uint64_t offset = std::min(first_offset, entry->committed_offset);
+  while (offset < entry->committed_offset) {
+    const auto data = await_result<SharedBytes>(
+        [&](auto callback) { store_->read_data(*entry, offset, callback); });
+    if (!data) break;
+    if (!file.has_bytes(offset, data->view)) return {offset, entry->is_complete(), true};
+    offset += data->size();
+  }
+  return {offset, entry->is_complete()};
+}
+
+}  // namespace haul::simulation

@@ -1,0 +1,68 @@
+// The interface between a host and the sockets that move its IP packets.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/network.h"
+#include "os/runtime/event_loop.h"
+#include "transport/wire/segment.h"
+
+namespace haul::runtime {
+
+// `packet` is valid only during the call.
+using PacketHandler =
+    std::function<void(const Route& route, Bytes packet, wire::ChecksumMode checksum_mode)>;
+
+// Calls its PacketHandler from the event loop that it was opened with.
+class Network : public PacketSink {
+ public:
+  // Passes the committed packets to the kernel. Packets that it does not accept are dropped.
+  virtual void flush() = 0;
+};
+
+enum class LinkType : std::uint8_t { kEthernet, kRawIp, kLoopback };
+
+struct LocalInterface {
+  NetworkInterface interface;
+  int link_index = 0;  // The kernel's index; 0 if only the address selects the path.
+  LinkType link_type = LinkType::kLoopback;
+
+  bool operator==(const LocalInterface&) const = default;
+};
+
+// Precondition for reserve_packet(): the route's interface was returned by the latest
+// set_interfaces().
+class ClientNetwork : public Network {
+ public:
+  // Replaces the set of paths. Returns those whose sockets could be opened, with the MTU that is
+  // left for the transport.
+  virtual std::vector<NetworkInterface> set_interfaces(
+      const std::vector<LocalInterface>& interfaces) = 0;
+  // See mptcp::EndpointConfig::local_ports.
+  [[nodiscard]] virtual std::vector<std::uint16_t> get_local_ports() const = 0;
+  // The bytes that this network adds to each IP packet.
+  [[nodiscard]] virtual std::size_t get_encapsulation_size(bool is_v4) const = 0;
+};
+
+// Where one shard of a server receives its packets.
+struct ShardInput {
+  EventLoop& loop;
+  PacketHandler handler;
+};
+
+using ShardNetworks = std::vector<std::unique_ptr<Network>>;
+
+// Accessors for a packet that the transport built or that a socket filter accepted. Precondition:
+// `packet` holds a complete IP header without IPv6 extension headers, and the TCP ports.
+inline bool is_v4_packet(Bytes packet) { return packet[0] >> 4 == 4; }
+
+inline SocketAddress get_packet_destination(Bytes packet) {
+  const bool is_v4 = is_v4_packet(packet);
+  const std::size_t header_size = is_v4 ? (packet[0] & 0x0f) * 4 : 40;
+  return {IpAddress::from_bytes(is_v4 ? packet.subspan(16, 4) : packet.subspan(24, 16)),
+          load_big_endian<std::uint16_t>(&packet[header_size + 2])};
+}
+
+}  // namespace haul::runtime

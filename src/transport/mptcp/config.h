@@ -1,0 +1,72 @@
+// Settings of an endpoint and of its streams.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/address.h"
+#include "base/bytes.h"
+#include "base/time.h"
+#include "transport/congestion/controller.h"
+#include "transport/mptcp/stream.h"
+
+namespace haul::mptcp {
+
+struct StreamConfig {
+  // Upper limits; memory is allocated only for bytes that are held.
+  std::size_t receive_buffer_size = 32 * kMebibyte;
+  std::size_t send_buffer_size = 32 * kMebibyte;
+  // How far behind the acknowledged and read offsets the evidence for Stream::copy_sent_bytes()
+  // and find_*_interfaces() is kept.
+  std::size_t history_size = 0;
+  // The opener probes an idle subflow at least this often, to keep its NAT mapping.
+  Duration keepalive_interval = 15s;
+  // Exceeds the upload deadline, so that a join after a long outage still finds its connection.
+  Duration idle_timeout = 90s;
+};
+
+struct ConnectOptions {
+  SocketAddress server;
+  StreamConfig stream;
+  InterfacePolicy interface_policy;
+  // Shared by all connections of one truck. Null selects a new group with the default algorithm.
+  std::shared_ptr<congestion::Group> congestion_group;
+  // False opens plain TCP.
+  bool offers_multipath = true;
+  // A stream of the same endpoint and server. If a long path answered its SYN after another had won
+  // the race, and `interface_policy` enables that path, the new stream continues that handshake.
+  Stream* handshake_source = nullptr;
+};
+
+// Applies to first subflows and to joins.
+struct JoinPolicy {
+  std::size_t max_subflow_count = 8;
+  std::vector<IpPrefix> allowed_prefixes;  // Empty allows every source that is not denied.
+  std::vector<IpPrefix> denied_prefixes;
+};
+
+struct ListenOptions {
+  // Segments to any of these are accepted; an unspecified IP address or port 0 matches all. The
+  // others are announced to each client with ADD_ADDR.
+  std::vector<SocketAddress> addresses;
+  std::uint16_t mtu = 1500;
+  StreamConfig stream;
+  JoinPolicy join_policy;
+  std::size_t max_connection_count = 1'000'000;
+  // Handshakes that await their third ACK, for connections and for joins each. Beyond it,
+  // connections use SYN cookies, and a new join replaces the oldest pending one.
+  std::size_t max_pending_handshake_count = 262'144;
+};
+
+struct EndpointConfig {
+  // Source ports for opened subflows; empty means 1024 to 65535.
+  std::vector<std::uint16_t> local_ports;
+  // Bytes that all receive buffers of this endpoint may hold.
+  std::size_t memory_limit = 1 * kGibibyte;
+  // See steering.h. With more than one shard, an accepted subflow is reset after sending 32 MiB.
+  std::uint32_t shard_index = 0;
+  std::uint32_t shard_count = 1;
+};
+
+}  // namespace haul::mptcp

@@ -1,0 +1,85 @@
+// The state that an endpoint shares with its listener and its connections.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/network.h"
+#include "base/random.h"
+#include "transport/mptcp/config.h"
+#include "transport/mptcp/counters.h"
+#include "transport/mptcp/receive_buffer.h"
+#include "transport/mptcp/timer_wheel.h"
+#include "transport/tcp/receiver.h"
+#include "transport/wire/segment.h"
+
+namespace haul::mptcp {
+
+class Connection;
+struct Subflow;
+
+struct FlowKey {
+  SocketAddress local;
+  SocketAddress remote;
+  std::uint32_t peer_scope = 0;
+
+  [[nodiscard]] Bytes get_bytes() const {
+    return {reinterpret_cast<const std::uint8_t*>(this), sizeof(*this)};
+  }
+  bool operator==(const FlowKey& other) const {
+    return std::memcmp(this, &other, sizeof(*this)) == 0;
+  }
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const FlowKey& key) {
+    return Hash::combine_contiguous(std::move(hash), key.get_bytes().data(), sizeof(key));
+  }
+};
+static_assert(std::has_unique_object_representations_v<FlowKey>);
+
+struct FlowOwner {
+  Connection* connection = nullptr;
+  Subflow* subflow = nullptr;  // Null while the opener awaits the SYN/ACK.
+};
+
+struct ControlSegment {
+  Route route;
+  wire::Segment segment;
+};
+
+struct Context {
+  Context(EndpointConfig endpoint_config, RandomSource& random_source);
+  ~Context();
+
+  [[nodiscard]] const NetworkInterface* find_interface(InterfaceId interface_id) const;
+  // Fails if every port is in use between these addresses.
+  std::optional<SocketAddress> select_local_address(const IpAddress& ip,
+                                                    const SocketAddress& remote);
+  Connection& add_connection(std::unique_ptr<Connection> connection);
+  // For segments that no subflow retransmits: SYNs, SYN/ACKs and RSTs.
+  void enqueue_control_segment(const Route& route, const wire::Segment& segment);
+  void send_segment(PacketSink& sink, const Route& route, const wire::Segment& segment);
+
+  EndpointConfig config;
+  RandomSource& random;
+  Counters counters;
+  MemoryBudget memory;
+  tcp::AckPolicy ack_policy;
+  std::vector<NetworkInterface> interfaces;
+  absl::flat_hash_map<InterfaceId, std::size_t> interface_indexes;
+  std::size_t port_cursor;
+
+  absl::flat_hash_map<FlowKey, FlowOwner> flows;
+  absl::flat_hash_map<std::uint32_t, Connection*> tokens;  // Of accepted connections.
+  std::size_t subflow_count = 0;
+  std::uint64_t next_connection_serial = 0;
+  TimerWheel timers;
+  std::vector<Connection*> turn_queue;   // Need Connection::run_turn().
+  std::vector<Connection*> event_queue;  // Need their observer called.
+  std::vector<ControlSegment> control_queue;
+  std::vector<std::unique_ptr<Connection>> connections;  // Last, because they use the rest.
+};
+
+}  // namespace haul::mptcp

@@ -1,0 +1,158 @@
+#include "transport/mptcp/data_sender.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "transport/wire/checksum.h"
+
+namespace haul::mptcp {
+namespace {
+
+// MP_CAPABLE with data is this much longer than the usual DSS option.
+constexpr std::size_t kFirstMappingExtraSize = 4;
+constexpr std::size_t kWritableThreshold = 32 * kKibibyte;
+
+// Silly window avoidance (RFC 9293 section 3.8.6.2.1).
+tl::expected<tcp::Range, FillResult> fit_window(const tcp::Sender& sender, tcp::Range range,
+                                                std::uint64_t window_space) {
+  if (window_space < std::min<std::uint64_t>(range.size(), sender.get_mss()) &&
+      (window_space == 0 || !sender.get_scoreboard().empty())) {
+    return tl::unexpected(FillResult::kWindowBlocked);
+  }
+  return tcp::Range{range.begin, std::min(range.end, range.begin + window_space)};
+}
+
+}  // namespace
+
+DataSender::DataSender(const StreamConfig& config, std::uint64_t first_data_sequence)
+    : config_(config),
+      first_data_sequence_(first_data_sequence),
+      backlog_target_(get_backlog_target({})) {}
+
+std::size_t DataSender::compute_write_capacity() const {
+  const std::uint64_t end_offset =
+      std::min(sent_offset_ + std::min<std::size_t>(backlog_target_, backlog_limit_),
+               acked_offset_ + config_.send_buffer_size);
+  return end_offset - std::min(end_offset, get_written_offset());
+}
+
+std::size_t DataSender::get_write_capacity() const {
+  const std::size_t capacity = compute_write_capacity();
+  if (capacity == 0) is_write_blocked_ = true;
+  return capacity;
+}
+
+bool DataSender::poll_writable(const SubflowSelection& usable) {
+  if (get_written_offset() > sent_offset_) backlog_target_ = get_backlog_target(usable);
+  if (!is_write_blocked_ ||
+      compute_write_capacity() <
+          std::min<std::size_t>(
+              {kWritableThreshold, config_.send_buffer_size / 2, backlog_limit_ / 2})) {
+    return false;
+  }
+  is_write_blocked_ = false;
+  return true;
+}
+
+void DataSender::handle_data_ack(std::uint64_t offset, std::uint64_t window,
+                                 const Subflows& subflows) {
+  window_end_ = std::max(std::exchange(has_window_, true) ? window_end_ : 0, offset + window);
+  if (offset <= acked_offset_) return;
+  acked_offset_ = offset;
+  for (const auto& subflow : subflows) subflow->carried.remove_below(offset);
+  const std::uint64_t history_offset =
+      offset - std::min<std::uint64_t>(offset, config_.history_size);
+  buffer_.discard_below(history_offset);
+  history_.discard_below(history_offset);
+}
+
+DataSender::Selection DataSender::select_new_data(const Subflow& subflow,
+                                                  const SubflowSelection& usable,
+                                                  SendMode mode) const {
+  tcp::Range range{sent_offset_, get_written_offset()};
+  if (range.size() == 0) return tl::unexpected(FillResult::kNoData);
+  const tcp::Sender& sender = subflow.get_sender();
+  std::uint64_t window_space = sender.get_window_space();
+  if (mode == SendMode::kFirstMapping) {
+    if (sent_offset_ > 0) return tl::unexpected(FillResult::kDeclined);
+    range.end = std::min<std::uint64_t>(range.end, sender.get_mss() - kFirstMappingExtraSize);
+  } else if (mode != SendMode::kFallback) {
+    const Backlog backlog{
+        .unsent_bytes = range.size(),
+        .has_more = is_write_blocked_,
+        .has_unacked_data = sent_offset_ > acked_offset_,
+        .window_size = std::min(window_end_ - acked_offset_, config_.send_buffer_size)};
+    if (!should_send_new_data(subflow, usable, backlog))
+      return tl::unexpected(FillResult::kDeclined);
+    window_space = std::min(window_space, window_end_ - std::min(window_end_, sent_offset_));
+  }
+  return fit_window(sender, range, window_space);
+}
+
+FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
+                                    SendMode mode) {
+  Selection selection = select_new_data(subflow, usable, mode);
+  const auto reinjection =
+      mode == SendMode::kMultipath
+          ? reinjector_.select_range(subflow, usable, acked_offset_, selection.has_value())
+          : std::nullopt;
+  if (reinjection) {
+    const tcp::Sender& sender = subflow.get_sender();
+    selection = fit_window(sender, *reinjection, sender.get_window_space());
+  }
+  if (!selection) return selection.error();
+
+  const tcp::Range range = enqueue_mapping(now, subflow, *selection);
+  if (reinjection) {
+    reinjector_.handle_range_sent(range);
+    subflow.totals.reinjected_bytes += range.size();
+  } else {
+    reinjector_.handle_new_data_sent(range.size());
+    sent_offset_ = range.end;
+  }
+  subflow.carried.add(range);
+  if (config_.history_size > 0) history_.record_range(range, subflow.identity.route.interface_id);
+  return FillResult::kFilled;
+}
+
+tcp::Range DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, tcp::Range range) {
+  tcp::Sender& sender = subflow.get_sender();
+  const std::size_t segment_count = subflow.segments_per_mapping;
+  const std::size_t max_size = std::min<std::size_t>(
+      UINT16_MAX - 1, sender.get_next_segment_size(now) + (segment_count - 1) * sender.get_mss());
+  SharedBytes data = buffer_.get_slice(range.begin, std::min(range.size(), max_size));
+  range.end = range.begin + data.size();
+
+  const std::uint16_t sum = wire::compute_sum(data.view);
+  tcp::MappingLabel label{.data_offset = range.begin,
+                          .size = static_cast<std::uint16_t>(data.size())};
+  label.checksum = wire::compute_dss_checksum(
+      first_data_sequence_ + range.begin, static_cast<std::uint32_t>(sender.get_enqueued_offset()),
+      label.size, sum);
+  if (segment_count == 1) {
+    sender.enqueue_segment(std::move(data), sum, label);
+    return range;
+  }
+  // At least two segments, or a merge could remove the mapping's only copy.
+  while (label.offset_in_mapping < label.size) {
+    const std::size_t size =
+        std::min<std::size_t>({sender.get_next_segment_size(now), (data.size() + 1) / 2,
+                               data.size() - label.offset_in_mapping});
+    const SharedBytes part = data.slice(label.offset_in_mapping, size);
+    sender.enqueue_segment(part, wire::compute_sum(part.view), label);
+    label.offset_in_mapping += size;
+  }
+  return range;
+}
+
+bool DataSender::copy_bytes(std::uint64_t offset, MutableBytes output) const {
+  while (!output.empty()) {
+    const SharedBytes slice = buffer_.get_slice(offset, output.size());
+    if (slice.size() == 0) return false;
+    std::copy(slice.view.begin(), slice.view.end(), output.begin());
+    offset += slice.size();
+    output = output.subspan(slice.size());
+  }
+  return true;
+}
+
+}  // namespace haul::mptcp

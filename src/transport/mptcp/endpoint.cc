@@ -1,0 +1,195 @@
+#include "transport/mptcp/endpoint.h"
+
+#include <algorithm>
+
+#include "transport/mptcp/connection.h"
+#include "transport/mptcp/listener.h"
+
+namespace haul::mptcp {
+namespace {
+
+// The window scale cannot express more (RFC 7323 section 2.3).
+constexpr std::size_t kMaxReceiveBufferSize = kGibibyte - 64 * kKibibyte;
+// Holds a TLS record, which a reader consumes only when it is whole.
+constexpr std::size_t kMinReceiveBufferSize = 32 * kKibibyte;
+
+// Sending an ACK costs three times as much as receiving a segment, so a busy endpoint sends fewer.
+// A sender that needs one sooner sets PSH. Where segments are further apart than the delay, it
+// saves no ACK and costs a timer and a second turn. See journal/receive-fast-path.md.
+constexpr Duration kLoadInterval = 100ms;
+constexpr std::uint64_t kBusyPacketCount = 2000;  // Per interval: 240 Mbit/s.
+constexpr tcp::AckPolicy kBusyAckPolicy{.segment_count = 32, .delay = 25ms, .idle_threshold = 25ms};
+// Near the capacity of a core, an ACK every 25 ms for each of 1,000 subflows takes a tenth of it.
+constexpr std::uint64_t kSaturatedPacketCount = 10'000;
+constexpr tcp::AckPolicy kSaturatedAckPolicy{
+    .segment_count = 32, .delay = 40ms, .idle_threshold = 40ms};
+
+tcp::AckPolicy select_ack_policy(std::uint64_t packet_count) {
+  if (packet_count >= kSaturatedPacketCount) return kSaturatedAckPolicy;
+  return packet_count >= kBusyPacketCount ? kBusyAckPolicy : tcp::AckPolicy{};
+}
+
+void clamp_buffer_size(StreamConfig& config) {
+  config.receive_buffer_size =
+      std::clamp(config.receive_buffer_size, kMinReceiveBufferSize, kMaxReceiveBufferSize);
+}
+
+}  // namespace
+
+class Endpoint::Implementation {
+ public:
+  Implementation(EndpointConfig config, RandomSource& random)
+      : context(std::move(config), random) {}
+
+  void handle_unknown_flow(TimePoint now, const Route& route, const FlowKey& flow) {
+    if (listener && listener->is_listening_on(flow.local)) {
+      listener->handle_segment(now, route, flow, segment);
+      return;
+    }
+    ++context.counters[Counter::kPacketsWithoutFlow];
+    const std::vector<std::uint16_t>& ports = context.config.local_ports;
+    // Another program on this host may own any other port.
+    if (!segment.has_flag(wire::kRst) &&
+        (ports.empty() || std::ranges::count(ports, flow.local.port) > 0)) {
+      context.enqueue_control_segment(route, tcp::make_reset_reply(segment));
+    }
+  }
+
+  void update_ack_policy(TimePoint now) {
+    if (now < load_interval_end) return;
+    const std::uint64_t count = context.counters[Counter::kPacketsReceived];
+    context.ack_policy = select_ack_policy(count - std::exchange(previous_packet_count, count));
+    load_interval_end = now + kLoadInterval;
+  }
+
+  void expire_timers(TimePoint now) {
+    context.timers.collect_expired(now, expired_timers);
+    for (TimerWheel::Timer* timer : expired_timers) {
+      static_cast<Connection*>(timer)->request_ack_turn();
+    }
+    expired_timers.clear();
+  }
+
+  void destroy_connection(const Connection& connection) {
+    const std::size_t index = connection.get_table_index();
+    std::swap(context.connections[index], context.connections.back());
+    context.connections[index]->set_table_index(index);
+    context.connections.pop_back();
+  }
+
+  Context context;
+  std::unique_ptr<Listener> listener;
+  TimePoint load_interval_end;
+  std::uint64_t previous_packet_count = 0;
+  // Reused between calls.
+  wire::Segment segment;
+  std::vector<TimerWheel::Timer*> expired_timers;
+  std::vector<Connection*> batch;
+};
+
+Endpoint::Endpoint(EndpointConfig config, RandomSource& random)
+    : implementation_(std::make_unique<Implementation>(std::move(config), random)) {}
+
+Endpoint::~Endpoint() = default;
+
+void Endpoint::set_interfaces(std::vector<NetworkInterface> interfaces) {
+  Context& context = implementation_->context;
+  context.interfaces = std::move(interfaces);
+  context.interface_indexes.clear();
+  for (std::size_t index = 0; index < context.interfaces.size(); ++index) {
+    context.interface_indexes[context.interfaces[index].id] = index;
+  }
+  for (const auto& connection : context.connections) connection->handle_interface_change();
+}
+
+const std::vector<NetworkInterface>& Endpoint::get_interfaces() const {
+  return implementation_->context.interfaces;
+}
+
+StreamPtr Endpoint::connect(TimePoint now, ConnectOptions options) {
+  Context& context = implementation_->context;
+  clamp_buffer_size(options.stream);
+  ++context.counters[Counter::kConnectionsOpened];
+  return StreamPtr(
+      &context.add_connection(std::make_unique<Connection>(now, context, std::move(options))));
+}
+
+void Endpoint::listen(ListenOptions options, AcceptHandler handler) {
+  HAUL_CHECK(!implementation_->listener);
+  clamp_buffer_size(options.stream);
+  implementation_->listener =
+      std::make_unique<Listener>(implementation_->context, std::move(options), std::move(handler));
+}
+
+void Endpoint::set_join_policy(JoinPolicy policy) {
+  if (implementation_->listener) implementation_->listener->set_join_policy(std::move(policy));
+}
+
+void Endpoint::set_accepting(bool is_accepting) {
+  if (implementation_->listener) implementation_->listener->set_accepting(is_accepting);
+}
+
+void Endpoint::handle_packet(TimePoint now, const Route& route, Bytes packet,
+                             wire::ChecksumMode mode) {
+  Context& context = implementation_->context;
+  wire::Segment& segment = implementation_->segment;
+  ++context.counters[Counter::kPacketsReceived];
+  if (wire::parse_packet(packet, mode, segment) != wire::ParseStatus::kOk) {
+    ++context.counters[Counter::kPacketsMalformed];
+    return;
+  }
+  const FlowKey flow{segment.destination, segment.source, route.peer_scope};
+  const auto entry = context.flows.find(flow);
+  if (entry == context.flows.end()) {
+    implementation_->handle_unknown_flow(now, route, flow);
+  } else {
+    entry->second.connection->handle_segment(now, entry->second.subflow, route, segment);
+  }
+}
+
+void Endpoint::dispatch_events(TimePoint now) {
+  Implementation& self = *implementation_;
+  self.update_ack_policy(now);
+  if (self.listener) self.listener->dispatch_events(now);
+  self.batch.swap(self.context.event_queue);
+  for (Connection* connection : self.batch) connection->dispatch_event(now);
+  self.batch.clear();
+}
+
+void Endpoint::transmit(TimePoint now, PacketSink& sink) {
+  Implementation& self = *implementation_;
+  Context& context = self.context;
+  self.expire_timers(now);
+  self.batch.swap(context.turn_queue);
+  for (Connection* connection : self.batch) {
+    connection->run_turn(now, sink);
+    if (connection->can_be_destroyed()) self.destroy_connection(*connection);
+  }
+  self.batch.clear();
+  for (const ControlSegment& control : context.control_queue)
+    context.send_segment(sink, control.route, control.segment);
+  context.control_queue.clear();
+}
+
+TimePoint Endpoint::get_next_deadline() const {
+  const Context& context = implementation_->context;
+  if (!context.turn_queue.empty() || !context.event_queue.empty() ||
+      !context.control_queue.empty()) {
+    return TimePoint{};
+  }
+  return std::min(
+      context.timers.get_next_deadline(),
+      implementation_->listener ? implementation_->listener->get_next_deadline() : kNever);
+}
+
+const Counters& Endpoint::get_counters() const { return implementation_->context.counters; }
+
+std::size_t Endpoint::get_connection_count() const {
+  return implementation_->context.connections.size();
+}
+
+std::size_t Endpoint::get_subflow_count() const { return implementation_->context.subflow_count; }
+
+std::size_t Endpoint::get_buffered_bytes() const { return implementation_->context.memory.used; }
+
+}  // namespace haul::mptcp

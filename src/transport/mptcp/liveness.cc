@@ -1,0 +1,54 @@
+#include "transport/mptcp/liveness.h"
+
+namespace haul::mptcp {
+namespace {
+
+// Leaves time within the 2 s failover limit to deliver the data on another path.
+constexpr Duration kMaxAnswerDelay = 1100ms;
+constexpr Duration kDelayedAckAllowance = 50ms;
+
+}  // namespace
+
+void Liveness::record_answer(TimePoint now) {
+  last_answer_time_ = now;
+  last_probe_time_ = silence_start_time_ = kNever;
+}
+
+void Liveness::record_probe(TimePoint now) {
+  last_probe_time_ = now;
+  is_probe_requested_ = false;
+}
+
+TimePoint Liveness::get_silence_deadline(tcp::Sender& sender) const {
+  if (is_silent()) return kNever;
+  if (sender.is_timed_out()) return TimePoint::min();
+  const tcp::SentSegment* oldest = sender.get_scoreboard().find_oldest_in_flight();
+  const TimePoint send_time =
+      std::min(last_probe_time_, oldest != nullptr ? oldest->send_time : kNever);
+  if (send_time == kNever) return kNever;
+  // Both must hold: an answer is overdue, and ACKs have stopped. A long queue causes only the
+  // first.
+  const Duration rtt = sender.get_rtt().get_smoothed();
+  const Duration answer_delay =
+      rtt + std::max(rtt / 4, 4 * sender.get_rtt().get_variation()) + kDelayedAckAllowance;
+  return std::max(send_time + std::min(answer_delay, kMaxAnswerDelay),
+                  last_answer_time_ + std::clamp<Duration>(rtt, 100ms, 400ms));
+}
+
+TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener,
+                                       Duration keepalive_interval) const {
+  if (is_silent()) {
+    if (last_probe_time_ == kNever) return TimePoint::min();
+    // The interval is the delay in noticing a path's return: about 3% of the outage.
+    const Duration interval = (last_probe_time_ - silence_start_time_) / 32;
+    return last_probe_time_ + (is_opener ? std::clamp<Duration>(interval, 50ms, 250ms) : 1s);
+  }
+  if (last_probe_time_ != kNever || !sender.get_scoreboard().empty()) return kNever;
+  if (is_probe_requested_) return TimePoint::min();
+  if (keepalive_interval == 0s) return kNever;
+  return last_answer_time_ +
+         std::min(std::max(last_answer_time_ - last_data_time_, kMinKeepaliveInterval),
+                  keepalive_interval);
+}
+
+}  // namespace haul::mptcp

@@ -1,0 +1,46 @@
+// Decides when a subflow is silent and when to probe it.
+#pragma once
+
+#include "base/time.h"
+#include "transport/tcp/sender.h"
+
+namespace haul::mptcp {
+
+// Silence is a suspicion: it moves data to other subflows and starts a replacement, but any answer
+// ends it.
+class Liveness {
+ public:
+  explicit Liveness(TimePoint now)
+      : last_receive_time_(now), last_answer_time_(now), last_data_time_(now) {}
+
+  void record_receipt(TimePoint now) { last_receive_time_ = now; }
+  // A segment showed that both directions work.
+  void record_answer(TimePoint now);
+  void record_data(TimePoint now) { last_data_time_ = now; }
+  void record_probe(TimePoint now);
+  void request_probe() { is_probe_requested_ = true; }
+  void mark_silent(TimePoint now) { silence_start_time_ = now; }
+
+  [[nodiscard]] bool is_silent() const { return silence_start_time_ != kNever; }
+  [[nodiscard]] TimePoint get_silence_start_time() const { return silence_start_time_; }
+  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+
+  // When the subflow becomes silent unless an answer arrives.
+  [[nodiscard]] TimePoint get_silence_deadline(tcp::Sender& sender) const;
+  // An idle subflow is probed at growing intervals up to `keepalive_interval`; never if that is 0.
+  [[nodiscard]] TimePoint get_probe_deadline(const tcp::Sender& sender, bool is_opener,
+                                             Duration keepalive_interval) const;
+
+ private:
+  TimePoint last_receive_time_;
+  TimePoint last_answer_time_;
+  TimePoint last_data_time_;
+  TimePoint last_probe_time_ = kNever;  // kNever once it is answered.
+  TimePoint silence_start_time_ = kNever;
+  bool is_probe_requested_ = false;
+};
+
+// Linux answers at most one keepalive in 500 ms.
+inline constexpr Duration kMinKeepaliveInterval = 600ms;
+
+}  // namespace haul::mptcp

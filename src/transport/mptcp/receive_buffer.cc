@@ -1,0 +1,140 @@
+#include "transport/mptcp/receive_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.h"
+
+namespace haul::mptcp {
+namespace {
+
+constexpr std::size_t kMaxOutOfOrderRangeCount = 16384;
+constexpr std::size_t kMaxFreeChunkCount = 256;
+// A reader can always progress with this much: it exceeds a TLS record.
+constexpr std::size_t kMinWindowSize = 32 * kKibibyte;
+// One connection is offered at most this fraction of the free budget.
+constexpr std::size_t kFreeMemoryDivisor = 8;
+
+}  // namespace
+
+ReceiveBuffer::ReceiveBuffer(std::size_t capacity, MemoryBudget& budget)
+    : budget_(budget),
+      capacity_(capacity),
+      window_end_(std::min<std::size_t>(capacity, UINT16_MAX)) {
+  ++budget_.buffer_count;
+}
+
+ReceiveBuffer::~ReceiveBuffer() {
+  while (!chunks_.empty()) release_first_chunk();
+  set_empty(true);
+  --budget_.buffer_count;
+}
+
+void ReceiveBuffer::set_empty(bool is_empty) {
+  if (std::exchange(is_empty_, is_empty) == is_empty) return;
+  is_empty ? --budget_.nonempty_buffer_count : ++budget_.nonempty_buffer_count;
+}
+
+bool ReceiveBuffer::has_memory(bool is_in_order) const {
+  const std::size_t required = budget_.used + 2 * kChunkSize;
+  if (!is_in_order || get_readable_size() >= kMinWindowSize) {
+    return required <= budget_.limit / 4 * 3 &&
+           out_of_order_.get_ranges().size() < kMaxOutOfOrderRangeCount;
+  }
+  // A connection that holds part of a record frees memory by completing it, so it goes first.
+  return required <= (get_readable_size() > 0 ? budget_.limit : budget_.limit / 8 * 7);
+}
+
+void ReceiveBuffer::insert(std::uint64_t offset, Bytes data) {
+  const tcp::Range range{std::max(offset, received_offset_), offset + data.size()};
+  if (range.begin >= range.end) return;
+  for (auto gap = out_of_order_.find_gap(range); gap;
+       gap = out_of_order_.find_gap({gap->end, range.end})) {
+    store(gap->begin, data.subspan(gap->begin - offset, gap->size()));
+  }
+  if (range.begin > received_offset_) {
+    out_of_order_.add(range);
+    return;
+  }
+  received_offset_ = out_of_order_.find(range.end).value_or(range).end;
+  out_of_order_.remove_below(received_offset_);
+}
+
+void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
+  set_empty(false);
+  while (!data.empty()) {
+    const std::size_t index = offset / kChunkSize - read_offset_ / kChunkSize;
+    while (chunks_.size() <= index) chunks_.push_back(nullptr);
+    if (!chunks_[index]) {
+      if (budget_.free_chunks.empty()) {
+        budget_.free_chunks.push_back(std::make_unique_for_overwrite<Chunk>());
+      }
+      chunks_[index] = std::move(budget_.free_chunks.back());
+      budget_.free_chunks.pop_back();
+      budget_.used += kChunkSize;
+    }
+    const MutableBytes target = MutableBytes(*chunks_[index]).subspan(offset % kChunkSize);
+    const std::size_t size = std::min(data.size(), target.size());
+    std::memmove(target.data(), data.data(), size);  // g++ inlines memcpy here as a slow rep movsq.
+    offset += size;
+    data = data.subspan(size);
+  }
+}
+
+Bytes ReceiveBuffer::peek(std::size_t offset) const {
+  if (offset >= get_readable_size()) return {};
+  const std::size_t position = read_offset_ % kChunkSize + offset;
+  const Bytes rest = Bytes(*chunks_[position / kChunkSize]).subspan(position % kChunkSize);
+  return rest.first(std::min(rest.size(), get_readable_size() - offset));
+}
+
+void ReceiveBuffer::consume(std::size_t size) {
+  HAUL_CHECK(size <= get_readable_size());
+  for (std::size_t count = (read_offset_ % kChunkSize + size) / kChunkSize; count > 0; --count) {
+    release_first_chunk();
+  }
+  read_offset_ += size;
+  if (get_readable_size() == 0 && out_of_order_.empty()) {
+    if (!chunks_.empty()) release_first_chunk();
+    chunks_.clear();
+    set_empty(true);
+  }
+}
+
+void ReceiveBuffer::release_first_chunk() {
+  if (chunks_.front()) {
+    budget_.used -= kChunkSize;
+    if (budget_.free_chunks.size() < kMaxFreeChunkCount) {
+      budget_.free_chunks.push_back(std::move(chunks_.front()));
+    }
+  }
+  chunks_.pop_front();
+}
+
+// A window cannot be taken back, and segments that are dropped for lack of memory are all sent
+// again. Half of the budget is therefore divided among the connections that hold data, and one that
+// has received little gets only its share among all connections. See journal/receive-memory.md.
+std::uint64_t ReceiveBuffer::get_possible_window_end() const {
+  const std::size_t free_size = budget_.limit - std::min(budget_.limit, budget_.used);
+  const std::size_t shared_size = budget_.limit / 2;
+  const std::size_t share = std::min<std::uint64_t>(
+      {free_size / kFreeMemoryDivisor,
+       shared_size / std::max<std::size_t>(budget_.nonempty_buffer_count, 1),
+       std::max<std::uint64_t>(shared_size / budget_.buffer_count,
+                               UINT16_MAX + 2 * received_offset_)});
+  const std::size_t size = std::min(capacity_, std::max(kMinWindowSize, share));
+  return std::max(window_end_, read_offset_ + size);
+}
+
+std::uint64_t ReceiveBuffer::advertise_window() {
+  window_end_ = get_possible_window_end();
+  return window_end_ - received_offset_;
+}
+
+bool ReceiveBuffer::is_window_update_due() const {
+  const std::uint64_t growth = get_possible_window_end() - window_end_;
+  return growth >=
+         std::max(window_end_ - received_offset_, std::min(capacity_, kMinWindowSize) / 4);
+}
+
+}  // namespace haul::mptcp

@@ -1,0 +1,1 @@
+add_layer(DEPENDS haul_transport_congestion haul_transport_wire)

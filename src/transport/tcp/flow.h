@@ -1,0 +1,61 @@
+// An established TCP connection: segment validation and headers around a Sender and a Receiver.
+#pragma once
+
+#include <memory>
+
+#include "transport/tcp/handshake.h"
+#include "transport/tcp/receiver.h"
+#include "transport/tcp/sender.h"
+
+namespace haul::tcp {
+
+enum class Verdict : std::uint8_t { kAccept, kDiscard, kChallenged, kReset };
+
+struct Arrival {
+  Verdict verdict = Verdict::kDiscard;
+  // The rest is set for kAccept.
+  Range payload_range;
+  std::uint64_t window = 0;
+  bool is_answer = false;  // See Sender::handle_ack().
+};
+
+// The caller stores payload and then records it in the receiver, since only it knows whether the
+// bytes fit.
+class Flow {
+ public:
+  // `data_option_size` is the unpadded size of the caller's options on a data segment.
+  Flow(TimePoint now, const Parameters& parameters, std::size_t data_option_size,
+       InterfaceId interface_id, congestion::Group& congestion_group);
+
+  // Validates `segment` (RFC 5961, RFC 7323) and processes its acknowledgement.
+  Arrival handle_segment(TimePoint now, const wire::Segment& segment);
+
+  // A pure ACK, to which the caller adds its options before finish_segment().
+  [[nodiscard]] wire::Segment make_ack(TimePoint now, std::uint64_t window) const;
+  // Turn the result of make_ack() into a data segment, or into a keepalive or zero-window probe.
+  void attach_data(wire::Segment& segment, const SentSegment& data) const;
+  void convert_to_probe(wire::Segment& segment) const;
+  // Adds SACK blocks to a pure ACK, and counts the acknowledgement as sent.
+  void finish_segment(wire::Segment& segment);
+  [[nodiscard]] wire::Segment make_reset() const;
+
+  [[nodiscard]] const Parameters& get_parameters() const { return parameters_; }
+  Sender& get_sender() { return sender_; }
+  [[nodiscard]] const Sender& get_sender() const { return sender_; }
+  Receiver& get_receiver() { return receiver_; }
+  [[nodiscard]] const Receiver& get_receiver() const { return receiver_; }
+
+ private:
+  Arrival challenge(TimePoint now);
+  [[nodiscard]] wire::Segment make_header() const;
+
+  Parameters parameters_;
+  Receiver receiver_;
+  std::uint64_t last_sent_ack_offset_ = 1;
+  std::uint32_t recent_timestamp_;
+  std::uint8_t window_scale_;
+  TimePoint next_challenge_time_ = TimePoint::min();
+  Sender sender_;
+};
+
+}  // namespace haul::tcp

@@ -1,0 +1,97 @@
+#include "transport/tcp/receiver.h"
+
+#include <algorithm>
+
+namespace haul::tcp {
+
+void Receiver::record_segment(TimePoint now, Range range, bool is_pushed, const AckPolicy& policy) {
+  if (range.begin == next_offset_ && out_of_order_.empty()) {
+    next_offset_ = range.end;
+    advance();
+    if (++unacked_segment_count_ >= policy.segment_count || is_pushed || quick_ack_count_ > 0) {
+      request_ack();
+    } else {
+      ack_deadline_ = std::min(ack_deadline_, now + policy.delay);
+    }
+    return;
+  }
+  request_ack();
+  if (has_received(range)) {
+    duplicate_ = range;
+    return;
+  }
+  out_of_order_.add(range);
+  advance();
+  if (const auto block = out_of_order_.find(range.begin)) {
+    if (unreported_offsets_.empty() || !block->contains(unreported_offsets_.back())) {
+      unreported_offsets_.push_back(range.begin);
+    }
+  }
+}
+
+void Receiver::record_fin(std::uint64_t offset) {
+  if (fin_offset_ == 0 && offset >= next_offset_) fin_offset_ = offset;
+  advance();
+  request_ack();
+}
+
+void Receiver::advance() {
+  if (!out_of_order_.empty() && out_of_order_.front().begin <= next_offset_) {
+    next_offset_ = std::max(next_offset_, out_of_order_.front().end);
+    out_of_order_.remove_below(next_offset_);
+  }
+  if (next_offset_ == fin_offset_) ++next_offset_;
+}
+
+void Receiver::add_sack_blocks(wire::Options& options, std::uint32_t initial_sequence) {
+  if (out_of_order_.empty() && duplicate_.size() == 0) {
+    discard_sack_blocks();
+    return;
+  }
+  constexpr std::size_t kHeaderSize = 2;
+  constexpr std::size_t kBlockSize = 8;
+  const std::size_t used_size = wire::get_unpadded_size(options) + kHeaderSize;
+  if (used_size + kBlockSize > wire::kMaxOptionsSize) return;
+  const std::size_t max_count = (wire::kMaxOptionsSize - used_size) / kBlockSize;
+  const auto add_block = [&](Range range) {
+    const wire::SackBlock block{static_cast<std::uint32_t>(initial_sequence + range.begin),
+                                static_cast<std::uint32_t>(initial_sequence + range.end)};
+    const auto added = std::span(options.sack_blocks).first(options.sack_block_count);
+    if (added.size() < max_count && std::ranges::find(added, block) == added.end()) {
+      options.sack_blocks[options.sack_block_count++] = block;
+    }
+  };
+  if (duplicate_.size() > 0) {
+    add_block(duplicate_);
+    if (const auto block = out_of_order_.find(duplicate_.begin)) add_block(*block);
+    duplicate_ = {};
+  }
+  // Oldest first, since the sender infers a loss from any gap below a reported block.
+  auto unreported = unreported_offsets_.begin();
+  for (; unreported != unreported_offsets_.end() && options.sack_block_count < max_count;
+       ++unreported) {
+    const auto block = out_of_order_.find(*unreported);
+    if (!block) continue;
+    add_block(*block);
+    if (!block->contains(reported_offsets_[0]))
+      reported_offsets_ = {*unreported, reported_offsets_[0]};
+  }
+  unreported_offsets_.erase(unreported_offsets_.begin(), unreported);
+  for (const std::uint64_t offset : reported_offsets_) {
+    if (const auto block = out_of_order_.find(offset)) add_block(*block);
+  }
+  if (!out_of_order_.empty()) add_block(out_of_order_.front());
+}
+
+void Receiver::discard_sack_blocks() {
+  unreported_offsets_.clear();
+  duplicate_ = {};
+}
+
+void Receiver::handle_ack_sent() {
+  if (unacked_segment_count_ > 0 && quick_ack_count_ > 0) --quick_ack_count_;
+  unacked_segment_count_ = 0;
+  if (unreported_offsets_.empty() && duplicate_.size() == 0) ack_deadline_ = kNever;
+}
+
+}  // namespace haul::tcp

@@ -1,0 +1,67 @@
+// Which bytes of a subflow have arrived, and when and how to acknowledge them. Holds no payload.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/range_set.h"
+#include "base/time.h"
+#include "transport/wire/options.h"
+
+namespace haul::tcp {
+
+// In-order segments are acknowledged after `segment_count` of them or after `delay`.
+struct AckPolicy {
+  std::uint16_t segment_count = 2;
+  Duration delay = 5ms;
+  // A segment that follows this much idle time on its subflow is acknowledged at once.
+  Duration idle_threshold = Duration::max();
+};
+
+// Offsets are relative to the peer's SYN, so the first byte is at 1.
+class Receiver {
+ public:
+  static constexpr std::size_t kMaxOutOfOrderRangeCount = 4096;
+
+  [[nodiscard]] std::uint64_t get_next_offset() const { return next_offset_; }
+  [[nodiscard]] bool has_received(Range range) const { return !find_gap(range); }
+  // The first part of `range` that has not arrived.
+  [[nodiscard]] std::optional<Range> find_gap(Range range) const {
+    return out_of_order_.find_gap({std::max(range.begin, next_offset_), range.end});
+  }
+  [[nodiscard]] bool can_record(Range range) const {
+    return range.begin <= next_offset_ ||
+           out_of_order_.get_ranges().size() < kMaxOutOfOrderRangeCount;
+  }
+
+  // Records a segment that the caller accepted, or a duplicate.
+  void record_segment(TimePoint now, Range range, bool is_pushed, const AckPolicy& policy);
+  void record_fin(std::uint64_t offset);
+  [[nodiscard]] bool has_fin() const { return fin_offset_ != 0 && next_offset_ > fin_offset_; }
+
+  void request_ack() { ack_deadline_ = TimePoint::min(); }
+  [[nodiscard]] TimePoint get_ack_deadline() const { return ack_deadline_; }
+  // Adds as many SACK blocks as fit in `options`. An ACK stays due until every changed block has
+  // been reported, because only one or two fit beside a DATA_ACK.
+  void add_sack_blocks(wire::Options& options, std::uint32_t initial_sequence);
+  void discard_sack_blocks();
+  void handle_ack_sent();
+
+ private:
+  void advance();
+
+  std::uint64_t next_offset_ = 1;
+  std::uint64_t fin_offset_ = 0;
+  RangeSet out_of_order_;
+  std::vector<std::uint64_t>
+      unreported_offsets_;  // One offset in each changed block, oldest first.
+  std::array<std::uint64_t, 2> reported_offsets_{};  // Of the latest blocks, newest first.
+  Range duplicate_;                                  // For a D-SACK (RFC 2883), unless empty.
+  TimePoint ack_deadline_ = kNever;
+  std::uint16_t unacked_segment_count_ = 0;
+  std::uint8_t quick_ack_count_ = 16;  // Slow start depends on prompt ACKs.
+};
+
+}  // namespace haul::tcp

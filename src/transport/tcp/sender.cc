@@ -1,0 +1,164 @@
+// The transmitting half of Sender, with its timers. sender_ack.cc processes acknowledgements.
+#include "transport/tcp/sender.h"
+
+namespace haul::tcp {
+namespace {
+
+// Timers fire on a 1 ms grid and may be late, so the pacer keeps this much unused time.
+constexpr Duration kPacingCredit = 2ms;
+// While only the pacer holds data back, it makes up for a turn that is this late.
+constexpr Duration kLateTurnCredit = 10ms;
+// Covers the delayed ACK of Linux, whose minimum is 40 ms.
+constexpr Duration kDelayedAckAllowance = 50ms;
+// A path that returns must be found soon, so the backoff of RFC 6298 section 5.5 stops here.
+constexpr Duration kMaxBackoff = 1s;
+// The first segment of a multipath connection has this many more option bytes than later ones.
+constexpr std::size_t kSplitMargin = 4;
+
+}  // namespace
+
+Sender::Sender(TimePoint now, const Parameters& parameters, std::uint16_t max_payload_size,
+               std::unique_ptr<congestion::Controller> controller)
+    : controller_(std::move(controller)),
+      rtt_(parameters.handshake_rtt),
+      mtu_prober_(max_payload_size),
+      window_end_(1 + parameters.peer.window),
+      max_window_(parameters.peer.window),
+      next_send_time_(now - kPacingCredit),
+      reorder_window_growth_time_(now),
+      initial_sequence_(parameters.offer.initial_sequence),
+      has_sack_(parameters.peer.has_sack) {}
+
+void Sender::enqueue_segment(SharedBytes payload, std::uint16_t payload_sum,
+                             const MappingLabel& label) {
+  if (payload.size() > get_mss()) mtu_prober_.handle_probe_enqueued();
+  SentSegment segment{.offset = enqueued_offset_,
+                      .payload = std::move(payload),
+                      .label = label,
+                      .payload_sum = payload_sum};
+  enqueued_offset_ += segment.get_size();
+  scoreboard_.append(std::move(segment));
+}
+
+void Sender::enqueue_fin() {
+  if (!std::exchange(is_fin_enqueued_, true)) enqueue_segment({}, 0, {});
+}
+
+const SentSegment* Sender::poll_segment(TimePoint now) {
+  const bool is_probe = std::exchange(is_probe_due_, false);
+  if (!scoreboard_.has_sendable()) return nullptr;
+  if (!is_probe && (!has_window_space() || !is_pacing_ready(now))) return nullptr;
+
+  SentSegment& segment = select_segment(now);
+  const std::uint64_t bytes_in_flight = get_bytes_in_flight();
+  if (bytes_in_flight == 0) delivery_.delivery_time = delivery_.delivered_send_time = now;
+  segment.snapshot = delivery_;
+  segment.is_application_limited = application_limited_until_ != 0;
+  controller_->handle_send(now, segment.get_size(), bytes_in_flight);
+  scoreboard_.mark_sent(segment, now);
+  sent_offset_ = std::max(sent_offset_, segment.get_range().end);
+  if (!is_probe && !mtu_prober_.needs_successor(segment.get_size())) {
+    const Duration credit =
+        std::exchange(is_pacing_limited_, true) ? kLateTurnCredit : kPacingCredit;
+    next_send_time_ =
+        std::max(next_send_time_, now - credit) +
+        std::min<Duration>(from_seconds(segment.get_size() / controller_->get_pacing_rate()), 1s);
+    if (!has_window_space()) is_pacing_limited_ = false;
+    if (timeout_deadline_ == kNever || bytes_in_flight == 0) restart_timer(now);
+  }
+  return &segment;
+}
+
+SentSegment& Sender::select_segment(TimePoint now) {
+  SentSegment& segment = scoreboard_.get_next_sendable();
+  bool must_split = false;
+  if (merge_detector_.is_merging()) {
+    merge_detector_ = {};
+    must_split = mtu_prober_.handle_merging(now);
+  } else if (segment.state == SegmentState::kLost && segment.get_size() > get_mss()) {
+    mtu_prober_.handle_probe_loss(now, segment.get_size());
+    must_split = true;
+  } else if (&segment == &scoreboard_[0] && std::exchange(has_answer_since_head_sent_, false) &&
+             segment.state == SegmentState::kLost) {
+    must_split = mtu_prober_.handle_answered_loss(now, segment.get_size());
+  }
+  if (!must_split) return segment;
+  merge_detector_ = {};
+  scoreboard_.split_segments(get_mss() - kSplitMargin);
+  return scoreboard_.get_next_sendable();
+}
+
+void Sender::mark_application_limited() {
+  is_pacing_limited_ = false;
+  application_limited_until_ =
+      std::max<std::uint64_t>(1, delivery_.delivered_bytes + get_bytes_in_flight());
+}
+
+void Sender::restart_timer(TimePoint now) {
+  if (scoreboard_.get_sent_count() == 0) {
+    probe_deadline_ = timeout_deadline_ = kNever;
+    return;
+  }
+  timeout_deadline_ = now + rtt_.get_timeout();
+  // RFC 8985 section 7.2. The probe also runs in recovery, where it saves a timeout.
+  const Duration allowance = scoreboard_.get_sent_count() == 1 ? kDelayedAckAllowance : 10ms;
+  // The smoothed RTT may still hold a queue of many seconds that has drained since.
+  const Duration max_delay = 2 * rtt_.get_minimum() + kMaxBackoff;
+  probe_deadline_ = now + std::min(2 * rtt_.get_smoothed(), max_delay) + allowance;
+}
+
+TimePoint Sender::get_next_deadline(bool has_more_data) const {
+  const bool is_paced =
+      scoreboard_.has_sendable() ? has_window_space() : has_more_data && can_accept_data();
+  return std::min(
+      {reorder_deadline_, probe_deadline_, timeout_deadline_, is_paced ? next_send_time_ : kNever});
+}
+
+void Sender::handle_timeout(TimePoint now) {
+  if (reorder_deadline_ <= now) {
+    congestion::AckSample sample = start_sample(now);
+    detect_losses(sample);
+    if (sample.lost_bytes > 0) finish_sample(sample);
+  }
+  if (timeout_deadline_ <= now) {
+    handle_retransmission_timeout(now);
+  } else if (probe_deadline_ <= now) {
+    probe_deadline_ = kNever;
+    timeout_deadline_ = now + rtt_.get_timeout();
+    is_probe_due_ = true;
+    for (std::size_t count = scoreboard_.get_sent_count(); count > 0; --count) {
+      if (scoreboard_[count - 1].state == SegmentState::kSacked) continue;
+      scoreboard_.set_state(scoreboard_[count - 1], SegmentState::kLost);
+      break;
+    }
+  }
+}
+
+// Only the first segment counts as lost, because a stalled radio link delivers its queue later. The
+// answer shows what else is missing (as in RFC 9002 section 6.2).
+void Sender::handle_retransmission_timeout(TimePoint now) {
+  if (!is_timed_out()) {
+    controller_->handle_timeout(now);
+    first_retransmission_time_ = now;
+    recovery_end_offset_ = sent_offset_;
+  }
+  last_timeout_time_ = now;
+  // A SACKed first segment means that the receiver discarded it (RFC 2018 section 8).
+  if (scoreboard_[0].state == SegmentState::kSacked) discard_sack_state();
+  scoreboard_.set_state(scoreboard_[0], SegmentState::kLost);
+  duplicate_ack_bytes_ = 0;
+  timeout_count_ = std::min(timeout_count_ + 1, 8);
+  probe_deadline_ = reorder_deadline_ = kNever;
+  timeout_deadline_ =
+      now + std::min<Duration>(rtt_.get_timeout() * (1 << timeout_count_), kMaxBackoff);
+  is_probe_due_ = true;
+}
+
+void Sender::discard_sack_state() {
+  sacked_.clear();
+  for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
+    scoreboard_.set_state(scoreboard_[index], SegmentState::kLost);
+  }
+}
+
+}  // namespace haul::tcp

@@ -1,0 +1,164 @@
+// Transmission, pacing and loss recovery of one subflow: SACK, RACK-TLP (RFC 8985) and RTO.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "transport/congestion/controller.h"
+#include "transport/tcp/handshake.h"
+#include "transport/tcp/merge_detector.h"
+#include "transport/tcp/mtu_prober.h"
+#include "transport/tcp/rtt_estimator.h"
+#include "transport/tcp/scoreboard.h"
+
+namespace haul::tcp {
+
+// The acknowledgement fields of an acceptable segment. Offsets are relative to the local SYN.
+struct Ack {
+  std::uint64_t offset = 0;
+  std::uint64_t window = 0;
+  std::span<const wire::SackBlock> sack_blocks;  // As on the wire.
+  std::optional<TimePoint> echo_time;
+  bool is_pure =
+      false;  // Has no payload or FIN and is not a keepalive, so it replies to something.
+};
+
+class Sender {
+ public:
+  // `max_payload_size` leaves room for the options of a data segment.
+  Sender(TimePoint now, const Parameters& parameters, std::uint16_t max_payload_size,
+         std::unique_ptr<congestion::Controller> controller);
+
+  // Returns true if `ack` shows that the path works in both directions.
+  bool handle_ack(TimePoint now, const Ack& ack);
+  void handle_timeout(TimePoint now);
+  // The time of the next handle_timeout() or paced poll_segment(). Call after polling.
+  [[nodiscard]] TimePoint get_next_deadline(bool has_more_data) const;
+
+  // The congestion window has room, and nothing is waiting to be sent or sent again.
+  [[nodiscard]] bool can_accept_data() const {
+    return !scoreboard_.has_sendable() && has_window_space() && !is_fin_enqueued_ &&
+           !is_in_recovery_without_sack();
+  }
+  [[nodiscard]] bool is_pacing_ready(TimePoint now) const { return next_send_time_ <= now; }
+  // Bytes that may still be enqueued within this subflow's receive window.
+  [[nodiscard]] std::uint64_t get_window_space() const {
+    return window_end_ - std::min(window_end_, enqueued_offset_);
+  }
+  [[nodiscard]] std::uint16_t get_mss() const { return mtu_prober_.get_size(); }
+  // get_mss(), or more if the next segment should be an MTU probe.
+  [[nodiscard]] std::uint16_t get_next_segment_size(TimePoint now) const {
+    return mtu_prober_.get_next_size(now);
+  }
+  void enqueue_segment(SharedBytes payload, std::uint16_t payload_sum, const MappingLabel& label);
+  void enqueue_fin();
+  // The next segment to transmit, now counted as sent. Valid until the next call.
+  const SentSegment* poll_segment(TimePoint now);
+  // The congestion window is unused for lack of data, so rate samples understate the path.
+  void mark_application_limited();
+  // Sends an in-flight segment of the scoreboard again, without a congestion signal.
+  void request_retransmission(SentSegment& segment) {
+    scoreboard_.set_state(segment, SegmentState::kLost);
+  }
+
+  [[nodiscard]] std::uint64_t get_acked_offset() const { return acked_offset_; }
+  [[nodiscard]] std::uint64_t get_sent_offset() const { return sent_offset_; }
+  [[nodiscard]] std::uint64_t get_enqueued_offset() const { return enqueued_offset_; }
+  [[nodiscard]] std::uint64_t get_max_window() const { return max_window_; }
+  [[nodiscard]] std::uint64_t get_bytes_in_flight() const {
+    return scoreboard_.get_bytes_in_flight() -
+           std::min(scoreboard_.get_bytes_in_flight(), duplicate_ack_bytes_);
+  }
+  [[nodiscard]] std::uint64_t get_delivered_bytes() const { return delivery_.delivered_bytes; }
+  [[nodiscard]] bool is_fin_acked() const { return is_fin_enqueued_ && scoreboard_.empty(); }
+  [[nodiscard]] bool is_timed_out() const { return timeout_count_ > 0; }
+  [[nodiscard]] const RttEstimator& get_rtt() const { return rtt_; }
+  [[nodiscard]] const congestion::Controller& get_controller() const { return *controller_; }
+  Scoreboard& get_scoreboard() { return scoreboard_; }
+  [[nodiscard]] const Scoreboard& get_scoreboard() const { return scoreboard_; }
+
+ private:
+  struct AckResult;
+
+  [[nodiscard]] bool has_window_space() const {
+    return !is_timed_out() &&
+           (get_bytes_in_flight() < controller_->get_window() || is_in_recovery_without_sack());
+  }
+  [[nodiscard]] congestion::AckSample start_sample(TimePoint now) const;
+  void finish_sample(congestion::AckSample& sample);
+
+  void apply_cumulative_ack(const Ack& ack, AckResult& result);
+  void apply_sack_blocks(const Ack& ack, AckResult& result);
+  void apply_sack_range(Range range, AckResult& result);
+  void record_foreign_block(wire::SackBlock block, bool is_first);
+  void record_delivery(const SentSegment& segment, AckResult& result);
+  void recover_without_sack(const Ack& ack, AckResult& result);
+  void learn_sack_correction(std::uint64_t released_bytes, AckResult& result);
+  void verify_sack_correction();
+  void discard_sack_state();
+  void record_arrival(TimePoint now, TimePoint send_time, std::uint64_t end_offset);
+  void add_rate_sample(AckResult& result);
+
+  [[nodiscard]] bool has_usable_sack() const { return has_sack_ && foreign_blocks_.empty(); }
+  // The flight size is then a guess, and new data would displace the retransmissions.
+  [[nodiscard]] bool is_in_recovery_without_sack() const {
+    return !has_usable_sack() && acked_offset_ < recovery_end_offset_;
+  }
+  [[nodiscard]] Duration get_reorder_window() const;
+  void detect_losses(congestion::AckSample& sample);
+  void mark_lost(SentSegment& segment, congestion::AckSample& sample);
+  void handle_retransmission_timeout(TimePoint now);
+  void restart_timer(TimePoint now);
+  SentSegment& select_segment(TimePoint now);
+
+  std::unique_ptr<congestion::Controller> controller_;
+  Scoreboard scoreboard_;
+  RangeSet sacked_;
+  RttEstimator rtt_;
+  MtuProber mtu_prober_;
+  MergeDetector merge_detector_;
+
+  std::uint64_t acked_offset_ = 1;
+  std::uint64_t sent_offset_ = 1;
+  std::uint64_t enqueued_offset_ = 1;
+  std::uint64_t window_end_;
+  std::uint64_t max_window_;
+  TimePoint next_send_time_;
+
+  DeliverySnapshot delivery_;
+  std::uint64_t application_limited_until_ = 0;  // In delivered bytes; 0 if not limited.
+
+  // The most recently transmitted segment that is known to have arrived (RFC 8985 section 6.2).
+  TimePoint rack_send_time_ = TimePoint::min();
+  std::uint64_t rack_end_offset_ = 0;
+  Duration rack_rtt_{};
+  TimePoint reorder_deadline_ = kNever;
+  TimePoint reorder_window_growth_time_;
+
+  TimePoint probe_deadline_ = kNever;
+  TimePoint timeout_deadline_ = kNever;
+  TimePoint last_timeout_time_ = TimePoint::min();
+  TimePoint last_echo_time_ = TimePoint::min();
+  std::uint64_t recovery_end_offset_ = 0;         // In recovery while acked_offset_ is below it.
+  TimePoint first_retransmission_time_ = kNever;  // Of an episode that may still be spurious.
+
+  // Without usable SACK blocks, each duplicate ACK stands for one delivered segment.
+  std::uint64_t duplicate_ack_bytes_ = 0;
+  std::uint32_t initial_sequence_;
+  // Added to the sequence numbers of SACK blocks. See record_foreign_block().
+  std::uint32_t sack_correction_ = 0;
+  std::uint32_t first_foreign_sequence_ = 0;
+  RangeSet foreign_blocks_;
+
+  std::uint16_t partial_ack_loss_count_ = 0;
+  std::uint8_t reorder_window_multiplier_ = 0;  // 0 until reordering is seen.
+  std::uint8_t timeout_count_ = 0;
+  bool has_sack_;
+  bool is_fin_enqueued_ = false;
+  bool is_pacing_limited_ = false;
+  bool is_probe_due_ = false;  // The next segment ignores the congestion window and pacing.
+  bool has_answer_since_head_sent_ = false;
+};
+
+}  // namespace haul::tcp

@@ -1,0 +1,327 @@
+// The half of Sender that processes acknowledgements and detects loss.
+#include "transport/tcp/sender.h"
+
+namespace haul::tcp {
+namespace {
+
+constexpr std::uint32_t kDuplicateAckThreshold = 3;
+constexpr std::uint8_t kMaxReorderWindowMultiplier = 16;
+// The reordering window returns to its initial size after this long without a D-SACK.
+constexpr Duration kReorderWindowLifetime = 10s;
+constexpr Duration kInitialReorderWindow = 4ms;
+constexpr Duration kMaxReorderDelay = 250ms;
+constexpr std::size_t kMaxForeignBlockCount = 256;
+constexpr std::uint64_t kForeignBlockOrigin = 1ULL << 48;
+constexpr Duration kTimestampResolution = 1ms;
+
+}  // namespace
+
+// What one ACK newly reported.
+struct Sender::AckResult {
+  congestion::AckSample sample;
+  std::optional<TimePoint> echo_time;
+  TimePoint prior_rack_send_time;
+  std::optional<DeliverySnapshot> newest_snapshot;
+  bool has_advanced = false;
+  bool has_cumulative_retransmission = false;
+  bool is_newest_ambiguous = false;  // It was retransmitted, and either copy may have arrived.
+};
+
+congestion::AckSample Sender::start_sample(TimePoint now) const {
+  return {.now = now, .mss = get_mss(), .prior_bytes_in_flight = get_bytes_in_flight()};
+}
+
+void Sender::finish_sample(congestion::AckSample& sample) {
+  sample.bytes_in_flight = get_bytes_in_flight();
+  sample.smoothed_rtt = rtt_.get_smoothed();
+  sample.delivered_bytes = delivery_.delivered_bytes;
+  controller_->handle_ack(sample);
+}
+
+bool Sender::handle_ack(TimePoint now, const Ack& ack) {
+  bool is_answer = ack.is_pure;
+  if (ack.echo_time > last_echo_time_) {
+    last_echo_time_ = *ack.echo_time;
+    is_answer = true;
+  }
+  // An older ACK is reordered, or comes from the peer after a proxy's.
+  if (ack.offset >= acked_offset_) {
+    window_end_ = ack.offset + ack.window;
+    max_window_ = std::max(max_window_, ack.window);
+  }
+  if (scoreboard_.get_sent_count() == 0) return is_answer;
+
+  AckResult result{.sample = start_sample(now),
+                   .echo_time = ack.echo_time,
+                   .prior_rack_send_time = rack_send_time_};
+  apply_cumulative_ack(ack, result);
+  apply_sack_blocks(ack, result);
+  verify_sack_correction();
+  const bool has_progress = result.has_advanced || result.sample.acked_bytes > 0;
+  if (!has_progress && !is_answer) return false;
+  has_answer_since_head_sent_ = true;
+  const bool was_timed_out = std::exchange(timeout_count_, 0) > 0;
+
+  // After a timeout, the sample may include an outage in which the ACKs were lost.
+  if (result.newest_snapshot && !result.is_newest_ambiguous && !was_timed_out &&
+      (has_usable_sack() || !result.has_cumulative_retransmission)) {
+    result.sample.rtt = now - result.sample.acked_send_time;
+    rtt_.add_sample(*result.sample.rtt);
+  }
+  // The echoed segment has arrived, even if it was a keepalive or a duplicate.
+  // An ACK from before an outage can end the timeout, so later answers count too.
+  const bool follows_timeout =
+      was_timed_out || (!has_progress && rack_send_time_ < last_timeout_time_);
+  if (follows_timeout && ack.is_pure && ack.echo_time) record_arrival(now, *ack.echo_time, 0);
+  if (result.has_advanced && first_retransmission_time_ != kNever) {
+    // RFC 3522: an ACK that echoes an earlier time answers the original, not the retransmission.
+    if (ack.echo_time && *ack.echo_time + kTimestampResolution <= first_retransmission_time_) {
+      recovery_end_offset_ = 0;
+      controller_->handle_spurious_loss(now);
+    }
+    first_retransmission_time_ = kNever;
+  }
+  if (!has_usable_sack()) recover_without_sack(ack, result);
+  add_rate_sample(result);
+  detect_losses(result.sample);
+  if (was_timed_out || result.sample.acked_bytes > 0 || result.sample.lost_bytes > 0) {
+    finish_sample(result.sample);
+  }
+  if (has_progress || was_timed_out) restart_timer(now);
+  return true;
+}
+
+void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
+  if (ack.offset <= acked_offset_) return;
+  const std::uint64_t released_bytes =
+      ack.offset - std::min(ack.offset, scoreboard_[0].get_range().end);
+  const bool fills_hole = scoreboard_[0].is_retransmitted;
+  acked_offset_ = ack.offset;
+  result.has_advanced = true;
+  std::uint64_t bytes_after_retransmission = 0;
+  // A partly acknowledged segment stays whole, so that a retransmission repeats it exactly.
+  while (!scoreboard_.empty() && scoreboard_[0].get_range().end <= acked_offset_) {
+    const SentSegment& segment = scoreboard_[0];
+    if (segment.state != SegmentState::kSacked) record_delivery(segment, result);
+    result.has_cumulative_retransmission |= segment.is_retransmitted;
+    bytes_after_retransmission =
+        segment.is_retransmitted ? 0 : bytes_after_retransmission + segment.get_size();
+    scoreboard_.pop_front();
+  }
+  sacked_.remove_below(scoreboard_.empty() ? acked_offset_ : scoreboard_[0].offset);
+
+  // Duplicate ACKs have already counted the segments above the hole.
+  const std::uint64_t counted_bytes = std::min(duplicate_ack_bytes_, bytes_after_retransmission);
+  result.sample.acked_bytes -= std::min(result.sample.acked_bytes, counted_bytes);
+  duplicate_ack_bytes_ =
+      acked_offset_ < recovery_end_offset_ ? duplicate_ack_bytes_ - counted_bytes : 0;
+
+  if (fills_hole && released_bytes > 0) learn_sack_correction(released_bytes, result);
+  if (ack.sack_blocks.empty()) foreign_blocks_.clear();
+}
+
+// A retransmission that releases exactly the size of the lowest foreign block reveals the shift.
+void Sender::learn_sack_correction(std::uint64_t released_bytes, AckResult& result) {
+  if (foreign_blocks_.empty()) return;
+  const Range lowest = foreign_blocks_.front();
+  foreign_blocks_.remove(lowest);
+  if (lowest.size() != released_bytes) return;
+  sack_correction_ = static_cast<std::uint32_t>(acked_offset_ + initial_sequence_ - lowest.end);
+  // The receiver does not report these blocks again.
+  const std::uint64_t shift = lowest.end - acked_offset_;
+  for (const Range block : foreign_blocks_.get_ranges()) {
+    if (block.end - shift <= sent_offset_)
+      apply_sack_range({block.begin - shift, block.end - shift}, result);
+  }
+  foreign_blocks_.clear();
+  std::uint64_t& acked_bytes = result.sample.acked_bytes;
+  acked_bytes -= std::min(acked_bytes, std::exchange(duplicate_ack_bytes_, 0));
+}
+
+// A receiver does not report its next expected segment as received, unless the shift is wrong.
+void Sender::verify_sack_correction() {
+  if (sack_correction_ == 0 || scoreboard_.empty() || scoreboard_[0].state != SegmentState::kSacked)
+    return;
+  sack_correction_ = 0;
+  discard_sack_state();
+}
+
+void Sender::apply_sack_blocks(const Ack& ack, AckResult& result) {
+  const TimePoint now = result.sample.now;
+  for (const wire::SackBlock& block : ack.sack_blocks) {
+    const std::int64_t distance =
+        get_wrapped_distance(acked_offset_, block.begin - initial_sequence_ + sack_correction_);
+    const std::uint64_t begin = acked_offset_ + distance;
+    const Range range{begin, begin + (block.end - block.begin)};
+    if (-distance > static_cast<std::int64_t>(std::min(max_window_, acked_offset_ - 1)) ||
+        range.end > sent_offset_) {
+      record_foreign_block(block, &block == ack.sack_blocks.data());
+    } else if (range.end > ack.offset) {
+      apply_sack_range({std::max(range.begin, acked_offset_), range.end}, result);
+    } else if (now - reorder_window_growth_time_ > rtt_.get_smoothed()) {
+      // A D-SACK: a retransmission was unnecessary (RFC 8985 section 6.2, step 4).
+      if (reorder_window_multiplier_ > 0 &&
+          reorder_window_multiplier_ < kMaxReorderWindowMultiplier)
+        ++reorder_window_multiplier_;
+      reorder_window_growth_time_ = now;
+    }
+  }
+  if (now - reorder_window_growth_time_ > kReorderWindowLifetime) {
+    reorder_window_multiplier_ = std::min<int>(reorder_window_multiplier_, 1);
+  }
+}
+
+void Sender::apply_sack_range(Range range, AckResult& result) {
+  while (const auto gap = sacked_.find_gap(range)) {
+    sacked_.add(*gap);
+    for (std::size_t index = scoreboard_.find_index(gap->begin);
+         index < scoreboard_.get_sent_count() && scoreboard_[index].offset < gap->end; ++index) {
+      SentSegment& segment = scoreboard_[index];
+      if (segment.state == SegmentState::kSacked || !sacked_.contains(segment.get_range()))
+        continue;
+      record_delivery(segment, result);
+      scoreboard_.set_state(segment, SegmentState::kSacked);
+    }
+  }
+}
+
+// A foreign block lies outside the sent data, because a middlebox shifts sequence numbers but not
+// SACK blocks. learn_sack_correction() finds the shift from the lowest one.
+void Sender::record_foreign_block(wire::SackBlock block, bool is_first) {
+  // A first block may be a D-SACK, which is reported only once (RFC 2883 section 4).
+  if (is_first && std::exchange(first_foreign_sequence_, block.begin) != block.begin) return;
+  if (foreign_blocks_.get_ranges().size() >= kMaxForeignBlockCount) return;
+  // Unwrapped around the lowest block, with room below it.
+  const std::uint64_t reference =
+      foreign_blocks_.empty() ? kForeignBlockOrigin + block.begin : foreign_blocks_.front().begin;
+  const std::uint64_t begin = reference + get_wrapped_distance(reference, block.begin);
+  if (block.end != block.begin) foreign_blocks_.add({begin, begin + (block.end - block.begin)});
+}
+
+void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
+  congestion::AckSample& sample = result.sample;
+  sample.acked_bytes += segment.get_size();
+  merge_detector_.handle_delivery(sample.now, segment, get_mss());
+  mtu_prober_.handle_delivery(sample.now, segment.get_size());
+  const bool is_cumulative = segment.get_range().end <= acked_offset_;
+  const bool has_echo = is_cumulative && result.echo_time;
+  // The ACK came too early for the latest copy, or echoes an earlier one (RFC 8985 section 6.2).
+  // An old first copy does not arrive out of order, so an early SACK shows an RTT below the
+  // minimum.
+  const bool is_first_copy_lost = !is_cumulative && sample.now - segment.first_send_time >
+                                                        2 * rtt_.get_minimum() + kMaxReorderDelay;
+  const bool is_earlier_copy =
+      segment.is_retransmitted &&
+      ((sample.now - segment.send_time < rtt_.get_minimum() && !is_first_copy_lost) ||
+       (has_echo && *result.echo_time + kTimestampResolution <= segment.send_time));
+  const TimePoint send_time = is_earlier_copy ? segment.first_send_time : segment.send_time;
+  if (reorder_window_multiplier_ == 0 && send_time < result.prior_rack_send_time &&
+      (!is_earlier_copy || (has_echo && *result.echo_time <= send_time))) {
+    reorder_window_multiplier_ = 1;
+  }
+  if (is_earlier_copy) return;
+  if (!result.newest_snapshot || segment.send_time >= sample.acked_send_time) {
+    result.newest_snapshot = segment.snapshot;
+    result.is_newest_ambiguous = segment.is_retransmitted && !has_echo;
+    sample.acked_send_time = segment.send_time;
+    sample.is_application_limited = segment.is_application_limited;
+  }
+  record_arrival(sample.now, segment.send_time, segment.get_range().end);
+}
+
+void Sender::record_arrival(TimePoint now, TimePoint send_time, std::uint64_t end_offset) {
+  if (std::pair(send_time, end_offset) <= std::pair(rack_send_time_, rack_end_offset_)) return;
+  rack_send_time_ = send_time;
+  rack_end_offset_ = end_offset;
+  rack_rtt_ = now - send_time;
+}
+
+// NewReno (RFC 6582), except that each further partial ACK doubles the retransmission.
+void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
+  if (scoreboard_.get_sent_count() == 0 || ack.offset != acked_offset_) return;
+  const bool is_in_recovery = acked_offset_ < recovery_end_offset_;
+  std::size_t loss_count = 0;
+  if (result.has_advanced) {
+    if (is_in_recovery) loss_count = partial_ack_loss_count_;
+    partial_ack_loss_count_ = std::min(2 * partial_ack_loss_count_, 64);
+  } else if (ack.is_pure && get_bytes_in_flight() > get_mss()) {
+    duplicate_ack_bytes_ += get_mss();
+    result.sample.acked_bytes += get_mss();
+    result.sample.is_application_limited = true;  // No new data is sent, so no window may grow.
+    result.sample.acked_send_time = result.sample.now - rtt_.get_smoothed();
+    if (!is_in_recovery && duplicate_ack_bytes_ >= kDuplicateAckThreshold * get_mss()) {
+      loss_count = partial_ack_loss_count_ = 1;
+    }
+  } else if (!ack.sack_blocks.empty() && scoreboard_.get_sent_count() > 1 &&
+             result.sample.now - scoreboard_[0].send_time >
+                 rtt_.get_minimum() + get_reorder_window()) {
+    // Small segments never reach the threshold, but a foreign block shows a hole (RFC 5827).
+    loss_count = partial_ack_loss_count_ = 1;
+  }
+  // Duplicate ACKs that outlast a retransmission's round trip show that it was lost too.
+  SentSegment& head = scoreboard_[0];
+  if (head.is_retransmitted && head.state == SegmentState::kInFlight &&
+      result.sample.now - head.send_time > rtt_.get_smoothed() * 3 / 2) {
+    mark_lost(head, result.sample);
+  }
+  for (std::size_t index = 0; index < std::min(loss_count, scoreboard_.get_sent_count()); ++index) {
+    SentSegment& segment = scoreboard_[index];
+    if (segment.state == SegmentState::kInFlight && !segment.is_retransmitted) {
+      mark_lost(segment, result.sample);
+    }
+  }
+}
+
+void Sender::add_rate_sample(AckResult& result) {
+  congestion::AckSample& sample = result.sample;
+  if (sample.acked_bytes == 0) return;
+  delivery_.delivered_bytes += sample.acked_bytes;
+  delivery_.delivery_time = sample.now;
+  if (delivery_.delivered_bytes > application_limited_until_) application_limited_until_ = 0;
+  if (!result.newest_snapshot) return;
+  const DeliverySnapshot& snapshot = *result.newest_snapshot;
+  delivery_.delivered_send_time = sample.acked_send_time;
+  sample.prior_delivered_bytes = snapshot.delivered_bytes;
+  const Duration interval = std::max(sample.acked_send_time - snapshot.delivered_send_time,
+                                     sample.now - snapshot.delivery_time);
+  if (interval >= rtt_.get_minimum()) sample.delivery_interval = interval;
+}
+
+Duration Sender::get_reorder_window() const {
+  if (reorder_window_multiplier_ == 0)
+    return std::min(kInitialReorderWindow, rtt_.get_minimum() / 4);
+  return std::min(reorder_window_multiplier_ * rtt_.get_minimum() / 4, rtt_.get_smoothed());
+}
+
+// RFC 8985 section 6.2, step 5.
+void Sender::detect_losses(congestion::AckSample& sample) {
+  reorder_deadline_ = kNever;
+  while (SentSegment* segment = scoreboard_.find_oldest_in_flight()) {
+    if (std::pair(segment->send_time, segment->get_range().end) >=
+        std::pair(rack_send_time_, rack_end_offset_)) {
+      return;
+    }
+    if (!has_usable_sack() && segment->send_time >= last_timeout_time_) return;
+    const TimePoint deadline = segment->send_time + rack_rtt_ + get_reorder_window();
+    if (deadline > sample.now) {
+      reorder_deadline_ = deadline;
+      return;
+    }
+    mark_lost(*segment, sample);
+  }
+}
+
+void Sender::mark_lost(SentSegment& segment, congestion::AckSample& sample) {
+  scoreboard_.set_state(segment, SegmentState::kLost);
+  merge_detector_.handle_loss(sample.now, segment, get_mss());
+  // A lost MTU probe does not indicate congestion, and a timeout was reported already.
+  if (segment.get_size() > get_mss() || segment.send_time <= last_timeout_time_) return;
+  sample.lost_bytes += segment.get_size();
+  sample.lost_send_time = segment.send_time;
+  if (acked_offset_ >= recovery_end_offset_) {
+    recovery_end_offset_ = sent_offset_;
+    first_retransmission_time_ = sample.now;
+  }
+}
+
+}  // namespace haul::tcp

@@ -1,0 +1,327 @@
+#include "transport/tls/authority/authority_directory.h"
+
+#include <absl/strings/match.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+#include "base/file.h"
+#include "base/sha256.h"
+#include "transport/tls/authority/authority.h"
+#include "transport/tls/openssl.h"
+
+namespace haul::tls {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr UnixTime kSecondsPerDay = 86'400;
+constexpr std::string_view kIssuedDirectoryName = "issued";
+constexpr mode_t kPrivateMode = 0600;
+constexpr mode_t kPublicMode = 0644;
+
+// Starts a day early, for hosts whose clock is behind.
+Validity compute_validity(std::uint64_t day_count) {
+  const UnixTime now = read_system_clock().seconds;
+  return {now - kSecondsPerDay, now + static_cast<UnixTime>(day_count) * kSecondsPerDay};
+}
+
+Expected<> ensure_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (!error) return {};
+  return make_error(ErrorCause::kFailed, "cannot create the directory {}: {}", directory.string(),
+                    error.message());
+}
+
+// Serializes the commands that read and then replace a file of one CA directory.
+[[nodiscard]] FileDescriptor wait_for_directory_lock(const fs::path& directory) {
+  FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // If the directory cannot be opened, the caller's next file operation reports the cause.
+  if (descriptor.is_valid()) ::flock(descriptor.get(), LOCK_EX);
+  return descriptor;
+}
+
+struct LoadedAuthority {
+  Authority authority;
+  std::string authorities;
+  std::string revocations;
+  std::set<std::string> revoked_serials;
+};
+
+Expected<LoadedAuthority> read_authority(const fs::path& directory) {
+  const auto key = read_file(directory / kAuthorityKeyFileName, kMaxCredentialFileSize);
+  HAUL_TRY(key);
+  const auto authorities = read_file(directory / kAuthoritiesFileName, kMaxCredentialFileSize);
+  HAUL_TRY(authorities);
+  const auto revocations = read_file(directory / kRevocationsFileName, kMaxCredentialFileSize);
+  if (!revocations && revocations.error().cause != ErrorCause::kNotFound) HAUL_TRY(revocations);
+  const auto authority = Authority::parse(*authorities, *key);
+  HAUL_TRY(authority);
+  LoadedAuthority loaded{*authority, *authorities, revocations.value_or("")};
+  const auto lists = parse_revocation_lists(loaded.revocations, kRevocationsFileName);
+  HAUL_TRY(lists);
+  for (const auto& list : *lists) loaded.revoked_serials.merge(list_revoked_serials(*list));
+  return loaded;
+}
+
+Expected<LoadedAuthority> load_authority(const fs::path& directory) {
+  auto loaded = read_authority(directory);
+  if (loaded) return loaded;
+  return make_error(ErrorCause::kInvalidArgument,
+                    "{} is not a CA directory from `haul credentials init`: {}", directory.string(),
+                    loaded.error().message);
+}
+
+Expected<IssuedCertificate> parse_certificate(const std::string& pem, const fs::path& path) {
+  const auto certificates = parse_certificates(pem, path.string());
+  HAUL_TRY(certificates);
+  const auto identity = read_identity(*certificates->front());
+  HAUL_TRY(identity);
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificates->front().get());
+  return IssuedCertificate{*identity, pem, {key->data, key->data + key->length}};
+}
+
+Expected<IssuedCertificate> load_certificate(const fs::path& path) {
+  const auto pem = read_file(path, kMaxCredentialFileSize);
+  HAUL_TRY(pem);
+  return parse_certificate(*pem, path);
+}
+
+// One directory for each name, so that a renewal does not read the whole fleet's certificates.
+fs::path get_issued_directory(const fs::path& directory, const std::string& name) {
+  const fs::path root = directory / kIssuedDirectoryName;
+  return name.empty() ? root : root / to_hex(compute_sha256(to_bytes(name))).substr(0, 32);
+}
+
+// Those with `name`, or all if it is empty.
+Expected<std::vector<IssuedCertificate>> find_certificates(const fs::path& directory,
+                                                           const LoadedAuthority& loaded,
+                                                           const std::string& name) {
+  std::vector<IssuedCertificate> certificates;
+  const fs::path root = get_issued_directory(directory, name);
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(root, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != ".pem") continue;
+    auto certificate = load_certificate(entry->path());
+    HAUL_TRY(certificate);
+    certificate->write_time = entry->last_write_time(error);
+    certificate->is_revoked = loaded.revoked_serials.contains(certificate->identity.serial);
+    certificate->has_previous_issuer = !loaded.authority.is_issuer_of(certificate->identity);
+    certificates.push_back(std::move(*certificate));
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return make_error(ErrorCause::kFailed, "cannot list {}: {}", root.string(), error.message());
+  }
+  std::ranges::sort(certificates, {}, [](const IssuedCertificate& certificate) {
+    const Identity& identity = certificate.identity;
+    return std::tie(identity.role, identity.name, identity.not_before, certificate.write_time);
+  });
+  return certificates;
+}
+
+// Returns the certificate that `output_directory` holds. Fails if it has another holder.
+Expected<std::optional<Identity>> inspect_output(const fs::path& output_directory, Role role,
+                                                 const std::string& name) {
+  std::error_code error;
+  if (fs::exists(output_directory / kAuthorityKeyFileName, error)) {
+    return make_error(ErrorCause::kInvalidArgument, "the output directory {} is a CA directory",
+                      output_directory.string());
+  }
+  const auto existing = load_certificate(output_directory / kCertificateFileName);
+  if (!existing) return std::nullopt;
+  const Identity& identity = existing->identity;
+  if (identity.role == role && identity.name == name) return identity;
+  return make_error(ErrorCause::kInvalidArgument, "{} already holds the credentials of {} '{}'",
+                    output_directory.string(), to_string(identity.role), identity.name);
+}
+
+Expected<> record_certificate(const fs::path& directory, const IssuedCertificate& certificate) {
+  const fs::path issued_directory = get_issued_directory(directory, certificate.identity.name);
+  HAUL_TRY(ensure_directory(issued_directory));
+  return write_file_atomically(issued_directory / (certificate.identity.serial + ".pem"),
+                               certificate.pem, kPublicMode);
+}
+
+// Writes no key if `key` is empty.
+Expected<Identity> write_credentials(const fs::path& directory, const LoadedAuthority& loaded,
+                                     const std::string& key, const std::string& pem,
+                                     const fs::path& output_directory) {
+  const auto certificate = parse_certificate(pem, kCertificateFileName);
+  HAUL_TRY(certificate);
+  // Recorded first, so that no certificate exists that cannot be revoked.
+  HAUL_TRY(record_certificate(directory, *certificate));
+  HAUL_TRY(ensure_directory(output_directory));
+  HAUL_TRY(write_file_atomically(output_directory / kAuthoritiesFileName, loaded.authorities,
+                                 kPublicMode));
+  HAUL_TRY(write_file_atomically(output_directory / kRevocationsFileName, loaded.revocations,
+                                 kPublicMode));
+  if (!key.empty())
+    HAUL_TRY(write_file_atomically(output_directory / kKeyFileName, key, kPrivateMode));
+  HAUL_TRY(write_file_atomically(output_directory / kCertificateFileName, pem, kPublicMode));
+  return certificate->identity;
+}
+
+Expected<> write_revocations(const fs::path& directory, const Authority& authority,
+                             const std::set<std::string>& serials) {
+  return write_file_atomically(directory / kRevocationsFileName,
+                               authority.sign_revocations(serials, read_system_clock().seconds),
+                               kPublicMode);
+}
+
+struct Inheritance {
+  std::string authorities;
+  std::set<std::string> revoked_serials;
+  std::vector<IssuedCertificate> certificates;
+};
+
+Expected<> create_authority(const fs::path& directory, std::uint64_t day_count,
+                            const Inheritance& inheritance) {
+  HAUL_TRY(ensure_directory(directory));
+  const FileDescriptor lock = wait_for_directory_lock(directory);
+  for (const std::string_view name : {kAuthorityKeyFileName, kAuthoritiesFileName}) {
+    if (std::error_code error; fs::exists(directory / name, error)) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "{} already exists; an authority is never replaced",
+                        (directory / name).string());
+    }
+  }
+  SecureRandom random;
+  const Authority authority = Authority::generate(random, compute_validity(day_count));
+  for (const IssuedCertificate& certificate : inheritance.certificates) {
+    HAUL_TRY(record_certificate(directory, certificate));
+  }
+  if (!inheritance.revoked_serials.empty()) {
+    HAUL_TRY(write_revocations(directory, authority, inheritance.revoked_serials));
+  }
+  HAUL_TRY(write_file_atomically(directory / kAuthorityKeyFileName, authority.get_key_pem(),
+                                 kPrivateMode));
+  return write_file_atomically(directory / kAuthoritiesFileName,
+                               authority.get_certificate_pem() + inheritance.authorities,
+                               kPublicMode);
+}
+
+}  // namespace
+
+Expected<> initialize_authority(const fs::path& directory, std::uint64_t day_count) {
+  return create_authority(directory, day_count, {});
+}
+
+Expected<> initialize_successor(const fs::path& directory, const fs::path& previous_directory,
+                                std::uint64_t day_count) {
+  const auto previous = load_authority(previous_directory);
+  HAUL_TRY(previous);
+  auto certificates = find_certificates(previous_directory, *previous, {});
+  HAUL_TRY(certificates);
+  return create_authority(
+      directory, day_count,
+      {previous->authorities, previous->revoked_serials, std::move(*certificates)});
+}
+
+Expected<> retire_previous_authorities(const fs::path& directory) {
+  const FileDescriptor lock = wait_for_directory_lock(directory);
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  const auto certificates = find_certificates(directory, *loaded, {});
+  HAUL_TRY(certificates);
+  const UnixTime now = read_system_clock().seconds;
+  std::map<std::pair<Role, std::string>, bool> has_current_certificate;
+  for (const IssuedCertificate& certificate : *certificates) {
+    const Identity& identity = certificate.identity;
+    if (certificate.is_revoked || identity.not_after < now) continue;
+    has_current_certificate[{identity.role, identity.name}] |= !certificate.has_previous_issuer;
+  }
+  std::erase_if(has_current_certificate, [](const auto& entry) { return entry.second; });
+  if (!has_current_certificate.empty()) {
+    const auto& [role, name] = has_current_certificate.begin()->first;
+    return make_error(
+        ErrorCause::kFailed,
+        "{} '{}' and {} other holders depend on a previous authority; renew or revoke them first",
+        to_string(role), name, has_current_certificate.size() - 1);
+  }
+  return write_file_atomically(directory / kAuthoritiesFileName,
+                               loaded->authority.get_certificate_pem(), kPublicMode);
+}
+
+Expected<Identity> issue_credentials(const fs::path& directory, Role role, const std::string& name,
+                                     const fs::path& output_directory, std::uint64_t day_count) {
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  HAUL_TRY(inspect_output(output_directory, role, name));
+  SecureRandom random;
+  const auto files = loaded->authority.issue(random, role, name, compute_validity(day_count));
+  HAUL_TRY(files);
+  return write_credentials(directory, *loaded, files->key, files->certificate, output_directory);
+}
+
+Expected<Identity> renew_credentials(const fs::path& directory, Role role, const std::string& name,
+                                     const fs::path& output_directory, std::uint64_t day_count) {
+  HAUL_TRY(validate_name(name));
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  const auto existing = inspect_output(output_directory, role, name);
+  HAUL_TRY(existing);
+  const auto certificates = find_certificates(directory, *loaded, name);
+  HAUL_TRY(certificates);
+  const auto current = std::find_if(
+      certificates->rbegin(), certificates->rend(), [&](const IssuedCertificate& certificate) {
+        return certificate.identity.role == role &&
+               (!*existing || (*existing)->serial == certificate.identity.serial);
+      });
+  if (current == certificates->rend()) {
+    return make_error(ErrorCause::kNotFound, "{} issued no certificate to {} '{}'{}",
+                      directory.string(), to_string(role), name,
+                      *existing ? " with the serial " + (*existing)->serial : "");
+  }
+  if (current->is_revoked) {
+    return make_error(
+        ErrorCause::kFailed,
+        "the key of {} '{}' is revoked (serial={}); `haul credentials issue` creates a new key",
+        to_string(role), name, current->identity.serial);
+  }
+  SecureRandom random;
+  const auto pem = loaded->authority.renew(random, current->pem, compute_validity(day_count));
+  HAUL_TRY(pem);
+  return write_credentials(directory, *loaded, {}, *pem, output_directory);
+}
+
+Expected<std::vector<IssuedCertificate>> list_certificates(const fs::path& directory) {
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  return find_certificates(directory, *loaded, {});
+}
+
+Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
+                                                    const std::string& name,
+                                                    const std::string& serial) {
+  const FileDescriptor lock = wait_for_directory_lock(directory);
+  auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  const auto certificates = find_certificates(directory, *loaded, name);
+  HAUL_TRY(certificates);
+  std::set<std::string> revoked_keys;
+  for (const IssuedCertificate& certificate : *certificates) {
+    if (serial.empty() || absl::EqualsIgnoreCase(certificate.identity.serial, serial)) {
+      revoked_keys.insert(certificate.public_key);
+    }
+  }
+  if (revoked_keys.empty()) {
+    return make_error(ErrorCause::kNotFound, "{} issued no certificate with name='{}' serial='{}'",
+                      directory.string(), name, serial);
+  }
+  std::vector<Identity> matches;
+  for (const IssuedCertificate& certificate : *certificates) {
+    if (!revoked_keys.contains(certificate.public_key)) continue;
+    matches.push_back(certificate.identity);
+    loaded->revoked_serials.insert(certificate.identity.serial);
+  }
+  HAUL_TRY(write_revocations(directory, loaded->authority, loaded->revoked_serials));
+  return matches;
+}
+
+}  // namespace haul::tls

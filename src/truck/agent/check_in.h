@@ -1,0 +1,31 @@
+// Reports to a server once an hour while no upload does, so that a filling spool is noticed.
+#pragma once
+
+#include <memory>
+
+#include "upload/client/client.h"
+
+namespace haul::agent {
+
+// Performs no I/O and reads no clock.
+class CheckIn {
+ public:
+  // The first report is due soon after `now`. `driver` must outlive this object.
+  CheckIn(TimePoint now, upload::ClientDriver& driver, upload::ClientConfig config);
+
+  // Call it about once a second. Returns the server's time while it is connected.
+  std::optional<std::int64_t> update(TimePoint now, const upload::TruckReport& report,
+                                     const mptcp::InterfacePolicy& policy);
+  // Another connection is carrying the report.
+  void postpone(TimePoint now);
+
+ private:
+  upload::ClientDriver& driver_;
+  upload::ClientConfig config_;
+  std::unique_ptr<upload::Client> client_;
+  TimePoint start_time_;
+  TimePoint end_time_;
+  bool has_connected_ = false;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,2 @@
+add_layer(DEPENDS haul_os_config haul_os_runtime haul_transport_congestion haul_transport_io
+                  haul_transport_tls haul_truck_agent haul_truck_source)

@@ -1,0 +1,193 @@
+#include "truck/agent/io/settings.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "os/config/required_setting.h"
+#include "transport/tls/credentials.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr std::size_t kMaxRuleCount = 1024;
+constexpr std::uint64_t kMaxPriority = 9;
+// File systems date a file by a clock that ticks every few milliseconds.
+constexpr Duration kMinSettleTime = 50ms;
+
+void read_link_policy(config::Table table, Rule& rule) {
+  std::vector<std::pair<std::string_view, LinkPolicy>> choices;
+  for (const LinkPolicy policy :
+       {LinkPolicy::kAny, LinkPolicy::kPreferUnmetered, LinkPolicy::kUnmeteredOnly}) {
+    choices.emplace_back(to_string(policy), policy);
+  }
+  table.read_choice("links", rule.upload_class.link_policy, choices);
+  table.read("deadline", rule.deadline);
+  if (rule.deadline && rule.upload_class.link_policy == LinkPolicy::kAny) {
+    table.report_error("deadline",
+                       "has no effect, since links = \"any\" already allows every link");
+  }
+}
+
+void read_rules(config::Table root, RuleSet& rules) {
+  const std::vector<config::Table> tables = root.get_tables("rule");
+  if (tables.size() > kMaxRuleCount) {
+    root.report_error("rule",
+                      fmt::format("{} rules exceed the limit of {}", tables.size(), kMaxRuleCount));
+  }
+  for (config::Table table : tables) {
+    Rule& rule = rules.rules.emplace_back();
+    table.require_key("pattern");
+    table.read("pattern", rule.pattern);
+    if (rule.pattern.starts_with('/') || rule.pattern.ends_with('/')) {
+      table.report_error("pattern", "matches no file; expected a form such as \"incidents/*\"");
+    }
+    table.read("priority", rule.upload_class.priority, 0, kMaxPriority);
+    read_link_policy(table, rule);
+    rule.settle_time = rules.default_rule.settle_time;
+    if (rule.upload_class.priority > 0 && !root.get_table("spool").has_key("settle_time")) {
+      rule.settle_time = kUrgentSettleTime;
+    }
+    table.read("settle_time", rule.settle_time, kMinSettleTime);
+  }
+}
+
+void read_links(config::Table table, LinkSettingsMap& links) {
+  for (const std::string& name : table.list_keys()) {
+    config::Table link_table = table.get_table(name);
+    LinkSettings& link = links[name];
+    if (link_table.has_key("monthly_quota")) {
+      link_table.read_byte_count("monthly_quota", link.monthly_quota.emplace());
+    }
+    link.is_metered = link.monthly_quota.has_value();
+    link_table.read("metered", link.is_metered);
+    link_table.read("reset_day", link.reset_day, 1, 28);
+  }
+}
+
+Expected<Settings> read_settings_file(const std::filesystem::path& path) {
+  Settings settings;
+  HAUL_TRY(
+      config::read_config_file(path, [&](config::Table root) { read_settings(root, settings); }));
+  return settings;
+}
+
+// A mistyped name would leave the real link unmetered.
+Expected<> check_link_names(const Settings& settings) {
+  const std::vector<std::string>& interfaces = settings.startup.interfaces;
+  const auto get_name = [](const std::string& text) { return text.substr(0, text.find('=')); };
+  for (const auto& [name, link] : settings.links) {
+    if (interfaces.empty() || std::ranges::count(interfaces, name, get_name) > 0) continue;
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the link {:?} is not one of the configured interfaces", name);
+  }
+  return {};
+}
+
+bool is_inside(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::path relative_path = std::filesystem::relative(path, directory, error);
+  return !relative_path.empty() && *relative_path.begin() != "..";
+}
+
+// The agent deletes whatever lies in the spool.
+Expected<> check_outside_spool(const Settings& settings, const std::filesystem::path& config_file) {
+  for (const std::filesystem::path& path :
+       {settings.startup.state_directory, settings.credentials_directory,
+        settings.spool.saved_directory, config_file}) {
+    const std::filesystem::path& spool = settings.startup.spool_directory;
+    if (path.empty() || spool.empty() ||
+        !is_inside(std::filesystem::absolute(path), std::filesystem::absolute(spool))) {
+      continue;
+    }
+    return make_error(ErrorCause::kInvalidArgument,
+                      "{:?} must lie outside the spool directory {:?}", path.string(),
+                      spool.string());
+  }
+  return {};
+}
+
+}  // namespace
+
+void read_settings(config::Table root, Settings& settings) {
+  root.read("spool_dir", settings.startup.spool_directory);
+  root.read("state_dir", settings.startup.state_directory);
+  root.read_choice("network", settings.startup.network, runtime::list_network_kinds());
+  root.read("interfaces", settings.startup.interfaces);
+  root.read("servers", settings.servers);
+  root.read("credentials", settings.credentials_directory);
+  const std::vector<std::string> algorithm_names = congestion::get_algorithm_names();
+  std::vector<std::pair<std::string_view, std::string>> algorithms;
+  algorithms.reserve(algorithm_names.size());
+  for (const std::string& name : algorithm_names) algorithms.emplace_back(name, name);
+  root.read_choice("congestion_control", settings.congestion_control, algorithms);
+
+  config::Table spool = root.get_table("spool");
+  spool.read("saved_dir", settings.spool.saved_directory);
+  spool.read("ignore", settings.spool.ignore_patterns);
+  spool.read("rescan_interval", settings.spool.rescan_interval, 1s);
+  spool.read("max_files", settings.spool.max_file_count, 1, kMaxBacklogFileCount);
+  spool.read("detect_writers", settings.spool.detects_writers);
+  spool.read("settle_time", settings.rules.default_rule.settle_time, kMinSettleTime);
+  read_rules(root, settings.rules);
+  read_links(root.get_table("link"), settings.links);
+  config::read_log_config(root, settings.log);
+}
+
+void warn_about_unused_policies(const Settings& settings) {
+  if (std::ranges::any_of(settings.links, [](const auto& link) { return link.second.is_metered; }))
+    return;
+  for (const Rule& rule : settings.rules.rules) {
+    if (rule.upload_class.link_policy == LinkPolicy::kAny) continue;
+    spdlog::warn(
+        "the rule for {:?} has links={}, but no link is metered; add [link.NAME] or --metered",
+        rule.pattern, to_string(rule.upload_class.link_policy));
+  }
+}
+
+Expected<Settings> load_settings(const SettingsSource& source) {
+  Expected<Settings> settings =
+      source.config_file ? read_settings_file(*source.config_file) : Settings{};
+  HAUL_TRY(settings);
+  StartupSettings& startup = settings->startup;
+  if (source.spool_directory) startup.spool_directory = *source.spool_directory;
+  if (source.state_directory) startup.state_directory = *source.state_directory;
+  if (source.credentials_directory) settings->credentials_directory = *source.credentials_directory;
+  if (source.network) startup.network = *source.network;
+  if (source.congestion_control) settings->congestion_control = *source.congestion_control;
+  if (!source.servers.empty()) settings->servers = source.servers;
+  if (!source.interfaces.empty()) startup.interfaces = source.interfaces;
+  for (const std::string& name : source.metered_links) settings->links[name].is_metered = true;
+  settings->spool.directory = startup.spool_directory;
+
+  HAUL_TRY(config::require_setting(!startup.spool_directory.empty(), "--spool-dir", "spool_dir"));
+  HAUL_TRY(config::require_setting(!startup.state_directory.empty(), "--state-dir", "state_dir"));
+  HAUL_TRY(config::require_setting(!settings->servers.empty(), "--server", "servers"));
+  HAUL_TRY(config::require_setting(!settings->credentials_directory.empty(), "--credentials",
+                                   "credentials"));
+  HAUL_TRY(check_link_names(*settings));
+  HAUL_TRY(check_outside_spool(*settings, source.config_file.value_or("")));
+  return settings;
+}
+
+Expected<std::filesystem::path> read_state_directory(const std::filesystem::path& path) {
+  const Expected<Settings> settings = read_settings_file(path);
+  HAUL_TRY(settings);
+  HAUL_TRY(config::require_setting(!settings->startup.state_directory.empty(), "--state-dir",
+                                   "state_dir"));
+  return settings->startup.state_directory;
+}
+
+Expected<> check_settings_file(const std::filesystem::path& path) {
+  const Expected<Settings> settings = read_settings_file(path);
+  HAUL_TRY(settings);
+  HAUL_TRY(check_link_names(*settings));
+  HAUL_TRY(check_outside_spool(*settings, path));
+  warn_about_unused_policies(*settings);
+  if (!settings->credentials_directory.empty()) {
+    HAUL_TRY(tls::Credentials::load(settings->credentials_directory, tls::Role::kTruck));
+  }
+  return {};
+}
+
+}  // namespace haul::agent

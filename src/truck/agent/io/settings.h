@@ -1,0 +1,60 @@
+// The settings of `haul agent`, from its configuration file and its command line.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "os/config/logging.h"
+#include "transport/congestion/controller.h"
+#include "transport/io/network_kind.h"
+#include "truck/agent/io/spool_directory.h"
+#include "truck/agent/link_budget.h"
+
+namespace haul::agent {
+
+// A change needs a restart.
+struct StartupSettings {
+  std::filesystem::path spool_directory;
+  std::filesystem::path state_directory;
+  runtime::NetworkKind network = runtime::NetworkKind::kPacket;
+  std::vector<std::string> interfaces;
+
+  bool operator==(const StartupSettings&) const = default;
+};
+
+struct Settings {
+  StartupSettings startup;
+  std::vector<SocketAddress> servers;
+  std::filesystem::path credentials_directory;
+  std::string congestion_control{congestion::kDefaultAlgorithm};
+  SpoolOptions spool;
+  RuleSet rules;
+  LinkSettingsMap links;
+  config::LogConfig log;
+};
+
+// The command line. A value here overrides the file's; `metered_links` adds to it.
+struct SettingsSource {
+  std::optional<std::string> config_file;
+  std::optional<std::string> spool_directory;
+  std::optional<std::string> state_directory;
+  std::optional<std::string> credentials_directory;
+  std::optional<runtime::NetworkKind> network;
+  std::optional<std::string> congestion_control;
+  std::vector<SocketAddress> servers;
+  std::vector<std::string> interfaces;
+  std::vector<std::string> metered_links;
+};
+
+void read_settings(config::Table root, Settings& settings);
+
+// A link policy does nothing without a metered link.
+void warn_about_unused_policies(const Settings& settings);
+
+// Each fails with ErrorCause::kInvalidArgument.
+Expected<Settings> load_settings(const SettingsSource& source);
+Expected<std::filesystem::path> read_state_directory(const std::filesystem::path& path);
+// Requires no key, since the command line may supply it.
+Expected<> check_settings_file(const std::filesystem::path& path);
+
+}  // namespace haul::agent

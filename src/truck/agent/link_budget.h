@@ -1,0 +1,68 @@
+// Which links are metered, what each has carried this month, and which a policy may therefore use.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "transport/mptcp/stream.h"
+#include "truck/agent/rules.h"
+
+namespace haul::agent {
+
+struct LinkSettings {
+  bool is_metered = false;
+  std::optional<std::uint64_t> monthly_quota;  // Sent and received IP bytes.
+  unsigned reset_day = 1;                      // The billing month starts on this day, in UTC.
+};
+
+// By interface name. A link that is absent is unmetered.
+using LinkSettingsMap = std::map<std::string, LinkSettings>;
+
+// The bytes of one link in one billing month.
+struct LinkUsage {
+  std::string link;
+  std::int64_t month = 0;  // Since January of the year 0.
+  std::uint64_t byte_count = 0;
+
+  HAUL_FIELDS(link, month, byte_count)
+  bool operator==(const LinkUsage&) const = default;
+};
+
+// Performs no I/O and reads no clock.
+class LinkBudget {
+ public:
+  explicit LinkBudget(const std::vector<LinkUsage>& usage);
+
+  void set_settings(LinkSettingsMap settings) { settings_ = std::move(settings); }
+  // Bytes that a wrong clock put into a later month move to the current one.
+  void set_time(std::int64_t unix_seconds);
+  void add_bytes(const std::string& link, std::uint64_t byte_count);
+
+  [[nodiscard]] LinkSettings get_settings(const std::string& link) const;
+  [[nodiscard]] std::uint64_t get_used_bytes(const std::string& link) const;
+  [[nodiscard]] bool is_exhausted(const std::string& link) const;
+  // Disables every interface that it does not list, so a new one carries nothing until it is known.
+  [[nodiscard]] mptcp::InterfacePolicy make_policy(
+      LinkPolicy link_policy, const std::vector<NetworkInterface>& interfaces) const;
+  // The links with settings, and those that have carried bytes.
+  [[nodiscard]] std::set<std::string> list_links() const;
+
+  // True if a power loss now would lose more than 0.5% of the count of a link with settings.
+  [[nodiscard]] bool needs_saving() const;
+  [[nodiscard]] bool has_unsaved_bytes() const { return !unsaved_bytes_.empty(); }
+  // The counts to store, which are then regarded as saved.
+  std::vector<LinkUsage> take_snapshot();
+
+ private:
+  [[nodiscard]] std::int64_t get_month(const std::string& link) const;
+
+  LinkSettingsMap settings_;
+  std::map<std::string, std::map<std::int64_t, std::uint64_t>> monthly_bytes_;
+  std::map<std::string, std::uint64_t> unsaved_bytes_;
+  std::int64_t unix_seconds_ = 0;
+};
+
+}  // namespace haul::agent

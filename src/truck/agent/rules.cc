@@ -1,0 +1,28 @@
+#include "truck/agent/rules.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+
+namespace haul::agent {
+
+std::string_view to_string(LinkPolicy policy) {
+  constexpr std::array<std::string_view, 3> kNames{"any", "prefer_unmetered", "unmetered_only"};
+  return kNames.at(static_cast<std::size_t>(policy));
+}
+
+bool matches_pattern(const std::string& pattern, const std::string& name) {
+  const std::size_t slash_index = name.rfind('/');
+  const bool skips_directories =
+      pattern.find('/') == std::string::npos && slash_index != std::string::npos;
+  return ::fnmatch(pattern.c_str(), &name[skips_directories ? slash_index + 1 : 0], 0) == 0;
+}
+
+const Rule& RuleSet::find_rule(const std::string& name) const {
+  const auto match = std::ranges::find_if(
+      rules, [&](const Rule& rule) { return matches_pattern(rule.pattern, name); });
+  return match == rules.end() ? default_rule : *match;
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,45 @@
+#include "truck/agent/truck_clock.h"
+
+#include <algorithm>
+
+namespace haul::agent {
+namespace {
+
+// The monotonic clock stops during a suspend, so an old sample may lag.
+constexpr Duration kServerSampleLifetime = 24h;
+constexpr tls::UnixTime kDriftToleranceSeconds = 300;
+
+}  // namespace
+
+void TruckClock::set_identity(const tls::Identity& identity) {
+  not_before_ = identity.not_before;
+  not_after_ = identity.not_after;
+}
+
+void TruckClock::set_server_time(TimePoint now, tls::UnixTime server_time,
+                                 tls::UnixTime system_time) {
+  if (server_time < not_before_ || server_time > not_after_) return;
+  server_sample_ = {now, server_time};
+  // The bound outlives this run, so one clock that is ahead must not set it.
+  lower_bound_ = {
+      now, is_plausible(now, system_time) ? std::min(server_time, system_time) : server_time};
+}
+
+tls::WallTime TruckClock::get_time(TimePoint now, tls::UnixTime system_time) const {
+  if (server_sample_ && now - server_sample_->time < kServerSampleLifetime) {
+    // A bound, so that a server that is behind does not invalidate another's new certificate.
+    return {server_sample_->extrapolate(now), true};
+  }
+  if (is_plausible(now, system_time)) return {system_time, false};
+  return {get_lower_bound(now), true};
+}
+
+tls::UnixTime TruckClock::get_lower_bound(TimePoint now) const {
+  return std::max(lower_bound_.extrapolate(now), not_before_);
+}
+
+bool TruckClock::is_plausible(TimePoint now, tls::UnixTime system_time) const {
+  return system_time >= get_lower_bound(now) - kDriftToleranceSeconds && system_time <= not_after_;
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,50 @@
+#include "truck/agent/truck_clock.h"
+
+#include <gtest/gtest.h>
+
+namespace haul::agent {
+namespace {
+
+constexpr TimePoint kBootTime{1min};
+constexpr tls::UnixTime kIssueTime = 1'800'000'000;
+constexpr tls::UnixTime kYear = 365 * 86'400;
+
+TruckClock make_clock(tls::UnixTime lower_bound) {
+  TruckClock clock(kBootTime, lower_bound);
+  clock.set_identity({.not_before = kIssueTime, .not_after = kIssueTime + 3 * kYear});
+  return clock;
+}
+
+TEST(TruckClockTest, ImplausibleSystemTimeGivesAnAdvancingLowerBound) {
+  const TruckClock clock = make_clock(kIssueTime + kYear);
+  for (const tls::UnixTime system_time : {tls::UnixTime{0}, kIssueTime, kIssueTime + 60 * kYear}) {
+    const tls::WallTime time = clock.get_time(kBootTime + 1h, system_time);
+    EXPECT_TRUE(time.is_lower_bound);
+    EXPECT_EQ(time.seconds, kIssueTime + kYear + 3600);
+  }
+  const tls::WallTime time = clock.get_time(kBootTime, kIssueTime + 2 * kYear);
+  EXPECT_FALSE(time.is_lower_bound);
+  EXPECT_EQ(time.seconds, kIssueTime + 2 * kYear);
+}
+
+TEST(TruckClockTest, ServerTimeOverridesAJumpForADay) {
+  TruckClock clock = make_clock(0);
+  clock.set_server_time(kBootTime, kIssueTime + kYear, 0);
+  EXPECT_EQ(clock.get_lower_bound(kBootTime), kIssueTime + kYear);
+  EXPECT_EQ(clock.get_time(kBootTime + 1h, kIssueTime + 2 * kYear).seconds,
+            kIssueTime + kYear + 3600);
+  EXPECT_EQ(clock.get_time(kBootTime + 25h, kIssueTime + 2 * kYear).seconds,
+            kIssueTime + 2 * kYear);
+}
+
+TEST(TruckClockTest, OneClockThatIsAheadDoesNotRaiseTheStoredBound) {
+  for (const bool is_server_ahead : {false, true}) {
+    TruckClock clock = make_clock(0);
+    clock.set_server_time(kBootTime, kIssueTime + (is_server_ahead ? kYear : 10),
+                          kIssueTime + (is_server_ahead ? 10 : kYear));
+    EXPECT_EQ(clock.get_lower_bound(kBootTime), kIssueTime + 10);
+  }
+}
+
+}  // namespace
+}  // namespace haul::agent

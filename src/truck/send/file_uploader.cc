@@ -1,0 +1,143 @@
+#include "truck/send/file_uploader.h"
+
+#include "transport/tls/context.h"
+#include "upload/protocol/protocol.h"
+
+namespace haul::send {
+namespace {
+
+constexpr std::size_t kWorkerCount = 3;
+// More concurrent passes would delay the first file, for which the links are waiting.
+constexpr std::size_t kMaxHashingCount = 2;
+// Beyond this, and beyond the next file, hashing ahead only evicts pages that are about to be sent.
+constexpr std::uint64_t kMaxQueuedBytes = 256 * kMebibyte;
+// Enough to keep a connection's window of open uploads full.
+constexpr std::size_t kMaxQueuedCount = 2 * upload::kMaxOpenUploadCount;
+
+}  // namespace
+
+Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions& options) {
+  if (options.host.servers.empty())
+    return make_error(ErrorCause::kInvalidArgument, "no server was given");
+  const auto credentials = tls::Credentials::load(options.credentials_directory, tls::Role::kTruck);
+  HAUL_TRY(credentials);
+  std::unique_ptr<FileUploader> uploader(new FileUploader);
+  auto host = runtime::ClientHost::open(uploader->loop_, options.host);
+  HAUL_TRY(host);
+  uploader->host_ = std::move(*host);
+  // After the network's sockets: once threads exist, each growth of the descriptor table waits for
+  // an RCU grace period.
+  uploader->workers_.emplace(kWorkerCount, "haul-read");
+  RandomSource& random = uploader->host_->get_random();
+  const auto group = congestion::create_group(options.congestion_control, random);
+  HAUL_TRY(group);
+
+  uploader->driver_ =
+      std::make_unique<upload::ClientDriver>(uploader->host_->get_endpoint(), random);
+  uploader->driver_registration_ = uploader->loop_.add_task(*uploader->driver_);
+  uploader->client_ = std::make_unique<upload::Client>(
+      *uploader->driver_,
+      upload::ClientConfig{.servers = options.host.servers,
+                           .tls_context = std::make_shared<tls::Context>(*credentials),
+                           .congestion_group = *group},
+      [self = uploader.get()](TimePoint, const upload::UploadEvent& event) {
+        self->handle_event(event);
+      });
+  return uploader;
+}
+
+const std::vector<NetworkInterface>& FileUploader::get_interfaces() const {
+  return host_->get_endpoint().get_interfaces();
+}
+
+void FileUploader::upload_files(const std::vector<upload::FileSourceOptions>& files,
+                                EventHandler handler) {
+  is_cancelled_ = false;
+  batch_ = std::make_shared<Batch>(Batch{files, std::move(handler)});
+  start_hashing();
+  loop_.run_until([this] {
+    return is_cancelled_ || batch_->abort_error ||
+           (batch_->next_enqueue_index == batch_->files.size() && batch_->last_events.empty());
+  });
+  fail_remaining_files(
+      batch_->abort_error.value_or(Error{ErrorCause::kUnavailable, "the upload was cancelled"}));
+  batch_.reset();
+}
+
+void FileUploader::cancel_uploads() {
+  is_cancelled_ = true;
+  loop_.post([] {});  // Wakes the loop.
+}
+
+void FileUploader::start_hashing() {
+  const upload::BlockingExecutor executor = [this](auto work, auto completion) {
+    workers_->submit(loop_, std::move(work), std::move(completion));
+  };
+  auto& hashed_files = batch_->hashed_files;
+  if (batch_->last_events.size() > 1 && batch_->queued_bytes > kMaxQueuedBytes) return;
+  while (hashed_files.size() < kMaxHashingCount &&
+         hashed_files.size() + batch_->last_events.size() < kMaxQueuedCount) {
+    const std::size_t index = batch_->next_enqueue_index + hashed_files.size();
+    if (index == batch_->files.size()) return;
+    hashed_files.emplace_back();
+    upload::open_file_source(
+        batch_->files[index], executor,
+        [this, index, batch = std::weak_ptr(batch_)](Expected<upload::OpenedFile> file) {
+          if (batch.expired()) return;
+          batch_->hashed_files[index - batch_->next_enqueue_index] = std::move(file);
+          enqueue_hashed_files();
+        });
+  }
+}
+
+void FileUploader::enqueue_hashed_files() {
+  while (!batch_->hashed_files.empty() && batch_->hashed_files.front()) {
+    const Expected<upload::OpenedFile> file = std::move(*batch_->hashed_files.front());
+    batch_->hashed_files.pop_front();
+    const std::size_t index = batch_->next_enqueue_index++;
+    if (!file) {
+      report_local_failure(index, file.error());
+      continue;
+    }
+    const upload::UploadId id = client_->enqueue_upload(file->source);
+    batch_->queued_bytes += file->version.size;
+    batch_->last_events[id] = {index, {.id = id, .description = file->source->get_description()}};
+  }
+  start_hashing();
+}
+
+void FileUploader::handle_event(const upload::UploadEvent& event) {
+  auto& [index, last_event] = batch_->last_events.at(event.id);
+  last_event = event;
+  batch_->handler(index, event);
+  const bool has_failed = event.kind == upload::EventKind::kFailed;
+  if (!has_failed && event.kind != upload::EventKind::kCompleted) return;
+  batch_->queued_bytes -= event.description.size;
+  batch_->last_events.erase(event.id);
+  if (event.has_timed_out()) {
+    batch_->abort_error = event.error;
+  } else {
+    start_hashing();
+  }
+}
+
+void FileUploader::report_local_failure(std::size_t file_index, const Error& error) {
+  batch_->handler(file_index, {.kind = upload::EventKind::kFailed,
+                               .description = {.name = batch_->files[file_index].name},
+                               .error = error});
+}
+
+void FileUploader::fail_remaining_files(const Error& error) {
+  for (auto& [id, entry] : batch_->last_events) {
+    client_->cancel_upload(id);
+    auto& [index, event] = entry;
+    event.kind = upload::EventKind::kFailed;
+    event.error = error;
+    batch_->handler(index, event);
+  }
+  for (std::size_t index = batch_->next_enqueue_index; index < batch_->files.size(); ++index) {
+    report_local_failure(index, error);
+  }
+}
+
+}  // namespace haul::send

@@ -1,0 +1,76 @@
+// Uploads lists of files from this machine: an upload client with its event loop, network and
+// worker threads. `haul send` and the library's UploadClient are built on it.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "os/runtime/worker_pool.h"
+#include "transport/io/client_host.h"
+#include "truck/source/file_source.h"
+#include "upload/client/client.h"
+
+namespace haul::send {
+
+struct UploaderOptions {
+  runtime::ClientHostOptions host;
+  std::filesystem::path credentials_directory;
+  std::string congestion_control{congestion::kDefaultAlgorithm};
+};
+
+// Not thread-safe, except for cancel_uploads().
+class FileUploader {
+ public:
+  // `file_index` refers to the argument of upload_files(). A file that cannot be hashed has one
+  // kFailed event, whose description has only the name.
+  using EventHandler = std::function<void(std::size_t file_index, const upload::UploadEvent&)>;
+
+  static Expected<std::unique_ptr<FileUploader>> open(const UploaderOptions& options);
+
+  // Runs the loop until each file has had its kCompleted or kFailed event. Files are hashed a
+  // bounded distance ahead of the upload. When the deadline passes, all that remain fail.
+  void upload_files(const std::vector<upload::FileSourceOptions>& files, EventHandler handler);
+  // Fails the unfinished files of the running upload_files() with ErrorCause::kUnavailable.
+  void cancel_uploads();
+
+  [[nodiscard]] runtime::EventLoop& get_loop() { return loop_; }
+  [[nodiscard]] upload::ClientStatus get_status() const { return client_->get_status(); }
+  [[nodiscard]] const std::vector<NetworkInterface>& get_interfaces() const;
+
+ private:
+  // The state of one upload_files() call.
+  struct Batch {
+    const std::vector<upload::FileSourceOptions>& files;
+    EventHandler handler;
+    std::size_t next_enqueue_index = 0;
+    // The files from `next_enqueue_index` on whose hashing has started; empty until it ends.
+    std::deque<std::optional<Expected<upload::OpenedFile>>> hashed_files;
+    std::map<upload::UploadId, std::pair<std::size_t, upload::UploadEvent>> last_events;
+    std::uint64_t queued_bytes = 0;  // The sizes of the files in `last_events`.
+    std::optional<Error> abort_error;
+  };
+
+  FileUploader() = default;
+  void start_hashing();
+  void enqueue_hashed_files();
+  void handle_event(const upload::UploadEvent& event);
+  void report_local_failure(std::size_t file_index, const Error& error);
+  void fail_remaining_files(const Error& error);
+
+  runtime::EventLoop loop_;
+  std::optional<runtime::WorkerPool> workers_;
+  std::unique_ptr<runtime::ClientHost> host_;
+  std::unique_ptr<upload::ClientDriver> driver_;
+  runtime::EventLoop::Registration driver_registration_;
+  std::unique_ptr<upload::Client> client_;
+  std::shared_ptr<Batch> batch_;
+  std::atomic<bool> is_cancelled_ = false;
+};
+
+}  // namespace haul::send

@@ -1,0 +1,139 @@
+// The truck side of the upload protocol: a queue of uploads, sent in order until each is saved.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/error.h"
+#include "transport/congestion/controller.h"
+#include "transport/mptcp/config.h"
+#include "upload/client/client_driver.h"
+#include "upload/client/source.h"
+#include "upload/protocol/truck_report.h"
+
+namespace haul::tls {
+class Context;
+}
+
+namespace haul::upload {
+
+// Unique within one client, ascending from 1.
+using UploadId = std::uint64_t;
+
+enum class EventKind : std::uint8_t {
+  kOpened,     // On every connection that the upload uses, and for every new generation.
+  kCommitted,  // `committed_offset` rose.
+  kCompleted,  // The upload has left the queue.
+  kFailed,     // The upload has left the queue; see `error`.
+};
+
+// "opened", "committed", "completed" or "failed".
+std::string_view to_string(EventKind kind);
+
+struct UploadEvent {
+  EventKind kind = EventKind::kOpened;
+  UploadId id = 0;
+  SourceDescription description;
+  std::uint64_t generation = 0;
+  std::uint64_t committed_offset = 0;
+  SocketAddress server;  // That sent the reply; unspecified for a local failure.
+  Error error;
+  // Open messages sent so far, on all connections.
+  std::uint64_t open_count = 0;
+
+  // The upload failed without a server's refusal, so the next one would probably fail too.
+  [[nodiscard]] bool has_timed_out() const {
+    return kind == EventKind::kFailed && error.is_temporary() && server == SocketAddress{};
+  }
+};
+
+// Runs inside ClientDriver::process(). May call any method of any client, but not destroy this one.
+using EventHandler = std::function<void(TimePoint now, const UploadEvent& event)>;
+
+struct ClientConfig {
+  // Tried in order, until a server names this truck's replicas. Not empty.
+  std::vector<SocketAddress> servers;
+  std::shared_ptr<tls::Context> tls_context;
+  // Shared by all clients of one truck. Null selects a new group with the default algorithm.
+  std::shared_ptr<congestion::Group> congestion_group;
+  mptcp::InterfacePolicy interface_policy;
+  // The history locates a rewriting path; without it the client finds the path by elimination.
+  mptcp::StreamConfig stream{.history_size = 4 * kMebibyte};
+  // Uploads fail with ErrorCause::kUnavailable after this long without a commit or a completion.
+  Duration progress_timeout = 61s;
+  // Connections close after this long with an empty queue. With nullopt the client connects at once
+  // and stays connected.
+  std::optional<Duration> idle_timeout = 30s;
+  // Keeps a standby connection on each interface that cannot join the active connection, and moves
+  // to it when the active one stalls.
+  bool keeps_standby_connections = true;
+  // Compares each standby with the active connection by briefly sending the same bytes over both,
+  // and moves to a faster one. Turn it off if other clients already use those interfaces.
+  bool selects_faster_connection = true;
+};
+
+struct ClientCounters {
+  std::uint64_t opened_connection_count = 0;
+  std::uint64_t takeover_count = 0;  // Uploads moved from one connection to another.
+  std::uint64_t record_failure_count = 0;
+  std::uint64_t payload_bytes = 0;  // File content written to connections, with repeats.
+};
+
+struct ClientStatus {
+  std::size_t queued_upload_count = 0;
+  // Sums over the queued uploads.
+  std::uint64_t queued_bytes = 0;
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t committed_bytes = 0;
+  // Of the connection that carries the uploads, once it is authenticated.
+  std::optional<SocketAddress> server;
+  bool is_multipath = false;
+  std::size_t connection_count = 0;
+  std::string last_error;  // Why a connection failed; empty once another is authenticated.
+  // One entry per interface, as the active connection sees it. Byte totals cover all connections
+  // that the client has had. kStripsOptions and kUnused mark interfaces that cannot join.
+  std::vector<mptcp::PathStatus> paths;
+  ClientCounters counters;
+};
+
+// Performs no I/O and reads no clock; its methods only change state, and the driver does the work.
+// Reconnects and resumes by itself. Destroying it aborts its connections.
+class Client {
+ public:
+  Client(ClientDriver& driver, ClientConfig config, EventHandler handler);
+  ~Client();
+
+  // Ends in exactly one kCompleted or kFailed event, unless it is cancelled.
+  UploadId enqueue_upload(std::shared_ptr<Source> source);
+  // No further event names `id`. The server keeps the committed prefix. Ignores an unknown id.
+  void cancel_upload(UploadId id);
+
+  void set_interface_policy(mptcp::InterfacePolicy policy);
+  // See ClientConfig::selects_faster_connection.
+  void set_selects_faster_connection(bool is_enabled);
+  // While paused the client sends no file content and its deadline does not run. A client of lower
+  // priority is paused while one of higher priority has uploads.
+  void set_paused(bool is_paused);
+  // Replaces what the client reports about the truck; it is sent on each connection and after a
+  // change, at most every 10 s unless the backlog has ended. The client fills in `fallbacks`, and
+  // `links` if that is empty. Without a call, the backlog is the client's own queue.
+  void set_truck_report(TruckReport report);
+
+  [[nodiscard]] ClientStatus get_status() const;
+  // The wall clock of the active connection's server at `now`; nullopt until the server has told
+  // it.
+  [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const;
+  // The stream that carries the uploads, or null. Valid until the next turn of the driver.
+  [[nodiscard]] mptcp::Stream* get_active_stream() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace haul::upload

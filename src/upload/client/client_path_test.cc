@@ -1,0 +1,235 @@
+// Fallback, standby connections, path selection and rewriting paths.
+#include "upload/client/testing/upload_fixture.h"
+
+namespace haul::upload {
+namespace {
+
+using emulator::Directions;
+using emulator::MiddleboxConfig;
+using emulator::RewritePayloadConfig;
+using mptcp::InterfaceUse;
+
+const MiddleboxConfig kStrip{emulator::StripOptionsConfig{}};
+
+// The DSS checksum does not detect this.
+MiddleboxConfig make_word_swapper(double probability, Directions directions = Directions::kUplink) {
+  return {RewritePayloadConfig{probability, RewritePayloadConfig::Mode::kSwapWords, directions},
+          1s};
+}
+
+class ClientPathTest : public UploadFixture {
+ protected:
+  [[nodiscard]] ClientCounters get_counters() const { return client_->get_status().counters; }
+  [[nodiscard]] mptcp::PathState get_path_state(InterfaceId id) const {
+    return client_->get_status().paths.at(id).state;
+  }
+};
+
+TEST_F(ClientPathTest, StandbyTakesOverWithin2SecondsEvenAt700Milliseconds) {
+  start_hosts({make_path(2, 50ms, {kStrip}), make_path(2, 700ms, {kStrip})});
+  network_->add_outage(0, {5s});
+  enqueue_file("file", 2'000'000);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+  EXPECT_EQ(get_counters().takeover_count, 1U);
+}
+
+TEST_F(ClientPathTest, ConnectsOnALongPathAtOnceWhenANewConnectionFallsSilent) {
+  start_hosts({make_path(2, 50ms), make_path(2, 700ms, {kStrip})});
+  network_->add_outage(0, {120ms});
+  enqueue_file("file", 1000);
+  expect_all_saved();
+  // Three round trips and the wait for a multipath handshake take 3 s.
+  EXPECT_LT(get_time(), 3800ms);
+}
+
+TEST_F(ClientPathTest, LetsTheTransportRecoverFromAnMtuBlackHole) {
+  emulator::PathConfig path = make_path(4, 220ms);
+  path.mtu = 1400;
+  start_hosts({path});
+  enqueue_file("file", 600'000);
+  run_until(4s);
+  servers_[0].server->close_all_sessions();
+  enqueue_file("next", 600'001);
+  expect_all_saved();
+  EXPECT_LE(get_counters().opened_connection_count, 10U);
+}
+
+TEST_F(ClientPathTest, EveryStrippingInterfaceHasAStandby) {
+  start_hosts(
+      {make_path(2, 30ms, {kStrip}), make_path(1, 50ms, {kStrip}), make_path(1, 600ms, {kStrip})});
+  network_->add_outage(0, {5s});
+  network_->add_outage(1, {5s});
+  enqueue_file("file", 2'000'000);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+TEST_F(ClientPathTest, PlainStandbyTakesOverFromMultipath) {
+  start_hosts({make_path(4, 30ms), make_path(1, 300ms, {kStrip})});
+  network_->add_outage(0, {4s});
+  enqueue_file("file", 2'500'000);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+TEST_F(ClientPathTest, KeepsTheConnectionThroughAShortInterruption) {
+  start_hosts({make_path(4, 20ms, {kStrip}), make_path(1, 900ms, {kStrip})});
+  network_->add_outage(0, {4s, 4300ms});
+  enqueue_file("file", 4'000'000);
+  expect_all_saved();
+  EXPECT_EQ(get_counters().takeover_count, 0U);
+}
+
+TEST_F(ClientPathTest, MovesFromSlowPlainTcpToFasterMultipath) {
+  start_hosts({make_path(2, 20ms, {kStrip}), make_path(4, 60ms), make_path(4, 70ms)});
+  enqueue_file("file", 5'000'000);
+  expect_all_saved();
+  EXPECT_TRUE(client_->get_status().is_multipath);
+  EXPECT_LT(get_time(), 8s);
+}
+
+TEST_F(ClientPathTest, MovesFromSlowMultipathToFasterPlainTcp) {
+  start_hosts({make_path(2, 20ms), make_path(8, 60ms, {kStrip})});
+  enqueue_file("file", 5'000'000);
+  expect_all_saved();
+  EXPECT_FALSE(client_->get_status().is_multipath);
+  EXPECT_LT(get_time(), 8s);
+}
+
+TEST_F(ClientPathTest, StaysOnTheFasterConnectionAndBoundsTheDuplicates) {
+  start_hosts({make_path(4, 20ms), make_path(2, 60ms, {kStrip})});
+  enqueue_file("file", 5'000'000);
+  expect_all_saved();
+  EXPECT_EQ(get_counters().takeover_count, 0U);
+  EXPECT_THAT(get_counters().payload_bytes - 5'000'000,
+              testing::AllOf(testing::Gt(0U), testing::Lt(750'000U)));
+}
+
+TEST_F(ClientPathTest, LeavesAConnectionWhoseRateCollapses) {
+  emulator::PathConfig collapsing = make_path(4, 20ms, {kStrip});
+  collapsing.uplink.rate_steps = {{3s, 0.5}};
+  start_hosts({collapsing, make_path(2, 60ms)});
+  enqueue_file("file", 4'000'000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 19s);
+}
+
+TEST_F(ClientPathTest, LeavesASlowConnectionThatHasBufferedTheWholeFile) {
+  start_hosts({make_path(0.1, 20ms), make_path(4, 60ms, {kStrip})});
+  enqueue_file("file", 100'000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 3s);
+}
+
+TEST_F(ClientPathTest, StandbyTakesOverWhenOnlyRepliesStillArrive) {
+  client_config_.selects_faster_connection = false;
+  emulator::PathConfig collapsing = make_path(4, 20ms);
+  collapsing.uplink.rate_steps = {{3s, 0.001}};
+  start_hosts({collapsing, make_path(2, 200ms, {kStrip})});
+  enqueue_file("file", 2'500'000);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+TEST_F(ClientPathTest, UsesABackupInterfaceOnlyDuringAnOutage) {
+  client_config_.interface_policy.overrides[1] = InterfaceUse::kBackup;
+  start_hosts({make_path(2, 20ms, {kStrip}), make_path(4, 60ms, {kStrip})});
+  network_->add_outage(0, {3s, 5s});
+  enqueue_file("file", 4'000'000);
+  run_until(3s);
+  EXPECT_LT(get_sent_bytes(1), 5000U);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+  EXPECT_EQ(get_path_state(0), mptcp::PathState::kActive);
+}
+
+TEST_F(ClientPathTest, ReturnsToMultipathWhenStrippingEnds) {
+  const MiddleboxConfig strip{emulator::StripOptionsConfig{}, 0s, 3s};
+  start_hosts({make_path(1, 20ms, {strip}), make_path(0.5, 60ms, {strip})});
+  enqueue_file("file", 12'000'000);
+  run_until(5s);
+  EXPECT_FALSE(client_->get_status().is_multipath);
+  run_until(40s);
+  EXPECT_TRUE(client_->get_status().is_multipath);
+  EXPECT_EQ(client_->get_status().connection_count, 1U);
+}
+
+TEST_F(ClientPathTest, ReconnectsWhenAForgedDataAckLosesBytes) {
+  start_hosts({make_path(4, 50ms, {{emulator::ForgeDataAckConfig{0.05}, 1s, 1500ms}})});
+  enqueue_file("file", 2'000'000);
+  expect_all_saved();
+  EXPECT_GE(get_counters().opened_connection_count, 2U);
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+class RewritingPathTest : public ClientPathTest, public testing::WithParamInterface<InterfaceId> {
+ protected:
+  void upload_through(const MiddleboxConfig& rewriter) {
+    std::vector paths{make_path(3, 30ms), make_path(3, 50ms), make_path(3, 70ms)};
+    paths[GetParam()].middleboxes = {rewriter};
+    start_hosts(paths);
+    enqueue_file("file", 5'000'000);
+    expect_all_saved();
+  }
+  void expect_only_culprit_avoided() {
+    for (InterfaceId id = 0; id < 3; ++id) {
+      EXPECT_EQ(get_path_state(id) == mptcp::PathState::kRewrites, id == GetParam()) << id;
+    }
+  }
+};
+
+TEST_P(RewritingPathTest, IsLocatedByOneRecordFailure) {
+  upload_through(make_word_swapper(0.02));
+  EXPECT_EQ(get_counters().record_failure_count, 1U);
+  expect_only_culprit_avoided();
+  EXPECT_LT(find_longest_commit_gap(), 1s);
+}
+
+TEST_P(RewritingPathTest, IsLocatedByEliminationWithoutHistory) {
+  client_config_.stream.history_size = 0;
+  upload_through(make_word_swapper(0.02));
+  EXPECT_LE(get_counters().record_failure_count, 3U);
+  expect_only_culprit_avoided();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachInterface, RewritingPathTest, testing::Values(0, 1, 2));
+
+TEST_F(ClientPathTest, AvoidsAPathThatRewritesReplies) {
+  start_hosts(
+      {make_path(3, 20ms, {make_word_swapper(0.5, Directions::kDownlink)}), make_path(3, 70ms)});
+  enqueue_file("file", 3'000'000);
+  expect_all_saved();
+  EXPECT_EQ(get_path_state(0), mptcp::PathState::kRewrites);
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+TEST_F(ClientPathTest, UsesARewritingPathWhenNoOtherWorks) {
+  start_hosts({make_path(3, 30ms), make_path(3, 50ms, {make_word_swapper(0.005)})});
+  network_->add_outage(0, {4s});
+  enqueue_file("file", 4'000'000);
+  expect_all_saved();
+  EXPECT_GE(get_counters().record_failure_count, 2U);
+}
+
+TEST_F(ClientPathTest, MakesProgressWhenEveryPathRewritesSometimes) {
+  start_hosts({make_path(3, 30ms, {make_word_swapper(0.01)}),
+               make_path(3, 50ms, {make_word_swapper(0.01)})});
+  enqueue_file("file", 3'000'000);
+  expect_all_saved();
+  EXPECT_GT(get_counters().record_failure_count, 5U);
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+TEST_F(ClientPathTest, FailsExplicitlyWhenEverySegmentIsRewritten) {
+  start_hosts({make_path(3, 30ms, {make_word_swapper(1)})});
+  enqueue_file("file", 3'000'000);
+  run_to_end();
+  EXPECT_EQ(events_.back().kind, EventKind::kFailed);
+  EXPECT_EQ(events_.back().error.cause, ErrorCause::kUnavailable);
+  EXPECT_LT(get_time(), 68s);
+  EXPECT_LT(get_counters().opened_connection_count, 130U);
+}
+
+}  // namespace
+}  // namespace haul::upload

@@ -1,0 +1,340 @@
+// The queue, resumption, the deadline and the choice of server.
+#include "transport/tls/authority/authority.h"
+#include "upload/client/testing/upload_fixture.h"
+
+namespace haul::upload {
+namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::HasSubstr;
+using testing::Le;
+
+class ClientTest : public UploadFixture {
+ protected:
+  void start_two_paths(std::size_t server_count = 1) {
+    start_hosts({make_path(4, 50ms), make_path(2, 70ms)}, server_count);
+  }
+  void add_total_outage(Duration begin, Duration end) {
+    for (const std::size_t index : {0, 1}) network_->add_outage(index, {begin, end});
+  }
+  TimedEvent run_to_failure() {
+    run_to_end();
+    EXPECT_EQ(events_.back().kind, EventKind::kFailed);
+    return events_.back();
+  }
+};
+
+TEST_F(ClientTest, SavesFilesOfEverySizeClassOnOneConnection) {
+  start_two_paths();
+  for (const std::size_t size :
+       {0UL, 1UL, kMaxSpeculativeSize, kMaxSpeculativeSize + 1, 2'000'000UL}) {
+    enqueue_file(std::to_string(size), size);
+  }
+  expect_all_saved();
+  EXPECT_EQ(find_events(EventKind::kOpened).size(), 5U);
+  EXPECT_EQ(client_->get_status().counters.opened_connection_count, 1U);
+  EXPECT_EQ(servers_[0].ingest->appended_bytes, 2 * kMaxSpeculativeSize + 2'000'002);
+  EXPECT_GT(get_sent_bytes(1), 300'000U);
+}
+
+TEST_F(ClientTest, NeedsThreeRoundTripsForTheFirstFileAndOneForTheNext) {
+  start_hosts({make_path(100, 500ms)});
+  enqueue_file("first", 1000);
+  expect_all_saved();
+  const Duration first_time = get_time();
+  EXPECT_LT(first_time, 1700ms);
+  enqueue_file("second", 1000);
+  expect_all_saved();
+  EXPECT_LT(get_time() - first_time, 600ms);
+}
+
+TEST_F(ClientTest, PipelinesMoreFilesThanOneConnectionMayHaveOpen) {
+  start_hosts({make_path(50, 100ms)});
+  for (int index = 0; index < 1000; ++index) enqueue_file(std::to_string(index), 500);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 2s);
+}
+
+TEST_F(ClientTest, SendsAtMostTheSpeculativePrefixOfASavedFile) {
+  start_two_paths();
+  enqueue_file("file", 1'000'000);
+  expect_all_saved();
+  enqueue_file("file", 1'000'000);
+  expect_all_saved();
+  EXPECT_EQ(find_events(EventKind::kOpened).back().committed_offset, 1'000'000U);
+  EXPECT_LE(client_->get_status().counters.payload_bytes, 1'000'000 + kMaxSpeculativeSize);
+}
+
+TEST_F(ClientTest, ResumesAfterAServerRestart) {
+  start_two_paths();
+  enqueue_file("file", 3'000'000);
+  run_until(2s);
+  kill_server(0);
+  run_until(5s);
+  const std::uint64_t committed_offset = events_.back().committed_offset;
+  start_server(0);
+  expect_all_saved();
+  const TimedEvent reopening = find_events(EventKind::kOpened).back();
+  EXPECT_GT(committed_offset, 0U);
+  EXPECT_EQ(events_.front().open_count, 1U);
+  EXPECT_GE(events_.back().open_count, 2U);
+  EXPECT_GE(reopening.committed_offset, committed_offset);
+  EXPECT_THAT(reopening.time, AllOf(Ge(5s), Le(6500ms)));
+}
+
+TEST_F(ClientTest, RestartsAtZeroInANewGenerationButNotForever) {
+  start_two_paths();
+  enqueue_file("file", 2'000'000);
+  run_until(1s);
+  servers_[0].ingest->end_generations();
+  expect_all_saved();
+  EXPECT_EQ(events_.back().generation, 2U);
+
+  enqueue_file("other", 2'000'000);
+  for (int count = 0; count < 10; ++count) {
+    run_until(get_time() + 1s);
+    servers_[0].ingest->end_generations();
+  }
+  EXPECT_THAT(run_to_failure().error.message, HasSubstr("discarded the committed prefix 6 times"));
+}
+
+TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
+  start_two_paths();
+  const UploadId id = enqueue_file("large", 5'000'000);
+  enqueue_file("small", 1000);
+  run_until(1s);
+  client_->cancel_upload(id);
+  events_.clear();
+  run_until(3s);
+  for (const TimedEvent& event : events_) EXPECT_EQ(event.description.name, "small");
+  EXPECT_EQ(find_events(EventKind::kCompleted).size(), 1U);
+  EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
+}
+
+TEST_F(ClientTest, ALaterAttemptDoesNotInheritTheConfirmationOfACancelledOne) {
+  start_hosts({make_path(20, 20ms)});
+  MemoryIngest& ingest = *servers_[0].ingest;
+  ingest.open_failure = storage::FailedReply{{ErrorCause::kUnavailable, "confirm"}, true};
+  const UploadId id = enqueue_file("file", 10);
+  ASSERT_TRUE(run_until(1s, [&] { return !ingest.open_requests.empty(); }));
+  ingest.open_failure->confirmation = {ingest.open_requests[0].identity, 7};
+  ASSERT_TRUE(run_until(2s, [&] { return ingest.open_requests.size() == 4; }));
+  EXPECT_TRUE(ingest.open_requests.back().confirmation);
+  run_until(get_time() + 50ms);  // The truck has the refusal, and delays its next Open.
+  client_->cancel_upload(id);
+  enqueue_file("file", 10);
+  ASSERT_TRUE(run_until(3s, [&] { return ingest.open_requests.size() == 5; }));
+  EXPECT_FALSE(ingest.open_requests.back().confirmation);
+}
+
+TEST_F(ClientTest, ReportsTheServersRefusal) {
+  start_two_paths();
+  servers_[0].ingest->open_failure =
+      storage::FailedReply{{ErrorCause::kUnavailable, "the disk is full"}};
+  enqueue_file("file", 1'000'000);
+  const TimedEvent failure = run_to_failure();
+  EXPECT_EQ(failure.error.cause, ErrorCause::kUnavailable);
+  EXPECT_THAT(failure.error.message, HasSubstr("the disk is full"));
+  EXPECT_LT(get_time(), 1s);
+}
+
+TEST_F(ClientTest, FailsAtOnceWithAnotherAuthority) {
+  const tls::Validity validity{0, 4'000'000'000};
+  const auto files = tls::Authority::generate(random_, validity)
+                         .issue(random_, tls::Role::kTruck, "truck", validity);
+  client_config_.tls_context->set_credentials(tls::Credentials::parse(files.value()).value());
+  start_two_paths(2);
+  enqueue_file("file", 1000);
+  EXPECT_EQ(run_to_failure().error.cause, ErrorCause::kFailed);
+  EXPECT_LT(get_time(), 1s);
+}
+
+TEST_F(ClientTest, SurvivesAnOutageOf59Seconds) {
+  start_two_paths();
+  add_total_outage(2s, 61s);
+  enqueue_file("file", 3'000'000);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 60s);
+}
+
+TEST_F(ClientTest, FailsEveryUploadAfterAnOutageOf62Seconds) {
+  start_two_paths();
+  add_total_outage(2s, 64s);
+  enqueue_file("file", 3'000'000);
+  enqueue_file("queued", 1000);
+  run_to_end();
+  const std::vector<TimedEvent> failures = find_events(EventKind::kFailed);
+  const TimedEvent last_commit = find_events(EventKind::kCommitted).back();
+  ASSERT_EQ(failures.size(), 2U);
+  EXPECT_EQ(failures[0].error.cause, ErrorCause::kUnavailable);
+  EXPECT_THAT(failures[0].error.message, HasSubstr("unreachable"));
+  EXPECT_EQ(failures[0].committed_offset, last_commit.committed_offset);
+  EXPECT_EQ(failures[1].time - last_commit.time, 61s);
+}
+
+TEST_F(ClientTest, ExtendsTheDeadlineOnceForAReplyAfterAnOutage) {
+  start_two_paths();
+  enqueue_file("file", 3'000'000);
+  add_total_outage(3s, 61s);
+  run_until(2s);
+  servers_[0].ingest->is_blocked = true;
+  EXPECT_THAT(run_to_failure().time, AllOf(Ge(66s), Le(67s)));
+}
+
+TEST_F(ClientTest, FailsOnTheSameConnectionWhenTheDiskBlocks) {
+  server_config_.max_session_unreleased_bytes = 200'000;
+  start_two_paths();
+  enqueue_file("file", 3'000'000);
+  run_until(1s);
+  servers_[0].ingest->is_blocked = true;
+  const TimedEvent failure = run_to_failure();
+  EXPECT_THAT(failure.error.message, HasSubstr("answers but does not commit"));
+  EXPECT_THAT(failure.time, AllOf(Ge(61s), Le(62500ms)));
+  EXPECT_EQ(client_->get_status().counters.opened_connection_count, 1U);
+}
+
+TEST_F(ClientTest, FailsWhenAProxyAcknowledgesForAServerThatIsGone) {
+  start_hosts({make_path(4, 50ms, {{emulator::TerminatingProxyConfig{}}})});
+  enqueue_file("file", 3'000'000);
+  run_until(1s);
+  kill_server(0);
+  EXPECT_THAT(run_to_failure().time, AllOf(Ge(61s), Le(62500ms)));
+}
+
+TEST_F(ClientTest, LaterUploadsDoNotHideAStalledOne) {
+  start_two_paths();
+  servers_[0].ingest->blocked_name = "stalled";
+  enqueue_file("stalled", 1000);
+  for (int index = 0; index < 7; ++index) {
+    enqueue_file(std::to_string(index), 1000);
+    run_until(get_time() + 10s);
+  }
+  const std::vector<TimedEvent> failures = find_events(EventKind::kFailed);
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].description.name, "stalled");
+  EXPECT_EQ(failures[0].time, 61s);
+}
+
+TEST_F(ClientTest, APauseStopsThePayloadAndTheDeadline) {
+  start_two_paths();
+  enqueue_file("file", 2'000'000);
+  run_until(1s);
+  client_->set_paused(true);
+  const std::uint64_t payload_bytes = client_->get_status().counters.payload_bytes;
+  run_until(100s);
+  EXPECT_EQ(client_->get_status().counters.payload_bytes, payload_bytes);
+  EXPECT_EQ(servers_[0].server->get_counters().session_count, 0U);
+  client_->set_paused(false);
+  expect_all_saved();
+}
+
+TEST_F(ClientTest, ClosesAnIdleConnectionAndThenHasNoTimer) {
+  start_two_paths();
+  enqueue_file("file", 1000);
+  run_until(29s);
+  EXPECT_EQ(servers_[0].server->get_counters().session_count, 1U);
+  run_until(32s);
+  EXPECT_EQ(servers_[0].server->get_counters().session_count, 0U);
+  EXPECT_EQ(driver_.get_next_deadline(), kNever);
+}
+
+TEST_F(ClientTest, APersistentIdleConnectionHasNoTimerAndReconnects) {
+  client_config_.idle_timeout = std::nullopt;
+  start_two_paths();
+  run_until(40s);
+  EXPECT_EQ(driver_.get_next_deadline(), kNever);
+  EXPECT_EQ(servers_[0].server->get_next_deadline(), kNever);
+  servers_[0].server->close_all_sessions();
+  run_until(41s);
+  EXPECT_EQ(servers_[0].server->get_counters().authenticated_session_count, 2U);
+}
+
+TEST_F(ClientTest, CommitsOnTheNextServerWithin2SecondsOfSilence) {
+  start_two_paths(3);
+  enqueue_file("file", 3'000'000);
+  run_until(2s);
+  kill_server(0);
+  expect_all_saved();
+  EXPECT_EQ(events_.back().server, servers_[1].address);
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+TEST_F(ClientTest, LeavesAServerThatAnswersButDoesNotCommit) {
+  start_two_paths(3);
+  enqueue_file("file", 3'000'000);
+  run_until(2s);
+  servers_[0].ingest->is_blocked = true;
+  expect_all_saved();
+  EXPECT_EQ(events_.back().server, servers_[1].address);
+  EXPECT_LT(find_longest_commit_gap(), 2500ms);
+}
+
+TEST_F(ClientTest, ChangesServersRarelyWhenNoneCommits) {
+  start_two_paths(3);
+  for (const ServerHost& host : servers_) host.ingest->is_blocked = true;
+  enqueue_file("file", 100'000);
+  EXPECT_EQ(run_to_failure().time, 61s);
+  EXPECT_LE(client_->get_status().counters.opened_connection_count, 8U);
+}
+
+TEST_F(ClientTest, FindsTheOnlyLiveServerAmongMany) {
+  start_two_paths(8);
+  for (std::size_t index = 0; index < 7; ++index) kill_server(index);
+  enqueue_file("file", 1000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 10s);
+}
+
+TEST_F(ClientTest, MovesToAPreferredServerAndFailsOverWithinTheLearnedList) {
+  client_config_.servers = {{emulator::get_server_address(0), 7443}};
+  server_hooks_.find_preferred_servers = [this](const std::string&) {
+    return PreferredServers{1, {servers_[2].address, servers_[1].address}};
+  };
+  start_two_paths(3);
+  enqueue_file("file", 3'000'000);
+  run_until(2s);
+  EXPECT_EQ(client_->get_status().server, servers_[2].address);
+  EXPECT_EQ(servers_[0].server->get_counters().session_count, 0U);
+  kill_server(2);
+  expect_all_saved();
+  EXPECT_EQ(events_.back().server, servers_[1].address);
+}
+
+TEST_F(ClientTest, ReportsTheEndOfItsBacklogAtOnce) {
+  std::vector<std::uint64_t> file_counts;
+  server_hooks_.handle_truck_report = [&](const std::string&, const TruckReport& report) {
+    file_counts.push_back(report.backlog_file_count);
+  };
+  start_two_paths();
+  enqueue_file("file", 100'000);
+  run_until(1s);
+  EXPECT_THAT(file_counts, testing::ElementsAre(1, 0));
+}
+
+TEST_F(ClientTest, LearnsTheWallClockOfTheServer) {
+  start_two_paths();
+  enqueue_file("file", 1000);
+  EXPECT_EQ(client_->get_server_unix_seconds(now_), std::nullopt);
+  run_until(20500ms);
+  EXPECT_EQ(client_->get_server_unix_seconds(now_), tls::kSimulatedWallTime.seconds + 20);
+}
+
+TEST_F(ClientTest, ReportsItsLinksAndSpool) {
+  std::vector<TruckReport> reports;
+  server_hooks_.handle_truck_report = [&](const std::string& truck, const TruckReport& report) {
+    EXPECT_EQ(truck, "truck");
+    reports.push_back(report);
+  };
+  start_two_paths();
+  client_->set_truck_report({.spool_used_bytes = 5});
+  enqueue_file("file", 1'000'000);
+  run_until(25s);
+  ASSERT_EQ(reports.size(), 2U);
+  EXPECT_EQ(reports[1].spool_used_bytes, 5U);
+  ASSERT_EQ(reports[1].links.size(), 2U);
+  EXPECT_GT(reports[1].links[0].sent_bytes + reports[1].links[1].sent_bytes, 1'000'000U);
+}
+
+}  // namespace
+}  // namespace haul::upload

@@ -1,0 +1,38 @@
+// Decides when a client sends its TruckReport, and fills in what the client itself knows.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "upload/client/client.h"
+#include "upload/client/connection.h"
+
+namespace haul::upload {
+
+class ReportSender {
+ public:
+  // `endpoint` must outlive this object.
+  ReportSender(const mptcp::Endpoint& endpoint, std::function<ClientStatus()> get_status)
+      : endpoint_(endpoint), get_status_(std::move(get_status)) {}
+
+  // Replaces the client's queue as the reported backlog. Returns false if nothing changes.
+  bool set_truck_report(TruckReport report);
+  void mark_stale() { is_stale_ = true; }
+  // Sends a report on `active`, which may be null, if one is due.
+  void send_report(TimePoint now, Connection* active, bool is_queue_empty);
+  void cancel_timer() { deadline_ = kNever; }
+  [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
+
+ private:
+  [[nodiscard]] TruckReport build_report() const;
+
+  const mptcp::Endpoint& endpoint_;
+  std::function<ClientStatus()> get_status_;
+  std::optional<TruckReport> truck_report_;
+  TimePoint next_report_time_;
+  TimePoint deadline_ = kNever;
+  bool is_stale_ = false;
+  bool has_reported_backlog_ = false;
+};
+
+}  // namespace haul::upload

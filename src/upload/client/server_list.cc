@@ -1,0 +1,92 @@
+#include "upload/client/server_list.h"
+
+#include <algorithm>
+
+namespace haul::upload {
+namespace {
+
+constexpr Duration kRetryDelayStep = 200ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+}  // namespace
+
+ServerList::ServerList(const std::vector<SocketAddress>& configured_servers) {
+  HAUL_CHECK(!configured_servers.empty());
+  for (const SocketAddress& address : configured_servers) {
+    if (find_entry(address) == nullptr) entries_.push_back({address, {}, 0, 0, true});
+  }
+}
+
+void ServerList::set_preferred_servers(const PreferredServers& servers) {
+  if (servers.map_version < map_version_) return;
+  map_version_ = servers.map_version;
+  for (Entry& entry : entries_) entry.is_preferred = false;
+  for (auto address = servers.addresses.rbegin(); address != servers.addresses.rend(); ++address) {
+    if (address->ip.is_unspecified()) continue;
+    Entry* entry = find_entry(*address);
+    if (entry == nullptr) entry = &entries_.emplace_back(Entry{*address});
+    entry->is_preferred = true;
+    std::rotate(entries_.data(), entry, entry + 1);
+  }
+  std::erase_if(entries_,
+                [](const Entry& entry) { return !entry.is_configured && !entry.is_preferred; });
+}
+
+bool ServerList::is_preferred(const SocketAddress& address) const {
+  const auto entry = std::ranges::find(entries_, address, &Entry::address);
+  return !entries_.front().is_preferred || (entry != entries_.end() && entry->is_preferred);
+}
+
+std::optional<SocketAddress> ServerList::select_server(
+    TimePoint now, const std::function<bool(const SocketAddress&)>& is_eligible) {
+  Entry* best = nullptr;
+  for (Entry& entry : entries_) {
+    if (now < entry.retry_time || !is_eligible(entry.address)) continue;
+    if (best == nullptr || entry.unanswered_count < best->unanswered_count) best = &entry;
+  }
+  if (best == nullptr) return std::nullopt;
+  ++best->unanswered_count;
+  return best->address;
+}
+
+TimePoint ServerList::find_next_retry_time(TimePoint now) const {
+  TimePoint time = kNever;
+  for (const Entry& entry : entries_) {
+    if (entry.retry_time > now) time = std::min(time, entry.retry_time);
+  }
+  return time;
+}
+
+void ServerList::record_answer(const SocketAddress& address) {
+  if (Entry* entry = find_entry(address)) {
+    entry->unanswered_count = 0;
+    entry->has_refused = false;
+  }
+}
+
+void ServerList::record_stall(const SocketAddress& address) {
+  if (Entry* entry = find_entry(address)) {
+    entry->unanswered_count = std::max(entry->unanswered_count, 1U);
+  }
+}
+
+void ServerList::record_failure(TimePoint now, const SocketAddress& address, const Error& error,
+                                bool was_useful, RandomSource& random) {
+  Entry* entry = find_entry(address);
+  if (entry == nullptr) return;
+  entry->has_refused = !error.is_temporary();
+  entry->failure_count = was_useful && !entry->has_refused ? 0 : entry->failure_count + 1;
+  const Duration delay = std::min(entry->failure_count * kRetryDelayStep, kMaxRetryDelay);
+  entry->retry_time = now + from_seconds(to_seconds(delay) * (1 + random.draw_fraction()) / 2);
+}
+
+bool ServerList::is_refused_by_all() const {
+  return std::ranges::all_of(entries_, &Entry::has_refused);
+}
+
+ServerList::Entry* ServerList::find_entry(const SocketAddress& address) {
+  const auto entry = std::ranges::find(entries_, address, &Entry::address);
+  return entry == entries_.end() ? nullptr : &*entry;
+}
+
+}  // namespace haul::upload

@@ -1,0 +1,104 @@
+#include "upload/protocol/protocol.h"
+
+#include <algorithm>
+
+namespace haul::upload {
+namespace {
+
+constexpr std::size_t kLengthSize = sizeof(std::uint32_t);
+
+template <typename Message>
+void encode_frame(Buffer& output, const Message& message) {
+  const std::size_t start = output.size();
+  output.resize(start + kLengthSize);
+  Encoder(output).write(message);
+  const std::size_t size = output.size() - start - kLengthSize;
+  HAUL_CHECK(size <= kMaxMessageSize);
+  store_big_endian(&output[start], static_cast<std::uint32_t>(size));
+}
+
+template <typename Message>
+Expected<std::optional<Message>> decode_message(Bytes body) {
+  std::optional<Message> message = decode<Message>(body);
+  if (message) return message;
+  return make_error(ErrorCause::kFailed, "malformed upload message: size={} type={}", body.size(),
+                    body.empty() ? -1 : body[0]);
+}
+
+}  // namespace
+
+Refusal Refusal::from_error(const Error& error) {
+  return {error.is_temporary(), error.message.substr(0, kMaxErrorMessageSize)};
+}
+
+Error Refusal::to_error() const {
+  return {is_temporary ? ErrorCause::kUnavailable : ErrorCause::kFailed, message};
+}
+
+std::vector<std::uint32_t> compute_block_digests(Bytes bytes) {
+  std::vector<std::uint32_t> digests;
+  while (!bytes.empty()) {
+    const Bytes block = bytes.first(std::min(bytes.size(), kEvidenceBlockSize));
+    digests.push_back(load_big_endian<std::uint32_t>(compute_sha256(block).data()));
+    bytes = bytes.subspan(block.size());
+  }
+  return digests;
+}
+
+Expected<> validate_upload_name(const std::string& name) {
+  if (!name.empty() && name.size() <= kMaxNameSize) return {};
+  return make_error(ErrorCause::kFailed, "the upload name has {} bytes; expected 1 to {}",
+                    name.size(), kMaxNameSize);
+}
+
+Expected<> validate_truck_report(const TruckReport& report) {
+  const std::size_t entry_count = std::max(report.links.size(), report.fallbacks.size());
+  std::size_t label_size = 0;
+  for (const LinkReport& link : report.links) {
+    label_size = std::max({label_size, link.name.size(), link.state.size()});
+  }
+  for (const FallbackReport& fallback : report.fallbacks) {
+    label_size = std::max(label_size, fallback.cause.size());
+  }
+  if (entry_count <= kMaxReportEntryCount && label_size <= kMaxReportLabelSize) return {};
+  return make_error(ErrorCause::kFailed,
+                    "truck report is too large: entry_count={} (limit {}) label_size={} (limit {})",
+                    entry_count, kMaxReportEntryCount, label_size, kMaxReportLabelSize);
+}
+
+void append_frame(Buffer& output, const ClientMessage& message) { encode_frame(output, message); }
+void append_frame(Buffer& output, const ServerMessage& message) { encode_frame(output, message); }
+
+template <typename Message>
+Expected<std::optional<Message>> FrameReader<Message>::read_message(Bytes& input) {
+  const bool is_direct = partial_frame_.empty() && input.size() >= kLengthSize;
+  if (!is_direct && !fill_partial_frame(input, kLengthSize)) return std::nullopt;
+  const std::size_t size =
+      load_big_endian<std::uint32_t>(is_direct ? input.data() : partial_frame_.data());
+  if (size > kMaxMessageSize) {
+    return make_error(ErrorCause::kFailed, "upload message size={} exceeds the limit of {}", size,
+                      kMaxMessageSize);
+  }
+  if (is_direct && input.size() >= kLengthSize + size) {
+    const Bytes body = input.subspan(kLengthSize, size);
+    input = input.subspan(kLengthSize + size);
+    return decode_message<Message>(body);
+  }
+  if (!fill_partial_frame(input, kLengthSize + size)) return std::nullopt;
+  const Buffer frame = std::exchange(partial_frame_, {});
+  return decode_message<Message>(Bytes(frame).subspan(kLengthSize));
+}
+
+template <typename Message>
+bool FrameReader<Message>::fill_partial_frame(Bytes& input, std::size_t size) {
+  if (partial_frame_.size() >= size) return true;
+  const Bytes taken = input.first(std::min(input.size(), size - partial_frame_.size()));
+  partial_frame_.insert(partial_frame_.end(), taken.begin(), taken.end());
+  input = input.subspan(taken.size());
+  return partial_frame_.size() == size;
+}
+
+template class FrameReader<ClientMessage>;
+template class FrameReader<ServerMessage>;
+
+}  // namespace haul::upload

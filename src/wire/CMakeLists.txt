@@ -1,1 +1,0 @@
-add_layer(wire DEPENDS haul_base)
