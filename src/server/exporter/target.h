@@ -1,66 +1,110 @@
-// Where exported objects go.
+// The archive's storage, one request per call: S3, a directory, or a simulated one.
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <memory>
+#include <map>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "base/sha256.h"
-#include "server/exporter/config.h"
 
 namespace haul::exporter {
 
-// Set to make the requests in progress fail soon.
-using CancelFlag = std::shared_ptr<std::atomic<bool>>;
+// Runs once, on the calling thread, never inside the call that received it. It is dropped if the
+// callee is destroyed first.
+template <typename Value = void>
+using Callback = std::function<void(Expected<Value>)>;
 
-// Blocking, and used by one thread at a time. The object appears, whole and durable, in finish().
-class ObjectWriter {
- public:
-  virtual ~ObjectWriter() = default;
-  // Every part but the last has the same size.
-  virtual Expected<> write_part(Bytes data) = 0;
-  virtual Expected<> finish() = 0;
-  // Best effort: discards the parts.
-  virtual void abort() = 0;
+// The bytes of an object or of one part, without a copy into one buffer.
+struct Payload {
+  std::vector<SharedBytes> chunks;
+  std::uint64_t size = 0;
+  Sha256Digest sha256{};
+
+  static Payload create(Buffer content);
+};
+
+struct ObjectInfo {
+  std::uint64_t size = 0;
+  std::string tag;  // Such as the ETag: a write of other bytes changes it. Never empty.
+};
+
+struct ObjectRange {
+  ObjectInfo info;
+  SharedBytes bytes;
+};
+
+// Where a write goes, and under which condition.
+struct ObjectHeader {
+  std::string key;
+  // Empty: the write only creates the object. Otherwise it only replaces the one with this tag.
+  std::string replaced_tag;
+  std::string content_type = "application/octet-stream";
+  std::map<std::string, std::string> metadata;  // Lowercase names, printable ASCII values.
+};
+
+struct WriteReceipt {
+  std::string tag;
+  // The target has echoed the SHA-256. Otherwise only reading shows what it has stored.
+  bool is_verified = false;
+};
+// Empty if the condition of ObjectHeader::replaced_tag did not hold, so nothing was written.
+using WriteResult = std::optional<WriteReceipt>;
+
+struct MultipartUpload {
+  ObjectHeader header;
+  std::string id;
+  std::uint64_t part_size = 0;  // Of every part but the last.
+};
+
+struct UploadedPart {
+  WriteReceipt receipt;
+  Sha256Digest sha256{};
 };
 
 struct KeyPage {
-  std::vector<std::string> keys;
-  std::string continuation;  // Empty on the last page.
+  std::vector<std::string> keys;  // In byte order.
+  bool is_truncated = false;      // Then `keys` is not empty.
 };
 
-// Blocking and thread-safe. A missing object is ErrorCause::kNotFound.
+// Asynchronous and single-threaded. Every request ends by a deadline, and none is retried. A
+// request that failed may still take effect, at any later time. An object is whole and durable
+// once it is visible. A missing object or multipart upload is ErrorCause::kNotFound, and an error
+// is temporary only if repeating the same request may succeed.
 class Target {
  public:
   virtual ~Target() = default;
-  // The target must outlive the writer.
-  virtual Expected<std::unique_ptr<ObjectWriter>> start_object(const std::string& key,
-                                                               std::uint64_t size) = 0;
-  // Passes `consumer` the bytes from `offset`: `length` of them, or fewer if the object ends.
-  virtual Expected<> read_object(const std::string& key, std::uint64_t offset, std::uint64_t length,
-                                 const std::function<void(Bytes)>& consumer) = 0;
-  // The objects below `directory_key`, in its subdirectories too.
-  virtual Expected<KeyPage> list_keys(const std::string& directory_key,
-                                      const std::string& continuation) = 0;
-  // True if an object that can be read is durable, even if its writer was interrupted.
-  [[nodiscard]] virtual bool is_durable_when_visible() const = 0;
+
+  virtual void put_object(ObjectHeader header, Payload payload, Callback<WriteResult> callback) = 0;
+
+  // Returns MultipartUpload::id.
+  virtual void start_multipart(ObjectHeader header, Callback<std::string> callback) = 0;
+  // `part_index` starts at 0. Sending a part again replaces it.
+  virtual void put_part(MultipartUpload upload, std::size_t part_index, Payload payload,
+                        Callback<WriteReceipt> callback) = 0;
+  virtual void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> parts,
+                                  Callback<WriteResult> callback) = 0;
+  virtual void abort_multipart(MultipartUpload upload, Callback<> callback) = 0;
+
+  virtual void head_object(std::string key, Callback<ObjectInfo> callback) = 0;
+  // Returns `length` bytes at `offset`, or fewer if the object ends. Fails with
+  // ErrorCause::kDamaged if it has no byte at `offset`. Precondition: length > 0.
+  virtual void get_object(std::string key, std::uint64_t offset, std::size_t length,
+                          Callback<ObjectRange> callback) = 0;
+  // Deletes its noncurrent versions too. Succeeds if the object does not exist, and fails with
+  // ErrorCause::kPermissionDenied if it is locked.
+  virtual void delete_object(std::string key, Callback<> callback) = 0;
+  // The keys that start with `prefix` and are greater than `after`.
+  virtual void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) = 0;
+
   // Succeeds if the objects survive a restart of this machine and the loss of its data disk. After
-  // one success, every other call fails with ErrorCause::kUnavailable while this one would.
-  virtual Expected<> check_external() = 0;
-
-  Expected<> write_object(const std::string& key, Bytes content);
-  Expected<Buffer> read_range(const std::string& key, std::uint64_t offset, std::uint64_t length);
-  // Reads the whole object back.
-  Expected<> verify_object(const std::string& key, std::uint64_t size, const Sha256Digest& sha256);
+  // one success, every other request fails with ErrorCause::kUnavailable while this one would.
+  virtual void check_external(Callback<> callback) = 0;
+  // True if the target protects stored bytes with its own checksums, so that an unchanged tag
+  // proves unchanged bytes. Otherwise a check reads the object.
+  [[nodiscard]] virtual bool has_reliable_tags() const = 0;
 };
-
-inline constexpr std::uint64_t kWholeObject = UINT64_MAX;
-
-Expected<std::shared_ptr<Target>> open_directory_target(const std::filesystem::path& directory,
-                                                        const std::filesystem::path& data_directory,
-                                                        bool is_trusted);
-std::shared_ptr<Target> make_s3_target(const S3Config& config, CancelFlag cancel_flag);
 
 }  // namespace haul::exporter
