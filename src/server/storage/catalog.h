@@ -7,17 +7,11 @@
 #include <string>
 #include <vector>
 
+#include "server/storage/callback.h"
 #include "server/storage/record.h"
+#include "server/storage/statistics.h"
 
 namespace haul::storage {
-
-// Runs once, on the calling thread, never inside the call that received it. It is dropped if the
-// callee is destroyed first.
-template <typename Value = void>
-using Callback = std::function<void(Expected<Value>)>;
-
-inline constexpr std::size_t kMaxPageSize = 1000;
-inline constexpr std::size_t kMaxReadSize = 4 * kMebibyte;
 
 // The live generation of one upload.
 struct CatalogEntry {
@@ -56,30 +50,6 @@ struct ListPage {
   std::optional<UploadIdentity> next;  // Empty on the last page.
 
   HAUL_FIELDS(entries, next)
-};
-
-// One server's disk.
-struct StorageStatistics {
-  std::uint64_t complete_upload_count = 0;
-  std::uint64_t partial_upload_count = 0;
-  std::uint64_t exported_upload_count = 0;
-  std::uint64_t damaged_upload_count = 0;
-  std::uint64_t active_upload_count = 0;  // Being written now.
-  std::uint64_t stored_bytes = 0;
-  std::uint64_t index_bytes = 0;     // Of the tables; the journals add at most 32 MiB.
-  std::uint64_t reserved_bytes = 0;  // Still expected from admitted uploads.
-  std::uint64_t buffered_bytes = 0;  // Received and not yet synced.
-  std::uint64_t capacity_bytes = 0;
-  std::uint64_t free_bytes = 0;
-  // Counters since the process started.
-  std::uint64_t committed_byte_count = 0;
-  std::uint64_t completion_count = 0;
-  std::uint64_t batch_count = 0;
-  std::uint64_t refused_upload_count = 0;
-  std::uint64_t hash_mismatch_count = 0;
-  std::uint64_t checksum_failure_count = 0;
-  std::uint64_t disk_error_count = 0;
-  std::string disk_failure;  // Why the disk cannot be written or relied on; empty if healthy.
 };
 
 // Errors: kNotFound if certainly absent, kTemporary if unknown now, kPermanent for damaged data.

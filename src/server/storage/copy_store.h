@@ -1,0 +1,86 @@
+// The bytes on one server's disk. RecordStore's observers report each change of a copy.
+#pragma once
+
+#include <memory>
+
+#include "server/storage/callback.h"
+#include "server/storage/record.h"
+
+namespace haul::storage {
+
+// The writer is admitted.
+struct WriterOpened {
+  std::uint64_t append_offset = 0;  // The intact size, and the bytes that are not yet synced.
+};
+
+// Ends the writer, and may replace WriterOpened. Its unsynced bytes may be lost.
+//
+//   kCancelled                   The copy was dropped or found damaged: open again at once.
+//   kRemoved                     A merge removed the version.
+//   kContentMismatch             The bytes are not those of the copy, or the copy is mismatched.
+//   kLimitExceeded               The name or the size is above its limit.
+//   kNoSpace, kQuotaExceeded, kOverloaded, kIo, kDamaged (the index)
+struct WriterFailed {
+  Error error;
+};
+
+// Flow control: `byte_count` more appended bytes have left memory, stored or discarded. It covers
+// every append, so it also follows the writer's failure and its destruction.
+struct BytesReleased {
+  std::uint64_t byte_count = 0;
+};
+
+using WriterEvent = std::variant<WriterOpened, WriterFailed, BytesReleased>;
+// Runs inside Store::process(), and may call the store.
+using WriterEventSink = std::function<void(WriterEvent)>;
+
+// One source of a version's bytes; several may be open. Destroy it before the store. Bytes that it
+// has appended are committed after its destruction too.
+class CopyWriter {
+ public:
+  virtual ~CopyWriter() = default;
+
+  // May precede WriterOpened. Bytes already held or beyond the Seal are skipped, and an append that
+  // would leave a gap is discarded. With `base_state`, the hash state at `offset`, the bytes are
+  // stored only if they extend that same prefix.
+  //
+  // Appends to a DamagedCopy repair it. They replace the extent at its intact size, if they match
+  // the stored checksum. The intact size then advances to the next unusable extent or to the end.
+  virtual void append_data(std::uint64_t offset, SharedBytes data,
+                           const std::optional<Sha256State>& base_state) = 0;
+  // Commits the bytes appended so far without waiting for a batch to fill.
+  virtual void flush_data() = 0;
+};
+
+enum class DropReason : std::uint8_t { kEvicted, kMismatched, kRemoved, kHandedOff };
+
+class CopyStore {
+ public:
+  virtual ~CopyStore() = default;
+
+  // Space is reserved in increments. `expected_size`, which may be 0 or too low, only refuses at
+  // once a version that cannot fit. The store does not ask whether the version is removed.
+  virtual std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key,
+                                                  std::uint64_t expected_size,
+                                                  WriterEventSink sink) = 0;
+
+  // Returns between 1 and kMaxReadSize checksummed bytes at `offset`, from this disk only, also of
+  // a damaged or mismatched copy. kNotFound if `offset` is not below the stored size; kDamaged or
+  // kIo if the extent at `offset` is unusable.
+  virtual void read_copy(upload::VersionKey key, std::uint64_t offset,
+                         Callback<SharedBytes> callback) = 0;
+  // Reads back the bytes that were stored before the version was last opened, so that a completion
+  // does not rest on a copy that was damaged while it was idle. Returns the record afterwards.
+  // Reads nothing for bytes that arrived through a writer that is still open.
+  virtual void check_copy(upload::VersionKey key, Callback<UploadRecord> callback) = 0;
+  // Frees the copy and keeps the state, if the record still equals `record`, on which the caller
+  // based its decision. kEvicted also requires that no writer is open. Returns the current record.
+  virtual void drop_copy(UploadRecord record, DropReason reason,
+                         Callback<UploadRecord> callback) = 0;
+
+  // `observer` is called with the old record at the moment when the store decides to free a copy.
+  // It must not call the store.
+  virtual void add_drop_observer(std::function<void(const UploadRecord&, DropReason)> observer) = 0;
+};
+
+}  // namespace haul::storage

@@ -1,0 +1,67 @@
+// The records on one server's disk. Whatever a callback or an observer reports is durable, and the
+// changes of one version apply in call order, those through CopyStore included.
+#pragma once
+
+#include <vector>
+
+#include "server/storage/callback.h"
+#include "server/storage/record.h"
+
+namespace haul::storage {
+
+// A subset of the records that is indexed by itself, so a scan costs only what it holds.
+enum class RecordSet : std::uint8_t {
+  kAll,
+  // These two hold the records whose state or copy has changed since mark_processed().
+  kUnprocessed,  // Sealed, or with a tombstone.
+  kPartial,      // The others, if they have stored bytes.
+  kDamaged,
+};
+
+struct ScanQuery {
+  RecordSet set = RecordSet::kAll;
+  std::optional<std::string> truck;
+  std::optional<std::string> name;  // Only with `truck`.
+  std::string name_prefix;          // Only with `truck`, and without `name`.
+  std::optional<upload::VersionKey> after;
+  // Only records written after get_change_sequence() had this value. Costs what changed.
+  std::uint64_t changed_after = 0;
+  std::uint32_t limit = kMaxPageSize;
+};
+
+// In VersionKey order. A page may be short or empty although more follow.
+struct ScanPage {
+  std::vector<UploadRecord> records;
+  std::optional<upload::VersionKey> next;  // The next query's `after`; empty on the last page.
+};
+
+class RecordStore {
+ public:
+  virtual ~RecordStore() = default;
+
+  // An unknown version has an empty state and no copy.
+  virtual void find_record(upload::VersionKey key, Callback<UploadRecord> callback) = 0;
+  // Empty unless the record is in kUnprocessed or kPartial.
+  virtual void find_unprocessed_record(upload::VersionKey key,
+                                       Callback<std::optional<UploadRecord>> callback) = 0;
+  virtual void scan_records(ScanQuery query, Callback<ScanPage> callback) = 0;
+
+  // Commits the bytes already appended and, with the same sync, applies merge_states(). A Seal is
+  // compared with the copy. If the merge removes the version, the copy is freed and its writers
+  // fail with ErrorCause::kRemoved. Writes nothing if nothing changes.
+  virtual void merge_state(upload::VersionKey key, UploadState state,
+                           Callback<UploadRecord> callback) = 0;
+  // Forgets the version, tombstone included: for a server that is no longer one of its replicas.
+  virtual void erase_record(upload::VersionKey key, Callback<> callback) = 0;
+  // Takes the record out of kUnprocessed and kPartial, if it still equals `record`.
+  virtual void mark_processed(UploadRecord record, Callback<> callback) = 0;
+  virtual void mark_unprocessed(upload::VersionKey key, Callback<> callback) = 0;
+
+  // `observer` is called after each durable change of a record, in order, and before the callback
+  // of the call that made the change.
+  virtual void add_observer(std::function<void(const UploadRecord&)> observer) = 0;
+  // Rises with every durable change, also across restarts of the same disk.
+  [[nodiscard]] virtual std::uint64_t get_change_sequence() const = 0;
+};
+
+}  // namespace haul::storage
