@@ -73,8 +73,12 @@ class CopyStore {
   // does not rest on a copy that was damaged while it was idle. Returns the record afterwards.
   // Reads nothing for bytes that arrived through a writer that is still open.
   virtual void check_copy(upload::VersionKey key, Callback<UploadRecord> callback) = 0;
-  // Frees the copy and keeps the state, if the record still equals `record`, on which the caller
-  // based its decision. kEvicted also requires that no writer is open. Returns the current record.
+  // Call it before checking the exported object. A writer of the version that is open at any later
+  // time voids it, and so does check_copy(), since a completion may then rest on this copy.
+  virtual void begin_eviction(const upload::VersionKey& key) = 0;
+  // Frees the copy and keeps the state, if both still equal those of `record`, on which the caller
+  // based its decision. kEvicted also requires a valid begin_eviction(). Returns the current
+  // record.
   virtual void drop_copy(UploadRecord record, DropReason reason,
                          Callback<UploadRecord> callback) = 0;
 
