@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/codec.h"
 #include "base/error.h"
 
 namespace haul {
@@ -22,6 +23,8 @@ struct Sha256State {
 
   void update(Bytes data);
   [[nodiscard]] Sha256Digest compute_digest() const;
+
+  HAUL_FIELDS(words, byte_count, partial_block)
   bool operator==(const Sha256State&) const = default;
 };
 

@@ -6,7 +6,7 @@
 //
 //   bool, unsigned integer, enumeration   varint
 //   signed integer                        zigzag varint
-//   string, bytes, byte array, address    length-delimited
+//   string, bytes, array, address         length-delimited
 //   struct                                embedded message
 //   std::vector                           repeated field
 //   std::optional                         field with explicit presence
@@ -73,6 +73,12 @@ inline constexpr bool kIsByteArray = false;
 template <std::size_t Size>
 inline constexpr bool kIsByteArray<std::array<std::uint8_t, Size>> = true;
 
+// Stored as its encoding by base/codec.h.
+template <typename Value>
+inline constexpr bool kHasFixedSize = std::same_as<Value, SocketAddress>;
+template <std::unsigned_integral Integer, std::size_t Size>
+inline constexpr bool kHasFixedSize<std::array<Integer, Size>> = true;
+
 template <typename Value>
 concept Scalar = std::integral<Value> || std::is_enum_v<Value>;
 template <typename Value>
@@ -101,7 +107,7 @@ void write_value(Buffer& output, FieldNumber number, const Value& value) {
     if (output.size() == start_size) writer.add_message(number, "", 0);
   } else if constexpr (std::same_as<Value, SharedBytes>) {
     write_value(output, number, value.view);
-  } else if constexpr (std::same_as<Value, SocketAddress>) {
+  } else if constexpr (kHasFixedSize<Value> && !kIsByteArray<Value>) {
     write_value(output, number, encode(value));
   } else {
     static_assert(sizeof(*value.data()) == 1);
@@ -218,7 +224,7 @@ class MessageReader {
     const Bytes bytes(reinterpret_cast<const std::uint8_t*>(view.data()), view.size());
     if constexpr (Message<Value>) {
       return read_message(Reader(view), value);
-    } else if constexpr (std::same_as<Value, SocketAddress> || kIsByteArray<Value>) {
+    } else if constexpr (kHasFixedSize<Value>) {
       Decoder decoder(bytes);
       return decoder.read(value) && decoder.get_remaining().empty();
     } else if constexpr (std::same_as<Value, SharedBytes>) {
