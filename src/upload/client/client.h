@@ -1,4 +1,4 @@
-// The truck side of the upload protocol: a queue of uploads, sent in order until each is saved.
+// The truck side of the upload protocol: uploads, sent by priority until each is saved.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +14,7 @@
 #include "transport/mptcp/config.h"
 #include "upload/client/client_driver.h"
 #include "upload/client/source.h"
-#include "upload/protocol/truck_report.h"
+#include "upload/protocol/protocol.h"
 
 namespace haul::tls {
 class Context;
@@ -26,7 +26,7 @@ namespace haul::upload {
 using UploadId = std::uint64_t;
 
 enum class EventKind : std::uint8_t {
-  kOpened,     // On every connection that the upload uses, and for every new generation.
+  kOpened,     // Whenever the upload opens at a server.
   kCommitted,  // `committed_offset` rose.
   kCompleted,  // The upload has left the queue.
   kFailed,     // The upload has left the queue; see `error`.
@@ -39,42 +39,43 @@ struct UploadEvent {
   EventKind kind = EventKind::kOpened;
   UploadId id = 0;
   SourceDescription description;
-  std::uint64_t generation = 0;
-  std::uint64_t committed_offset = 0;
-  SocketAddress server;  // That sent the reply; unspecified for a local failure.
+  Ordinal ordinal;           // Assigned, except in a kFailed event.
+  std::optional<Seal> seal;  // Once the source has given it; always in a kCompleted event.
+  std::uint64_t committed_offset = 0;  // The highest that any server reported.
+  SocketAddress server;                // That sent the reply; unspecified for a local failure.
+  // kContentMismatch: the server has other bytes or another Seal under this id. kRemoved: a
+  // tombstone covers the ordinal. A source's error is passed on as it is.
   Error error;
-  // Open messages sent so far, on all connections.
-  std::uint64_t open_count = 0;
+  std::uint64_t open_count = 0;  // Handles opened so far.
 
   // The upload failed without a server's refusal, so the next one would probably fail too.
   [[nodiscard]] bool has_timed_out() const {
-    return kind == EventKind::kFailed && error.is_temporary() && server == SocketAddress{};
+    return kind == EventKind::kFailed && error.cause == ErrorCause::kTimeout &&
+           server == SocketAddress{};
   }
 };
 
 // Runs inside ClientDriver::process(). May call any method of any client, but not destroy this one.
 using EventHandler = std::function<void(TimePoint now, const UploadEvent& event)>;
+// The same rules apply.
+using EpochHandler = std::function<void(TimePoint now, Expected<std::uint64_t> epoch)>;
 
 struct ClientConfig {
-  // Tried in order, until a server names this truck's replicas. Not empty.
+  // Tried in order, until a server names this truck's replicas. May be empty until set_servers().
   std::vector<SocketAddress> servers;
+  std::vector<SocketAddress> learned_servers;  // From an earlier run; tried first.
   std::shared_ptr<tls::Context> tls_context;
   // Shared by all clients of one truck. Null selects a new group with the default algorithm.
   std::shared_ptr<congestion::Group> congestion_group;
   mptcp::InterfacePolicy interface_policy;
   // The history locates a rewriting path; without it the client finds the path by elimination.
   mptcp::StreamConfig stream{.history_size = 4 * kMebibyte};
-  // Uploads fail with ErrorCause::kUnavailable after this long without a commit or a completion.
+  // Uploads fail with ErrorCause::kTimeout after this long without a commit or a completion. It
+  // runs only for an upload that has uncommitted bytes or a Seal.
   Duration progress_timeout = 61s;
   // Connections close after this long with an empty queue. With nullopt the client connects at once
   // and stays connected.
   std::optional<Duration> idle_timeout = 30s;
-  // Keeps a standby connection on each interface that cannot join the active connection, and moves
-  // to it when the active one stalls.
-  bool keeps_standby_connections = true;
-  // Compares each standby with the active connection by briefly sending the same bytes over both,
-  // and moves to a faster one. Turn it off if other clients already use those interfaces.
-  bool selects_faster_connection = true;
 };
 
 struct ClientCounters {
@@ -108,17 +109,23 @@ class Client {
   Client(ClientDriver& driver, ClientConfig config, EventHandler handler);
   ~Client();
 
-  // Ends in exactly one kCompleted or kFailed event, unless it is cancelled.
-  UploadId enqueue_upload(std::shared_ptr<Source> source);
+  // Ends in exactly one kCompleted or kFailed event, unless it is cancelled. The next range is that
+  // of the highest priority, and then of the oldest upload, that has bytes to send. A link that a
+  // client of the same driver needs for a higher priority carries no range of this one.
+  UploadId enqueue_upload(std::shared_ptr<Source> source, Priority priority = 0);
+  // Ignores an unknown id.
+  void set_priority(UploadId id, Priority priority);
   // No further event names `id`. The server keeps the committed prefix. Ignores an unknown id.
   void cancel_upload(UploadId id);
+  // Reserves an epoch above `recorded_epoch`, and retries until a server grants one or refuses
+  // permanently. Replaces an unanswered request, whose handler is then never called.
+  void reserve_epoch(std::uint64_t recorded_epoch, EpochHandler handler);
 
   void set_interface_policy(mptcp::InterfacePolicy policy);
-  // See ClientConfig::selects_faster_connection.
-  void set_selects_faster_connection(bool is_enabled);
-  // While paused the client sends no file content and its deadline does not run. A client of lower
-  // priority is paused while one of higher priority has uploads.
-  void set_paused(bool is_paused);
+  // Replaces ClientConfig::servers, as after a host name has been resolved.
+  void set_servers(std::vector<SocketAddress> servers);
+  // The truck's replicas as a server last named them, for ClientConfig::learned_servers.
+  [[nodiscard]] std::vector<SocketAddress> get_learned_servers() const;
   // Replaces what the client reports about the truck; it is sent on each connection and after a
   // change, at most every 10 s unless the backlog has ended. The client fills in `fallbacks`, and
   // `links` if that is empty. Without a call, the backlog is the client's own queue.

@@ -6,12 +6,18 @@ namespace haul::upload {
 namespace {
 
 constexpr std::size_t kLengthSize = sizeof(std::uint32_t);
+constexpr std::uint8_t kUntaggedMarker = 0;
 
 template <typename Message>
 void encode_frame(Buffer& output, const Message& message) {
   const std::size_t start = output.size();
   output.resize(start + kLengthSize);
-  Encoder(output).write(message);
+  if (const auto* untagged = std::get_if<0>(&message)) {
+    output.push_back(kUntaggedMarker);
+    Encoder(output).write(*untagged);
+  } else {
+    append_tagged(output, message);
+  }
   const std::size_t size = output.size() - start - kLengthSize;
   HAUL_CHECK(size <= kMaxMessageSize);
   store_big_endian(&output[start], static_cast<std::uint32_t>(size));
@@ -19,20 +25,30 @@ void encode_frame(Buffer& output, const Message& message) {
 
 template <typename Message>
 Expected<std::optional<Message>> decode_message(Bytes body) {
-  std::optional<Message> message = decode<Message>(body);
+  std::optional<Message> message;
+  if (!body.empty() && body[0] == kUntaggedMarker) {
+    message = decode<std::variant_alternative_t<0, Message>>(body.subspan(1));
+  } else {
+    message = decode_tagged<Message>(body);
+  }
   if (message) return message;
-  return make_error(ErrorCause::kFailed, "malformed upload message: size={} type={}", body.size(),
+  return make_error(ErrorCause::kProtocolViolation,
+                    "malformed upload message: size={} first_byte={}", body.size(),
                     body.empty() ? -1 : body[0]);
 }
 
 }  // namespace
 
-Refusal Refusal::from_error(const Error& error) {
+SessionClose SessionClose::from_error(const Error& error) {
   return {error.is_temporary(), error.message.substr(0, kMaxErrorMessageSize)};
 }
 
-Error Refusal::to_error() const {
+Error SessionClose::to_error() const {
   return {is_temporary ? ErrorCause::kUnavailable : ErrorCause::kFailed, message};
+}
+
+Failed Failed::from_error(Handle handle, const Error& error, bool should_reopen) {
+  return {handle, error.cause, error.message.substr(0, kMaxErrorMessageSize), should_reopen};
 }
 
 std::vector<std::uint32_t> compute_block_digests(Bytes bytes) {
@@ -47,7 +63,7 @@ std::vector<std::uint32_t> compute_block_digests(Bytes bytes) {
 
 Expected<> validate_upload_name(const std::string& name) {
   if (!name.empty() && name.size() <= kMaxNameSize) return {};
-  return make_error(ErrorCause::kFailed, "the upload name has {} bytes; expected 1 to {}",
+  return make_error(ErrorCause::kInvalidArgument, "the upload name has {} bytes; expected 1 to {}",
                     name.size(), kMaxNameSize);
 }
 
@@ -61,7 +77,7 @@ Expected<> validate_truck_report(const TruckReport& report) {
     label_size = std::max(label_size, fallback.cause.size());
   }
   if (entry_count <= kMaxReportEntryCount && label_size <= kMaxReportLabelSize) return {};
-  return make_error(ErrorCause::kFailed,
+  return make_error(ErrorCause::kLimitExceeded,
                     "truck report is too large: entry_count={} (limit {}) label_size={} (limit {})",
                     entry_count, kMaxReportEntryCount, label_size, kMaxReportLabelSize);
 }
@@ -76,8 +92,8 @@ Expected<std::optional<Message>> FrameReader<Message>::read_message(Bytes& input
   const std::size_t size =
       load_big_endian<std::uint32_t>(is_direct ? input.data() : partial_frame_.data());
   if (size > kMaxMessageSize) {
-    return make_error(ErrorCause::kFailed, "upload message size={} exceeds the limit of {}", size,
-                      kMaxMessageSize);
+    return make_error(ErrorCause::kProtocolViolation,
+                      "upload message size={} exceeds the limit of {}", size, kMaxMessageSize);
   }
   if (is_direct && input.size() >= kLengthSize + size) {
     const Bytes body = input.subspan(kLengthSize, size);

@@ -7,87 +7,121 @@
 #include <variant>
 #include <vector>
 
-#include "base/codec.h"
 #include "base/error.h"
 #include "base/sha256.h"
+#include "base/tagged_codec.h"
 #include "base/time.h"
+#include "upload/protocol/ranges.h"
 #include "upload/protocol/truck_report.h"
+#include "upload/protocol/version.h"
 
 namespace haul::upload {
 
-inline constexpr std::uint16_t kProtocolVersion = 1;
+// A session uses the lower of its two sides' versions. Within a version, messages gain fields and
+// the variants gain alternatives, which an older peer skips.
+inline constexpr std::uint16_t kProtocolVersion = 2;
+inline constexpr std::uint16_t kMinProtocolVersion = 2;
 
 inline constexpr std::size_t kMaxMessageSize = 8 * kKibibyte;
 inline constexpr std::size_t kMaxNameSize = 4096;
 inline constexpr std::size_t kMaxErrorMessageSize = 2048;
-inline constexpr std::size_t kMaxOpenUploadCount = 256;  // On one connection.
 inline constexpr std::size_t kMaxPreferredServerCount = 16;
-// What a client may send of an upload before it knows the resume offset.
-inline constexpr std::uint64_t kMaxSpeculativeSize = 256 * kKibibyte;
+// Open handles of one pool: until the first OpenCredit, and at most.
+inline constexpr std::size_t kInitialOpenCredit = 4;
+inline constexpr std::size_t kMaxOpenUploadCount = 256;
 
 // The time between Progress messages. A plain TCP connection needs the shorter one, because only
 // the upload layer can move its traffic to another path.
 inline constexpr Duration kMultipathProgressInterval = 250ms;
 inline constexpr Duration kFallbackProgressInterval = 100ms;
 
-// Names one opening of an upload. The client chooses it, ascending from 1 on each connection.
-using Handle = std::uint64_t;
+// Higher is more urgent.
+using Priority = std::uint8_t;
+// Random, chosen by the client. Pools of different trucks never meet, whatever their ids.
+using PoolId = std::uint64_t;
 
-// The first message of a client. Its encoding is the same in every version.
+// The first message of a client. It has the encoding of base/codec.h in every version.
 struct Hello {
   std::uint16_t version = kProtocolVersion;
   HAUL_FIELDS(version)
 };
 
+// The second message of a client. The connections of a pool share their handles.
+struct JoinPool {
+  PoolId pool_id = 0;
+  HAUL_FIELDS(pool_id)
+};
+
+// Reserves the next ordinal of `name`, or with an empty name an epoch above `recorded_epoch`.
+// Answered by Reserved or Failed.
+struct Reserve {
+  Handle handle = 0;
+  std::string name;
+  std::uint64_t recorded_epoch = 0;
+  HAUL_FIELDS(handle, name, recorded_epoch)
+};
+
+// Opens `handle` unless it is open, and attaches this connection to it. The server stores nothing
+// until an Open of the handle has an assigned ordinal.
 struct Open {
   Handle handle = 0;
   std::string name;
-  std::uint64_t size = 0;
-  Sha256Digest sha256{};
-  std::uint64_t known_generation = 0;
+  VersionId upload_id{};
+  Ordinal ordinal;
+  Priority priority = 0;
+  std::uint64_t expected_size = 0;        // For reserving space; the upload may grow beyond it.
+  std::int64_t modification_time_ns = 0;  // Since 1970; 0 if unknown.
   std::uint64_t known_committed_offset = 0;
-  HAUL_FIELDS(handle, name, size, sha256, known_generation, known_committed_offset)
+  HAUL_FIELDS(handle, name, upload_id, ordinal, priority, expected_size, modification_time_ns,
+              known_committed_offset)
 };
 
-// Followed by `size` bytes outside the frame. They are discarded if `handle` is not open.
-struct Data {
+// Lets this connection carry the Data and the replies of an open handle. Has no other effect, and
+// is answered by Failed if that reassembler is gone.
+struct Attach {
   Handle handle = 0;
-  std::uint64_t offset = 0;
-  std::uint32_t size = 0;
-  HAUL_FIELDS(handle, offset, size)
+  ReassemblerId reassembler_id = 0;
+  HAUL_FIELDS(handle, reassembler_id)
 };
 
-// The frame of a Data message: the length, the variant index and the fields.
-inline constexpr std::size_t kDataFrameSize = 4 + 1 + 8 + 8 + 4;
+// Takes effect once the prefix has reached `seal.size`.
+struct SealUpload {
+  Handle handle = 0;
+  Seal seal;
+  HAUL_FIELDS(handle, seal)
+};
 
+// Closes the handle on all connections.
 struct Close {
   Handle handle = 0;
   HAUL_FIELDS(handle)
 };
 
-using ClientMessage = std::variant<Hello, Open, Data, Close, TruckReport>;
+// Answered by Progress, after the server has checked the certificate again.
+struct Heartbeat {
+  HAUL_FIELDS()
+};
 
-// An Error on the wire.
-struct Refusal {
+using ClientMessage = std::variant<Hello, JoinPool, Data, Reserve, Open, Attach, SealUpload, Close,
+                                   TruckReport, Heartbeat, UnknownAlternative>;
+
+// The last message of a server that ends the session. It has the encoding of base/codec.h in every
+// version.
+struct SessionClose {
   bool is_temporary = false;
   std::string message;
   HAUL_FIELDS(is_temporary, message)
 
-  static Refusal from_error(const Error& error);
+  static SessionClose from_error(const Error& error);
   [[nodiscard]] Error to_error() const;
 };
 
-// The last message of a server that ends the session. Its encoding is the same in every version.
-struct Goodbye {
-  Refusal refusal;
-  HAUL_FIELDS(refusal)
-};
-
-// Answers Hello: the server accepted the truck's certificate and this version.
+// Answers Hello: the server accepted the truck's certificate, and the session uses `version`.
 struct Welcome {
   std::uint16_t version = kProtocolVersion;
   std::int64_t unix_seconds = 0;  // The server's wall clock; 0 if unknown.
-  HAUL_FIELDS(version, unix_seconds)
+  std::vector<Codec> codecs;      // Accepted in addition to Codec::kNone.
+  HAUL_FIELDS(version, unix_seconds, codecs)
 };
 
 // The replicas of one truck, best first. The truck connects to them in preference to its configured
@@ -95,7 +129,8 @@ struct Welcome {
 struct PreferredServers {
   std::uint64_t map_version = 0;
   std::vector<SocketAddress> addresses;
-  HAUL_FIELDS(map_version, addresses)
+  bool should_redirect = false;  // Move to the first address, even from another of the list.
+  HAUL_FIELDS(map_version, addresses, should_redirect)
   bool operator==(const PreferredServers&) const = default;
 };
 
@@ -107,37 +142,54 @@ struct Progress {
   HAUL_FIELDS(received_offset, is_blocked, has_incomplete_record)
 };
 
+// The pool may open a handle while it has fewer than `handle_count` open, and one more for an
+// upload of higher priority than those.
+struct OpenCredit {
+  std::uint32_t handle_count = 0;
+  HAUL_FIELDS(handle_count)
+};
+
+// Closes the handle. The ordinal of an epoch is (epoch, 0, 0).
+struct Reserved {
+  Handle handle = 0;
+  Ordinal ordinal;
+  HAUL_FIELDS(handle, ordinal)
+};
+
 struct Opened {
   Handle handle = 0;
-  std::uint64_t generation = 0;
+  ReassemblerId reassembler_id = 0;
   std::uint64_t committed_offset = 0;
-  std::uint64_t resume_offset = 0;
-  HAUL_FIELDS(handle, generation, committed_offset, resume_offset)
+  Sha256State resume_state;  // Of the stored prefix, which includes bytes that are not yet synced.
+  HAUL_FIELDS(handle, reassembler_id, committed_offset, resume_state)
 };
 
 struct Committed {
   Handle handle = 0;
-  std::uint64_t generation = 0;
   std::uint64_t committed_offset = 0;
-  HAUL_FIELDS(handle, generation, committed_offset)
+  HAUL_FIELDS(handle, committed_offset)
 };
 
 // Closes the handle.
 struct Completed {
   Handle handle = 0;
-  std::uint64_t generation = 0;
-  HAUL_FIELDS(handle, generation)
+  Seal seal;
+  HAUL_FIELDS(handle, seal)
 };
 
 // Closes the handle.
 struct Failed {
   Handle handle = 0;
-  Refusal refusal;
+  ErrorCause cause = ErrorCause::kFailed;
+  std::string message;
   bool should_reopen = false;
-  HAUL_FIELDS(handle, refusal, should_reopen)
+  HAUL_FIELDS(handle, cause, message, should_reopen)
+
+  static Failed from_error(Handle handle, const Error& error, bool should_reopen);
 };
 
-using UploadReply = std::variant<Opened, Committed, Completed, Failed>;
+// Sent on every connection that is attached to the handle.
+using UploadReply = std::variant<Reserved, Opened, Committed, Completed, Failed>;
 
 // A block that spans segments of two paths names both; about 2% do.
 inline constexpr std::size_t kEvidenceBlockSize = 32;
@@ -151,8 +203,8 @@ struct RecordFailure {
   HAUL_FIELDS(stream_offset, size, block_digests)
 };
 
-using ServerMessage =
-    std::variant<Goodbye, Welcome, PreferredServers, Progress, UploadReply, RecordFailure>;
+using ServerMessage = std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure,
+                                   Receipt, Rejected, UploadReply, OpenCredit, UnknownAlternative>;
 
 // The first 32 bits of the SHA-256 of each kEvidenceBlockSize bytes.
 std::vector<std::uint32_t> compute_block_digests(Bytes bytes);
@@ -160,7 +212,8 @@ std::vector<std::uint32_t> compute_block_digests(Bytes bytes);
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);
 
-// A frame is a 32-bit length and then the message.
+// A frame is a 32-bit length and then the message. Hello and SessionClose start with a zero byte,
+// which no tagged message does.
 void append_frame(Buffer& output, const ClientMessage& message);
 void append_frame(Buffer& output, const ServerMessage& message);
 
