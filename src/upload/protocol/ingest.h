@@ -1,5 +1,5 @@
-// The messages between upload sessions and whatever commits their data: the local store on a single
-// server, or the replication layer in a cluster. They are values, so they can cross threads.
+// The messages between upload sessions and the coordinator that commits their data. They are
+// values, so they can cross threads. docs/versions.md has the rules behind them.
 #pragma once
 
 #include <cstdint>
@@ -7,89 +7,99 @@
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
-#include "base/bytes.h"
-#include "base/codec.h"
-#include "base/error.h"
-#include "base/sha256.h"
+#include "base/address.h"
+#include "upload/protocol/version.h"
 
-namespace haul::storage {
+namespace haul::ingest {
 
-// One immutable byte stream. `truck` comes from the certificate; `name` is data, never a path.
-struct UploadIdentity {
-  std::string truck;
-  std::string name;
-  std::uint64_t size = 0;
-  Sha256Digest sha256{};
-
-  HAUL_FIELDS(truck, name, size, sha256)
-  auto operator<=>(const UploadIdentity&) const = default;
-};
-
-// One opening of an upload by one session; unique in a server process. Its top 8 bits are the shard
-// that receives the replies.
+// One reservation, or one opening of an attempt; unique in a server process. Its top 8 bits are the
+// shard that receives the replies.
 using WriterId = std::uint64_t;
 inline constexpr int kWriterShardShift = 56;
 
-// To be returned if the truck opens the upload again, which proves that it was still waiting when
-// the server read these numbers. See journal/abandoned-opens.md.
-struct Confirmation {
-  UploadIdentity identity;
-  std::uint64_t completion_sequence = 0;  // For a repeated completion.
-  std::uint64_t ended_generation = 0;     // A later removal needs a new confirmation.
+// Takes a WriterId of its own, which ends with ReservedReply or FailedReply.
+struct ReserveRequest {
+  std::string truck;
+  std::string name;                  // Empty for an epoch.
+  std::uint64_t recorded_epoch = 0;  // The reserved epoch is higher.
 };
 
+// Several writers of one version may overlap. The request may wait for admission.
 struct OpenRequest {
-  UploadIdentity identity;
-  // The last commit that the truck saw for this upload; 0 and 0 if none.
-  std::uint64_t known_generation = 0;
+  upload::VersionKey key;   // The name is not empty, and the upload id not all zeros.
+  upload::Ordinal ordinal;  // Assigned.
+  std::uint8_t priority = 0;
+  // For people and for the space check. The Seal may differ from both.
+  std::uint64_t expected_size = 0;
+  std::optional<Sha256Digest> expected_sha256;
+  std::int64_t modification_time_ns = 0;  // Since 1970.
+  // The highest offset that the truck was told. It only counts bytes that have been lost.
   std::uint64_t known_committed_offset = 0;
-  // The truck may have left this request behind, so a cluster answers with a Confirmation before it
-  // repeats a completion or restarts an ended upload.
-  bool may_be_abandoned = false;
-  std::optional<Confirmation> confirmation;
 };
 
-// May follow OpenRequest before its reply. Bytes already held are skipped. An append that would
-// leave a gap is discarded. ReleasedReply covers every append, stored or discarded.
+// May precede OpenedReply. Bytes already held are skipped. An append that would leave a gap is
+// discarded. ReleasedReply covers every append, stored or discarded.
 struct AppendRequest {
   std::uint64_t offset = 0;
   SharedBytes data;
+  // The hash state at `offset`. A replica with another prefix refuses the bytes.
+  std::optional<Sha256State> base_state;
 };
 
-// The session no longer uses this writer. Appended data is still committed.
+// Follows the last append, and may precede OpenedReply. If appends were discarded, it takes effect
+// once they have been repeated.
+struct SealRequest {
+  upload::Seal seal;
+  std::int64_t modification_time_ns = 0;  // If later than in OpenRequest.
+};
+
+// The session no longer uses this writer. Appended data, and a Seal, are still committed.
 struct CloseRequest {};
 
 struct IngestRequest {
   WriterId writer_id = 0;
-  std::variant<OpenRequest, AppendRequest, CloseRequest> body;
+  std::variant<ReserveRequest, OpenRequest, AppendRequest, SealRequest, CloseRequest> body;
+};
+
+struct ReservedReply {
+  upload::Ordinal ordinal;  // (epoch, 0, 0) for an epoch.
 };
 
 struct OpenedReply {
-  std::uint64_t generation = 0;
+  // May be lower than one reported earlier, while replicas are catching up.
   std::uint64_t committed_offset = 0;
-  std::uint64_t resume_offset = 0;  // Where to append; received but unsynced bytes count.
+  // Where to append: committed_offset, unless replicas must receive committed bytes again.
+  std::uint64_t resume_offset = 0;
+  // At resume_offset. Empty only if that is the size in `seal`.
+  std::optional<Sha256State> resume_state;
+  // Of an earlier attempt. The version takes no other Seal, and no byte beyond this one.
+  std::optional<upload::Seal> seal;
+  std::uint64_t generation = 1;  // One more than the number of times that it was removed.
 };
 
-// Sent after each sync that raises the offset, whichever writer supplied the bytes.
+// Sent after each commit that raises the offset, whichever writer supplied the bytes. The last one
+// may be omitted before CompletedReply.
 struct CommittedReply {
-  std::uint64_t generation = 0;
   std::uint64_t committed_offset = 0;
 };
 
-// The stored bytes match the SHA-256 and the completion is durable. Follows OpenedReply, also for
-// an empty or already complete upload. Ends the writer.
+// The stored bytes match `seal`, and the attempt's completion is committed. Follows SealRequest and
+// OpenedReply, also for an empty or already complete version. Ends the writer.
 struct CompletedReply {
-  std::uint64_t generation = 0;
+  upload::Seal seal;
 };
 
-// Ends the writer, and may replace OpenedReply.
+// Ends the writer, and may replace OpenedReply. By error.cause, the truck continues with:
+//
+//   kRemoved           a new attempt: a higher ordinal, from offset 0
+//   kContentMismatch   a new upload id, since the stored bytes or their Seal are not the file's
+//   a temporary one    the same attempt; at once if `should_reopen`, preferably on another server
+//   any other          nothing: kInvalidArgument, kLimitExceeded
 struct FailedReply {
   Error error;
-  // True: open again at once (the generation ended, or the replicas changed). False: report
-  // `error`.
   bool should_reopen = false;
-  std::optional<Confirmation> confirmation;
 };
 
 // Flow control: `byte_count` more appended bytes have left memory. Also sent after a writer ends.
@@ -99,11 +109,25 @@ struct ReleasedReply {
 
 struct IngestReply {
   WriterId writer_id = 0;
-  std::variant<OpenedReply, CommittedReply, CompletedReply, FailedReply, ReleasedReply> body;
+  std::variant<ReservedReply, OpenedReply, CommittedReply, CompletedReply, FailedReply,
+               ReleasedReply>
+      body;
 };
 
 // Requests and replies keep their order. Neither function calls the other side re-entrantly.
 using IngestRequestSink = std::function<void(IngestRequest)>;
 using IngestReplySink = std::function<void(IngestReply)>;
 
-}  // namespace haul::storage
+// Which servers a truck should use as its entry server.
+struct Route {
+  std::uint64_t map_version = 0;
+  std::vector<SocketAddress> addresses;  // The best first. Empty on a single server.
+  // This server is degraded, so the truck must move to addresses[0] now, even if it is idle.
+  bool should_redirect = false;
+};
+
+// Thread-safe. Call it at a session's start, at each open and heartbeat, and each second of an
+// upload. It limits the rate of redirections, so deliver each one.
+using RouteFinder = std::function<Route(const std::string& truck)>;
+
+}  // namespace haul::ingest

@@ -1,0 +1,60 @@
+#include "server/catalog/catalog.h"
+
+#include <tuple>
+
+namespace haul::catalog {
+
+bool VersionFilter::matches(const CatalogEntry& entry) const {
+  return (!sha256 || entry.sha256 == sha256) && (!upload_id || entry.key.upload_id == upload_id);
+}
+
+CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::UploadState& state,
+                                std::uint64_t committed_offset) {
+  const storage::ExportRecord* object = state.find_object();
+  CatalogEntry entry{
+      .key = key,
+      .size = state.seal ? state.seal->size : std::max(state.expected_size, committed_offset),
+      .sha256 = state.seal ? state.seal->sha256 : state.expected_sha256,
+      .committed_offset = committed_offset,
+      .generation = state.get_generation(),
+      .modification_time_ns = state.modification_time_ns};
+  if (state.is_complete()) {
+    entry.committed_offset = entry.size;
+    entry.completion_sequence = state.completions.back().attempt.ordinal.value;
+    entry.completion_unix_seconds = state.completions.back().unix_seconds;
+  }
+  if (object != nullptr && !(object->is_partial && entry.is_complete())) {
+    entry.export_key = object->key;
+  }
+  return entry;
+}
+
+Expected<CatalogEntry> select_version(const VersionQuery& query,
+                                      const std::vector<CatalogEntry>& versions) {
+  // Format 1 could give two versions the same number, and then ordered them by size and hash.
+  const auto get_rank = [](const CatalogEntry& entry) {
+    return std::tie(entry.completion_sequence, entry.committed_offset, entry.size, entry.sha256,
+                    entry.key);
+  };
+  const CatalogEntry* best = nullptr;
+  for (const CatalogEntry& entry : versions) {
+    if (!query.filter.matches(entry)) continue;
+    if (best == nullptr || get_rank(entry) > get_rank(*best)) best = &entry;
+  }
+  if (best == nullptr) {
+    return make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query.filter));
+  }
+  if (!best->is_complete() && !query.allow_partial) {
+    return make_error(ErrorCause::kNotFound, "{} is incomplete: {} of {} bytes are committed",
+                      describe_filter(query.filter), best->committed_offset, best->size);
+  }
+  return *best;
+}
+
+std::string describe_filter(const VersionFilter& filter) {
+  return storage::describe_upload(filter.truck, filter.name) +
+         (filter.sha256 ? " with SHA-256 " + to_hex(*filter.sha256) : "") +
+         (filter.upload_id ? " with upload id " + to_hex(*filter.upload_id) : "");
+}
+
+}  // namespace haul::catalog

@@ -1,0 +1,94 @@
+// Operator queries on saved uploads, which the coordinator answers from current replicas.
+#pragma once
+
+#include "server/storage/callback.h"
+#include "server/storage/upload_state.h"
+
+namespace haul::catalog {
+
+using storage::Callback;
+
+// A version that is complete or has committed bytes.
+struct CatalogEntry {
+  upload::VersionKey key;
+  // From the Seal. Without one, as the truck declared them; `size` is at least committed_offset.
+  std::uint64_t size = 0;
+  std::optional<Sha256Digest> sha256;
+  std::uint64_t committed_offset = 0;
+  std::uint64_t generation = 0;
+  std::uint64_t completion_sequence = 0;  // The latest completion's ordinal; 0 while incomplete.
+  std::string export_key;                 // Empty until exported.
+  std::int64_t modification_time_ns = 0;  // Since 1970; 0 if unknown, as is the next.
+  std::int64_t completion_unix_seconds = 0;
+
+  [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
+  bool operator==(const CatalogEntry&) const = default;
+};
+
+// The versions of one name that match each field that is set.
+struct VersionFilter {
+  std::string truck;
+  std::string name;
+  std::optional<Sha256Digest> sha256;
+  std::optional<upload::VersionId> upload_id;
+
+  [[nodiscard]] bool matches(const CatalogEntry& entry) const;
+};
+
+struct VersionQuery {
+  VersionFilter filter;
+  bool allow_partial = false;
+};
+
+struct RemoveQuery {
+  VersionFilter filter;
+  bool keep_exported = false;
+};
+
+struct RemoveResult {
+  std::vector<std::string> kept_keys;  // Objects that remain because a tombstone keeps them.
+};
+
+struct ListQuery {
+  std::optional<std::string> truck;
+  std::string name_prefix;
+  std::optional<upload::VersionKey> after;  // ListPage::next of the previous page.
+  std::uint32_t limit = storage::kMaxPageSize;
+};
+
+// In VersionKey order. A page may be short or empty although more follow.
+struct ListPage {
+  std::vector<CatalogEntry> entries;
+  std::optional<upload::VersionKey> next;  // Empty on the last page.
+};
+
+// Errors: kNotFound if certainly absent, kDamaged if no copy of committed bytes is intact, and a
+// temporary cause if the answer is not known now.
+class Catalog {
+ public:
+  virtual ~Catalog() = default;
+
+  // See select_version().
+  virtual void find_version(VersionQuery query, Callback<CatalogEntry> callback) = 0;
+  // Returns between 1 and kMaxReadSize bytes at `offset`, none beyond entry.committed_offset.
+  // Precondition: offset < entry.committed_offset. Stream a file by calling again.
+  virtual void read_data(CatalogEntry entry, std::uint64_t offset,
+                         Callback<SharedBytes> callback) = 0;
+  virtual void list_uploads(ListQuery query, Callback<ListPage> callback) = 0;
+  // Commits a tombstone for each matching version, complete or not, and then deletes its objects.
+  // After a failure either step may have happened; repeat the call to finish it.
+  virtual void remove_versions(RemoveQuery query, Callback<RemoveResult> callback) = 0;
+};
+
+CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::UploadState& state,
+                                std::uint64_t committed_offset);
+
+// Selects the matching version with the highest completion. If none is complete and
+// query.allow_partial is set, selects the longest committed prefix.
+Expected<CatalogEntry> select_version(const VersionQuery& query,
+                                      const std::vector<CatalogEntry>& versions);
+
+// For messages.
+std::string describe_filter(const VersionFilter& filter);
+
+}  // namespace haul::catalog

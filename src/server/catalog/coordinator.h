@@ -1,0 +1,86 @@
+// The two interfaces between the coordinator of a server and its exporter. Both run on one thread.
+#pragma once
+
+#include <memory>
+
+#include "base/time.h"
+#include "server/storage/callback.h"
+#include "server/storage/upload_state.h"
+
+namespace haul::catalog {
+
+using storage::Callback;
+
+// Random. It tells this cluster's, or single server's, disks and objects from any other's.
+using ClusterId = std::array<std::uint8_t, 16>;
+
+struct Version {
+  upload::VersionKey key;
+  storage::UploadState state;
+};
+
+// Becomes void when this replica acknowledges the version's bytes to a truck, which may then delete
+// its file: the archive may have lost the object since the check.
+struct EvictionTicket {
+  upload::VersionKey key;
+  bool is_void = false;
+};
+
+// What the coordinator needs from the archive.
+class Archive {
+ public:
+  virtual ~Archive() = default;
+
+  // True if eviction is configured.
+  [[nodiscard]] virtual bool is_eviction_enabled() const = 0;
+  // Succeeds only if `object` counts as a copy and is, now, what was verified. Fails with kDamaged,
+  // after committing the loss, if it is missing or altered.
+  virtual void check_object(upload::VersionKey key, storage::ExportRecord object,
+                            Callback<> callback) = 0;
+  // Returns between 1 and kMaxReadSize bytes at `offset`, which is below object.size. Fails as
+  // check_object() does.
+  virtual void read_object(upload::VersionKey key, storage::ExportRecord object,
+                           std::uint64_t offset, Callback<SharedBytes> callback) = 0;
+  // Called after the commit of a tombstone. Writes its manifest, reads the versions again, and
+  // deletes the objects that no tombstone keeps. Returns the keys of those that one does.
+  virtual void delete_objects(upload::VersionKey key,
+                              Callback<std::vector<std::string>> callback) = 0;
+  // Empty if the archive belongs to no cluster yet.
+  virtual void read_cluster_id(Callback<std::optional<ClusterId>> callback) = 0;
+  // Commits the state of every manifest. Called, again after a failure, when an empty disk cannot
+  // get its history from other replicas; uploads and queries wait for it.
+  virtual void restore_index(Callback<> callback) = 0;
+};
+
+// What the exporter needs from the coordinator.
+class Coordinator {
+ public:
+  virtual ~Coordinator() = default;
+
+  // The versions of key.name that have key.upload_id or `sha256`, tombstones included, from two
+  // current replicas. Each state is committed, and includes every commit that preceded the call.
+  // A version's hash is that of its Seal, or else its expected_sha256.
+  virtual void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
+                             Callback<std::vector<Version>> callback) = 0;
+  // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
+  virtual void commit_state(upload::VersionKey key, storage::UploadState state,
+                            Callback<> callback) = 0;
+
+  // Take the ticket before read_versions() and the check of the object.
+  virtual std::shared_ptr<EvictionTicket> begin_eviction(upload::VersionKey key) = 0;
+  // Frees this server's copy. Fails with kCancelled if the ticket is void, a writer is open, or the
+  // copy is longer than `object_size`.
+  virtual void evict_copy(std::shared_ptr<EvictionTicket> ticket, std::uint64_t object_size,
+                          Callback<> callback) = 0;
+
+  // From 0. Empty unless this server is a current replica of `truck`.
+  [[nodiscard]] virtual std::optional<std::size_t> get_replica_rank(
+      const std::string& truck) const = 0;
+  // Empty until it is known and durable.
+  [[nodiscard]] virtual std::optional<ClusterId> get_cluster_id() const = 0;
+  // While set on any server, no server answers an upload or a query, since "not found" and the
+  // order of versions could be wrong.
+  virtual void set_rebuilding(bool is_rebuilding) = 0;
+};
+
+}  // namespace haul::catalog

@@ -1,0 +1,167 @@
+#include "server/storage/upload_state.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "base/text.h"
+
+namespace haul::storage {
+namespace {
+
+template <typename Element>
+std::vector<Element> concatenate_lists(const std::vector<Element>& left,
+                                       const std::vector<Element>& right) {
+  std::vector<Element> elements;
+  elements.reserve(left.size() + right.size());
+  elements.insert(elements.end(), left.begin(), left.end());
+  elements.insert(elements.end(), right.begin(), right.end());
+  return elements;
+}
+
+// Replaces each run of elements that have the same `key` with the result of `combine`.
+template <typename Element, typename Key, typename Combine>
+void combine_runs(std::vector<Element>& elements, Key Element::*key, Combine combine) {
+  std::size_t count = 0;
+  for (Element& element : elements) {
+    if (count > 0 && elements[count - 1].*key == element.*key) {
+      combine(elements[count - 1], element);
+    } else if (&elements[count++] != &element) {
+      elements[count - 1] = std::move(element);
+    }
+  }
+  elements.resize(count);
+}
+
+void normalize_completions(std::vector<Completion>& completions) {
+  std::ranges::sort(completions, {}, &Completion::attempt);
+  combine_runs(completions, &Completion::attempt, [](Completion& first, const Completion& next) {
+    first.unix_seconds = std::min(first.unix_seconds, next.unix_seconds);
+    first.is_notified |= next.is_notified;
+  });
+  if (completions.size() > kMaxCompletionCount) {
+    completions.erase(completions.begin(), completions.end() - kMaxCompletionCount);
+  }
+}
+
+void normalize_exports(std::vector<ExportRecord>& exports) {
+  std::ranges::sort(exports);
+  combine_runs(exports, &ExportRecord::key,
+               [](ExportRecord& first, const ExportRecord& next) { first = next; });
+}
+
+// Keeps a prefix only if a tombstone could cover every longer one and leave it uncovered.
+void normalize_prefixes(std::vector<SyncedPrefix>& prefixes, const Attempt& removed_attempt) {
+  std::ranges::sort(prefixes, [](const SyncedPrefix& left, const SyncedPrefix& right) {
+    return std::tie(left.size, left.attempt) > std::tie(right.size, right.attempt);
+  });
+  std::size_t count = 0;
+  for (const SyncedPrefix& prefix : prefixes) {
+    const Attempt& highest = count > 0 ? prefixes[count - 1].attempt : removed_attempt;
+    if (prefix.size > 0 && prefix.attempt > highest) prefixes[count++] = prefix;
+  }
+  prefixes.resize(count);
+}
+
+// Two Seals need restored agent state. The later attempt sent its Seal only after two replicas had
+// shown none, so no truck was told of the earlier one.
+const std::optional<upload::Seal>& select_seal(const UploadState& left, const UploadState& right) {
+  const auto get_rank = [](const UploadState& state) {
+    Attempt highest;
+    for (const Completion& completion : state.completions) {
+      highest = std::max(highest, completion.attempt);
+    }
+    return std::tuple(state.seal.has_value(), highest, state.seal);
+  };
+  return left.seal == right.seal || get_rank(left) > get_rank(right) ? left.seal : right.seal;
+}
+
+}  // namespace
+
+std::strong_ordering Attempt::operator<=>(const Attempt& other) const {
+  const auto get_rank = [](const Attempt& attempt) {
+    const bool is_new = attempt.migrated_generation == 0 && attempt.ordinal.is_assigned();
+    return std::tuple(is_new, attempt.migrated_generation, attempt.ordinal);
+  };
+  return get_rank(*this) <=> get_rank(other);
+}
+
+const Completion* UploadState::find_completion(const Attempt& attempt) const {
+  const auto completion = std::ranges::find(completions, attempt, &Completion::attempt);
+  return completion == completions.end() ? nullptr : &*completion;
+}
+
+std::uint64_t UploadState::get_known_size() const {
+  if (seal && is_complete()) return seal->size;
+  const std::uint64_t size = synced_prefixes.empty() ? 0 : synced_prefixes.front().size;
+  return seal ? std::min(size, seal->size) : size;
+}
+
+upload::Ordinal UploadState::get_highest_ordinal() const {
+  upload::Ordinal highest = std::max(reserved_ordinal, latest_attempt.ordinal);
+  for (const Completion& completion : completions) {
+    highest = std::max(highest, completion.attempt.ordinal);
+  }
+  return highest;
+}
+
+const ExportRecord* UploadState::find_object() const {
+  const auto get_rank = [](const ExportRecord& object) {
+    return std::tuple(!object.is_partial, object.size, object.is_copy);
+  };
+  const ExportRecord* best = nullptr;
+  for (const ExportRecord& object : exports) {
+    if (object.status != ObjectStatus::kVerified || is_covered(object.attempt)) continue;
+    if (best == nullptr || get_rank(object) > get_rank(*best)) best = &object;
+  }
+  return best;
+}
+
+void UploadState::add_synced_size(std::uint64_t size) {
+  synced_prefixes.push_back({latest_attempt, size});
+  normalize_prefixes(synced_prefixes, removed_attempt);
+}
+
+UploadState UploadState::make_tombstone(bool keeps_objects) const {
+  Attempt covered = latest_attempt;
+  // Replicas may have migrated one generation with different completion sequence numbers.
+  if (covered.migrated_generation != 0) covered.ordinal.value = UINT64_MAX;
+  return {.latest_attempt = latest_attempt,
+          .removed_attempt = covered,
+          .kept_attempt = keeps_objects ? covered : Attempt{},
+          .removal_count = removal_count + (is_live() ? 1 : 0)};
+}
+
+UploadState merge_states(const UploadState& left, const UploadState& right) {
+  UploadState merged{
+      .latest_attempt = std::max(left.latest_attempt, right.latest_attempt),
+      .removed_attempt = std::max(left.removed_attempt, right.removed_attempt),
+      .kept_attempt = std::max(left.kept_attempt, right.kept_attempt),
+      .removal_count = std::max(left.removal_count, right.removal_count),
+      .seal = select_seal(left, right),
+      .completions = concatenate_lists(left.completions, right.completions),
+      .synced_prefixes = concatenate_lists(left.synced_prefixes, right.synced_prefixes),
+      .exports = concatenate_lists(left.exports, right.exports),
+      .reserved_ordinal = std::max(left.reserved_ordinal, right.reserved_ordinal)};
+  for (const UploadState* state : {&left, &right}) {
+    if (state->latest_attempt != merged.latest_attempt) continue;
+    merged.expected_size = std::max(merged.expected_size, state->expected_size);
+    merged.expected_sha256 = std::max(merged.expected_sha256, state->expected_sha256);
+    merged.modification_time_ns =
+        std::max(merged.modification_time_ns, state->modification_time_ns);
+  }
+  normalize_completions(merged.completions);
+  normalize_prefixes(merged.synced_prefixes, merged.removed_attempt);
+  normalize_exports(merged.exports);
+  return merged;
+}
+
+bool includes_state(const UploadState& state, const UploadState& part) {
+  return state == part || merge_states(state, part) == state;
+}
+
+std::string describe_upload(const std::string& truck, const std::string& name) {
+  return fmt::format("upload '{}' of truck '{}'", escape_unprintable(name),
+                     escape_unprintable(truck));
+}
+
+}  // namespace haul::storage

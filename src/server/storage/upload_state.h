@@ -1,0 +1,142 @@
+// What replicas and manifests record about one version, in base/tagged_codec.h. It only grows, and
+// merge_states() is commutative, associative and idempotent. See docs/versions.md.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "upload/protocol/version.h"
+
+namespace haul::storage {
+
+inline constexpr std::size_t kMaxTruckLength = 255;
+inline constexpr std::size_t kMaxNameLength = 4096;
+// A state keeps this many of the highest completions.
+inline constexpr std::size_t kMaxCompletionCount = 256;
+// With this many export records, no further prefix of the version is exported.
+inline constexpr std::size_t kMaxPartialExportCount = 64;
+
+// Orders the attempts of one version: migrated ones by generation, then all others by ordinal.
+struct Attempt {
+  upload::Ordinal ordinal;                // Zero for a migrated attempt that is incomplete.
+  std::uint64_t migrated_generation = 0;  // Zero unless the attempt comes from format 1.
+
+  [[nodiscard]] bool is_set() const { return *this != Attempt{}; }
+
+  HAUL_FIELDS(ordinal, migrated_generation)
+  bool operator==(const Attempt&) const = default;
+  std::strong_ordering operator<=>(const Attempt& other) const;
+};
+
+// An attempt that has sealed the version. It has one event.
+struct Completion {
+  Attempt attempt;
+  std::int64_t unix_seconds = 0;  // At the entry server; 0 if migrated.
+  bool is_notified = false;       // The webhook has acknowledged its event.
+
+  HAUL_FIELDS(attempt, unix_seconds, is_notified)
+  bool operator==(const Completion&) const = default;
+};
+
+// Some disk has synced `size` bytes while it knew `attempt`, so they may have been committed.
+struct SyncedPrefix {
+  Attempt attempt;
+  std::uint64_t size = 0;
+
+  HAUL_FIELDS(attempt, size)
+  bool operator==(const SyncedPrefix&) const = default;
+};
+
+enum class ObjectStatus : std::uint8_t { kVerified = 0, kLost = 1, kDeleted = 2 };
+
+// An object in the archive with the first `size` bytes. Of two records with one key, the one that
+// is higher in the order of the fields remains: a loss keeps `revision`, and a rewrite raises it.
+struct ExportRecord {
+  std::string key;  // Relative to the export target.
+  std::uint32_t revision = 0;
+  ObjectStatus status = ObjectStatus::kVerified;
+  // It is outside the ingest disks, and eviction is on. Only then may replicas lack its bytes.
+  bool is_copy = false;
+  Attempt attempt;  // The one that it was written for.
+  std::uint64_t size = 0;
+  bool is_partial = false;
+  std::optional<Sha256Digest> sha256;  // Of the object; empty for a migrated prefix.
+  std::string tag;                     // The target's ETag and version when it was verified.
+
+  HAUL_FIELDS(key, revision, status, is_copy, attempt, size, is_partial, sha256, tag)
+  auto operator<=>(const ExportRecord&) const = default;
+};
+
+struct UploadState {
+  Attempt latest_attempt;   // The highest one that was opened.
+  Attempt removed_attempt;  // The tombstone. It covers the attempts up to this one.
+  Attempt kept_attempt;     // The objects of the attempts up to this one are never deleted.
+  std::uint64_t removal_count = 0;
+
+  // As the latest attempt declared them. They are for people, and order nothing.
+  std::uint64_t expected_size = 0;
+  std::optional<Sha256Digest> expected_sha256;
+  std::int64_t modification_time_ns = 0;
+
+  // A Seal and a completion first enter a state on a disk whose copy matches the Seal. They and the
+  // export records outlive a tombstone.
+  std::optional<upload::Seal> seal;
+  std::vector<Completion> completions;        // By ascending attempt.
+  std::vector<SyncedPrefix> synced_prefixes;  // Uncovered; attempts ascend and sizes descend.
+  std::vector<ExportRecord> exports;          // By ascending key.
+
+  // The highest value granted. Only under a key from make_reservation_key(), and alone there.
+  upload::Ordinal reserved_ordinal;
+
+  [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
+  // Some attempt is uncovered.
+  [[nodiscard]] bool is_live() const { return !is_covered(latest_attempt); }
+  // It has a tombstone that covers every attempt, so its bytes are freed.
+  [[nodiscard]] bool is_removed() const { return removed_attempt.is_set() && !is_live(); }
+  // Some completion is uncovered; completions.back() is then the latest.
+  [[nodiscard]] bool is_complete() const {
+    return seal && !completions.empty() && !is_covered(completions.back().attempt);
+  }
+  [[nodiscard]] const Completion* find_completion(const Attempt& attempt) const;
+  [[nodiscard]] std::uint64_t get_generation() const { return removal_count + 1; }
+  // The longest prefix that may have been committed for an uncovered attempt. Survives damage.
+  [[nodiscard]] std::uint64_t get_known_size() const;
+  // Of everything that was stored or granted, covered or not.
+  [[nodiscard]] upload::Ordinal get_highest_ordinal() const;
+  // The verified object of an uncovered attempt with the most bytes, preferably a complete one and
+  // a copy. Null if there is none.
+  [[nodiscard]] const ExportRecord* find_object() const;
+
+  // Records that a disk which knows latest_attempt has synced `size` bytes.
+  void add_synced_size(std::uint64_t size);
+  // A state that covers exactly the attempts up to latest_attempt.
+  [[nodiscard]] UploadState make_tombstone(bool keeps_objects) const;
+
+  HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
+              expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
+              reserved_ordinal)
+  bool operator==(const UploadState&) const = default;
+};
+
+// Also puts the lists in order, so merging with {} normalizes a state that was decoded or built.
+UploadState merge_states(const UploadState& left, const UploadState& right);
+// True if merging `part` would not change `state`.
+bool includes_state(const UploadState& state, const UploadState& part);
+
+// Reservations are records, so catch-up and handoffs copy them. An empty `name` is for epochs.
+inline upload::VersionKey make_reservation_key(std::string truck, std::string name) {
+  return {std::move(truck), std::move(name), {}};
+}
+inline bool is_reservation_key(const upload::VersionKey& key) {
+  return key.upload_id == upload::VersionId{};
+}
+
+// For messages: the name and the truck, quoted and escaped.
+std::string describe_upload(const std::string& truck, const std::string& name);
+inline std::string describe_upload(const upload::VersionKey& key) {
+  return describe_upload(key.truck, key.name);
+}
+
+}  // namespace haul::storage
