@@ -127,8 +127,8 @@ Four rules came from reading the corrected design. The search found each of them
 | A discarded range is answered `Rejected`, which replaces a timeout per range | A range or its answer is lost with its connection, and nothing times out | A closed connection returns its ranges: reassembly `REISSUE_ON_CLOSE` |
 
 Two wrong guesses. Resending a rejected range before lower ones was expected to starve the prefix; it wastes the link, but the
-upload can still finish. And without the timeout, a server that stops reading no longer deadlocks in the model, because only
-copies of a range can block every connection. The scheduler does copy, so that configuration keeps the timeout.
+upload can still finish. And without the timeout, a server that stops reading no longer deadlocks in the model, because the
+range at the prefix is always on a live connection or the next to be sent. That configuration therefore keeps the older rules.
 
 ## 5. Rules that turned out unnecessary
 

@@ -21,6 +21,7 @@ struct Observation {
   Progress minimum = 0;
   Progress maximum = 0;
   std::string_view source;
+  const Upload* upload = nullptr;  // If the answer went to that upload.
 };
 
 // The intervals in which operations may have taken effect.
@@ -36,17 +37,41 @@ bool precedes(const Interval& first, const Interval& second) {
   return first.answered_at < second.invoked_at;
 }
 
+// Whether `first` must have the lower ordinal. A Seal that an agent has sent cannot be cancelled,
+// so it is concurrent with `send` until it commits.
+bool is_ordered_before(const Upload& first, const Upload& second) {
+  if (first.instance_number && second.instance_number) {
+    return *first.instance_number < *second.instance_number;
+  }
+  return precedes(first.interval, second.interval) &&
+         (!first.instance_number || first.outcome == Outcome::kSucceeded);
+}
+
 struct VersionHistory {
   std::uint64_t size = 0;
+  std::string sha256;
+  bool is_hash_declared = false;  // By `send`, so that the hash also selects a prefix.
+  std::vector<const Upload*> attempts;
   Effects uploads;
-  Effects removes;
+  std::vector<const Remove*> removes;
   std::vector<Observation> observations;
-  // At some moment of each, this was the version of its name that had completed last.
+  // At some moment of each, this was the complete version with the highest ordinal.
   std::vector<Observation> observations_as_latest;
+
+  // Whether what `observation` shows may have been removed by `end`.
+  [[nodiscard]] bool may_be_removed(const Observation& observation, TimePoint end) const {
+    return std::ranges::any_of(removes, [&](const Remove* remove) {
+      const bool has_ended =
+          remove->outcome == Outcome::kSucceeded || (remove->is_refused && observation.upload);
+      return remove->interval.invoked_at <= end &&
+             !(has_ended && precedes(remove->interval, observation.interval));
+    });
+  }
 };
 
 std::string describe(const Version& version) {
-  return fmt::format("truck={} name={} sha256={}", version.truck, version.name, version.sha256);
+  return fmt::format("truck={} name={} upload_id={}", version.truck, version.name,
+                     version.upload_id);
 }
 
 std::string describe(const Interval& interval) {
@@ -62,6 +87,7 @@ std::string describe(const Observation& observation, Progress progress) {
 class Checker {
  public:
   CheckResult check(const History& history) {
+    for (const Upload& upload : history.uploads) add_attempt(upload);
     for (const Upload& upload : history.uploads) add_upload(upload);
     for (const Remove& remove : history.removes) add_remove(remove);
     for (const Get& get : history.gets) add_get(get);
@@ -73,7 +99,8 @@ class Checker {
       result_.observation_count += record.observations.size();
       check_origin(version, record);
       check_durability(version, record);
-      check_version_order(version, record);
+      check_read_order(version, record);
+      check_upload_order(version, record);
     }
     return std::move(result_);
   }
@@ -93,10 +120,23 @@ class Checker {
     }
   }
 
-  // An offset equal to the size does not tell whether the upload is complete.
+  template <typename Visitor>
+  void visit_versions(const Selector& selector, Visitor visitor) {
+    visit_versions(&selector.truck, &selector.name,
+                   [&](const Version& version, VersionHistory& record) {
+                     if (selector.sha256.value_or(record.sha256) == record.sha256 &&
+                         selector.upload_id.value_or(version.upload_id) == version.upload_id) {
+                       visitor(version, record);
+                     }
+                   });
+  }
+
+  // An offset equal to the size does not tell whether the upload is complete. An upload's offset is
+  // only a lower bound, since a write needs no current replica.
   void observe_offset(const Version& version, Interval interval, std::uint64_t offset,
-                      std::string_view source) {
+                      const Upload* upload) {
     VersionHistory& record = versions_[version];
+    const std::string_view source = upload ? "upload" : "get";
     if (offset > record.size) {
       report(Rule::kInvalidAnswer, version,
              fmt::format("{} at {} shows offset {} above size {}", source, describe(interval),
@@ -104,71 +144,88 @@ class Checker {
       return;
     }
     record.observations.push_back(
-        {interval, offset, offset == record.size ? kComplete : offset, source});
+        {interval, offset, upload || offset == record.size ? kComplete : offset, source, upload});
   }
 
-  void observe_latest(VersionHistory& record, Interval interval, std::string_view source) {
-    record.observations.push_back({interval, kComplete, kComplete, source});
-    record.observations_as_latest.push_back(record.observations.back());
+  void add_attempt(const Upload& upload) {
+    VersionHistory& record = versions_[upload.version];
+    record.attempts.push_back(&upload);
+    if (!upload.sha256.empty()) {
+      record.size = upload.size;
+      record.sha256 = upload.sha256;
+      record.is_hash_declared = !upload.instance_number;
+    } else if (record.sha256.empty()) {
+      record.size = std::max(record.size, upload.size);
+    }
   }
 
   void add_upload(const Upload& upload) {
     VersionHistory& record = versions_[upload.version];
-    const bool is_complete = upload.outcome == Outcome::kSucceeded;
-    record.size = upload.size;
-    record.uploads.push_back(
-        {upload.interval.invoked_at, is_complete ? upload.interval.answered_at : kNever});
+    // An attempt with an unknown outcome has no further effect once a higher one is complete.
+    TimePoint end = kNever;
+    for (const Upload* other : record.attempts) {
+      if (other->outcome == Outcome::kSucceeded &&
+          (other == &upload || is_ordered_before(upload, *other))) {
+        end = std::min(end, other->interval.answered_at);
+      }
+    }
+    record.uploads.push_back({upload.interval.invoked_at, end});
     for (const OffsetReport& offset_report : upload.reports) {
       observe_offset(upload.version, {upload.interval.invoked_at, offset_report.received_at},
-                     offset_report.offset, "upload");
+                     offset_report.offset, &upload);
     }
-    if (is_complete) observe_latest(record, upload.interval, "upload");
+    if (upload.outcome == Outcome::kSucceeded) {
+      record.observations.push_back({upload.interval, kComplete, kComplete, "upload", &upload});
+    }
   }
 
   void add_remove(const Remove& remove) {
-    VersionHistory& record = versions_[remove.version];
-    if (remove.outcome == Outcome::kNotFound) {
-      record.observations.push_back({remove.interval, 0, 0, "remove (not found)"});
-    } else {
-      const bool has_ended = remove.outcome == Outcome::kSucceeded;
-      record.removes.push_back(
-          {remove.interval.invoked_at, has_ended ? remove.interval.answered_at : kNever});
-    }
+    visit_versions(remove.selector, [&](const Version&, VersionHistory& record) {
+      if (remove.outcome != Outcome::kNotFound) return record.removes.push_back(&remove);
+      record.observations.push_back({remove.interval, 0,
+                                     selects_prefix(remove.selector, record) ? 0 : record.size,
+                                     "remove (not found)"});
+    });
+  }
+
+  static bool selects_prefix(const Selector& selector, const VersionHistory& record) {
+    return !selector.sha256 || record.is_hash_declared;
   }
 
   void add_get(const Get& get) {
     if (get.outcome == Outcome::kSucceeded) add_returned_content(get);
     if (get.outcome != Outcome::kNotFound) return;
-    visit_versions(&get.truck, &get.name, [&](const Version& version, VersionHistory& record) {
-      if (get.sha256 && *get.sha256 != version.sha256) return;
+    visit_versions(get.selector, [&](const Version&, VersionHistory& record) {
+      const bool denies_prefix = get.allows_partial && selects_prefix(get.selector, record);
       record.observations.push_back(
-          {get.interval, 0, get.allows_partial ? 0 : record.size, "get (not found)"});
+          {get.interval, 0, denies_prefix ? 0 : record.size, "get (not found)"});
     });
   }
 
   void add_returned_content(const Get& get) {
+    const Selector& selector = get.selector;
     std::vector<Version> candidates;
-    visit_versions(&get.truck, &get.name, [&](const Version& version, VersionHistory& record) {
-      if (std::ranges::count(get.matching_sha256s, version.sha256) > 0 &&
-          get.sha256.value_or(version.sha256) == version.sha256 &&
-          (get.allows_partial || get.returned_size == record.size)) {
+    visit_versions(selector, [&](const Version& version, VersionHistory& record) {
+      if (std::ranges::count(get.matching_upload_ids, version.upload_id) > 0 &&
+          (get.allows_partial || (get.returned_size == record.size && !record.sha256.empty()))) {
         candidates.push_back(version);
       }
     });
     if (candidates.empty()) {
-      report(Rule::kWrongBytes, {get.truck, get.name, get.sha256.value_or("any")},
-             fmt::format("get at {} returned {} bytes that are not {} requested version",
-                         describe(get.interval), get.returned_size,
+      report(Rule::kWrongBytes, {selector.truck, selector.name, selector.upload_id.value_or("any")},
+             fmt::format("get at {} with sha256={} returned {} bytes that are not {} requested "
+                         "version",
+                         describe(get.interval), selector.sha256.value_or("any"), get.returned_size,
                          get.allows_partial ? "a prefix of a" : "a"));
     }
     if (candidates.size() != 1) return;  // A prefix that versions share identifies none of them.
-    VersionHistory& record = versions_[candidates[0]];
     if (get.allows_partial) {
-      observe_offset(candidates[0], get.interval, get.returned_size, "get");
-    } else if (get.sha256) {
-      record.observations.push_back({get.interval, kComplete, kComplete, "get"});
-    } else {
-      observe_latest(record, get.interval, "get");
+      return observe_offset(candidates[0], get.interval, get.returned_size, nullptr);
+    }
+    VersionHistory& record = versions_[candidates[0]];
+    record.observations.push_back({get.interval, kComplete, kComplete, "get"});
+    if (!selector.sha256 && !selector.upload_id) {
+      record.observations_as_latest.push_back(record.observations.back());
     }
   }
 
@@ -196,15 +253,18 @@ class Checker {
           fmt::format("list at {} shows a version that no client sent", describe(list.interval)));
       return;
     }
-    const bool is_offset_valid = entry.is_complete ? entry.committed_offset == entry.size
-                                                   : entry.committed_offset <= entry.size;
-    if (!is_unique || !is_offset_valid || entry.size != found->second.size ||
+    const std::uint64_t size = found->second.size;
+    const bool is_offset_valid =
+        entry.is_complete ? entry.committed_offset == size && !found->second.sha256.empty()
+                          : entry.committed_offset <= size;
+    if (!is_unique || !is_offset_valid || entry.size.value_or(size) != size ||
         list.truck.value_or(entry.version.truck) != entry.version.truck) {
-      report(Rule::kInvalidAnswer, entry.version,
-             fmt::format("list at {} for truck={} has an entry with is_unique={} size={} (expected "
-                         "{}) committed_offset={} is_complete={}",
-                         describe(list.interval), list.truck.value_or("any"), is_unique, entry.size,
-                         found->second.size, entry.committed_offset, entry.is_complete));
+      report(
+          Rule::kInvalidAnswer, entry.version,
+          fmt::format("list at {} for truck={} has an entry with is_unique={} size={} (expected "
+                      "{}) committed_offset={} is_complete={}",
+                      describe(list.interval), list.truck.value_or("any"), is_unique,
+                      entry.size.value_or(size), size, entry.committed_offset, entry.is_complete));
       return;
     }
     const Progress progress = entry.is_complete ? kComplete : entry.committed_offset;
@@ -213,33 +273,32 @@ class Checker {
 
   // The reports of one upload are sequential, although their intervals begin together.
   void check_report_order(const Upload& upload) {
-    const auto& reports = upload.reports;
-    for (std::size_t index = 1; index < reports.size(); ++index) {
-      if (reports[index].offset >= reports[index - 1].offset ||
-          overlaps(versions_[upload.version].removes, upload.interval.invoked_at,
-                   reports[index].received_at)) {
-        continue;
+    Observation highest{.interval = upload.interval, .upload = &upload};
+    for (const OffsetReport& offset_report : upload.reports) {
+      if (offset_report.offset < highest.minimum && !offset_report.is_resume_offset &&
+          !versions_[upload.version].may_be_removed(highest, offset_report.received_at)) {
+        report(Rule::kLostData, upload.version,
+               fmt::format("the committed offset fell from {} to {} in {}", highest.minimum,
+                           offset_report.offset,
+                           describe({upload.interval.invoked_at, offset_report.received_at})));
       }
-      report(Rule::kLostData, upload.version,
-             fmt::format("the reported offset fell from {} to {} in {}", reports[index - 1].offset,
-                         reports[index].offset,
-                         describe({reports[index - 1].received_at, reports[index].received_at})));
+      highest.minimum = std::max(highest.minimum, offset_report.offset);
     }
   }
 
   void check_removal(const Remove& remove) {
     if (remove.outcome != Outcome::kSucceeded) return;
-    const VersionHistory& record = versions_[remove.version];
-    for (const Observation& later : record.observations) {
-      if (later.minimum == 0 || !precedes(remove.interval, later.interval) ||
-          overlaps(record.uploads, remove.interval.invoked_at, later.interval.answered_at)) {
-        continue;
+    visit_versions(remove.selector, [&](const Version& version, const VersionHistory& record) {
+      for (const Observation& later : record.observations) {
+        if (later.minimum == 0 || !precedes(remove.interval, later.interval) ||
+            overlaps(record.uploads, remove.interval.invoked_at, later.interval.answered_at)) {
+          continue;
+        }
+        return report(Rule::kResurrection, version,
+                      fmt::format("{} after the removal at {}", describe(later, later.minimum),
+                                  describe(remove.interval)));
       }
-      report(Rule::kResurrection, remove.version,
-             fmt::format("{} after the removal at {}", describe(later, later.minimum),
-                         describe(remove.interval)));
-      return;
-    }
+    });
   }
 
   void check_origin(const Version& version, const VersionHistory& record) {
@@ -259,7 +318,7 @@ class Checker {
       for (const Observation& earlier : record.observations) {
         if (earlier.minimum <= later.maximum) break;
         if (!precedes(earlier.interval, later.interval) ||
-            overlaps(record.removes, earlier.interval.invoked_at, later.interval.answered_at)) {
+            record.may_be_removed(earlier, later.interval.answered_at)) {
           continue;
         }
         report(Rule::kLostData, version,
@@ -271,7 +330,7 @@ class Checker {
   }
 
   // A version becomes the latest only by its own completion or by the removal of a later one.
-  void check_version_order(const Version& version, const VersionHistory& record) {
+  void check_read_order(const Version& version, const VersionHistory& record) {
     visit_versions(&version.truck, &version.name, [&](const Version& other, VersionHistory& rival) {
       if (other == version) return;
       for (const Observation& later : record.observations_as_latest) {
@@ -279,14 +338,49 @@ class Checker {
           const TimePoint begin = earlier.interval.invoked_at;
           const TimePoint end = later.interval.answered_at;
           if (!precedes(earlier.interval, later.interval) || overlaps(record.uploads, begin, end) ||
-              overlaps(rival.removes, begin, end)) {
+              rival.may_be_removed(earlier, end)) {
             continue;
           }
           report(Rule::kStaleVersion, version,
-                 fmt::format("get at {} returned it, but {} at {} shows that sha256={} is later",
+                 fmt::format("get at {} returned it, but {} at {} shows that upload_id={} is later",
                              describe(later.interval), earlier.source, describe(earlier.interval),
-                             other.sha256));
+                             other.upload_id));
           return;
+        }
+      }
+    });
+  }
+
+  // Whether each attempt of `record` that began by `end` is below each that can explain
+  // `completion`.
+  static bool is_superseded(const VersionHistory& record, TimePoint end,
+                            const VersionHistory& rival, const Observation& completion) {
+    return std::ranges::all_of(record.attempts, [&](const Upload* attempt) {
+      if (attempt->interval.invoked_at > end) return true;
+      if (completion.upload) return is_ordered_before(*attempt, *completion.upload);
+      return std::ranges::all_of(rival.attempts, [&](const Upload* rival_attempt) {
+        return rival_attempt->interval.invoked_at > completion.interval.answered_at ||
+               is_ordered_before(*attempt, *rival_attempt);
+      });
+    });
+  }
+
+  // An upload that ended, with any outcome, never overtakes one that began afterwards.
+  void check_upload_order(const Version& version, const VersionHistory& record) {
+    visit_versions(&version.truck, &version.name, [&](const Version& other, VersionHistory& rival) {
+      if (other == version) return;
+      for (const Observation& later : record.observations_as_latest) {
+        const TimePoint end = later.interval.answered_at;
+        if (!overlaps(record.uploads, TimePoint::min(), end)) continue;  // See check_origin().
+        for (const Observation& earlier : rival.observations) {
+          if (earlier.minimum != kComplete || !precedes(earlier.interval, later.interval) ||
+              rival.may_be_removed(earlier, end) || !is_superseded(record, end, rival, earlier)) {
+            continue;
+          }
+          return report(
+              Rule::kStaleVersion, version,
+              fmt::format("get at {} returned it, but {} of the later upload_id={}",
+                          describe(later.interval), describe(earlier, kComplete), other.upload_id));
         }
       }
     });

@@ -28,24 +28,24 @@ class CheckerTest : public testing::Test {
   Upload& add_upload(int begin, int end, const std::string& sha256,
                      Outcome outcome = Outcome::kSucceeded) {
     return history_.uploads.emplace_back(
-        Upload{{at(begin), at(end)}, make_version(sha256), kSize, outcome});
+        Upload{{at(begin), at(end)}, make_version(sha256), kSize, sha256, outcome});
   }
   void add_prefix(int begin, int end, const std::string& sha256, std::uint64_t offset) {
     add_upload(begin, end, sha256, Outcome::kUnknown).reports = {{at(end), offset}};
   }
   void add_remove(int begin, int end, const std::string& sha256,
                   Outcome outcome = Outcome::kSucceeded) {
-    history_.removes.push_back({{at(begin), at(end)}, make_version(sha256), outcome});
+    history_.removes.push_back({{at(begin), at(end)}, {"truck", "file", sha256}, outcome});
   }
   Get& add_get(int begin, int end, const std::string& returned_sha256, std::uint64_t size = kSize) {
     Get& get = add_failed_get(begin, end, Outcome::kSucceeded);
     get.returned_size = size;
-    get.matching_sha256s = {returned_sha256};
+    get.matching_upload_ids = {returned_sha256};
     return get;
   }
   Get& add_failed_get(int begin, int end, Outcome outcome) {
-    return history_.gets.emplace_back(Get{
-        .interval = {at(begin), at(end)}, .truck = "truck", .name = "file", .outcome = outcome});
+    return history_.gets.emplace_back(
+        Get{.interval = {at(begin), at(end)}, .selector = {"truck", "file"}, .outcome = outcome});
   }
   void add_list(int begin, int end, std::vector<ListEntry> entries) {
     history_.lists.push_back({{at(begin), at(end)}, "truck", std::move(entries)});
@@ -74,9 +74,10 @@ TEST_F(CheckerTest, AcceptsUnavailableAndConcurrentNotFound) {
   EXPECT_THAT(find_violated_rules(), IsEmpty());
 }
 
-TEST_F(CheckerTest, RejectsResumeBelowCommittedOffset) {
-  add_prefix(0, 1, "x", 50);
-  add_prefix(2, 3, "x", 49);
+TEST_F(CheckerTest, AcceptsALowerResumeOffsetButNoShorterAnswer) {
+  add_upload(0, 3, "x", Outcome::kUnknown).reports = {{at(1), 50}, {at(2), 10, true}};
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  add_get(4, 5, "x", 10).allows_partial = true;
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
 }
 
@@ -109,7 +110,7 @@ TEST_F(CheckerTest, RejectsIncompleteEntryAfterCompletion) {
 
 TEST_F(CheckerTest, RejectsAlteredBytes) {
   add_upload(0, 1, "x");
-  add_get(2, 3, "x").matching_sha256s.clear();
+  add_get(2, 3, "x").matching_upload_ids.clear();
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kWrongBytes));
 }
 
@@ -117,7 +118,7 @@ TEST_F(CheckerTest, RejectsTruncatedContentAndOtherVersion) {
   add_upload(0, 1, "x");
   add_upload(0, 1, "y");
   add_get(2, 3, "x", kSize - 1);
-  add_get(2, 3, "x").sha256 = "y";
+  add_get(2, 3, "x").selector.sha256 = "y";
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kWrongBytes, Rule::kWrongBytes));
 }
 
@@ -174,6 +175,49 @@ TEST_F(CheckerTest, RejectsReadsThatDisagreeOnConcurrentCompletions) {
   EXPECT_THAT(find_violated_rules(), IsEmpty());
   add_get(4, 5, "y");
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
+}
+
+TEST_F(CheckerTest, RejectsCancelledUploadThatBecomesTheLatest) {
+  add_upload(0, 1, "x", Outcome::kUnknown);
+  add_upload(2, 3, "y");
+  add_get(4, 5, "x");
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
+}
+
+TEST_F(CheckerTest, OrdersTheFilesOfAnAgentByTheirAppearance) {
+  add_upload(0, 5, "x").instance_number = 1;
+  add_upload(1, 3, "y");
+  add_get(6, 7, "x");
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  history_.uploads.back().instance_number = 2;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
+}
+
+TEST_F(CheckerTest, RejectsRefusedRemovalThatCoversALaterUpload) {
+  add_remove(0, 1, "x", Outcome::kUnknown);
+  add_upload(2, 3, "x");
+  add_failed_get(4, 5, Outcome::kNotFound);
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  history_.removes.back().is_refused = true;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+}
+
+TEST_F(CheckerTest, RejectsReturnOfAnAttemptBelowARemovedOne) {
+  add_upload(0, 1, "x", Outcome::kUnknown);
+  add_upload(2, 3, "x");
+  add_remove(4, 5, "x");
+  add_get(6, 7, "x");
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kResurrection));
+}
+
+TEST_F(CheckerTest, RemovalByHashCoversEachVersionWithThatHash) {
+  add_upload(0, 1, "x");
+  add_upload(0, 1, "x").version.upload_id = "second";
+  add_remove(2, 3, "x");
+  add_get(4, 5, "second");
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kResurrection));
+  history_.removes.back().selector.upload_id = "x";
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
 }
 
 // Applies random operations atomically to a reference model, then widens their intervals.

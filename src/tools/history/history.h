@@ -16,12 +16,20 @@ struct Interval {
   TimePoint answered_at = kNever;
 };
 
-// One content under one name. `sha256` is hexadecimal.
+// One byte stream under one name. Ids and hashes are opaque text.
 struct Version {
   std::string truck;
   std::string name;
-  std::string sha256;
+  std::string upload_id;
   auto operator<=>(const Version&) const = default;
+};
+
+// The versions of one name that have each given field.
+struct Selector {
+  std::string truck;
+  std::string name;
+  std::optional<std::string> sha256;
+  std::optional<std::string> upload_id;
 };
 
 enum class Outcome : std::uint8_t {
@@ -30,41 +38,47 @@ enum class Outcome : std::uint8_t {
   kUnknown,  // Unavailable, timed out or killed: it may still take effect at any later time.
 };
 
-// The committed offset of an `opened` or `committed` event.
+// The offset of an `opened` or `committed` event.
 struct OffsetReport {
   TimePoint received_at;
   std::uint64_t offset = 0;
+  bool is_resume_offset = false;  // It may be below an earlier report.
 };
 
+// One attempt. Its interval ends when the sender learns the outcome, gives up or dies. An agent's
+// begins when the file appears in the spool.
 struct Upload {
   Interval interval;
   Version version;
-  std::uint64_t size = 0;
+  std::uint64_t size = 0;  // An upper bound while `sha256` is empty.
+  std::string sha256;      // Empty if the sender never knew it.
   Outcome outcome = Outcome::kUnknown;
   std::vector<OffsetReport> reports;  // In the order received.
+  // Only for an agent's upload: it rises with each file that appears in the spool.
+  std::optional<std::uint64_t> instance_number;
 };
 
 struct Remove {
   Interval interval;
-  Version version;
+  Selector selector;
   Outcome outcome = Outcome::kUnknown;
+  // The server itself reported the failure, so it cannot affect an upload that begins afterwards.
+  bool is_refused = false;
 };
 
 struct Get {
   Interval interval;
-  std::string truck;
-  std::string name;
-  std::optional<std::string> sha256;
+  Selector selector;
   bool allows_partial = false;
   Outcome outcome = Outcome::kUnknown;
   std::uint64_t returned_size = 0;
-  // The SHA-256 of each version of this name whose content begins with the returned bytes.
-  std::vector<std::string> matching_sha256s;
+  // Each version of this name whose content begins with the returned bytes.
+  std::vector<std::string> matching_upload_ids;
 };
 
 struct ListEntry {
   Version version;
-  std::uint64_t size = 0;
+  std::optional<std::uint64_t> size;  // An unsealed version has none.
   std::uint64_t committed_offset = 0;
   bool is_complete = false;
 };

@@ -23,13 +23,25 @@ Interval read_interval(const json& record) {
   return {read_time(record, "invoked_ns"), read_time(record, "answered_ns")};
 }
 
-Version read_version(const json& record) {
-  return {record.at("truck"), record.at("name"), record.at("sha256")};
-}
-
 std::optional<std::string> read_optional_text(const json& record, const char* key) {
   if (!record.contains(key) || record.at(key).is_null()) return std::nullopt;
   return record.at(key).get<std::string>();
+}
+
+std::optional<std::uint64_t> read_optional_count(const json& record, const char* key) {
+  if (!record.contains(key) || record.at(key).is_null()) return std::nullopt;
+  return read_count(record, key);
+}
+
+// A history without upload ids identifies each version by its hash.
+Version read_version(const json& record) {
+  return {record.at("truck"), record.at("name"),
+          record.at(record.contains("upload_id") ? "upload_id" : "sha256")};
+}
+
+Selector read_selector(const json& record) {
+  return {record.at("truck"), record.at("name"), read_optional_text(record, "sha256"),
+          read_optional_text(record, "upload_id")};
 }
 
 Outcome read_outcome(const json& record) {
@@ -42,29 +54,33 @@ Outcome read_outcome(const json& record) {
 }
 
 Upload read_upload(const json& record) {
-  Upload upload{read_interval(record), read_version(record), read_count(record, "size"),
-                read_outcome(record)};
+  Upload upload{.interval = read_interval(record),
+                .version = read_version(record),
+                .size = read_count(record, "size"),
+                .sha256 = read_optional_text(record, "sha256").value_or(""),
+                .outcome = read_outcome(record),
+                .instance_number = read_optional_count(record, "instance_number")};
   for (const json& report : record.at("reports")) {
-    upload.reports.push_back({read_time(report, "received_ns"), read_count(report, "offset")});
+    upload.reports.push_back({read_time(report, "received_ns"), read_count(report, "offset"),
+                              report.value("is_resume_offset", false)});
   }
   return upload;
 }
 
 Get read_get(const json& record) {
   return {read_interval(record),
-          record.at("truck"),
-          record.at("name"),
-          read_optional_text(record, "sha256"),
+          read_selector(record),
           record.value("allows_partial", false),
           read_outcome(record),
-          record.contains("returned_size") ? read_count(record, "returned_size") : 0,
-          record.value("matching_sha256s", std::vector<std::string>())};
+          read_optional_count(record, "returned_size").value_or(0),
+          record.value("matching_upload_ids",
+                       record.value("matching_sha256s", std::vector<std::string>()))};
 }
 
 List read_list(const json& record) {
   List list{read_interval(record), read_optional_text(record, "truck")};
   for (const json& entry : record.at("entries")) {
-    list.entries.push_back({read_version(entry), read_count(entry, "size"),
+    list.entries.push_back({read_version(entry), read_optional_count(entry, "size"),
                             read_count(entry, "committed_offset"), entry.at("is_complete")});
   }
   return list;
@@ -75,7 +91,8 @@ void add_record(const json& record, History& history) {
   if (operation == "upload") {
     history.uploads.push_back(read_upload(record));
   } else if (operation == "remove") {
-    history.removes.push_back({read_interval(record), read_version(record), read_outcome(record)});
+    history.removes.push_back({read_interval(record), read_selector(record), read_outcome(record),
+                               record.value("is_refused", false)});
   } else if (operation == "get") {
     history.gets.push_back(read_get(record));
   } else if (operation == "list") {
