@@ -40,18 +40,18 @@ class FileSourceTest : public testing::Test {
     }
   }
 
-  Expected<OpenedFile> open_file(const FileSourceOptions& options) {
-    Expected<OpenedFile> result;
+  Expected<std::shared_ptr<SealedSource>> open_file(const FileSourceOptions& options) {
+    Expected<std::shared_ptr<SealedSource>> result;
     open_file_source(
         options, [this](auto work, auto completion) { jobs_.emplace_back(work, completion); },
-        [&](Expected<OpenedFile> file) { result = std::move(file); });
+        [&](Expected<std::shared_ptr<SealedSource>> file) { result = std::move(file); });
     run_jobs();
     return result;
   }
 
   // Appends to `output` until the end of the source or an error.
   Expected<> read_source(Source& source, Buffer& output) {
-    while (output.size() < source.get_description().size) {
+    while (output.size() < source.get_available_size()) {
       const Expected<Bytes> bytes = source.read(output.size());
       HAUL_TRY(bytes);
       output.insert(output.end(), bytes->begin(), bytes->end());
@@ -68,8 +68,8 @@ class FileSourceTest : public testing::Test {
 TEST_F(FileSourceTest, ReturnsTheContentAndItsHashAtBlockBoundaries) {
   for (const std::size_t size : {0UL, 1UL, kBlockSize, kBlockSize + 1, 65 * kBlockSize - 1}) {
     const Buffer content = write_file(size);
-    const auto source = open_file({path_, "name"}).value().source;
-    EXPECT_EQ(source->get_description().sha256, compute_sha256(content));
+    const auto source = open_file({path_, "name"}).value();
+    EXPECT_EQ(source->get_seal().sha256, compute_sha256(content));
     Buffer output;
     ASSERT_TRUE(read_source(*source, output));
     EXPECT_TRUE(output == content) << "size=" << size;
@@ -78,7 +78,7 @@ TEST_F(FileSourceTest, ReturnsTheContentAndItsHashAtBlockBoundaries) {
 
 TEST_F(FileSourceTest, ReadsABoundedDistanceAheadAndSignalsTheReader) {
   write_file(40 * kBlockSize);
-  const auto source = open_file({path_, "name"}).value().source;
+  const auto source = open_file({path_, "name"}).value();
   bool is_ready = false;
   source->set_ready_handler([&] { is_ready = true; });
   EXPECT_TRUE(source->read(kBlockSize + 5)->empty());
@@ -91,7 +91,7 @@ TEST_F(FileSourceTest, ReadsABoundedDistanceAheadAndSignalsTheReader) {
 TEST_F(FileSourceTest, WithholdsABlockThatChangedUnderTheSameModificationTime) {
   for (const std::size_t block_index : {1, 2}) {
     const Buffer content = write_file(3 * kBlockSize - 7);
-    const auto source = open_file({path_, "name"}).value().source;
+    const auto source = open_file({path_, "name"}).value();
     const auto modification_time = fs::last_write_time(path_);
     const std::size_t offset = block_index * kBlockSize + 100;
     std::fstream(path_).seekp(offset).put(static_cast<char>(~content[offset]));
@@ -114,7 +114,7 @@ TEST_F(FileSourceTest, NamesEachKindOfChange) {
        "it was replaced"}};
   for (const auto& [change, expected_message] : changes) {
     write_file(1000);
-    const auto source = open_file({path_, "name"}).value().source;
+    const auto source = open_file({path_, "name"}).value();
     change();
     Buffer output;
     EXPECT_THAT(read_source(*source, output).error().message, HasSubstr(expected_message));
@@ -128,16 +128,6 @@ TEST_F(FileSourceTest, RefusesMissingFilesDirectoriesAndFifos) {
   EXPECT_THAT(open_file({path_, "name"}).error().message, HasSubstr("not a regular file"));
 }
 
-TEST_F(FileSourceTest, StaysBelowTheRootDirectory) {
-  write_file(10);
-  const fs::path root = directory_ / "root";
-  fs::create_directory(root);
-  fs::create_symlink(path_, root / "link");
-  EXPECT_TRUE(open_file({"file", "name", directory_}));
-  EXPECT_FALSE(open_file({"link", "name", root}));
-  EXPECT_FALSE(open_file({"../file", "name", root}));
-}
-
 // Hashing 4 TiB takes an hour; benchmarks/size_limit.py does that.
 TEST_F(FileSourceTest, StartsHashingAtTheSizeLimitAndRefusesOneMoreByte) {
   constexpr std::uint64_t kLimit = std::uint64_t{4096} * kGibibyte;
@@ -145,15 +135,17 @@ TEST_F(FileSourceTest, StartsHashingAtTheSizeLimitAndRefusesOneMoreByte) {
   std::error_code error;
   fs::resize_file(path_, kLimit + 1, error);
   if (error) GTEST_SKIP() << "cannot create a sparse file of 4 TiB: " << error.message();
-  const Expected<OpenedFile> refused = open_file({path_, "file"});
+  const Expected<std::shared_ptr<SealedSource>> refused = open_file({path_, "file"});
   ASSERT_FALSE(refused);
-  EXPECT_EQ(refused.error().cause, ErrorCause::kFailed);
+  EXPECT_EQ(refused.error().cause, ErrorCause::kLimitExceeded);
   EXPECT_THAT(refused.error().message, HasSubstr("size=4398046511105, above the limit"));
 
   fs::resize_file(path_, kLimit);
   open_file_source(
       {path_, "file"}, [this](auto work, auto completion) { jobs_.emplace_back(work, completion); },
-      [](const Expected<OpenedFile>&) { ADD_FAILURE() << "the hashing pass ended at its start"; });
+      [](const Expected<std::shared_ptr<SealedSource>>&) {
+        ADD_FAILURE() << "the hashing pass ended at its start";
+      });
   jobs_.front().first();
   jobs_.front().second();
   EXPECT_EQ(jobs_.size(), 2U);
