@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "transport/mptcp/stream.h"
+#include "truck/agent/link_identities.h"
 #include "truck/agent/rules.h"
 
 namespace haul::agent {

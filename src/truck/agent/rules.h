@@ -15,7 +15,10 @@ enum class LinkPolicy : std::uint8_t { kAny, kPreferUnmetered, kUnmeteredOnly };
 
 std::string_view to_string(LinkPolicy policy);
 
-// Files of one class share a connection. Classes sort by descending priority.
+// This priority may use the reserve of each quota.
+inline constexpr std::uint8_t kMaxPriority = 9;
+
+// Files of one class share a queue. Classes sort by descending priority.
 struct UploadClass {
   std::uint8_t priority = 0;
   LinkPolicy link_policy = LinkPolicy::kAny;
@@ -29,14 +32,18 @@ struct UploadClass {
 inline constexpr Duration kDefaultSettleTime = 2s;
 // Lets an urgent file overtake the backlog within 2 s, handshake included.
 inline constexpr Duration kUrgentSettleTime = 250ms;
+// For followed files, and for files with a temporary name.
+inline constexpr Duration kLongSettleTime = 1h;
 
 struct Rule {
   std::string pattern;
   UploadClass upload_class;
   // The age of a file at which its link policy becomes LinkPolicy::kAny.
   std::optional<Duration> deadline;
-  // How long a file must be unmodified before its upload starts.
+  // How long a file must be unmodified before it counts as finished.
   Duration settle_time = kDefaultSettleTime;
+  bool follows = false;        // The upload starts while the file is still written.
+  bool is_expendable = false;  // The file may be deleted unsaved when the spool is short of space.
 };
 
 // A shell pattern. Without a slash it applies to the base name; with one, to the whole of `name`,

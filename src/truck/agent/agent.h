@@ -1,0 +1,49 @@
+// The truck's agent without its I/O: uploads the files of a spool, and deletes each once it is
+// saved.
+#pragma once
+
+#include "truck/agent/agent_config.h"
+#include "truck/agent/status.h"
+
+namespace haul::agent {
+
+// Performs I/O only in jobs, and reads no monotonic clock. It can be destroyed at any time, which
+// is equivalent to a crash.
+class Agent : public Task {
+ public:
+  // Blocks while it reads the state. Fails only for the state of a later release.
+  static Expected<std::unique_ptr<Agent>> open(TimePoint now, AgentEnvironment environment,
+                                               AgentConfig config);
+
+  // Running uploads resume at their committed offsets.
+  virtual void set_config(TimePoint now, AgentConfig config) = 0;
+  // Replaces AgentConfig::client.servers.
+  virtual void set_servers(std::vector<SocketAddress> servers) = 0;
+  virtual void set_paused(bool is_paused) = 0;
+  // Calls `handler` once the pause flag, the link counts and the records are durable.
+  virtual void save_state(std::function<void(const Expected<>&)> handler) = 0;
+
+  // `path` was created, closed after writing, renamed or deleted, or its attributes changed. Calls
+  // may be late, spurious or missing; scans find the rest.
+  virtual void handle_change(const std::string& path, bool is_directory) = 0;
+  virtual void request_scan() = 0;
+
+  // Call it after each change of the endpoint's interfaces.
+  virtual void set_link_devices(std::vector<LinkDevice> devices) = 0;
+  // The IP bytes that an interface has carried since the previous call.
+  virtual void add_link_bytes(const std::string& interface_name, std::uint64_t sent_bytes,
+                              std::uint64_t received_bytes) = 0;
+
+  // Everything but `truck`.
+  [[nodiscard]] virtual AgentStatus get_status() const = 0;
+  // The time against which a server's certificate is checked.
+  [[nodiscard]] virtual tls::WallTime get_certificate_time(TimePoint now) const = 0;
+
+  // These serve AgentConfig::runs_once. True when the requested scans have ended and nothing more
+  // can be saved soon.
+  virtual bool poll_drained(TimePoint now) = 0;
+  // Warns about skipped files, and fails if any other file is left.
+  [[nodiscard]] virtual Expected<> report_outcome() const = 0;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,50 @@
+// What an Agent is told, and what it is given.
+#pragma once
+
+#include "base/disk.h"
+#include "transport/tls/identity.h"
+#include "truck/agent/ignore_list.h"
+#include "truck/agent/link_budget.h"
+#include "truck/agent/rules.h"
+#include "truck/agent/spool_file_system.h"
+#include "upload/client/client.h"
+
+namespace haul::agent {
+
+inline constexpr std::size_t kMaxBacklogFileCount = 2'000'000;
+
+struct SpoolPolicy {
+  RuleSet rules;
+  IgnoreList ignore_list;
+  // A file with such a name counts as finished only after kLongSettleTime.
+  std::vector<std::string> temporary_patterns{"*.tmp", "*.part"};
+  Duration rescan_interval = 60s;
+  std::size_t max_file_count = kMaxBacklogFileCount;
+  bool detects_writers = true;
+  std::uint64_t min_free_bytes = 0;  // Kept by deleting the files of expendable rules.
+  std::optional<Duration> empty_directory_timeout;
+};
+
+// A reload replaces all of it.
+struct AgentConfig {
+  std::shared_ptr<SpoolFileSystem> file_system;
+  SpoolPolicy spool;
+  LinkSettingsMap links;
+  upload::ClientConfig client;  // With the congestion group that all connections share.
+  tls::Identity identity;       // Its validity bounds the plausible wall times.
+  // For --once: a failed file is not tried again, and an idle agent makes no connection.
+  bool runs_once = false;
+};
+
+// The references must outlive the agent.
+struct AgentEnvironment {
+  upload::ClientDriver& driver;
+  // Runs the jobs that use the spool. A job that blocks must not hold up later ones.
+  Executor& spool_executor;
+  Disk& state_disk;
+  // The time since 1970 on the clock that dates the spool's files.
+  std::function<Duration()> read_system_time;
+  upload::EventHandler event_observer;  // May be null.
+};
+
+}  // namespace haul::agent
