@@ -17,10 +17,12 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
       .sha256 = state.seal ? state.seal->sha256 : state.expected_sha256,
       .committed_offset = committed_offset,
       .generation = state.get_generation(),
-      .modification_time_ns = state.modification_time_ns};
+      .modification_time_ns = state.modification_time_ns,
+      .ordinal = state.latest_attempt.ordinal};
   if (state.is_complete()) {
     entry.committed_offset = entry.size;
-    entry.completion_sequence = state.completions.back().attempt.ordinal.value;
+    entry.ordinal = state.completions.back().attempt.ordinal;
+    entry.completion_sequence = entry.ordinal.value;
     entry.completion_unix_seconds = state.completions.back().unix_seconds;
   }
   if (object != nullptr && !(object->is_partial && entry.is_complete())) {
@@ -32,9 +34,10 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
 Expected<CatalogEntry> select_version(const VersionQuery& query,
                                       const std::vector<CatalogEntry>& versions) {
   // Format 1 could give two versions the same number, and then ordered them by size and hash.
-  const auto get_rank = [](const CatalogEntry& entry) {
-    return std::tie(entry.completion_sequence, entry.committed_offset, entry.size, entry.sha256,
-                    entry.key);
+  const bool prefers_complete = !query.allow_partial || query.filter.sha256;
+  const auto get_rank = [&](const CatalogEntry& entry) {
+    return std::tuple(prefers_complete && entry.is_complete(), entry.ordinal,
+                      entry.committed_offset, entry.size, entry.sha256, entry.key.upload_id);
   };
   const CatalogEntry* best = nullptr;
   for (const CatalogEntry& entry : versions) {

@@ -20,6 +20,10 @@ struct CatalogEntry {
   std::string export_key;                 // Empty until exported.
   std::int64_t modification_time_ns = 0;  // Since 1970; 0 if unknown, as is the next.
   std::int64_t completion_unix_seconds = 0;
+  upload::Ordinal ordinal;  // Of the latest completion, or else of the latest attempt.
+  // False only in a list, if one disk alone has the bytes and no other can take them now. They may
+  // then never have been committed.
+  bool is_replicated = true;
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   bool operator==(const CatalogEntry&) const = default;
@@ -83,8 +87,8 @@ class Catalog {
 CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::UploadState& state,
                                 std::uint64_t committed_offset);
 
-// Selects the matching version with the highest completion. If none is complete and
-// query.allow_partial is set, selects the longest committed prefix.
+// Selects the matching version with the highest ordinal. An incomplete one needs
+// query.allow_partial, and ranks below a complete one if the query names their hash.
 Expected<CatalogEntry> select_version(const VersionQuery& query,
                                       const std::vector<CatalogEntry>& versions);
 

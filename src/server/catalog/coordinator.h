@@ -1,9 +1,6 @@
 // The two interfaces between the coordinator of a server and its exporter. Both run on one thread.
 #pragma once
 
-#include <memory>
-
-#include "base/time.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
 
@@ -17,13 +14,6 @@ using ClusterId = std::array<std::uint8_t, 16>;
 struct Version {
   upload::VersionKey key;
   storage::UploadState state;
-};
-
-// Becomes void when this replica acknowledges the version's bytes to a truck, which may then delete
-// its file: the archive may have lost the object since the check.
-struct EvictionTicket {
-  upload::VersionKey key;
-  bool is_void = false;
 };
 
 // What the coordinator needs from the archive.
@@ -65,13 +55,6 @@ class Coordinator {
   // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
   virtual void commit_state(upload::VersionKey key, storage::UploadState state,
                             Callback<> callback) = 0;
-
-  // Take the ticket before read_versions() and the check of the object.
-  virtual std::shared_ptr<EvictionTicket> begin_eviction(upload::VersionKey key) = 0;
-  // Frees this server's copy. Fails with kCancelled if the ticket is void, a writer is open, or the
-  // copy is longer than `object_size`.
-  virtual void evict_copy(std::shared_ptr<EvictionTicket> ticket, std::uint64_t object_size,
-                          Callback<> callback) = 0;
 
   // From 0. Empty unless this server is a current replica of `truck`.
   [[nodiscard]] virtual std::optional<std::size_t> get_replica_rank(

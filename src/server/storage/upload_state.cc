@@ -141,7 +141,9 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
       .completions = concatenate_lists(left.completions, right.completions),
       .synced_prefixes = concatenate_lists(left.synced_prefixes, right.synced_prefixes),
       .exports = concatenate_lists(left.exports, right.exports),
-      .reserved_ordinal = std::max(left.reserved_ordinal, right.reserved_ordinal)};
+      .reserved_ordinal = std::max(left.reserved_ordinal, right.reserved_ordinal),
+      .archived_attempt = std::max(left.archived_attempt, right.archived_attempt),
+      .purged_attempt = std::max(left.purged_attempt, right.purged_attempt)};
   for (const UploadState* state : {&left, &right}) {
     if (state->latest_attempt != merged.latest_attempt) continue;
     merged.expected_size = std::max(merged.expected_size, state->expected_size);

@@ -90,6 +90,9 @@ struct UploadState {
   // The highest value granted. Only under a key from make_reservation_key(), and alone there.
   upload::Ordinal reserved_ordinal;
 
+  Attempt archived_attempt;  // The highest completion that a manifest in the archive has.
+  Attempt purged_attempt;    // The tombstone whose manifest is written and objects are deleted.
+
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // Some attempt is uncovered.
   [[nodiscard]] bool is_live() const { return !is_covered(latest_attempt); }
@@ -116,7 +119,7 @@ struct UploadState {
 
   HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
-              reserved_ordinal)
+              reserved_ordinal, archived_attempt, purged_attempt)
   bool operator==(const UploadState&) const = default;
 };
 
