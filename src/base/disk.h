@@ -21,9 +21,10 @@ inline constexpr std::size_t kDiskBlockSize = 4096;
 class File {
  public:
   virtual ~File() = default;
-  // Fails with ErrorCause::kFailed if the file ends before `output` is full.
+  // Fails with ErrorCause::kDamaged if the file ends before `output` is full.
   virtual Expected<> read(std::uint64_t offset, MutableBytes output) = 0;
   virtual Expected<> write(std::uint64_t offset, Bytes data) = 0;
+  // Fails with ErrorCause::kDamaged if the file was deleted.
   virtual Expected<> sync() = 0;
   // Frees the range where the file system supports it; its content is undefined afterwards.
   virtual Expected<> punch_hole(std::uint64_t offset, std::uint64_t length) = 0;
@@ -36,7 +37,7 @@ struct DiskSpace {
 };
 
 // Thread-safe. A change of the directory may be lost until sync_directory() succeeds. A missing
-// file is ErrorCause::kNotFound; every other failure is ErrorCause::kUnavailable.
+// file is ErrorCause::kNotFound, a full disk kNoSpace, and every other failure kIo.
 class FileSystem {
  public:
   virtual ~FileSystem() = default;

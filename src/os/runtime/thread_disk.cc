@@ -15,7 +15,9 @@ constexpr std::size_t kDiskThreadCount = 16;
 
 tl::unexpected<Error> make_disk_error(std::string_view operation,
                                       const std::filesystem::path& path) {
-  const ErrorCause cause = errno == ENOENT ? ErrorCause::kNotFound : ErrorCause::kUnavailable;
+  ErrorCause cause = ErrorCause::kIo;
+  if (errno == ENOENT) cause = ErrorCause::kNotFound;
+  if (errno == ENOSPC || errno == EDQUOT) cause = ErrorCause::kNoSpace;
   return make_system_error(cause, "cannot {} {}", operation, path.native());
 }
 
@@ -34,6 +36,11 @@ class PosixFile final : public File {
 
   Expected<> sync() override {
     if (::fdatasync(descriptor_.get()) != 0) return make_disk_error("sync", path_);
+    struct stat status {};
+    if (::fstat(descriptor_.get(), &status) != 0) return make_disk_error("stat", path_);
+    if (status.st_nlink == 0) {
+      return make_error(ErrorCause::kDamaged, "{} was deleted", path_.native());
+    }
     return {};
   }
 
@@ -61,7 +68,7 @@ class PosixFile final : public File {
           system_call(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
       if (count < 0) return make_disk_error(operation, path_);
       if (count == 0) {
-        return make_error(ErrorCause::kFailed, "cannot {} {}: the file ends before offset {}",
+        return make_error(ErrorCause::kDamaged, "cannot {} {}: the file ends before offset {}",
                           operation, path_.native(), offset + bytes.size());
       }
       offset += count;
@@ -109,8 +116,7 @@ class PosixFileSystem final : public FileSystem {
       names.push_back(entry->path().filename());
     }
     if (error) {
-      return make_error(ErrorCause::kUnavailable, "cannot list {}: {}", path_.native(),
-                        error.message());
+      return make_error(ErrorCause::kIo, "cannot list {}: {}", path_.native(), error.message());
     }
     return names;
   }

@@ -1,5 +1,5 @@
 pkg_check_modules(ISAL REQUIRED IMPORTED_TARGET GLOBAL libisal)
-add_layer(DEPENDS haul_upload_protocol PkgConfig::ISAL
+add_layer(DEPENDS haul_upload_protocol PkgConfig::ISAL spdlog::spdlog
           TEST_DEPENDS haul_tools_simulated_disk)
 
 # Optional and x86-only: multi-buffer SHA-256. The kernels are internal to the library, so only its

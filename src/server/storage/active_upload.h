@@ -1,62 +1,94 @@
-// The state in memory of an upload that is being written or changed.
+// The state in memory of a version that is being written or changed.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 
-#include <list>
-
-#include "server/storage/schema.h"
+#include "server/storage/admission.h"
+#include "server/storage/copy_store.h"
 
 namespace haul::storage {
 
 struct ActiveUpload;
 
-// One opening of an upload. It outlives its end until its last chunk is released.
+struct Append {
+  std::uint64_t offset = 0;
+  SharedBytes data;
+  std::unique_ptr<Sha256State> base_state;
+};
+
+// What a CopyWriter refers to. It lasts until its last chunk is released.
 struct Writer {
-  WriterId id = 0;
-  IngestReplySink sink;
-  std::uint64_t replica_generation = 0;      // 0 on a single server.
-  ActiveUpload* upload = nullptr;            // Set while the writer is open.
-  bool is_closed = false;                    // By its session, before it was open.
-  std::vector<AppendRequest> early_appends;  // Received before the writer was open.
+  enum class Phase : std::uint8_t { kOpening, kOpen, kEnded };
+
+  WriterEventSink sink;
+  ActiveUpload* upload = nullptr;  // Null in kEnded.
+  UploadState state;               // Until it is open.
+  Phase phase = Phase::kOpening;
+  // The calls made in kOpening, which take effect when it ends.
+  std::vector<Append> early_appends;
+  bool is_flush_requested = false;
+  bool is_close_requested = false;
+  // The last base state, advanced over skipped bytes, until a byte of this writer is accepted.
+  std::unique_ptr<Sha256State> base_state;
 };
 
 struct PendingChunk {
-  std::shared_ptr<Writer> writer;
+  std::shared_ptr<Writer> writer;  // Null once the bytes are reported as released.
   SharedBytes data;
+  std::unique_ptr<Sha256State> base_state;  // If set, the prefix that `data` must extend.
 };
 
-// At most one operation or batch works on an upload at a time, so each sees the durable record.
 struct ActiveUpload {
   struct Operation {
-    std::uint64_t required_size = 0;  // Received bytes below this are committed first.
-    // Receives the error if the record cannot be read. Otherwise it owns the upload until it calls
-    // UploadTable::finish_operation() or commit_record().
+    // Receives the error if the record cannot be read.
     std::function<void(Expected<ActiveUpload*>)> run;
+    std::uint64_t required_size = 0;  // Received bytes below this are recorded first.
+    bool needs_check = false;         // The unchecked bytes are read back first.
   };
 
-  std::string key;
-  std::uint64_t serial_number = 0;  // Orders uploads reproducibly.
-  StoredRecord stored;              // Durable.
-  bool is_loaded = false;
-  bool is_busy = false;
-  std::list<Operation> operations;
+  std::uint64_t serial_number = 0;    // Orders uploads reproducibly.
+  StoredRecord stored;                // As last written to the index, so perhaps not yet durable.
+  std::uint32_t undurable_count = 0;  // The reports that wait for the index.
+  // A load, a batch, a check or a repair is waiting for the disk, and nothing else may start.
+  bool is_busy = true;
+  bool is_queued = false;  // By UploadTable::wake_upload().
+  absl::InlinedVector<Operation, 3> operations;
+  absl::InlinedVector<std::shared_ptr<Writer>, 1> writers;  // Those in Phase::kOpen.
+  // The writers that have not ended, and the running calls of check_copy() and seal_copy().
+  std::uint32_t user_count = 0;
 
-  absl::InlinedVector<std::shared_ptr<Writer>, 1> writers;
-  // The generation of the writers. The one after a tombstone is not stored until it has data.
-  std::uint64_t write_generation = 0;
-  bool is_replica = false;
+  // intact size <= received_size - pending_size, and the difference is in a batch.
   std::uint64_t received_size = 0;
-  std::vector<PendingChunk> pending_chunks;  // Received, and not yet in a batch.
+  std::vector<PendingChunk> pending_chunks;
   std::uint64_t pending_size = 0;
-  TimePoint first_pending_time;
-  TimePoint last_activity_time;
+  std::uint64_t flush_size = 0;  // Pending bytes below this do not wait.
+  TimePoint first_pending_time = kNever;
   TimePoint due_time = kNever;  // When its next batch should start; kNever if not scheduled.
-  std::uint64_t reserved_bytes = 0;
+
+  std::optional<UploadState> writer_state;  // For the next merge into the record.
+  std::uint64_t expected_size = 0;
+  std::uint64_t queued_seal_size = UINT64_MAX;  // Of a Seal among `operations`.
+  SpaceClaim claim;
+  TimePoint activity_time;  // Of the last opening or append; kNever until the time is known.
+  bool has_yielded_reservation = false;
+
   // This much was stored before the upload became active, and has not been read back since.
   std::uint64_t unchecked_size = 0;
+  // A damaged copy's repair continues once received_size reaches this.
+  std::uint64_t repair_size = 0;
 
-  [[nodiscard]] const UploadIdentity& get_identity() const { return stored.record.identity; }
+  [[nodiscard]] const upload::VersionKey& get_key() const { return stored.record.key; }
+  [[nodiscard]] const Copy& get_copy() const { return stored.record.copy; }
+  [[nodiscard]] std::uint64_t get_pending_offset() const { return received_size - pending_size; }
+  // UINT64_MAX without a Seal.
+  [[nodiscard]] std::uint64_t get_seal_size() const {
+    return stored.record.state.seal ? stored.record.state.seal->size : queued_seal_size;
+  }
+  // Somebody waits for the pending bytes.
+  [[nodiscard]] bool is_urgent() const {
+    return !operations.empty() || flush_size > get_pending_offset() ||
+           received_size == get_seal_size();
+  }
 };
 
 }  // namespace haul::storage

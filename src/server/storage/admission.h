@@ -1,9 +1,20 @@
-// Reserves disk space for the rest of each admitted upload, so that admitted uploads can finish.
+// Divides the disk's space among trucks.
+//
+// Every received byte is checked against the free space and the quota, so both hold whatever was
+// reserved. A reservation covers the next increment of an upload that is receiving bytes. It only
+// keeps new uploads out, so that those in progress can finish on a nearly full disk.
 #pragma once
 
 #include "server/storage/record_table.h"
+#include "server/storage/store_config.h"
 
 namespace haul::storage {
+
+// The space that one upload, one truck or all trucks use beyond their stored bytes.
+struct SpaceClaim {
+  std::uint64_t unsynced_bytes = 0;
+  std::uint64_t reserved_bytes = 0;
+};
 
 class Admission {
  public:
@@ -12,21 +23,30 @@ class Admission {
       : jobs_(jobs), file_system_(file_system), index_(index), records_(records), config_(config) {}
 
   // Checks the limits that do not depend on the state of the disk.
-  [[nodiscard]] Expected<> check_identity(const UploadIdentity& identity) const;
-  // Reserves `byte_count` on success. Measures the free space first if the last figure is old, and
-  // before it refuses. `callback` may run inside this call.
-  void reserve(const UploadIdentity& identity, std::uint64_t byte_count, Callback<> callback);
-  void release(const std::string& truck, std::uint64_t byte_count);
+  [[nodiscard]] Expected<> check_limits(const upload::VersionKey& key, std::uint64_t size) const;
+  // Checks that the upload with `claim` can grow to `expected_size` beside all other claims.
+  [[nodiscard]] Expected<> check_opening(const StoredRecord& stored, const SpaceClaim& claim,
+                                         std::uint64_t expected_size) const;
+  // Checks that `byte_count` more bytes fit, without regard to reservations.
+  [[nodiscard]] Expected<> check_append(const upload::VersionKey& key,
+                                        std::uint64_t byte_count) const;
+  // Changes `claim` to `requested`, with a reservation of at most what remains of the truck's
+  // share.
+  void update_claim(const std::string& truck, SpaceClaim& claim, SpaceClaim requested);
 
   void set_space(DiskSpace space);
-  // Measures the free space in the background, if the last figure is old.
-  void refresh_space();
+  [[nodiscard]] bool is_space_current() const;
+  // Measures the free space in the background, and then calls `callback`, if given.
+  void measure_space(std::function<void()> callback);
   [[nodiscard]] DiskSpace get_space() const { return space_; }
-  [[nodiscard]] std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
+  [[nodiscard]] std::uint64_t get_reserved_bytes() const { return total_claim_.reserved_bytes; }
 
  private:
-  Expected<> try_reserve(const UploadIdentity& identity, std::uint64_t byte_count);
-  void measure_space();
+  [[nodiscard]] SpaceClaim get_truck_claim(const std::string& truck) const;
+  [[nodiscard]] Expected<> check_space(const upload::VersionKey& key, std::uint64_t byte_count,
+                                       std::uint64_t reserved_bytes) const;
+  [[nodiscard]] Expected<> check_quota(const upload::VersionKey& key, std::uint64_t byte_count,
+                                       std::uint64_t reserved_bytes) const;
 
   JobQueue& jobs_;
   FileSystem& file_system_;
@@ -35,10 +55,10 @@ class Admission {
   const StoreConfig& config_;
   DiskSpace space_;
   TimePoint space_time_;
-  bool is_refreshing_ = false;
-  std::vector<std::function<void()>> waiting_requests_;
-  std::uint64_t reserved_bytes_ = 0;
-  absl::flat_hash_map<std::string, std::uint64_t> truck_reserved_bytes_;
+  bool is_measuring_ = false;
+  std::vector<std::function<void()>> space_callbacks_;
+  SpaceClaim total_claim_;
+  absl::flat_hash_map<std::string, SpaceClaim> truck_claims_;
 };
 
 }  // namespace haul::storage

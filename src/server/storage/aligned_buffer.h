@@ -30,4 +30,10 @@ class AlignedBuffer {
   std::unique_ptr<std::uint8_t[]> memory_;
 };
 
+inline AlignedBuffer make_zero_buffer(std::size_t size) {
+  AlignedBuffer buffer(size);
+  std::memset(buffer.get_bytes().data(), 0, buffer.get_bytes().size());
+  return buffer;
+}
+
 }  // namespace haul::storage

@@ -13,8 +13,33 @@ constexpr std::uint64_t kMaxPreallocationSize = kMebibyte;
 
 }  // namespace
 
-AppendFile::AppendFile(FileSystem& file_system, std::string_view prefix, std::uint64_t number)
-    : file_system_(file_system), name_(make_file_name(prefix, number)), number_(number) {}
+AppendFile::AppendFile(FileSystem& file_system, std::string_view prefix, std::uint64_t number,
+                       std::uint64_t sparse_size)
+    : file_system_(file_system),
+      name_(make_file_name(prefix, number)),
+      number_(number),
+      sparse_size_(sparse_size) {}
+
+Expected<> AppendFile::adopt_file(const std::string& name) {
+  auto file = file_system_.open_file(name);
+  HAUL_TRY(file);
+  const Expected<std::uint64_t> size = (*file)->get_size();
+  HAUL_TRY(size);
+  HAUL_TRY(file_system_.rename_file(name, name_));
+  // Otherwise a power loss could leave appended bytes under the old name.
+  HAUL_TRY(file_system_.sync_directory());
+  file_ = std::move(*file);
+  file_size_ = *size;
+  return {};
+}
+
+Expected<> AppendFile::check_size() {
+  const Expected<std::uint64_t> size = file_->get_size();
+  HAUL_TRY(size);
+  if (*size >= get_file_size()) return {};
+  return make_error(ErrorCause::kDamaged, "{} was truncated from {} to {} bytes", name_,
+                    get_file_size(), *size);
+}
 
 Expected<> AppendFile::append_and_sync(Bytes data) {
   HAUL_TRY(store_bytes(size_, data));
@@ -24,9 +49,7 @@ Expected<> AppendFile::append_and_sync(Bytes data) {
 
 Expected<> AppendFile::preallocate(std::uint64_t size) {
   HAUL_CHECK(size_ > 0);
-  const AlignedBuffer zeros(size);
-  std::ranges::fill(zeros.get_bytes(), 0);
-  return store_bytes(file_size_, zeros.get_bytes());
+  return store_bytes(file_size_, make_zero_buffer(size).get_bytes());
 }
 
 std::uint64_t AppendFile::compute_preallocation_size(std::uint64_t max_file_size) const {
@@ -58,6 +81,10 @@ Expected<> AppendFile::write_and_sync(std::uint64_t offset, Bytes data) {
     auto file = file_system_.create_file(name_);
     HAUL_TRY(file);
     file_ = std::move(*file);
+    if (sparse_size_ > data.size()) {
+      HAUL_TRY(file_->write(sparse_size_ - kDiskBlockSize,
+                            make_zero_buffer(kDiskBlockSize).get_bytes()));
+    }
   }
   HAUL_TRY(file_->write(offset, data));
   HAUL_TRY(file_->sync());

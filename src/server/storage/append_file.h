@@ -14,7 +14,14 @@ inline constexpr std::uint64_t kMaxSmallAppendSize = 256 * kKibibyte;
 // Blocking, and used by one job at a time. The first append creates the file.
 class AppendFile {
  public:
-  AppendFile(FileSystem& file_system, std::string_view prefix, std::uint64_t number);
+  // The first append extends the file to `sparse_size` with a hole.
+  AppendFile(FileSystem& file_system, std::string_view prefix, std::uint64_t number,
+             std::uint64_t sparse_size = 0);
+
+  // Before the first append: renames a file of zeros, so that appends need no free space.
+  Expected<> adopt_file(const std::string& name);
+  // Fails with ErrorCause::kDamaged if another program has truncated the file.
+  Expected<> check_size();
 
   // Returns once `data` is durable. After a failure the file's unsynced content is undefined, so
   // the caller must continue in a new file; an empty one is removed.
@@ -31,6 +38,7 @@ class AppendFile {
   [[nodiscard]] std::uint64_t get_number() const { return number_; }
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   [[nodiscard]] std::uint64_t get_preallocated_size() const { return file_size_ - size_; }
+  [[nodiscard]] std::uint64_t get_file_size() const { return std::max(file_size_, sparse_size_); }
 
  private:
   Expected<> write_and_sync(std::uint64_t offset, Bytes data);
@@ -39,6 +47,7 @@ class AppendFile {
   FileSystem& file_system_;
   std::string name_;
   std::uint64_t number_;
+  std::uint64_t sparse_size_;
   std::shared_ptr<File> file_;
   std::uint64_t size_ = 0;       // Of the appended bytes.
   std::uint64_t file_size_ = 0;  // With the zeros that follow them.

@@ -15,7 +15,7 @@ TimePoint BatchCommitter::get_next_deadline() const {
 
 BatchPiece BatchCommitter::take_piece(BatchMember& member) {
   ActiveUpload& upload = *member.upload;
-  BatchPiece piece{.hash_state = upload.stored.get_hash_state()};
+  BatchPiece piece{.hash_state = upload.get_copy().get_hash_state().value_or(Sha256State())};
   auto chunk = upload.pending_chunks.begin();
   for (; chunk != upload.pending_chunks.end() && piece.size < kMaxPieceSize; ++chunk) {
     auto& byte_counts = member.writer_byte_counts;
@@ -23,119 +23,98 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
       byte_counts.emplace_back(chunk->writer, 0);
     }
     byte_counts.back().second += chunk->data.size();
+    if (chunk->base_state) piece.checkpoints.push_back({piece.size, *chunk->base_state});
     piece.size += chunk->data.size();
     piece.chunks.push_back(std::move(chunk->data));
   }
   upload.pending_chunks.erase(upload.pending_chunks.begin(), chunk);
   upload.pending_size -= piece.size;
+  if (upload.pending_size == 0) upload.first_pending_time = kNever;
   return piece;
 }
 
 void BatchCommitter::write_batch(const std::vector<ActiveUpload*>& batch) {
   std::vector<BatchMember> members;
   std::vector<BatchPiece> pieces;
-  bool has_last_byte = false;
+  members.reserve(batch.size());
+  pieces.reserve(batch.size());
+  bool is_urgent = false;
   for (ActiveUpload* upload : batch) {
-    upload->is_busy = true;
-    has_last_byte |= upload->received_size == upload->get_identity().size;
+    HAUL_CHECK(!upload->is_busy);
+    is_urgent |= upload->is_urgent();
     if (const auto& failure = parts_.index.get_failure()) {
       fail_upload(*upload, *failure);
-    } else if (upload->unchecked_size > 0 && upload->received_size == upload->get_identity().size) {
-      check_prefix(*upload);
+      uploads_.wake_upload(*upload);
     } else {
+      upload->is_busy = true;
       pieces.push_back(take_piece(members.emplace_back(BatchMember{upload})));
     }
   }
   if (pieces.empty()) return;
   ++parts_.counters.batch_count;
-  parts_.data_log.write(std::move(pieces), /*is_urgent=*/has_last_byte,
+  parts_.data_log.write(std::move(pieces), is_urgent,
                         [this, members = std::move(members)](const BatchResult& result) {
                           handle_batch_written(members, result);
                         });
 }
 
-void BatchCommitter::check_prefix(ActiveUpload& upload) {
-  reader_.check_copy(upload, [this, &upload](const Expected<>& result) {
-    if (result) return uploads_.finish_operation(upload);
-    if (result.error().cause != ErrorCause::kFailed) return fail_upload(upload, result.error());
-    uploads_.reject_copy(
-        upload, upload.stored,
-        {ErrorCause::kUnavailable,
-         fmt::format("the stored prefix of {} is damaged: {}",
-                     describe_upload(upload.get_identity()), result.error().message)});
-  });
-}
-
 void BatchCommitter::handle_batch_written(const std::vector<BatchMember>& members,
                                           const BatchResult& result) {
   if (result.space) parts_.admission.set_space(*result.space);
-  if (!result.status) ++parts_.counters.disk_error_count;
+  if (!result.status) parts_.errors.record_error(result.status.error());
   for (std::size_t index = 0; index < members.size(); ++index) {
-    for (const auto& [writer, byte_count] : members[index].writer_byte_counts) {
-      uploads_.release_bytes(writer, byte_count);
+    const BatchMember& member = members[index];
+    const BatchPiece& piece = result.pieces[index];
+    for (const auto& [writer, byte_count] : member.writer_byte_counts) {
+      writers_.release_bytes(writer, byte_count);
     }
-    if (result.status) {
-      commit_piece(*members[index].upload, result.pieces[index]);
+    if (!result.status) {
+      fail_upload(*member.upload, result.status.error());
     } else {
-      fail_upload(*members[index].upload, result.status.error());
+      if (piece.size > 0) record_piece(*member.upload, piece);
+      if (piece.has_diverged) reject_divergent_writer(member, piece.size);
     }
+    uploads_.resume_upload(*member.upload);
   }
 }
 
-void BatchCommitter::commit_piece(ActiveUpload& upload, const BatchPiece& piece) {
+void BatchCommitter::record_piece(ActiveUpload& upload, const BatchPiece& piece) {
   StoredRecord stored = upload.stored;
   UploadRecord& record = stored.record;
-  const std::uint64_t new_size = record.stored_size + piece.size;
-  stored.merge_state({.generation = upload.write_generation});
-  if (stored.copy_id == 0 && piece.size > 0) stored.copy_id = parts_.records.allocate_copy_id();
-  parts_.data_log.add_extents(stored.copy_id, record.stored_size, piece.extents);
-  uploads_.limit_reservation(upload, record.identity.size - new_size);
-  record.is_verified = new_size == record.identity.size;
-  if (record.is_verified) {
-    if (const Sha256Digest digest = piece.hash_state.compute_digest();
-        digest != record.identity.sha256) {
-      return reject_content(upload, std::move(stored), digest);
-    }
-    ++parts_.counters.completion_count;
-    stored.hash_state.reset();
-    if (!upload.is_replica) {
-      record.state.completion_sequence = parts_.records.allocate_completion_sequence();
-    }
-  } else {
-    stored.set_hash_state(piece.hash_state);
-  }
+  const std::uint64_t offset = record.copy.get_stored_size();
+  HAUL_CHECK(piece.hash_state.byte_count == offset + piece.size);
+  if (stored.copy_id == 0) stored.copy_id = parts_.records.allocate_copy_id();
+  parts_.data_log.add_extents(stored.copy_id, offset, piece.extents);
   parts_.counters.committed_byte_count += piece.size;
-  record.stored_size = new_size;
-  record.state.known_size = std::max(record.state.known_size, new_size);
-  record.has_hash_mismatch = false;
+  record.copy.state = PrefixCopy{piece.hash_state};
+  if (const auto writer_state = std::exchange(upload.writer_state, {})) {
+    record.state = merge_states(record.state, *writer_state);
+  }
+  record.state.add_synced_size(offset + piece.size);
   record.update_unix_seconds = unix_seconds_;
   stored.is_processed = false;
-  uploads_.commit_record(upload, std::move(stored));
+  uploads_.write_record(upload, std::move(stored));
 }
 
-void BatchCommitter::reject_content(ActiveUpload& upload, StoredRecord stored,
-                                    const Sha256Digest& digest) {
+// The other writers must open again, since the bytes after `accepted_size` are discarded.
+void BatchCommitter::reject_divergent_writer(const BatchMember& member,
+                                             std::uint64_t accepted_size) {
+  ActiveUpload& upload = *member.upload;
   ++parts_.counters.hash_mismatch_count;
-  // A copy that consists of this piece alone is garbage too, though no durable record names it.
-  upload.stored.copy_id = stored.copy_id;
-  stored.record.has_hash_mismatch = true;
-  const UploadIdentity& identity = upload.get_identity();
-  uploads_.reject_copy(
-      upload, std::move(stored),
-      {ErrorCause::kFailed,
-       fmt::format("the received bytes of {} have SHA-256 {}, expected {}",
-                   describe_upload(identity), to_hex(digest), to_hex(identity.sha256))});
+  const std::string message =
+      fmt::format("an append to {} does not extend the {} bytes that are stored",
+                  describe_upload(upload.get_key()), upload.get_copy().get_stored_size());
+  auto source = member.writer_byte_counts.begin();
+  for (; accepted_size >= source->second; ++source) accepted_size -= source->second;
+  if (source->first) writers_.fail_writer(source->first, {ErrorCause::kContentMismatch, message});
+  writers_.fail_writers(upload, {ErrorCause::kCancelled, message});
 }
 
 // The bytes are discarded, never synced again: the truck sends them again from the stored offset.
 void BatchCommitter::fail_upload(ActiveUpload& upload, const Error& cause) {
-  uploads_.discard_pending_data(upload);
-  uploads_.fail_writers(upload,
-                        {{ErrorCause::kUnavailable,
-                          fmt::format("the server's disk cannot store {}: {}",
-                                      describe_upload(upload.get_identity()), cause.message)}});
-  uploads_.limit_reservation(upload, 0);
-  uploads_.finish_operation(upload);
+  writers_.fail_writers(upload, {cause.is_temporary() ? cause.cause : ErrorCause::kIo,
+                                 fmt::format("the server's disk cannot store {}: {}",
+                                             describe_upload(upload.get_key()), cause.message)});
 }
 
 }  // namespace haul::storage

@@ -25,10 +25,8 @@ std::uint64_t get_piece_size(const ActiveUpload& upload) {
 
 TimePoint CommitScheduler::compute_due_time(const ActiveUpload& upload,
                                             std::size_t writer_count) const {
-  if (upload.is_busy || upload.pending_size == 0) return kNever;
-  if (upload.received_size == upload.get_identity().size || !upload.operations.empty()) {
-    return TimePoint{};
-  }
+  if (upload.is_busy || upload.pending_size == 0 || upload.get_copy().is_damaged()) return kNever;
+  if (upload.is_urgent()) return TimePoint{};
   if (upload.pending_size >= kFullPieceSize) return upload.first_pending_time;
   Duration interval = config_.max_commit_interval;
   if (upload.pending_size >= kSmallPieceSize) {

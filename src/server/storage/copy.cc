@@ -31,13 +31,22 @@ void Copy::apply_seal(const upload::Seal& seal) {
   }
 }
 
+void Copy::revoke_seal(const upload::Seal& seal) {
+  if (get_stored_size() == 0) {
+    state = NoCopy{};
+  } else if (is_verified()) {
+    state = DamagedCopy{.content = seal};
+  } else if (const auto* mismatched = std::get_if<MismatchedCopy>(&state)) {
+    state = PrefixCopy{mismatched->hash_state};
+  }
+}
+
 bool is_valid_transition(const Copy& from, const Copy& to) {
   if (to.is_absent() || from == to) return true;
-  if (from.is_mismatched()) return false;
-  if (from.is_damaged() || to.is_damaged()) {
-    return !from.is_absent() && to.get_stored_size() == from.get_stored_size();
-  }
-  return !from.is_verified() && to.get_stored_size() >= from.get_stored_size();
+  const bool can_grow = from.is_absent() || std::holds_alternative<PrefixCopy>(from.state);
+  if (can_grow && !to.is_damaged()) return to.get_stored_size() >= from.get_stored_size();
+  if (from.is_verified() && !to.is_damaged() && !to.is_mismatched()) return false;
+  return !from.is_absent() && to.get_stored_size() == from.get_stored_size();
 }
 
 }  // namespace haul::storage

@@ -7,6 +7,9 @@
 //   Prefix, VerifiedCopy  an extent fails its checksum, or two reads          DamagedCopy
 //   DamagedCopy           extents are replaced, or can be read again          DamagedCopy
 //   DamagedCopy           the last extent is intact                           as from PrefixCopy
+//   any but NoCopy        intact extents do not have the stored hash          MismatchedCopy
+//   VerifiedCopy          a merge replaces the Seal                           DamagedCopy
+//   MismatchedCopy        a merge replaces the Seal                           as from PrefixCopy
 //   any                   drop_copy(), erase_record(), or a removal           NoCopy
 //
 // Only the last row frees bytes, so damage to one extent never costs the others.
@@ -72,6 +75,8 @@ struct Copy {
 
   // Compares an intact copy that has reached the size of `seal` with it.
   void apply_seal(const upload::Seal& seal);
+  // Undoes apply_seal(), because a merge has replaced `seal`. A verified copy is hashed again.
+  void revoke_seal(const upload::Seal& seal);
 
   HAUL_FIELDS(state)
   bool operator==(const Copy&) const = default;

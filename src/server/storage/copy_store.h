@@ -16,7 +16,7 @@ struct WriterOpened {
 // Ends the writer, and may replace WriterOpened. Its unsynced bytes may be lost.
 //
 //   kCancelled                   The copy was dropped or found damaged: open again at once.
-//   kRemoved                     A merge removed the version.
+//   kRemoved                     A tombstone covers every attempt, the writer's included.
 //   kContentMismatch             The bytes are not those of the copy, or the copy is mismatched.
 //   kLimitExceeded               The name or the size is above its limit.
 //   kNoSpace, kQuotaExceeded, kOverloaded, kIo, kDamaged (the index)
@@ -58,11 +58,16 @@ class CopyStore {
  public:
   virtual ~CopyStore() = default;
 
-  // Space is reserved in increments. `expected_size`, which may be 0 or too low, only refuses at
-  // once a version that cannot fit. The store does not ask whether the version is removed.
-  virtual std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key,
-                                                  std::uint64_t expected_size,
+  // `state`, with the writer's attempt, is merged with the next batch, Seal or merge, so no byte is
+  // stored without its attempt. Space is reserved in increments: state.expected_size, which may be
+  // 0 or too low, only refuses at once a version that cannot fit.
+  virtual std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key, UploadState state,
                                                   WriterEventSink sink) = 0;
+  // As check_copy() and RecordStore::merge_state(), but merges only if the copy matches state.seal
+  // and no other Seal is stored. Otherwise the bytes stay, and it fails with kCancelled if the copy
+  // is short or damaged, and else with kContentMismatch.
+  virtual void seal_copy(upload::VersionKey key, UploadState state,
+                         Callback<UploadRecord> callback) = 0;
 
   // Returns between 1 and kMaxReadSize checksummed bytes at `offset`, from this disk only, also of
   // a damaged or mismatched copy. kNotFound if `offset` is not below the stored size; kDamaged or
@@ -74,7 +79,8 @@ class CopyStore {
   // Reads nothing for bytes that arrived through a writer that is still open.
   virtual void check_copy(upload::VersionKey key, Callback<UploadRecord> callback) = 0;
   // Call it before checking the exported object. A writer of the version that is open at any later
-  // time voids it, and so does check_copy(), since a completion may then rest on this copy.
+  // time voids it, and so do check_copy() and seal_copy(), since a completion may then rest on this
+  // copy.
   virtual void begin_eviction(const upload::VersionKey& key) = 0;
   // Frees the copy and keeps the state, if both still equal those of `record`, on which the caller
   // based its decision. kEvicted also requires a valid begin_eviction(). Returns the current

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "server/storage/frame.h"
 #include "server/storage/parallel_sha256.h"
@@ -24,19 +25,50 @@ void grow_buffer(AlignedBuffer& buffer, std::size_t size) {
 }
 
 // `output` is the piece's range of the batch, padding included.
-void copy_piece(BatchPiece& piece, MutableBytes output, Extent location) {
+void copy_piece(BatchPiece& piece, MutableBytes output) {
   std::uint8_t* end = output.data();
   // g++ 12 compiles std::ranges::copy of constant bytes to a byte loop; see journal/hashing.md.
   for (const SharedBytes& chunk : piece.chunks)
     end = std::copy_n(chunk.view.data(), chunk.size(), end);
   piece.chunks.clear();
-  std::ranges::fill(output.subspan(piece.size), 0);
-  for (Bytes rest = output.first(piece.size); !rest.empty(); rest = rest.subspan(location.size)) {
+  std::memset(end, 0, output.size() - piece.size);
+}
+
+// Round N hashes each piece up to its checkpoint N, or to its end.
+void hash_pieces(std::vector<BatchPiece>& pieces, const std::vector<Bytes>& contents) {
+  std::vector<std::size_t> indexes(pieces.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  for (std::size_t round = 0; !indexes.empty(); ++round) {
+    std::vector<HashUpdate> updates;
+    updates.reserve(indexes.size());
+    for (const std::size_t index : indexes) {
+      BatchPiece& piece = pieces[index];
+      const std::size_t begin = round == 0 ? 0 : piece.checkpoints[round - 1].position;
+      const std::size_t end =
+          round < piece.checkpoints.size() ? piece.checkpoints[round].position : piece.size;
+      if (begin == end) continue;
+      updates.push_back({&piece.hash_state, contents[index].subspan(begin, end - begin)});
+    }
+    update_hashes(updates);
+    std::erase_if(indexes, [&](std::size_t index) {
+      BatchPiece& piece = pieces[index];
+      if (round == piece.checkpoints.size()) return true;
+      piece.has_diverged = piece.hash_state != piece.checkpoints[round].expected_state;
+      if (piece.has_diverged) piece.size = piece.checkpoints[round].position;
+      return piece.has_diverged;
+    });
+  }
+}
+
+std::vector<Extent> make_extents(Bytes content, Extent location) {
+  std::vector<Extent> extents;
+  for (Bytes rest = content; !rest.empty(); rest = rest.subspan(location.size)) {
     location.size = static_cast<std::uint32_t>(std::min(rest.size(), kMaxExtentSize));
     location.crc32c = compute_crc32c(rest.first(location.size));
-    piece.extents.push_back(location);
+    extents.push_back(location);
     location.position += location.size;
   }
+  return extents;
 }
 
 }  // namespace
@@ -54,14 +86,21 @@ Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
 
   // The checksums and the hash are both computed from the bytes that the disk receives.
   std::size_t position = 0;
-  std::vector<HashUpdate> hash_updates;
+  std::vector<Bytes> contents;
+  contents.reserve(pieces.size());
   for (BatchPiece& piece : pieces) {
     const MutableBytes output = buffer.get_bytes().subspan(position, round_up(piece.size));
-    copy_piece(piece, output, {segment.get_number(), segment.get_size() + position});
-    hash_updates.push_back({&piece.hash_state, output.first(piece.size)});
+    copy_piece(piece, output);
+    piece.extents = make_extents(contents.emplace_back(output.first(piece.size)),
+                                 {segment.get_number(), segment.get_size() + position});
     position += output.size();
   }
-  update_hashes(hash_updates);
+  hash_pieces(pieces, contents);
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    BatchPiece& piece = pieces[index];
+    if (!piece.has_diverged) continue;
+    piece.extents = make_extents(contents[index].first(piece.size), piece.extents.front());
+  }
   return segment.append_and_sync(buffer.get_bytes().first(batch_size));
 }
 

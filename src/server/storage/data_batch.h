@@ -12,10 +12,17 @@ inline constexpr std::size_t kMaxExtentSize = kMebibyte;
 
 // The next bytes of one upload.
 struct BatchPiece {
+  struct Checkpoint {
+    std::uint64_t position = 0;  // In the piece.
+    Sha256State expected_state;
+  };
+
   std::vector<SharedBytes> chunks;  // Emptied by write_batch().
   std::uint64_t size = 0;
-  Sha256State hash_state;       // Before the piece; write_batch() advances it.
-  std::vector<Extent> extents;  // Set by write_batch().
+  Sha256State hash_state;               // Before the piece; write_batch() advances it.
+  std::vector<Extent> extents;          // Set by write_batch().
+  std::vector<Checkpoint> checkpoints;  // Ascending.
+  bool has_diverged = false;  // write_batch() has ended the piece at a checkpoint that differs.
 };
 
 struct BatchResult {

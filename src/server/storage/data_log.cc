@@ -27,7 +27,7 @@ void put_extents(Index& index, std::uint64_t copy_id, std::uint64_t offset,
                  const std::vector<Extent>& extents) {
   for (const Extent& extent : extents) {
     offset += extent.size;
-    index.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode(extent));
+    index.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode_tagged(extent));
   }
 }
 
@@ -47,7 +47,7 @@ Expected<ExtentRange> plan_read(const IndexPage& page, std::uint64_t offset) {
     next_offset = end;
   }
   if (plan.extents.empty()) {
-    return make_error(ErrorCause::kFailed, "the index has no extent for offset {}", offset);
+    return make_error(ErrorCause::kDamaged, "the index has no extent for offset {}", offset);
   }
   return plan;
 }
@@ -68,11 +68,13 @@ DataLog::DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const St
       lanes_(std::max(config.lane_count, 1U)) {}
 
 Expected<> DataLog::load() {
-  HAUL_TRY(load_values<std::uint64_t>(
-      index_, KeyKind::kSegment,
-      [&](const std::string& key, auto count) { extent_counts_[parse_last_number(key)] = count; }));
-  HAUL_TRY(load_values<std::uint64_t>(index_, KeyKind::kGarbage,
-                                      [&](const std::string&, auto id) { reclaim_copy(id); }));
+  if (index_.has_lost_records()) return {};  // The directory stays as it is.
+  HAUL_TRY(load_values<SegmentUsage>(index_, KeyKind::kSegment, [&](const auto& key, auto usage) {
+    extent_counts_[parse_last_number(key)] = usage.extent_count;
+  }));
+  HAUL_TRY(load_values<Buffer>(index_, KeyKind::kGarbage, [&](const auto& key, const Buffer&) {
+    reclaim_copy(parse_last_number(key));
+  }));
   const auto names = file_system_.list_files();
   HAUL_TRY(names);
   if (!extent_counts_.empty()) next_segment_number_ = extent_counts_.rbegin()->first + 1;
@@ -169,8 +171,8 @@ void DataLog::replace_extents(std::uint64_t copy_id, const ExtentRange& old_rang
                               const ExtentRange& new_range, std::uint64_t unused_copy_id) {
   add_extents(copy_id, new_range.offset, new_range.extents);
   put_extents(index_, unused_copy_id, old_range.offset, old_range.extents);
-  index_.put(make_key(KeyKind::kGarbage, {unused_copy_id}), encode(unused_copy_id));
-  index_.commit([this, unused_copy_id] {
+  index_.put(make_key(KeyKind::kGarbage, {unused_copy_id}), {});
+  index_.call_when_durable([this, unused_copy_id] {
     ++replacement_count_;
     reclaim_copy(unused_copy_id);
   });
@@ -180,7 +182,7 @@ void DataLog::set_extent_count(std::uint64_t segment_number, std::uint64_t count
   const std::string key = make_key(KeyKind::kSegment, {segment_number});
   if (count > 0) {
     extent_counts_[segment_number] = count;
-    return index_.put(key, encode(count));
+    return index_.put(key, encode_tagged(SegmentUsage{count}));
   }
   extent_counts_.erase(segment_number);
   index_.erase(key);
@@ -221,9 +223,11 @@ void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedB
         const auto buffer = allocate_read_buffer(range->extents);
         jobs_.submit(
             [&file_system = file_system_, buffer, offset, range = std::move(*range)] {
-              return read_extents(file_system, range.extents, buffer).map([&](const auto& bytes) {
-                return bytes.slice(offset - range.offset);
-              });
+              Expected<SharedBytes> bytes = read_extents(file_system, range.extents, buffer);
+              if (!bytes && range.extents.size() > 1) {
+                bytes = read_extents(file_system, {range.extents.front()}, buffer);
+              }
+              return bytes.map([&](const auto& all) { return all.slice(offset - range.offset); });
             },
             finish);
       });

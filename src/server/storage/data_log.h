@@ -7,6 +7,7 @@
 
 #include "server/storage/data_batch.h"
 #include "server/storage/index.h"
+#include "server/storage/store_config.h"
 
 namespace haul::storage {
 
@@ -32,8 +33,8 @@ class DataLog {
   // Puts the extents, which start at `offset` of the copy, in the index.
   void add_extents(std::uint64_t copy_id, std::uint64_t offset, const std::vector<Extent>& extents);
 
-  // Returns between 1 and kMaxReadSize bytes at `offset`. Damage is ErrorCause::kFailed, but so
-  // is a copy that was dropped meanwhile.
+  // Returns between 1 and kMaxReadSize bytes at `offset`. Damage is ErrorCause::kDamaged, but so
+  // is a copy that was dropped meanwhile. Fails only if the extent at `offset` does.
   void read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback);
 
   // The extents that read() would read.

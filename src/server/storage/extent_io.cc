@@ -49,14 +49,14 @@ Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Ex
     const ExtentRun run = take_run(rest);
     const auto file = file_system.open_file(run.file_name);
     if (!file && file.error().cause == ErrorCause::kNotFound) {
-      return make_error(ErrorCause::kFailed, "{}", file.error().message);
+      return make_error(ErrorCause::kDamaged, "{}", file.error().message);
     }
     HAUL_TRY(file);
     HAUL_TRY((*file)->read(run.position, {block, run.padded_size}));
     for (const Extent& extent : run.extents) {
       if (block != content_end) std::memmove(content_end, block, extent.size);
       if (compute_crc32c({content_end, extent.size}) != extent.crc32c) {
-        return make_error(ErrorCause::kFailed, "{} bytes at offset {} of {} fail their checksum",
+        return make_error(ErrorCause::kDamaged, "{} bytes at offset {} of {} fail their checksum",
                           extent.size, extent.position, run.file_name);
       }
       content_end += extent.size;
@@ -73,6 +73,10 @@ Expected<std::vector<Extent>> copy_extents(FileSystem& file_system, std::uint64_
   std::ranges::fill(blocks, 0);
   std::uint64_t position = 0;
   for (Extent& extent : extents) {
+    if (compute_crc32c(content.first(extent.size)) != extent.crc32c) {
+      return make_error(ErrorCause::kContentMismatch,
+                        "{} received bytes differ from those that were stored", extent.size);
+    }
     extent.segment_number = segment_number;
     extent.position = position;
     std::copy_n(content.data(), extent.size, &blocks[position]);
@@ -82,7 +86,7 @@ Expected<std::vector<Extent>> copy_extents(FileSystem& file_system, std::uint64_
   HAUL_TRY(AppendFile(file_system, kSegmentPrefix, segment_number).append_and_sync(blocks));
   if (const auto read_back = read_extents(file_system, extents, buffer); !read_back) {
     file_system.remove_file(make_file_name(kSegmentPrefix, segment_number));
-    return make_unexpected(read_back.error());
+    return make_error(ErrorCause::kIo, "{}", read_back.error().message);
   }
   return extents;
 }

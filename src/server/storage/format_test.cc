@@ -19,11 +19,15 @@ std::filesystem::path get_sample_directory(std::uint32_t format_version) {
 TestFile make_sample_file(const std::string& name, std::size_t size) {
   Buffer content(size);
   for (std::size_t index = 0; index < size; ++index) content[index] = name[index % name.size()];
-  return {{"truck", name, size, compute_sha256(content)}, SharedBytes::take(std::move(content))};
+  const upload::Seal seal{size, compute_sha256(content)};
+  return {
+      {"truck", name, upload::derive_upload_id(seal)}, seal, SharedBytes::take(std::move(content))};
 }
 
 class FormatTest : public ::testing::Test, public StoreHarness {
  protected:
+  FormatTest() : StoreHarness(1, {.journal_bytes = 64 * kKibibyte}) {}
+
   void write_disk_file(const std::string& name, Bytes content) {
     const AlignedBuffer buffer(content.size());
     std::ranges::copy(content, buffer.get_bytes().begin());
@@ -54,11 +58,11 @@ TEST_F(FormatTest, OpensAndContinuesTheSampleOfEveryVersion) {
     ASSERT_TRUE(open_store());
     EXPECT_TRUE(is_content(read_file(in_table_), in_table_));
     EXPECT_TRUE(is_content(read_file(in_journal_), in_journal_));
-    EXPECT_EQ(find_record(in_table_.identity).state.export_record, (ExportRecord{5000, "key"}));
-    EXPECT_EQ(find_record(removed_.identity).state.ended_generation, 1U);
+    EXPECT_EQ(find_record(in_table_.key).state.exports.at(0).key, "key");
+    EXPECT_TRUE(find_record(removed_.key).state.is_removed());
     EXPECT_EQ(get_store().get_statistics().stored_bytes, 6101U);
-    const WriterLog log = upload_file(partial_);
-    EXPECT_EQ(log.opened.value_or(OpenedReply()).committed_offset, 1001U);
+    const WriteLog log = upload_file(partial_);
+    EXPECT_EQ(log.append_offset, 1001U);
     EXPECT_TRUE(log.is_completed);
   }
 }
@@ -79,7 +83,8 @@ TEST_F(FormatTest, DISABLED_WritesTheSampleOfTheCurrentVersion) {
   for (const TestFile& file : {in_table_, removed_}) upload_file(file);
   upload_prefix(partial_, 1001);
   ASSERT_TRUE(remove_file(removed_));
-  ASSERT_TRUE(merge_state(in_table_.identity, {.generation = 1, .export_record = {{5000, "key"}}}));
+  ASSERT_TRUE(merge_state(
+      in_table_.key, {.exports = {{.key = "key", .attempt = in_table_.attempt, .size = 5000}}}));
   run_for(2min);  // The scrub replaces the journal by a table.
   upload_file(in_journal_);
 

@@ -32,7 +32,7 @@ AlignedBuffer encode_frame(std::uint64_t salt, Bytes payload) {
   std::copy_n(payload.data(), payload.size(), &frame[kFrameHeaderSize]);
   std::ranges::fill(frame.subspan(used.size()), 0);
   store_big_endian(&frame[kChecksumOffset], compute_crc32c(used.subspan(kVersionOffset)));
-  std::ranges::copy(frame, &buffer.get_bytes()[frame_size]);
+  std::copy_n(frame.data(), frame_size, &buffer.get_bytes()[frame_size]);
   return buffer;
 }
 
@@ -52,9 +52,9 @@ std::optional<Frame> parse_frame(std::uint64_t salt, Bytes input) {
                used.subspan(kFrameHeaderSize)};
 }
 
-Expected<Buffer> read_frame(File& file, const std::string& file_name, std::uint64_t salt,
-                            FrameLocation location) {
-  const AlignedBuffer buffer(location.frame_size);
+Expected<OwnedFrame> read_frame(File& file, const std::string& file_name, std::uint64_t salt,
+                                FrameLocation location) {
+  AlignedBuffer buffer(location.frame_size);
   Expected<> read_result;
   for (const std::uint64_t offset : {location.offset, location.offset + location.frame_size}) {
     read_result = file.read(offset, buffer.get_bytes());
@@ -62,14 +62,14 @@ Expected<Buffer> read_frame(File& file, const std::string& file_name, std::uint6
         read_result ? parse_frame(salt, buffer.get_bytes()) : std::nullopt;
     if (!frame) continue;
     if (frame->format_version > kFormatVersion) {
-      return make_error(ErrorCause::kFailed,
+      return make_error(ErrorCause::kUnsupportedVersion,
                         "{} has format version {}, but this release reads versions up to {}",
                         file_name, frame->format_version, kFormatVersion);
     }
-    return Buffer(frame->payload.begin(), frame->payload.end());
+    return OwnedFrame{*frame, std::move(buffer)};
   }
   HAUL_TRY(read_result);
-  return make_error(ErrorCause::kFailed,
+  return make_error(ErrorCause::kDamaged,
                     "the index is damaged: both copies of the block at offset {} of {} fail their "
                     "checksum",
                     location.offset, file_name);

@@ -8,7 +8,7 @@
 
 namespace haul::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
+inline constexpr std::uint32_t kFormatVersion = 2;
 inline constexpr std::size_t kFrameHeaderSize = 24;
 
 std::uint32_t compute_crc32c(Bytes data);
@@ -33,9 +33,13 @@ struct FrameLocation {
   std::uint32_t frame_size = 0;
 };
 
-// Returns the payload of the first intact copy.
-Expected<Buffer> read_frame(File& file, const std::string& file_name, std::uint64_t salt,
-                            FrameLocation location);
+struct OwnedFrame : Frame {
+  AlignedBuffer buffer;  // Holds the payload.
+};
+
+// Returns the first intact copy.
+Expected<OwnedFrame> read_frame(File& file, const std::string& file_name, std::uint64_t salt,
+                                FrameLocation location);
 // True if both copies can be read and pass their checksum.
 bool is_frame_intact(File& file, std::uint64_t salt, FrameLocation location);
 

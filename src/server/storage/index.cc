@@ -12,6 +12,8 @@ constexpr Duration kMaintenanceRetryInterval = 5s;
 constexpr std::size_t kMergeWidth = 4;
 // Each start adds a journal file.
 constexpr std::size_t kMaxJournalCount = 16;
+// A journal write also checks that the other index files exist, at most this often.
+constexpr Duration kFileCheckInterval = 100ms;
 
 using TableResult = Expected<std::shared_ptr<const IndexTable>>;
 
@@ -38,24 +40,37 @@ Expected<> remove_journals(FileSystem& file_system, const std::vector<std::uint6
 
 }  // namespace
 
-Index::Index(JobQueue& jobs, FileSystem& file_system, RecoveredIndex recovered,
-             std::uint64_t max_journal_bytes, std::uint64_t max_merge_bytes)
+Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
+             const StoreConfig& config, RecoveredIndex recovered)
     : jobs_(jobs),
       file_system_(file_system),
-      max_journal_bytes_(max_journal_bytes),
-      max_merge_bytes_(max_merge_bytes),
-      store_id_(recovered.store_id),
+      errors_(errors),
+      reserve_bytes_(config.reserve_bytes),
+      max_journal_bytes_(config.journal_bytes),
+      max_merge_bytes_(config.max_merge_bytes),
+      store_id_(recovered.format.store_id),
       durable_sequence_(recovered.last_sequence),
-      next_file_number_(recovered.next_file_number),
-      journal_(std::move(recovered.journal)),
-      journal_numbers_(std::move(recovered.journal_numbers)),
+      next_table_number_(recovered.next_table_number),
+      journal_(std::make_shared<JournalWriter>(file_system, recovered.format,
+                                               std::move(recovered.journal_numbers),
+                                               config.journal_bytes)),
       journal_bytes_(recovered.journal_bytes),
       memory_table_(std::move(recovered.memory_table)),
       tables_(std::move(recovered.tables)) {
-  if (recovered.rewrite_result) return;
-  unwritten_ = {.record = {.sequence = durable_sequence_},
-                .payload = std::move(recovered.last_payload)};
-  handle_record_written(recovered.rewrite_result);
+  if (recovered.loss) {
+    handle_loss(*recovered.loss);
+    return;
+  }
+  // A new journal makes the result of the recovery final. It repeats the last record, since that
+  // may have been read from a cache that a killed process never synced. A disk that cannot be
+  // written can still be read, so a failure is retried like any other.
+  if (recovered.last_payload.empty()) {
+    recovered.last_payload = encode(JournalRecord{.sequence = ++durable_sequence_});
+  }
+  const auto payload = std::make_shared<const Buffer>(std::move(recovered.last_payload));
+  unwritten_ = {.record = {.sequence = durable_sequence_}, .payload = payload};
+  handle_record_written(journal_->append_record(*payload));
+  replenish_reserve();
 }
 
 void Index::put(std::string key, Buffer value) {
@@ -66,11 +81,15 @@ void Index::erase(std::string key) {
   pending_changes_.insert_or_assign(std::move(key), std::nullopt);
 }
 
-void Index::commit(std::function<void()> on_durable) {
-  pending_callbacks_.push_back(std::move(on_durable));
+void Index::call_when_durable(std::function<void()> on_durable) {
+  (unwritten_ && !has_pending_changes() ? unwritten_->callbacks : pending_callbacks_)
+      .push_back(std::move(on_durable));
 }
 
 void Index::find(const std::string& key, Callback<std::optional<Buffer>> callback) {
+  if (has_lost_records_ && failure_) {
+    return jobs_.post_result(std::move(callback), make_unexpected(*failure_));
+  }
   for (const MemoryTable* table :
        {&std::as_const(memory_table_), frozen_ ? &frozen_->entries : nullptr}) {
     if (table == nullptr) continue;
@@ -95,6 +114,9 @@ void Index::find(const std::string& key, Callback<std::optional<Buffer>> callbac
 
 void Index::scan(const KeyRange& range, std::size_t limit, Callback<IndexPage> callback) {
   HAUL_CHECK(limit > 0);
+  if (has_lost_records_ && failure_) {
+    return jobs_.post_result(std::move(callback), make_unexpected(*failure_));
+  }
   TableList tables;
   for (const auto& table : tables_) {
     if (table->get_summary().last_sequence > range.changed_after) tables.push_back(table);
@@ -132,20 +154,36 @@ std::vector<IndexEntry> Index::collect_memory_entries(const KeyRange& range,
   return entries;
 }
 
-void Index::scrub_files(std::function<void(const IndexScrubResult&)> callback) {
-  is_flush_requested_ = !journal_numbers_.empty();
-  jobs_.submit([&file_system = file_system_, store_id = store_id_,
-                tables = tables_] { return scrub_index_files(file_system, store_id, tables); },
-               [this, callback = std::move(callback)](const IndexScrubResult& result) {
-                 damaged_tables_ = result.damaged_tables;
-                 callback(result);
+void Index::scrub_files(std::function<void(std::uint64_t)> callback) {
+  if (has_lost_records_) return;
+  is_flush_requested_ = true;  // The new journal also rewrites the format file.
+  replenish_reserve();
+  jobs_.submit(
+      [tables = tables_] { return scrub_tables(tables); },
+      [this, callback = std::move(callback)](const IndexScrubResult& result) {
+        damaged_tables_ = result.damaged_tables;
+        for (const auto& table : damaged_tables_) {
+          errors_.record_error({ErrorCause::kDamaged, table->get_name() + " has a damaged block"});
+        }
+        callback(result.byte_count);
+      });
+}
+
+void Index::replenish_reserve() {
+  if (reserve_bytes_ == 0 || std::exchange(is_replenishing_reserve_, true)) return;
+  jobs_.submit([&file_system = file_system_,
+                size = reserve_bytes_] { return create_reserve_file(file_system, size); },
+               [this](const Expected<>& result) {
+                 is_replenishing_reserve_ = false;
+                 if (!result) errors_.record_error(result.error());
                });
 }
 
 void Index::process(TimePoint now) {
+  if (has_lost_records_) return;
   if (!unwritten_ && !is_writing_ && !frozen_ &&
       (is_flush_requested_ || journal_bytes_ >= max_journal_bytes_ ||
-       journal_numbers_.size() > kMaxJournalCount)) {
+       journal_->get_journals().size() > kMaxJournalCount)) {
     freeze_memory_table();
   }
   if (!is_writing_) {
@@ -159,11 +197,13 @@ void Index::process(TimePoint now) {
 
   if (maintenance_retry_time_ != kNever && now < maintenance_retry_time_) return;
   maintenance_retry_time_ = kNever;
-  if (frozen_ && !is_flushing_) flush_frozen_table();
-  if (!is_merging_) start_due_merge();
+  // The old journals may go only after the format file names a new one.
+  if (frozen_ && !is_flushing_ && durable_sequence_ > frozen_->last_sequence) flush_frozen_table();
+  if (merging_tables_.empty()) start_due_merge();
 }
 
 TimePoint Index::get_next_deadline() const {
+  if (has_lost_records_) return kNever;
   if (is_writing_ || is_idle()) return maintenance_retry_time_;
   return std::min(maintenance_retry_time_, write_retry_time_);
 }
@@ -188,32 +228,65 @@ void Index::seal_record() {
     record.entries.push_back({key, {record.sequence, std::move(bytes)}});
   }
   pending_changes_.clear();
-  Buffer payload = encode(record);
+  auto payload = std::make_shared<const Buffer>(encode(record));
   unwritten_ = {std::move(record), std::move(payload), std::exchange(pending_callbacks_, {})};
 }
 
 void Index::write_record() {
-  if (!journal_) {
-    journal_ = std::make_shared<AppendFile>(file_system_, kJournalPrefix, next_file_number_);
-    journal_numbers_.push_back(next_file_number_++);
+  std::vector<std::string> required_names;
+  if (jobs_.get_time() >= file_check_time_) {
+    file_check_time_ = jobs_.get_time() + kFileCheckInterval;
+    required_names = list_required_files();
   }
   is_writing_ = true;
   jobs_.submit(
-      [journal = journal_, salt = store_id_, payload = unwritten_->payload] {
-        return journal->append_and_sync(encode_frame(salt, payload).get_bytes());
+      [&file_system = file_system_, journal = journal_, payload = unwritten_->payload,
+       required_names = std::move(required_names)] {
+        Expected<> result = journal->append_record(*payload);
+        return std::pair(std::move(result), find_missing_files(file_system, required_names));
       },
-      [this](const Expected<>& result) { handle_record_written(result); });
+      [this](const auto& outcome) {
+        const auto& [result, missing_names] = outcome;
+        // A merge may have started meanwhile and removed its inputs.
+        for (const std::string& name : missing_names) {
+          if (std::ranges::count(list_required_files(), name) == 0) continue;
+          return handle_loss({ErrorCause::kDamaged, name + " was deleted"});
+        }
+        handle_record_written(result);
+      });
+}
+
+std::vector<std::string> Index::list_required_files() const {
+  std::vector<std::string> names{std::string(kFormatFileName)};
+  for (const std::uint64_t number : journal_->get_journals()) {
+    names.push_back(make_file_name(kJournalPrefix, number));
+  }
+  for (const auto& table : tables_) {
+    if (std::ranges::count(merging_tables_, table) == 0) names.push_back(table->get_name());
+  }
+  return names;
+}
+
+// The cause is temporary for callers, since another replica or an operator can supply the records.
+void Index::handle_loss(const Error& cause) {
+  const std::string message =
+      "the index is damaged, and saved files may be missing from it: " + cause.message;
+  has_lost_records_ = true;
+  failure_ = {ErrorCause::kUnavailable, message};
+  errors_.record_error(*failure_);
 }
 
 void Index::handle_record_written(const Expected<>& result) {
   is_writing_ = false;
+  for (const Error& error : journal_->take_corrected_errors()) errors_.record_error(error);
+  if (!result && result.error().cause == ErrorCause::kDamaged) return handle_loss(result.error());
   if (!result) {
+    Error error = result.error();
+    if (!error.is_temporary()) error.cause = ErrorCause::kIo;
+    errors_.record_error(error);
     // One failure is retried at once and hidden, since the new file often works.
-    if (write_retry_time_ != TimePoint{}) failure_ = result.error();
+    if (write_retry_time_ != TimePoint{}) failure_ = std::move(error);
     write_retry_time_ = jobs_.get_time() + (failure_ ? kWriteRetryInterval : 1ns);
-    ++error_count_;
-    if (journal_->get_size() == 0) journal_numbers_.pop_back();
-    journal_.reset();
     return;
   }
   failure_.reset();
@@ -221,7 +294,7 @@ void Index::handle_record_written(const Expected<>& result) {
   UnwrittenRecord written = std::move(*unwritten_);
   unwritten_.reset();
   durable_sequence_ = written.record.sequence;
-  journal_bytes_ += 2 * get_frame_size(written.payload.size());
+  journal_bytes_ += 2 * get_frame_size(written.payload->size());
   for (IndexEntry& entry : written.record.entries) {
     memory_table_.insert_or_assign(std::move(entry.key), std::move(entry.value));
   }
@@ -230,23 +303,23 @@ void Index::handle_record_written(const Expected<>& result) {
 
 // Only between records, so a busy journal, whose syncs are shared anyway, writes no zeros.
 void Index::preallocate_journal() {
-  const std::uint64_t size =
-      journal_ ? journal_->compute_preallocation_size(max_journal_bytes_) : 0;
+  const std::uint64_t size = journal_->compute_preallocation_size();
   if (size == 0) return;
   is_writing_ = true;
   jobs_.submit([journal = journal_, size] { return journal->preallocate(size); },
                [this](const Expected<>& result) {
                  is_writing_ = false;
                  if (result) return;
-                 ++error_count_;
-                 journal_.reset();
+                 if (result.error().cause == ErrorCause::kDamaged)
+                   return handle_loss(result.error());
+                 errors_.record_error(result.error());
                });
 }
 
 void Index::freeze_memory_table() {
-  frozen_ = std::make_shared<const FrozenTable>(FrozenTable{
-      std::exchange(memory_table_, {}), durable_sequence_, std::exchange(journal_numbers_, {})});
-  journal_.reset();
+  frozen_ = std::make_shared<const FrozenTable>(
+      FrozenTable{std::exchange(memory_table_, {}), durable_sequence_, journal_->take_journals()});
+  pending_callbacks_.emplace_back([] {});  // Starts the next journal.
   journal_bytes_ = 0;
   is_flush_requested_ = false;
 }
@@ -256,7 +329,7 @@ void Index::flush_frozen_table() {
   const std::uint64_t first_sequence =
       tables_.empty() ? 1 : tables_.back()->get_summary().last_sequence + 1;
   jobs_.submit(
-      [&file_system = file_system_, name = make_file_name(kTablePrefix, next_file_number_++),
+      [&file_system = file_system_, name = make_file_name(kTablePrefix, next_table_number_++),
        salt = store_id_, frozen = frozen_, older_tables = tables_,
        first_sequence]() -> TableResult {
         TableResult table = write_table(file_system, name, salt, frozen->entries, {}, older_tables,
@@ -267,7 +340,7 @@ void Index::flush_frozen_table() {
       },
       [this](TableResult table) {
         is_flushing_ = false;
-        if (!table) return delay_maintenance();
+        if (!table) return delay_maintenance(table.error());
         tables_.push_back(std::move(*table));
         // Freeing the entries takes milliseconds, which a worker can spare.
         jobs_.submit([frozen = std::move(frozen_)]() mutable { return (frozen.reset(), true); },
@@ -296,12 +369,12 @@ void Index::start_due_merge() {
 }
 
 void Index::merge_tables(std::size_t first_index, std::size_t end_index) {
-  is_merging_ = true;
   const auto first = static_cast<std::ptrdiff_t>(first_index);
   const auto end = static_cast<std::ptrdiff_t>(end_index);
+  merging_tables_.assign(tables_.begin() + first, tables_.begin() + end);
   jobs_.submit(
-      [&file_system = file_system_, name = make_file_name(kTablePrefix, next_file_number_++),
-       salt = store_id_, inputs = TableList(tables_.begin() + first, tables_.begin() + end),
+      [&file_system = file_system_, name = make_file_name(kTablePrefix, next_table_number_++),
+       salt = store_id_, inputs = merging_tables_,
        older_tables = TableList(tables_.begin(), tables_.begin() + first)] {
         TableResult table = write_table(file_system, name, salt, {}, inputs, older_tables,
                                         inputs.front()->get_summary().first_sequence,
@@ -312,12 +385,12 @@ void Index::merge_tables(std::size_t first_index, std::size_t end_index) {
         return table;
       },
       [this, first, end](TableResult table) {
-        is_merging_ = false;
-        if (!table && table.error().cause == ErrorCause::kFailed) {
+        merging_tables_.clear();
+        if (!table && table.error().cause == ErrorCause::kDamaged) {
           damage_ = table.error();
           unmergeable_table_count_ = end;
         }
-        if (!table) return delay_maintenance();
+        if (!table) return delay_maintenance(table.error());
         std::erase_if(damaged_tables_, [&](const auto& damaged) {
           return std::count(tables_.begin() + first, tables_.begin() + end, damaged) > 0;
         });
@@ -326,8 +399,8 @@ void Index::merge_tables(std::size_t first_index, std::size_t end_index) {
       });
 }
 
-void Index::delay_maintenance() {
-  ++error_count_;
+void Index::delay_maintenance(const Error& cause) {
+  errors_.record_error(cause);
   maintenance_retry_time_ = jobs_.get_time() + kMaintenanceRetryInterval;
 }
 

@@ -2,10 +2,13 @@
 // that are merged in the background (a log-structured merge tree).
 #pragma once
 
-#include "server/storage/catalog.h"
+#include "server/storage/callback.h"
+#include "server/storage/disk_error_log.h"
 #include "server/storage/index_recovery.h"
 #include "server/storage/index_scrub.h"
 #include "server/storage/job_queue.h"
+#include "server/storage/journal_writer.h"
+#include "server/storage/store_config.h"
 
 namespace haul::storage {
 
@@ -19,13 +22,14 @@ struct IndexPage {
 // file, and get_failure() is set meanwhile.
 class Index {
  public:
-  Index(JobQueue& jobs, FileSystem& file_system, RecoveredIndex recovered,
-        std::uint64_t max_journal_bytes, std::uint64_t max_merge_bytes);
+  // Blocks while it starts a journal.
+  Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors, const StoreConfig& config,
+        RecoveredIndex recovered);
 
   void put(std::string key, Buffer value);
   void erase(std::string key);
   // Calls `on_durable` once the changes so far are durable.
-  void commit(std::function<void()> on_durable);
+  void call_when_durable(std::function<void()> on_durable);
 
   void find(const std::string& key, Callback<std::optional<Buffer>> callback);
   // Examines at most `limit` keys.
@@ -34,27 +38,31 @@ class Index {
   [[nodiscard]] Expected<std::vector<IndexEntry>> load_prefix(const std::string& prefix) const;
 
   // Replaces the journals by a table from memory, verifies the other files and rewrites those with
-  // a damaged copy. `callback` runs after the verification.
-  void scrub_files(std::function<void(const IndexScrubResult&)> callback);
+  // a damaged copy. `callback` receives the count of verified bytes.
+  void scrub_files(std::function<void(std::uint64_t)> callback);
 
   void process(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  // Index files were deleted or truncated. From then on get_failure() is set, reads fail, and
+  // nothing is written, so that no answer rests on an incomplete index.
+  [[nodiscard]] bool has_lost_records() const { return has_lost_records_; }
   // Set once both copies of a table's block are found damaged, which nothing here can repair.
   [[nodiscard]] const std::optional<Error>& get_damage() const { return damage_; }
   [[nodiscard]] std::uint64_t get_table_bytes() const;
   // The free space that the largest merge needs.
   [[nodiscard]] std::uint64_t get_merge_bytes() const;
-  [[nodiscard]] std::uint64_t get_error_count() const { return error_count_; }
   [[nodiscard]] std::uint64_t get_store_id() const { return store_id_; }
   [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
-  [[nodiscard]] bool is_idle() const { return !unwritten_ && !has_pending_changes(); }
+  [[nodiscard]] bool is_idle() const {
+    return has_lost_records_ || (!unwritten_ && !has_pending_changes());
+  }
 
  private:
   struct UnwrittenRecord {
     JournalRecord record;
-    Buffer payload;
+    std::shared_ptr<const Buffer> payload;
     std::vector<std::function<void()>> callbacks;
   };
   // A full table in memory, until a file replaces it and its journals.
@@ -70,23 +78,28 @@ class Index {
   void seal_record();
   void write_record();
   void handle_record_written(const Expected<>& result);
+  void handle_loss(const Error& cause);
+  [[nodiscard]] std::vector<std::string> list_required_files() const;
+  void replenish_reserve();
   void preallocate_journal();
   void freeze_memory_table();
   void flush_frozen_table();
   void start_due_merge();
   // Replaces the tables from `first_index` to before `end_index` by one.
   void merge_tables(std::size_t first_index, std::size_t end_index);
-  void delay_maintenance();
+  void delay_maintenance(const Error& cause);
   [[nodiscard]] std::vector<IndexEntry> collect_memory_entries(const KeyRange& range,
                                                                std::size_t limit) const;
 
   JobQueue& jobs_;
   FileSystem& file_system_;
+  DiskErrorLog& errors_;
+  std::uint64_t reserve_bytes_;
   std::uint64_t max_journal_bytes_;
   std::uint64_t max_merge_bytes_;
   std::uint64_t store_id_;
   std::uint64_t durable_sequence_;
-  std::uint64_t next_file_number_;
+  std::uint64_t next_table_number_;
 
   absl::btree_map<std::string, std::optional<Buffer>> pending_changes_;
   std::vector<std::function<void()>> pending_callbacks_;
@@ -94,10 +107,11 @@ class Index {
   bool is_writing_ = false;
   std::optional<Error> failure_;
   TimePoint write_retry_time_;
-  std::uint64_t error_count_ = 0;
+  bool has_lost_records_ = false;
+  TimePoint file_check_time_;
+  bool is_replenishing_reserve_ = false;
 
-  std::shared_ptr<AppendFile> journal_;
-  std::vector<std::uint64_t> journal_numbers_;  // The files behind memory_table_.
+  std::shared_ptr<JournalWriter> journal_;  // A job uses it while is_writing_.
   std::uint64_t journal_bytes_;
   MemoryTable memory_table_;
   std::shared_ptr<const FrozenTable> frozen_;
@@ -107,7 +121,7 @@ class Index {
   std::size_t unmergeable_table_count_ = 0;  // The oldest ones, among which damage_ lies.
   bool is_flush_requested_ = false;
   bool is_flushing_ = false;
-  bool is_merging_ = false;
+  TableList merging_tables_;
   TimePoint maintenance_retry_time_ = kNever;
 };
 

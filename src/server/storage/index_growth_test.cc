@@ -17,13 +17,13 @@ class IndexGrowthTest : public ::testing::Test, public StoreHarness {
                          .journal_bytes = 128 * kKibibyte,
                          .max_merge_bytes = kMaxMergeBytes}) {}
 
-  static UploadIdentity make_identity(int number) {
+  static upload::VersionKey make_version_key(int number) {
     return {"truck", std::to_string(number) + std::string(1000, 'n')};
   }
-  // Each takes about 6 kB of the index.
+  // Each takes about 4 kB of the index.
   void add_tombstones(int count) {
     for (int number = 0; number < count; ++number) {
-      ASSERT_TRUE(merge_state(make_identity(number), {.ended_generation = 1}));
+      ASSERT_TRUE(merge_state(make_version_key(number), {.removed_attempt = {{1}}}));
     }
     run_for(1s);
   }
@@ -41,7 +41,7 @@ class IndexGrowthTest : public ::testing::Test, public StoreHarness {
 };
 
 TEST_F(IndexGrowthTest, NoMergeExceedsTheLimitAndEveryRecordStays) {
-  add_tombstones(500);
+  add_tombstones(750);
   EXPECT_GT(get_index_bytes(), 5 * kMaxMergeBytes);
   ASSERT_TRUE(get_disk().flip_bit("index-table-"));
   run_for(2min);
@@ -49,11 +49,11 @@ TEST_F(IndexGrowthTest, NoMergeExceedsTheLimitAndEveryRecordStays) {
   // The margin is for the summary frame.
   EXPECT_LT(get_largest_table_size(), kMaxMergeBytes + 64 * kKibibyte);
   restart_after_power_loss();
-  EXPECT_EQ(scan_records({}).size(), 500U);
+  EXPECT_EQ(scan_records({}).size(), 750U);
 }
 
 TEST_F(IndexGrowthTest, AdmissionKeepsTheSpaceOfOneMergeFree) {
-  add_tombstones(500);
+  add_tombstones(750);
   const TestFile file = make_test_file("file", 100'000);
   const auto set_free_bytes = [&](std::uint64_t byte_count) {
     get_disk().get_conditions().capacity_bytes = get_disk().get_used_bytes() + byte_count;
@@ -70,9 +70,10 @@ TEST_F(IndexGrowthTest, ErasedKeysTakeNoSpaceAboveAnOlderTable) {
   run_for(2min);  // The scrub replaces the journal by a table.
   const std::uint64_t index_bytes = get_index_bytes();
   for (int number = 1000; number < 1300; ++number) {
-    ASSERT_TRUE(merge_state(make_identity(number), {.ended_generation = 1}));
-    ASSERT_TRUE(wait_for_result<void>(
-        [&](const auto& callback) { get_store().erase_record(make_identity(number), callback); }));
+    ASSERT_TRUE(merge_state(make_version_key(number), {.removed_attempt = {{1}}}));
+    ASSERT_TRUE(wait_for_result<void>([&](const auto& callback) {
+      get_store().erase_record(make_version_key(number), callback);
+    }));
   }
   run_for(11min);
   EXPECT_LT(get_index_bytes(), index_bytes + 200'000);
@@ -81,13 +82,14 @@ TEST_F(IndexGrowthTest, ErasedKeysTakeNoSpaceAboveAnOlderTable) {
 TEST_F(IndexGrowthTest, AnErasedKeyStillHidesTheValueInAnOlderTable) {
   add_tombstones(300);
   for (int number = 0; number < 300; number += 2) {
-    ASSERT_TRUE(wait_for_result<void>(
-        [&](const auto& callback) { get_store().erase_record(make_identity(number), callback); }));
+    ASSERT_TRUE(wait_for_result<void>([&](const auto& callback) {
+      get_store().erase_record(make_version_key(number), callback);
+    }));
   }
   run_for(2min);
   restart_after_power_loss();
   for (int number = 0; number < 300; ++number) {
-    EXPECT_EQ(find_record(make_identity(number)).state.ended_generation, number % 2) << number;
+    EXPECT_EQ(find_record(make_version_key(number)).state.is_removed(), number % 2 == 1) << number;
   }
 }
 

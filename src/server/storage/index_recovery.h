@@ -2,12 +2,10 @@
 #pragma once
 
 #include "base/random.h"
-#include "server/storage/append_file.h"
+#include "server/storage/format_file.h"
 #include "server/storage/index_table.h"
 
 namespace haul::storage {
-
-inline constexpr std::uint64_t kFormatFileSalt = 0;
 
 // The payload of a journal frame: one atomic change.
 struct JournalRecord {
@@ -18,23 +16,21 @@ struct JournalRecord {
 };
 
 struct RecoveredIndex {
-  std::uint64_t store_id = 0;  // Also the salt of every frame.
+  DirectoryFormat format;
   TableList tables;
   MemoryTable memory_table;  // The journal records after the tables.
   std::uint64_t last_sequence = 0;
+  Buffer last_payload;  // Empty if the tables hold every record.
   std::vector<std::uint64_t> journal_numbers;
   std::uint64_t journal_bytes = 0;
-  std::uint64_t next_file_number = 1;
-  // The last record, written again as the start of a new journal. A full disk can still be read,
-  // so a failure here is left for the index to retry.
-  Buffer last_payload;
-  std::shared_ptr<AppendFile> journal;
-  Expected<> rewrite_result;
+  std::uint64_t next_table_number = 1;
+  // Set if the newest journal is missing or truncated, so that reported records may be lost.
+  std::optional<Error> loss;
 };
 
-// Blocks.
-Expected<> write_format_file(FileSystem& file_system, std::uint64_t store_id);
-// Blocks. Formats a directory that has no index and no data.
+// Both block, and remove the files that others have replaced.
+Expected<RecoveredIndex> read_index(FileSystem& file_system, const DirectoryFormat& format);
+// Formats a directory that has no index and no data.
 Expected<RecoveredIndex> recover_index(FileSystem& file_system, RandomSource& random);
 
 }  // namespace haul::storage

@@ -7,12 +7,14 @@ namespace haul::storage {
 
 struct IndexScrubResult {
   std::uint64_t byte_count = 0;
-  std::uint64_t damaged_file_count = 0;
   TableList damaged_tables;
 };
 
-// Blocks. Reads both copies of every frame, and rewrites a damaged format file.
-IndexScrubResult scrub_index_files(FileSystem& file_system, std::uint64_t store_id,
-                                   const TableList& tables);
+// Blocks. Reads both copies of every frame.
+IndexScrubResult scrub_tables(const TableList& tables);
+
+// Blocks.
+std::vector<std::string> find_missing_files(FileSystem& file_system,
+                                            std::vector<std::string> names);
 
 }  // namespace haul::storage

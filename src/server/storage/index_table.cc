@@ -9,6 +9,8 @@ namespace haul::storage {
 namespace {
 
 constexpr std::size_t kBlockPayloadSize = 16 * kKibibyte - kFrameHeaderSize;
+// The last key of each block stays in memory, so long keys get larger blocks.
+constexpr std::size_t kMinBlockSizePerKeyByte = 128;
 constexpr std::size_t kWriteSize = kMebibyte;
 // About 0.3% false positives.
 constexpr std::size_t kBloomBitsPerKey = 12;
@@ -34,7 +36,7 @@ bool test_bloom_bits(const std::string& key, std::size_t filter_size, Predicate 
 }
 
 tl::unexpected<Error> make_malformed_error(const std::string& name, std::uint64_t offset) {
-  return make_error(ErrorCause::kFailed,
+  return make_error(ErrorCause::kDamaged,
                     "the index is damaged: the block at offset {} of {} is malformed", offset,
                     name);
 }
@@ -42,10 +44,11 @@ tl::unexpected<Error> make_malformed_error(const std::string& name, std::uint64_
 template <typename Value>
 Expected<Value> read_value(File& file, const std::string& name, std::uint64_t salt,
                            FrameLocation location) {
-  const Expected<Buffer> payload = read_frame(file, name, salt, location);
-  HAUL_TRY(payload);
-  std::optional<Value> value = decode<Value>(Bytes(*payload));
+  const Expected<OwnedFrame> frame = read_frame(file, name, salt, location);
+  HAUL_TRY(frame);
+  std::optional<Value> value = decode<Value>(frame->payload);
   if (!value) return make_malformed_error(name, location.offset);
+  if constexpr (std::same_as<Value, TableSummary>) value->format_version = frame->format_version;
   return std::move(*value);
 }
 
@@ -88,7 +91,10 @@ class TableWriter {
   Expected<> add_entry(const IndexEntry& entry) {
     encoded_entry_.clear();
     Encoder(encoded_entry_).write(entry);
-    if (payload_.size() + encoded_entry_.size() > kBlockPayloadSize) HAUL_TRY(finish_block());
+    if (payload_.size() + encoded_entry_.size() > kBlockPayloadSize &&
+        payload_.size() >= kMinBlockSizePerKeyByte * block_.last_key.size()) {
+      HAUL_TRY(finish_block());
+    }
     Encoder(payload_).write_raw(encoded_entry_);
     block_.last_key = entry.key;
     block_.highest_sequence = std::max(block_.highest_sequence, entry.value.sequence);
@@ -194,11 +200,11 @@ std::size_t IndexTable::find_block(const std::string& key) const {
 Expected<std::vector<IndexEntry>> IndexTable::read_block(std::size_t block_index,
                                                          const KeyRange& range) const {
   const TableSummary::Block& block = summary_.blocks[block_index];
-  const Expected<Buffer> payload =
+  const Expected<OwnedFrame> frame =
       read_frame(*file_, name_, salt_, {block.offset, block.frame_size});
-  HAUL_TRY(payload);
+  HAUL_TRY(frame);
   std::vector<IndexEntry> entries;
-  Decoder decoder(*payload);
+  Decoder decoder(frame->payload);
   for (IndexEntry entry; !decoder.get_remaining().empty();) {
     if (!decoder.read(entry)) return make_malformed_error(name_, block.offset);
     if (range.is_past_end(entry.key)) break;

@@ -26,6 +26,7 @@ struct TableSummary {
   std::uint64_t entry_count = 0;
   std::vector<Block> blocks;
   Buffer bloom_filter;
+  std::uint32_t format_version = kFormatVersion;  // From the frame's header.
 
   HAUL_FIELDS(first_sequence, last_sequence, entry_count, blocks, bloom_filter)
 };

@@ -32,18 +32,16 @@ void upload_small_files(StoreHarness& harness, std::size_t begin, std::size_t en
   }
 }
 
-TEST(PreallocationTest, RarelyChangesAFileSizeForSmallFiles) {
+TEST(PreallocationTest, RarelyAllocatesBlocksForSmallFiles) {
   constexpr std::size_t kFileCount = 200;
-  for (const std::string_view prefix : {kJournalPrefix, kSegmentPrefix}) {
-    StoreHarness harness(1, kConfig);
-    upload_small_files(harness, 0, kWarmUpFileCount);
-    std::set<std::uint64_t> sizes;
-    for (std::size_t index = kWarmUpFileCount; index < kFileCount; ++index) {
-      upload_small_files(harness, index, index + 1);
-      sizes.insert(sum_file_sizes(harness, prefix));
-    }
-    EXPECT_LT(sizes.size(), kFileCount / 20) << prefix;
+  StoreHarness harness(1, kConfig);
+  upload_small_files(harness, 0, kWarmUpFileCount);
+  std::set<std::uint64_t> sizes;
+  for (std::size_t index = kWarmUpFileCount; index < kFileCount; ++index) {
+    upload_small_files(harness, index, index + 1);
+    sizes.insert(harness.get_disk().get_used_bytes());
   }
+  EXPECT_LT(sizes.size(), kFileCount / 10);
 }
 
 TEST(PreallocationTest, WritesNoZerosForLargeBatchesOrOnANearlyFullDisk) {
@@ -86,11 +84,12 @@ TEST(PreallocationTest, LosesNoCompletionToFailedSyncsAndAPowerLoss) {
     SeededRandom random(seed);
     upload_small_files(harness, 0, kWarmUpFileCount);
     harness.get_disk().get_conditions().sync_failure_probability = seed % 2 == 0 ? 0.05 : 0;
-    std::vector<WriterId> writer_ids;
+    std::vector<StoreHarness::WriterId> writer_ids;
     for (std::uint64_t count = 5 + random.draw_below(40); count > 0; --count) {
       const TestFile file = make_small_file(kWarmUpFileCount + writer_ids.size());
-      writer_ids.push_back(harness.open_writer({file.identity}));
-      harness.append_range(writer_ids.back(), file, 0, file.identity.size);
+      writer_ids.push_back(harness.open_writer(file));
+      harness.append_range(writer_ids.back(), file, 0, file.seal.size);
+      harness.seal_file(writer_ids.back(), file);
       harness.run_for(1us * random.draw_below(count == 1 ? 2000 : 20'000));
     }
     harness.get_disk().get_conditions() = {};

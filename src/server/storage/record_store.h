@@ -62,6 +62,8 @@ class RecordStore {
   virtual void add_observer(std::function<void(const UploadRecord&)> observer) = 0;
   // Rises with every durable change, also across restarts of the same disk.
   [[nodiscard]] virtual std::uint64_t get_change_sequence() const = 0;
+  // Of all ordinals that this disk has stored for `truck`, or is about to, erased ones included.
+  [[nodiscard]] virtual std::uint64_t get_highest_epoch(const std::string& truck) const = 0;
 };
 
 }  // namespace haul::storage

@@ -7,21 +7,20 @@ namespace haul::storage {
 Expected<> RecordTable::load() {
   HAUL_TRY(load_values<StoreTotals>(index_, KeyKind::kTotals,
                                     [&](const std::string&, auto totals) { totals_ = totals; }));
-  HAUL_TRY(load_values<std::uint64_t>(
-      index_, KeyKind::kTruckBytes,
-      [&](const std::string& key, auto byte_count) { truck_bytes_[key.substr(1)] = byte_count; }));
-  return load_values<Buffer>(index_, KeyKind::kMetadata, [&](const std::string& key, auto value) {
-    metadata_[key.substr(1)] = std::move(value);
-  });
+  return load_values<TruckUsage>(
+      index_, KeyKind::kTruckUsage,
+      [&](const std::string& key, auto usage) { truck_usages_[key.substr(1)] = usage; });
 }
 
-void RecordTable::find_record(const UploadIdentity& identity, Callback<StoredRecord> callback) {
-  index_.find(make_key(KeyKind::kRecord, identity),
-              [identity, callback = std::move(callback)](Expected<std::optional<Buffer>> bytes) {
-                if (!bytes) return callback(make_unexpected(bytes.error()));
-                if (!*bytes) return callback(StoredRecord{.record = {.identity = identity}});
-                callback(decode_index_value<StoredRecord>(**bytes));
-              });
+void RecordTable::find_record(upload::VersionKey key, Callback<StoredRecord> callback) {
+  const std::string index_key = make_key(KeyKind::kRecord, key);
+  index_.find(index_key, [key = std::move(key), callback = std::move(callback)](
+                             const Expected<std::optional<Buffer>>& found) mutable {
+    if (!found) return callback(make_unexpected(found.error()));
+    const std::optional<Buffer>& bytes = *found;
+    if (!bytes) return callback(StoredRecord{.record = {.key = std::move(key)}});
+    callback(decode_record(std::move(key), *bytes));
+  });
 }
 
 void RecordTable::scan_records(const ScanQuery& query, Callback<ScanPage> callback) {
@@ -30,10 +29,11 @@ void RecordTable::scan_records(const ScanQuery& query, Callback<ScanPage> callba
       [this, set = query.set, callback = std::move(callback)](Expected<IndexPage> index_page) {
         if (!index_page) return callback(make_unexpected(index_page.error()));
         ScanPage page;
-        if (index_page->last_key) page.next = parse_identity_key(*index_page->last_key);
+        if (index_page->last_key) page.next = parse_version_key(*index_page->last_key);
         if (set != RecordSet::kAll) return find_members(set, *index_page, page, callback);
         for (const IndexEntry& entry : index_page->entries) {
-          auto stored = decode_index_value<StoredRecord>(entry.get_bytes());
+          auto stored = decode_record(parse_version_key(entry.key).value_or(upload::VersionKey()),
+                                      entry.get_bytes());
           if (!stored) return callback(make_unexpected(stored.error()));
           page.records.push_back(std::move(stored->record));
         }
@@ -50,16 +50,16 @@ void RecordTable::find_members(RecordSet set, const IndexPage& index_page, ScanP
 
     void finish_lookup() {
       if (--remaining_count > 0) return;
-      if (page) std::ranges::sort(page->records, {}, &UploadRecord::identity);
+      if (page) std::ranges::sort(page->records, {}, &UploadRecord::key);
       callback(std::move(page));
     }
   };
   const auto search = std::make_shared<Search>(Search{std::move(page), std::move(callback)});
   for (const IndexEntry& entry : index_page.entries) {
-    const std::optional<UploadIdentity> identity = parse_identity_key(entry.key);
-    if (!identity) continue;
+    std::optional<upload::VersionKey> key = parse_version_key(entry.key);
+    if (!key) continue;
     ++search->remaining_count;
-    find_record(*identity, [search, set](Expected<StoredRecord> stored) {
+    find_record(std::move(*key), [search, set](Expected<StoredRecord> stored) {
       if (!stored) search->page = make_unexpected(stored.error());
       if (search->page && stored->is_member(set)) {
         search->page->records.push_back(std::move(stored->record));
@@ -71,68 +71,50 @@ void RecordTable::find_members(RecordSet set, const IndexPage& index_page, ScanP
 }
 
 void RecordTable::write_record(const StoredRecord& old_value, const StoredRecord& new_value) {
-  const UploadIdentity& identity = new_value.record.identity;
-  for (const RecordSet set :
-       {RecordSet::kAll, RecordSet::kUnprocessed, RecordSet::kPartial, RecordSet::kDamaged}) {
-    const bool was_member = old_value.is_member(set);
-    if (!new_value.is_member(set)) {
-      if (was_member) index_.erase(make_key(get_key_kind(set), identity));
-    } else if (set == RecordSet::kAll) {
-      index_.put(make_key(KeyKind::kRecord, identity), encode(new_value));
-    } else if (!was_member) {
-      index_.put(make_key(get_key_kind(set), identity), {});
+  const upload::VersionKey& key = new_value.record.key;
+  if (new_value.is_member(RecordSet::kAll)) {
+    index_.put(make_key(KeyKind::kRecord, key), encode_tagged(new_value));
+  } else {
+    index_.erase(make_key(KeyKind::kRecord, key));
+  }
+  for (const RecordSet set : kRecordSubsets) {
+    if (old_value.is_member(set) == new_value.is_member(set)) continue;
+    if (new_value.is_member(set)) {
+      index_.put(make_key(get_key_kind(set), key), {});
+    } else {
+      index_.erase(make_key(get_key_kind(set), key));
     }
   }
   if (old_value.copy_id != 0 && old_value.copy_id != new_value.copy_id) {
-    index_.put(make_key(KeyKind::kGarbage, {old_value.copy_id}), encode(old_value.copy_id));
+    index_.put(make_key(KeyKind::kGarbage, {old_value.copy_id}), {});
   }
 
-  count_record(old_value.record, ~std::uint64_t{0});
-  count_record(new_value.record, 1);
-  totals_.highest_completion_sequence =
-      std::max(totals_.highest_completion_sequence, new_value.record.state.completion_sequence);
-  index_.put(make_key(KeyKind::kTotals), encode(totals_));
-  if (old_value.record.stored_size != new_value.record.stored_size) {
-    std::uint64_t& byte_count = truck_bytes_[identity.truck];
-    byte_count += new_value.record.stored_size - old_value.record.stored_size;
-    index_.put(make_key(KeyKind::kTruckBytes, identity.truck), encode(byte_count));
+  totals_.count_record(old_value, kSubtract);
+  totals_.count_record(new_value, kAdd);
+  has_changed_totals_ = true;
+  TruckUsage& usage = truck_usages_[key.truck];
+  const TruckUsage old_usage = usage;
+  usage.count_record(old_value, kSubtract);
+  usage.count_record(new_value, kAdd);
+  if (usage != old_usage) changed_trucks_.insert(key.truck);
+}
+
+void RecordTable::write_totals() {
+  if (!std::exchange(has_changed_totals_, false)) return;
+  index_.put(make_key(KeyKind::kTotals), encode_tagged(totals_));
+  for (const std::string& truck : std::exchange(changed_trucks_, {})) {
+    index_.put(make_key(KeyKind::kTruckUsage, truck), encode_tagged(truck_usages_[truck]));
   }
 }
 
-void RecordTable::count_record(const UploadRecord& record, std::uint64_t sign) {
-  const UploadState& state = record.state;
-  if (!state.is_live()) return;
-  (state.is_complete() ? totals_.complete_count : totals_.partial_count) += sign;
-  totals_.exported_count += state.export_record ? sign : 0;
-  totals_.damaged_count += record.is_damaged ? sign : 0;
-  totals_.stored_bytes += sign * record.stored_size;
+std::uint64_t RecordTable::allocate_copy_id() {
+  has_changed_totals_ = true;
+  return ++totals_.last_copy_id;
 }
 
-Buffer RecordTable::get_metadata(const std::string& key) const {
-  const auto entry = metadata_.find(key);
-  return entry == metadata_.end() ? Buffer() : entry->second;
-}
-
-void RecordTable::put_metadata(std::string key, Buffer value, std::function<void()> on_durable) {
-  if (value.empty()) {
-    index_.erase(make_key(KeyKind::kMetadata, key));
-  } else {
-    index_.put(make_key(KeyKind::kMetadata, key), encode(value));
-  }
-  index_.commit(
-      [this, key = std::move(key), value = std::move(value), on_durable = std::move(on_durable)] {
-        if (value.empty()) {
-          metadata_.erase(key);
-        } else {
-          metadata_[key] = value;
-        }
-        jobs_.post(on_durable);
-      });
-}
-
-std::uint64_t RecordTable::get_truck_bytes(const std::string& truck) const {
-  const auto entry = truck_bytes_.find(truck);
-  return entry == truck_bytes_.end() ? 0 : entry->second;
+TruckUsage RecordTable::get_truck_usage(const std::string& truck) const {
+  const auto entry = truck_usages_.find(truck);
+  return entry == truck_usages_.end() ? TruckUsage() : entry->second;
 }
 
 }  // namespace haul::storage

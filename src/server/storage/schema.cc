@@ -5,12 +5,17 @@
 namespace haul::storage {
 namespace {
 
+void append_escaped(std::string& key, std::string_view text) {
+  for (std::size_t end = 0; (end = text.find('\0')) != std::string_view::npos;) {
+    key.append(text.substr(0, end + 1)).push_back('\xff');
+    text.remove_prefix(end + 1);
+  }
+  key.append(text);
+}
+
 // A zero byte becomes 00 ff and the text ends with 00 01, which keeps the order of any two texts.
 void append_text(std::string& key, std::string_view text) {
-  for (const char character : text) {
-    key.push_back(character);
-    if (character == '\0') key.push_back('\xff');
-  }
+  append_escaped(key, text);
   key.append({'\0', '\1'});
 }
 
@@ -33,56 +38,53 @@ void append_number(std::string& key, std::uint64_t number) {
 
 }  // namespace
 
-Sha256State StoredRecord::get_hash_state() const {
-  if (!hash_state) return {};
-  Sha256State state{.words = hash_state->words, .byte_count = record.stored_size};
-  std::copy_n(hash_state->partial_block.begin(),
-              std::min(hash_state->partial_block.size(), state.partial_block.size()),
-              state.partial_block.begin());
-  return state;
-}
-
-void StoredRecord::set_hash_state(const Sha256State& state) {
-  const Bytes partial_block =
-      Bytes(state.partial_block).first(state.byte_count % state.partial_block.size());
-  hash_state = {state.words, {partial_block.begin(), partial_block.end()}};
-}
-
 bool StoredRecord::is_member(RecordSet set) const {
-  const bool is_complete = record.state.is_complete();
+  const bool has_ended = record.state.seal || record.state.removed_attempt.is_set();
   switch (set) {
     case RecordSet::kAll:
-      return record.state.generation > 0;
+      return !record.copy.is_absent() || record.state != UploadState();
     case RecordSet::kUnprocessed:
-      if (record.state.generation > 0 && !record.state.is_live()) return !is_processed;
-      return !is_processed && is_complete && (record.is_verified || record.is_fully_exported());
+      return !is_processed && has_ended;
     case RecordSet::kPartial:
-      return !is_processed && !is_complete && record.stored_size > 0;
+      return !is_processed && !has_ended && !record.copy.is_absent();
     case RecordSet::kDamaged:
-      return record.is_damaged;
+      return record.copy.is_damaged();
   }
   return false;
 }
 
-void StoredRecord::clear_copy() {
-  copy_id = 0;
-  hash_state.reset();
-  record.stored_size = 0;
-  record.is_verified = false;
-  record.is_damaged = false;
+// The key is in the record and in one set, and every block is stored twice.
+std::uint64_t estimate_index_bytes(const upload::VersionKey& key) {
+  constexpr std::uint64_t kFixedBytes = 512;
+  return kFixedBytes + 4 * (key.truck.size() + key.name.size());
 }
 
-void StoredRecord::merge_state(const UploadState& state) {
-  const UploadState merged = merge_states(record.state, state);
-  if (!merged.is_live() || merged.generation != record.state.generation) {
-    clear_copy();
-    record.has_hash_mismatch = false;
-  }
-  if (merged.generation != record.state.generation || merged.is_live() != record.state.is_live() ||
-      merged.completion_sequence != record.state.completion_sequence) {
-    is_processed = false;
-  }
-  record.state = merged;
+void TruckUsage::count_record(const StoredRecord& stored, Sign sign) {
+  if (!stored.is_member(RecordSet::kAll)) return;
+  const std::uint64_t record_bytes = estimate_index_bytes(stored.record.key);
+  index_bytes += sign * record_bytes;
+  highest_epoch = std::max(highest_epoch, stored.record.state.get_highest_ordinal().get_epoch());
+  if (stored.record.copy.is_absent()) return;
+  // An empty copy cannot be evicted, so it counts until it is exported.
+  const std::uint64_t stored_size = stored.record.copy.get_stored_size();
+  if (stored_size == 0 && !stored.record.state.exports.empty()) return;
+  copy_bytes += sign * std::max(stored_size, record_bytes);
+}
+
+void StoreTotals::count_record(const StoredRecord& stored, Sign sign) {
+  const auto count_if = [sign](bool condition) -> std::uint64_t { return condition ? sign : 0UL; };
+  const UploadState& state = stored.record.state;
+  damaged_count += count_if(stored.record.copy.is_damaged());
+  stored_bytes += sign * stored.record.copy.get_stored_size();
+  if (!state.is_live()) return;
+  complete_count += count_if(state.is_complete());
+  partial_count += count_if(!state.is_complete());
+  const bool is_exported = state.find_object() != nullptr;
+  exported_count += count_if(is_exported);
+  export_lost_count +=
+      count_if(!is_exported && std::ranges::any_of(state.exports, [&](const auto& object) {
+        return object.status == ObjectStatus::kLost && !state.is_covered(object.attempt);
+      }));
 }
 
 KeyKind get_key_kind(RecordSet set) {
@@ -101,25 +103,30 @@ std::string make_key(KeyKind kind, std::initializer_list<std::uint64_t> numbers)
   return key;
 }
 
-std::string make_key(KeyKind kind, const UploadIdentity& identity) {
+std::string make_key(KeyKind kind, const upload::VersionKey& version_key) {
   std::string key = make_key(kind);
-  key.reserve(identity.truck.size() + identity.name.size() + 48);
-  append_text(key, identity.truck);
-  append_text(key, identity.name);
-  append_number(key, identity.size);
-  return key.append(to_string_view(identity.sha256));
+  key.reserve(version_key.truck.size() + version_key.name.size() + 24);
+  append_text(key, version_key.truck);
+  append_text(key, version_key.name);
+  key.append(to_string_view(version_key.upload_id));
+  return key;
 }
 
-std::optional<UploadIdentity> parse_identity_key(const std::string& key) {
+std::optional<upload::VersionKey> parse_version_key(const std::string& key) {
   if (key.empty()) return std::nullopt;
   std::string_view rest = std::string_view(key).substr(1);
-  UploadIdentity identity;
-  if (!consume_text(rest, identity.truck) || !consume_text(rest, identity.name)) {
+  upload::VersionKey version_key;
+  if (!consume_text(rest, version_key.truck) || !consume_text(rest, version_key.name) ||
+      !Decoder(to_bytes(rest)).read(version_key.upload_id)) {
     return std::nullopt;
   }
-  Decoder decoder(to_bytes(rest));
-  if (!decoder.read(identity.size) || !decoder.read(identity.sha256)) return std::nullopt;
-  return identity;
+  return version_key;
+}
+
+Expected<StoredRecord> decode_record(upload::VersionKey key, Bytes bytes) {
+  Expected<StoredRecord> stored = decode_index_value<StoredRecord>(bytes);
+  if (stored) stored->record.key = std::move(key);
+  return stored;
 }
 
 std::uint64_t parse_last_number(const std::string& key) {
@@ -132,6 +139,7 @@ KeyRange make_scan_range(const ScanQuery& query) {
   std::string prefix = make_key(kind);
   if (query.truck) append_text(prefix, *query.truck);
   if (query.truck && query.name) append_text(prefix, *query.name);
+  if (query.truck && !query.name) append_escaped(prefix, query.name_prefix);
   KeyRange range = make_prefix_range(prefix);
   if (query.after) range.begin = std::max(range.begin, make_key(kind, *query.after) + '\0');
   range.changed_after = query.changed_after;

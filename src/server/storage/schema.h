@@ -1,51 +1,40 @@
-// What the index holds. The first byte of a key is its KeyKind; values use base/codec.h.
+// What the index holds. The first byte of a key is its KeyKind; values use base/tagged_codec.h.
 #pragma once
 
+#include "base/tagged_codec.h"
 #include "server/storage/index.h"
-#include "server/storage/store.h"
+#include "server/storage/record_store.h"
 
 namespace haul::storage {
 
 enum class KeyKind : char {
-  kRecord = 'r',       // Identity: StoredRecord.
-  kUnprocessed = 'u',  // Identity: nothing. This kind and the next two are RecordSets.
+  kRecord = 'r',       // Version key: StoredRecord.
+  kUnprocessed = 'u',  // Version key: nothing. This kind and the next two are RecordSets.
   kPartial = 'p',
   kDamaged = 'd',
-  kExtent = 'x',      // Copy id and the upload offset at which the extent ends: Extent.
-  kGarbage = 'g',     // Copy id of a dropped copy whose extents still exist: the same id.
-  kSegment = 's',     // Segment number: the count of its extents.
-  kTruckBytes = 't',  // Truck: its stored bytes.
+  kExtent = 'x',      // Copy id and the offset in the copy at which the extent ends: Extent.
+  kGarbage = 'g',     // Copy id of a dropped copy whose extents still exist: nothing.
+  kSegment = 's',     // Segment number: SegmentUsage.
+  kTruckUsage = 't',  // Truck: TruckUsage.
   kTotals = 'n',      // Nothing: StoreTotals.
-  kMetadata = 'm',    // A caller's key: its value.
+  kMetadata = 'm',    // A caller's key: its bytes, without an encoding.
 };
 
-struct StoredHashState {
-  std::array<std::uint32_t, 8> words{};
-  Buffer partial_block;
-
-  HAUL_FIELDS(words, partial_block)
-  bool operator==(const StoredHashState&) const = default;
-};
+inline constexpr std::array kRecordSubsets{RecordSet::kUnprocessed, RecordSet::kPartial,
+                                           RecordSet::kDamaged};
 
 struct StoredRecord {
-  UploadRecord record;
-  std::uint64_t copy_id = 0;  // Names this disk's extents of the upload; 0 if it has none.
-  std::optional<StoredHashState> hash_state;  // After stored_size bytes, until verified.
+  UploadRecord record;        // Its key is stored only in the index key.
+  std::uint64_t copy_id = 0;  // Names this disk's extents of the version; 0 if it has none.
   bool is_processed = false;
 
-  [[nodiscard]] Sha256State get_hash_state() const;
-  void set_hash_state(const Sha256State& state);
   [[nodiscard]] bool is_member(RecordSet set) const;
-  // Forgets this disk's copy.
-  void clear_copy();
-  // Applies merge_states(), and clears the copy of a generation that is no longer live.
-  void merge_state(const UploadState& state);
 
-  HAUL_FIELDS(record, copy_id, hash_state, is_processed)
+  HAUL_FIELDS(record.state, record.copy.state, record.update_unix_seconds, copy_id, is_processed)
   bool operator==(const StoredRecord&) const = default;
 };
 
-// Consecutive bytes of one upload. It starts on a block boundary and shares no block.
+// Consecutive bytes of one copy. It starts on a block boundary and shares no block.
 struct Extent {
   std::uint64_t segment_number = 0;
   std::uint64_t position = 0;
@@ -55,36 +44,63 @@ struct Extent {
   HAUL_FIELDS(segment_number, position, size, crc32c)
 };
 
+struct SegmentUsage {
+  std::uint64_t extent_count = 0;
+
+  HAUL_FIELDS(extent_count)
+};
+
+// Adds a record to a sum, or, wrapping around, subtracts it.
+enum Sign : std::uint64_t { kAdd = 1, kSubtract = UINT64_MAX };
+
+// About the disk space that the record of `key` takes in the index.
+std::uint64_t estimate_index_bytes(const upload::VersionKey& key);
+
+struct TruckUsage {
+  std::uint64_t copy_bytes = 0;     // For the quota. A copy counts at least as much as its record.
+  std::uint64_t index_bytes = 0;    // Of all records, with or without a copy.
+  std::uint64_t highest_epoch = 0;  // Never decreases.
+
+  void count_record(const StoredRecord& stored, Sign sign);
+
+  HAUL_FIELDS(copy_bytes, index_bytes, highest_epoch)
+  bool operator==(const TruckUsage&) const = default;
+};
+
 struct StoreTotals {
   std::uint64_t last_copy_id = 0;
-  std::uint64_t highest_completion_sequence = 0;
   std::uint64_t complete_count = 0;
   std::uint64_t partial_count = 0;
   std::uint64_t exported_count = 0;
+  std::uint64_t export_lost_count = 0;
   std::uint64_t damaged_count = 0;
   std::uint64_t stored_bytes = 0;
 
-  HAUL_FIELDS(last_copy_id, highest_completion_sequence, complete_count, partial_count,
-              exported_count, damaged_count, stored_bytes)
+  void count_record(const StoredRecord& stored, Sign sign);
+
+  HAUL_FIELDS(last_copy_id, complete_count, partial_count, exported_count, export_lost_count,
+              damaged_count, stored_bytes)
 };
 
 KeyKind get_key_kind(RecordSet set);
 std::string make_key(KeyKind kind, std::string_view suffix = {});
 std::string make_key(KeyKind kind, std::initializer_list<std::uint64_t> numbers);
-// Sorts as UploadIdentity does.
-std::string make_key(KeyKind kind, const UploadIdentity& identity);
-std::optional<UploadIdentity> parse_identity_key(const std::string& key);
+// Sorts as VersionKey does.
+std::string make_key(KeyKind kind, const upload::VersionKey& version_key);
+std::optional<upload::VersionKey> parse_version_key(const std::string& key);
 // The number at the end of a key; 0 if the key is too short.
 std::uint64_t parse_last_number(const std::string& key);
 KeyRange make_scan_range(const ScanQuery& query);
 
 template <typename Value>
-Expected<Value> decode_index_value(const Buffer& bytes) {
-  std::optional<Value> value = decode<Value>(Bytes(bytes));
+Expected<Value> decode_index_value(Bytes bytes) {
+  std::optional<Value> value = decode_tagged<Value>(bytes);
   if (value) return std::move(*value);
-  return make_error(ErrorCause::kFailed, "the index is damaged: a value of {} bytes is malformed",
+  return make_error(ErrorCause::kDamaged, "the index is damaged: a value of {} bytes is malformed",
                     bytes.size());
 }
+
+Expected<StoredRecord> decode_record(upload::VersionKey key, Bytes bytes);
 
 // Blocks, so it is for start-up. Calls `visitor` with each key of `kind` and its value.
 template <typename Value, typename Visitor>
@@ -92,9 +108,13 @@ Expected<> load_values(const Index& index, KeyKind kind, Visitor visitor) {
   const auto entries = index.load_prefix(make_key(kind));
   HAUL_TRY(entries);
   for (const IndexEntry& entry : *entries) {
-    Expected<Value> value = decode_index_value<Value>(entry.get_bytes());
-    HAUL_TRY(value);
-    visitor(entry.key, std::move(*value));
+    if constexpr (std::same_as<Value, Buffer>) {
+      visitor(entry.key, entry.get_bytes());
+    } else {
+      Expected<Value> value = decode_index_value<Value>(entry.get_bytes());
+      HAUL_TRY(value);
+      visitor(entry.key, std::move(*value));
+    }
   }
   return {};
 }

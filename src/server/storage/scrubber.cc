@@ -3,7 +3,6 @@
 namespace haul::storage {
 namespace {
 
-constexpr const char* kPositionKey = "scrub-position";
 constexpr Duration kStartDelay = 10s;
 constexpr Duration kIndexStartDelay = 1min;
 // The index is verified at full speed, and then waits for this multiple of its time at the rate.
@@ -13,18 +12,28 @@ constexpr Duration kSaveInterval = 10min;
 constexpr std::uint32_t kPageSize = 256;
 // What one step counts against the rate at least, for its fixed cost.
 constexpr std::uint64_t kMinStepBytes = 64 * kKibibyte;
+// Damaged copies are read again, whatever the rate, since a read error may end.
+constexpr Duration kFirstDamagedCheckDelay = 500ms;
+constexpr Duration kDamagedCheckInterval = 10s;
+constexpr std::uint32_t kDamagedPageSize = 64;
 
 }  // namespace
 
 void Scrubber::start(TimePoint now) {
-  position_ = decode<UploadIdentity>(Bytes(parts_.records.get_metadata(kPositionKey)));
+  if (const Buffer saved = metadata_.get_metadata(kScrubPositionKey); !saved.empty()) {
+    position_ = decode_tagged<upload::VersionKey>(Bytes(saved));
+  }
   step_time_ = now + kStartDelay;
   index_time_ = now + kIndexStartDelay;
   save_time_ = now + kSaveInterval;
 }
 
 TimePoint Scrubber::get_next_deadline() const {
-  return std::min(get_data_deadline(), get_index_deadline());
+  return std::min({get_data_deadline(), get_index_deadline(), get_damaged_deadline()});
+}
+
+TimePoint Scrubber::get_damaged_deadline() const {
+  return parts_.records.get_totals().damaged_count > 0 ? damaged_time_ : kNever;
 }
 
 TimePoint Scrubber::get_index_deadline() const {
@@ -39,12 +48,15 @@ TimePoint Scrubber::get_data_deadline() const {
 
 void Scrubber::process(TimePoint now) {
   if (now >= get_index_deadline()) scrub_index();
+  if (parts_.records.get_totals().damaged_count == 0) damaged_time_ = now + kFirstDamagedCheckDelay;
+  if (now >= get_damaged_deadline()) check_damaged_copies();
   if (now < get_data_deadline()) return;
   step_time_ = kNever;
   if (!records_.empty()) return read_next_bytes();
   if (now >= save_time_) {
     save_time_ = now + kSaveInterval;
-    parts_.records.put_metadata(kPositionKey, position_ ? encode(*position_) : Buffer(), [] {});
+    metadata_.put_metadata(kScrubPositionKey, position_ ? encode_tagged(*position_) : Buffer(),
+                           [](const Expected<>&) {});
   }
   if (std::exchange(is_pass_finished_, false)) {
     step_time_ = now + kPassInterval;
@@ -55,12 +67,22 @@ void Scrubber::process(TimePoint now) {
 
 void Scrubber::scrub_index() {
   index_time_ = kNever;
-  parts_.index.scrub_files([this](const IndexScrubResult& result) {
-    parts_.counters.checksum_failure_count += result.damaged_file_count;
-    index_time_ =
-        parts_.jobs.get_time() +
-        std::max(kPassInterval, kIndexPauseFactor * compute_read_duration(result.byte_count));
+  parts_.index.scrub_files([this](std::uint64_t byte_count) {
+    index_time_ = parts_.jobs.get_time() +
+                  std::max(kPassInterval, kIndexPauseFactor * compute_read_duration(byte_count));
   });
+}
+
+void Scrubber::check_damaged_copies() {
+  damaged_time_ = kNever;
+  parts_.records.scan_records(
+      {.set = RecordSet::kDamaged, .after = damaged_position_, .limit = kDamagedPageSize},
+      [this](const Expected<ScanPage>& page) {
+        damaged_time_ = parts_.jobs.get_time() + kDamagedCheckInterval;
+        if (!page) return;
+        damaged_position_ = page->next;
+        for (const UploadRecord& record : page->records) repair_.request_check(record.key);
+      });
 }
 
 void Scrubber::scan_next_page() {
@@ -70,7 +92,7 @@ void Scrubber::scan_next_page() {
                                 is_pass_finished_ = !position_;
                                 const ScanPage found = page.value_or(ScanPage());
                                 for (const UploadRecord& record : found.records) {
-                                  if (record.stored_size > 0 && !record.is_damaged) {
+                                  if (record.copy.get_intact_size() > 0) {
                                     records_.push_back(record);
                                   }
                                 }
@@ -81,16 +103,15 @@ void Scrubber::scan_next_page() {
 // The reader records any damage.
 void Scrubber::read_next_bytes() {
   const UploadRecord& record = records_.front();
-  reader_.read_data(record.identity, record.state.generation, offset_,
-                    [this](const Expected<SharedBytes>& bytes) {
-                      const std::uint64_t byte_count = bytes ? bytes->size() : 0;
-                      offset_ += byte_count;
-                      if (!bytes || offset_ >= records_.front().stored_size) {
-                        records_.pop_front();
-                        offset_ = 0;
-                      }
-                      schedule_next_step(byte_count);
-                    });
+  reader_.read_copy(record.key, offset_, [this](const Expected<SharedBytes>& bytes) {
+    const std::uint64_t byte_count = bytes ? bytes->size() : 0;
+    offset_ += byte_count;
+    if (!bytes || offset_ >= records_.front().copy.get_intact_size()) {
+      records_.pop_front();
+      offset_ = 0;
+    }
+    schedule_next_step(byte_count);
+  });
 }
 
 void Scrubber::schedule_next_step(std::uint64_t byte_count) {

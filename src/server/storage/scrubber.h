@@ -2,13 +2,17 @@
 #pragma once
 
 #include "server/storage/copy_reader.h"
+#include "server/storage/metadata_store.h"
 
 namespace haul::storage {
+
+inline constexpr const char* kScrubPositionKey = "scrub-position";
 
 // Its position is saved now and then, so restarts do not keep it from the end of the store.
 class Scrubber {
  public:
-  Scrubber(const StoreParts& parts, CopyReader& reader) : parts_(parts), reader_(reader) {}
+  Scrubber(const StoreParts& parts, MetadataStore& metadata, CopyReader& reader, CopyRepair& repair)
+      : parts_(parts), metadata_(metadata), reader_(reader), repair_(repair) {}
 
   // Call it once, after the records are loaded.
   void start(TimePoint now);
@@ -18,21 +22,27 @@ class Scrubber {
  private:
   [[nodiscard]] TimePoint get_data_deadline() const;
   [[nodiscard]] TimePoint get_index_deadline() const;
+  [[nodiscard]] TimePoint get_damaged_deadline() const;
   [[nodiscard]] Duration compute_read_duration(std::uint64_t byte_count) const;
   void scrub_index();
+  void check_damaged_copies();
   void scan_next_page();
   void read_next_bytes();
   void schedule_next_step(std::uint64_t byte_count);
 
   StoreParts parts_;
+  MetadataStore& metadata_;
   CopyReader& reader_;
+  CopyRepair& repair_;
   TimePoint step_time_ = kNever;   // kNever during a step.
   TimePoint index_time_ = kNever;  // kNever while the index is verified.
   TimePoint save_time_;
-  std::optional<UploadIdentity> position_;  // Of the next page.
+  std::optional<upload::VersionKey> position_;  // Of the next page.
   bool is_pass_finished_ = false;
   std::deque<UploadRecord> records_;
   std::uint64_t offset_ = 0;  // In records_.front().
+  TimePoint damaged_time_;    // Of the next check of damaged copies; kNever during its scan.
+  std::optional<upload::VersionKey> damaged_position_;
 };
 
 }  // namespace haul::storage

@@ -22,7 +22,7 @@ struct StoreConfig {
   // Verifies every stored byte in the background at this rate; 0 disables the scrub.
   std::uint64_t scrub_bytes_per_second = 8 * kMebibyte;
 
-  // Group commit. The last byte of an upload is always committed at once. Other bytes wait between
+  // Group commit. Flushed and sealed bytes are always committed at once. Other bytes wait between
   // the two intervals, longer when more uploads are active.
   Duration min_commit_interval = 50ms;
   Duration max_commit_interval = 500ms;
@@ -32,6 +32,8 @@ struct StoreConfig {
   // File sizes.
   std::uint64_t segment_bytes = 256 * kMebibyte;
   std::uint64_t journal_bytes = 16 * kMebibyte;
+  // Set aside for the journal of a full disk; never more than 1% of the disk.
+  std::uint64_t reserve_bytes = 0;
   // Bounds the time, memory and free space of one merge of index tables; see
   // journal/index-growth.md.
   std::uint64_t max_merge_bytes = 16 * kGibibyte;

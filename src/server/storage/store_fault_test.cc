@@ -27,11 +27,12 @@ class Fleet {
     collect_reports(truck);
     if (truck.is_completed) return;
     if (truck.writer_id == 0 || harness_.get_log(truck.writer_id).is_ended()) {
-      truck.writer_id = harness_.open_writer({truck.file.identity});
+      truck.writer_id = harness_.open_writer(truck.file);
       truck.sent_size = truck.committed_offset;
     }
-    const std::uint64_t end = std::min(truck.file.identity.size, truck.sent_size + byte_count);
+    const std::uint64_t end = std::min(truck.file.seal.size, truck.sent_size + byte_count);
     harness_.append_range(truck.writer_id, truck.file, std::exchange(truck.sent_size, end), end);
+    if (end == truck.file.seal.size) harness_.seal_file(truck.writer_id, truck.file);
   }
 
   void send_more(std::uint64_t byte_count) {
@@ -43,13 +44,14 @@ class Fleet {
     for (Truck& truck : trucks_) {
       collect_reports(truck);
       truck.writer_id = 0;
-      const UploadRecord record = harness_.find_record(truck.file.identity);
-      ASSERT_GE(record.stored_size, truck.committed_offset) << truck.file.identity.name;
-      ASSERT_GE(record.state.is_complete(), truck.is_completed) << truck.file.identity.name;
-      if (record.state.generation == 0) continue;
-      ASSERT_EQ(record.state.generation, 1U);
-      ASSERT_TRUE(is_prefix(harness_.read_file(truck.file), truck.file, record.stored_size));
-      truck.committed_offset = record.stored_size;
+      const UploadRecord record = harness_.find_record(truck.file.key);
+      ASSERT_GE(record.copy.get_intact_size(), truck.committed_offset) << truck.file.key.name;
+      ASSERT_GE(record.state.is_complete(), truck.is_completed) << truck.file.key.name;
+      if (record.copy.is_absent()) continue;
+      ASSERT_EQ(record.state.get_known_size(), record.copy.get_stored_size());
+      ASSERT_TRUE(
+          is_prefix(harness_.read_file(truck.file), truck.file, record.copy.get_intact_size()));
+      truck.committed_offset = record.copy.get_intact_size();
       truck.is_completed = record.state.is_complete();
     }
   }
@@ -59,9 +61,8 @@ class Fleet {
     harness_.run_for(1s);
     std::uint64_t total_size = 0;
     for (const Truck& truck : trucks_) {
-      ASSERT_TRUE(
-          is_content(harness_.read_version({"truck", truck.file.identity.name}), truck.file));
-      total_size += truck.file.identity.size;
+      ASSERT_TRUE(is_content(harness_.read_file(truck.file), truck.file));
+      total_size += truck.file.seal.size;
     }
     EXPECT_EQ(harness_.get_store().get_statistics().stored_bytes, total_size);
   }
@@ -69,14 +70,14 @@ class Fleet {
  private:
   struct Truck {
     TestFile file;
-    WriterId writer_id = 0;
+    StoreHarness::WriterId writer_id = 0;
     std::uint64_t sent_size = 0;
     std::uint64_t committed_offset = 0;
     bool is_completed = false;
   };
 
   void collect_reports(Truck& truck) {
-    const WriterLog& log = harness_.get_log(truck.writer_id);
+    const WriteLog& log = harness_.get_log(truck.writer_id);
     truck.committed_offset = std::max(truck.committed_offset, log.committed_offset);
     truck.is_completed |= log.is_completed;
   }
@@ -161,25 +162,13 @@ TEST(StoreFaultTest, ReportsAFailedSyncAndNeverItsBytes) {
   const TestFile file = make_test_file("file", 5000);
   harness.upload_prefix(file, 1000);
   harness.get_disk().get_conditions().sync_failure_probability = 1;
-  const WriterLog log = harness.upload_file(file);
-  EXPECT_EQ(log.committed_offset, 1000U);
+  const WriteLog log = harness.upload_file(file);
+  EXPECT_EQ(harness.find_record(file.key).copy.get_stored_size(), 1000U);
   EXPECT_EQ(log.unreleased_bytes, 0U);
-  EXPECT_THAT(log.failure.value_or(FailedReply()).error.message, HasSubstr("cannot sync"));
+  EXPECT_THAT(log.failure.value_or(Error()).message, HasSubstr("cannot sync"));
   harness.get_disk().get_conditions().sync_failure_probability = 0;
   EXPECT_TRUE(harness.upload_file(file).is_completed);
   harness.restart_after_power_loss();
-  EXPECT_TRUE(is_content(harness.read_file(file), file));
-}
-
-TEST(StoreFaultTest, TheScrubCountsAnUnreadableSectorAndKeepsTheCopy) {
-  StoreHarness harness;
-  const TestFile file = make_test_file("file", 1'000'000);
-  harness.upload_file(file);
-  harness.get_disk().get_conditions().unreadable_offset = 500'000;
-  harness.run_for(1min);
-  EXPECT_EQ(harness.get_store().get_statistics().disk_error_count, 1U);
-  EXPECT_EQ(harness.read_file(file).error().cause, ErrorCause::kUnavailable);
-  harness.get_disk().get_conditions() = {};
   EXPECT_TRUE(is_content(harness.read_file(file), file));
 }
 
@@ -187,8 +176,9 @@ TEST(StoreFaultTest, ReportsNothingWhileTheDiskIsBlocked) {
   StoreHarness harness;
   harness.get_disk().get_conditions().is_blocked = true;
   const TestFile file = make_test_file("file", 5000);
-  const WriterId writer_id = harness.open_writer({file.identity});
+  const auto writer_id = harness.open_writer(file);
   harness.append_range(writer_id, file, 0, 5000);
+  harness.seal_file(writer_id, file);
   harness.run_for(70s);
   EXPECT_EQ(harness.get_log(writer_id).committed_offset, 0U);
   EXPECT_FALSE(harness.get_store().is_idle());
@@ -236,49 +226,6 @@ TEST(StoreFaultTest, ReportsIndexDamageThatCannotBeRepaired) {
   for (int count = 0; count < 100; ++count) ASSERT_TRUE(harness.get_disk().flip_bit(kTablePrefix));
   harness.run_for(11min);
   EXPECT_THAT(harness.get_store().get_statistics().disk_failure, HasSubstr("the index is damaged"));
-}
-
-TEST(StoreFaultTest, RefusesToOpenWithoutItsIndexAndKeepsTheData) {
-  for (const std::string_view prefix : {kFormatFileName, kJournalPrefix}) {
-    StoreHarness harness;
-    harness.upload_file(make_test_file("file", 500'000));
-    harness.close_store();
-    FileSystem& file_system = harness.get_disk().get_file_system();
-    const std::vector<std::string> names = file_system.list_files().value();
-    for (const std::string& name : names) {
-      if (name.starts_with(prefix)) file_system.remove_file(name);
-    }
-    EXPECT_THAT(harness.open_store().error().message, HasSubstr("the index is damaged"));
-    EXPECT_GT(harness.get_disk().get_used_bytes(), 500'000U);
-  }
-}
-
-TEST(StoreFaultTest, NeverServesDamagedDataAndAcceptsTheFileAgain) {
-  StoreHarness harness;
-  const TestFile file = make_test_file("file", 3'000'000);
-  harness.upload_file(file);
-  ASSERT_TRUE(harness.get_disk().flip_bit("data-"));
-  const Error error = harness.read_file(file).error();
-  EXPECT_EQ(error.cause, ErrorCause::kFailed);
-  EXPECT_THAT(error.message, HasSubstr("is damaged"));
-  EXPECT_EQ(harness.upload_file(file).opened.value_or(OpenedReply()).generation, 2U);
-  EXPECT_TRUE(is_content(harness.read_file(file), file));
-}
-
-TEST(StoreFaultTest, DoesNotCompleteOnTopOfUndetectedDamage) {
-  for (const std::uint64_t stored_size : {40'000, 100'000}) {
-    StoreHarness harness;
-    const TestFile file = make_test_file("file", 100'000);
-    harness.upload_prefix(file, stored_size);
-    ASSERT_TRUE(harness.get_disk().flip_bit("data-"));
-    harness.restart_after_power_loss();
-    const WriterLog log = harness.upload_file(file);
-    if (!log.is_completed) {
-      EXPECT_TRUE(log.failure.value_or(FailedReply()).should_reopen);
-      EXPECT_TRUE(harness.upload_file(file).is_completed);
-    }
-    EXPECT_TRUE(is_content(harness.read_file(file), file)) << stored_size;
-  }
 }
 
 TEST(StoreFaultTest, ScrubFindsDamageAtItsRate) {

@@ -29,7 +29,7 @@ class SimulatedFileSystem::SimulatedFile final : public File {
     file_system_.schedule_operation(file_system_.get_transfer_latency(output.size()), nullptr);
     const SimulatedContent& content = inode_->visible;
     if (offset + output.size() > content.size) {
-      return make_error(ErrorCause::kFailed, "cannot read: the file ends before offset {}",
+      return make_error(ErrorCause::kDamaged, "cannot read: the file ends before offset {}",
                         offset + output.size());
     }
     const auto is_read = [&](std::uint64_t index) {
@@ -37,7 +37,7 @@ class SimulatedFileSystem::SimulatedFile final : public File {
     };
     if (file_system_.conditions_.unreadable_offset - offset < output.size() ||
         std::ranges::any_of(inode_->unreadable_blocks, is_read)) {
-      return make_error(ErrorCause::kUnavailable, "cannot read: Input/output error");
+      return make_error(ErrorCause::kIo, "cannot read: Input/output error");
     }
     static constexpr SimulatedBlock kHole{};
     for (std::size_t position = 0; position < output.size(); position += kDiskBlockSize) {
@@ -50,8 +50,13 @@ class SimulatedFileSystem::SimulatedFile final : public File {
 
   Expected<> write(std::uint64_t offset, Bytes data) override {
     check_alignment(offset, data);
-    const std::size_t accepted_size =
-        std::min<std::uint64_t>(data.size(), file_system_.get_space()->free_bytes);
+    std::size_t accepted_size = 0;  // Overwriting a block needs no free space.
+    while (accepted_size < data.size() &&
+           inode_->visible.blocks.contains((offset + accepted_size) / kDiskBlockSize)) {
+      accepted_size += kDiskBlockSize;
+    }
+    accepted_size +=
+        std::min<std::uint64_t>(data.size() - accepted_size, file_system_.get_space()->free_bytes);
     Write write{.first_block = offset / kDiskBlockSize};
     for (std::size_t end = kDiskBlockSize; end <= accepted_size; end += kDiskBlockSize) {
       auto block = std::make_shared_for_overwrite<SimulatedBlock>();
@@ -61,10 +66,10 @@ class SimulatedFileSystem::SimulatedFile final : public File {
     file_system_.write_blocks(inode_, std::move(write),
                               file_system_.get_transfer_latency(accepted_size));
     if (accepted_size < data.size()) {
-      return make_error(ErrorCause::kUnavailable, "cannot write: No space left on device");
+      return make_error(ErrorCause::kNoSpace, "cannot write: No space left on device");
     }
     if (file_system_.random_.draw_bool(file_system_.conditions_.write_failure_probability)) {
-      return make_error(ErrorCause::kUnavailable, "cannot write: Input/output error");
+      return make_error(ErrorCause::kIo, "cannot write: Input/output error");
     }
     return {};
   }
@@ -120,7 +125,7 @@ Expected<std::vector<std::string>> SimulatedFileSystem::list_files() {
 
 Expected<> SimulatedFileSystem::sync_directory() {
   if (random_.draw_bool(conditions_.sync_failure_probability)) {
-    return make_error(ErrorCause::kUnavailable, "cannot sync the directory: Input/output error");
+    return make_error(ErrorCause::kIo, "cannot sync the directory: Input/output error");
   }
   schedule_operation(conditions_.sync_latency, [this] {
     for (const DirectoryChange& change : std::exchange(unsynced_changes_, {})) {
@@ -274,7 +279,7 @@ Expected<> SimulatedFileSystem::sync_inode(const std::shared_ptr<Inode>& inode) 
       if (!has_failed) apply_write(write, inode->durable);
     }
   });
-  if (has_failed) return make_error(ErrorCause::kUnavailable, "cannot sync: Input/output error");
+  if (has_failed) return make_error(ErrorCause::kIo, "cannot sync: Input/output error");
   return {};
 }
 

@@ -13,9 +13,19 @@ Expected<> StoreHarness::open_store() {
   auto store = Store::open(config_, disk_, random_, now_, now_.time_since_epoch() / 1s);
   HAUL_TRY(store);
   store_ = std::move(*store);
-  store_->set_reply_sink(
-      [this](const IngestReply& reply) { logs_[reply.writer_id].record_reply(reply); });
+  store_->add_observer([this](const UploadRecord& record) {
+    const auto [begin, end] = writer_ids_.equal_range(record.key);
+    for (auto entry = begin; entry != end; ++entry) {
+      logs_[entry->second].committed_offset = record.copy.get_intact_size();
+    }
+  });
   return {};
+}
+
+void StoreHarness::close_store() {
+  writers_.clear();
+  writer_ids_.clear();
+  store_.reset();
 }
 
 void StoreHarness::restart_after_power_loss() {
@@ -47,50 +57,70 @@ bool StoreHarness::run_until(const std::function<bool()>& is_done, Duration time
   return true;
 }
 
-WriterId StoreHarness::open_writer(const OpenRequest& request) {
-  store_->handle_request({++last_writer_id_, request});
-  return last_writer_id_;
-}
-
-WriterId StoreHarness::open_replica_writer(const UploadIdentity& identity,
-                                           std::uint64_t generation) {
-  store_->open_replica_writer(
-      ++last_writer_id_, identity, generation,
-      [this](const IngestReply& reply) { logs_[reply.writer_id].record_reply(reply); });
+StoreHarness::WriterId StoreHarness::open_writer(const TestFile& file) {
+  WriteLog& log = logs_[++last_writer_id_];
+  writer_ids_.emplace(file.key, last_writer_id_);
+  writers_[last_writer_id_] =
+      store_->open_writer(file.key, file.make_open_state(), [&log](const WriterEvent& event) {
+        if (const auto* released = std::get_if<BytesReleased>(&event)) {
+          HAUL_CHECK(released->byte_count <= log.unreleased_bytes);
+          log.unreleased_bytes -= released->byte_count;
+        } else if (const auto* opened = std::get_if<WriterOpened>(&event)) {
+          HAUL_CHECK(!log.append_offset && !log.failure);
+          log.append_offset = opened->append_offset;
+        } else {
+          log.failure = std::get<WriterFailed>(event).error;
+        }
+      });
   return last_writer_id_;
 }
 
 void StoreHarness::append_range(WriterId writer_id, const TestFile& file, std::uint64_t begin,
-                                std::uint64_t end) {
+                                std::uint64_t end, const std::optional<Sha256State>& base_state) {
   constexpr std::uint64_t kChunkSize = 100'000;
   logs_[writer_id].unreleased_bytes += end - begin;
-  for (; begin < end; begin += kChunkSize) {
-    store_->handle_request(
-        {writer_id,
-         AppendRequest{begin, file.content.slice(begin, std::min(kChunkSize, end - begin))}});
+  for (std::uint64_t offset = begin; offset < end; offset += kChunkSize) {
+    writers_.at(writer_id)->append_data(
+        offset, file.content.slice(offset, std::min(kChunkSize, end - offset)),
+        offset == begin ? base_state : std::nullopt);
   }
 }
 
-WriterLog StoreHarness::upload_prefix(const TestFile& file, std::uint64_t size) {
-  const WriterId writer_id = open_writer({file.identity});
+void StoreHarness::seal_file(WriterId writer_id, const TestFile& file) {
+  store_->seal_copy(file.key, file.make_complete_state(),
+                    [&log = logs_[writer_id]](const Expected<UploadRecord>& record) {
+                      log.is_completed = record && record->copy.is_verified();
+                      if (!record && !log.failure) log.failure = record.error();
+                    });
+}
+
+WriteLog StoreHarness::upload_prefix(const TestFile& file, std::uint64_t size) {
+  const WriterId writer_id = open_writer(file);
   append_range(writer_id, file, 0, size);
-  const WriterLog& log = get_log(writer_id);
-  run_until([&] {
-    return log.is_ended() || (size < file.identity.size && log.committed_offset >= size);
-  });
+  merge_state(file.key, {});
+  close_writer(writer_id);
+  return get_log(writer_id);
+}
+
+WriteLog StoreHarness::upload_file(const TestFile& file) {
+  const WriterId writer_id = open_writer(file);
+  const WriteLog& log = get_log(writer_id);
+  append_range(writer_id, file, 0, file.content.size());
+  // An empty file needs no writer, so only this wait submits it to the admission.
+  if (file.seal.size == 0) run_until([&] { return log.append_offset || log.failure; });
+  if (!log.failure) seal_file(writer_id, file);
+  run_until([&] { return log.is_ended(); });
   close_writer(writer_id);
   return log;
 }
 
-UploadRecord StoreHarness::find_record(const UploadIdentity& identity) {
-  return wait_for_result<UploadRecord>([&](auto done) { store_->find_record(identity, done); })
-      .value();
+UploadRecord StoreHarness::find_record(const upload::VersionKey& key) {
+  return wait_for_result<UploadRecord>([&](auto done) { store_->find_record(key, done); }).value();
 }
 
-Expected<UploadRecord> StoreHarness::merge_state(const UploadIdentity& identity,
+Expected<UploadRecord> StoreHarness::merge_state(const upload::VersionKey& key,
                                                  const UploadState& state) {
-  return wait_for_result<UploadRecord>(
-      [&](auto done) { store_->merge_state(identity, state, done); });
+  return wait_for_result<UploadRecord>([&](auto done) { store_->merge_state(key, state, done); });
 }
 
 std::vector<UploadRecord> StoreHarness::scan_records(ScanQuery query) {
@@ -104,28 +134,24 @@ std::vector<UploadRecord> StoreHarness::scan_records(ScanQuery query) {
   return records;
 }
 
-Expected<Buffer> StoreHarness::read_version(const VersionQuery& query) {
-  const auto entry =
-      wait_for_result<CatalogEntry>([&](auto done) { store_->find_version(query, done); });
-  HAUL_TRY(entry);
+Expected<SharedBytes> StoreHarness::read_copy(const upload::VersionKey& key, std::uint64_t offset) {
+  return wait_for_result<SharedBytes>([&](auto done) { store_->read_copy(key, offset, done); });
+}
+
+Expected<Buffer> StoreHarness::read_file(const TestFile& file) {
+  const Copy copy = find_record(file.key).copy;
+  if (copy.is_absent()) return make_error(ErrorCause::kNotFound, "the store has no copy");
   Buffer content;
-  while (content.size() < entry->committed_offset) {
-    const auto bytes = wait_for_result<SharedBytes>(
-        [&](auto done) { store_->read_data(*entry, content.size(), done); });
+  while (content.size() < copy.get_stored_size()) {
+    const Expected<SharedBytes> bytes = read_copy(file.key, content.size());
     HAUL_TRY(bytes);
     Encoder(content).write_raw(bytes->view);
   }
   return content;
 }
 
-Expected<Buffer> StoreHarness::read_file(const TestFile& file) {
-  return read_version({file.identity.truck, file.identity.name, file.identity.sha256, true});
-}
-
-Expected<> StoreHarness::remove_file(const TestFile& file) {
-  return wait_for_result<void>([&](auto done) {
-    store_->remove_upload(file.identity.truck, file.identity.name, file.identity.sha256, done);
-  });
+Expected<UploadRecord> StoreHarness::remove_file(const TestFile& file, bool keeps_objects) {
+  return merge_state(file.key, find_record(file.key).state.make_tombstone(keeps_objects));
 }
 
 }  // namespace haul::storage::testing

@@ -9,12 +9,25 @@
 
 namespace haul::storage::testing {
 
+// Everything that one writer and the store's observer have reported.
+struct WriteLog {
+  std::optional<std::uint64_t> append_offset;  // Set once the writer is open.
+  std::uint64_t committed_offset = 0;
+  bool is_completed = false;
+  std::optional<Error> failure;  // Of the writer, or else of its Seal.
+  std::uint64_t unreleased_bytes = 0;
+
+  [[nodiscard]] bool is_ended() const { return is_completed || failure; }
+};
+
 class StoreHarness {
  public:
+  using WriterId = std::size_t;
+
   explicit StoreHarness(std::uint64_t seed = 1, const StoreConfig& config = {});
 
   Expected<> open_store();
-  void close_store() { store_.reset(); }
+  void close_store();
   void restart_after_power_loss();
   Store& get_store() { return *store_; }
   SimulatedDisk& get_disk() { return disk_; }
@@ -36,23 +49,25 @@ class StoreHarness {
     return result->value_or(make_error(ErrorCause::kUnavailable, "the callback did not run"));
   }
 
-  WriterId open_writer(const OpenRequest& request);
-  WriterId open_replica_writer(const UploadIdentity& identity, std::uint64_t generation);
+  WriterId open_writer(const TestFile& file);
   void append_range(WriterId writer_id, const TestFile& file, std::uint64_t begin,
-                    std::uint64_t end);
-  void close_writer(WriterId writer_id) { store_->handle_request({writer_id, CloseRequest{}}); }
-  const WriterLog& get_log(WriterId writer_id) { return logs_[writer_id]; }
-  // Sends the first `size` bytes, waits until they are committed or the writer ends, and closes it.
-  WriterLog upload_prefix(const TestFile& file, std::uint64_t size);
-  WriterLog upload_file(const TestFile& file) { return upload_prefix(file, file.identity.size); }
+                    std::uint64_t end, const std::optional<Sha256State>& base_state = std::nullopt);
+  // Merges file.make_complete_state() if the copy matches.
+  void seal_file(WriterId writer_id, const TestFile& file);
+  void close_writer(WriterId writer_id) { writers_.erase(writer_id); }
+  const WriteLog& get_log(WriterId writer_id) { return logs_[writer_id]; }
+  // Both wait until the bytes are committed or the writer fails, and close it. The second seals.
+  WriteLog upload_prefix(const TestFile& file, std::uint64_t size);
+  WriteLog upload_file(const TestFile& file);
 
-  UploadRecord find_record(const UploadIdentity& identity);
-  Expected<UploadRecord> merge_state(const UploadIdentity& identity, const UploadState& state);
+  UploadRecord find_record(const upload::VersionKey& key);
+  Expected<UploadRecord> merge_state(const upload::VersionKey& key, const UploadState& state);
   std::vector<UploadRecord> scan_records(ScanQuery query);
-  Expected<Buffer> read_version(const VersionQuery& query);
-  // The committed prefix.
+  Expected<SharedBytes> read_copy(const upload::VersionKey& key, std::uint64_t offset);
+  // The stored bytes; kNotFound without a copy.
   Expected<Buffer> read_file(const TestFile& file);
-  Expected<> remove_file(const TestFile& file);
+  // Merges a tombstone for every stored attempt.
+  Expected<UploadRecord> remove_file(const TestFile& file, bool keeps_objects = false);
 
  private:
   StoreConfig config_;
@@ -61,7 +76,9 @@ class StoreHarness {
   SimulatedDisk disk_;
   std::unique_ptr<Store> store_;
   std::vector<Task*> extra_tasks_;
-  std::map<WriterId, WriterLog> logs_;
+  std::map<WriterId, std::unique_ptr<CopyWriter>> writers_;
+  std::multimap<upload::VersionKey, WriterId> writer_ids_;  // Since the store was opened.
+  std::map<WriterId, WriteLog> logs_;
   WriterId last_writer_id_ = 0;
 };
 

@@ -1,0 +1,205 @@
+#include "server/storage/record_editor.h"
+
+namespace haul::storage {
+namespace {
+
+// An eviction whose check fails never ends, so all are voided when this many have begun.
+constexpr std::size_t kMaxEvictionCount = 8192;
+
+Callback<UploadRecord> discard_record(Callback<> callback) {
+  return [callback = std::move(callback)](const Expected<UploadRecord>& record) {
+    callback(record.map([](const UploadRecord&) {}));
+  };
+}
+
+bool is_unchanged(const ActiveUpload& upload, const UploadRecord& record) {
+  return upload.stored.record.state == record.state && upload.get_copy() == record.copy;
+}
+
+Expected<> check_seal(const UploadRecord& record, const upload::Seal& seal) {
+  Copy copy = record.copy;
+  copy.apply_seal(seal);
+  upload::Seal actual = record.state.seal.value_or(seal);
+  if (const auto* mismatched = std::get_if<MismatchedCopy>(&copy.state);
+      mismatched != nullptr && actual == seal) {
+    actual = {mismatched->hash_state.byte_count, mismatched->hash_state.compute_digest()};
+  }
+  if (actual != seal) {
+    return make_error(ErrorCause::kContentMismatch,
+                      "the {} received bytes of {} have SHA-256 {}, expected {} and {} bytes",
+                      actual.size, describe_upload(record.key), to_hex(actual.sha256),
+                      to_hex(seal.sha256), seal.size);
+  }
+  if (copy.is_verified()) return {};
+  return make_error(ErrorCause::kCancelled, "this server has {} intact bytes of the {} of {}",
+                    copy.get_intact_size(), seal.size, describe_upload(record.key));
+}
+
+}  // namespace
+
+template <typename Edit>
+ActiveUpload& RecordEditor::enqueue_edit(upload::VersionKey key, bool commits_first, Edit edit,
+                                         Callback<UploadRecord> callback) {
+  return uploads_.enqueue_operation(
+      std::move(key), commits_first,
+      [this, edit = std::move(edit),
+       callback = std::move(callback)](Expected<ActiveUpload*> upload) mutable {
+        if (const auto& failure = parts_.index.get_failure()) upload = make_unexpected(*failure);
+        if (!upload) {
+          return parts_.jobs.post_result(std::move(callback), make_unexpected(upload.error()));
+        }
+        edit(**upload);
+        uploads_.report_record(**upload, std::move(callback));
+      });
+}
+
+template <typename Edit>
+void RecordEditor::enqueue_checked_edit(upload::VersionKey key, bool commits_first, Edit edit,
+                                        Callback<UploadRecord> callback) {
+  auto operation = [this, edit = std::move(edit),
+                    callback = std::move(callback)](const Expected<ActiveUpload*>& found) mutable {
+    if (!found) return parts_.jobs.post_result(callback, make_unexpected(found.error()));
+    ActiveUpload& upload = **found;
+    Expected<UploadRecord> result = edit(upload).map([&] { return upload.stored.record; });
+    uploads_.call_when_durable(upload, [this, &upload, result = std::move(result),
+                                        callback = std::move(callback)]() mutable {
+      callback(std::move(result));
+      --upload.user_count;
+      uploads_.wake_upload(upload);
+    });
+  };
+  cancel_eviction(key);
+  ActiveUpload& upload =
+      uploads_.enqueue_operation(std::move(key), commits_first, std::move(operation));
+  upload.operations.back().needs_check = true;
+  ++upload.user_count;
+}
+
+void RecordEditor::apply_merge(ActiveUpload& upload, const UploadState& state) {
+  const UploadState& old_state = upload.stored.record.state;
+  UploadState merged = merge_states(old_state, state);
+  if (const auto writer_state = std::exchange(upload.writer_state, {})) {
+    merged = merge_states(merged, *writer_state);
+  }
+  if (merged == old_state) return;
+  StoredRecord stored = upload.stored;
+  Copy& copy = stored.record.copy;
+  if (merged.latest_attempt != old_state.latest_attempt)
+    merged.add_synced_size(copy.get_stored_size());
+  const bool is_seal_replaced = old_state.seal && old_state.seal != merged.seal;
+  if (is_seal_replaced && old_state.seal) copy.revoke_seal(*old_state.seal);
+  stored.record.state = std::move(merged);
+  stored.is_processed = false;
+  if (stored.record.state.is_removed())
+    return free_copy(upload, std::move(stored), DropReason::kRemoved);
+  uploads_.write_record(upload, std::move(stored));
+  if (is_seal_replaced) {
+    writers_.fail_writers(
+        upload, {ErrorCause::kCancelled, describe_upload(upload.get_key()) + " has a new Seal"});
+  }
+}
+
+void RecordEditor::merge_state(upload::VersionKey key, UploadState state,
+                               Callback<UploadRecord> callback) {
+  const std::optional<upload::Seal> seal = state.seal;
+  auto edit = [this, state = std::move(state)](ActiveUpload& upload) {
+    if (state.seal) upload.queued_seal_size = UINT64_MAX;
+    apply_merge(upload, state);
+  };
+  ActiveUpload& upload = enqueue_edit(std::move(key), true, std::move(edit), std::move(callback));
+  if (seal) upload.queued_seal_size = seal->size;
+}
+
+void RecordEditor::erase_record(upload::VersionKey key, Callback<> callback) {
+  const auto edit = [this](ActiveUpload& upload) {
+    free_copy(upload, {.record = {.key = upload.get_key()}}, DropReason::kHandedOff);
+  };
+  enqueue_edit(std::move(key), true, edit, discard_record(std::move(callback)));
+}
+
+void RecordEditor::mark_processed(UploadRecord record, Callback<> callback) {
+  upload::VersionKey key = record.key;
+  auto edit = [this, record = std::move(record)](ActiveUpload& upload) {
+    if (is_unchanged(upload, record)) set_processed(upload, true);
+  };
+  enqueue_edit(std::move(key), false, std::move(edit), discard_record(std::move(callback)));
+}
+
+void RecordEditor::mark_unprocessed(upload::VersionKey key, Callback<> callback) {
+  const auto edit = [this](ActiveUpload& upload) { set_processed(upload, false); };
+  enqueue_edit(std::move(key), false, edit, discard_record(std::move(callback)));
+}
+
+void RecordEditor::set_processed(ActiveUpload& upload, bool is_processed) {
+  if (!upload.stored.is_member(RecordSet::kAll)) return;
+  StoredRecord stored = upload.stored;
+  stored.is_processed = is_processed;
+  uploads_.write_record(upload, std::move(stored));
+}
+
+void RecordEditor::begin_eviction(const upload::VersionKey& key) {
+  if (evictable_keys_.size() >= kMaxEvictionCount) evictable_keys_.clear();
+  const ActiveUpload* upload = uploads_.find_upload(key);
+  if (upload == nullptr || upload->user_count == 0) evictable_keys_.insert(key);
+}
+
+void RecordEditor::cancel_eviction(const upload::VersionKey& key) {
+  if (!evictable_keys_.empty()) evictable_keys_.erase(key);
+}
+
+void RecordEditor::seal_copy(upload::VersionKey key, UploadState state,
+                             Callback<UploadRecord> callback) {
+  auto edit = [this, state = std::move(state)](ActiveUpload& upload) -> Expected<> {
+    HAUL_CHECK(state.seal);
+    if (const auto& failure = parts_.index.get_failure()) return make_unexpected(*failure);
+    Expected<> checked = check_seal(upload.stored.record, *state.seal);
+    if (checked) {
+      apply_merge(upload, state);
+    } else if (checked.error().cause == ErrorCause::kContentMismatch) {
+      ++parts_.counters.hash_mismatch_count;
+    }
+    return checked;
+  };
+  enqueue_checked_edit(std::move(key), true, std::move(edit), std::move(callback));
+}
+
+void RecordEditor::check_copy(upload::VersionKey key, Callback<UploadRecord> callback) {
+  enqueue_checked_edit(
+      std::move(key), false, [](const ActiveUpload&) { return Expected<>(); }, std::move(callback));
+}
+
+void RecordEditor::drop_copy(UploadRecord record, DropReason reason,
+                             Callback<UploadRecord> callback) {
+  upload::VersionKey key = record.key;
+  auto edit = [this, reason, record = std::move(record)](ActiveUpload& upload) {
+    if (reason == DropReason::kEvicted &&
+        (evictable_keys_.erase(record.key) == 0 || upload.pending_size > 0)) {
+      return;
+    }
+    if (is_unchanged(upload, record)) free_copy(upload, upload.stored, reason);
+  };
+  enqueue_edit(std::move(key), false, std::move(edit), std::move(callback));
+}
+
+void RecordEditor::free_copy(ActiveUpload& upload, StoredRecord stored, DropReason reason) {
+  if (!upload.get_copy().is_absent()) {
+    for (const auto& observer : drop_observers_) observer(upload.stored.record, reason);
+  }
+  stored.copy_id = 0;
+  stored.record.copy = {};
+  uploads_.write_record(upload, std::move(stored));
+  const bool is_removal = reason == DropReason::kRemoved;
+  Error error{is_removal ? ErrorCause::kRemoved : ErrorCause::kCancelled};
+  if (!upload.writers.empty()) {
+    error.message = describe_upload(upload.get_key()) +
+                    (is_removal ? " was removed" : " no longer has a copy on this server");
+  }
+  writers_.fail_writers(upload, error);
+}
+
+void RecordEditor::add_drop_observer(
+    std::function<void(const UploadRecord&, DropReason)> observer) {
+  drop_observers_.push_back(std::move(observer));
+}
+
+}  // namespace haul::storage
