@@ -2,6 +2,9 @@
 
 #include <CLI/CLI.hpp>
 #include <type_traits>
+
+#include "base/file_descriptor.h"
+#include "os/config/stderr_queue.h"
 #include "truck/library/exception_bridge.h"
 
 namespace haul::cli {
@@ -85,6 +88,17 @@ int get_exit_code(const Error& error) {
   return static_cast<int>(library::to_exception(error).get_kind());
 }
 
+// fmt::print() and std::filesystem throw if a system call fails, as on a full disk.
+Expected<> run_action(const Command::Action& action) {
+  try {
+    HAUL_TRY(action());
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCause::kFailed, "{}", error.what());
+  }
+  if (std::fflush(stdout) == 0) return {};
+  return make_system_error(ErrorCause::kFailed, "cannot write to stdout");
+}
+
 }  // namespace
 
 Option& Option::require() {
@@ -145,9 +159,9 @@ int run_command_line(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? 0 : get_exit_code({ErrorCause::kInvalidArgument});
   }
-  const Expected<> result = selected_action();
+  const Expected<> result = run_action(selected_action);
   if (result) return 0;
-  fmt::print(stderr, "haul: {}\n", result.error().message);
+  config::write_stderr(fmt::format("haul: {}\n", result.error().message));
   return get_exit_code(result.error());
 }
 

@@ -1,12 +1,14 @@
 #include "os/config/logging.h"
 
 #include <fmt/chrono.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "os/config/stderr_queue.h"
 
 namespace haul::config {
 namespace {
@@ -39,6 +41,28 @@ class LineFormatter final : public spdlog::formatter {
   LogFormat format_;
 };
 
+class QueuedStderrSink final : public spdlog::sinks::base_sink<std::mutex> {
+ private:
+  void sink_it_(const spdlog::details::log_msg& record) override {
+    if (discarded_count_ > 0) {
+      const std::string text = fmt::format(
+          "{} log messages were discarded because stderr was not read", discarded_count_);
+      if (write_record({record.logger_name, spdlog::level::warn, text})) discarded_count_ = 0;
+    }
+    if (!write_record(record)) ++discarded_count_;
+  }
+
+  void flush_() override { flush_stderr(); }
+
+  bool write_record(const spdlog::details::log_msg& record) {
+    spdlog::memory_buf_t line;
+    formatter_->format(record, line);
+    return write_stderr(fmt::to_string(line));
+  }
+
+  std::uint64_t discarded_count_ = 0;
+};
+
 }  // namespace
 
 void read_log_config(Table root, LogConfig& config) {
@@ -54,8 +78,7 @@ void read_log_config(Table root, LogConfig& config) {
 
 void apply_log_config(const LogConfig& config) {
   static const auto kLogger = [] {
-    auto logger =
-        std::make_shared<spdlog::logger>("haul", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+    auto logger = std::make_shared<spdlog::logger>("haul", std::make_shared<QueuedStderrSink>());
     spdlog::set_default_logger(logger);
     return logger;
   }();

@@ -18,7 +18,8 @@ struct LogConfig {
 void read_log_config(Table root, LogConfig& config);
 
 // Sends spdlog::info() and its siblings to stderr, one line per message whatever the message holds.
-// Make the first call before other threads log; later calls are thread-safe.
+// Logging never blocks; see stderr_queue.h. Make the first call before other threads log; later
+// calls are thread-safe.
 void apply_log_config(const LogConfig& config);
 
 }  // namespace haul::config
