@@ -4,28 +4,11 @@
 
 #include <algorithm>
 
-#include "base/file.h"
+#include "base/tagged_codec.h"
+#include "server/fleet/checksummed_file.h"
+#include "server/fleet/truck_snapshot.h"
 
 namespace haul::server {
-namespace {
-
-constexpr std::size_t kMaxSnapshotSize = kGibibyte;
-
-// A file holds this, followed by its SHA-256.
-struct TruckSnapshot {
-  std::uint8_t format_version = 1;
-  std::vector<admin::TruckStatus> trucks;
-  HAUL_FIELDS(format_version, trucks)
-};
-
-std::optional<TruckSnapshot> parse_snapshot(Bytes content) {
-  if (content.size() < sizeof(Sha256Digest)) return std::nullopt;
-  const Bytes body = content.first(content.size() - sizeof(Sha256Digest));
-  if (!std::ranges::equal(compute_sha256(body), content.subspan(body.size()))) return std::nullopt;
-  return decode<TruckSnapshot>(body);
-}
-
-}  // namespace
 
 TruckRegistry::Entry* TruckRegistry::find_or_add_entry(const std::string& truck) {
   if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck)) return nullptr;
@@ -43,7 +26,7 @@ void TruckRegistry::record_connection_change(const std::string& truck, bool is_o
 }
 
 void TruckRegistry::record_report(const std::string& truck, const upload::TruckReport& report) {
-  Buffer encoded_report = encode(report);
+  Buffer encoded_report = encode_tagged(report);
   const std::lock_guard lock(mutex_);
   if (Entry* entry = find_or_add_entry(truck)) {
     entry->encoded_report = std::move(encoded_report);
@@ -60,9 +43,9 @@ admin::TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_
   auto position = entries_.upper_bound(after);
   for (; position != entries_.end() && page.trucks.size() < limit; ++position) {
     const auto& [name, entry] = *position;
-    page.trucks.push_back({name, entry.last_contact_time, entry.report_time_ms,
-                           entry.connection_count,
-                           decode<upload::TruckReport>(Bytes(entry.encoded_report)).value()});
+    page.trucks.push_back(
+        {name, entry.last_contact_time, entry.report_time_ms, entry.connection_count,
+         decode_tagged<upload::TruckReport>(Bytes(entry.encoded_report)).value()});
   }
   if (position != entries_.end()) page.next = page.trucks.back().name;
   return page;
@@ -74,31 +57,29 @@ std::size_t TruckRegistry::get_truck_count() const {
 }
 
 Expected<> TruckRegistry::load_snapshot(const std::filesystem::path& path, tls::UnixTime now) {
-  const auto content = read_file(path, kMaxSnapshotSize);
+  const auto content = fleet::read_checksummed_file(path);
   if (!content && content.error().cause == ErrorCause::kNotFound) return {};
   HAUL_TRY(content);
-  const auto snapshot = parse_snapshot(to_bytes(*content));
-  if (!snapshot || snapshot->format_version != TruckSnapshot{}.format_version) {
-    return make_error(ErrorCause::kFailed, "{} is damaged or has another format", path.string());
+  const auto snapshot = fleet::decode_truck_snapshot(*content);
+  if (!snapshot) {
+    return make_error(ErrorCause::kDamaged, "{} has an unknown format", path.string());
   }
   const std::lock_guard lock(mutex_);
   for (const admin::TruckStatus& truck : snapshot->trucks) {
     if (truck.last_contact_time < now - kRetentionSeconds) continue;
-    entries_[truck.name] = {truck.last_contact_time, truck.report_time_ms, 0, encode(truck.report)};
+    entries_[truck.name] = {truck.last_contact_time, truck.report_time_ms, 0,
+                            encode_tagged(truck.report)};
   }
   return {};
 }
 
 Expected<> TruckRegistry::save_snapshot(const std::filesystem::path& path) const {
-  TruckSnapshot snapshot;
+  fleet::TruckSnapshot snapshot;
   for (admin::TruckPage page{.next = ""}; page.next;) {
     page = list_trucks(*page.next);
     std::ranges::move(page.trucks, std::back_inserter(snapshot.trucks));
   }
-  Buffer content = encode(snapshot);
-  const Sha256Digest digest = compute_sha256(content);
-  Encoder(content).write_raw(digest);
-  return write_file_atomically(path, to_string_view(content));
+  return fleet::write_checksummed_file(path, fleet::encode_truck_snapshot(snapshot));
 }
 
 }  // namespace haul::server

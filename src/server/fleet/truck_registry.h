@@ -35,7 +35,7 @@ class TruckRegistry {
     tls::UnixTime last_contact_time = 0;
     std::int64_t report_time_ms = 0;
     std::uint32_t connection_count = 0;
-    Buffer encoded_report = encode(upload::TruckReport{});
+    Buffer encoded_report;
   };
 
   // Null if the registry is full. The caller holds the mutex.

@@ -32,7 +32,6 @@ struct Credentials::Material {
   CertificatePtr certificate;
   std::vector<CertificatePtr> authorities;
   std::set<std::uint32_t> authority_hashes;
-  std::set<std::string> revoked_serials;
   Identity identity;
   SslContextPtr session_context;
 
@@ -54,9 +53,10 @@ struct Credentials::Material {
            SSL_CTX_use_PrivateKey(&context, key.get()) == 1;
   }
 
-  Expected<> load_revocations(const std::string& pem) {
+  [[nodiscard]] Expected<std::set<std::string>> parse_revocations(const std::string& pem) const {
     const auto lists = parse_revocation_lists(pem, kRevocationsFileName);
     HAUL_TRY(lists);
+    std::set<std::string> revoked_serials;
     for (const RevocationListPtr& list : *lists) {
       if (!is_signed_by_any(*list, authorities)) {
         return make_error(ErrorCause::kInvalidArgument,
@@ -65,7 +65,7 @@ struct Credentials::Material {
       }
       revoked_serials.merge(list_revoked_serials(*list));
     }
-    return {};
+    return revoked_serials;
   }
 };
 
@@ -86,7 +86,9 @@ Expected<CredentialFiles> read_credential_files(const std::filesystem::path& dir
   return files;
 }
 
-Credentials::Credentials(std::unique_ptr<Material> material) : material_(std::move(material)) {}
+Credentials::Credentials(std::shared_ptr<const Material> material,
+                         std::set<std::string> revoked_serials)
+    : material_(std::move(material)), revoked_serials_(std::move(revoked_serials)) {}
 Credentials::~Credentials() = default;
 
 Expected<CredentialsPtr> Credentials::load(const std::filesystem::path& directory) {
@@ -131,14 +133,20 @@ Expected<CredentialsPtr> Credentials::parse(const CredentialFiles& files) {
     X509_get_extension_flags(authority.get());
     material->authority_hashes.insert(hash_name(X509_get_subject_name(authority.get())));
   }
-  HAUL_TRY(material->load_revocations(files.revocations));
+  auto revoked_serials = material->parse_revocations(files.revocations);
+  HAUL_TRY(revoked_serials);
   if (X509_check_private_key(material->certificate.get(), material->key.get()) != 1 ||
       !material->configure(*material->session_context)) {
     return make_error(ErrorCause::kInvalidArgument, "{}: the key cannot be used with {} ({})",
                       kKeyFileName, kCertificateFileName, take_openssl_error());
   }
   Handshake::configure_context(*material->session_context);
-  return CredentialsPtr(new Credentials(std::move(material)));
+  return CredentialsPtr(new Credentials(std::move(material), std::move(*revoked_serials)));
+}
+
+CredentialsPtr Credentials::add_revoked_serials(std::set<std::string> serials) const {
+  serials.insert(revoked_serials_.begin(), revoked_serials_.end());
+  return CredentialsPtr(new Credentials(material_, std::move(serials)));
 }
 
 const Identity& Credentials::get_identity() const { return material_->identity; }
@@ -151,7 +159,7 @@ Expected<> Credentials::check_peer(const Identity& peer, WallTime time) const {
     return make_error(ErrorCause::kFailed, "the certificate of {} '{}' {}", to_string(peer.role),
                       peer.name, cause);
   };
-  if (material_->revoked_serials.contains(peer.serial)) {
+  if (revoked_serials_.contains(peer.serial)) {
     return refuse(fmt::format("is revoked (serial={})", peer.serial));
   }
   // Ends the sessions that an authority admitted before a reload removed it.
@@ -182,7 +190,7 @@ void Credentials::configure_ssl_context(SSL_CTX& context,
   require_peer_certificate(
       context, [self = shared_from_this(), roles = std::set(peer_roles)](const Identity& peer) {
         if (!roles.contains(peer.role)) return X509_V_ERR_INVALID_PURPOSE;
-        if (self->material_->revoked_serials.contains(peer.serial)) return X509_V_ERR_CERT_REVOKED;
+        if (self->revoked_serials_.contains(peer.serial)) return X509_V_ERR_CERT_REVOKED;
         const WallTime time = read_system_clock();
         if (self->check_peer(peer, time)) return X509_V_OK;
         return time.seconds < peer.not_before ? X509_V_ERR_CERT_NOT_YET_VALID

@@ -51,6 +51,11 @@ class Credentials : public std::enable_shared_from_this<Credentials> {
   ~Credentials();
 
   [[nodiscard]] const Identity& get_identity() const;
+  [[nodiscard]] const std::set<std::string>& get_revoked_serials() const {
+    return revoked_serials_;
+  }
+  // A copy that also refuses the certificates with `serials`. Session tickets stay valid.
+  [[nodiscard]] CredentialsPtr add_revoked_serials(std::set<std::string> serials) const;
   // Fails if `peer` is revoked, expired, not yet valid or from an authority that is not trusted. A
   // time before the start of this host's own certificate is treated as a lower bound at that start.
   [[nodiscard]] Expected<> check_peer(const Identity& peer, WallTime time) const;
@@ -67,9 +72,10 @@ class Credentials : public std::enable_shared_from_this<Credentials> {
 
  private:
   struct Material;
-  explicit Credentials(std::unique_ptr<Material> material);
+  Credentials(std::shared_ptr<const Material> material, std::set<std::string> revoked_serials);
 
-  std::unique_ptr<Material> material_;
+  std::shared_ptr<const Material> material_;
+  std::set<std::string> revoked_serials_;
 };
 
 // After the handshake on a context from create_ssl_context().

@@ -1,0 +1,61 @@
+#include "server/fleet/document_files.h"
+
+#include <sys/stat.h>
+
+#include "base/file.h"
+#include "base/tagged_codec.h"
+#include "server/fleet/checksummed_file.h"
+
+namespace haul::fleet {
+namespace {
+
+struct BucketFile {
+  std::vector<Document> documents;
+  HAUL_FIELDS(documents)
+};
+
+std::filesystem::path get_bucket_path(const std::filesystem::path& directory, std::size_t index) {
+  return directory / fmt::format("{:02x}", index);
+}
+
+Expected<> load_bucket_file(const std::filesystem::path& path, DocumentTable& table) {
+  const auto content = read_checksummed_file(path);
+  if (!content && content.error().cause == ErrorCause::kNotFound) return {};
+  HAUL_TRY(content);
+  auto file = decode_tagged<BucketFile>(Bytes(*content));
+  if (!file) return make_error(ErrorCause::kDamaged, "{} has an unknown format", path.string());
+  for (Document& document : file->documents) {
+    HAUL_TRY(table.merge_document(std::make_shared<const Document>(std::move(document))));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<Error> load_document_files(const std::filesystem::path& directory,
+                                       DocumentTable& table) {
+  std::vector<Error> errors;
+  for (std::size_t index = 0; index < kBucketCount; ++index) {
+    const Expected<> result = load_bucket_file(get_bucket_path(directory, index), table);
+    if (!result) errors.push_back(result.error());
+  }
+  return errors;
+}
+
+Expected<> save_document_files(const std::filesystem::path& directory,
+                               const BucketSnapshots& buckets) {
+  if ((::mkdir(directory.c_str(), 0755) != 0 && errno != EEXIST) ||
+      !sync_directory(directory.parent_path())) {
+    return make_system_error(ErrorCause::kIo, "cannot create {}", directory.string());
+  }
+  for (const auto& [index, documents] : buckets) {
+    BucketFile file;
+    for (const DocumentPtr& document : documents) file.documents.push_back(*document);
+    const Expected<> result =
+        write_checksummed_file(get_bucket_path(directory, index), encode_tagged(file));
+    if (!result) return make_error(ErrorCause::kIo, "{}", result.error().message);
+  }
+  return {};
+}
+
+}  // namespace haul::fleet

@@ -1,0 +1,46 @@
+// What servers exchange to replicate documents, in the tagged encoding.
+#pragma once
+
+#include <variant>
+
+#include "base/tagged_codec.h"
+#include "server/fleet/document_table.h"
+
+namespace haul::fleet {
+
+// The reply has `bucket_digests` if the recipient's table differs.
+struct CompareRequest {
+  std::uint64_t table_digest = 0;
+  std::string sender;  // If set, a recipient whose table differs also fetches from this server.
+  HAUL_FIELDS(table_digest, sender)
+};
+
+// The reply has the `documents` of these buckets that are absent from `known` or supersede it.
+struct FetchRequest {
+  struct KnownDocument {
+    std::string key;
+    Revision revision;
+    HAUL_FIELDS(key, revision)
+  };
+  std::vector<BucketIndex> buckets;
+  std::vector<KnownDocument> known;
+  HAUL_FIELDS(buckets, known)
+};
+
+// The reply follows the recipient's sync.
+struct StoreRequest {
+  std::vector<Document> documents;
+  HAUL_FIELDS(documents)
+};
+
+using DocumentRequest =
+    std::variant<CompareRequest, FetchRequest, StoreRequest, UnknownAlternative>;
+
+struct DocumentReply {
+  std::vector<std::uint64_t> bucket_digests;
+  std::vector<Document> documents;
+  bool is_truncated = false;  // More documents match the FetchRequest.
+  HAUL_FIELDS(bucket_digests, documents, is_truncated)
+};
+
+}  // namespace haul::fleet

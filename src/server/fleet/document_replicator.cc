@@ -1,0 +1,193 @@
+#include "server/fleet/document_replicator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace haul::fleet {
+namespace {
+
+constexpr Duration kComparisonInterval = 1s;
+constexpr Duration kCatchUpInterval = 100ms;
+// Of the peers that are asked in each kCatchUpInterval.
+constexpr std::size_t kCatchUpPeerCount = 4;
+// A fetch request or reply ends with the bucket or the document that reaches this size.
+constexpr std::size_t kFetchBatchSize = kMebibyte;
+
+// Reports success at the last required sync, or failure after the last answer.
+struct WriteProgress {
+  std::size_t missing_sync_count = 0;
+  std::size_t missing_answer_count = 0;
+  ResultCallback callback;
+
+  void record_answer(bool is_synced) {
+    --missing_answer_count;
+    if (missing_sync_count == 0) return;
+    if (is_synced && --missing_sync_count == 0) return callback({});
+    if (missing_answer_count > 0) return;
+    callback(make_error(ErrorCause::kUnavailable, "the documents lack the sync of {} more servers",
+                        missing_sync_count));
+  }
+};
+
+}  // namespace
+
+DocumentReplicator::DocumentReplicator(std::string server_name, DocumentStore& store,
+                                       RandomSource& random, RequestSender send_request)
+    : server_name_(std::move(server_name)),
+      store_(store),
+      random_(random),
+      send_request_(std::move(send_request)) {}
+
+void DocumentReplicator::set_peers(std::vector<std::string> peers) {
+  if (peers == peers_) return;
+  is_caught_up_ |= peers.empty();
+  peers_ = std::move(peers);
+  announce_changes();
+}
+
+void DocumentReplicator::announce_changes() {
+  if (!peers_) return;
+  for (const std::string& peer : *peers_) compare_tables(peer, /*is_mutual=*/true);
+}
+
+void DocumentReplicator::write_documents(std::vector<Document> documents, ResultCallback callback) {
+  if (!peers_) {
+    return callback(make_error(ErrorCause::kUnavailable, "the cluster map is not known yet"));
+  }
+  std::size_t batch_size = 0;
+  for (Document& document : documents) {
+    batch_size += document.get_size();
+    if (const DocumentPtr known = store_.get_table().find_document(document.key)) {
+      document.version = std::max(document.version, known->version + 1);
+    }
+  }
+  if (batch_size > kMaxDocumentBatchSize) {
+    return callback(make_error(ErrorCause::kLimitExceeded,
+                               "a write of {} bytes of documents exceeds the limit of {}",
+                               batch_size, kMaxDocumentBatchSize));
+  }
+  if (const Expected<> result = store_.merge_documents(documents); !result) return callback(result);
+  const auto progress = std::make_shared<WriteProgress>(
+      WriteProgress{peers_->empty() ? 1U : 2U, 1 + peers_->size(), std::move(callback)});
+  store_.wait_until_saved(
+      [progress](const Expected<>& result) { progress->record_answer(result.has_value()); });
+  const DocumentRequest request = StoreRequest{std::move(documents)};
+  for (const std::string& peer : *peers_) {
+    send_request_(peer, request, [progress](const std::optional<DocumentReply>& reply) {
+      progress->record_answer(reply.has_value());
+    });
+  }
+}
+
+void DocumentReplicator::handle_request(DocumentRequest request,
+                                        std::function<void(const DocumentReply&)> respond) {
+  if (const auto* comparison = std::get_if<CompareRequest>(&request)) {
+    if (comparison->table_digest == store_.get_table().compute_digest()) return respond({});
+    DocumentReply reply;
+    for (const auto& bucket : store_.get_table().get_buckets()) {
+      reply.bucket_digests.push_back(bucket.digest);
+    }
+    respond(reply);
+    if (!comparison->sender.empty()) compare_tables(comparison->sender, /*is_mutual=*/false);
+  } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
+    respond(select_missing_documents(*fetch));
+  } else if (auto* write = std::get_if<StoreRequest>(&request)) {
+    if (!store_.merge_documents(std::move(write->documents))) return;
+    store_.wait_until_saved([respond = std::move(respond)](const Expected<>& result) {
+      if (result) respond({});
+    });
+  }
+}
+
+DocumentReply DocumentReplicator::select_missing_documents(const FetchRequest& request) const {
+  std::map<std::string_view, Revision> known_revisions;
+  for (const auto& [key, revision] : request.known) known_revisions.emplace(key, revision);
+  DocumentReply reply;
+  std::size_t reply_size = 0;
+  for (const BucketIndex index : std::set(request.buckets.begin(), request.buckets.end())) {
+    for (const auto& [key, entry] : store_.get_table().get_buckets()[index].entries) {
+      const auto known = known_revisions.find(key);
+      if (known != known_revisions.end() && known->second >= entry.revision) continue;
+      reply.is_truncated = reply_size >= kFetchBatchSize;
+      if (reply.is_truncated) return reply;
+      reply_size += entry.document->get_size();
+      reply.documents.push_back(*entry.document);
+    }
+  }
+  return reply;
+}
+
+void DocumentReplicator::compare_tables(const std::string& server, bool is_mutual) {
+  send_request_(server,
+                CompareRequest{store_.get_table().compute_digest(), is_mutual ? server_name_ : ""},
+                [this, server](const std::optional<DocumentReply>& reply) {
+                  if (reply) handle_bucket_digests(server, reply->bucket_digests);
+                });
+}
+
+void DocumentReplicator::handle_bucket_digests(const std::string& server,
+                                               const std::vector<std::uint64_t>& digests) {
+  Fetch fetch{server};
+  for (std::size_t index = 0; index < std::min(digests.size(), kBucketCount); ++index) {
+    if (digests[index] != store_.get_table().get_buckets()[index].digest) {
+      fetch.remaining_buckets.push_back(index);
+    }
+  }
+  if (fetch.remaining_buckets.empty()) {
+    is_caught_up_ = true;
+  } else if (fetch_) {
+    deferred_servers_.insert(server);
+  } else {
+    fetch_ = std::move(fetch);
+    continue_fetch();
+  }
+}
+
+void DocumentReplicator::continue_fetch() {
+  FetchRequest request;
+  std::size_t request_size = 0;
+  for (const BucketIndex index : fetch_->remaining_buckets) {
+    if (request_size >= kFetchBatchSize) break;
+    request.buckets.push_back(index);
+    for (const auto& [key, entry] : store_.get_table().get_buckets()[index].entries) {
+      request.known.push_back({std::string(key), entry.revision});
+      request_size += Document::kOverheadSize + key.size();
+    }
+  }
+  const std::size_t bucket_count = request.buckets.size();
+  send_request_(fetch_->server, std::move(request),
+                [this, bucket_count](std::optional<DocumentReply> reply) {
+                  if (!reply) return finish_fetch();
+                  // A full table takes no more, and must not keep the server from serving.
+                  const bool is_full = !store_.merge_documents(std::move(reply->documents));
+                  std::deque<BucketIndex>& buckets = fetch_->remaining_buckets;
+                  if (!reply->is_truncated)
+                    buckets.erase(buckets.begin(), buckets.begin() + bucket_count);
+                  if (!is_full && !buckets.empty()) return continue_fetch();
+                  is_caught_up_ = true;
+                  finish_fetch();
+                });
+}
+
+void DocumentReplicator::finish_fetch() {
+  fetch_.reset();
+  for (const std::string& server : std::exchange(deferred_servers_, {})) {
+    compare_tables(server, /*is_mutual=*/false);
+  }
+}
+
+void DocumentReplicator::process(TimePoint now) {
+  if (now < get_next_deadline()) return;
+  next_comparison_time_ = now + (is_caught_up_ ? kComparisonInterval : kCatchUpInterval);
+  const std::size_t first_index = random_.draw_below(peers_->size());
+  const std::size_t peer_count = is_caught_up_ ? 1 : std::min(kCatchUpPeerCount, peers_->size());
+  for (std::size_t index = first_index; index < first_index + peer_count; ++index) {
+    compare_tables((*peers_)[index % peers_->size()], /*is_mutual=*/true);
+  }
+}
+
+TimePoint DocumentReplicator::get_next_deadline() const {
+  return peers_ && !peers_->empty() ? next_comparison_time_ : kNever;
+}
+
+}  // namespace haul::fleet

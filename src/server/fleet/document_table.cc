@@ -1,0 +1,65 @@
+#include "server/fleet/document_table.h"
+
+#include "base/sha256.h"
+
+namespace haul::fleet {
+
+BucketIndex DocumentTable::compute_bucket_index(std::string_view key) {
+  return compute_sha256(to_bytes(key)).front();
+}
+
+Expected<bool> DocumentTable::merge_document(const DocumentPtr& document) {
+  const std::string& key = document->key;
+  if (key.size() > kMaxDocumentKeySize || document->content.size() > kMaxDocumentContentSize) {
+    return make_error(ErrorCause::kLimitExceeded,
+                      "a document has key_size={} and content_size={}; the limits are {} and {}",
+                      key.size(), document->content.size(), kMaxDocumentKeySize,
+                      kMaxDocumentContentSize);
+  }
+  const Revision revision{document->version,
+                          load_big_endian<std::uint64_t>(compute_sha256(encode(*document)).data())};
+  Bucket& bucket = buckets_[compute_bucket_index(key)];
+  const auto previous = bucket.entries.find(key);
+  const bool has_previous = previous != bucket.entries.end();
+  if (has_previous && previous->second.revision >= revision) return false;
+  const std::size_t new_size =
+      size_ + document->get_size() - (has_previous ? previous->second.document->get_size() : 0);
+  if (new_size > max_size_) {
+    return make_error(ErrorCause::kLimitExceeded,
+                      "document {:?} exceeds the limit of {} bytes for all documents", key,
+                      max_size_);
+  }
+  if (has_previous) {
+    bucket.digest ^= previous->second.revision.hash;
+    bucket.entries.erase(previous);
+  }
+  bucket.digest ^= revision.hash;
+  bucket.entries.emplace(key, Entry{document, revision});
+  size_ = new_size;
+  return true;
+}
+
+DocumentPtr DocumentTable::find_document(std::string_view key) const {
+  const auto& entries = buckets_[compute_bucket_index(key)].entries;
+  const auto entry = entries.find(key);
+  return entry == entries.end() ? nullptr : entry->second.document;
+}
+
+std::vector<DocumentPtr> DocumentTable::list_documents(std::string_view key_prefix) const {
+  std::vector<DocumentPtr> documents;
+  for (const Bucket& bucket : buckets_) {
+    for (auto entry = bucket.entries.lower_bound(key_prefix);
+         entry != bucket.entries.end() && entry->first.starts_with(key_prefix); ++entry) {
+      documents.push_back(entry->second.document);
+    }
+  }
+  return documents;
+}
+
+std::uint64_t DocumentTable::compute_digest() const {
+  std::uint64_t digest = 0;
+  for (const Bucket& bucket : buckets_) digest ^= bucket.digest;
+  return digest;
+}
+
+}  // namespace haul::fleet

@@ -1,0 +1,26 @@
+// Revoked certificates and suspended trucks, as replicated documents.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "server/fleet/document_table.h"
+
+namespace haul::fleet {
+
+// One document for each serial number. No document is ever deleted, so no list undoes another.
+std::vector<Document> make_revocation_documents(const std::set<std::string>& serials);
+std::set<std::string> list_revoked_serials(const DocumentTable& table);
+
+// A document without a version that publishes `trucks`, the `revoked_trucks` of the configuration
+// of `server`. Empty if `table` already has that list.
+std::optional<Document> make_suspension_update(const DocumentTable& table, std::string_view server,
+                                               const std::set<std::string>& trucks);
+// The trucks that any of `servers` has published.
+std::set<std::string> list_suspended_trucks(const DocumentTable& table,
+                                            const std::vector<std::string>& servers);
+
+// True if `document` is of one of these two kinds.
+bool affects_access(const Document& document);
+
+}  // namespace haul::fleet
