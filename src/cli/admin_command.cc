@@ -2,20 +2,27 @@
 #include <cstdio>
 #include <memory>
 
-#include "admin/client/client.h"
+#include "admin/client/download.h"
 #include "admin/client/report.h"
 #include "base/file_descriptor.h"
+#include "base/text.h"
 #include "cli/command.h"
 
 namespace haul::cli {
 namespace {
 
 struct Arguments {
-  SocketAddress admin_address;
+  std::string admin_endpoint;
   std::string credentials_directory;
   std::optional<std::string> truck;
   std::optional<std::string> sha256;
+  std::optional<std::string> upload_id;
   std::string name;
+  std::string name_prefix;
+  std::optional<std::string> since;
+  std::optional<std::string> until;
+  bool should_follow = false;
+  bool keep_exported = false;
   bool allow_partial = false;
   bool is_json = false;
 };
@@ -27,25 +34,59 @@ Expected<> write_output(std::string_view text) {
   return make_system_error(ErrorCause::kFailed, "cannot write to stdout");
 }
 
+template <typename Value>
+Expected<Value> attribute_error(std::string_view option, Expected<Value> result) {
+  if (result) return result;
+  return make_error(result.error().cause, "{}: {}", option, result.error().message);
+}
+
+// Leaves `target` empty if the option was not given.
+template <typename Value>
+Expected<> parse_option(std::string_view option, const std::optional<std::string>& text,
+                        Expected<Value> (*parse)(std::string_view), std::optional<Value>& target) {
+  if (!text) return {};
+  const Expected<Value> value = attribute_error(option, parse(*text));
+  HAUL_TRY(value);
+  target = *value;
+  return {};
+}
+
+Expected<catalog::VersionFilter> make_filter(const Arguments& arguments) {
+  catalog::VersionFilter filter{.truck = *arguments.truck, .name = arguments.name};
+  HAUL_TRY(parse_option("--sha256", arguments.sha256, parse_sha256, filter.sha256));
+  HAUL_TRY(
+      parse_option("--upload-id", arguments.upload_id, admin::parse_upload_id, filter.upload_id));
+  return filter;
+}
+
 Expected<> run_get(admin::Client& client, const Arguments& arguments) {
-  storage::VersionQuery query{
-      .truck = *arguments.truck, .name = arguments.name, .allow_partial = arguments.allow_partial};
-  if (arguments.sha256) {
-    const auto digest = parse_sha256(*arguments.sha256);
-    HAUL_TRY(digest);
-    query.sha256 = *digest;
-  }
-  return client.download(query, [](Bytes block) { return write_output(to_string_view(block)); });
+  const auto filter = make_filter(arguments);
+  HAUL_TRY(filter);
+  const auto write_block = [](Bytes block) { return write_output(to_string_view(block)); };
+  if (arguments.should_follow) return admin::follow_version(client, *filter, write_block);
+  return admin::download_version(client, {*filter, arguments.allow_partial}, write_block);
 }
 
 Expected<> run_remove(admin::Client& client, const Arguments& arguments) {
-  const auto digest = parse_sha256(*arguments.sha256);
-  HAUL_TRY(digest);
-  return client.call(admin::RemoveCall{*arguments.truck, arguments.name, *digest});
+  if (!arguments.sha256 && !arguments.upload_id) {
+    return make_error(ErrorCause::kInvalidArgument, "remove needs --sha256 or --upload-id");
+  }
+  const auto filter = make_filter(arguments);
+  HAUL_TRY(filter);
+  const auto result = client.remove_versions({*filter, arguments.keep_exported});
+  HAUL_TRY(result);
+  for (const std::string& key : result->kept_keys) {
+    HAUL_TRY(write_output(fmt::format("kept the exported object {}\n", escape_unprintable(key))));
+  }
+  return {};
 }
 
 Expected<> run_list(admin::Client& client, const Arguments& arguments) {
-  return admin::write_upload_list(client, arguments.truck, arguments.is_json, write_output);
+  admin::ListRequest request{
+      .query = {.truck = arguments.truck, .name_prefix = arguments.name_prefix}};
+  HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
+  HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, request.until));
+  return admin::write_upload_list(client, request, arguments.is_json, write_output);
 }
 
 Expected<> run_status(admin::Client& client, const Arguments& arguments) {
@@ -59,7 +100,8 @@ void add_commands(Command& root) {
     Command command = root.add_subcommand(
         name, description,
         fmt::format("haul {} --admin 127.0.0.1:7401 --credentials operator{}", name, options));
-    command.add_option("--admin", &arguments->admin_address, "A server's --admin-listen address")
+    command.add_option("--admin", &arguments->admin_endpoint, "A server's --admin-listen address")
+        .set_value_name("HOST:PORT")
         .require();
     command
         .add_option("--credentials", &arguments->credentials_directory,
@@ -67,10 +109,11 @@ void add_commands(Command& root) {
         .set_value_name("DIR")
         .require();
     command.set_action([arguments, run]() -> Expected<> {
+      HAUL_TRY(attribute_error("--admin", admin::validate_endpoint(arguments->admin_endpoint)));
       const auto credentials =
           tls::Credentials::load(arguments->credentials_directory, tls::Role::kOperator);
       HAUL_TRY(credentials);
-      admin::Client client(arguments->admin_address, *credentials);
+      admin::Client client(arguments->admin_endpoint, *credentials);
       return run(client, *arguments);
     });
     return command;
@@ -81,8 +124,12 @@ void add_commands(Command& root) {
         .require();
     command.add_option("FILE_NAME", &arguments->name, "The name under which it was saved")
         .require();
-    return command.add_option("--sha256", &arguments->sha256, "The version with this SHA-256")
+    command.add_option("--sha256", &arguments->sha256, "Only versions with this SHA-256")
         .set_value_name("HASH");
+    command
+        .add_option("--upload-id", &arguments->upload_id,
+                    "Only the version with this id from `haul list`")
+        .set_value_name("ID");
   };
 
   Command get = add_action("get", "Write a saved file to stdout, by default its latest version",
@@ -90,14 +137,25 @@ void add_commands(Command& root) {
   add_upload_options(get);
   get.add_option("--partial", &arguments->allow_partial,
                  "Accept the committed prefix of an incomplete upload");
+  get.add_option("--follow", &arguments->should_follow,
+                 "Write committed bytes as they arrive, until the upload is complete");
 
-  Command remove = add_action("remove", "Remove one version of a saved file",
-                              " --truck truck-17 --sha256 HASH clip.mp4", run_remove);
-  add_upload_options(remove).require();
+  Command remove =
+      add_action("remove", "Remove versions of a saved file, and their exported objects",
+                 " --truck truck-17 --sha256 HASH clip.mp4", run_remove);
+  add_upload_options(remove);
+  remove.add_option("--keep-exported", &arguments->keep_exported,
+                    "Leave the exported objects in the archive");
 
   Command list =
       add_action("list", "List complete and partial uploads", " --truck truck-17", run_list);
   list.add_option("--truck", &arguments->truck, "Only this truck's uploads").set_value_name("NAME");
+  list.add_option("--prefix", &arguments->name_prefix, "Only names that start with this text");
+  list.add_option("--since", &arguments->since,
+                  "Only files modified at or after this time, such as 2027-01-08T14:02:00Z")
+      .set_value_name("TIME");
+  list.add_option("--until", &arguments->until, "Only files modified before this time")
+      .set_value_name("TIME");
   list.add_option("--json", &arguments->is_json, "Print one JSON object per line");
 
   add_action("status", "Show the state of a server, its cluster and its trucks", "", run_status)

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "os/config/stderr_queue.h"
 #include "server/cluster/io/map_json.h"
 #include "server/cluster/io/membership.h"
 #include "tools/local_cluster/launcher.h"
@@ -52,10 +53,11 @@ Expected<> finish_change(MapRegistry& registry, const MapOptions& options, Expec
   HAUL_TRY(map);
   const std::string& name = options.server.name;
   if (map->find_server(name)->is_in_handoff()) {
-    map = wait_for_handoff(registry, map->epoch, from_seconds(options.timeout_seconds),
-                           [](const std::vector<std::string>& servers) {
-                             fmt::print(stderr, "waiting for {}\n", fmt::join(servers, ", "));
-                           });
+    map = wait_for_handoff(
+        registry, map->epoch, from_seconds(options.timeout_seconds),
+        [](const std::vector<std::string>& servers) {
+          config::write_stderr(fmt::format("waiting for {}\n", fmt::join(servers, ", ")));
+        });
     HAUL_TRY(map);
   }
   const cluster::ServerEntry* server = map->find_server(name);
@@ -104,8 +106,8 @@ void add_up_command(Command& parent) {
   Command command = parent.add_subcommand(
       "up", "Run a cluster on this host, on the udp network, until SIGINT or SIGTERM",
       "haul cluster up --servers 3 --dir /tmp/haul-cluster");
-  command.add_option("--servers", &options->server_count, "Number of servers")
-      .set_range(cluster::kReplicaCount, kMaxLocalServerCount);
+  command.add_option("--servers", &options->server_count, "Number of servers: 1, or at least 3")
+      .set_range(1, kMaxLocalServerCount);
   command.add_option("--dir", directory.get(), "For credentials, data, logs and cluster.json")
       .set_value_name("DIR")
       .require();

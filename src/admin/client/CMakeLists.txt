@@ -1,3 +1,3 @@
 find_package(CURL REQUIRED)
-add_layer(DEPENDS haul_server_api haul_transport_tls)
-target_link_libraries(haul_admin_client PRIVATE CURL::libcurl nlohmann_json::nlohmann_json)
+add_layer(DEPENDS haul_server_api haul_transport_tls nlohmann_json::nlohmann_json)
+target_link_libraries(haul_admin_client PRIVATE CURL::libcurl)

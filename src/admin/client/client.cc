@@ -1,27 +1,46 @@
 #include "admin/client/client.h"
 
+#include <absl/strings/ascii.h>
 #include <curl/curl.h>
 
-#include <deque>
-#include <future>
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "server/api/responses.h"
 
 namespace haul::admin {
 namespace {
 
 constexpr long kConnectTimeoutSeconds = 5;
 constexpr long kSilenceTimeoutSeconds = 15;
-// Above a full page of the longest names, and above storage::kMaxReadSize.
-constexpr std::size_t kMaxResponseSize = 32 * kMebibyte;
-// A download overlaps the server's reads, the transfers and the hash; see journal/admin-api.md.
-constexpr std::uint64_t kRangeSize = 4 * storage::kMaxReadSize;
-constexpr std::size_t kConcurrentRangeCount = 3;
+// Above a full page of the longest names, and above a range of a download.
+constexpr std::size_t kMaxResponseSize = 64 * kMebibyte;
+constexpr long kHttpOk = 200;
+constexpr long kHttpPartialContent = 206;
+
+Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
+  const auto upload_id = parse_upload_id(upload.at("upload_id").get<std::string>());
+  HAUL_TRY(upload_id);
+  entry.key.upload_id = *upload_id;
+  if (!upload.at("sha256").is_null()) {
+    const auto sha256 = parse_sha256(upload.at("sha256").get<std::string>());
+    HAUL_TRY(sha256);
+    entry.sha256 = *sha256;
+  }
+  entry.size = upload.at("size");
+  entry.committed_offset = upload.at("committed_offset");
+  entry.generation = upload.at("generation");
+  entry.completion_sequence = upload.at("completion_sequence");
+  if (!upload.at("export_key").is_null()) entry.export_key = upload.at("export_key");
+  return {};
+}
 
 }  // namespace
 
 class Client::Connection {
  public:
-  Connection(const SocketAddress& address, tls::CredentialsPtr credentials)
-      : address_(address.to_string()), credentials_(std::move(credentials)) {
+  Connection(std::string address, tls::CredentialsPtr credentials)
+      : address_(std::move(address)), credentials_(std::move(credentials)) {
     set_option(CURLOPT_PROXY, "");
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
@@ -40,18 +59,23 @@ class Client::Connection {
     set_option(CURLOPT_SSL_CTX_DATA, this);
   }
 
-  Expected<Buffer> post(std::string_view path, Bytes body) {
-    set_option(CURLOPT_URL, fmt::format("https://{}{}", address_, path).c_str());
-    set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
-    set_option(CURLOPT_POSTFIELDS, body.empty() ? "" : to_string_view(body).data());
+  // With `range`, such as "0-99", also returns the start of a response that ends early.
+  Expected<std::string> send_request(const char* method, std::string_view path,
+                                     const QueryParameters& parameters, const char* range) {
+    set_option(
+        CURLOPT_URL,
+        fmt::format("https://{}{}?{}", address_, path, server::format_query(parameters)).c_str());
+    set_option(CURLOPT_CUSTOMREQUEST, method);
+    set_option(CURLOPT_RANGE, range);
     response_.clear();
-    if (const CURLcode code = curl_easy_perform(handle_.get()); code != CURLE_OK) {
-      return describe_failure(code);
-    }
+    const CURLcode code = curl_easy_perform(handle_.get());
     long status = 0;
     curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
-    if (status == kHttpOk) return std::move(response_);
-    return make_error(to_error_cause(status), "{}", to_string_view(response_));
+    const bool has_result = range == nullptr ? status == kHttpOk && code == CURLE_OK
+                                             : status == kHttpPartialContent && !response_.empty();
+    if (has_result) return std::move(response_);
+    if (code != CURLE_OK) return describe_failure(code);
+    return make_unexpected(parse_error_response(status, response_));
   }
 
  private:
@@ -74,7 +98,7 @@ class Client::Connection {
     curl_easy_getinfo(self.handle_.get(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &total_size);
     if (self.response_.size() + size > kMaxResponseSize) return 0;
     self.response_.reserve(std::clamp<curl_off_t>(total_size, 0, kMaxResponseSize));
-    Encoder(self.response_).write_raw(to_bytes({data, size}));
+    self.response_.append(data, size);
     return size;
   }
 
@@ -82,14 +106,14 @@ class Client::Connection {
     const std::string_view detail =
         error_text_[0] == 0 ? curl_easy_strerror(code) : error_text_.data();
     if (code == CURLE_PEER_FAILED_VERIFICATION) {
-      return make_error(ErrorCause::kFailed,
+      return make_error(ErrorCause::kPermissionDenied,
                         "{} has no valid server certificate from a CA in ca.pem ({})", address_,
                         detail);
     }
     // libcurl reports a TLS alert only as text.
-    if (detail.find("alert") != std::string_view::npos) {
-      return make_error(ErrorCause::kFailed, "{} refused the operator certificate ({})", address_,
-                        detail);
+    if (detail.find(" alert ") != std::string_view::npos) {
+      return make_error(ErrorCause::kPermissionDenied, "{} refused the operator certificate ({})",
+                        address_, detail);
     }
     return make_error(ErrorCause::kUnavailable, "cannot reach the admin API at {}: {}", address_,
                       detail);
@@ -98,98 +122,81 @@ class Client::Connection {
   std::string address_;
   tls::CredentialsPtr credentials_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
-  Buffer response_;
+  std::string response_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
 };
 
-Client::Client(const SocketAddress& address, tls::CredentialsPtr credentials)
-    : address_(address),
+Expected<> validate_endpoint(std::string_view text) {
+  const std::string_view host = text.substr(0, text.rfind(':'));
+  const bool is_host_name =
+      std::ranges::any_of(host, absl::ascii_isalpha) &&
+      std::ranges::all_of(host, [](unsigned char byte) {
+        return absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_';
+      });
+  // Any address in place of the name lets parse_socket_address() check the port.
+  const std::string address =
+      is_host_name ? fmt::format("0.0.0.0{}", text.substr(host.size())) : std::string(text);
+  if (parse_socket_address(address)) return {};
+  return make_error(ErrorCause::kInvalidArgument,
+                    "{:?} is not HOST:PORT, such as ingest-1.example:7401 or [2001:db8::1]:7401",
+                    text);
+}
+
+catalog::VersionQuery make_exact_query(const upload::VersionKey& key) {
+  return {.filter = {.truck = key.truck, .name = key.name, .upload_id = key.upload_id},
+          .allow_partial = true};
+}
+
+Client::Client(std::string endpoint, tls::CredentialsPtr credentials)
+    : endpoint_(std::move(endpoint)),
       credentials_(std::move(credentials)),
-      connection_(std::make_unique<Connection>(address_, credentials_)) {}
+      connection_(std::make_unique<Connection>(endpoint_, credentials_)) {}
 
 Client::~Client() = default;
 
-Expected<Buffer> Client::post(std::string_view path, Bytes body) {
-  return connection_->post(path, body);
+Expected<std::string> Client::send_request(const char* method, std::string_view path,
+                                           const QueryParameters& parameters) {
+  return connection_->send_request(method, path, parameters, nullptr);
 }
 
-Expected<std::vector<SharedBytes>> Client::fetch_range(const storage::CatalogEntry& entry,
-                                                       std::uint64_t offset) {
-  std::vector<SharedBytes> blocks;
-  for (const std::uint64_t end = std::min(offset + kRangeSize, entry.committed_offset);
-       offset < end; offset += blocks.back().size()) {
-    const auto block = call(ReadCall{entry, offset});
-    HAUL_TRY(block);
-    if (block->size() == 0 || block->size() > entry.committed_offset - offset) {
-      return make_error(ErrorCause::kFailed, "the server returned {} bytes at offset {} of {}",
-                        block->size(), offset, entry.committed_offset);
-    }
-    blocks.push_back(block->slice(0, std::min<std::uint64_t>(block->size(), end - offset)));
+Expected<> Client::read_json(const Expected<std::string>& response, const ResponseReader& read) {
+  HAUL_TRY(response);
+  try {
+    return read(Json::parse(*response));
+  } catch (const Json::exception& error) {
+    return make_error(ErrorCause::kProtocolViolation, "the server's response is malformed: {}",
+                      error.what());
   }
-  return blocks;
 }
 
-// The server verifies a prefix, unless the upload has been completed and evicted meanwhile. The
-// bytes may then come from the complete object, which only its SHA-256 verifies.
-Expected<> Client::verify_download(const storage::UploadIdentity& identity, Sha256State hash) {
-  if (hash.byte_count < identity.size) {
-    const auto latest = call(FindCall{{identity.truck, identity.name, identity.sha256, true}});
-    HAUL_TRY(latest);
-    if (latest->identity != identity || latest->committed_offset < identity.size ||
-        latest->export_key.empty()) {
-      return {};
-    }
-    while (hash.byte_count < identity.size) {
-      const auto blocks = fetch_range(*latest, hash.byte_count);
-      HAUL_TRY(blocks);
-      for (const SharedBytes& block : *blocks) hash.update(block.view);
-    }
-  }
-  if (hash.compute_digest() == identity.sha256) return {};
-  return make_error(ErrorCause::kFailed, "the stored bytes have the SHA-256 {}, expected {}",
-                    to_hex(hash.compute_digest()), to_hex(identity.sha256));
+Expected<catalog::CatalogEntry> Client::find_version(const catalog::VersionQuery& query) {
+  catalog::CatalogEntry entry{.key = {query.filter.truck, query.filter.name}};
+  HAUL_TRY(read_json(send_request("GET", kUploadPath, to_parameters(query)),
+                     [&](const Json& upload) { return read_entry(upload, entry); }));
+  return entry;
 }
 
-Expected<> Client::download(const storage::VersionQuery& query,
-                            const std::function<Expected<>(Bytes)>& consume) {
-  const auto entry = call(FindCall{query});
-  HAUL_TRY(entry);
-  const std::uint64_t range_count = (entry->committed_offset + kRangeSize - 1) / kRangeSize;
-  // Range N uses connection N modulo kConcurrentRangeCount, and the first is this client's own.
-  std::deque<Client> other_clients;
-  std::deque<std::future<Expected<std::vector<SharedBytes>>>> ranges;
-  const auto start_range = [&](std::uint64_t index) {
-    if (index >= range_count) return;
-    const std::size_t slot = index % kConcurrentRangeCount;
-    if (slot > other_clients.size()) other_clients.emplace_back(address_, credentials_);
-    ranges.push_back(std::async(std::launch::async, &Client::fetch_range,
-                                slot == 0 ? this : &other_clients[slot - 1], *entry,
-                                index * kRangeSize));
-  };
-  for (std::size_t index = 0; index < kConcurrentRangeCount; ++index) start_range(index);
+Expected<std::string> Client::read_range(const upload::VersionKey& key, server::ByteRange range) {
+  auto bytes = connection_->send_request("GET", kContentPath, to_parameters(make_exact_query(key)),
+                                         fmt::format("{}-{}", range.begin, range.end - 1).c_str());
+  if (!bytes || bytes->size() <= range.end - range.begin) return bytes;
+  return make_error(ErrorCause::kProtocolViolation,
+                    "the server returned {} bytes for the range from {} to {}", bytes->size(),
+                    range.begin, range.end);
+}
 
-  Sha256State hash;
-  for (std::uint64_t index = 0; index < range_count; ++index) {
-    const auto blocks = ranges.front().get();
-    ranges.pop_front();
-    if (!blocks && index == 0 && blocks.error().is_temporary()) {
-      // The version may have been removed since it was found, and nothing is consumed yet.
-      ranges.clear();
-      const auto latest = call(FindCall{query});
-      HAUL_TRY(latest);
-      if (latest->identity != entry->identity || latest->generation != entry->generation) {
-        return download(query, consume);
-      }
-    }
-    HAUL_TRY(blocks);
-    start_range(index + kConcurrentRangeCount);
-    for (const SharedBytes& block : *blocks) {
-      hash.update(block.view);
-      if (hash.byte_count == entry->committed_offset)
-        HAUL_TRY(verify_download(entry->identity, hash));
-      HAUL_TRY(consume(block.view));
-    }
-  }
+Expected<catalog::RemoveResult> Client::remove_versions(const catalog::RemoveQuery& query) {
+  catalog::RemoveResult result;
+  HAUL_TRY(read_json(send_request("DELETE", kUploadPath, to_parameters(query)),
+                     [&](const Json& response) -> Expected<> {
+                       response.at("kept_export_keys").get_to(result.kept_keys);
+                       return {};
+                     }));
+  return result;
+}
+
+Expected<> Client::check_readiness() {
+  HAUL_TRY(send_request("GET", "/readyz", {}));
   return {};
 }
 

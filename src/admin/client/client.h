@@ -1,52 +1,53 @@
 // A blocking client of one server's admin API.
 #pragma once
 
-#include <functional>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 
-#include "server/api/protocol.h"
+#include "server/api/requests.h"
 #include "transport/tls/credentials.h"
 
 namespace haul::admin {
 
+using Json = nlohmann::ordered_json;
+
+// Checks that `text` is "HOST:PORT", with a host name or an IP address.
+Expected<> validate_endpoint(std::string_view text);
+
 // Keeps its connection between calls. A server that is unreachable, or silent for 15 s, is
-// ErrorCause::kUnavailable; a refused certificate is kPermanent. Not thread-safe.
+// kUnavailable; a refused certificate is kPermissionDenied. Not thread-safe.
 class Client {
  public:
-  Client(const SocketAddress& address, tls::CredentialsPtr credentials);
+  // May throw the exceptions of nlohmann::json, which mean that the response is malformed.
+  using ResponseReader = std::function<Expected<>(const Json& response)>;
+
+  // Precondition: validate_endpoint(endpoint) succeeds.
+  Client(std::string endpoint, tls::CredentialsPtr credentials);
+  // The copy has a connection of its own.
+  Client(const Client& other) : Client(other.endpoint_, other.credentials_) {}
   ~Client();
 
-  template <typename Call>
-  Expected<typename Call::Response> call(const Call& request) {
-    using Response = typename Call::Response;
-    auto body = post(Call::kPath, encode(request));
-    HAUL_TRY(body);
-    if constexpr (std::is_void_v<Response>) {
-      return {};
-    } else if constexpr (std::is_same_v<Response, SharedBytes>) {
-      return SharedBytes::take(std::move(*body));
-    } else {
-      if (auto response = decode<Response>(Bytes(*body))) return std::move(*response);
-      return make_error(ErrorCause::kFailed, "the response to {} is malformed", Call::kPath);
-    }
-  }
+  Expected<std::string> send_request(const char* method, std::string_view path,
+                                     const QueryParameters& parameters);
+  // Passes the JSON of `response`, a result of send_request(), to `read`.
+  static Expected<> read_json(const Expected<std::string>& response, const ResponseReader& read);
 
-  // Passes the selected version to `consume` in order, while further connections fetch the next
-  // blocks. If the version has all of its bytes and they miss its SHA-256, the last is withheld.
-  Expected<> download(const storage::VersionQuery& query,
-                      const std::function<Expected<>(Bytes)>& consume);
+  // The entry has no times.
+  Expected<catalog::CatalogEntry> find_version(const catalog::VersionQuery& query);
+  // Returns the start of `range`: at least one byte. Precondition: `range` is committed.
+  Expected<std::string> read_range(const upload::VersionKey& key, server::ByteRange range);
+  Expected<catalog::RemoveResult> remove_versions(const catalog::RemoveQuery& query);
+  // Fails with the cause if the server is not ready.
+  Expected<> check_readiness();
 
  private:
-  Expected<Buffer> post(std::string_view path, Bytes body);
-  Expected<std::vector<SharedBytes>> fetch_range(const storage::CatalogEntry& entry,
-                                                 std::uint64_t offset);
-  // `hash` is the state after the last byte that download() has fetched.
-  Expected<> verify_download(const storage::UploadIdentity& identity, Sha256State hash);
-
   class Connection;
-  SocketAddress address_;
+  std::string endpoint_;
   tls::CredentialsPtr credentials_;
   std::unique_ptr<Connection> connection_;
 };
+
+// Selects the version with `key`, complete or not.
+catalog::VersionQuery make_exact_query(const upload::VersionKey& key);
 
 }  // namespace haul::admin

@@ -10,94 +10,38 @@
 namespace haul::admin {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
-constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {}\n";
+constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {:32}  {:20}  {}\n";
 constexpr std::string_view kMemberRow =
     "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
 constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>11}  {:>20}  {:>5}  {}\n";
 
-std::string format_upload_json(const storage::CatalogEntry& entry) {
-  const storage::UploadIdentity& identity = entry.identity;
-  const std::string name = dump_json(Json(identity.name));
-  // JSON cannot hold invalid UTF-8, which dump_json() replaces with U+FFFD.
-  const bool may_be_lossy = name.find("\uFFFD") != std::string::npos;
-  return fmt::format(
-      R"({{"truck":{},"name":{},{}"size":{},"sha256":"{}","committed_offset":{},"complete":{},)"
-      R"("generation":{},"completion_sequence":{},"export_key":{}}})"
-      "\n",
-      dump_json(Json(identity.truck)), name,
-      may_be_lossy ? fmt::format(R"("name_hex":"{}",)", to_hex(to_bytes(identity.name))) : "",
-      identity.size, to_hex(identity.sha256), entry.committed_offset, entry.is_complete(),
-      entry.generation, entry.completion_sequence,
-      entry.export_key.empty() ? "null" : dump_json(Json(entry.export_key)));
+// A string or a number for a terminal; "-" if it is absent, null or empty.
+std::string format_field(const Json& object, const char* name) {
+  const auto field = object.find(name);
+  if (field == object.end() || field->is_null() || *field == "") return "-";
+  return field->is_string() ? escape_unprintable(field->get<std::string>()) : dump_json(*field);
 }
 
-std::string format_upload_row(const storage::CatalogEntry& entry) {
-  const std::string_view complete_state = entry.export_key.empty() ? "complete" : "exported";
-  return fmt::format(kUploadRow, escape_unprintable(entry.identity.truck),
-                     entry.is_complete() ? complete_state : "partial", entry.identity.size,
-                     entry.committed_offset, to_hex(entry.identity.sha256),
-                     escape_unprintable(entry.identity.name));
+std::string format_size_field(const Json& object, const char* name) {
+  return object.contains(name) ? format_byte_count(object.at(name)) : "-";
 }
 
-Json make_member_json(const MemberStatus& member) {
-  Json object{{"name", member.name},
-              {"zone", member.zone},
-              {"listen", member.listen_address.to_string()},
-              {"state", member.state},
-              {"reachable", member.summary.has_value()},
-              {"ready", member.summary && member.summary->unready_cause.empty()}};
-  if (const auto& summary = member.summary) {
-    object.update(
-        {{"unready_cause", summary->unready_cause.empty() ? Json() : Json(summary->unready_cause)},
-         {"version", summary->version},
-         {"connection_count", summary->connection_count},
-         {"stored_bytes", summary->stored_bytes},
-         {"free_bytes", summary->free_bytes}});
-  }
-  return object;
+tls::UnixTime get_time_field(const Json& object, const char* name) {
+  return absl::ToUnixSeconds(
+      parse_time(object.at(name).get<std::string>()).value_or(absl::UnixEpoch()));
 }
 
-// The object without its closing brace, so that the trucks can follow.
-std::string format_server_json(const ServerStatus& status) {
-  Json object{{"name", status.name},
-              {"version", status.version},
-              {"listen", status.listen_address.to_string()},
-              {"ready", status.unready_cause.empty()},
-              {"unready_cause", status.unready_cause.empty() ? Json() : Json(status.unready_cause)},
-              {"warnings", status.warnings},
-              {"servers", Json::array()}};
-  for (const MemberStatus& member : status.members)
-    object["servers"].push_back(make_member_json(member));
-  for (const Metric& metric : status.metrics) {
-    Json& target = object["metrics"][metric.name];
-    for (const auto& [label_value, value] : metric.samples) {
-      (metric.label_name.empty() ? target : target[label_value]) = value;
-    }
-  }
-  std::string text = dump_json(object);
-  text.pop_back();
-  return text;
-}
-
-std::string format_truck_json(const TruckStatus& truck) {
-  const upload::TruckReport& report = truck.report;
-  Json object{{"name", truck.name},
-              {"last_contact", tls::format_unix_time(truck.last_contact_time)},
-              {"connection_count", truck.connection_count},
-              {"backlog_file_count", report.backlog_file_count},
-              {"backlog_bytes", report.backlog_bytes},
-              {"spool_used_bytes", report.spool_used_bytes},
-              {"spool_capacity_bytes", report.spool_capacity_bytes},
-              {"links", Json::array()},
-              {"fallbacks", Json::object()}};
-  for (const upload::LinkReport& link : report.links) {
-    object["links"].push_back(
-        {{"name", link.name}, {"state", link.state}, {"sent_bytes", link.sent_bytes}});
-  }
-  for (const auto& [cause, count] : report.fallbacks) object["fallbacks"][cause] = count;
-  return dump_json(object);
+std::string format_upload_row(const Json& upload) {
+  const std::string_view complete_state =
+      upload.at("export_key").is_null() ? "complete" : "exported";
+  return fmt::format(kUploadRow, format_field(upload, "truck"),
+                     upload.at("complete") ? complete_state : "partial",
+                     format_field(upload, "size"), format_field(upload, "committed_offset"),
+                     format_field(upload, "sha256"), format_field(upload, "upload_id"),
+                     upload.at("modification_time").is_null()
+                         ? "-"
+                         : tls::format_unix_time(get_time_field(upload, "modification_time")),
+                     format_field(upload, "name"));
 }
 
 std::string format_age(tls::UnixTime seconds) {
@@ -107,149 +51,163 @@ std::string format_age(tls::UnixTime seconds) {
                            : fmt::format("{} d", seconds / 86'400);
 }
 
-// "3 complete, 1 partial".
-std::string format_samples(const std::vector<Metric>& metrics, std::string_view name) {
+// "3 complete, 1 partial", from the counts in the member `name` of `object`.
+std::string format_counts(const Json& object, const char* name) {
   std::vector<std::string> parts;
-  if (const auto metric = std::ranges::find(metrics, name, &Metric::name);
-      metric != metrics.end()) {
-    for (const auto& [label_value, value] : metric->samples) {
-      if (value > 0) parts.push_back(fmt::format("{} {}", value, label_value));
-    }
+  const Json counts = object.value(name, Json::object());
+  for (const auto& item : counts.items()) {
+    const std::uint64_t count = item.value();
+    if (count > 0) parts.push_back(fmt::format("{} {}", count, escape_unprintable(item.key())));
   }
   return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
 }
 
-std::string format_member_table(const std::vector<MemberStatus>& members) {
+std::string format_member_table(const Json& members) {
   if (members.empty()) return {};
   std::string text = "\n" + fmt::format(kMemberRow, "SERVER", "ZONE", "LISTEN", "STATE", "VERSION",
                                         "CONNECTIONS", "STORED", "FREE", "HEALTH");
-  for (const MemberStatus& member : members) {
-    const ServerSummary summary = member.summary.value_or(ServerSummary{"-", "no answer"});
-    const auto format_known = [&](const std::string& value) {
-      return member.summary ? value : "-";
-    };
-    text += fmt::format(
-        kMemberRow, escape_unprintable(member.name),
-        member.zone.empty() ? "-" : escape_unprintable(member.zone),
-        member.listen_address.to_string(), member.state, escape_unprintable(summary.version),
-        format_known(std::to_string(summary.connection_count)),
-        format_known(format_byte_count(summary.stored_bytes)),
-        format_known(format_byte_count(summary.free_bytes)),
-        summary.unready_cause.empty() ? "ready" : escape_unprintable(summary.unready_cause));
+  for (const Json& member : members) {
+    const std::string unready_cause =
+        member.at("reachable") ? format_field(member, "unready_cause") : "no answer";
+    text += fmt::format(kMemberRow, format_field(member, "name"), format_field(member, "zone"),
+                        format_field(member, "listen"), format_field(member, "state"),
+                        format_field(member, "version"), format_field(member, "connection_count"),
+                        format_size_field(member, "stored_bytes"),
+                        format_size_field(member, "free_bytes"),
+                        member.at("ready") ? "ready" : unready_cause);
   }
   return text;
 }
 
-std::string format_server_text(const ServerStatus& status) {
-  const auto get_value = [&](std::string_view name) {
-    return get_metric_value(status.metrics, name);
-  };
-  const auto format_bytes = [&](std::string_view name) {
-    return format_byte_count(get_value(name));
-  };
+std::string format_server_text(const Json& status) {
+  const Json& metrics = status.at("metrics");
+  const auto get_value = [&](const char* name) { return metrics.value(name, std::int64_t{0}); };
+  const auto format_bytes = [&](const char* name) { return format_size_field(metrics, name); };
   std::string text;
   const auto add_line = [&](std::string_view title, const std::string& value) {
-    text += fmt::format("{:15}{}\n", title, escape_unprintable(value));
+    text += fmt::format("{:15}{}\n", title, value);
   };
-  add_line("Server", fmt::format("{} on {}, version {}, up {}", status.name,
-                                 status.listen_address.to_string(), status.version,
-                                 format_age(status.time - get_value("start_timestamp_seconds"))));
-  add_line("State", status.unready_cause.empty() ? "ready" : "not ready: " + status.unready_cause);
-  for (const std::string& warning : status.warnings) add_line("Warning", warning);
+  add_line("Server", fmt::format("{} on {}, version {}, up {}", format_field(status, "name"),
+                                 format_field(status, "listen"), format_field(status, "version"),
+                                 format_age(get_time_field(status, "time") -
+                                            get_value("start_timestamp_seconds"))));
+  add_line("State",
+           status.at("ready") ? "ready" : "not ready: " + format_field(status, "unready_cause"));
+  for (const Json& warning : status.at("warnings")) {
+    add_line("Warning", escape_unprintable(warning.get<std::string>()));
+  }
   add_line("Certificate",
            "expires " + tls::format_unix_time(get_value("certificate_expiry_timestamp_seconds")));
   add_line("Disk",
            fmt::format("{} stored, {} reserved, {} free of {}", format_bytes("stored_bytes"),
                        format_bytes("reserved_bytes"), format_bytes("disk_free_bytes"),
                        format_bytes("disk_capacity_bytes")));
-  add_line(
-      "Stored uploads",
-      fmt::format("{}; {} exported, {} damaged", format_samples(status.metrics, "stored_uploads"),
-                  get_value("exported_uploads"), get_value("damaged_uploads")));
+  add_line("Stored uploads",
+           fmt::format("{}; {} exported, {} damaged", format_counts(metrics, "stored_uploads"),
+                       get_value("exported_uploads"), get_value("damaged_uploads")));
   add_line("Connections",
            fmt::format("{} with {} subflows and {} open uploads", get_value("connections"),
                        get_value("subflows"), get_value("open_uploads")));
   add_line("Since start",
            fmt::format("{} received; uploads: {}", format_bytes("received_bytes_total"),
-                       format_samples(status.metrics, "uploads_total")));
-  add_line("Fallbacks", format_samples(status.metrics, "fallbacks_total"));
-  add_line("Subflow resets", format_samples(status.metrics, "subflow_resets_total"));
-  add_line("Refused joins", format_samples(status.metrics, "refused_joins_total"));
-  return text + format_member_table(status.members) + "\n" +
+                       format_counts(metrics, "uploads_total")));
+  add_line("Fallbacks", format_counts(metrics, "fallbacks_total"));
+  add_line("Subflow resets", format_counts(metrics, "subflow_resets_total"));
+  add_line("Refused joins", format_counts(metrics, "refused_joins_total"));
+  return text + format_member_table(status.at("servers")) + "\n" +
          fmt::format(kTruckRow, "TRUCK", "LAST CONTACT", "CONNECTIONS", "BACKLOG", "SPOOL",
                      "LINKS; FALLBACKS");
 }
 
-std::string format_truck_row(const TruckStatus& truck, tls::UnixTime now) {
-  const upload::TruckReport& report = truck.report;
+// The status object up to the start of its array of trucks.
+std::string format_server_json(const Json& status) {
+  std::string text = dump_json(status);
+  text.back() = ',';
+  return text + R"("trucks":[)";
+}
+
+std::string format_truck_row(const Json& truck, tls::UnixTime now) {
   std::vector<std::string> links;
-  std::vector<std::string> fallbacks;
-  links.reserve(report.links.size());
-  fallbacks.reserve(report.fallbacks.size());
-  for (const upload::LinkReport& link : report.links) {
-    links.push_back(
-        fmt::format("{} {} {}", link.name, link.state, format_byte_count(link.sent_bytes)));
+  for (const Json& link : truck.at("links")) {
+    links.push_back(fmt::format("{} {} {}", format_field(link, "name"), format_field(link, "state"),
+                                format_size_field(link, "sent_bytes")));
   }
-  for (const auto& [cause, count] : report.fallbacks)
-    fallbacks.push_back(fmt::format("{} {}", count, cause));
-  const std::string spool =
-      report.spool_capacity_bytes == 0
-          ? "-"
-          : fmt::format("{:.0f}%", 100.0 * report.spool_used_bytes / report.spool_capacity_bytes);
+  const double used_bytes = truck.at("spool_used_bytes");
+  const double capacity_bytes = truck.at("spool_capacity_bytes");
   return fmt::format(
-      kTruckRow, escape_unprintable(truck.name), format_age(now - truck.last_contact_time) + " ago",
-      truck.connection_count,
-      fmt::format("{} files, {}", report.backlog_file_count,
-                  format_byte_count(report.backlog_bytes)),
-      spool,
-      escape_unprintable(fmt::format("{}{}{}", fmt::join(links, ", "),
-                                     fallbacks.empty() ? "" : "; ", fmt::join(fallbacks, ", "))));
+      kTruckRow, format_field(truck, "name"),
+      format_age(now - get_time_field(truck, "last_contact")) + " ago",
+      format_field(truck, "connection_count"),
+      fmt::format("{} files, {}", format_field(truck, "backlog_file_count"),
+                  format_size_field(truck, "backlog_bytes")),
+      capacity_bytes == 0 ? "-" : fmt::format("{:.0f}%", 100 * used_bytes / capacity_bytes),
+      fmt::format("{}{}", fmt::join(links, ", "),
+                  truck.at("fallbacks").empty() ? "" : "; " + format_counts(truck, "fallbacks")));
+}
+
+// Fails if a server outside request.skipped_servers does not answer.
+Expected<> write_trucks(Client& client, TrucksRequest request,
+                        const std::function<std::string(const Json& truck)>& format_truck,
+                        const OutputWriter& write) {
+  for (bool has_next_page = true; has_next_page;) {
+    const auto response = client.send_request("GET", kTrucksPath, to_parameters(request));
+    HAUL_TRY(Client::read_json(response, [&](const Json& page) -> Expected<> {
+      if (const Json& servers = page.at("unreachable_servers"); !servers.empty()) {
+        return make_error(ErrorCause::kUnavailable, "server {:?} stopped answering",
+                          servers.front().get<std::string>());
+      }
+      has_next_page = !page.at("next_cursor").is_null();
+      if (has_next_page) request.cursor = page.at("next_cursor");
+      std::string text;
+      for (const Json& truck : page.at("trucks")) text += format_truck(truck);
+      return write(text);
+    }));
+  }
+  return {};
 }
 
 }  // namespace
 
-Expected<> write_upload_list(Client& client, const std::optional<std::string>& truck, bool is_json,
+Expected<> write_upload_list(Client& client, const ListRequest& request, bool is_json,
                              const OutputWriter& write) {
-  const auto request_page = [&](const std::optional<storage::UploadIdentity>& after) {
-    return std::async(std::launch::async, &Client::call<ListCall>, &client,
-                      ListCall{{truck, after}});
+  const auto request_page = [&](const Json& cursor) {
+    QueryParameters parameters = to_parameters(request);
+    if (!cursor.is_null()) parameters.emplace("cursor", cursor.get<std::string>());
+    return std::async(std::launch::async, &Client::send_request, &client, "GET", kUploadsPath,
+                      std::move(parameters));
   };
-  std::string text =
-      is_json ? ""
-              : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED", "SHA-256", "NAME");
-  for (auto next_page = request_page(std::nullopt); next_page.valid();) {
-    const auto page = next_page.get();
-    HAUL_TRY(page);
-    if (page->next) next_page = request_page(page->next);
-    for (const storage::CatalogEntry& entry : page->entries) {
-      text += is_json ? format_upload_json(entry) : format_upload_row(entry);
-    }
-    HAUL_TRY(write(text));
-    text.clear();
+  std::string text = is_json ? ""
+                             : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED",
+                                           "SHA-256", "UPLOAD ID", "MODIFIED", "NAME");
+  for (auto next_page = request_page(nullptr); next_page.valid();) {
+    HAUL_TRY(Client::read_json(next_page.get(), [&](const Json& page) {
+      if (!page.at("next_cursor").is_null()) next_page = request_page(page.at("next_cursor"));
+      for (const Json& upload : page.at("uploads")) {
+        text += is_json ? dump_json(upload) + '\n' : format_upload_row(upload);
+      }
+      return write(std::exchange(text, {}));
+    }));
   }
   return {};
 }
 
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write) {
-  const auto status = client.call(StatusCall{});
-  HAUL_TRY(status);
-  std::string text =
-      is_json ? format_server_json(*status) + R"(,"trucks":[)" : format_server_text(*status);
-  TrucksCall call;
-  for (const MemberStatus& member : status->members) {
-    if (member.summary && member.name != status->name) call.servers.push_back(member.name);
-  }
-  for (std::string_view separator;;) {
-    const auto page = client.call(call);
-    HAUL_TRY(page);
-    for (const TruckStatus& truck : page->trucks) {
-      if (is_json) text += std::exchange(separator, ",");
-      text += is_json ? format_truck_json(truck) : format_truck_row(truck, status->time);
+  TrucksRequest request;
+  tls::UnixTime now = 0;
+  HAUL_TRY(Client::read_json(client.send_request("GET", kStatusPath, {}), [&](const Json& status) {
+    now = get_time_field(status, "time");
+    for (const Json& member : status.at("servers")) {
+      if (!member.at("reachable")) request.skipped_servers.insert(member.at("name"));
     }
-    if (!page->next) return write(text + (is_json ? "]}\n" : ""));
-    HAUL_TRY(write(std::exchange(text, {})));
-    call.after = *page->next;
-  }
+    return write(is_json ? format_server_json(status) : format_server_text(status));
+  }));
+  const char* separator = "";
+  const auto format_truck = [&](const Json& truck) {
+    return is_json ? std::exchange(separator, ",") + dump_json(truck)
+                   : format_truck_row(truck, now);
+  };
+  HAUL_TRY(write_trucks(client, std::move(request), format_truck, write));
+  return write(is_json ? "]}\n" : "");
 }
 
 }  // namespace haul::admin

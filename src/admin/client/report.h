@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <optional>
 #include <string>
 
 #include "admin/client/client.h"
@@ -14,7 +13,7 @@ using OutputWriter = std::function<Expected<>(std::string_view text)>;
 // Each writes page by page, so its memory does not depend on the number of entries.
 
 // A table, or one JSON object per line.
-Expected<> write_upload_list(Client& client, const std::optional<std::string>& truck, bool is_json,
+Expected<> write_upload_list(Client& client, const ListRequest& request, bool is_json,
                              const OutputWriter& write);
 // A summary and a table of trucks, or one JSON object.
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write);

@@ -6,12 +6,15 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
-#include <boost/beast/http/span_body.hpp>
+#include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 // clang-format on
+#include <absl/strings/ascii.h>
+
 #include <list>
 #include <optional>
 #include <thread>
@@ -27,10 +30,13 @@ namespace http = boost::beast::http;
 using Tcp = asio::ip::tcp;
 using ErrorCode = boost::system::error_code;
 
-constexpr long kMaxConnectionCount = 256;
+constexpr std::size_t kMaxConnectionCount = 256;
+constexpr std::uint32_t kMaxHeaderSize = 64 * kKibibyte;
 constexpr std::uint64_t kMaxBodySize = 64 * kKibibyte;
 constexpr auto kHandshakeTimeout = 10s;
-constexpr auto kRequestTimeout = 60s;
+constexpr auto kProgressTimeout = 60s;
+// A client must read this much of a response within kProgressTimeout.
+constexpr std::size_t kWriteSize = 256 * kKibibyte;
 
 // What the connections of all listeners share. Used only on the HTTP thread.
 struct Environment {
@@ -47,12 +53,8 @@ struct Environment {
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  // `slot` is held for the connection's lifetime, so its use count is the number of connections.
-  Connection(Tcp::socket socket, Environment& environment, std::shared_ptr<void> slot)
-      : socket_(std::move(socket)),
-        timer_(socket_.get_executor()),
-        environment_(environment),
-        slot_(std::move(slot)) {
+  Connection(Tcp::socket socket, Environment& environment)
+      : socket_(std::move(socket)), timer_(socket_.get_executor()), environment_(environment) {
     ErrorCode ignored;
     socket_.set_option(Tcp::no_delay(true), ignored);
   }
@@ -70,13 +72,28 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void read_request() {
     parser_.emplace().body_limit(kMaxBodySize);
-    set_timeout(kRequestTimeout);
+    parser_->header_limit(kMaxHeaderSize);
+    is_responding_ = false;
+    set_timeout(kProgressTimeout);
     use_stream([&](auto& stream) {
       http::async_read(stream, buffer_, *parser_,
                        [self = shared_from_this()](ErrorCode error, std::size_t /*size*/) {
                          if (!error) self->dispatch_request();
                        });
     });
+  }
+
+  [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+  // An operator's running request is never closed in favour of a new connection.
+  [[nodiscard]] bool is_evictable() const { return !peer_ || !is_responding_; }
+  // A full listener closes the connection with the lowest rank.
+  [[nodiscard]] auto get_eviction_rank() const {
+    return std::tuple(peer_.has_value(), is_responding_, timer_.expiry());
+  }
+
+  void close() {
+    ErrorCode ignored;
+    socket_.close(ignored);
   }
 
  private:
@@ -88,7 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_timeout(std::chrono::seconds timeout) {
     timer_.expires_after(timeout);
     timer_.async_wait([weak_self = weak_from_this()](ErrorCode error) {
-      if (const auto self = weak_self.lock(); self && !error) self->socket_.close(error);
+      if (const auto self = weak_self.lock(); self && !error) self->close();
     });
   }
 
@@ -100,36 +117,92 @@ class Connection : public std::enable_shared_from_this<Connection> {
                             });
   }
 
-  void dispatch_request() {
-    auto request = parser_->release();
-    response_ = {};
-    response_.keep_alive(request.keep_alive());
-    if (tls_ && !environment_.credentials->check_peer(peer_, tls::read_system_clock())) return;
-    set_timeout(kRequestTimeout);
-    const std::string target(request.target());
-    environment_.handler(
-        {.is_post = request.method() == http::verb::post,
-         .path = target.substr(0, target.find('?')),
-         .body = std::move(request.body()),
-         .operator_name = peer_.name},
-        [self = shared_from_this()](HttpResponse response) {
-          asio::post(self->timer_.get_executor(),
-                     [self, response = std::move(response)] { self->write_response(response); });
-        });
+  [[nodiscard]] bool is_peer_valid() const {
+    return !peer_ || environment_.credentials->check_peer(*peer_, tls::read_system_clock());
   }
 
-  void write_response(const HttpResponse& response) {
-    response_.result(response.status);
-    response_.set(http::field::content_type, std::string(response.content_type));
-    response_.body() = {response.body.view.data(), response.body.size()};
-    response_.content_length(response.body.size());
-    set_timeout(kRequestTimeout);
+  // Returns a function that runs `handle` on the HTTP thread.
+  template <typename Value>
+  std::function<void(Value)> bind_to_thread(void (Connection::*handle)(Value)) {
+    return [self = shared_from_this(), handle](Value value) {
+      asio::post(self->timer_.get_executor(), [self, handle, value = std::move(value)]() mutable {
+        ((*self).*handle)(std::move(value));
+      });
+    };
+  }
+
+  void dispatch_request() {
+    if (!is_peer_valid()) return;
+    auto message = parser_->release();
+    is_responding_ = true;
+    is_head_request_ = message.method() == http::verb::head;
+    header_ = {};
+    header_.keep_alive(message.keep_alive());
+    set_timeout(kProgressTimeout);
+    const std::string target(message.target());
+    HttpRequest request{.method = is_head_request_ ? "GET" : std::string(message.method_string()),
+                        .path = target.substr(0, target.find('?')),
+                        .body = std::move(message.body()),
+                        .client = peer_};
+    request.query = target.substr(std::min(request.path.size() + 1, target.size()));
+    for (const auto& field : message) {
+      request.headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())),
+                              field.value());
+    }
+    environment_.handler(std::move(request), bind_to_thread(&Connection::write_header));
+  }
+
+  void write_header(HttpResponse response) {
+    header_.result(response.status);
+    header_.set(http::field::content_type, std::string(response.content_type));
+    header_.set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : response.headers) header_.set(name, value);
+    header_.content_length(response.body.size() + response.streamed_size);
+    response_ = is_head_request_ ? HttpResponse{} : std::move(response);
+    request_next_block();
+    start_write([&](auto& stream, auto handler) { http::async_write(stream, header_, handler); });
+  }
+
+  // The next block is read while the current one is written.
+  void request_next_block() {
+    if (response_.streamed_size > 0)
+      response_.read_block(bind_to_thread(&Connection::handle_block));
+  }
+
+  void handle_block(Expected<SharedBytes> block) {
+    next_block_ = std::move(block);
+    if (!is_writing_) write_body();
+  }
+
+  void write_body() {
+    if (response_.body.size() == 0) {
+      if (response_.streamed_size == 0) {
+        response_ = {};
+        return header_.keep_alive() ? read_request() : close();
+      }
+      if (!next_block_) return;
+      if (!*next_block_) return close();
+      response_.body = **std::exchange(next_block_, std::nullopt);
+      HAUL_CHECK(response_.body.size() > 0 && response_.body.size() <= response_.streamed_size);
+      response_.streamed_size -= response_.body.size();
+      request_next_block();
+    }
+    const asio::const_buffer part(response_.body.view.data(),
+                                  std::min(response_.body.size(), kWriteSize));
+    response_.body = response_.body.slice(part.size());
+    start_write([&](auto& stream, auto handler) { asio::async_write(stream, part, handler); });
+  }
+
+  template <typename Write>
+  void start_write(Write write) {
+    is_writing_ = true;
+    set_timeout(kProgressTimeout);
     use_stream([&](auto& stream) {
-      http::async_write(stream, response_,
-                        [self = shared_from_this(), owner = response.body.owner](
-                            ErrorCode error, std::size_t /*size*/) {
-                          if (!error && self->response_.keep_alive()) self->read_request();
-                        });
+      write(stream, [self = shared_from_this()](ErrorCode error, std::size_t /*size*/) {
+        if (error) return;
+        self->is_writing_ = false;
+        self->write_body();
+      });
     });
   }
 
@@ -137,11 +210,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<asio::ssl::stream<Tcp::socket&>> tls_;
   asio::steady_timer timer_;
   Environment& environment_;
-  std::shared_ptr<void> slot_;
-  tls::Identity peer_;
+  std::optional<tls::Identity> peer_;
   boost::beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
-  http::response<http::span_body<const std::uint8_t>> response_;
+  bool is_responding_ = false;
+  bool is_head_request_ = false;
+  bool is_writing_ = false;
+  http::response<http::empty_body> header_;
+  HttpResponse response_;  // Its body and streamed_size hold what is not yet written.
+  std::optional<Expected<SharedBytes>> next_block_;
 };
 
 struct Listener {
@@ -149,7 +226,21 @@ struct Listener {
   asio::steady_timer retry_timer;
   Environment& environment;
   bool uses_tls = false;
-  std::shared_ptr<void> slot = std::make_shared<char>();
+  std::vector<std::weak_ptr<Connection>> connections;
+
+  // Returns false if the listener is full and no connection may be closed.
+  bool reserve_connection_slot() {
+    std::vector<std::shared_ptr<Connection>> open_connections;
+    for (const auto& weak_connection : connections) {
+      const auto connection = weak_connection.lock();
+      if (connection && connection->is_open()) open_connections.push_back(connection);
+    }
+    connections.assign(open_connections.begin(), open_connections.end());
+    if (connections.size() < kMaxConnectionCount) return true;
+    const auto candidate = std::ranges::min(open_connections, {}, &Connection::get_eviction_rank);
+    if (candidate->is_evictable()) candidate->close();
+    return !candidate->is_open();
+  }
 
   void accept_connection() {
     acceptor.async_accept([this](ErrorCode error, Tcp::socket socket) {
@@ -158,8 +249,9 @@ struct Listener {
         retry_timer.async_wait([this](ErrorCode /*error*/) { accept_connection(); });
         return;
       }
-      if (slot.use_count() <= kMaxConnectionCount) {
-        const auto connection = std::make_shared<Connection>(std::move(socket), environment, slot);
+      if (reserve_connection_slot()) {
+        const auto connection = std::make_shared<Connection>(std::move(socket), environment);
+        connections.push_back(connection);
         uses_tls ? connection->start_tls() : connection->read_request();
       }
       accept_connection();

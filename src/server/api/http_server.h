@@ -1,35 +1,20 @@
 // HTTP/1.1 listeners on their own thread, with or without mutual TLS.
 #pragma once
 
-#include <functional>
 #include <memory>
-#include <string>
 
 #include "base/address.h"
+#include "server/api/http_message.h"
 #include "transport/tls/credentials.h"
 
 namespace haul::server {
 
-struct HttpRequest {
-  bool is_post = false;
-  std::string path;
-  std::string body;
-  std::string operator_name;  // Empty on a listener without TLS.
-};
-
-struct HttpResponse {
-  unsigned status = 200;
-  SharedBytes body;
-  std::string_view content_type = "text/plain; charset=utf-8";
-};
-
-// Call it at most once, from any thread. Dropping it closes the connection.
-using HttpResponder = std::function<void(HttpResponse)>;
 // Runs on the HTTP thread.
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
 
-// Each listener serves at most 256 connections, with 8 KiB of headers and 64 KiB of body per
-// request. It closes one after 10 s without a handshake or 60 s without a request.
+// A request has at most 64 KiB of headers and 64 KiB of body. A connection is closed after 10 s
+// without a handshake or 60 s without progress. Each listener serves 256 connections; a further one
+// replaces the oldest that is unauthenticated, or else the oldest that is idle.
 class HttpServer {
  public:
   HttpServer(tls::CredentialsPtr credentials, HttpHandler handler);
@@ -41,7 +26,7 @@ class HttpServer {
   void start();
   // The handler is not called afterwards.
   void stop();
-  // Also applies to the next request of each open connection. Thread-safe.
+  // Also applies to the next request or streamed block of each open connection. Thread-safe.
   void set_credentials(tls::CredentialsPtr credentials);
 
  private:

@@ -1,5 +1,4 @@
-// The admin API: HTTPS POST requests whose bodies use base/codec.h. A response with status 200
-// holds the call's Response; any other holds the text of an error.
+// The state of servers and trucks, as servers exchange it and the admin API reports it.
 #pragma once
 
 #include <algorithm>
@@ -9,42 +8,10 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "server/storage/catalog.h"
 #include "transport/tls/identity.h"
 #include "upload/protocol/truck_report.h"
 
 namespace haul::admin {
-
-struct FindCall {
-  static constexpr std::string_view kPath = "/v1/find";
-  using Response = storage::CatalogEntry;
-  storage::VersionQuery query;
-  HAUL_FIELDS(query)
-};
-
-struct ReadCall {
-  static constexpr std::string_view kPath = "/v1/read";
-  using Response = SharedBytes;  // Sent as it is, without a length.
-  storage::CatalogEntry entry;
-  std::uint64_t offset = 0;
-  HAUL_FIELDS(entry, offset)
-};
-
-struct ListCall {
-  static constexpr std::string_view kPath = "/v1/list";
-  using Response = storage::ListPage;
-  storage::ListQuery query;
-  HAUL_FIELDS(query)
-};
-
-struct RemoveCall {
-  static constexpr std::string_view kPath = "/v1/remove";
-  using Response = void;
-  std::string truck;
-  std::string name;
-  Sha256Digest sha256{};
-  HAUL_FIELDS(truck, name, sha256)
-};
 
 // A counter if its name ends in "_total", otherwise a gauge.
 struct Metric {
@@ -54,10 +21,8 @@ struct Metric {
   struct Sample {
     std::string label_value;
     std::uint64_t value = 0;
-    HAUL_FIELDS(label_value, value)
   };
   std::vector<Sample> samples;
-  HAUL_FIELDS(name, help, label_name, samples)
 };
 
 // The first sample of the metric; 0 if it is absent.
@@ -81,7 +46,6 @@ struct MemberStatus {
   SocketAddress listen_address;
   std::string state;
   std::optional<ServerSummary> summary;  // Empty if the server did not answer.
-  HAUL_FIELDS(name, zone, listen_address, state, summary)
 };
 
 struct ServerStatus {
@@ -93,13 +57,6 @@ struct ServerStatus {
   std::vector<std::string> warnings;  // Failures that do not prevent uploads.
   std::vector<Metric> metrics;
   std::vector<MemberStatus> members;  // The cluster map; empty on a single server.
-  HAUL_FIELDS(name, version, listen_address, time, unready_cause, warnings, metrics, members)
-};
-
-struct StatusCall {
-  static constexpr std::string_view kPath = "/v1/status";
-  using Response = ServerStatus;
-  HAUL_FIELDS()
 };
 
 struct TruckStatus {
@@ -118,28 +75,10 @@ struct TruckPage {
   HAUL_FIELDS(trucks, next)
 };
 
-struct TrucksCall {
-  static constexpr std::string_view kPath = "/v1/trucks";
-  using Response = TruckPage;
-  std::string after;                 // TruckPage::next of the previous page.
-  std::vector<std::string> servers;  // The other servers whose trucks to include.
-  HAUL_FIELDS(after, servers)
+// The trucks of all servers that answered.
+struct FleetPage {
+  TruckPage page;
+  std::vector<std::string> unreachable_servers;
 };
-
-inline constexpr unsigned kHttpOk = 200;
-
-inline unsigned to_http_status(ErrorCause cause) {
-  if (cause == ErrorCause::kInvalidArgument) return 400;
-  if (cause == ErrorCause::kNotFound) return 404;
-  return cause == ErrorCause::kUnavailable ? 503 : 500;
-}
-
-inline ErrorCause to_error_cause(unsigned http_status) {
-  for (const ErrorCause cause :
-       {ErrorCause::kInvalidArgument, ErrorCause::kNotFound, ErrorCause::kUnavailable}) {
-    if (http_status == to_http_status(cause)) return cause;
-  }
-  return ErrorCause::kFailed;
-}
 
 }  // namespace haul::admin

@@ -2,131 +2,170 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/api/requests.h"
+#include "server/api/responses.h"
+#include "server/service/content_response.h"
 #include "server/service/metrics.h"
 
 namespace haul::server {
 namespace {
 
-constexpr unsigned kHttpNotImplemented = 501;
+constexpr unsigned kHttpOk = 200;
+constexpr unsigned kHttpNotFound = 404;
+constexpr unsigned kHttpMethodNotAllowed = 405;
+constexpr unsigned kHttpUnavailable = 503;
 
-HttpResponse make_text_response(unsigned status, std::string text) {
-  const auto owner = std::make_shared<const std::string>(std::move(text));
-  return {status, {owner, to_bytes(*owner)}};
-}
-
-template <typename Value>
-HttpResponse make_call_response(const Expected<Value>& result) {
-  if (!result)
-    return make_text_response(admin::to_http_status(result.error().cause), result.error().message);
-  HttpResponse response{.content_type = "application/octet-stream"};
-  if constexpr (std::is_same_v<Value, SharedBytes>) {
-    response.body = *result;
-  } else if constexpr (!std::is_void_v<Value>) {
-    response.body = SharedBytes::take(encode(*result));
+// Its cause is not kNotFound, which a client would report as a missing upload.
+HttpResponse make_routing_error(const HttpRequest& request,
+                                const std::vector<std::string_view>& allowed_methods) {
+  HttpResponse response = admin::make_error_response(
+      {ErrorCause::kInvalidArgument,
+       fmt::format("this listener does not serve {} {:?}", request.method, request.path)});
+  response.status = allowed_methods.empty() ? kHttpNotFound : kHttpMethodNotAllowed;
+  if (!allowed_methods.empty()) {
+    response.headers["Allow"] = fmt::to_string(fmt::join(allowed_methods, ", "));
   }
   return response;
 }
 
 }  // namespace
 
-template <typename Call>
-bool AdminService::dispatch_call(const HttpRequest& request, const HttpResponder& respond) {
-  if (request.path != Call::kPath) return false;
-  auto call = decode<Call>(to_bytes(request.body));
-  if (!call) {
-    respond(make_call_response<void>(make_error(
-        ErrorCause::kInvalidArgument, "the request body of {} is malformed", Call::kPath)));
-    return true;
-  }
-  if constexpr (std::is_same_v<Call, admin::RemoveCall>) {
-    spdlog::info("operator {:?} requests the removal of {:?} of truck {:?} with SHA-256 {}",
-                 request.operator_name, call->name, call->truck, to_hex(call->sha256));
-  }
-  run_call(std::move(*call), [respond](const Expected<typename Call::Response>& result) {
-    respond(make_call_response(result));
-  });
-  return true;
+std::span<const AdminService::Route> AdminService::get_routes() {
+  static constexpr std::array kRoutes{
+      Route{"GET", "/healthz", &AdminService::check_health, false},
+      Route{"GET", "/readyz", &AdminService::check_readiness, false},
+      Route{"GET", "/metrics", &AdminService::get_metrics, false},
+      Route{"GET", admin::kStatusPath, &AdminService::get_status},
+      Route{"GET", admin::kTrucksPath, &AdminService::list_trucks},
+      Route{"GET", admin::kUploadsPath, &AdminService::list_uploads},
+      Route{"GET", admin::kUploadPath, &AdminService::find_upload},
+      Route{"GET", admin::kContentPath, &AdminService::get_content},
+      Route{"DELETE", admin::kUploadPath, &AdminService::remove_upload},
+  };
+  return kRoutes;
 }
 
-void AdminService::handle_request(const HttpRequest& request, const HttpResponder& respond) {
-  if (!request.is_post || request.operator_name.empty()) {
-    return handle_monitoring_request(request.path, respond);
+void AdminService::handle_request(HttpRequest request, HttpResponder respond) {
+  const Route* selected_route = nullptr;
+  std::vector<std::string_view> allowed_methods;
+  for (const Route& route : get_routes()) {
+    if (route.path != request.path || (route.needs_certificate && !request.client)) continue;
+    allowed_methods.push_back(route.method);
+    if (route.method == request.method) selected_route = &route;
   }
-  if (dispatch_call<admin::FindCall>(request, respond) ||
-      dispatch_call<admin::ReadCall>(request, respond) ||
-      dispatch_call<admin::ListCall>(request, respond) ||
-      dispatch_call<admin::RemoveCall>(request, respond) ||
-      dispatch_call<admin::StatusCall>(request, respond) ||
-      dispatch_call<admin::TrucksCall>(request, respond)) {
-    return;
-  }
-  // Not 404, which a client would report as a missing upload.
-  respond(
-      make_text_response(kHttpNotImplemented, "this server's version does not support the call"));
-}
-
-void AdminService::handle_monitoring_request(const std::string& path,
-                                             const HttpResponder& respond) {
-  if (path == "/healthz") {
-    // The status passes through every packet thread, so a blocked one prevents the answer.
-    fleet_.collect_local_status([respond](const admin::ServerStatus&) {
-      respond(make_text_response(admin::kHttpOk, "ok\n"));
-    });
-  } else if (path == "/readyz") {
-    fleet_.collect_local_status([respond](const admin::ServerStatus& status) {
-      respond(status.unready_cause.empty()
-                  ? make_text_response(admin::kHttpOk, "ready\n")
-                  : make_text_response(admin::to_http_status(ErrorCause::kUnavailable),
-                                       status.unready_cause + "\n"));
-    });
-  } else if (path == "/metrics") {
-    fleet_.collect_local_status([this, respond](admin::ServerStatus status) {
-      format_pool_.submit([this, respond, status = std::move(status)] {
-        HttpResponse response = make_text_response(
-            admin::kHttpOk, format_prometheus_text(status, fleet_.get_local_trucks()));
-        response.content_type = "text/plain; version=0.0.4; charset=utf-8";
-        respond(std::move(response));
+  if (selected_route == nullptr) return respond(make_routing_error(request, allowed_methods));
+  auto parameters = parse_query(request.query);
+  if (!parameters) return respond(admin::make_error_response(parameters.error()));
+  post_callback_(
+      [this, handle = selected_route->handle,
+       exchange = Exchange{std::move(request), std::move(*parameters), std::move(respond)}] {
+        const Expected<> result = (this->*handle)(exchange);
+        if (!result) exchange.respond(admin::make_error_response(result.error()));
       });
+}
+
+template <typename Value>
+catalog::Callback<Value> AdminService::make_json_responder(HttpResponder respond) {
+  return [this, respond = std::move(respond)](Expected<Value> result) {
+    worker_pool_.submit([respond, result = std::move(result)] {
+      respond(result ? admin::make_json_response(*result)
+                     : admin::make_error_response(result.error()));
     });
-  } else {
-    respond(make_text_response(admin::to_http_status(ErrorCause::kNotFound),
-                               "the paths are /metrics, /healthz and /readyz\n"));
-  }
+  };
 }
 
-void AdminService::run_call(admin::FindCall call,
-                            storage::Callback<storage::CatalogEntry> callback) {
-  catalog_.find_version(std::move(call.query), std::move(callback));
+Expected<> AdminService::check_health(const Exchange& exchange) {
+  // The status passes through every packet thread, so a blocked one prevents the answer.
+  fleet_.collect_local_status([respond = exchange.respond](const admin::ServerStatus&) {
+    respond(make_text_response(kHttpOk, "ok\n"));
+  });
+  return {};
 }
 
-void AdminService::run_call(admin::ReadCall call, storage::Callback<SharedBytes> callback) {
-  if (call.offset >= call.entry.committed_offset ||
-      call.entry.committed_offset > call.entry.identity.size) {
-    return callback(make_error(ErrorCause::kInvalidArgument,
-                               "expected offset={} < committed_offset={} <= size={}", call.offset,
-                               call.entry.committed_offset, call.entry.identity.size));
-  }
-  catalog_.read_data(std::move(call.entry), call.offset, std::move(callback));
+Expected<> AdminService::check_readiness(const Exchange& exchange) {
+  fleet_.collect_local_status([respond = exchange.respond](const admin::ServerStatus& status) {
+    respond(status.unready_cause.empty()
+                ? make_text_response(kHttpOk, "ready\n")
+                : make_text_response(kHttpUnavailable, status.unready_cause + "\n"));
+  });
+  return {};
 }
 
-void AdminService::run_call(admin::ListCall call, storage::Callback<storage::ListPage> callback) {
-  call.query.limit = std::clamp<std::uint32_t>(call.query.limit, 1, storage::kMaxPageSize);
-  catalog_.list_uploads(std::move(call.query), std::move(callback));
+Expected<> AdminService::get_metrics(const Exchange& exchange) {
+  fleet_.collect_local_status([this, respond = exchange.respond](admin::ServerStatus status) {
+    worker_pool_.submit([this, respond, status = std::move(status)] {
+      HttpResponse response =
+          make_text_response(kHttpOk, format_prometheus_text(status, fleet_.get_local_trucks()));
+      response.content_type = "text/plain; version=0.0.4; charset=utf-8";
+      respond(std::move(response));
+    });
+  });
+  return {};
 }
 
-void AdminService::run_call(admin::RemoveCall call, storage::Callback<> callback) {
-  catalog_.remove_upload(std::move(call.truck), std::move(call.name), call.sha256,
-                         std::move(callback));
+Expected<> AdminService::get_status(const Exchange& exchange) {
+  HAUL_TRY(admin::parse_status_request(exchange.parameters));
+  fleet_.collect_status(make_json_responder<admin::ServerStatus>(exchange.respond));
+  return {};
 }
 
-void AdminService::run_call(admin::StatusCall /*call*/,
-                            const storage::Callback<admin::ServerStatus>& callback) {
-  fleet_.collect_status(callback);
+Expected<> AdminService::list_trucks(const Exchange& exchange) {
+  const auto request = admin::parse_trucks_request(exchange.parameters);
+  HAUL_TRY(request);
+  fleet_.list_trucks(*request, make_json_responder<admin::FleetPage>(exchange.respond));
+  return {};
 }
 
-void AdminService::run_call(const admin::TrucksCall& call,
-                            storage::Callback<admin::TruckPage> callback) {
-  fleet_.list_trucks(call, std::move(callback));
+Expected<> AdminService::list_uploads(const Exchange& exchange) {
+  const auto request = admin::parse_list_request(exchange.parameters);
+  HAUL_TRY(request);
+  catalog_.list_uploads(request->query, [request = *request,
+                                         respond = make_json_responder<catalog::ListPage>(
+                                             exchange.respond)](Expected<catalog::ListPage> page) {
+    if (page) {
+      std::erase_if(page->entries,
+                    [&](const auto& entry) { return !request.is_in_time_range(entry); });
+    }
+    respond(std::move(page));
+  });
+  return {};
+}
+
+Expected<> AdminService::find_upload(const Exchange& exchange) {
+  const auto query = admin::parse_version_query(exchange.parameters);
+  HAUL_TRY(query);
+  catalog_.find_version(*query, make_json_responder<catalog::CatalogEntry>(exchange.respond));
+  return {};
+}
+
+Expected<> AdminService::get_content(const Exchange& exchange) {
+  const auto query = admin::parse_version_query(exchange.parameters);
+  HAUL_TRY(query);
+  catalog_.find_version(*query, [this, exchange](Expected<catalog::CatalogEntry> entry) {
+    if (!entry) return exchange.respond(admin::make_error_response(entry.error()));
+    respond_with_content(exchange.request, std::move(*entry),
+                         std::bind_front(&AdminService::read_block, this), exchange.respond);
+  });
+  return {};
+}
+
+void AdminService::read_block(const catalog::CatalogEntry& entry, std::uint64_t offset,
+                              BlockCallback callback) {
+  post_callback_([this, entry, offset, callback = std::move(callback)] {
+    catalog_.read_data(entry, offset, [this, callback](Expected<SharedBytes> block) {
+      worker_pool_.submit([callback, block = std::move(block)] { callback(block); });
+    });
+  });
+}
+
+Expected<> AdminService::remove_upload(const Exchange& exchange) {
+  const auto query = admin::parse_remove_query(exchange.parameters);
+  HAUL_TRY(query);
+  spdlog::info("operator {:?} requests the removal of {}{}", exchange.request.client->name,
+               catalog::describe_filter(query->filter),
+               query->keep_exported ? ", keeping its exported objects" : "");
+  catalog_.remove_versions(*query, make_json_responder<catalog::RemoveResult>(exchange.respond));
+  return {};
 }
 
 }  // namespace haul::server

@@ -1,38 +1,60 @@
-// Answers the admin API and the monitoring endpoints.
+// Routes the requests of the admin API and the monitoring endpoints.
 #pragma once
 
 #include "os/runtime/worker_pool.h"
-#include "server/api/http_server.h"
-#include "server/api/protocol.h"
+#include "server/api/http_message.h"
+#include "server/catalog/catalog.h"
 #include "server/service/fleet_view.h"
 
 namespace haul::server {
 
-// Runs on the thread of the catalog.
+// Uses the catalog and the fleet view only on their thread, and formats and hashes on its own, so
+// that operators delay no commit.
 class AdminService {
  public:
-  // Both must outlive the service.
-  AdminService(storage::Catalog& catalog, const FleetView& fleet)
-      : catalog_(catalog), fleet_(fleet) {}
+  // Runs a callback on the thread of the catalog and the fleet view. Thread-safe.
+  using CallbackPoster = std::function<void(runtime::Callback)>;
 
-  void handle_request(const HttpRequest& request, const HttpResponder& respond);
+  // `catalog` and `fleet` must outlive the service.
+  AdminService(catalog::Catalog& catalog, const FleetView& fleet, CallbackPoster post_callback)
+      : catalog_(catalog), fleet_(fleet), post_callback_(std::move(post_callback)) {}
+
+  // Thread-safe.
+  void handle_request(HttpRequest request, HttpResponder respond);
 
  private:
-  void handle_monitoring_request(const std::string& path, const HttpResponder& respond);
-  // Returns false if the request's path is not that of Call.
-  template <typename Call>
-  bool dispatch_call(const HttpRequest& request, const HttpResponder& respond);
+  struct Exchange {
+    HttpRequest request;
+    QueryParameters parameters;
+    HttpResponder respond;
+  };
+  struct Route {
+    std::string_view method;  // Only a method other than GET changes anything.
+    std::string_view path;
+    // Responds, unless it returns an error.
+    Expected<> (AdminService::*handle)(const Exchange&);
+    bool needs_certificate = true;
+  };
+  static std::span<const Route> get_routes();
 
-  void run_call(admin::FindCall call, storage::Callback<storage::CatalogEntry> callback);
-  void run_call(admin::ReadCall call, storage::Callback<SharedBytes> callback);
-  void run_call(admin::ListCall call, storage::Callback<storage::ListPage> callback);
-  void run_call(admin::RemoveCall call, storage::Callback<> callback);
-  void run_call(admin::StatusCall call, const storage::Callback<admin::ServerStatus>& callback);
-  void run_call(const admin::TrucksCall& call, storage::Callback<admin::TruckPage> callback);
+  Expected<> check_health(const Exchange& exchange);
+  Expected<> check_readiness(const Exchange& exchange);
+  Expected<> get_metrics(const Exchange& exchange);
+  Expected<> get_status(const Exchange& exchange);
+  Expected<> list_trucks(const Exchange& exchange);
+  Expected<> list_uploads(const Exchange& exchange);
+  Expected<> find_upload(const Exchange& exchange);
+  Expected<> get_content(const Exchange& exchange);
+  Expected<> remove_upload(const Exchange& exchange);
 
-  storage::Catalog& catalog_;
+  template <typename Value>
+  catalog::Callback<Value> make_json_responder(HttpResponder respond);
+  void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset, BlockCallback callback);
+
+  catalog::Catalog& catalog_;
   const FleetView& fleet_;
-  runtime::WorkerPool format_pool_{1, "haul-metrics"};  // Formatting must not delay commits.
+  CallbackPoster post_callback_;
+  runtime::WorkerPool worker_pool_{2, "haul-admin"};
 };
 
 }  // namespace haul::server

@@ -3,26 +3,12 @@
 #include <algorithm>
 #include <variant>
 
-#include "server/service/metrics.h"
-
 namespace haul::server {
 namespace {
 
 // The trucks of one page come from all servers together, and are merged on the ingest thread.
 constexpr std::size_t kMergedPageSize = 1024;
 constexpr std::size_t kMinServerPageSize = 16;
-
-struct SummaryQuery {
-  HAUL_FIELDS()
-};
-
-struct TrucksQuery {
-  std::string after;
-  std::uint32_t limit = 0;
-  HAUL_FIELDS(after, limit)
-};
-
-using Query = std::variant<SummaryQuery, TrucksQuery>;
 
 admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
   return {.version = status.version,
@@ -60,20 +46,12 @@ admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
   return result;
 }
 
-template <typename Answer>
-std::optional<Answer> decode_answer(const cluster_runtime::QueryAnswers& answers,
-                                    const std::string& server) {
-  const auto answer = answers.find(server);
-  return answer == answers.end() ? std::nullopt : decode<Answer>(answer->second);
-}
-
 }  // namespace
 
-FleetView::FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status,
-                     QuerySender send_query)
+FleetView::FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status, Peers peers)
     : trucks_(trucks),
       collect_local_status_(std::move(collect_local_status)),
-      send_query_(std::move(send_query)) {}
+      peers_(std::move(peers)) {}
 
 void FleetView::collect_status(StatusCallback callback) const {
   collect_local_status_([this, callback = std::move(callback)](admin::ServerStatus status) {
@@ -82,8 +60,8 @@ void FleetView::collect_status(StatusCallback callback) const {
       if (member.name != status.name) servers.push_back(member.name);
     }
     if (servers.empty()) return callback(std::move(status));
-    send_query_(
-        servers, encode(Query(SummaryQuery{})),
+    peers_.send_query(
+        servers, encode_tagged(PeerQuery(SummaryQuery{})),
         [callback,
          status = std::move(status)](const cluster_runtime::QueryAnswers& answers) mutable {
           for (admin::MemberStatus& member : status.members) {
@@ -98,35 +76,36 @@ void FleetView::collect_status(StatusCallback callback) const {
   });
 }
 
-void FleetView::list_trucks(const admin::TrucksCall& call,
-                            storage::Callback<admin::TruckPage> callback) const {
-  const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + call.servers.size()),
-                                         kMinServerPageSize, TruckRegistry::kPageSize);
-  if (call.servers.empty()) return callback(trucks_.list_trucks(call.after, limit));
-  send_query_(call.servers, encode(Query(TrucksQuery{call.after, limit})),
-              [this, call, limit,
-               callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
-                std::vector<admin::TruckPage> pages{trucks_.list_trucks(call.after, limit)};
-                for (const std::string& server : call.servers) {
-                  auto page = decode_answer<admin::TruckPage>(answers, server);
-                  if (!page)
-                    return callback(make_error(ErrorCause::kUnavailable,
-                                               "server {:?} stopped answering", server));
-                  pages.push_back(std::move(*page));
-                }
-                callback(merge_pages(std::move(pages)));
-              });
+void FleetView::list_trucks(const admin::TrucksRequest& request,
+                            std::function<void(admin::FleetPage)> callback) const {
+  std::vector<std::string> servers = peers_.list_names().value_or(std::vector<std::string>{});
+  std::erase_if(servers, [&](const auto& name) { return request.skipped_servers.contains(name); });
+  const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + servers.size()), kMinServerPageSize,
+                                         TruckRegistry::kPageSize);
+  const TrucksQuery query{request.cursor, limit};
+  if (servers.empty()) return callback({trucks_.list_trucks(query.after, limit)});
+  peers_.send_query(
+      servers, encode_tagged(PeerQuery(query)),
+      [this, servers, query,
+       callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
+        std::vector<admin::TruckPage> pages{trucks_.list_trucks(query.after, query.limit)};
+        std::vector<std::string> unreachable_servers;
+        for (const std::string& server : servers) {
+          auto page = decode_answer<admin::TruckPage>(answers, server);
+          page ? pages.push_back(std::move(*page)) : unreachable_servers.push_back(server);
+        }
+        callback({merge_pages(std::move(pages)), std::move(unreachable_servers)});
+      });
 }
 
-void FleetView::answer_query(Bytes request, std::function<void(Buffer)> respond) const {
-  const auto query = decode<Query>(request);
-  if (!query) return;
-  if (const auto* trucks = std::get_if<TrucksQuery>(&*query)) {
-    return respond(encode(trucks_.list_trucks(trucks->after, trucks->limit)));
+void FleetView::answer_query(const PeerQuery& query, QueryResponder respond) const {
+  if (const auto* trucks = std::get_if<TrucksQuery>(&query)) {
+    respond(encode_tagged(trucks_.list_trucks(trucks->after, trucks->limit)));
+  } else if (std::holds_alternative<SummaryQuery>(query)) {
+    collect_local_status_([respond = std::move(respond)](const admin::ServerStatus& status) {
+      respond(encode_tagged(summarize_status(status)));
+    });
   }
-  collect_local_status_([respond = std::move(respond)](const admin::ServerStatus& status) {
-    respond(encode(summarize_status(status)));
-  });
 }
 
 }  // namespace haul::server

@@ -3,8 +3,9 @@
 
 #include <functional>
 
-#include "server/cluster/io/server_queries.h"
+#include "server/api/requests.h"
 #include "server/fleet/truck_registry.h"
+#include "server/service/peer_query.h"
 
 namespace haul::server {
 
@@ -15,12 +16,9 @@ class FleetView {
  public:
   // Yields this server's own status, whose members have no summary.
   using StatusCollector = std::function<void(StatusCallback)>;
-  using QuerySender = std::function<void(const std::vector<std::string>& servers, Buffer request,
-                                         std::function<void(cluster_runtime::QueryAnswers)>)>;
 
   // `trucks` must outlive the view.
-  FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status,
-            QuerySender send_query);
+  FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status, Peers peers);
 
   [[nodiscard]] const TruckRegistry& get_local_trucks() const { return trucks_; }
   void collect_local_status(StatusCallback callback) const {
@@ -28,16 +26,14 @@ class FleetView {
   }
   // Adds the summary of each member that answers.
   void collect_status(StatusCallback callback) const;
-  // Fails with kTemporary if one of call.servers does not answer.
-  void list_trucks(const admin::TrucksCall& call,
-                   storage::Callback<admin::TruckPage> callback) const;
-  // A cluster_runtime::QueryHandler.
-  void answer_query(Bytes request, std::function<void(Buffer)> respond) const;
+  void list_trucks(const admin::TrucksRequest& request,
+                   std::function<void(admin::FleetPage)> callback) const;
+  void answer_query(const PeerQuery& query, QueryResponder respond) const;
 
  private:
   const TruckRegistry& trucks_;
   StatusCollector collect_local_status_;
-  QuerySender send_query_;
+  Peers peers_;
 };
 
 }  // namespace haul::server

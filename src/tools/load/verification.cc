@@ -3,17 +3,18 @@
 #include <algorithm>
 #include <list>
 
-#include "admin/client/client.h"
+#include "admin/client/download.h"
 
 namespace haul::load {
 namespace {
 
 Expected<> verify_file(admin::Client& client, const SavedFile& file) {
   Sha256State state;
-  HAUL_TRY(client.download({file.truck, file.name}, [&](Bytes data) -> Expected<> {
-    state.update(data);
-    return {};
-  }));
+  HAUL_TRY(
+      admin::download_version(client, {{file.truck, file.name}}, [&](Bytes data) -> Expected<> {
+        state.update(data);
+        return {};
+      }));
   if (state.compute_digest() == file.sha256) return {};
   return make_error(ErrorCause::kFailed, "read {} bytes with sha256={}; expected {} with {}",
                     state.byte_count, to_hex(state.compute_digest()), file.size,
@@ -28,7 +29,8 @@ Expected<std::uint64_t> verify_saved_files(const VerificationOptions& options,
       tls::Credentials::load(options.credentials_directory, tls::Role::kOperator);
   HAUL_TRY(credentials);
   std::list<admin::Client> clients;
-  for (const auto& address : options.admin_addresses) clients.emplace_back(address, *credentials);
+  for (const auto& address : options.admin_addresses)
+    clients.emplace_back(address.to_string(), *credentials);
 
   const std::uint64_t sample_size = std::min<std::uint64_t>(options.max_file_count, files.size());
   for (std::uint64_t index = 0; index < sample_size; ++index) {

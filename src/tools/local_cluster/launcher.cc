@@ -10,6 +10,7 @@
 
 #include "admin/client/client.h"
 #include "base/file.h"
+#include "os/config/stderr_queue.h"
 #include "os/runtime/event_loop.h"
 
 namespace haul::local_cluster {
@@ -93,15 +94,14 @@ class Launcher {
  private:
   Expected<> wait_until_ready(const LocalServer& server, const tls::CredentialsPtr& credentials,
                               TimePoint deadline) {
-    admin::Client client(server.admin_address, credentials);
+    admin::Client client(server.admin_address.to_string(), credentials);
     while (!is_interrupted_) {
       if (first_exit_) return make_unexpected(*first_exit_);
-      const auto status = client.call(admin::StatusCall{});
-      if (status && status->unready_cause.empty()) break;
+      const Expected<> readiness = client.check_readiness();
+      if (readiness) break;
       if (runtime::read_clock() >= deadline) {
         return make_error(ErrorCause::kUnavailable, "{} is not ready after {} s: {}",
-                          server.entry.name, to_seconds(kStartTimeout),
-                          status ? status->unready_cause : status.error().message);
+                          server.entry.name, to_seconds(kStartTimeout), readiness.error().message);
       }
       loop_.run_until([&] { return is_interrupted_; }, runtime::read_clock() + kPollInterval);
     }
@@ -119,7 +119,7 @@ class Launcher {
           "{} ended with {} {}; its log is {}", server.entry.name,
           WIFSIGNALED(status) ? "signal" : "exit code",
           WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status), server.log_file.string());
-      fmt::print(stderr, "{}\n", message);
+      config::write_stderr(message + '\n');
       if (!first_exit_) first_exit_ = Error{ErrorCause::kFailed, message};
     }
   }

@@ -70,15 +70,16 @@ std::vector<std::string> build_command(const Options& options, const Layout& lay
   add_option("--listen", server.listen_address.to_string());
   add_option("--admin-listen", server.admin_address.to_string());
   add_option("--metrics-listen", server.metrics_address.to_string());
-  add_option("--peer-listen", server.entry.peer_address.to_string());
   add_option("--data-dir", server.data_directory);
   add_option("--credentials", layout.directory / server.entry.name / "credentials");
+  if (options.config_file) add_option("--config", filesystem::absolute(*options.config_file));
+  if (options.server_count == 1) return command;
+  add_option("--peer-listen", server.entry.peer_address.to_string());
   if (options.etcd.endpoints.empty()) {
     add_option("--cluster-map", layout.directory / kMapFileName);
   } else {
     add_option("--etcd", fmt::format("{}", fmt::join(options.etcd.endpoints, ",")));
   }
-  if (options.config_file) add_option("--config", filesystem::absolute(*options.config_file));
   return command;
 }
 
@@ -172,6 +173,12 @@ Expected<Layout> prepare_layout(const Options& options) {
   if (options.spare_count > 0 && options.etcd.endpoints.empty()) {
     return make_error(ErrorCause::kInvalidArgument, "--spare needs --etcd");
   }
+  if (options.server_count < cluster::kReplicaCount &&
+      (options.server_count > 1 || !options.etcd.endpoints.empty())) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "--servers {}: expected at least {}, or 1 without --etcd",
+                      options.server_count, cluster::kReplicaCount);
+  }
   Layout layout{filesystem::absolute(options.directory)};
   layout.authority_directory = layout.directory / "ca";
   layout.truck_credentials = layout.directory / "truck";
@@ -188,6 +195,7 @@ Expected<Layout> prepare_layout(const Options& options) {
     HAUL_TRY(server);
     layout.servers.push_back(std::move(*server));
   }
+  if (options.server_count == 1) return layout;
   const bool is_new_directory = !filesystem::exists(layout.servers.front().data_directory);
   HAUL_TRY(options.etcd.endpoints.empty() ? write_map_file(layout)
                                           : write_etcd_map(layout, options.etcd, is_new_directory));

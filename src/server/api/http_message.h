@@ -1,0 +1,57 @@
+// HTTP requests and responses, apart from their transport.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "transport/tls/identity.h"
+
+namespace haul::server {
+
+struct HttpRequest {
+  std::string method;  // "GET" also for HEAD, whose response is sent without its body.
+  std::string path;
+  std::string query;                           // After the "?", still encoded.
+  std::map<std::string, std::string> headers;  // By lowercase name.
+  std::string body;
+  std::optional<tls::Identity> client;  // Empty on a listener without TLS.
+};
+
+using BlockCallback = std::function<void(Expected<SharedBytes>)>;
+
+struct HttpResponse {
+  unsigned status = 200;
+  std::string_view content_type = "text/plain; charset=utf-8";
+  std::map<std::string, std::string> headers;
+  SharedBytes body;
+  // A further `streamed_size` bytes follow `body`. `read_block` runs on the HTTP thread, one call
+  // at a time, and calls its callback on any thread. An error closes the connection.
+  std::uint64_t streamed_size = 0;
+  std::function<void(BlockCallback)> read_block;
+};
+
+// Call it at most once, from any thread. Dropping it closes the connection.
+using HttpResponder = std::function<void(HttpResponse)>;
+
+HttpResponse make_text_response(unsigned status, std::string text);
+
+// Names and values are any bytes.
+using QueryParameters = std::multimap<std::string, std::string, std::less<>>;
+
+// Reads application/x-www-form-urlencoded. Fails with kInvalidArgument.
+Expected<QueryParameters> parse_query(std::string_view query);
+std::string format_query(const QueryParameters& parameters);
+
+struct ByteRange {
+  std::uint64_t begin = 0;
+  std::uint64_t end = 0;  // Exclusive.
+  bool operator==(const ByteRange&) const = default;
+};
+
+// Applies a Range header to `size` bytes (RFC 9110 section 14.1.2). An unsatisfiable range has no
+// bytes. Returns nothing for a header that a server may ignore: a malformed one, or several ranges.
+std::optional<ByteRange> parse_range_header(std::string_view header, std::uint64_t size);
+
+}  // namespace haul::server

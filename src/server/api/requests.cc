@@ -1,0 +1,211 @@
+#include "server/api/requests.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+
+#include "base/tagged_codec.h"
+
+namespace haul::admin {
+namespace {
+
+// Smaller numbers are more likely a date without dashes, such as 20270108, than a time in 1970.
+constexpr std::int64_t kMinUnixSeconds = 100'000'000;
+constexpr std::int64_t kMaxUnixSeconds = 9'000'000'000;
+
+Expected<std::string> parse_text(std::string_view text) { return std::string(text); }
+
+Expected<bool> parse_flag(std::string_view text) {
+  if (bool value = false; absl::SimpleAtob(std::string(text), &value)) return value;
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is neither true nor false", text);
+}
+
+Expected<std::uint32_t> parse_limit(std::string_view text) {
+  std::uint32_t limit = 0;
+  if (absl::SimpleAtoi(std::string(text), &limit) && limit >= 1 && limit <= storage::kMaxPageSize) {
+    return limit;
+  }
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is not a number from 1 to {}", text,
+                    storage::kMaxPageSize);
+}
+
+// Consumes parameters and keeps the first error.
+class ParameterReader {
+ public:
+  explicit ParameterReader(QueryParameters parameters) : parameters_(std::move(parameters)) {}
+
+  // Leaves `target` unchanged if the parameter is absent.
+  template <typename Target, typename Parser>
+  void read_optional(std::string_view name, Target& target, Parser parse) {
+    const auto parameter = parameters_.find(name);
+    if (parameter == parameters_.end()) return;
+    if (parameters_.count(name) > 1) report_error(name, "it is repeated");
+    if (auto value = parse(parameter->second)) {
+      target = std::move(*value);
+    } else {
+      report_error(name, value.error().message);
+    }
+    parameters_.erase(parameter);
+  }
+
+  void read_filter(catalog::VersionFilter& filter) {
+    for (const auto& [name, target] : {std::pair("truck", &filter.truck), {"name", &filter.name}}) {
+      if (!parameters_.contains(name)) report_error(name, "it is required");
+      read_optional(name, *target, parse_text);
+    }
+    read_optional("sha256", filter.sha256, parse_sha256);
+    read_optional("upload_id", filter.upload_id, parse_upload_id);
+  }
+
+  Expected<> finish_reading() {
+    if (!parameters_.empty()) report_error(parameters_.begin()->first, "it is unknown");
+    return result_;
+  }
+
+ private:
+  void report_error(std::string_view name, std::string_view cause) {
+    if (!result_) return;
+    result_ = make_error(ErrorCause::kInvalidArgument, "parameter {:?}: {}", name, cause);
+  }
+
+  QueryParameters parameters_;
+  Expected<> result_;
+};
+
+QueryParameters make_filter_parameters(const catalog::VersionFilter& filter) {
+  QueryParameters parameters{{"truck", filter.truck}, {"name", filter.name}};
+  if (filter.sha256) parameters.emplace("sha256", to_hex(*filter.sha256));
+  if (filter.upload_id) parameters.emplace("upload_id", to_hex(*filter.upload_id));
+  return parameters;
+}
+
+}  // namespace
+
+bool ListRequest::is_in_time_range(const catalog::CatalogEntry& entry) const {
+  if (!since && !until) return true;
+  if (entry.modification_time_ns == 0 && entry.completion_unix_seconds == 0) return false;
+  const absl::Time time = entry.modification_time_ns != 0
+                              ? absl::FromUnixNanos(entry.modification_time_ns)
+                              : absl::FromUnixSeconds(entry.completion_unix_seconds);
+  return (!since || time >= *since) && (!until || time < *until);
+}
+
+Expected<> parse_status_request(QueryParameters parameters) {
+  return ParameterReader(std::move(parameters)).finish_reading();
+}
+
+Expected<TrucksRequest> parse_trucks_request(QueryParameters parameters) {
+  TrucksRequest request;
+  while (const auto parameter = parameters.extract("skip_server")) {
+    request.skipped_servers.insert(parameter.mapped());
+  }
+  ParameterReader reader(std::move(parameters));
+  reader.read_optional("cursor", request.cursor, parse_text);
+  HAUL_TRY(reader.finish_reading());
+  return request;
+}
+
+Expected<ListRequest> parse_list_request(QueryParameters parameters) {
+  ListRequest request;
+  ParameterReader reader(std::move(parameters));
+  reader.read_optional("truck", request.query.truck, parse_text);
+  reader.read_optional("prefix", request.query.name_prefix, parse_text);
+  reader.read_optional("cursor", request.query.after, parse_cursor);
+  reader.read_optional("limit", request.query.limit, parse_limit);
+  reader.read_optional("since", request.since, parse_time);
+  reader.read_optional("until", request.until, parse_time);
+  HAUL_TRY(reader.finish_reading());
+  return request;
+}
+
+Expected<catalog::VersionQuery> parse_version_query(QueryParameters parameters) {
+  catalog::VersionQuery query;
+  ParameterReader reader(std::move(parameters));
+  reader.read_filter(query.filter);
+  reader.read_optional("partial", query.allow_partial, parse_flag);
+  HAUL_TRY(reader.finish_reading());
+  return query;
+}
+
+Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
+  catalog::RemoveQuery query;
+  ParameterReader reader(std::move(parameters));
+  reader.read_filter(query.filter);
+  reader.read_optional("keep_exported", query.keep_exported, parse_flag);
+  HAUL_TRY(reader.finish_reading());
+  if (query.filter.sha256 || query.filter.upload_id) return query;
+  return make_error(ErrorCause::kInvalidArgument,
+                    "a removal needs the parameter sha256 or upload_id");
+}
+
+QueryParameters to_parameters(const TrucksRequest& request) {
+  QueryParameters parameters{{"cursor", request.cursor}};
+  for (const std::string& name : request.skipped_servers) parameters.emplace("skip_server", name);
+  return parameters;
+}
+
+QueryParameters to_parameters(const ListRequest& request) {
+  const catalog::ListQuery& query = request.query;
+  QueryParameters parameters{{"prefix", query.name_prefix}, {"limit", std::to_string(query.limit)}};
+  if (query.truck) parameters.emplace("truck", *query.truck);
+  if (query.after) parameters.emplace("cursor", format_cursor(*query.after));
+  for (const auto& [name, time] : {std::pair("since", request.since), {"until", request.until}}) {
+    if (time) parameters.emplace(name, absl::FormatTime(*time, absl::UTCTimeZone()));
+  }
+  return parameters;
+}
+
+QueryParameters to_parameters(const catalog::VersionQuery& query) {
+  QueryParameters parameters = make_filter_parameters(query.filter);
+  if (query.allow_partial) parameters.emplace("partial", "true");
+  return parameters;
+}
+
+QueryParameters to_parameters(const catalog::RemoveQuery& query) {
+  QueryParameters parameters = make_filter_parameters(query.filter);
+  if (query.keep_exported) parameters.emplace("keep_exported", "true");
+  return parameters;
+}
+
+std::string format_cursor(const upload::VersionKey& key) {
+  return absl::WebSafeBase64Escape(std::string(to_string_view(encode_tagged(key))));
+}
+
+Expected<upload::VersionKey> parse_cursor(std::string_view text) {
+  if (std::string bytes; absl::WebSafeBase64Unescape(std::string(text), &bytes)) {
+    if (auto key = decode_tagged<upload::VersionKey>(to_bytes(bytes))) return std::move(*key);
+  }
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is not the next_cursor of a page", text);
+}
+
+Expected<upload::VersionId> parse_upload_id(std::string_view text) {
+  upload::VersionId id;
+  if (text.size() != 2 * id.size() || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "{:?} is not an upload id of {} hexadecimal digits", text, 2 * id.size());
+  }
+  std::ranges::copy(absl::HexStringToBytes(std::string(text)), id.begin());
+  return id;
+}
+
+Expected<absl::Time> parse_time(std::string_view text) {
+  const std::string input(text);
+  if (std::int64_t seconds = 0;
+      absl::SimpleAtoi(input, &seconds) &&
+      (seconds == 0 || (seconds >= kMinUnixSeconds && seconds <= kMaxUnixSeconds))) {
+    return absl::FromUnixSeconds(seconds);
+  }
+  for (const char* format : {"%E4Y-%m-%d%ET%H:%M:%E*S%Ez", "%E4Y-%m-%d %H:%M:%E*S%Ez",
+                             "%E4Y-%m-%d%ET%H:%M%Ez", "%E4Y-%m-%d"}) {
+    if (absl::Time time; absl::ParseTime(format, input, &time, nullptr)) return time;
+  }
+  return make_error(
+      ErrorCause::kInvalidArgument,
+      "{:?} is not a time with a zone (2027-01-08T14:02:00Z, 2027-01-08T15:02+01:00), "
+      "a UTC date (2027-01-08) or seconds since 1970",
+      text);
+}
+
+}  // namespace haul::admin

@@ -1,0 +1,54 @@
+// The paths and query parameters of the admin API, which docs/openapi.yaml specifies.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <set>
+
+#include "server/api/http_message.h"
+#include "server/catalog/catalog.h"
+
+namespace haul::admin {
+
+inline constexpr std::string_view kStatusPath = "/v1/status";
+inline constexpr std::string_view kTrucksPath = "/v1/trucks";
+inline constexpr std::string_view kUploadsPath = "/v1/uploads";
+inline constexpr std::string_view kUploadPath = "/v1/upload";
+inline constexpr std::string_view kContentPath = "/v1/upload/content";
+
+using server::QueryParameters;
+
+struct ListRequest {
+  catalog::ListQuery query;
+  std::optional<absl::Time> since;  // Inclusive.
+  std::optional<absl::Time> until;  // Exclusive.
+
+  // Tests the modification time, or without one the completion time.
+  [[nodiscard]] bool is_in_time_range(const catalog::CatalogEntry& entry) const;
+};
+
+struct TrucksRequest {
+  std::string cursor;
+  std::set<std::string> skipped_servers;
+};
+
+// Each fails with kInvalidArgument, also for a parameter that is unknown or repeated.
+Expected<> parse_status_request(QueryParameters parameters);
+Expected<TrucksRequest> parse_trucks_request(QueryParameters parameters);
+Expected<ListRequest> parse_list_request(QueryParameters parameters);
+Expected<catalog::VersionQuery> parse_version_query(QueryParameters parameters);
+Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters);
+
+QueryParameters to_parameters(const TrucksRequest& request);
+QueryParameters to_parameters(const ListRequest& request);
+QueryParameters to_parameters(const catalog::VersionQuery& query);
+QueryParameters to_parameters(const catalog::RemoveQuery& query);
+
+std::string format_cursor(const upload::VersionKey& key);
+// Each fails with kInvalidArgument.
+Expected<upload::VersionKey> parse_cursor(std::string_view text);
+Expected<upload::VersionId> parse_upload_id(std::string_view text);
+// RFC 3339, a date, which means its start in UTC, or seconds since 1970.
+Expected<absl::Time> parse_time(std::string_view text);
+
+}  // namespace haul::admin

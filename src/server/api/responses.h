@@ -1,0 +1,20 @@
+// The JSON responses of the admin API, which docs/openapi.yaml specifies.
+#pragma once
+
+#include "server/api/http_message.h"
+#include "server/api/protocol.h"
+#include "server/catalog/catalog.h"
+
+namespace haul::admin {
+
+server::HttpResponse make_json_response(const ServerStatus& status);
+server::HttpResponse make_json_response(const FleetPage& page);
+server::HttpResponse make_json_response(const catalog::CatalogEntry& entry);
+server::HttpResponse make_json_response(const catalog::ListPage& page);
+server::HttpResponse make_json_response(const catalog::RemoveResult& result);
+server::HttpResponse make_error_response(const Error& error);
+
+// The inverse of make_error_response(). Only a body that names the cause gives kNotFound.
+Error parse_error_response(long status, std::string_view body);
+
+}  // namespace haul::admin

@@ -1,0 +1,62 @@
+#include "server/service/document_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/fleet/document_files.h"
+
+namespace haul::server {
+namespace {
+
+fleet::DocumentTable load_table(const std::filesystem::path& directory) {
+  fleet::DocumentTable table;
+  for (const Error& error : fleet::load_document_files(directory, table)) {
+    spdlog::error("revocations may be missing until crl.pem or another server supplies them: {}",
+                  error.message);
+  }
+  return table;
+}
+
+}  // namespace
+
+DocumentService::DocumentService(runtime::EventLoop& loop, const std::filesystem::path& directory,
+                                 std::string server_name, Peers peers,
+                                 fleet::DocumentStore::Observer observer)
+    : loop_(loop),
+      directory_(directory),
+      peers_(std::move(peers)),
+      store_(load_table(directory), std::bind_front(&DocumentService::save_buckets, this),
+             std::move(observer)),
+      replicator_(std::move(server_name), store_, random_,
+                  std::bind_front(&DocumentService::send_request, this)) {}
+
+void DocumentService::answer_query(DocumentQuery query, QueryResponder respond) {
+  replicator_.handle_request(std::move(query.request),
+                             [respond = std::move(respond)](const fleet::DocumentReply& reply) {
+                               respond(encode_tagged(reply));
+                             });
+}
+
+void DocumentService::save_buckets(fleet::BucketSnapshots buckets, fleet::ResultCallback callback) {
+  file_pool_.submit(
+      loop_,
+      [this, buckets = std::move(buckets)] {
+        return fleet::save_document_files(directory_, buckets);
+      },
+      [this, callback = std::move(callback)](const Expected<>& result) {
+        if (!result && !store_.get_save_error()) {
+          spdlog::error("cannot save the replicated documents: {}", result.error().message);
+        }
+        callback(result);
+      });
+}
+
+void DocumentService::send_request(const std::string& server, const fleet::DocumentRequest& request,
+                                   fleet::DocumentReplicator::ReplyCallback callback) const {
+  peers_.send_query(
+      {server}, encode_tagged(PeerQuery(DocumentQuery{request})),
+      [server, callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
+        callback(decode_answer<fleet::DocumentReply>(answers, server));
+      });
+}
+
+}  // namespace haul::server
