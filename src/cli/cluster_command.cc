@@ -34,6 +34,8 @@ std::shared_ptr<MapOptions> add_etcd_options(Command& command) {
   command.add_option("--etcd-ca", &etcd.authority_file, "PEM file of etcd's certificate authority");
   command.add_option("--etcd-certificate", &etcd.certificate_file, "PEM client certificate");
   command.add_option("--etcd-key", &etcd.key_file, "PEM client key");
+  command.add_option("--etcd-user", &etcd.user, "The user, if etcd's authentication is on");
+  command.add_option("--etcd-password-file", &etcd.password_file, "File with that user's password");
   return options;
 }
 

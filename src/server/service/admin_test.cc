@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "admin/client/download.h"
 #include "admin/client/report.h"
 #include "server/service/admin_service.h"
 #include "transport/tls/authority/authority.h"
@@ -14,40 +15,41 @@ using testing::HasSubstr;
 
 constexpr std::size_t kBlockSize = 1000;
 
-class MemoryCatalog final : public storage::Catalog {
+class MemoryCatalog final : public catalog::Catalog {
  public:
-  std::vector<storage::CatalogEntry> entries;
+  std::vector<catalog::CatalogEntry> entries;
   Buffer content;
-  std::optional<storage::CatalogEntry> entry_after_read;  // Replaces the first entry.
+  std::optional<catalog::CatalogEntry> entry_after_read;  // Replaces the first entry.
   bool removes_at_read = false;
+  std::optional<std::uint64_t> damaged_offset;
 
-  void find_version(storage::VersionQuery query,
-                    storage::Callback<storage::CatalogEntry> callback) override {
-    callback(storage::select_version(query, entries));
+  void find_version(catalog::VersionQuery query,
+                    catalog::Callback<catalog::CatalogEntry> callback) override {
+    callback(catalog::select_version(query, entries));
   }
-  void read_data(storage::CatalogEntry entry, std::uint64_t offset,
-                 storage::Callback<SharedBytes> callback) override {
+  void read_data(catalog::CatalogEntry entry, std::uint64_t offset,
+                 catalog::Callback<SharedBytes> callback) override {
     if (std::exchange(removes_at_read, false)) {
       std::erase(entries, entry);
       return callback(make_error(ErrorCause::kUnavailable, "no replica holds the offset"));
     }
+    if (offset == damaged_offset)
+      return callback(make_error(ErrorCause::kDamaged, "no intact copy"));
     if (entry_after_read) entries[0] = *entry_after_read;
     callback(SharedBytes::take(content).slice(
         offset, std::min(kBlockSize, entry.committed_offset - offset)));
   }
   // Pages have one entry.
-  void list_uploads(storage::ListQuery query,
-                    storage::Callback<storage::ListPage> callback) override {
-    const auto next = std::ranges::find_if(
-        entries, [&](const auto& entry) { return entry.identity > query.after; });
-    callback(next == entries.end() ? storage::ListPage{}
-                                   : storage::ListPage{{*next}, next->identity});
+  void list_uploads(catalog::ListQuery query,
+                    catalog::Callback<catalog::ListPage> callback) override {
+    const auto next =
+        std::ranges::find_if(entries, [&](const auto& entry) { return entry.key > query.after; });
+    callback(next == entries.end() ? catalog::ListPage{} : catalog::ListPage{{*next}, next->key});
   }
-  void remove_upload(std::string, std::string, Sha256Digest,
-                     storage::Callback<> callback) override {
+  void remove_versions(catalog::RemoveQuery /*query*/,
+                       catalog::Callback<catalog::RemoveResult> callback) override {
     callback(make_error(ErrorCause::kUnavailable, "unavailable"));
   }
-  [[nodiscard]] storage::StorageStatistics get_statistics() const override { return {}; }
 };
 
 class AdminTest : public testing::Test {
@@ -59,24 +61,26 @@ class AdminTest : public testing::Test {
     add_entry("file");
   }
 
+  ~AdminTest() override { http_.stop(); }
+
   void add_entry(const std::string& name) {
-    catalog_.entries.push_back(
-        {.identity = {"truck", name, catalog_.content.size(), compute_sha256(catalog_.content)},
-         .generation = 1,
-         .committed_offset = catalog_.content.size(),
-         .completion_sequence = 1});
+    catalog_.entries.push_back({.key = {"truck", name},
+                                .size = catalog_.content.size(),
+                                .sha256 = compute_sha256(catalog_.content),
+                                .committed_offset = catalog_.content.size(),
+                                .completion_sequence = 1});
   }
 
   // Starts the server, so the catalog must not change afterwards.
   admin::Client connect(tls::Role role = tls::Role::kOperator) {
     const SocketAddress address = http_.listen({IpAddress::from_v4(0x7f000001), 0}, true).value();
     http_.start();
-    return {address, tls::create_test_credentials(role, "client")};
+    return {address.to_string(), tls::create_test_credentials(role, "client")};
   }
 
   Expected<> download(admin::Client& client) {
-    return client.download({.truck = "truck", .name = "file", .allow_partial = true},
-                           [&](Bytes block) { return write_(to_string_view(block)); });
+    return admin::download_version(client, {{"truck", "file"}, /*allow_partial=*/true},
+                                   [&](Bytes block) { return write_(to_string_view(block)); });
   }
 
   // The upload is a prefix of 1,500 bytes until its first read, and then complete and exported.
@@ -89,10 +93,12 @@ class AdminTest : public testing::Test {
 
   MemoryCatalog catalog_;
   TruckRegistry trucks_;
-  FleetView fleet_{trucks_, [](const auto& callback) { callback({.name = "server"}); }, nullptr};
-  AdminService service_{catalog_, fleet_};
+  FleetView fleet_{trucks_,
+                   [](const auto& callback) { callback({.name = "server"}); },
+                   {.list_names = [] { return std::vector<std::string>{}; }}};
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),
                    std::bind_front(&AdminService::handle_request, &service_)};
+  AdminService service_{catalog_, fleet_, [](runtime::Callback callback) { callback(); }};
   std::string output_;
   admin::OutputWriter write_ = [this](std::string_view text) {
     output_ += text;
@@ -114,8 +120,8 @@ TEST_F(AdminTest, AnUploadThatIsRemovedBeforeItsFirstReadIsAbsent) {
 }
 
 TEST_F(AdminTest, DownloadsThePreviousVersionIfTheLatestIsRemovedBeforeItsFirstRead) {
-  catalog_.entries.push_back({.identity = {"truck", "file", 10},
-                              .generation = 1,
+  catalog_.entries.push_back({.key = {"truck", "file", {1}},
+                              .size = 10,
                               .committed_offset = 10,
                               .completion_sequence = 2});
   catalog_.removes_at_read = true;
@@ -124,11 +130,11 @@ TEST_F(AdminTest, DownloadsThePreviousVersionIfTheLatestIsRemovedBeforeItsFirstR
   EXPECT_EQ(output_, to_string_view(catalog_.content));
 }
 
-TEST_F(AdminTest, WithholdsTheLastBlockOnAHashMismatch) {
+TEST_F(AdminTest, WithholdsTheLastRangeOnAHashMismatch) {
   catalog_.content[0] ^= 1;
   admin::Client client = connect();
   EXPECT_THAT(download(client).error().message, HasSubstr("SHA-256"));
-  EXPECT_EQ(output_.size(), 3 * kBlockSize);
+  EXPECT_EQ(output_.size(), 0U);
 }
 
 TEST_F(AdminTest, DownloadsOnlyThePrefixOfAnUploadThatIsExportedMeanwhile) {
@@ -145,22 +151,33 @@ TEST_F(AdminTest, VerifiesAPrefixThatCameFromTheObjectOfTheCompleteUpload) {
   const Expected<> result = download(client);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr("SHA-256"));
-  EXPECT_EQ(output_.size(), kBlockSize);
+  EXPECT_EQ(output_.size(), 0U);
 }
 
-TEST_F(AdminTest, KeepsTheKindOfAnError) {
+TEST_F(AdminTest, KeepsTheCauseOfAnError) {
+  catalog_.damaged_offset = 2 * kBlockSize;
   admin::Client client = connect();
-  EXPECT_EQ(client.call(admin::FindCall{{.sha256 = Sha256Digest{}}}).error().cause,
-            ErrorCause::kNotFound);
-  EXPECT_EQ(client.call(admin::RemoveCall{}).error().cause, ErrorCause::kUnavailable);
-  EXPECT_EQ(client.call(admin::ReadCall{catalog_.entries[0], 3500}).error().cause,
+  const catalog::VersionFilter filter{.sha256 = Sha256Digest{}};
+  EXPECT_EQ(client.find_version({filter}).error().cause, ErrorCause::kNotFound);
+  EXPECT_EQ(client.remove_versions({filter}).error().cause, ErrorCause::kUnavailable);
+  EXPECT_EQ(client.read_range(catalog_.entries[0].key, {3500, 3501}).error().cause,
             ErrorCause::kInvalidArgument);
+  EXPECT_EQ(client.send_request("GET", "/v1/unknown", {}).error().cause,
+            ErrorCause::kInvalidArgument);
+  EXPECT_EQ(download(client).error().cause, ErrorCause::kDamaged);
+}
+
+TEST_F(AdminTest, ServerTruncatesAResponseThatMissesItsHash) {
+  catalog_.content[0] ^= 1;
+  admin::Client client = connect();
+  EXPECT_FALSE(
+      client.send_request("GET", admin::kContentPath, {{"truck", "truck"}, {"name", "file"}}));
 }
 
 TEST_F(AdminTest, RefusesATruck) {
   admin::Client client = connect(tls::Role::kTruck);
   const auto result = download(client);
-  EXPECT_EQ(result.error().cause, ErrorCause::kFailed) << result.error().message;
+  EXPECT_EQ(result.error().cause, ErrorCause::kPermissionDenied) << result.error().message;
   EXPECT_EQ(output_, "");
 }
 
@@ -173,8 +190,8 @@ TEST_F(AdminTest, ClientRefusesAPeerWithoutTheServerRole) {
 TEST_F(AdminTest, ListKeepsEachNameOnOneLine) {
   add_entry("line\nbreak\x1b\xff");
   admin::Client client = connect();
-  ASSERT_TRUE(admin::write_upload_list(client, std::nullopt, false, write_));
-  ASSERT_TRUE(admin::write_upload_list(client, std::nullopt, true, write_));
+  ASSERT_TRUE(admin::write_upload_list(client, {}, false, write_));
+  ASSERT_TRUE(admin::write_upload_list(client, {}, true, write_));
   EXPECT_EQ(std::ranges::count(output_, '\n'), 5);
   EXPECT_THAT(output_, HasSubstr(R"(line\nbreak\x1b\xff)"));
   EXPECT_THAT(output_, HasSubstr(R"("name_hex":"6c696e650a627265616b1bff")"));

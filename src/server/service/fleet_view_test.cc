@@ -19,26 +19,27 @@ class FleetViewTest : public testing::Test {
     for (const std::string& name : servers) {
       if (!registries_.contains(name)) continue;
       make_view(name).answer_query(
-          request, [&](Buffer answer) { answers[name] = SharedBytes::take(std::move(answer)); });
+          decode_tagged<PeerQuery>(Bytes(request)).value(),
+          [&](Buffer answer) { answers[name] = SharedBytes::take(std::move(answer)); });
     }
     callback(answers);
   }
 
-  FleetView make_view(const std::string& name) {
+  FleetView make_view(const std::string& name, const std::vector<std::string>& peers = {}) {
     return {registries_[name],
             [name](const StatusCallback& callback) {
               callback({.name = name, .version = name, .members = {{"a"}, {"b"}, {"silent"}}});
             },
-            std::bind_front(&FleetViewTest::send_query, this)};
+            {[peers] { return peers; }, std::bind_front(&FleetViewTest::send_query, this)}};
   }
 
   std::vector<admin::TruckStatus> list_all(const std::string& name,
                                            const std::vector<std::string>& others) {
     std::vector<admin::TruckStatus> trucks;
     for (std::optional<std::string> next = ""; next;) {
-      make_view(name).list_trucks({*next, others}, [&](Expected<admin::TruckPage> page) {
-        trucks.insert(trucks.end(), page.value().trucks.begin(), page->trucks.end());
-        next = page->next;
+      make_view(name, others).list_trucks({*next}, [&](const admin::FleetPage& result) {
+        trucks.insert(trucks.end(), result.page.trucks.begin(), result.page.trucks.end());
+        next = result.page.next;
       });
     }
     return trucks;
@@ -75,18 +76,19 @@ TEST_F(FleetViewTest, TakesTheLatestReportEvenIfAnOlderConnectionRemains) {
 
 TEST_F(FleetViewTest, ReportsASilentServer) {
   registries_["b"];
-  const FleetView view = make_view("a");
+  const FleetView view = make_view("a", {"b", "silent"});
   admin::ServerStatus status;
   view.collect_status([&](admin::ServerStatus result) { status = std::move(result); });
   EXPECT_EQ(status.members.at(0).summary.value().version, "a");
   EXPECT_EQ(status.members.at(1).summary.value().version, "b");
   EXPECT_FALSE(status.members.at(2).summary);
   EXPECT_EQ(status.warnings.size(), 1U);
-  Expected<admin::TruckPage> page;
-  view.list_trucks({"", {"b", "silent"}},
-                   [&](Expected<admin::TruckPage> result) { page = std::move(result); });
-  ASSERT_FALSE(page);
-  EXPECT_EQ(page.error().cause, ErrorCause::kUnavailable);
+  admin::FleetPage page;
+  const auto store_page = [&](admin::FleetPage result) { page = std::move(result); };
+  view.list_trucks({}, store_page);
+  EXPECT_EQ(page.unreachable_servers, std::vector<std::string>{"silent"});
+  view.list_trucks({.skipped_servers = {"silent"}}, store_page);
+  EXPECT_TRUE(page.unreachable_servers.empty());
 }
 
 TEST_F(FleetViewTest, SnapshotKeepsRecentTrucksAndDetectsDamage) {

@@ -5,8 +5,10 @@
 #include <csignal>
 
 #include "os/runtime/thread_attributes.h"
+#include "server/fleet/access_control.h"
 #include "server/service/admin_service.h"
 #include "server/service/backend.h"
+#include "server/service/document_service.h"
 #include "server/service/shard.h"
 
 namespace haul::server {
@@ -46,14 +48,16 @@ tl::unexpected<Error> attribute_error(std::string_view key, const Error& error) 
   return make_error(error.cause, "{}: {}", key, error.message);
 }
 
-class Service {
+class Service final : private Task {
  public:
   Service(SettingsSource source, Configuration configuration)
       : source_(std::move(source)),
         configuration_(std::move(configuration)),
-        http_(configuration_.credentials, std::bind_front(&Service::post_http_request, this)) {}
+        http_(configuration_.credentials, [this](HttpRequest request, HttpResponder respond) {
+          admin_->handle_request(std::move(request), std::move(respond));
+        }) {}
 
-  ~Service() {
+  ~Service() override {
     http_.stop();
     if (host_) host_->stop();
   }
@@ -62,8 +66,8 @@ class Service {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(check_map_entry(settings, get_identity().name));
     auto backend = Backend::open(
-        loop_, settings, configuration_.credentials, [this](storage::IngestReply reply) {
-          const std::size_t shard_index = reply.writer_id >> storage::kWriterShardShift;
+        loop_, settings, configuration_.credentials, [this](ingest::IngestReply reply) {
+          const std::size_t shard_index = reply.writer_id >> ingest::kWriterShardShift;
           replies_.at(shard_index)->send(std::move(reply));
         });
     HAUL_TRY(backend);
@@ -71,15 +75,19 @@ class Service {
     if (const auto result = trucks_.load_snapshot(snapshot_path_, start_time_); !result) {
       spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);
     }
-    fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this),
-                   std::bind_front(&Backend::send_query, backend_.get()));
-    backend_->set_query_handler(std::bind_front(&FleetView::answer_query, &*fleet_));
-    admin_.emplace(backend_->get_catalog(), *fleet_);
+    const Peers peers{std::bind_front(&Service::list_peers, this),
+                      std::bind_front(&Backend::send_query, backend_.get())};
+    start_documents(peers);
+    fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this), peers);
+    backend_->set_query_handler(std::bind_front(&Service::answer_query, this));
+    admin_.emplace(backend_->get_catalog(), *fleet_,
+                   std::bind_front(&runtime::EventLoop::post, &loop_));
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
     if (!host) return attribute_error("listen", host.error());
     host_ = std::move(*host);
     create_shards();
+    apply_configuration([] {});
     const auto admin_address = http_.listen(*settings.startup.admin_listen, /*uses_tls=*/true);
     if (!admin_address) return attribute_error("admin_listen", admin_address.error());
     if (settings.startup.metrics_listen) {
@@ -109,9 +117,11 @@ class Service {
     // Shared, because the wait below may end before the shards answer.
     const auto are_sessions_closed = std::make_shared<bool>(false);
     visit_shards([](Shard& shard) { shard.begin_stop(); }, [=] { *are_sessions_closed = true; });
-    const bool is_drained =
-        loop_.run_until([&] { return *are_sessions_closed && backend_->is_idle(); },
-                        runtime::read_clock() + kStopTimeout);
+    const bool is_drained = loop_.run_until(
+        [&] {
+          return *are_sessions_closed && backend_->is_idle() && documents_->get_store().is_saved();
+        },
+        runtime::read_clock() + kStopTimeout);
     if (!is_drained) spdlog::warn("stopping with unsynced bytes, which trucks will send again");
     if (is_drained) save_truck_snapshot();
   }
@@ -139,7 +149,8 @@ class Service {
     for (std::uint32_t index = 0; index < host_->get_shard_count(); ++index) {
       Shard& shard = *shards_.emplace_back(
           std::make_unique<Shard>(index, environment, settings, configuration_.credentials));
-      replies_.push_back(std::make_unique<runtime::Channel<storage::IngestReply>>(
+      shard.set_accepting(false);  // Until apply_configuration().
+      replies_.push_back(std::make_unique<runtime::Channel<ingest::IngestReply>>(
           loop_, shard.get_loop(), std::bind_front(&Shard::handle_reply, &shard)));
     }
   }
@@ -155,10 +166,71 @@ class Service {
         });
   }
 
-  void post_http_request(HttpRequest request, HttpResponder respond) {
-    loop_.post([this, request = std::move(request), respond = std::move(respond)] {
-      admin_->handle_request(request, respond);
-    });
+  void start_documents(const Peers& peers) {
+    documents_ = std::make_unique<DocumentService>(
+        loop_, configuration_.settings.startup.data_directory / "documents", get_identity().name,
+        peers,
+        [this](const fleet::Document& document) { access_->handle_document_change(document); });
+    access_.emplace(get_identity().name, documents_->get_store(), documents_->get_replicator(),
+                    [this] { apply_configuration([] {}); });
+    placement_task_ = loop_.add_task(*this);
+    access_task_ = loop_.add_task(*access_);
+    update_peers();
+    publish_access_lists();
+  }
+
+  [[nodiscard]] std::optional<std::vector<std::string>> list_peers() const {
+    std::vector<std::string> names;
+    if (!configuration_.settings.cluster.is_enabled()) return names;
+    if (!placement_) return std::nullopt;
+    for (const cluster::ServerEntry& server : placement_->get_map().servers) {
+      if (server.name != get_identity().name) names.push_back(server.name);
+    }
+    return names;
+  }
+
+  void update_peers() {
+    placement_ = backend_->get_placement();
+    if (const auto names = list_peers()) {
+      documents_->get_replicator().set_peers(*names);
+      access_->set_peers(*names);
+    }
+  }
+
+  void process(TimePoint /*now*/) override {
+    if (placement_ != backend_->get_placement()) update_peers();
+  }
+  [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
+
+  void answer_query(Bytes request, QueryResponder respond) {
+    auto query = decode_tagged<PeerQuery>(request);
+    if (!query) return;
+    if (auto* document_query = std::get_if<DocumentQuery>(&*query)) {
+      return documents_->answer_query(std::move(*document_query), std::move(respond));
+    }
+    fleet_->answer_query(*query, std::move(respond));
+  }
+
+  void publish_access_lists() {
+    access_->set_local_lists(configuration_.credentials->get_revoked_serials(),
+                             configuration_.settings.revoked_trucks);
+  }
+
+  // Passes the configuration, with every server's revocations, to all threads.
+  void apply_configuration(std::function<void()> completion) {
+    const fleet::AccessState& access = access_->get_state();
+    Configuration effective{
+        configuration_.settings,
+        configuration_.credentials->add_revoked_serials(access.revoked_serials)};
+    effective.settings.revoked_trucks = access.suspended_trucks;
+    backend_->apply_settings(effective.settings, effective.credentials);
+    http_.set_credentials(effective.credentials);
+    visit_shards(
+        [effective, is_accepting = access.is_current && !is_stopping_](Shard& shard) {
+          shard.apply_settings(effective.settings, effective.credentials);
+          shard.set_accepting(is_accepting);
+        },
+        std::move(completion));
   }
 
   void collect_status(StatusCallback callback) {
@@ -175,8 +247,22 @@ class Service {
                                .time = tls::read_system_clock().seconds};
     MetricSet metrics;
     backend_->describe(status, metrics);
+    const fleet::AccessState& access = access_->get_state();
+    if (status.unready_cause.empty() && !access.is_current) {
+      status.unready_cause = "catching up: no other server has sent its revocations yet";
+    }
     if (status.time > get_identity().not_after)
       status.unready_cause = "the certificate has expired";
+    if (access.revoked_serials.contains(get_identity().serial)) {
+      status.unready_cause = "the certificate is revoked";
+    }
+    if (const auto& error = documents_->get_store().get_save_error()) {
+      status.warnings.push_back("documents: " + error->message);
+    }
+    metrics.add("revoked_certificates", "Certificates that any server has revoked.",
+                access.revoked_serials.size());
+    metrics.add("suspended_trucks", "Trucks in any server's revoked_trucks.",
+                access.suspended_trucks.size());
     if (is_stopping_) status.unready_cause = "the server is stopping";
     for (const ShardStatistics& shard : shards) add_shard_metrics(shard, metrics);
     add_process_metrics(metrics);
@@ -224,16 +310,13 @@ class Service {
     }
     configuration_ = std::move(configuration);
     config::apply_log_config(configuration_.settings.log);
-    backend_->apply_settings(configuration_.settings, configuration_.credentials);
-    http_.set_credentials(configuration_.credentials);
-    visit_shards([copy = configuration_](
-                     Shard& shard) { shard.apply_settings(copy.settings, copy.credentials); },
-                 [this] {
-                   ++reload_count_;
-                   has_reload_failed_ = false;
-                   spdlog::info("reloaded; the certificate expires at {}",
-                                tls::format_unix_time(get_identity().not_after));
-                 });
+    publish_access_lists();
+    apply_configuration([this] {
+      ++reload_count_;
+      has_reload_failed_ = false;
+      spdlog::info("reloaded; the certificate expires at {}",
+                   tls::format_unix_time(get_identity().not_after));
+    });
     return {};
   }
 
@@ -256,6 +339,11 @@ class Service {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<std::unique_ptr<runtime::Channel<storage::IngestReply>>> replies_;
   std::unique_ptr<Backend> backend_;
+  std::shared_ptr<const cluster::Placement> placement_;  // As last passed to update_peers().
+  runtime::EventLoop::Registration placement_task_;
+  std::unique_ptr<DocumentService> documents_;
+  std::optional<fleet::AccessControl> access_;
+  runtime::EventLoop::Registration access_task_;
   std::optional<FleetView> fleet_;
   std::optional<AdminService> admin_;
   std::optional<HandshakePool> handshake_pool_;

@@ -34,6 +34,7 @@ class Shard {
   void handle_reply(storage::IngestReply reply) { server_.handle_reply(std::move(reply)); }
   // Also closes the sessions that the new settings or credentials revoke.
   void apply_settings(const Settings& settings, tls::CredentialsPtr credentials);
+  void set_accepting(bool is_accepting) { endpoint_.set_accepting(is_accepting); }
   // Refuses new connections and closes the others. Their last requests reach the ingest loop before
   // anything that the caller then posts to it.
   void begin_stop();

@@ -1,11 +1,14 @@
 #include "server/cluster/io/etcd_client.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <absl/strings/strip.h>
 #include <curl/curl.h>
 
 #include <nlohmann/json.hpp>
 
-#include "base/bytes.h"
+#include "base/file.h"
 
 namespace haul::cluster_runtime {
 namespace {
@@ -15,6 +18,7 @@ using Json = nlohmann::json;
 constexpr long kConnectTimeoutMilliseconds = 1000;
 constexpr long kRequestTimeoutMilliseconds = 2000;
 constexpr std::size_t kMaxResponseSize = 16 * kMebibyte;
+constexpr std::size_t kMaxPasswordFileSize = 4 * kKibibyte;
 
 std::size_t append_response(char* data, std::size_t /*item_size*/, std::size_t size, void* output) {
   auto& response = *static_cast<std::string*>(output);
@@ -34,6 +38,47 @@ std::string get_bytes(const Json& object, const char* key) {
     throw std::invalid_argument(fmt::format("field {} is not base64", key));
   }
   return bytes;
+}
+
+// Classifies a response by its HTTP status and by the error texts of etcd's rpctypes package.
+Error classify_failure(long status, const std::string& body) {
+  const auto has_text = [&](const char* text) { return absl::StrContains(body, text); };
+  const Json object = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  const std::string detail =
+      (object.contains("message") ? object["message"].get<std::string>() : body).substr(0, 200);
+  if (has_text("database space exceeded")) {
+    return {ErrorCause::kNoSpace,
+            "etcd has raised its NOSPACE alarm; compact and defragment it, then run `etcdctl alarm "
+            "disarm`"};
+  }
+  if (status == 404 && !object.is_object()) {
+    return {ErrorCause::kInvalidArgument,
+            "the v3 JSON gateway is disabled, or this is not etcd's client URL; set "
+            "enable-grpc-gateway to true"};
+  }
+  if (has_text("CommonName of client")) {
+    return {ErrorCause::kPermissionDenied,
+            "with authentication on, etcd's gateway needs a client certificate without a common "
+            "name, and a user with a password"};
+  }
+  if (has_text("user name is empty")) {
+    return {ErrorCause::kPermissionDenied,
+            "etcd's authentication is on; set etcd_user and etcd_password_file, or --etcd-user and "
+            "--etcd-password-file"};
+  }
+  const bool is_refused = status == 401 || status == 403 || has_text("authentication failed") ||
+                          has_text("revision of auth store is old");
+  return {is_refused ? ErrorCause::kPermissionDenied : ErrorCause::kUnavailable,
+          fmt::format("HTTP status {}: {:?}", status, detail)};
+}
+
+Expected<std::string> read_password(const std::string& path) {
+  const auto content = read_file(path, kMaxPasswordFileSize);
+  if (!content) {
+    return make_error(ErrorCause::kInvalidArgument, "an etcd user needs a password file: {}",
+                      content.error().message);
+  }
+  return std::string(absl::StripAsciiWhitespace(absl::StripPrefix(*content, "\xEF\xBB\xBF")));
 }
 
 }  // namespace
@@ -58,20 +103,26 @@ class EtcdClient::Connection {
   auto call_method(std::string_view path, const Json& request, Converter convert)
       -> Expected<decltype(convert(request))> {
     const std::string body = request.dump();
-    std::string failure;
+    std::optional<Error> failure;
+    // A specific cause at one endpoint is worth more than another endpoint's silence.
+    const auto record_failure = [&](const std::string& endpoint, const Error& error) {
+      if (failure && failure->cause != ErrorCause::kUnavailable) return;
+      failure = {error.cause,
+                 fmt::format("etcd request {} failed at {}: {}", path, endpoint, error.message)};
+    };
     for (std::size_t attempt = 0; attempt < config_.endpoints.size(); ++attempt) {
       const std::string& endpoint = config_.endpoints[endpoint_index_];
       try {
-        const Expected<std::string> response =
-            post_body(fmt::format("{}/v3/{}", endpoint, path), body);
+        const Expected<std::string> response = post_authenticated(endpoint, path, body);
         if (response) return convert(Json::parse(*response));
-        failure = fmt::format("{}: {}", endpoint, response.error().message);
+        record_failure(endpoint, response.error());
       } catch (const std::exception& error) {
-        failure = fmt::format("{}: unexpected response: {}", endpoint, error.what());
+        record_failure(endpoint, {ErrorCause::kUnavailable,
+                                  fmt::format("unexpected response: {}", error.what())});
       }
       endpoint_index_ = (endpoint_index_ + 1) % config_.endpoints.size();
     }
-    return make_error(ErrorCause::kUnavailable, "etcd request {} failed at {}", path, failure);
+    return make_unexpected(*failure);
   }
 
  private:
@@ -84,9 +135,32 @@ class EtcdClient::Connection {
     if (!path.empty()) set_option(option, path.c_str());
   }
 
-  Expected<std::string> post_body(const std::string& url, const std::string& body) {
+  // Authenticates only when refused, so it works before and after `etcdctl auth enable`, and when a
+  // token has expired.
+  Expected<std::string> post_authenticated(const std::string& endpoint, std::string_view path,
+                                           const std::string& body) {
+    Expected<std::string> response = post_body(endpoint, path, body);
+    if (response || response.error().cause != ErrorCause::kPermissionDenied) return response;
+    const bool had_token = headers_ != nullptr;
+    headers_.reset();
+    if (had_token) return post_authenticated(endpoint, path, body);
+    if (config_.user.empty()) return response;
+    const Expected<std::string> password = read_password(config_.password_file);
+    HAUL_TRY(password);
+    response = post_body(endpoint, "auth/authenticate",
+                         Json{{"name", config_.user}, {"password", *password}}.dump());
+    HAUL_TRY(response);
+    const std::string header =
+        "Authorization: " + Json::parse(*response).at("token").get<std::string>();
+    headers_.reset(curl_slist_append(nullptr, header.c_str()));
+    return post_body(endpoint, path, body);
+  }
+
+  Expected<std::string> post_body(const std::string& endpoint, std::string_view path,
+                                  const std::string& body) {
     std::string response;
-    set_option(CURLOPT_URL, url.c_str());
+    set_option(CURLOPT_URL, fmt::format("{}/v3/{}", endpoint, path).c_str());
+    set_option(CURLOPT_HTTPHEADER, headers_.get());
     set_option(CURLOPT_POSTFIELDS, body.c_str());
     set_option(CURLOPT_WRITEDATA, &response);
     const CURLcode result = curl_easy_perform(handle_.get());
@@ -95,12 +169,13 @@ class EtcdClient::Connection {
     long status = 0;
     curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
     if (status == 200) return response;
-    return make_error(ErrorCause::kUnavailable, "HTTP status {}: {:?}", status,
-                      response.substr(0, 200));
+    return make_unexpected(classify_failure(status, response));
   }
 
   EtcdConfig config_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr,
+                                                                       curl_slist_free_all};
   std::size_t endpoint_index_ = 0;
 };
 

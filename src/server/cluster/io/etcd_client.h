@@ -18,6 +18,9 @@ struct EtcdConfig {
   std::string authority_file;
   std::string certificate_file;
   std::string key_file;
+  // For etcd's authentication; its gateway ignores the name in a client certificate.
+  std::string user;
+  std::string password_file;  // Read at each authentication, so the password may change.
 
   bool operator==(const EtcdConfig&) const = default;
 };
@@ -29,8 +32,9 @@ struct EtcdEntry {
   std::int64_t creation_revision = 0;
 };
 
-// Keys are relative to config.key_prefix, and reads are linearizable. Failures are kTemporary, and
-// a failed write may have been applied. Not thread-safe.
+// Keys are relative to config.key_prefix, and reads are linearizable. A refused user is
+// kPermissionDenied, a disabled gateway kInvalidArgument, a NOSPACE alarm kNoSpace, and any other
+// failure kUnavailable, after which a write may have been applied. Not thread-safe.
 class EtcdClient {
  public:
   using LeaseId = std::int64_t;

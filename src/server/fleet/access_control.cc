@@ -1,10 +1,10 @@
-#include "server/service/access_control.h"
+#include "server/fleet/access_control.h"
 
 #include <spdlog/spdlog.h>
 
 #include "server/fleet/revocations.h"
 
-namespace haul::server {
+namespace haul::fleet {
 namespace {
 
 // An update reads every revocation, and a long list arrives in many batches.
@@ -12,9 +12,8 @@ constexpr Duration kMinUpdateInterval = 100ms;
 
 }  // namespace
 
-AccessControl::AccessControl(std::string server_name, fleet::DocumentStore& store,
-                             fleet::DocumentReplicator& replicator,
-                             std::function<void()> handle_change)
+AccessControl::AccessControl(std::string server_name, DocumentStore& store,
+                             DocumentReplicator& replicator, std::function<void()> handle_change)
     : server_name_(std::move(server_name)),
       store_(store),
       replicator_(replicator),
@@ -22,8 +21,7 @@ AccessControl::AccessControl(std::string server_name, fleet::DocumentStore& stor
 
 void AccessControl::set_local_lists(const std::set<std::string>& revoked_serials,
                                     std::set<std::string> suspended_trucks) {
-  const Expected<> result =
-      store_.merge_documents(fleet::make_revocation_documents(revoked_serials));
+  const Expected<> result = store_.merge_documents(make_revocation_documents(revoked_serials));
   if (!result) spdlog::error("cannot replicate crl.pem: {}", result.error().message);
   replicator_.announce_changes();
   local_suspended_trucks_ = std::move(suspended_trucks);
@@ -36,14 +34,14 @@ void AccessControl::set_peers(std::vector<std::string> peers) {
   peers_ = std::move(peers);
 }
 
-void AccessControl::handle_document_change(const fleet::Document& document) {
-  is_stale_ |= fleet::affects_access(document);
+void AccessControl::handle_document_change(const Document& document) {
+  is_stale_ |= affects_access(document);
 }
 
 // Also replaces the list of an earlier run, which a server with an empty disk receives from a peer.
 void AccessControl::publish_suspensions() {
   const auto update =
-      fleet::make_suspension_update(store_.get_table(), server_name_, local_suspended_trucks_);
+      make_suspension_update(store_.get_table(), server_name_, local_suspended_trucks_);
   if (!update || !peers_) return;
   replicator_.write_documents({*update}, [](const Expected<>& result) {
     // After a temporary failure, anti-entropy delivers the document.
@@ -53,10 +51,10 @@ void AccessControl::publish_suspensions() {
 }
 
 AccessState AccessControl::compute_state() const {
-  AccessState state{fleet::list_revoked_serials(store_.get_table()), local_suspended_trucks_,
+  AccessState state{list_revoked_serials(store_.get_table()), local_suspended_trucks_,
                     replicator_.is_caught_up()};
   if (peers_) {
-    state.suspended_trucks.merge(fleet::list_suspended_trucks(store_.get_table(), *peers_));
+    state.suspended_trucks.merge(list_suspended_trucks(store_.get_table(), *peers_));
   }
   return state;
 }
@@ -74,4 +72,4 @@ TimePoint AccessControl::get_next_deadline() const {
   return is_stale_ ? next_update_time_ : kNever;
 }
 
-}  // namespace haul::server
+}  // namespace haul::fleet

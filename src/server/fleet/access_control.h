@@ -5,7 +5,7 @@
 
 #include "server/fleet/document_replicator.h"
 
-namespace haul::server {
+namespace haul::fleet {
 
 struct AccessState {
   std::set<std::string> revoked_serials;
@@ -20,15 +20,15 @@ struct AccessState {
 class AccessControl final : public Task {
  public:
   // `handle_change` runs inside process() after get_state() has changed.
-  AccessControl(std::string server_name, fleet::DocumentStore& store,
-                fleet::DocumentReplicator& replicator, std::function<void()> handle_change);
+  AccessControl(std::string server_name, DocumentStore& store, DocumentReplicator& replicator,
+                std::function<void()> handle_change);
 
   // From this server's crl.pem and `revoked_trucks`. get_state() reflects them at once.
   void set_local_lists(const std::set<std::string>& revoked_serials,
                        std::set<std::string> suspended_trucks);
   // Only these servers' suspensions apply, so those of a server that has left the map end.
   void set_peers(std::vector<std::string> peers);
-  void handle_document_change(const fleet::Document& document);
+  void handle_document_change(const Document& document);
   [[nodiscard]] const AccessState& get_state() const { return state_; }
 
   void process(TimePoint now) override;
@@ -39,8 +39,8 @@ class AccessControl final : public Task {
   [[nodiscard]] AccessState compute_state() const;
 
   std::string server_name_;
-  fleet::DocumentStore& store_;
-  fleet::DocumentReplicator& replicator_;
+  DocumentStore& store_;
+  DocumentReplicator& replicator_;
   std::function<void()> handle_change_;
   std::optional<std::vector<std::string>> peers_;
   std::set<std::string> local_suspended_trucks_;
@@ -49,4 +49,4 @@ class AccessControl final : public Task {
   TimePoint next_update_time_;
 };
 
-}  // namespace haul::server
+}  // namespace haul::fleet
