@@ -13,8 +13,9 @@ build_packages=(
 if [ "$(uname -m)" = x86_64 ]; then build_packages+=(libipsec-mb-dev); fi
 demo_packages=("${build_packages[@]}" python3)
 test_packages=(
-  "${demo_packages[@]}" etcd-client etcd-server ethtool iproute2 libfaketime nftables openssl procps
-  prometheus python3-boto3 python3-pytest python3-pytest-xdist strace tcpdump time tshark
+  "${demo_packages[@]}" curl etcd-client etcd-server ethtool iproute2 libfaketime nftables openssl
+  procps prometheus python3-boto3 python3-jsonschema python3-pytest python3-pytest-xdist
+  python3-yaml strace tcpdump time tshark
 )
 develop_packages=(
   "${test_packages[@]}" clang-16 clang-format-16 clang-tidy-16 flake8 git libclang-rt-16-dev mypy

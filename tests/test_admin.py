@@ -1,18 +1,17 @@
 """`haul get`, `list`, `remove` and `status`, and the roles that may use them."""
 
 import hashlib
-import http.client
 import json
 import os
 import re
-import ssl
 import time
 from datetime import datetime
 
 import pytest
 
-from harness import reserve_port, wait_until
-from harness.monitoring import MonitoredServer
+from harness import compute_sha256, open_route, reserve_port, wait_until
+from harness.agents import Agent
+from harness.monitoring import MonitoredServer, generate_slow_content
 
 
 @pytest.fixture
@@ -53,9 +52,11 @@ def test_committed_prefix_needs_partial(server):
     client.kill()
     reported_offset = client.read_events("committed")[-1]["committed_offset"]
     assert server.run_admin("get", "--truck", "truck-1", "slow.bin").returncode == 3
-    result = server.run_admin("get", "--truck", "truck-1", "--partial", "slow.bin")
-    assert result.returncode == 0
-    assert len(result.stdout) >= reported_offset and set(result.stdout) == {"\0"}
+    reader = server.testbed.start_haul("get", *server.get_admin_arguments(), "--truck", "truck-1",
+                                       "--partial", "slow.bin")
+    assert reader.wait() == 0
+    prefix = reader.stdout_path.read_bytes()
+    assert len(prefix) >= reported_offset and prefix == generate_slow_content(len(prefix))
     [entry] = list_uploads(server)
     assert not entry["complete"] and reported_offset <= entry["committed_offset"] < entry["size"]
     assert " partial " in server.run_admin("list").stdout
@@ -99,30 +100,87 @@ def test_trucks_cannot_affect_each_others_files(server):
     assert [entry["sha256"] for entry in list_uploads(server, "--truck", "truck-1")] == [digest]
 
 
-def post_status_call(server, credentials):
-    """Calls the admin API without the client's own check of its role."""
-    context = ssl.create_default_context(cafile=server.testbed.authority_directory / "ca.pem")
-    context.check_hostname = False
-    if credentials:
-        context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
-    connection = http.client.HTTPSConnection("127.0.0.1", server.admin_port, context=context)
-    try:
-        connection.request("POST", "/v1/status")
-        return connection.getresponse().status
-    finally:
-        connection.close()
+def test_upload_id_selects_one_of_two_versions_with_equal_content(testbed):
+    agent = Agent(open_route(testbed, "udp", {"paths": [{"name": "a"}]}))
+    server = agent.route.server
+    for _ in range(3):
+        (agent.spool / "equal.log").write_text("content")
+        os.utime(agent.spool / "equal.log", (1e9, 1e9))
+        assert agent.start("--once").wait() == 0
+    removed, *remaining = list_uploads(server)
+    selection = ["--truck", "truck-1", "equal.log"]
+    assert server.fetch_sha256("equal.log", "--upload-id",
+                               removed["upload_id"].upper()) == removed["sha256"]
+    for command, exit_code in [("remove", 0), ("get", 3)]:
+        result = server.run_admin(command, *selection, "--upload-id", removed["upload_id"])
+        assert result.returncode == exit_code
+    assert list_uploads(server) == remaining and len(remaining) == 2
+    assert server.run_admin("remove", *selection, "--sha256", removed["sha256"]).returncode == 0
+    assert list_uploads(server) == []
 
 
-def test_admin_api_admits_only_operators(server):
-    testbed = server.testbed
-    assert post_status_call(server, testbed.get_credentials("operator")) == 200
-    for credentials in (testbed.get_credentials("truck"), testbed.get_credentials("server"), None):
-        with pytest.raises(ssl.SSLError, match="ALERT"):
-            post_status_call(server, credentials)
-    connection = http.client.HTTPConnection(server.metrics_address)
-    connection.request("POST", "/v1/status")
-    assert connection.getresponse().status == 404
-    connection.close()
+def test_list_filters_by_prefix_and_modification_time(server):
+    times = {"can-1": "2026-03-01T14:01:59.5Z", "can-2": "2026-03-01T14:02:00Z",
+             "video": "2026-03-02T00:00:00Z"}
+    for name, text in times.items():
+        path = server.testbed.directory / name
+        path.write_text(name)
+        os.utime(path, (0, datetime.fromisoformat(text).timestamp()))
+        assert server.start_send(path).wait() == 0
+    for entry in list_uploads(server):
+        assert entry["modification_time"] == times[entry["name"]]
+        assert abs(datetime.fromisoformat(entry["completion_time"]).timestamp() - time.time()) < 600
+    for arguments, expected_names in [
+            (["--prefix", "can-"], ["can-1", "can-2"]),
+            (["--prefix", "v", "--truck", "truck-1"], ["video"]),
+            (["--since", "2026-03-01T15:02+01:00"], ["can-2", "video"]),
+            (["--since", "2026-03-01T14:02:00Z", "--until", "2026-03-02"], ["can-2"])]:
+        assert [entry["name"] for entry in list_uploads(server, *arguments)] == expected_names
+    assert "2026-03-01T14:01:59Z  can-1" in server.run_admin("list").stdout
+    result = server.run_admin("list", "--since", "2026-03-01T14:02:00")
+    assert result.returncode == 2 and "--since" in result.stderr
+
+
+def start_follower(server):
+    follower = server.testbed.start_haul("get", *server.get_admin_arguments(), "--truck", "truck-1",
+                                         "--follow", "slow.bin")
+    follower.wait_while_running(lambda: follower.stdout_path.stat().st_size, "the first bytes")
+    return follower
+
+
+def test_follow_streams_the_newest_version_through_a_server_restart(server):
+    server.save_file("slow.bin")
+    client = server.start_slow_send(size=30_000_000)
+    follower = start_follower(server)
+    client.kill()
+    server.process.kill()
+    server.start()
+    assert follower.is_running()
+    path = server.testbed.directory / "slow.bin"
+    path.write_bytes(generate_slow_content(30_000_000))
+    assert server.start_send(path).wait() == 0
+    assert follower.wait() == 0
+    assert compute_sha256(follower.stdout_path) == compute_sha256(path)
+
+
+def test_follow_ends_when_its_upload_is_superseded_or_removed(server):
+    server.start_slow_send().kill()
+    follower = start_follower(server)
+    server.save_file("slow.bin")
+    assert follower.wait() == 1 and "newer upload" in follower.read_stderr()
+    server.start_slow_send(size=50_000_000).kill()
+    follower = start_follower(server)
+    [entry] = (entry for entry in list_uploads(server) if entry["size"] == 50_000_000)
+    server.run_admin("remove", "--truck", "truck-1", "--upload-id", entry["upload_id"], "slow.bin")
+    assert follower.wait() == 3
+
+
+def test_admin_accepts_a_host_name(server):
+    operator = server.testbed.get_credentials("operator")
+    for address, exit_code in [(f"localhost:{server.admin_port}", 0), ("localhost", 2),
+                               ("localhost:99999", 2), (f"localhost/a:{server.admin_port}", 2)]:
+        result = server.testbed.run_haul("status", "--admin", address, "--credentials", operator)
+        assert result.returncode == exit_code, result.stderr
 
 
 @pytest.mark.parametrize("role", ["operator", "server"])

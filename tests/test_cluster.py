@@ -123,3 +123,14 @@ def test_server_locks_its_code_in_memory(testbed):
     if "VmLck" not in fields:
         pytest.skip("this kernel does not report locked memory")
     assert int(fields["VmLck"].split()[0]) > 0
+
+
+def test_cluster_up_starts_a_single_server(testbed):
+    cluster = LocalCluster(testbed, 1)
+    [server] = cluster.servers
+    cluster.save_files(server, 2)
+    cluster.kill_server(server)
+    cluster.restart_server(server)
+    cluster.check_saved_files(server)
+    result = testbed.run_haul("cluster", "up", "--servers", 2, "--dir", testbed.make_path("pair"))
+    assert result.returncode == 2 and "at least 3" in result.stderr

@@ -77,7 +77,7 @@ Expected<> run_revoke(const Arguments& arguments) {
       tls::revoke_certificates(arguments.directory, arguments.name, arguments.serial);
   HAUL_TRY(revoked);
   for (const auto& identity : *revoked) fmt::print("revoked {}\n", describe_certificate(identity));
-  fmt::print("copy {}/crl.pem to the credentials directory of each server, then send it SIGHUP\n",
+  fmt::print("copy {}/crl.pem to the credentials directory of one server, then send it SIGHUP\n",
              arguments.directory);
   return {};
 }

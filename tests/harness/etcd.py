@@ -1,6 +1,7 @@
 """A real etcd with one member."""
 
 import shutil
+from collections.abc import Sequence
 from pathlib import Path
 
 from harness.namespaces import Namespace, run_checked
@@ -16,12 +17,13 @@ class Etcd:
     """
 
     def __init__(self, testbed: Testbed, host: str = "127.0.0.1",
-                 namespace: Namespace | None = None, has_tls: bool = False) -> None:
+                 namespace: Namespace | None = None, has_tls: bool = False,
+                 arguments: Sequence[object] = ()) -> None:
         self.testbed = testbed
         self.namespace = namespace
         self.url = f"{'https' if has_tls else 'http'}://{host}:{reserve_port()}"
         self.certificate, self.key = testbed.make_path("etcd.pem"), testbed.make_path("etcd.key")
-        self._tls_arguments: list[object] = []
+        self._server_arguments = list(arguments)
         self._client_arguments: list[object] = ["--endpoints", self.url]
         if has_tls:
             self._enable_tls(host)
@@ -40,12 +42,16 @@ class Etcd:
             "etcd", *self._member_arguments, "--logger", "zap", "--log-level", "error",
             "--heartbeat-interval", 20, "--election-timeout", 100,
             "--listen-client-urls", self.url, "--advertise-client-urls", self.url,
-            "--listen-peer-urls", self._peer_url, *self._tls_arguments], self.namespace)
-        self.process.wait_while_running(lambda: self._run_etcdctl("get", "absent") == 0, "etcd")
+            "--listen-peer-urls", self._peer_url, *self._server_arguments], self.namespace)
+        self.process.wait_while_running(lambda: self.run_etcdctl("get", "absent") == 0, "etcd")
+
+    def use_credentials(self, user: str) -> None:
+        """Runs later etcdctl commands as `user`, which is NAME:PASSWORD."""
+        self._client_arguments += ["--user", user]
 
     def save_snapshot(self) -> Path:
         path = self.testbed.make_path("etcd-snapshot")
-        assert self._run_etcdctl("snapshot", "save", path) == 0
+        assert self.run_etcdctl("snapshot", "save", path) == 0
         return path
 
     def replace_data(self, snapshot: Path | None) -> None:
@@ -66,17 +72,17 @@ class Etcd:
 
     def replace_value(self, key: str, value: str) -> None:
         """Keeps the key's lease."""
-        assert self._run_etcdctl("put", "--ignore-lease", key, value) == 0
+        assert self.run_etcdctl("put", "--ignore-lease", key, value) == 0
 
     def _enable_tls(self, host: str) -> None:
         run_checked(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/O=etcd",
                      "-addext", f"subjectAltName=IP:{host}", "-out", self.certificate,
                      "-keyout", self.key])
-        self._tls_arguments = ["--cert-file", self.certificate, "--key-file", self.key,
-                               "--client-cert-auth", "--trusted-ca-file", self.certificate]
+        self._server_arguments += ["--cert-file", self.certificate, "--key-file", self.key,
+                                   "--client-cert-auth", "--trusted-ca-file", self.certificate]
         self._client_arguments += ["--cacert", self.certificate, "--cert", self.certificate,
                                    "--key", self.key]
 
-    def _run_etcdctl(self, *arguments: object) -> int:
+    def run_etcdctl(self, *arguments: object) -> int:
         return self.testbed.start_process(
             "etcdctl", ["etcdctl", *self._client_arguments, *arguments], self.namespace).wait()

@@ -1,5 +1,6 @@
 """The configuration file, the status and the metrics of a running server."""
 
+import hashlib
 import json
 import signal
 import urllib.error
@@ -23,6 +24,11 @@ def fetch_url(url: str) -> tuple[int, str]:
         return error.code, error.read().decode()
     except OSError:
         return 0, ""
+
+
+def generate_slow_content(size: int) -> bytes:
+    """The first `size` bytes of slow.bin, which compression cannot shorten."""
+    return hashlib.shake_128().digest(size)
 
 
 class MonitoredServer(Server):
@@ -74,13 +80,13 @@ class MonitoredServer(Server):
 
     def start_slow_send(self, path_count: int = 1, size: int = 60_000_000,
                         credentials: Path | None = None) -> Process:
-        """Sends slow.bin, which is all zeros, at 4 Mbit/s per path. Returns after a commit."""
+        """Sends slow.bin at 4 Mbit/s per path. Returns after a commit."""
         paths = [{"name": f"path{index}", "rate_mbit": 4, "rtt_ms": 10}
                  for index in range(path_count)]
         emulator = self.testbed.start_udp_emulator({"paths": paths}, [self.address])
         path = self.testbed.make_path("source") / "slow.bin"
         path.parent.mkdir()
-        path.write_bytes(bytes(size))
+        path.write_bytes(generate_slow_content(size))
         client = self.start_send(path, "--interface", emulator.get_udp_interfaces(),
                                  credentials=credentials, address=emulator.servers[0])
         client.wait_for_event("committed", lambda event: event["committed_offset"] > 0)

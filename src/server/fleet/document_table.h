@@ -56,7 +56,8 @@ class DocumentTable {
     std::uint64_t digest = 0;                   // The XOR of the revisions' hashes.
   };
 
-  explicit DocumentTable(std::size_t max_size = kMaxDocumentTableSize) : max_size_(max_size) {}
+  DocumentTable() = default;
+  explicit DocumentTable(std::size_t max_size) : max_size_(max_size) {}
 
   static BucketIndex compute_bucket_index(std::string_view key);
 
@@ -73,7 +74,7 @@ class DocumentTable {
  private:
   std::array<Bucket, kBucketCount> buckets_;
   std::size_t size_ = 0;
-  std::size_t max_size_;
+  std::size_t max_size_ = kMaxDocumentTableSize;
 };
 
 // Immutable, so another thread may write it.

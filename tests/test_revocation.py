@@ -1,0 +1,94 @@
+"""A revocation or a suspension that one server is given applies at all of them."""
+
+import os
+import shutil
+import signal
+
+from harness import wait_until, write_random_file
+from harness.etcd import Etcd
+from harness.local_cluster import LocalCluster
+from harness.monitoring import MonitoredServer, start_monitored_cluster
+
+
+def revoke_holder(testbed, name):
+    """Returns the new revocation list."""
+    directory = testbed.authority_directory
+    result = testbed.run_haul("credentials", "revoke", "--dir", directory, "--name", name)
+    assert result.returncode == 0, result.stderr
+    return (directory / "crl.pem").read_bytes()
+
+
+def install_list(server, revocation_list):
+    """`server` has the name server-1."""
+    (server.testbed.get_credentials("server") / "crl.pem").write_bytes(revocation_list)
+    assert server.reload()
+
+
+def is_refused(server, truck):
+    client = server.send_file(credentials=server.testbed.get_credentials("truck", truck))
+    return client.wait() == 1 and "revoked" in client.read_stderr()
+
+
+def test_older_or_empty_list_undoes_no_revocation(testbed):
+    server = MonitoredServer(testbed)
+    for truck in ("first", "second"):
+        testbed.get_credentials("truck", truck)
+    older_list = revoke_holder(testbed, "first")
+    install_list(server, revoke_holder(testbed, "second"))
+    for revocation_list in (older_list, b""):
+        install_list(server, revocation_list)
+        assert is_refused(server, "second")
+    assert server.process.stop() == 0
+    server.start()
+    assert is_refused(server, "first") and is_refused(server, "second")
+    server.save_file()
+
+
+def test_revocation_reaches_running_stopped_and_wiped_servers(testbed):
+    informed, running, stopped = start_monitored_cluster(testbed)
+    client = running.start_slow_send()
+    testbed.get_credentials("operator")
+    stopped.process.kill()
+    revoke_holder(testbed, "operator-1")
+    install_list(informed, revoke_holder(testbed, "truck-1"))
+    assert client.wait() == 1 and "revoked" in client.read_stderr()
+    running.wait_for_metric("revoked_certificates", 2)
+    assert "revoked" in running.run_admin("list").stderr
+    informed.process.kill()
+    stopped.start()
+    assert is_refused(stopped, "truck-1")
+    stopped.process.kill()
+    shutil.rmtree(stopped.data_directory)
+    stopped.start()
+    assert is_refused(stopped, "truck-1")
+
+
+def test_revocation_reaches_a_server_that_is_added_later(testbed):
+    etcd = Etcd(testbed)
+    cluster = LocalCluster(testbed, 3, "--etcd", etcd.url, "--spare", 1)
+    informed, [added] = cluster.servers[0], cluster.spares
+    cluster.kill_server(added)
+    shutil.rmtree(added["data_dir"])
+    (cluster.directory / informed["name"] / "credentials/crl.pem").write_bytes(
+        revoke_holder(testbed, "truck-1"))
+    os.kill(informed["pid"], signal.SIGHUP)
+    wait_until(lambda: cluster.read_metric(informed, "revoked_certificates"), "the reload")
+    cluster.restart_server(added)
+    assert testbed.run_haul("cluster", "add", added["name"], "--listen", added["listen"],
+                            "--peer", added["peer"], "--etcd", etcd.url).returncode == 0
+    path = testbed.make_path("file")
+    write_random_file(path, 10)
+    result = testbed.run_haul("send", path, "--network", "udp", "--server", added["listen"],
+                              "--credentials", cluster.directory / "truck")
+    assert result.returncode == 1 and "revoked" in result.stderr
+
+
+def test_suspension_applies_everywhere_until_its_server_ends_it(testbed):
+    informed, other, _ = start_monitored_cluster(testbed)
+    assert informed.reload('[access]\nrevoked_trucks = ["truck-1"]')
+    other.wait_for_metric("suspended_trucks")
+    assert other.reload("")
+    assert is_refused(other, "truck-1")
+    assert informed.reload("")
+    wait_until(lambda: other.fetch_metrics()["suspended_trucks"] == 0, "the suspension to end")
+    other.save_file()
