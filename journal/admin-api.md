@@ -3,8 +3,23 @@
 ## Transport
 
 Operators use HTTPS over kernel TCP, with Boost.Beast on the server and libcurl in the client. The multipath stack would need
-`CAP_NET_RAW` on a workstation, and would fail together with the thing that the operator wants to inspect. Bodies use the
-project's binary codec, because a file name is any sequence of bytes and JSON cannot hold that.
+`CAP_NET_RAW` on a workstation, and would fail together with the thing that the operator wants to inspect.
+
+## From a binary codec to JSON
+
+Release 0.1 used the project's binary codec, because a file name is any sequence of bytes and JSON cannot hold that. Nothing
+but `haul` could call it, and its positional encoding could not gain a field. Release 0.2 uses JSON, with `name_hex` for the
+rare name that is not UTF-8.
+
+| Question | Decision |
+|---|---|
+| Names in the path or in the query | The query. curl and browsers normalize `..` and `//` in a path, and a name is data |
+| Unknown parameters | Refused. A misspelt `keep_exported` would otherwise delete the objects |
+| An unknown path | Status 404, but without the cause `not_found`, so an older server never makes a file look absent |
+| Who verifies the SHA-256 | The server for a whole version, since curl does not; it truncates the response on a mismatch. `haul get` joins ranges and verifies them itself |
+| An error in mid-response | HTTP can only close the connection. The client requests the remainder, and that request gets the typed cause |
+| `get --follow` | The client polls every 100 ms. An endless response would end at each restart of the server, and would need a subscription at every replica |
+| Later roles and requests | Routes are one table, each request carries the client's identity, and only methods other than GET change anything |
 
 ## One answer from any server
 

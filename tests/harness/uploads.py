@@ -4,6 +4,7 @@ import dataclasses
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 from harness.files import write_random_file
 from harness.namespaces import Namespace
@@ -26,12 +27,12 @@ class Route:
     emulator: Emulator | None = None
 
     def start_client(self, command: str, *arguments: object,
-                     credentials: Path | None = None) -> Process:
+                     credentials: Path | None = None, **options: Any) -> Process:
         """Starts `send` or `agent` as truck-1, unless `credentials` are given."""
         return self.testbed.start_haul(
             command, *self.client_arguments,
             "--credentials", credentials or self.testbed.get_credentials("truck"), *arguments,
-            namespace=self.client_namespace)
+            namespace=self.client_namespace, **options)
 
     def start_send(self, *arguments: object, credentials: Path | None = None) -> Process:
         return self.start_client("send", "--json", *arguments, credentials=credentials)
