@@ -22,10 +22,14 @@ constexpr std::uint64_t kLookupCount = 1000;
 // Most files are empty, since reclamation frees only a few thousand copies a second.
 Buffer make_content(std::uint64_t number) { return number % 16 == 0 ? encode(number) : Buffer(); }
 
-UploadIdentity make_identity(std::uint64_t number) {
+upload::Seal make_seal(std::uint64_t number) {
   const Buffer content = make_content(number);
+  return {content.size(), compute_sha256(content)};
+}
+
+upload::VersionKey make_version_key(std::uint64_t number) {
   return {fmt::format("truck-{:05}", number % kTruckCount), fmt::format("camera/{:09}.bin", number),
-          content.size(), compute_sha256(content)};
+          upload::derive_upload_id(make_seal(number))};
 }
 
 std::uint64_t measure_index_bytes(const std::filesystem::path& directory) {
@@ -43,10 +47,6 @@ std::uint64_t measure_index_bytes(const std::filesystem::path& directory) {
 class Workload {
  public:
   Workload(Store& store, std::uint64_t upload_count) : store_(store), upload_count_(upload_count) {
-    store.set_reply_sink([this](const IngestReply& reply) {
-      HAUL_CHECK(!std::holds_alternative<FailedReply>(reply.body));
-      if (std::holds_alternative<CompletedReply>(reply.body)) export_upload(reply.writer_id);
-    });
     for (std::uint64_t index = 0; index < kConcurrentUploadCount; ++index) start_upload();
   }
 
@@ -56,19 +56,37 @@ class Workload {
   void start_upload() {
     if (started_count_ == upload_count_) return;
     const std::uint64_t number = ++started_count_;
-    store_.handle_request({number, OpenRequest{make_identity(number)}});
-    store_.handle_request({number, AppendRequest{0, SharedBytes::take(make_content(number))}});
+    const upload::VersionKey key = make_version_key(number);
+    const upload::Seal seal = make_seal(number);
+    UploadState state{.latest_attempt = {upload::Ordinal::create(1, number % 1000).value()},
+                      .expected_size = seal.size,
+                      .modification_time_ns = store_.get_unix_seconds() * 1'000'000'000};
+    const auto writer = store_.open_writer(key, state, [](const WriterEvent&) {});
+    writer->append_data(0, SharedBytes::take(make_content(number)), std::nullopt);
+    state.seal = seal;
+    state.completions = {{state.latest_attempt, store_.get_unix_seconds()}};
+    store_.seal_copy(key, state, [this, seal](const Expected<UploadRecord>& record) {
+      export_upload(record.value(), seal);
+    });
   }
 
-  void export_upload(std::uint64_t number) {
-    const UploadIdentity identity = make_identity(number);
-    const std::string key =
-        fmt::format("{}/camera/{:09}@{}.bin", identity.truck, number, to_hex(identity.sha256));
+  void export_upload(const UploadRecord& record, const upload::Seal& seal) {
+    const ExportRecord object{
+        .key = fmt::format("{}/{}@{}", record.key.truck, record.key.name, to_hex(seal.sha256)),
+        .is_copy = true,
+        .attempt = record.state.latest_attempt,
+        .size = seal.size,
+        .sha256 = seal.sha256,
+        .tag = to_hex(record.key.upload_id)};
     store_.merge_state(
-        identity, {.generation = 1, .export_record = {{identity.size, key}}},
-        [](const Expected<UploadRecord>& record) { HAUL_CHECK(record.has_value()); });
-    store_.drop_data(identity, 1, true, [this](const Expected<UploadRecord>& record) {
-      HAUL_CHECK(record && record->stored_size == 0);
+        record.key, {.exports = {object}},
+        [this](const Expected<UploadRecord>& exported) { evict_copy(exported.value()); });
+  }
+
+  void evict_copy(const UploadRecord& exported) {
+    store_.begin_eviction(exported.key);
+    store_.drop_copy(exported, DropReason::kEvicted, [this](const Expected<UploadRecord>& record) {
+      HAUL_CHECK(record && record->copy.get_stored_size() == 0);
       store_.mark_processed(*record, [this](const Expected<>&) {
         ++finished_count_;
         start_upload();
@@ -94,22 +112,23 @@ void measure_queries(runtime::EventLoop& loop, Store& store) {
   SeededRandom random(1);
   const double lookup_seconds = measure_seconds([&] {
     for (std::uint64_t index = 0; index < kLookupCount; ++index) {
-      const UploadIdentity identity = make_identity(1 + random.draw_below(record_count));
+      const upload::VersionKey key = make_version_key(1 + random.draw_below(record_count));
       bool is_done = false;
-      store.find_version({identity.truck, identity.name}, [&](const Expected<CatalogEntry>& entry) {
-        HAUL_CHECK(entry && entry->identity == identity);
-        is_done = true;
-      });
+      store.scan_records({.truck = key.truck, .name = key.name},
+                         [&](const Expected<ScanPage>& page) {
+                           HAUL_CHECK(page && page->records.at(0).key == key);
+                           is_done = true;
+                         });
       loop.run_until([&] { return is_done; });
     }
   });
   std::uint64_t listed_count = 0;
   const double list_seconds = measure_seconds([&] {
-    ListQuery query;
+    ScanQuery query;
     do {
       bool is_done = false;
-      store.list_uploads(query, [&](const Expected<ListPage>& page) {
-        listed_count += page.value().entries.size();
+      store.scan_records(query, [&](const Expected<ScanPage>& page) {
+        listed_count += page.value().records.size();
         query.after = page->next;
         is_done = true;
       });

@@ -17,6 +17,7 @@ namespace haul::storage {
 namespace {
 
 constexpr std::size_t kChunkSize = 16 * kKibibyte;  // One TLS record.
+constexpr Attempt kAttempt{.ordinal = {1}};
 constexpr std::uint64_t kMaxUnreleasedBytes = 256 * kMebibyte;
 constexpr std::uint64_t kMaxUploadUnreleasedBytes = 16 * kMebibyte;
 
@@ -109,8 +110,8 @@ class SlowDisk final : public Disk, private FileSystem {
 // Each is followed by a new one when it completes.
 class Load final : public Task {
  public:
-  Load(const Options& options, IngestRequestSink sink)
-      : options_(options), sink_(std::move(sink)), uploads_(options.upload_count) {
+  Load(const Options& options, Store& store)
+      : options_(options), store_(store), uploads_(options.upload_count) {
     Buffer content(options.file_size);
     SeededRandom(1).fill_bytes(content);
     sha256_ = compute_sha256(content);
@@ -133,24 +134,6 @@ class Load final : public Task {
   }
   [[nodiscard]] TimePoint get_next_deadline() const override { return now_ + 1ms; }
 
-  void handle_reply(const IngestReply& reply) {
-    const std::size_t index = reply.writer_id % uploads_.size();
-    Upload& upload = uploads_[index];
-    if (const auto* failed = std::get_if<FailedReply>(&reply.body)) {
-      error_ = failed->error;
-    } else if (const auto* released = std::get_if<ReleasedReply>(&reply.body)) {
-      unreleased_bytes_ -= released->byte_count;
-      upload.unreleased_bytes -= released->byte_count;
-      queue_upload(index);
-    } else if (const auto* committed = std::get_if<CommittedReply>(&reply.body)) {
-      committed_bytes_ += committed->committed_offset - upload.committed_offset;
-      upload.committed_offset = committed->committed_offset;
-    } else if (std::holds_alternative<CompletedReply>(reply.body)) {
-      latencies_.push_back(runtime::read_clock() - upload.last_append_time);
-      open_upload(index);
-    }
-  }
-
   [[nodiscard]] bool is_finished() const {
     return error_ || static_cast<double>(latencies_.size()) >= options_.file_count ||
            to_seconds(now_ - start_time_) >= options_.seconds;
@@ -160,7 +143,8 @@ class Load final : public Task {
   Expected<> print_result() {
     if (error_) return make_unexpected(*error_);
     const double seconds = to_seconds(runtime::read_clock() - start_time_);
-    const double gigabytes = 1e-9 * static_cast<double>(committed_bytes_);
+    const double gigabytes =
+        1e-9 * static_cast<double>(store_.get_statistics().committed_byte_count);
     std::ranges::sort(latencies_);
     const auto get_latency_ms = [&](std::size_t percent) {
       return latencies_.empty() ? 0
@@ -175,9 +159,9 @@ class Load final : public Task {
 
  private:
   struct Upload {
-    WriterId writer_id = 0;
+    upload::VersionKey key;
+    std::unique_ptr<CopyWriter> writer;
     std::uint64_t sent_offset = 0;
-    std::uint64_t committed_offset = 0;
     std::uint64_t unreleased_bytes = 0;
     TimePoint last_append_time;
     bool is_queued = false;
@@ -186,12 +170,36 @@ class Load final : public Task {
   void open_upload(std::size_t index) {
     if (static_cast<double>(opened_count_) >= options_.file_count) return;
     Upload& upload = uploads_[index];
-    upload.writer_id = ++opened_count_ * uploads_.size() + index;
-    upload.sent_offset = upload.committed_offset = 0;
-    sink_({upload.writer_id, OpenRequest{{fmt::format("truck-{}", index),
-                                          fmt::format("camera/{:09}.bin", opened_count_),
-                                          content_.size(), sha256_}}});
+    upload.sent_offset = 0;
+    upload.key = {
+        fmt::format("truck-{}", index), fmt::format("camera/{:09}.bin", ++opened_count_), {1}};
+    upload.writer = store_.open_writer(
+        upload.key, {.latest_attempt = kAttempt, .expected_size = content_.size()},
+        [this, index](const WriterEvent& event) { handle_event(index, event); });
     queue_upload(index);
+  }
+
+  void handle_event(std::size_t index, const WriterEvent& event) {
+    if (const auto* failed = std::get_if<WriterFailed>(&event)) {
+      error_ = failed->error;
+    } else if (const auto* released = std::get_if<BytesReleased>(&event)) {
+      unreleased_bytes_ -= released->byte_count;
+      uploads_[index].unreleased_bytes -= released->byte_count;
+      queue_upload(index);
+    }
+  }
+
+  void seal_upload(std::size_t index) {
+    store_.seal_copy(
+        uploads_[index].key,
+        {.latest_attempt = kAttempt,
+         .seal = {{content_.size(), sha256_}},
+         .completions = {{kAttempt}}},
+        [this, index](const Expected<UploadRecord>& record) {
+          if (!record) error_ = record.error();
+          latencies_.push_back(runtime::read_clock() - uploads_[index].last_append_time);
+          open_upload(index);
+        });
   }
 
   void queue_upload(std::size_t index) {
@@ -206,18 +214,19 @@ class Load final : public Task {
   void append_chunk(std::size_t index) {
     Upload& upload = uploads_[index];
     const std::size_t size = std::min(kChunkSize, content_.size() - upload.sent_offset);
-    sink_({upload.writer_id,
-           AppendRequest{upload.sent_offset, content_.slice(upload.sent_offset, size)}});
+    upload.writer->append_data(upload.sent_offset, content_.slice(upload.sent_offset, size),
+                               std::nullopt);
     upload.sent_offset += size;
     upload.unreleased_bytes += size;
     upload.last_append_time = now_;
     sent_bytes_ += size;
     unreleased_bytes_ += size;
+    if (upload.sent_offset == content_.size()) seal_upload(index);
     queue_upload(index);
   }
 
   Options options_;
-  IngestRequestSink sink_;
+  Store& store_;
   SharedBytes content_;
   Sha256Digest sha256_{};
   std::vector<Upload> uploads_;
@@ -225,7 +234,6 @@ class Load final : public Task {
   std::uint64_t opened_count_ = 0;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t unreleased_bytes_ = 0;
-  std::uint64_t committed_bytes_ = 0;
   std::vector<Duration> latencies_;
   std::optional<Error> error_;
   TimePoint start_time_;
@@ -242,8 +250,7 @@ Expected<> measure_ingest(const std::filesystem::path& directory, const Options&
   const auto opened = Store::open({}, disk, random, runtime::read_clock(), std::time(nullptr));
   HAUL_TRY(opened);
   Store& store = **opened;
-  Load load(options, [&](IngestRequest request) { store.handle_request(std::move(request)); });
-  store.set_reply_sink([&](const IngestReply& reply) { load.handle_reply(reply); });
+  Load load(options, store);
   const auto load_task = loop.add_task(load, runtime::TaskPhase::kInput);
   const auto store_task = loop.add_task(store);
   loop.run_until([&] { return load.is_finished(); });

@@ -8,11 +8,12 @@
 namespace haul::storage {
 namespace {
 
+constexpr StoreConfig kConfig{.journal_bytes = 64 * kKibibyte};
+
 void read_records(Store& store, const Expected<ScanPage>& page) {
   if (!page) return;
   for (const UploadRecord& record : page->records) {
-    store.read_record_data(record.identity, record.state.generation, 0,
-                           [](const Expected<SharedBytes>&) {});
+    store.read_copy(record.key, 0, [](const Expected<SharedBytes>&) {});
   }
 }
 
@@ -20,13 +21,13 @@ void open_with_entries(Bytes entries) {
   SimulatedDisk disk(1);
   SeededRandom random(1);
   TimePoint now{1s};
-  const std::uint64_t salt = Store::open({}, disk, random, now, 0).value()->get_store_id();
+  const std::uint64_t salt = Store::open(kConfig, disk, random, now, 0).value()->get_store_id();
   Buffer payload = encode(std::uint64_t{2});
   Encoder(payload).write_raw(entries);
   HAUL_CHECK(AppendFile(disk.get_file_system(), kJournalPrefix, 2)
                  .append_and_sync(encode_frame(salt, payload).get_bytes()));
 
-  const auto opened = Store::open({}, disk, random, now, 0);
+  const auto opened = Store::open(kConfig, disk, random, now, 0);
   if (!opened) return;
   Store& store = **opened;
   for (const RecordSet set : {RecordSet::kAll, RecordSet::kUnprocessed}) {

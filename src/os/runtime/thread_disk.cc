@@ -1,9 +1,13 @@
 #include "os/runtime/thread_disk.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+
+#include <algorithm>
+#include <array>
 
 #include "os/runtime/worker_pool.h"
 
@@ -176,6 +180,36 @@ class ThreadDisk final : public Disk {
   ThreadExecutor executor_;  // Declared last, so its jobs end before the file system does.
 };
 
+std::vector<std::filesystem::path> read_mount_points(const char* table_path) {
+  std::vector<std::filesystem::path> paths;
+  const std::unique_ptr<FILE, decltype(&::endmntent)> table(::setmntent(table_path, "re"),
+                                                            ::endmntent);
+  mntent entry{};
+  std::array<char, 8192> text{};
+  while (table && ::getmntent_r(table.get(), &entry, text.data(), text.size()) != nullptr) {
+    paths.push_back((std::filesystem::path(entry.mnt_dir) / "").lexically_normal());
+  }
+  return paths;
+}
+
+// The directory under an unmounted disk would otherwise become a new, empty store.
+Expected<> check_mount_points(const std::filesystem::path& path) {
+  std::error_code error;
+  if (!std::filesystem::is_empty(path, error) && !error) return {};
+  const std::string real_path = std::filesystem::weakly_canonical(path, error) / "";
+  const std::vector<std::filesystem::path> mounted = read_mount_points("/proc/self/mounts");
+  for (const std::filesystem::path& expected : read_mount_points("/etc/fstab")) {
+    if (expected != "/" && real_path.starts_with(expected.native()) &&
+        std::ranges::count(mounted, expected) == 0) {
+      return make_error(
+          ErrorCause::kUnavailable,
+          "data directory {} is on {}, which /etc/fstab lists but which is not mounted",
+          path.native(), expected.native());
+    }
+  }
+  return {};
+}
+
 // Syncs the parent of each directory that it creates, so a power loss cannot unlink the data.
 Expected<> create_synced_directory(const std::filesystem::path& path) {
   std::error_code error;
@@ -195,6 +229,7 @@ Expected<std::unique_ptr<Disk>> open_thread_disk(EventLoop& loop,
                                                  const std::filesystem::path& directory) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::absolute(directory, error);
+  HAUL_TRY(check_mount_points(path));
   HAUL_TRY(create_synced_directory(path));
   FileDescriptor descriptor(::open(path.c_str(), O_DIRECTORY | O_CLOEXEC));
   if (!descriptor.is_valid() || ::access(path.c_str(), W_OK) != 0) {

@@ -163,6 +163,7 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   // The store must start writing before the sessions stop reading.
   settings->store.max_buffered_bytes =
       std::min(settings->store.max_buffered_bytes, startup.get_unsynced_memory() / 2);
+  settings->store.reserve_bytes = storage::kServerReserveSize;
   settings->store.lane_count =
       std::max<std::uint32_t>(startup.get_batch_memory() / storage::kLaneMemorySize, 1);
   return settings;

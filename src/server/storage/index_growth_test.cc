@@ -54,7 +54,7 @@ TEST_F(IndexGrowthTest, NoMergeExceedsTheLimitAndEveryRecordStays) {
 
 TEST_F(IndexGrowthTest, AdmissionKeepsTheSpaceOfOneMergeFree) {
   add_tombstones(750);
-  const TestFile file = make_test_file("file", 100'000);
+  const TestFile file = make_test_file("file", 100'000, 1, "other");
   const auto set_free_bytes = [&](std::uint64_t byte_count) {
     get_disk().get_conditions().capacity_bytes = get_disk().get_used_bytes() + byte_count;
     run_for(2s);

@@ -10,6 +10,8 @@ namespace haul::storage {
 
 // The buffer that each lane keeps for its largest batch: 12 MiB and one more piece.
 inline constexpr std::uint64_t kLaneMemorySize = 20 * kMebibyte;
+// StoreConfig::reserve_bytes for a real disk, which other programs may fill: 500 journal records.
+inline constexpr std::uint64_t kServerReserveSize = 4 * kMebibyte;
 
 struct StoreConfig {
   // Admission. These may change while the store runs.
