@@ -4,19 +4,44 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <variant>
 
 #include "base/bytes.h"
 #include "base/time.h"
 
 namespace haul::exporter {
 
+struct S3Credentials {
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;  // Only temporary credentials have one.
+
+  bool operator==(const S3Credentials&) const = default;
+};
+
+// A file in the format of ~/.aws/credentials.
+struct CredentialsFile {
+  std::filesystem::path path;
+  std::string profile = "default";
+
+  bool operator==(const CredentialsFile&) const = default;
+};
+
+// A shell command that prints credentials, as for the AWS CLI's credential_process.
+struct CredentialProcess {
+  std::string command;
+
+  bool operator==(const CredentialProcess&) const = default;
+};
+
+using CredentialSource = std::variant<S3Credentials, CredentialsFile, CredentialProcess>;
+
 struct S3Config {
   std::string endpoint;  // Scheme and host, such as https://s3.eu-west-1.amazonaws.com.
   std::string bucket;
   std::string region = "us-east-1";
   std::string prefix;  // A directory within the bucket.
-  std::string access_key_id;
-  std::string secret_access_key;
+  CredentialSource credentials;
   std::filesystem::path ca_file;  // Empty: the system's certificates.
 
   bool operator==(const S3Config&) const = default;
@@ -26,12 +51,10 @@ struct WebhookConfig {
   std::string url;
   std::string bearer_token;  // Optional.
   std::filesystem::path ca_file;
+  Duration timeout = 60s;
 
   bool operator==(const WebhookConfig&) const = default;
 };
-
-// A small upload mostly waits for round trips and syncs, so this many share one slot.
-inline constexpr std::uint64_t kSmallUploadsPerSlot = 4;
 
 struct ExportConfig {
   // At most one of these two targets.
@@ -46,14 +69,20 @@ struct ExportConfig {
   // table does not show as such, like a FUSE mount's subdirectory; see journal/export.md.
   bool trust_directory = false;
   Duration partial_idle_time = 7 * 24h;
-  // Uploads exported at once, each with one part in memory. Small ones count as a fraction.
+  // Multipart uploads at once. All transfers share `concurrency * part_bytes` of memory.
   std::uint64_t concurrency = 8;
   std::uint64_t part_bytes = 16 * kMebibyte;  // S3 requires at least 5 MiB.
-  // Restores the records of all exported uploads from the target at start-up, after the ingest
-  // disks were lost. Off because it reads one object per upload; see journal/export.md.
+  // Between the end of one pass of the archive scrub and the start of the next.
+  Duration scrub_interval = 7 * 24h;
+  std::uint64_t scrub_objects_per_second = 20;
+  std::uint64_t scrub_bytes_per_second = 20 * kMebibyte;  // Where a check reads the object.
+  // Restores the records of all exported uploads from the target at every start. Off because it
+  // reads all manifests, which a server without an index does by itself. Turn it on after restoring
+  // an old backup of the data directory; see journal/archive-replica.md.
   bool rebuild_index = false;
 
   [[nodiscard]] bool is_enabled() const { return directory || s3 || webhook; }
+  [[nodiscard]] std::uint64_t get_buffer_bytes() const { return concurrency * part_bytes; }
   bool operator==(const ExportConfig&) const = default;
 };
 

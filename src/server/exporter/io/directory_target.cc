@@ -1,205 +1,187 @@
-// A directory tree as the export target, usually a network mount.
+#include "server/exporter/io/directory_target.h"
+
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <algorithm>
+#include <atomic>
 
 #include "base/file.h"
+#include "os/runtime/worker_pool.h"
 #include "server/exporter/io/mount_table.h"
-#include "server/exporter/target.h"
+#include "server/exporter/io/object_directory.h"
 
 namespace haul::exporter {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr std::size_t kReadSize = 256 * kKibibyte;
-// On the target's file system, so that a finished file can be renamed to its key.
-constexpr std::string_view kTemporaryDirectory = ".haul/tmp";
 constexpr std::size_t kMaxMountTableSize = 64 * kMebibyte;
-constexpr auto kMaxTemporaryFileAge = 24h;
+constexpr std::uint64_t kMinDirectoryBytesPerSecond = 256 * kKibibyte;
 
-tl::unexpected<Error> make_path_error(std::string_view operation, const fs::path& path) {
-  return make_system_error(ErrorCause::kUnavailable, "cannot {} {}", operation, path.native());
-}
-
-// Never creates `root`, which may be a mount point that is gone.
-Expected<> create_subdirectories(fs::path root, const fs::path& relative_path) {
-  for (const fs::path& component : relative_path) {
-    root /= component;
-    if (::mkdir(root.c_str(), 0755) != 0 && errno != EEXIST) return make_path_error("create", root);
+// Blocking. An error's message continues "the directory ...".
+Expected<> check_root(const DirectoryConfig& config) {
+  struct statx root_status {};
+  struct statx data_status {};
+  if (::statx(AT_FDCWD, config.directory.c_str(), 0, STATX_MNT_ID, &root_status) != 0 ||
+      ::statx(AT_FDCWD, config.data_directory.c_str(), 0, 0, &data_status) != 0) {
+    return make_system_error(ErrorCause::kUnavailable, "cannot be compared with {}",
+                             config.data_directory.native());
   }
-  return {};
+  if (root_status.stx_dev_major == data_status.stx_dev_major &&
+      root_status.stx_dev_minor == data_status.stx_dev_minor) {
+    return make_error(ErrorCause::kUnavailable, "is on the same device as the data directory");
+  }
+  if (config.is_trusted) return {};
+  const Expected<std::string> mount_table = read_file("/proc/self/mountinfo", kMaxMountTableSize);
+  HAUL_TRY(mount_table);
+  return check_durable_mount(*mount_table, root_status.stx_mnt_id,
+                             (root_status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
 }
 
-class FileWriter final : public ObjectWriter {
+// Runs the operations of an ObjectDirectory on worker threads. A multipart upload's id is the path
+// of its temporary file.
+class DirectoryTarget final : public Target, private Task {
  public:
-  FileWriter(FileDescriptor file, fs::path temporary_path, fs::path root, fs::path key)
-      : file_(std::move(file)),
-        temporary_path_(std::move(temporary_path)),
-        root_(std::move(root)),
-        key_(std::move(key)) {}
-
-  Expected<> write_part(Bytes data) override {
-    if (!write_all(file_, data)) return make_path_error("write", temporary_path_);
-    if (::fdatasync(file_.get()) != 0) return make_path_error("sync", temporary_path_);
-    // The verification must read the device, not the cache.
-    ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
-    return {};
+  DirectoryTarget(runtime::EventLoop& loop, DirectoryConfig config)
+      : loop_(loop), config_(std::move(config)) {
+    workers_.submit([this] { objects_.remove_abandoned_files(); });
   }
 
-  Expected<> finish() override {
-    HAUL_TRY(create_subdirectories(root_, key_.parent_path()));
-    if (::fchmod(file_.get(), 0644) != 0 ||
-        ::rename(temporary_path_.c_str(), (root_ / key_).c_str()) != 0) {
-      return make_path_error("create", root_ / key_);
-    }
-    // Another thread may have created an ancestor without having synced it yet.
-    for (fs::path path = key_; !path.empty();) {
-      path = path.parent_path();
-      if (!sync_directory(root_ / path)) return make_path_error("sync", root_ / path);
-    }
-    return {};
+  void put_object(ObjectHeader header, Payload payload, Callback<WriteResult> callback) override {
+    submit_request(payload.size, std::move(callback), [=, this]() -> Expected<WriteResult> {
+      const Expected<std::string> path = objects_.create_temporary_file();
+      HAUL_TRY(path);
+      auto result = ObjectDirectory::write_payload(*path, 0, payload).and_then([&] {
+        return objects_.publish_file(*path, header);
+      });
+      if (!result || !*result) ::unlink(path->c_str());
+      return result;
+    });
   }
 
-  void abort() override { ::unlink(temporary_path_.c_str()); }
+  void start_multipart(ObjectHeader /*header*/, Callback<std::string> callback) override {
+    submit_request(0, std::move(callback), [this] { return objects_.create_temporary_file(); });
+  }
+
+  void put_part(MultipartUpload upload, std::size_t part_index, Payload payload,
+                Callback<WriteReceipt> callback) override {
+    submit_request(payload.size, std::move(callback), [=] {
+      return ObjectDirectory::write_payload(upload.id, part_index * upload.part_size, payload)
+          .map([] { return WriteReceipt(); });
+    });
+  }
+
+  void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> /*parts*/,
+                          Callback<WriteResult> callback) override {
+    submit_request(0, std::move(callback),
+                   [=, this] { return objects_.publish_file(upload.id, upload.header); });
+  }
+
+  void abort_multipart(MultipartUpload upload, Callback<> callback) override {
+    submit_request(0, std::move(callback), [=]() -> Expected<> {
+      if (::unlink(upload.id.c_str()) == 0 || errno == ENOENT) return {};
+      return make_system_error(ErrorCause::kIo, "cannot delete {}", upload.id);
+    });
+  }
+
+  void head_object(std::string key, Callback<ObjectInfo> callback) override {
+    submit_request(0, std::move(callback), [=, this] { return objects_.head_object(key); });
+  }
+
+  void get_object(std::string key, std::uint64_t offset, std::size_t length,
+                  Callback<ObjectRange> callback) override {
+    submit_request(length, std::move(callback),
+                   [=, this] { return objects_.get_object(key, offset, length); });
+  }
+
+  void delete_object(std::string key, Callback<> callback) override {
+    submit_request(0, std::move(callback), [=, this] { return objects_.delete_object(key); });
+  }
+
+  void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override {
+    submit_request(0, std::move(callback),
+                   [=, this] { return objects_.list_objects(prefix, after); });
+  }
+
+  void check_external(Callback<> callback) override {
+    submit_request(0, std::move(callback), [this] { return check_mount(); });
+  }
+
+  [[nodiscard]] bool has_reliable_tags() const override { return false; }
 
  private:
-  FileDescriptor file_;
-  fs::path temporary_path_;
-  fs::path root_;
-  fs::path key_;
-};
+  using RequestId = std::pair<TimePoint, std::uint64_t>;  // The deadline, and a serial number.
 
-class DirectoryTarget final : public Target {
- public:
-  DirectoryTarget(fs::path root, fs::path data_directory, bool is_trusted)
-      : root_(std::move(root)),
-        data_directory_(std::move(data_directory)),
-        is_trusted_(is_trusted) {}
-
-  Expected<std::unique_ptr<ObjectWriter>> start_object(const std::string& key,
-                                                       std::uint64_t /*size*/) override {
-    HAUL_TRY(check_still_external());
-    HAUL_TRY(create_subdirectories(root_, kTemporaryDirectory));
-    std::string path = root_ / kTemporaryDirectory / "XXXXXX";
-    FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
-    if (!file.is_valid()) return make_path_error("create", path);
-    return std::make_unique<FileWriter>(std::move(file), path, root_, key);
+  // The timeout handler owns the operation, so a request that times out in the workers' queue frees
+  // its payload and never runs.
+  template <typename Value, typename Operation>
+  void submit_request(std::uint64_t byte_count, Callback<Value> callback, Operation operation) {
+    const auto request = std::make_shared<Operation>(std::move(operation));
+    const auto shared_callback = std::make_shared<Callback<Value>>(std::move(callback));
+    const Duration timeout =
+        config_.request_timeout + byte_count / kMinDirectoryBytesPerSecond * 1s;
+    const RequestId id{runtime::read_clock() + timeout, ++request_count_};
+    timeout_handlers_[id] = [this, request, shared_callback, timeout] {
+      (*shared_callback)(make_error(ErrorCause::kTimeout,
+                                    "export directory {} did not answer within {:g} s",
+                                    config_.directory.native(), to_seconds(timeout)));
+    };
+    workers_.submit(
+        loop_,
+        [this, weak_request = std::weak_ptr(request)]() -> Expected<Value> {
+          const auto pending_request = weak_request.lock();
+          if (!pending_request) return make_error(ErrorCause::kCancelled, "it has timed out");
+          if (was_external_) HAUL_TRY(check_mount());
+          return (*pending_request)();
+        },
+        [this, id, weak_callback = std::weak_ptr(shared_callback)](Expected<Value> result) {
+          const auto pending_callback = weak_callback.lock();
+          if (!pending_callback) return;
+          timeout_handlers_.erase(id);
+          (*pending_callback)(std::move(result));
+        });
   }
 
-  Expected<> read_object(const std::string& key, std::uint64_t offset, std::uint64_t length,
-                         const std::function<void(Bytes)>& consumer) override {
-    HAUL_TRY(check_still_external());
-    const fs::path path = root_ / key;
-    const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file.is_valid()) {
-      return make_system_error(errno == ENOENT ? ErrorCause::kNotFound : ErrorCause::kUnavailable,
-                               "cannot open {}", path.native());
+  void process(TimePoint now) override {
+    while (get_next_deadline() <= now) {
+      timeout_handlers_.extract(timeout_handlers_.begin()).mapped()();
     }
-    Buffer buffer(std::min<std::uint64_t>(length, kReadSize));
-    while (length > 0) {
-      const ssize_t count = TEMP_FAILURE_RETRY(::pread(
-          file.get(), buffer.data(), std::min(length, buffer.size()), static_cast<off_t>(offset)));
-      if (count < 0) return make_path_error("read", path);
-      if (count == 0) break;
-      consumer(Bytes(buffer).first(count));
-      offset += count;
-      length -= count;
-    }
-    return {};
   }
 
-  // One page is one subdirectory, and the continuation is its name.
-  Expected<KeyPage> list_keys(const std::string& directory_key,
-                              const std::string& continuation) override {
-    HAUL_TRY(check_still_external());
-    KeyPage page;
-    try {
-      // An empty mount point must not read as a target without objects.
-      if (!fs::exists(root_ / directory_key)) return check_external().map([&] { return page; });
-      for (const fs::directory_entry& entry : fs::directory_iterator(root_ / directory_key)) {
-        const std::string name = entry.path().filename();
-        if (!entry.is_directory() || name <= continuation) continue;
-        if (page.continuation.empty() || name < page.continuation) page.continuation = name;
-      }
-      if (page.continuation.empty()) return page;
-      for (const fs::directory_entry& entry :
-           fs::recursive_directory_iterator(root_ / directory_key / page.continuation)) {
-        if (entry.is_regular_file()) page.keys.push_back(entry.path().lexically_relative(root_));
-      }
-    } catch (const fs::filesystem_error& error) {
-      return make_error(ErrorCause::kUnavailable, "{}", error.what());
-    }
-    return page;
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return timeout_handlers_.empty() ? kNever : timeout_handlers_.begin()->first.first;
   }
 
-  [[nodiscard]] bool is_durable_when_visible() const override { return false; }
-
-  Expected<> check_external() override {
-    if (const Expected<> result = check_root(); !result) {
-      return make_error(ErrorCause::kUnavailable, "export directory {} {}", root_.native(),
-                        result.error().message);
+  // Blocking.
+  Expected<> check_mount() {
+    if (const Expected<> result = check_root(config_); !result) {
+      return make_error(ErrorCause::kUnavailable, "export directory {} {}",
+                        config_.directory.native(), result.error().message);
     }
     was_external_ = true;
     return {};
   }
 
- private:
-  Expected<> check_still_external() { return was_external_ ? check_external() : Expected<>(); }
-
-  // An error's message continues "the directory ...".
-  [[nodiscard]] Expected<> check_root() const {
-    struct statx root_status {};
-    struct statx data_status {};
-    if (::statx(AT_FDCWD, root_.c_str(), 0, STATX_MNT_ID, &root_status) != 0 ||
-        ::statx(AT_FDCWD, data_directory_.c_str(), 0, 0, &data_status) != 0) {
-      return make_system_error(ErrorCause::kUnavailable, "cannot be compared with {}",
-                               data_directory_.native());
-    }
-    if (root_status.stx_dev_major == data_status.stx_dev_major &&
-        root_status.stx_dev_minor == data_status.stx_dev_minor) {
-      return make_error(ErrorCause::kUnavailable, "is on the same device as the data directory");
-    }
-    if (is_trusted_) return {};
-    const Expected<std::string> mount_table = read_file("/proc/self/mountinfo", kMaxMountTableSize);
-    HAUL_TRY(mount_table);
-    return check_durable_mount(*mount_table, root_status.stx_mnt_id,
-                               (root_status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
-  }
-
-  fs::path root_;
-  fs::path data_directory_;
-  bool is_trusted_;
+  runtime::EventLoop& loop_;
+  const DirectoryConfig config_;
+  const ObjectDirectory objects_{config_.directory};
   std::atomic<bool> was_external_ = false;
+  std::uint64_t request_count_ = 0;
+  std::map<RequestId, std::function<void()>> timeout_handlers_;
+  runtime::EventLoop::Registration task_ = loop_.add_task(*this);
+  runtime::WorkerPool workers_{config_.thread_count, "haul-export"};
 };
-
-// Other servers share the directory, so only files that nobody has written for long are removed.
-void remove_abandoned_files(const fs::path& directory) {
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const fs::file_time_type write_time = entry->last_write_time(error);
-    if (!error && fs::file_time_type::clock::now() - write_time > kMaxTemporaryFileAge) {
-      fs::remove(entry->path(), error);
-    }
-  }
-}
 
 }  // namespace
 
-Expected<std::shared_ptr<Target>> open_directory_target(const fs::path& directory,
-                                                        const fs::path& data_directory,
-                                                        bool is_trusted) {
+Expected<std::unique_ptr<Target>> open_directory_target(runtime::EventLoop& loop,
+                                                        DirectoryConfig config) {
   std::error_code error;
-  fs::create_directories(directory, error);
+  std::filesystem::create_directories(config.directory, error);
   if (error) {
     return make_error(ErrorCause::kInvalidArgument, "cannot create export directory {}: {}",
-                      directory.native(), error.message());
+                      config.directory.native(), error.message());
   }
-  remove_abandoned_files(directory / kTemporaryDirectory);
-  return std::make_shared<DirectoryTarget>((fs::absolute(directory) / "").lexically_normal(),
-                                           data_directory, is_trusted);
+  config.directory = (std::filesystem::absolute(config.directory) / "").lexically_normal();
+  return std::make_unique<DirectoryTarget>(loop, std::move(config));
 }
 
 }  // namespace haul::exporter

@@ -1,101 +1,134 @@
 #include "server/exporter/io/http_client.h"
 
-#include <curl/curl.h>
-
-#include <array>
+#include "os/runtime/worker_pool.h"
+#include "server/exporter/io/http_transfer.h"
 
 namespace haul::exporter {
-namespace {
 
-constexpr long kConnectTimeoutSeconds = 10;
-// A request fails if it transfers nothing for this long.
-constexpr long kStallTimeoutSeconds = 60;
-constexpr std::size_t kMaxResponseSize = 16 * kMebibyte;
-constexpr long kTransferBufferSize = 512 * kKibibyte;
+// Drives a libcurl multi handle from an event loop on its own thread, which keeps TLS and the
+// copying of bodies off the caller's.
+class HttpClient::TransferThread final : private Task {
+ public:
+  // Called on the transfer thread.
+  using ResultSink = std::function<void(std::uint64_t request_id, Expected<HttpResponse>)>;
 
-struct HttpTransfer {
-  CURL* handle = nullptr;
-  const HttpRequest* request = nullptr;
-  HttpResponse response;
+  explicit TransferThread(ResultSink result_sink) : result_sink_(std::move(result_sink)) {
+    HAUL_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
+    multi_ = curl_multi_init();
+    HAUL_CHECK(multi_ != nullptr);
+    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxCachedConnectionCount);
+    curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, watch_socket);
+    curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
+    curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, set_timer);
+    curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
+    thread_.emplace(1, "haul-http").submit([this] { loop_.run(); });
+  }
+
+  ~TransferThread() override {
+    loop_.stop();
+    thread_.reset();
+    for (const auto& [handle, transfer] : transfers_) curl_multi_remove_handle(multi_, handle);
+    transfers_.clear();
+    curl_multi_cleanup(multi_);
+  }
+
+  // Thread-safe.
+  void start_transfer(std::uint64_t request_id, HttpRequest request) {
+    loop_.post([this, request_id, request = std::move(request)]() mutable {
+      auto transfer = std::make_unique<HttpTransfer>(std::move(request));
+      CURL* const handle = transfer->get_handle();
+      transfers_[handle] = {request_id, std::move(transfer)};
+      HAUL_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);
+    });
+  }
+
+ private:
+  static constexpr long kMaxCachedConnectionCount = 512;
+
+  struct RunningTransfer {
+    std::uint64_t request_id = 0;
+    std::unique_ptr<HttpTransfer> transfer;
+  };
+
+  static int watch_socket(CURL* /*handle*/, curl_socket_t socket, int action, TransferThread* self,
+                          void* /*socket_data*/) {
+    const std::uint32_t events = ((action & CURL_POLL_IN) != 0 ? std::uint32_t{EPOLLIN} : 0) |
+                                 ((action & CURL_POLL_OUT) != 0 ? std::uint32_t{EPOLLOUT} : 0);
+    if (action == CURL_POLL_REMOVE) {
+      self->watches_.erase(socket);
+    } else if (self->watches_.contains(socket)) {
+      self->loop_.set_watched_events(socket, events);
+    } else {
+      self->watches_[socket] =
+          self->loop_.watch_descriptor(socket, events, [self, socket](std::uint32_t ready_events) {
+            self->advance_transfers(socket,
+                                    ((ready_events & ~EPOLLOUT) != 0 ? CURL_CSELECT_IN : 0) |
+                                        ((ready_events & EPOLLOUT) != 0 ? CURL_CSELECT_OUT : 0));
+          });
+    }
+    return 0;
+  }
+
+  static int set_timer(CURLM* /*multi*/, long timeout_ms, TransferThread* self) {
+    self->deadline_ = timeout_ms < 0 ? kNever : runtime::read_clock() + timeout_ms * 1ms;
+    return 0;
+  }
+
+  void process(TimePoint now) override {
+    if (now < deadline_) return;
+    advance_transfers(CURL_SOCKET_TIMEOUT, 0);
+    // libcurl does not repeat a timeout that it has reported, even if it has not yet expired.
+    long timeout_ms = -1;
+    curl_multi_timeout(multi_, &timeout_ms);
+    set_timer(multi_, timeout_ms, this);
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const override { return deadline_; }
+
+  void advance_transfers(curl_socket_t socket, int ready_mask) {
+    int count = 0;
+    curl_multi_socket_action(multi_, socket, ready_mask, &count);
+    while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
+      const CURLcode code = message->data.result;
+      RunningTransfer finished = std::move(transfers_.extract(message->easy_handle).mapped());
+      curl_multi_remove_handle(multi_, finished.transfer->get_handle());
+      Expected<HttpResponse> response = finished.transfer->take_response(code);
+      finished.transfer.reset();  // Frees the request's body before the caller reads the next one.
+      result_sink_(finished.request_id, std::move(response));
+    }
+  }
+
+  ResultSink result_sink_;
+  runtime::EventLoop loop_;
+  runtime::EventLoop::Registration task_ = loop_.add_task(*this);
+  CURLM* multi_ = nullptr;
+  TimePoint deadline_ = kNever;
+  std::map<curl_socket_t, runtime::EventLoop::Registration> watches_;
+  std::map<CURL*, RunningTransfer> transfers_;
+  std::optional<runtime::WorkerPool> thread_;
 };
 
-std::size_t receive_body(char* data, std::size_t /*element_size*/, std::size_t size,
-                         HttpTransfer* transfer) {
-  HttpResponse& response = transfer->response;
-  curl_easy_getinfo(transfer->handle, CURLINFO_RESPONSE_CODE, &response.status);
-  if (response.is_success() && transfer->request->consumer) {
-    transfer->request->consumer(to_bytes({data, size}));
-    return size;
-  }
-  response.body.append(data, size);
-  return response.body.size() <= kMaxResponseSize ? size : 0;
+std::string HttpResponse::get_header(const std::string& name) const {
+  const auto header = headers.find(name);
+  return header == headers.end() ? "" : header->second;
 }
 
-int check_cancellation(const std::atomic<bool>* is_cancelled, curl_off_t /*download_total*/,
-                       curl_off_t /*downloaded*/, curl_off_t /*upload_total*/,
-                       curl_off_t /*uploaded*/) {
-  return *is_cancelled ? 1 : 0;
-}
+HttpClient::HttpClient(runtime::EventLoop& loop)
+    : callbacks_(std::make_shared<decltype(callbacks_)::element_type>()),
+      thread_(std::make_unique<TransferThread>(
+          [&loop, weak_callbacks = std::weak_ptr(callbacks_)](std::uint64_t request_id,
+                                                              Expected<HttpResponse> response) {
+            loop.post([weak_callbacks, request_id, response = std::move(response)]() mutable {
+              const auto callbacks = weak_callbacks.lock();
+              if (callbacks) callbacks->extract(request_id).mapped()(std::move(response));
+            });
+          })) {}
 
-void set_options(CURL* handle, const HttpRequest& request) {
-  curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
-  curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
-  curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
-  curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
-  curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, kStallTimeoutSeconds);
-  curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, kTransferBufferSize);
-  curl_easy_setopt(handle, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferSize);
-  if (!request.ca_file.empty()) curl_easy_setopt(handle, CURLOPT_CAINFO, request.ca_file.c_str());
-  if (request.method == "PUT" || request.method == "POST") {
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE_LARGE,
-                     static_cast<curl_off_t>(request.body.size()));
-    curl_easy_setopt(handle, CURLOPT_POSTFIELDS,
-                     request.body.empty() ? "" : to_string_view(request.body).data());
-  }
-  if (const S3Config* signer = request.signer) {
-    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, ("aws:amz:" + signer->region + ":s3").c_str());
-    curl_easy_setopt(handle, CURLOPT_USERNAME, signer->access_key_id.c_str());
-    curl_easy_setopt(handle, CURLOPT_PASSWORD, signer->secret_access_key.c_str());
-  }
-  if (request.cancel_flag) {
-    curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
-    curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, check_cancellation);
-    curl_easy_setopt(handle, CURLOPT_XFERINFODATA, request.cancel_flag.get());
-  }
-}
+HttpClient::~HttpClient() = default;
 
-}  // namespace
-
-Expected<HttpResponse> send_http_request(const HttpRequest& request) {
-  thread_local const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> kHandle(curl_easy_init(),
-                                                                                 curl_easy_cleanup);
-  CURL* const handle = kHandle.get();
-  HAUL_CHECK(handle != nullptr);
-  curl_slist* headers = nullptr;
-  for (const std::string& header : request.headers) {
-    headers = curl_slist_append(headers, header.c_str());
-  }
-  HttpTransfer transfer{handle, &request};
-  std::array<char, CURL_ERROR_SIZE> error_text{};
-  set_options(handle, request);
-  curl_easy_setopt(handle, CURLOPT_HTTPHEADER, headers);
-  curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, receive_body);
-  curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer);
-  curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_text.data());
-
-  const CURLcode code = curl_easy_perform(handle);
-  curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer.response.status);
-  curl_header* etag = nullptr;
-  if (curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK) {
-    transfer.response.etag = etag->value;
-  }
-  curl_easy_reset(handle);
-  curl_slist_free_all(headers);
-  if (code == CURLE_OK) return std::move(transfer.response);
-  return make_error(ErrorCause::kUnavailable, "{}",
-                    error_text[0] != '\0' ? error_text.data() : curl_easy_strerror(code));
+void HttpClient::send_request(HttpRequest request, Callback<HttpResponse> callback) {
+  callbacks_->emplace(++last_request_id_, std::move(callback));
+  thread_->start_transfer(last_request_id_, std::move(request));
 }
 
 }  // namespace haul::exporter

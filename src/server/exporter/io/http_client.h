@@ -1,34 +1,65 @@
-// Blocking HTTP requests through libcurl. Each thread reuses its connections.
+// Concurrent HTTP requests through libcurl, on one thread of their own.
 #pragma once
 
-#include <string>
-#include <vector>
+#include <filesystem>
 
+#include "os/runtime/event_loop.h"
 #include "server/exporter/target.h"
 
 namespace haul::exporter {
+
+// The parameters of AWS Signature Version 4.
+struct RequestSigner {
+  std::string region;
+  std::string access_key_id;
+  std::string secret_access_key;
+};
 
 struct HttpRequest {
   std::string method;
   std::string url;
   std::vector<std::string> headers;
-  Bytes body;
-  // Receives the body of a 2xx response, instead of HttpResponse::body.
-  std::function<void(Bytes)> consumer;
-  const S3Config* signer = nullptr;  // Signs the request with AWS Signature Version 4.
+  std::vector<SharedBytes> body;
+  std::optional<RequestSigner> signer;
   std::filesystem::path ca_file;
-  CancelFlag cancel_flag;
+  // For the whole request, and for an interval in which it transfers nothing.
+  Duration timeout = 30s;
+  Duration stall_timeout = 30s;
+  std::size_t expected_response_size = 0;  // The body may be at most 4 MiB longer.
+  // The response counts once its status has arrived, whatever happens to its body.
+  bool needs_only_status = false;
 };
 
 struct HttpResponse {
   long status = 0;
-  std::string body;
-  std::string etag;
+  std::map<std::string, std::string> headers;  // By lowercase name.
+  Buffer body;
 
   [[nodiscard]] bool is_success() const { return status / 100 == 2; }
+  // By RFC 9110, the same request may succeed later.
+  [[nodiscard]] bool is_temporary_failure() const {
+    return status == 408 || status == 429 || (status >= 500 && status != 501);
+  }
+  // Empty if absent.
+  [[nodiscard]] std::string get_header(const std::string& name) const;
 };
 
-// Fails, with ErrorCause::kUnavailable, only if there is no complete response. Follows no redirect.
-Expected<HttpResponse> send_http_request(const HttpRequest& request);
+// Reuses connections and follows no redirect. Destruction cancels the requests in progress.
+class HttpClient {
+ public:
+  // Use it on the thread of `loop`, which runs the callbacks and must outlive it.
+  explicit HttpClient(runtime::EventLoop& loop);
+  ~HttpClient();
+
+  // Fails, with a temporary error, only if there is no complete response.
+  void send_request(HttpRequest request, Callback<HttpResponse> callback);
+
+ private:
+  class TransferThread;
+
+  std::shared_ptr<std::map<std::uint64_t, Callback<HttpResponse>>> callbacks_;  // By request id.
+  std::uint64_t last_request_id_ = 0;
+  std::unique_ptr<TransferThread> thread_;
+};
 
 }  // namespace haul::exporter

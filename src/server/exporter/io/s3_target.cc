@@ -1,180 +1,282 @@
-// S3-compatible storage as the export target, with path-style addresses.
+#include "server/exporter/io/s3_target.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "server/exporter/io/http_client.h"
-#include "server/exporter/keys.h"
+#include "server/exporter/io/s3_client.h"
+#include "server/exporter/io/s3_deletion.h"
 
 namespace haul::exporter {
 namespace {
 
-// The text of `name`, a child of the root element; empty if absent.
-std::string find_xml_value(const std::string& xml, const char* name) {
-  pugi::xml_document document;
-  document.load_buffer(xml.data(), xml.size());
-  return document.document_element().child_value(name);
+// A transfer that is slower than this reaches its deadline.
+constexpr std::uint64_t kMinBytesPerSecond = 64 * kKibibyte;
+// A server may assemble the parts for minutes, without sending a byte.
+constexpr Duration kCompletionTimeout = 30min;
+constexpr const char* kChecksumHeader = "x-amz-checksum-sha256";
+
+std::string encode_checksum(const Sha256Digest& digest) {
+  return absl::Base64Escape(std::string(to_string_view(digest)));
 }
 
-std::string encode_url_path(std::string_view path) { return escape_bytes(path, "-._~/"); }
-std::string encode_url_value(std::string_view value) { return escape_bytes(value, "-._~"); }
+tl::unexpected<Error> make_response_error(const std::string& key, std::string_view field) {
+  return make_error(ErrorCause::kUnavailable, "the S3 response for '{}' has no valid {}", key,
+                    field);
+}
+
+void set_body(S3Request& request, Payload payload, const std::string& content_type) {
+  request.http.headers.push_back("Content-Type: " + content_type);
+  request.http.timeout += payload.size / kMinBytesPerSecond * 1s;
+  request.http.body = std::move(payload.chunks);
+  request.body_sha256 = payload.sha256;
+}
+
+// A bucket with Object Lock refuses a PUT without a checksum header.
+S3Request make_put_request(const ObjectHeader& header, Payload payload) {
+  S3Request request{.key = header.key, .http = {.method = "PUT"}};
+  request.http.headers.push_back(
+      fmt::format("{}: {}", kChecksumHeader, encode_checksum(payload.sha256)));
+  set_body(request, std::move(payload), header.content_type);
+  return request;
+}
+
+void add_metadata(S3Request& request, const ObjectHeader& header) {
+  for (const auto& [name, value] : header.metadata) {
+    request.http.headers.push_back(fmt::format("x-amz-meta-{}: {}", name, value));
+  }
+}
+
+void add_condition(S3Request& request, const ObjectHeader& header) {
+  request.http.headers.push_back(header.replaced_tag.empty() ? "If-None-Match: *"
+                                                             : "If-Match: " + header.replaced_tag);
+}
+
+Expected<WriteReceipt> parse_put_response(const HttpResponse& response, const std::string& key,
+                                          const Sha256Digest& sha256) {
+  const std::string tag = response.get_header("etag");
+  if (!response.is_success() || tag.empty()) return make_response_error(key, "ETag");
+  return WriteReceipt{tag, response.get_header(kChecksumHeader) == encode_checksum(sha256)};
+}
+
+Payload encode_part_list(const std::vector<UploadedPart>& parts) {
+  pugi::xml_document document;
+  pugi::xml_node root = document.append_child("CompleteMultipartUpload");
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    pugi::xml_node part = root.append_child("Part");
+    part.append_child("PartNumber").text() = index + 1;
+    part.append_child("ETag").text() = parts[index].receipt.tag.c_str();
+    if (parts[index].receipt.is_verified) {
+      part.append_child("ChecksumSHA256").text() = encode_checksum(parts[index].sha256).c_str();
+    }
+  }
+  std::ostringstream text;
+  document.save(text, "", pugi::format_raw);
+  return Payload::create({text.view().begin(), text.view().end()});
+}
+
+// The checksum of a multipart object is the SHA-256 of its parts' digests, followed by "-COUNT".
+Expected<WriteResult> parse_completion(const HttpResponse& response, const std::string& key,
+                                       const std::vector<UploadedPart>& parts) {
+  if (!response.is_success()) return WriteResult();
+  const std::string tag = find_xml_value(response.body, "ETag");
+  if (tag.empty()) return make_response_error(key, "ETag");
+  Sha256State composite;
+  for (const UploadedPart& part : parts) composite.update(part.sha256);
+  const std::string checksum = find_xml_value(response.body, "ChecksumSHA256");
+  return WriteReceipt{
+      tag, checksum.substr(0, checksum.find('-')) == encode_checksum(composite.compute_digest())};
+}
+
+Expected<ObjectInfo> parse_object_info(const HttpResponse& response, const std::string& key) {
+  ObjectInfo info{.tag = response.get_header("etag")};
+  if (!response.is_success() || info.tag.empty()) return make_response_error(key, "ETag");
+  const std::string header = response.status == 206 ? "content-range" : "content-length";
+  const std::string value = response.get_header(header);
+  if (!absl::SimpleAtoi(value.substr(value.rfind('/') + 1), &info.size)) {
+    return make_response_error(key, header);
+  }
+  return info;
+}
+
+Expected<ObjectRange> parse_range(HttpResponse response, const std::string& key,
+                                  std::uint64_t offset, std::size_t length) {
+  const Expected<ObjectInfo> info = parse_object_info(response, key);
+  HAUL_TRY(info);
+  if (offset >= info->size) {
+    return make_error(ErrorCause::kDamaged, "object '{}' has no byte at offset {}", key, offset);
+  }
+  length = std::min(length, info->size - offset);
+  // RFC 9110 section 14.2: a server may ignore the range and send the whole object.
+  const bool is_partial = response.status == 206;
+  const std::uint64_t skipped_size = is_partial ? 0 : offset;
+  if (response.body.size() < skipped_size + length ||
+      (is_partial &&
+       !response.get_header("content-range").starts_with(fmt::format("bytes {}-", offset)))) {
+    return make_response_error(key, "range");
+  }
+  return ObjectRange{*info,
+                     SharedBytes::take(std::move(response.body)).slice(skipped_size, length)};
+}
+
+Expected<KeyPage> parse_listing(const HttpResponse& response, const std::string& bucket_prefix,
+                                const std::string& prefix, const std::string& after) {
+  pugi::xml_document document;
+  const bool is_well_formed = document.load_buffer(response.body.data(), response.body.size());
+  const pugi::xml_node result = document.child("ListBucketResult");
+  if (!is_well_formed || !result) return make_response_error(prefix, "ListBucketResult");
+  KeyPage page{.is_truncated = result.child("IsTruncated").text().as_bool()};
+  for (const pugi::xml_node object : result.children("Contents")) {
+    const std::string key = object.child_value("Key");
+    if (!key.starts_with(bucket_prefix + prefix) ||
+        key <= bucket_prefix + (page.keys.empty() ? after : page.keys.back())) {
+      return make_response_error(prefix, "order of keys");
+    }
+    page.keys.push_back(key.substr(bucket_prefix.size()));
+  }
+  return page;
+}
 
 class S3Target final : public Target {
  public:
-  S3Target(S3Config config, CancelFlag cancel_flag)
-      : config_(std::move(config)), cancel_flag_(std::move(cancel_flag)) {
-    while (config_.endpoint.ends_with('/')) config_.endpoint.pop_back();
-    config_.prefix.erase(0, config_.prefix.find_first_not_of('/'));
-    if (!config_.prefix.empty() && !config_.prefix.ends_with('/')) config_.prefix += '/';
+  S3Target(runtime::EventLoop& loop, const S3Config& config) : loop_(loop), client_(loop, config) {}
+
+  void put_object(ObjectHeader header, Payload payload, Callback<WriteResult> callback) override {
+    const Sha256Digest sha256 = payload.sha256;
+    S3Request request = make_put_request(header, std::move(payload));
+    add_metadata(request, header);
+    add_condition(request, header);
+    send_request(std::move(request), std::move(callback),
+                 [key = header.key, sha256](const HttpResponse& response) -> Expected<WriteResult> {
+                   if (!response.is_success()) return WriteResult();
+                   return parse_put_response(response, key, sha256);
+                 });
   }
 
-  // libcurl 7.88 signs `query` as given, so it must be canonical: sorted, encoded, with every "=".
-  // The signature covers the body's SHA-256, so the server refuses a body that was altered.
-  Expected<HttpResponse> send_request(const std::string& key, const std::string& query,
-                                      HttpRequest request) const {
-    const std::string path = key.empty() ? "" : config_.prefix + key;
-    request.url = fmt::format("{}/{}/{}{}{}", config_.endpoint, encode_url_value(config_.bucket),
-                              encode_url_path(path), query.empty() ? "" : "?", query);
-    request.headers.push_back("x-amz-content-sha256: " + to_hex(compute_sha256(request.body)));
-    request.headers.emplace_back("Content-Type: application/octet-stream");
-    request.signer = &config_;
-    request.ca_file = config_.ca_file;
-    request.cancel_flag = cancel_flag_;
-    const std::string description =
-        fmt::format("S3 {} of '{}' in bucket '{}' at {} failed", request.method, path,
-                    config_.bucket, config_.endpoint);
-    Expected<HttpResponse> response = send_http_request(request);
-    if (!response) {
-      return make_error(ErrorCause::kUnavailable, "{}: {}", description, response.error().message);
-    }
-    // CompleteMultipartUpload can report an error in the body of a 200 response.
-    const std::string code = find_xml_value(response->body, "Code");
-    if (response->is_success() && code.empty()) return response;
-    return make_error(code == "NoSuchKey" ? ErrorCause::kNotFound : ErrorCause::kUnavailable,
-                      "{}: HTTP {} {} {}", description, response->status, code,
-                      find_xml_value(response->body, "Message"));
+  void start_multipart(ObjectHeader header, Callback<std::string> callback) override {
+    S3Request request{header.key,
+                      {{"uploads", ""}},
+                      {.method = "POST", .headers = {"x-amz-checksum-algorithm: SHA256"}}};
+    set_body(request, Payload::create({}), header.content_type);
+    add_metadata(request, header);
+    send_request(std::move(request), std::move(callback),
+                 [key = header.key](const HttpResponse& response) -> Expected<std::string> {
+                   std::string id = find_xml_value(response.body, "UploadId");
+                   if (id.empty()) return make_response_error(key, "UploadId");
+                   return id;
+                 });
   }
 
-  Expected<std::unique_ptr<ObjectWriter>> start_object(const std::string& key,
-                                                       std::uint64_t size) override;
-
-  Expected<> read_object(const std::string& key, std::uint64_t offset, std::uint64_t length,
-                         const std::function<void(Bytes)>& consumer) override {
-    HttpRequest request{.method = "GET", .consumer = [&](Bytes bytes) {
-                          bytes = bytes.first(std::min<std::uint64_t>(bytes.size(), length));
-                          length -= bytes.size();
-                          consumer(bytes);
-                        }};
-    if (length != kWholeObject) {
-      request.headers.push_back(fmt::format("Range: bytes={}-{}", offset, offset + length - 1));
-    }
-    const Expected<HttpResponse> response = send_request(key, "", std::move(request));
-    HAUL_TRY(response);
-    if (offset == 0 || response->status == 206) return {};
-    return make_error(ErrorCause::kUnavailable, "{} ignored the Range header", config_.endpoint);
+  void put_part(MultipartUpload upload, std::size_t part_index, Payload payload,
+                Callback<WriteReceipt> callback) override {
+    const Sha256Digest sha256 = payload.sha256;
+    S3Request request = make_put_request(upload.header, std::move(payload));
+    request.query = {{"partNumber", std::to_string(part_index + 1)}, {"uploadId", upload.id}};
+    send_request(std::move(request), std::move(callback),
+                 [key = upload.header.key, sha256](const HttpResponse& response) {
+                   return parse_put_response(response, key, sha256);
+                 });
   }
 
-  Expected<KeyPage> list_keys(const std::string& directory_key,
-                              const std::string& continuation) override {
-    const std::string token =
-        continuation.empty() ? "" : "continuation-token=" + encode_url_value(continuation) + "&";
-    const Expected<HttpResponse> response = send_request(
-        "", token + "list-type=2&prefix=" + encode_url_value(config_.prefix + directory_key + "/"),
-        {.method = "GET"});
-    HAUL_TRY(response);
-    pugi::xml_document document;
-    document.load_buffer(response->body.data(), response->body.size());
-    const pugi::xml_node result = document.child("ListBucketResult");
-    if (!result) {
-      return make_error(ErrorCause::kUnavailable, "{} sent a listing without ListBucketResult",
-                        config_.endpoint);
-    }
-    KeyPage page;
-    for (const pugi::xml_node object : result.children("Contents")) {
-      const std::string key = object.child_value("Key");
-      if (key.starts_with(config_.prefix) && !key.ends_with('/')) {
-        page.keys.push_back(key.substr(config_.prefix.size()));
-      }
-    }
-    if (result.child("IsTruncated").text().as_bool()) {
-      page.continuation = result.child_value("NextContinuationToken");
-      if (page.continuation.empty()) {
-        return make_error(ErrorCause::kUnavailable,
-                          "{} sent a truncated listing without NextContinuationToken",
-                          config_.endpoint);
-      }
-    }
-    return page;
+  void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> parts,
+                          Callback<WriteResult> callback) override {
+    S3Request request{
+        upload.header.key,
+        {{"uploadId", upload.id}},
+        {.method = "POST", .timeout = kCompletionTimeout, .stall_timeout = kCompletionTimeout}};
+    set_body(request, encode_part_list(parts), "application/xml");
+    add_condition(request, upload.header);
+    send_request(std::move(request), std::move(callback),
+                 [key = upload.header.key, parts = std::move(parts)](const HttpResponse& response) {
+                   return parse_completion(response, key, parts);
+                 });
   }
 
-  [[nodiscard]] bool is_durable_when_visible() const override { return true; }
-  Expected<> check_external() override { return {}; }
+  void abort_multipart(MultipartUpload upload, Callback<> callback) override {
+    send_request({upload.header.key, {{"uploadId", upload.id}}, {.method = "DELETE"}},
+                 std::move(callback), [](const HttpResponse&) { return Expected<>(); });
+  }
+
+  void head_object(std::string key, Callback<ObjectInfo> callback) override {
+    client_.send_request(
+        {.key = key, .http = {.method = "HEAD"}},
+        [this, key, callback = std::move(callback)](const Expected<HttpResponse>& response) {
+          if (response) return callback(parse_object_info(*response, key));
+          if (response.error().is_temporary()) return callback(make_unexpected(response.error()));
+          // Only a body tells a missing key from a missing bucket, or names an expired token.
+          get_object(key, 0, 1, [callback](const Expected<ObjectRange>& range) {
+            callback(range.map(&ObjectRange::info));
+          });
+        });
+  }
+
+  void get_object(std::string key, std::uint64_t offset, std::size_t length,
+                  Callback<ObjectRange> callback) override {
+    HttpRequest request{.method = "GET",
+                        .headers = {fmt::format("Range: bytes={}-{}", offset, offset + length - 1)},
+                        .expected_response_size = length};
+    request.timeout += length / kMinBytesPerSecond * 1s;
+    send_request({.key = key, .http = std::move(request)}, std::move(callback),
+                 [key, offset, length](HttpResponse response) {
+                   return parse_range(std::move(response), key, offset, length);
+                 });
+  }
+
+  void delete_object(std::string key, Callback<> callback) override {
+    delete_all_versions(client_, key, callback);
+  }
+
+  void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override {
+    list_page(prefix, after, "", callback);
+  }
+
+  void check_external(Callback<> callback) override {
+    loop_.post([token = std::weak_ptr(lifetime_token_), callback = std::move(callback)] {
+      if (!token.expired()) callback({});
+    });
+  }
+
+  [[nodiscard]] bool has_reliable_tags() const override { return true; }
 
  private:
-  S3Config config_;
-  CancelFlag cancel_flag_;
+  template <typename Value, typename Parser>
+  void send_request(S3Request request, Callback<Value> callback, Parser parser) {
+    client_.send_request(
+        std::move(request),
+        [callback = std::move(callback), parser = std::move(parser)](
+            Expected<HttpResponse> response) { callback(std::move(response).and_then(parser)); });
+  }
+
+  // S3 may send a truncated page without keys, when it has passed many delete markers.
+  void list_page(const std::string& prefix, const std::string& after, const std::string& token,
+                 const Callback<KeyPage>& callback) {
+    S3Request request{.query = {{"list-type", "2"}, {"prefix", client_.get_prefix() + prefix}},
+                      .http = {.method = "GET"}};
+    if (!after.empty()) request.query["start-after"] = client_.get_prefix() + after;
+    if (!token.empty()) request.query["continuation-token"] = token;
+    client_.send_request(std::move(request), [=, this](const Expected<HttpResponse>& response) {
+      if (!response) return callback(make_unexpected(response.error()));
+      Expected<KeyPage> page = parse_listing(*response, client_.get_prefix(), prefix, after);
+      if (!page || !page->is_truncated || !page->keys.empty()) return callback(std::move(page));
+      const std::string next_token = find_xml_value(response->body, "NextContinuationToken");
+      if (next_token.empty() || next_token == token) {
+        return callback(make_response_error(prefix, "NextContinuationToken"));
+      }
+      list_page(prefix, after, next_token, callback);
+    });
+  }
+
+  runtime::EventLoop& loop_;
+  S3Client client_;
+  std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
 };
-
-// Sends an object of one part with PutObject, and any other as a multipart upload.
-class S3Writer final : public ObjectWriter {
- public:
-  S3Writer(const S3Target& target, std::string key, std::uint64_t size)
-      : target_(target), key_(std::move(key)), size_(size) {}
-
-  Expected<> write_part(Bytes data) override {
-    if (data.size() == size_) {
-      HAUL_TRY(target_.send_request(key_, "", {.method = "PUT", .body = data}));
-      return {};
-    }
-    if (upload_query_.empty()) {
-      const auto response = target_.send_request(key_, "uploads=", {.method = "POST"});
-      HAUL_TRY(response);
-      upload_query_ = "uploadId=" + encode_url_value(find_xml_value(response->body, "UploadId"));
-    }
-    const auto response = target_.send_request(
-        key_, fmt::format("partNumber={}&{}", etags_.size() + 1, upload_query_),
-        {.method = "PUT", .body = data});
-    HAUL_TRY(response);
-    etags_.push_back(response->etag);
-    return {};
-  }
-
-  Expected<> finish() override {
-    if (upload_query_.empty()) return {};
-    pugi::xml_document document;
-    pugi::xml_node root = document.append_child("CompleteMultipartUpload");
-    for (std::size_t index = 0; index < etags_.size(); ++index) {
-      pugi::xml_node part = root.append_child("Part");
-      part.append_child("PartNumber").text() = index + 1;
-      part.append_child("ETag").text() = etags_[index].c_str();
-    }
-    std::ostringstream body;
-    document.save(body, "", pugi::format_raw);
-    HAUL_TRY(target_.send_request(key_, upload_query_,
-                                  {.method = "POST", .body = to_bytes(body.view())}));
-    return {};
-  }
-
-  void abort() override {
-    if (!upload_query_.empty()) target_.send_request(key_, upload_query_, {.method = "DELETE"});
-  }
-
- private:
-  const S3Target& target_;
-  std::string key_;
-  std::uint64_t size_;
-  std::string upload_query_;
-  std::vector<std::string> etags_;
-};
-
-Expected<std::unique_ptr<ObjectWriter>> S3Target::start_object(const std::string& key,
-                                                               std::uint64_t size) {
-  return std::make_unique<S3Writer>(*this, key, size);
-}
 
 }  // namespace
 
-std::shared_ptr<Target> make_s3_target(const S3Config& config, CancelFlag cancel_flag) {
-  return std::make_shared<S3Target>(config, std::move(cancel_flag));
+std::unique_ptr<Target> make_s3_target(runtime::EventLoop& loop, const S3Config& config) {
+  return std::make_unique<S3Target>(loop, config);
 }
 
 }  // namespace haul::exporter

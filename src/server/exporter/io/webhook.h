@@ -1,11 +1,13 @@
 // Delivers completion events over HTTP.
 #pragma once
 
-#include "server/exporter/completion_event.h"
-#include "server/exporter/target.h"
+#include "os/runtime/event_loop.h"
+#include "server/exporter/config.h"
+#include "server/exporter/event_sender.h"
 
 namespace haul::exporter {
 
-EventSender make_webhook_sender(const WebhookConfig& config, CancelFlag cancel_flag);
+std::unique_ptr<EventSender> make_webhook_sender(runtime::EventLoop& loop,
+                                                 const WebhookConfig& config);
 
 }  // namespace haul::exporter

@@ -1,0 +1,21 @@
+// Reads S3 credentials from a file or a process. No error message quotes a secret.
+#pragma once
+
+#include "base/error.h"
+#include "server/exporter/config.h"
+
+namespace haul::exporter {
+
+struct LoadedCredentials {
+  S3Credentials credentials;
+  std::optional<Duration> lifetime;  // Until they expire, if that is known.
+};
+
+// Blocks; a process is killed after `timeout`.
+Expected<LoadedCredentials> load_credentials(const CredentialSource& source,
+                                             Duration timeout = 30s);
+
+// Fails if a key is missing, or if a value cannot be part of an HTTP header.
+Expected<> validate_credentials(const S3Credentials& credentials);
+
+}  // namespace haul::exporter

@@ -1,0 +1,38 @@
+// One HTTP request as a libcurl easy handle.
+#pragma once
+
+#include <curl/curl.h>
+
+#include "server/exporter/io/http_client.h"
+
+namespace haul::exporter {
+
+class HttpTransfer {
+ public:
+  explicit HttpTransfer(HttpRequest request);
+  HttpTransfer(const HttpTransfer&) = delete;
+  HttpTransfer& operator=(const HttpTransfer&) = delete;
+  ~HttpTransfer();
+
+  [[nodiscard]] CURL* get_handle() const { return handle_; }
+  // `code` is the result with which libcurl has ended the transfer.
+  Expected<HttpResponse> take_response(CURLcode code);
+
+ private:
+  void set_body_options();
+  static std::size_t read_body(char* output, std::size_t element_size, std::size_t capacity,
+                               HttpTransfer* transfer);
+  static int rewind_body(HttpTransfer* transfer, curl_off_t offset, int origin);
+  static std::size_t receive_body(char* data, std::size_t element_size, std::size_t size,
+                                  HttpTransfer* transfer);
+
+  HttpRequest request_;
+  CURL* handle_;
+  curl_slist* headers_ = nullptr;
+  std::size_t chunk_index_ = 0;  // With `chunk_offset_`, the next byte of the request's body.
+  std::size_t chunk_offset_ = 0;
+  HttpResponse response_;
+  std::array<char, CURL_ERROR_SIZE> error_text_{};
+};
+
+}  // namespace haul::exporter

@@ -1,0 +1,43 @@
+// Objects as the files of a directory tree, usually a network mount.
+#pragma once
+
+#include <filesystem>
+
+#include "server/exporter/target.h"
+
+namespace haul::exporter {
+
+// The blocking, thread-safe counterparts of Target's requests. An object is written as a temporary
+// file, which publish_file() renames to its key.
+class ObjectDirectory {
+ public:
+  // Never creates `root`, which may be a mount point that is gone.
+  explicit ObjectDirectory(std::filesystem::path root) : root_(std::move(root)) {}
+
+  // Returns its path.
+  [[nodiscard]] Expected<std::string> create_temporary_file() const;
+  // Syncs the bytes.
+  static Expected<> write_payload(const std::string& temporary_path, std::uint64_t offset,
+                                  const Payload& payload);
+  [[nodiscard]] Expected<WriteResult> publish_file(const std::string& temporary_path,
+                                                   const ObjectHeader& header) const;
+  // Other servers share the directory, so this removes only files that were not written for a day.
+  void remove_abandoned_files() const;
+
+  // Syncs the object's name, since its writer may have been interrupted.
+  [[nodiscard]] Expected<ObjectInfo> head_object(const std::string& key) const;
+  [[nodiscard]] Expected<ObjectRange> get_object(const std::string& key, std::uint64_t offset,
+                                                 std::size_t length) const;
+  [[nodiscard]] Expected<> delete_object(const std::string& key) const;
+  [[nodiscard]] Expected<KeyPage> list_objects(const std::string& prefix,
+                                               const std::string& after) const;
+
+ private:
+  [[nodiscard]] Expected<> create_subdirectories(const std::filesystem::path& relative_path) const;
+  Expected<> collect_keys(const std::string& directory_key, const std::string& prefix,
+                          const std::string& after, KeyPage& page) const;
+
+  std::filesystem::path root_;
+};
+
+}  // namespace haul::exporter

@@ -1,0 +1,115 @@
+#include "server/exporter/io/s3_client.h"
+
+#include <pugixml.hpp>
+#include <set>
+
+#include "base/text.h"
+#include "server/exporter/keys.h"
+
+namespace haul::exporter {
+namespace {
+
+constexpr std::size_t kMaxErrorTextLength = 500;
+
+bool is_credential_error(const std::string& code) {
+  static const std::set<std::string> kCodes = {"ExpiredToken",          "InvalidAccessKeyId",
+                                               "InvalidToken",          "InvalidTokenId",
+                                               "SignatureDoesNotMatch", "TokenRefreshRequired"};
+  return kCodes.contains(code);
+}
+
+// `code` is from "Error responses" in the Amazon S3 API Reference.
+ErrorCause classify_error(const HttpResponse& response, const std::string& code) {
+  static const std::map<std::string, ErrorCause> kCauses = {
+      {"BadDigest", ErrorCause::kIo},
+      {"ConditionalRequestConflict", ErrorCause::kUnavailable},
+      {"IncompleteBody", ErrorCause::kIo},
+      {"InvalidObjectState", ErrorCause::kFailed},  // It needs a restore from cold storage.
+      {"InvalidRange", ErrorCause::kDamaged},
+      {"NoSuchKey", ErrorCause::kNotFound},
+      {"NoSuchUpload", ErrorCause::kNotFound},
+      {"NoSuchVersion", ErrorCause::kNotFound},
+      {"OperationAborted", ErrorCause::kUnavailable},
+      {"RequestTimeout", ErrorCause::kTimeout},
+      {"SlowDown", ErrorCause::kOverloaded},
+      {"XAmzContentChecksumMismatch", ErrorCause::kIo},
+      {"XAmzContentSHA256Mismatch", ErrorCause::kIo}};
+  if (const auto cause = kCauses.find(code); cause != kCauses.end()) return cause->second;
+  if (response.is_success() || response.is_temporary_failure()) return ErrorCause::kUnavailable;
+  return response.status == 403 ? ErrorCause::kPermissionDenied : ErrorCause::kFailed;
+}
+
+std::string encode_url_value(std::string_view value) { return escape_bytes(value, "-._~"); }
+
+}  // namespace
+
+std::string find_xml_value(Bytes xml, const char* name) {
+  pugi::xml_document document;
+  document.load_buffer(xml.data(), xml.size());
+  return document.document_element().child_value(name);
+}
+
+S3Client::S3Client(runtime::EventLoop& loop, S3Config config)
+    : config_(std::move(config)), credentials_(loop, config_.credentials), http_(loop) {
+  while (config_.endpoint.ends_with('/')) config_.endpoint.pop_back();
+  config_.prefix.erase(0, config_.prefix.find_first_not_of('/'));
+  if (!config_.prefix.empty() && !config_.prefix.ends_with('/')) config_.prefix += '/';
+}
+
+void S3Client::send_request(S3Request request, Callback<HttpResponse> callback) {
+  auto finish = [this, method = request.http.method, key = request.key,
+                 callback = std::move(callback)](Expected<HttpResponse> response) {
+    if (response) return callback(std::move(response));
+    callback(make_error(response.error().cause, "S3 {} of '{}{}' in bucket '{}' at {} failed: {}",
+                        method, config_.prefix, key, config_.bucket, config_.endpoint,
+                        response.error().message));
+  };
+  credentials_.get_credentials([this, request = std::move(request), finish = std::move(finish)](
+                                   const Expected<S3Credentials>& credentials) mutable {
+    if (!credentials) return finish(make_unexpected(credentials.error()));
+    const bool is_post = request.http.method == "POST";
+    http_.send_request(
+        sign_request(std::move(request), *credentials),
+        [this, is_post, credentials, finish = std::move(finish)](Expected<HttpResponse> response) {
+          const Expected<> result =
+              response ? check_response(*response, is_post, *credentials) : Expected<>();
+          finish(result ? std::move(response) : make_unexpected(result.error()));
+        });
+  });
+}
+
+// libcurl 7.88 signs the query as given, so it must be canonical: sorted, encoded, with every "=".
+HttpRequest S3Client::sign_request(S3Request request, const S3Credentials& credentials) const {
+  HttpRequest http = std::move(request.http);
+  const std::string path = request.key.empty() ? "" : config_.prefix + request.key;
+  http.url = fmt::format("{}/{}/{}", config_.endpoint, encode_url_value(config_.bucket),
+                         escape_bytes(path, "-._~/"));
+  char separator = '?';
+  for (const auto& [name, value] : request.query) {
+    http.url +=
+        fmt::format("{}{}={}", std::exchange(separator, '&'), name, encode_url_value(value));
+  }
+  http.headers.push_back("x-amz-content-sha256: " + to_hex(request.body_sha256));
+  if (!credentials.session_token.empty()) {
+    http.headers.push_back("x-amz-security-token: " + credentials.session_token);
+  }
+  http.signer = {config_.region, credentials.access_key_id, credentials.secret_access_key};
+  http.ca_file = config_.ca_file;
+  return http;
+}
+
+Expected<> S3Client::check_response(const HttpResponse& response, bool is_post,
+                                    const S3Credentials& credentials) {
+  // CompleteMultipartUpload, a POST, can report an error in the body of a 200 response.
+  if (response.status == 412 || (response.is_success() && !is_post)) return {};
+  const std::string code = find_xml_value(response.body, "Code");
+  if (response.is_success() && code.empty()) return {};
+  const bool may_refresh =
+      is_credential_error(code) && credentials_.invalidate_credentials(credentials);
+  const std::string text = code + " " + find_xml_value(response.body, "Message");
+  return make_error(may_refresh ? ErrorCause::kUnavailable : classify_error(response, code),
+                    "HTTP {} {}", response.status,
+                    escape_unprintable(text.substr(0, kMaxErrorTextLength)));
+}
+
+}  // namespace haul::exporter

@@ -1,0 +1,38 @@
+// Signed requests to one S3 bucket, with path-style addresses, and the causes of their errors.
+#pragma once
+
+#include "server/exporter/io/credential_cache.h"
+#include "server/exporter/io/http_client.h"
+
+namespace haul::exporter {
+
+struct S3Request {
+  std::string key;  // Below the configured prefix. Empty for a request on the bucket.
+  std::map<std::string, std::string> query;
+  HttpRequest http;  // Without the URL, the signer and the CA file.
+  Sha256Digest body_sha256 = compute_sha256({});
+};
+
+class S3Client {
+ public:
+  S3Client(runtime::EventLoop& loop, S3Config config);
+
+  // A status other than 2xx and 412 (Precondition Failed) is an error.
+  void send_request(S3Request request, Callback<HttpResponse> callback);
+  // Empty, or ends with "/".
+  [[nodiscard]] const std::string& get_prefix() const { return config_.prefix; }
+
+ private:
+  [[nodiscard]] HttpRequest sign_request(S3Request request, const S3Credentials& credentials) const;
+  Expected<> check_response(const HttpResponse& response, bool is_post,
+                            const S3Credentials& credentials);
+
+  S3Config config_;
+  CredentialCache credentials_;
+  HttpClient http_;
+};
+
+// The text of `name`, a child of the root element; empty if absent.
+std::string find_xml_value(Bytes xml, const char* name);
+
+}  // namespace haul::exporter

@@ -1,0 +1,87 @@
+#include "server/exporter/io/s3_deletion.h"
+
+#include <deque>
+#include <pugixml.hpp>
+
+namespace haul::exporter {
+namespace {
+
+class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
+ public:
+  ObjectDeletion(S3Client& client, std::string key, Callback<> callback)
+      : client_(client), key_(std::move(key)), callback_(std::move(callback)) {}
+
+  // In a versioned bucket this only adds a delete marker, which the response reports.
+  void delete_current_version() {
+    client_.send_request({.key = key_, .http = {.method = "DELETE"}},
+                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
+                           if (!response && response.error().cause == ErrorCause::kNotFound)
+                             return callback_({});
+                           if (!response) return callback_(make_unexpected(response.error()));
+                           if (response->get_header("x-amz-delete-marker") != "true")
+                             return callback_({});
+                           list_versions();
+                         });
+  }
+
+ private:
+  // The key sorts before all others that start with it, so its versions begin the first page.
+  void list_versions() {
+    client_.send_request({.query = {{"prefix", client_.get_prefix() + key_}, {"versions", ""}},
+                          .http = {.method = "GET"}},
+                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
+                           const Expected<> result = response.and_then(
+                               [this](const HttpResponse& page) { return parse_versions(page); });
+                           if (!result) return callback_(result);
+                           delete_next_version();
+                         });
+  }
+
+  // Puts the delete markers last, so that a locked version does not become current again.
+  Expected<> parse_versions(const HttpResponse& response) {
+    pugi::xml_document document;
+    const bool is_well_formed = document.load_buffer(response.body.data(), response.body.size());
+    const pugi::xml_node result = document.child("ListVersionsResult");
+    if (!is_well_formed || !result) {
+      return make_error(ErrorCause::kUnavailable,
+                        "the S3 response for '{}' has no valid ListVersionsResult", key_);
+    }
+    for (const char* element : {"Version", "DeleteMarker"}) {
+      for (const pugi::xml_node version : result.children(element)) {
+        if (version.child_value("Key") != client_.get_prefix() + key_) continue;
+        version_ids_.emplace_back(version.child_value("VersionId"));
+      }
+    }
+    may_have_more_versions_ = !version_ids_.empty() && result.child("IsTruncated").text().as_bool();
+    return {};
+  }
+
+  void delete_next_version() {
+    if (version_ids_.empty()) return may_have_more_versions_ ? list_versions() : callback_({});
+    client_.send_request({key_, {{"versionId", version_ids_.front()}}, {.method = "DELETE"}},
+                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
+                           version_ids_.pop_front();
+                           if (response || response.error().cause == ErrorCause::kNotFound) {
+                             return delete_next_version();
+                           }
+                           // For a locked version, Amazon S3 answers 403 and MinIO 400.
+                           Error error = response.error();
+                           if (!error.is_temporary()) error.cause = ErrorCause::kPermissionDenied;
+                           callback_(make_unexpected(std::move(error)));
+                         });
+  }
+
+  S3Client& client_;
+  std::string key_;
+  Callback<> callback_;
+  std::deque<std::string> version_ids_;
+  bool may_have_more_versions_ = false;
+};
+
+}  // namespace
+
+void delete_all_versions(S3Client& client, const std::string& key, const Callback<>& callback) {
+  std::make_shared<ObjectDeletion>(client, key, callback)->delete_current_version();
+}
+
+}  // namespace haul::exporter
