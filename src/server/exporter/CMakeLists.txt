@@ -1,2 +1,1 @@
-add_layer(DEPENDS haul_server_storage spdlog::spdlog nlohmann_json::nlohmann_json
-          TEST_DEPENDS haul_server_storage_testing)
+add_layer(DEPENDS haul_server_catalog spdlog::spdlog nlohmann_json::nlohmann_json absl::time)

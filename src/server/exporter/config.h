@@ -1,6 +1,7 @@
 // Settings of the export and of the completion webhook.
 #pragma once
 
+#include <array>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -78,8 +79,10 @@ struct ExportConfig {
   std::uint64_t scrub_bytes_per_second = 20 * kMebibyte;  // Where a check reads the object.
   // Restores the records of all exported uploads from the target at every start. Off because it
   // reads all manifests, which a server without an index does by itself. Turn it on after restoring
-  // an old backup of the data directory; see journal/archive-replica.md.
+  // old backups on all replicas of a truck; see journal/archive-replica.md.
   bool rebuild_index = false;
+  // For a single server with an empty disk, in an archive that several clusters share.
+  std::optional<std::array<std::uint8_t, 16>> cluster_id;
 
   [[nodiscard]] bool is_enabled() const { return directory || s3 || webhook; }
   [[nodiscard]] std::uint64_t get_buffer_bytes() const { return concurrency * part_bytes; }

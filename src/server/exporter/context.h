@@ -1,48 +1,54 @@
 // What the exporter's parts share.
 #pragma once
 
-#include "base/backoff.h"
 #include "server/exporter/exporter.h"
+#include "server/exporter/keys.h"
+#include "server/exporter/memory_budget.h"
+#include "server/exporter/retrying_target.h"
 #include "server/storage/job_queue.h"
 
 namespace haul::exporter {
 
-// Delays all requests to a destination after a failure, twice as long after each further one.
-class RetryTimer {
- public:
-  // Returns false for a failure during the delay, which is part of the same outage.
-  bool record_failure(TimePoint now) {
-    if (now < retry_time_) return false;
-    retry_time_ = now + kBackoff.get_delay(failure_count_++);
-    return true;
-  }
-  void record_success() { failure_count_ = 0; }
-  [[nodiscard]] TimePoint get_retry_time() const { return retry_time_; }
-
- private:
-  static constexpr ExponentialBackoff kBackoff{.first_delay = 500ms, .max_delay = 30s};
-
-  std::uint64_t failure_count_ = 0;
-  TimePoint retry_time_;
-};
-
 struct Context {
+  Context(const ExportConfig& export_config, const Environment& environment, TimePoint now)
+      : config(export_config),
+        store(environment.store),
+        coordinator(environment.coordinator),
+        event_sender(environment.event_sender),
+        is_single_server(environment.is_single_server),
+        jobs(environment.executor, now),
+        memory(config.get_buffer_bytes()) {
+    if (environment.target != nullptr) target.emplace(*environment.target, environment.random);
+  }
+
+  // Also true until the target was first checked.
+  [[nodiscard]] bool may_evict() const { return config.evict && external_check; }
+
+  // A callback that runs `handler` inside the exporter's process(), where jobs.get_time() is
+  // current.
+  template <typename Handler>
+  auto defer_callback(Handler handler) {
+    return [this, handler = std::move(handler)](auto result) {
+      jobs.post_result(handler, std::move(result));
+    };
+  }
+
   ExportConfig config;
   storage::Store& store;
+  catalog::Coordinator& coordinator;
+  std::optional<RetryingTarget> target;
+  EventSender* event_sender;
+  bool is_single_server;
   storage::JobQueue jobs;
-  Destinations destinations;
-  ReplicaHooks hooks;
+  MemoryBudget memory;
   ExportStatistics statistics;
-  RetryTimer export_backoff;
-  RetryTimer webhook_backoff;
-  std::size_t running_event_count = 0;
 
-  // Succeeds once `state` is durable here and, in a cluster, on two replicas.
-  void commit_state(const storage::UploadIdentity& identity, const storage::UploadState& state,
-                    storage::Callback<> callback);
-  void count_export_failure(const Error& error);
-  // Also delays every export, since the target is probably down.
-  void record_export_failure(const Error& error);
+  // ArchiveMonitor sets both, `layout` last. Nothing may change the archive without a layout.
+  Expected<> external_check;
+  Expected<KeyLayout> layout =
+      make_error(ErrorCause::kUnavailable, "the export target has not answered yet");
+  // False until IndexRebuild has restored the manifests that this disk may lack.
+  bool is_index_complete = true;
 };
 
 }  // namespace haul::exporter

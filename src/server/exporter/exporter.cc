@@ -1,79 +1,179 @@
-#include <spdlog/spdlog.h>
+#include <absl/strings/str_join.h>
 
-#include "server/exporter/export_queue.h"
+#include "server/exporter/archive_monitor.h"
+#include "server/exporter/archive_owner.h"
+#include "server/exporter/archive_scrub.h"
+#include "server/exporter/backlog_scan.h"
 #include "server/exporter/index_rebuild.h"
-#include "server/exporter/prefix_checksums.h"
-#include "server/exporter/target_monitor.h"
+#include "server/exporter/object_check.h"
+#include "server/exporter/operation.h"
+#include "server/exporter/version_purge.h"
+#include "server/exporter/version_rules.h"
+#include "server/exporter/work_planner.h"
 
 namespace haul::exporter {
 namespace {
 
+using catalog::ClusterId;
+using storage::RecordSet;
+
+// With only a webhook, records stay in the backlog, so a target that is configured later gets them.
 class StoreExporter final : public Exporter {
  public:
-  explicit StoreExporter(Context context) : context_(std::move(context)) {
-    context_.store.add_observer(
-        [this](const storage::UploadRecord& record) { queue_.handle_record_change(record); });
-    if (!context_.destinations.target) return;
-    context_.store.set_export_reader(std::bind_front(&StoreExporter::read_export, this));
-  }
-
-  ~StoreExporter() override {
-    if (context_.destinations.cancel_flag) *context_.destinations.cancel_flag = true;
+  StoreExporter(const ExportConfig& config, const Environment& environment, TimePoint now)
+      : context_(config, environment, now),
+        rebuild_(context_, monitor_.get_timer(), now),
+        planner_(context_, manifests_, environment.export_delay) {
+    if (context_.event_sender != nullptr) tasks_ = {&event_scan_, &events_};
+    if (context_.target) {
+      tasks_.insert(tasks_.end(), {&monitor_, &rebuild_, &scrub_, &export_scan_, &exports_,
+                                   &context_.memory, &manifests_, &*context_.target});
+    }
+    context_.store.add_observer([this](const storage::UploadRecord& record) {
+      if (storage::is_reservation_key(record.key)) return;
+      context_.jobs.post([this, record] { handle_change(record); });
+    });
   }
 
   void process(TimePoint now) override {
     context_.jobs.run_callbacks(now);
-    monitor_.process(now);
-    rebuild_.process(now);
-    if (!context_.statistics.is_rebuilding) queue_.process(now);
+    exports_.set_paused(!context_.layout || !context_.is_index_complete);
+    events_.set_paused(context_.statistics.is_rebuilding);
+    for (Task* task : tasks_) task->process(now);
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
     if (context_.jobs.has_callbacks()) return TimePoint{};
-    return std::min(monitor_.get_next_deadline(), context_.statistics.is_rebuilding
-                                                      ? rebuild_.get_next_deadline()
-                                                      : queue_.get_next_deadline());
+    TimePoint deadline = kNever;
+    for (const Task* task : tasks_) deadline = std::min(deadline, task->get_next_deadline());
+    return deadline;
   }
 
-  [[nodiscard]] ExportStatistics get_statistics() const override { return context_.statistics; }
+  [[nodiscard]] ExportStatistics get_statistics() const override {
+    ExportStatistics statistics = context_.statistics;
+    statistics.export_failure_count = exports_.get_failure_count();
+    statistics.export_failure = exports_.get_failure();
+    for (const RetryTimer* timer :
+         {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer()}) {
+      statistics.export_failure_count += timer->total_failure_count;
+      if (statistics.export_failure.empty()) statistics.export_failure = timer->failure;
+    }
+    statistics.webhook_failure_count = events_.get_failure_count();
+    statistics.webhook_failure = events_.get_failure();
+    statistics.unexported_age_seconds = get_age_seconds(exports_);
+    statistics.undelivered_age_seconds = get_age_seconds(events_);
+    return statistics;
+  }
+
+  [[nodiscard]] bool is_eviction_enabled() const override {
+    return context_.target && context_.may_evict();
+  }
+
+  void check_object(upload::VersionKey key, storage::ExportRecord object,
+                    Callback<> callback) override {
+    if (!context_.target || !context_.config.evict) {
+      return post_result(callback, make_error(ErrorCause::kFailed, "eviction is off"));
+    }
+    check_recorded_object(context_, std::move(key), std::move(object),
+                          [callback](const auto& result) { callback(get_outcome(result)); });
+  }
+
+  void read_object(upload::VersionKey key, storage::ExportRecord object, std::uint64_t offset,
+                   Callback<SharedBytes> callback) override {
+    if (!context_.target) return post_result(callback, make_missing_target_error(object.key));
+    read_recorded_object(context_, std::move(key), std::move(object), offset, std::move(callback));
+  }
+
+  void delete_objects(upload::VersionKey key,
+                      Callback<std::vector<std::string>> callback) override {
+    if (context_.target) return purge_version(context_, manifests_, key, {}, std::move(callback));
+    read_committed_version(context_.coordinator, key, {},
+                           [callback](const Expected<CommittedVersion>& committed) {
+                             if (!committed) return callback(make_unexpected(committed.error()));
+                             const storage::UploadState& state = committed->version.state;
+                             std::vector<std::string> kept_keys;
+                             for (const storage::ExportRecord& object : state.exports) {
+                               if (object.status == storage::ObjectStatus::kDeleted) continue;
+                               if (object.attempt > state.kept_attempt) {
+                                 return callback(make_missing_target_error(object.key));
+                               }
+                               kept_keys.push_back(object.key);
+                             }
+                             callback(kept_keys);
+                           });
+  }
+
+  void read_cluster_id(Callback<std::optional<ClusterId>> callback) override {
+    if (!context_.target || context_.config.cluster_id) {
+      return post_result(callback, context_.config.cluster_id);
+    }
+    const auto handle_ids = [this, callback](const Expected<std::vector<ClusterId>>& ids) {
+      const auto id = ids.and_then([this](const auto& list) { return select_cluster_id(list); });
+      if (id) identity_timer_.record_success();
+      if (!id)
+        identity_timer_.record_failure("the export target", id.error(), context_.jobs.get_time());
+      callback(id);
+    };
+    list_cluster_ids(*context_.target, context_.defer_callback(handle_ids));
+  }
+
+  void restore_index(Callback<> callback) override {
+    if (!context_.target) return post_result(callback, Expected<>());
+    rebuild_.restore_index(std::move(callback));
+  }
 
  private:
-  void read_export(const storage::ExportRecord& record, std::uint64_t offset, std::size_t length,
-                   storage::Callback<SharedBytes> callback) {
-    context_.jobs.submit(
-        [target = context_.destinations.target, record, offset, length]() -> Expected<SharedBytes> {
-          Expected<SharedBytes> bytes = read_exported_range(*target, record, offset, length);
-          if (bytes) return bytes;
-          // Eviction needed an external target, so one that is not external now is not mounted.
-          if (const Expected<> external = target->check_external(); !external) {
-            bytes = make_unexpected(external.error());
-          }
-          // The upload exists, so a missing object must not read as "not found".
-          const bool is_temporary = bytes.error().is_temporary();
-          const auto error =
-              make_error(is_temporary ? ErrorCause::kUnavailable : ErrorCause::kFailed,
-                         "cannot read exported object {} at offset {}: {}", record.key, offset,
-                         bytes.error().message);
-          // A replica's reply to another server does not carry the cause.
-          if (!is_temporary) spdlog::error("{}", error.value().message);
-          return error;
-        },
-        std::move(callback));
+  static tl::unexpected<Error> make_missing_target_error(const std::string& object_key) {
+    return make_error(ErrorCause::kUnavailable,
+                      "object {} was exported, but this server has no export target", object_key);
+  }
+
+  template <typename Value, typename Result>
+  void post_result(const Callback<Value>& callback, Result result) {
+    context_.jobs.post_result(callback, Expected<Value>(std::move(result)));
+  }
+
+  void handle_change(const storage::UploadRecord& record) {
+    if (context_.target) exports_.handle_change(record, context_.jobs.get_time());
+    if (context_.event_sender != nullptr) events_.handle_change(record, context_.jobs.get_time());
+  }
+
+  [[nodiscard]] Expected<std::optional<ClusterId>> select_cluster_id(
+      const std::vector<ClusterId>& ids) const {
+    if (ids.empty()) return std::nullopt;
+    const bool will_adopt = context_.is_single_server || context_.config.rebuild_index;
+    if (ids.size() == 1 || !will_adopt) return ids.front();
+    const auto append_id = [](std::string* text, const ClusterId& id) { *text += to_hex(id); };
+    return make_error(ErrorCause::kWrongCluster,
+                      "clusters {} share the archive; set export.cluster_id to this server's",
+                      absl::StrJoin(ids, ", ", append_id));
+  }
+
+  [[nodiscard]] std::uint64_t get_age_seconds(const WorkQueue& queue) const {
+    const std::int64_t oldest = queue.get_oldest_unix_seconds();
+    return oldest == 0 ? 0 : std::max<std::int64_t>(context_.store.get_unix_seconds() - oldest, 0);
   }
 
   Context context_;
-  ExportQueue queue_{context_};
-  IndexRebuild rebuild_{context_};
-  TargetMonitor monitor_{context_};
+  RetryTimer identity_timer_;  // Only reports: the coordinator repeats read_cluster_id().
+  ArchiveMonitor monitor_{context_};
+  IndexRebuild rebuild_;
+  ManifestWriter manifests_{context_};
+  ArchiveScrub scrub_{context_, manifests_};
+  WorkPlanner planner_;
+  WorkQueue exports_ = planner_.make_export_queue();
+  WorkQueue events_ = planner_.make_event_queue();
+  BacklogScan export_scan_{
+      context_.store, exports_, {RecordSet::kUnprocessed, RecordSet::kPartial}};
+  BacklogScan event_scan_{context_.store, events_, {RecordSet::kUnprocessed}};
+  std::vector<Task*> tasks_;
 };
 
 }  // namespace
 
-std::unique_ptr<Exporter> Exporter::create(const ExportConfig& config, storage::Store& store,
-                                           Executor& executor, Destinations destinations,
-                                           ReplicaHooks hooks, TimePoint now) {
-  return std::make_unique<StoreExporter>(
-      Context{config, store, {executor, now}, std::move(destinations), std::move(hooks)});
+std::unique_ptr<Exporter> Exporter::create(const ExportConfig& config,
+                                           const Environment& environment, TimePoint now) {
+  return std::make_unique<StoreExporter>(config, environment, now);
 }
 
 }  // namespace haul::exporter

@@ -1,23 +1,16 @@
-// Passes saved uploads on: exports them, evicts their local copies and sends completion events.
-// Its queue is the store's kUnprocessed and kPartial sets, so a crash repeats work and loses none.
+// Passes saved uploads on: exports them, evicts their local copies and sends completion events. It
+// also checks, reads and deletes the archive's objects. See docs/export.md.
 #pragma once
 
-#include "server/exporter/completion_event.h"
-#include "server/exporter/target.h"
+#include "server/catalog/coordinator.h"
+#include "server/exporter/config.h"
+#include "server/exporter/event_sender.h"
 #include "server/storage/store.h"
 
 namespace haul::exporter {
 
-// Both are empty on a single server.
-struct ReplicaHooks {
-  // Succeeds once two replicas have synced the state.
-  std::function<void(storage::UploadIdentity, storage::UploadState, storage::Callback<>)>
-      replicate_state;
-  // How long this server leaves the upload to another replica.
-  std::function<Duration(const storage::UploadIdentity&)> get_export_delay;
-};
-
 struct ExportStatistics {
+  // Counters since the process started.
   std::uint64_t exported_object_count = 0;
   std::uint64_t exported_byte_count = 0;
   std::uint64_t evicted_upload_count = 0;
@@ -25,31 +18,42 @@ struct ExportStatistics {
   std::uint64_t webhook_event_count = 0;
   std::uint64_t webhook_failure_count = 0;
   std::uint64_t restored_manifest_count = 0;
+  std::uint64_t scrubbed_object_count = 0;
+  std::uint64_t lost_object_count = 0;
+  // Since the completion of the oldest file that waits; 0 if none does.
+  std::uint64_t unexported_age_seconds = 0;
+  std::uint64_t undelivered_age_seconds = 0;
+
   bool is_rebuilding = false;  // Uploads may still be missing from the index.
-  std::string export_failure;  // The last error; empty after a success.
+  std::string export_failure;  // The last error; empty once nothing waits for a retry.
   std::string webhook_failure;
-  std::string eviction_warning;  // Why the target does not allow eviction; empty if it does.
+  std::string eviction_warning;   // Why the target does not allow eviction; empty if it does.
+  std::string ownership_warning;  // Set if the archive belongs to another cluster.
 };
 
-// Either may be empty.
-struct Destinations {
-  std::shared_ptr<Target> target;
-  EventSender send_event;
-  CancelFlag cancel_flag;  // Set when the exporter is destroyed.
+// Everything that it refers to must outlive the exporter, and must not be processed afterwards.
+struct Environment {
+  storage::Store& store;
+  catalog::Coordinator& coordinator;
+  Executor& executor;  // For hashing.
+  RandomSource& random;
+  Target* target = nullptr;  // Either may be null.
+  EventSender* event_sender = nullptr;
+  // How long each replica leaves work to the one before it.
+  Duration export_delay{};
+  // No other replica can tell this server that its disk is old, so it asks the archive at start-up.
+  bool is_single_server = false;
 };
 
-// Sans-I/O, on the store's thread. The store and the hooks' owner must outlive it, and must not be
-// processed after its destruction.
-class Exporter : public Task {
+// Sans-I/O, on the store's thread. Its queue is the store's kUnprocessed and kPartial sets, so a
+// crash repeats work and loses none.
+class Exporter : public Task, public catalog::Archive {
  public:
-  // `executor` runs the blocking requests, and should have get_thread_count() threads.
-  static std::unique_ptr<Exporter> create(const ExportConfig& config, storage::Store& store,
-                                          Executor& executor, Destinations destinations,
-                                          ReplicaHooks hooks, TimePoint now);
-  // The additional threads serve reads of evicted uploads.
-  static std::size_t get_thread_count(const ExportConfig& config) {
-    return config.concurrency * kSmallUploadsPerSlot + 4;
-  }
+  static constexpr std::size_t kHashThreadCount = 4;
+
+  // The caller passes the result to the coordinator, before it processes either.
+  static std::unique_ptr<Exporter> create(const ExportConfig& config,
+                                          const Environment& environment, TimePoint now);
 
   [[nodiscard]] virtual ExportStatistics get_statistics() const = 0;
 };

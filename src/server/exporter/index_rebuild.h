@@ -1,30 +1,51 @@
-// Restores the records of exported uploads from the manifests in the export target.
+// Restores the records of exported uploads from the archive's manifests: all of them for an empty
+// disk or with `rebuild_index`, and at the start of a single server those that its disk has not
+// written, since the disk may be an old backup.
 #pragma once
 
 #include "server/exporter/context.h"
+#include "server/exporter/retry_timer.h"
 
 namespace haul::exporter {
 
 // Merging is idempotent, so it may run on an index that has records, and again after a crash.
-class IndexRebuild {
+class IndexRebuild final : public Task {
  public:
-  explicit IndexRebuild(Context& context);
+  IndexRebuild(Context& context, const RetryTimer& monitor_timer, TimePoint now);
 
-  void process(TimePoint now);
-  [[nodiscard]] TimePoint get_next_deadline() const;
+  // As catalog::Archive::restore_index(). It retries until it succeeds.
+  void restore_index(Callback<> callback);
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+  [[nodiscard]] const RetryTimer& get_timer() const { return timer_; }
 
  private:
-  void list_manifests();
-  void restore_manifest(const std::string& key);
-  void finish_manifest(const std::string& key, const Expected<>& result);
+  struct Pass {
+    bool is_full = false;
+    bool is_in_format1 = false;
+    std::string last_key;
+    std::uint64_t manifest_count = 0;
+    std::uint64_t damaged_count = 0;
+  };
+
+  void start_full_pass();
+  void set_rebuilding(bool is_rebuilding);
+  [[nodiscard]] TimePoint get_grace_end() const;
+  void list_page();
+  void restore_page(const Expected<KeyPage>& page);
+  void finish_page(const KeyPage& page);
+  void finish_pass();
+  void handle_failure(const Error& error);
 
   Context& context_;
-  std::string continuation_;
-  bool is_listing_finished_ = false;
-  bool is_listing_ = false;
-  std::vector<std::string> keys_;
-  std::size_t running_count_ = 0;
-  std::uint64_t damaged_count_ = 0;
+  const RetryTimer& monitor_timer_;
+  RetryTimer timer_;
+  std::optional<Pass> pass_;
+  bool is_full_pass_requested_ = false;
+  // An outage of the archive must not stop a server that has its disk, so it waits only this long.
+  TimePoint grace_end_ = kNever;
+  std::vector<Callback<>> callbacks_;
 };
 
 }  // namespace haul::exporter

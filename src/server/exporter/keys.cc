@@ -1,6 +1,7 @@
 #include "server/exporter/keys.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 
 #include <algorithm>
 
@@ -9,13 +10,16 @@ namespace {
 
 constexpr std::string_view kPartialDirectory = ".partial/";
 constexpr std::string_view kChecksumDirectory = ".haul/checksums/";
+constexpr std::string_view kClusterDirectory = ".clusters/";
 // Hexadecimal digits of a SHA-256. More than the 20 digits of a generation.
 constexpr std::size_t kChecksumListHashLength = 32;
-constexpr std::size_t kMaxFileNameLength = 255;  // NAME_MAX
-// With the hash and a partial file's suffix, a key stays within the 1,024 bytes of S3, with room
-// for a prefix.
-constexpr std::size_t kMaxComponentLength = 120;
+constexpr std::size_t kMaxFileNameLength = 255;   // NAME_MAX
+constexpr std::size_t kMaxComponentLength = 120;  // Before escaping.
+constexpr std::size_t kMaxExtensionLength = 16;
+// With the truck and a suffix, a key stays within the 1,024 bytes of S3, with room for a prefix.
 constexpr std::size_t kMaxPathLength = 600;
+// ".OFFSET-of-SIZE.GENERATION.LIST"
+constexpr std::size_t kMaxPartialSuffixLength = 3 * 20 + 7 + kChecksumListHashLength;
 
 // "%" alone and "%hash" cannot result from escaping, and a leading dot is left to this program.
 std::string escape_component(std::string_view component) {
@@ -28,26 +32,44 @@ std::string hash_text(std::string_view text) {
   return "%hash-" + to_hex(compute_sha256(to_bytes(text)));
 }
 
-std::string escape_path(std::string_view name) {
-  std::string path;
-  for (std::size_t start = 0; start <= name.size();) {
-    const std::size_t end = std::min(name.find('/', start), name.size());
-    const std::string_view component = name.substr(start, end - start);
-    const std::string escaped = escape_component(component);
-    path += start > 0 ? "/" : "";
-    path += escaped.size() <= kMaxComponentLength ? escaped : hash_text(component);
-    start = end + 1;
+// With its dot; empty if there is none.
+std::string_view find_extension(std::string_view escaped_name) {
+  return escaped_name.substr(std::min(escaped_name.rfind('.'), escaped_name.size()));
+}
+
+// Empty if `component` is too long, or would be longer than `max_length` when escaped.
+std::optional<std::string> escape_short_component(std::string_view component,
+                                                  std::size_t max_length) {
+  std::string escaped = escape_component(component);
+  if (component.size() > kMaxComponentLength || escaped.size() > max_length) return std::nullopt;
+  return escaped;
+}
+
+// TRUCK/DIRECTORIES/STEM@LABEL.EXTENSION, with room for `suffix_length` more bytes in the last
+// component. Only that one contains "@", so no key is the directory of another.
+std::string make_labelled_path(const upload::VersionKey& key, std::string_view label,
+                               std::size_t suffix_length) {
+  std::string directories;
+  std::string_view rest = key.name;
+  for (std::size_t end = 0; (end = rest.find('/')) != std::string::npos;) {
+    const std::string_view component = rest.substr(0, end);
+    const auto escaped = escape_short_component(component, kMaxFileNameLength);
+    directories += (escaped ? *escaped : hash_text(component)) + "/";
+    rest.remove_prefix(end + 1);
   }
-  return path.size() <= kMaxPathLength ? path : "%long/" + hash_text(name);
-}
-
-std::string escape_truck(std::string_view truck) {
-  const std::string escaped = escape_component(truck);
-  return escaped.size() <= kMaxComponentLength ? escaped : hash_text(truck);
-}
-
-std::string hash_checksum_list(Bytes checksum_list) {
-  return to_hex(compute_sha256(checksum_list)).substr(0, kChecksumListHashLength);
+  std::optional<std::string> file_name =
+      escape_short_component(rest, kMaxFileNameLength - 1 - label.size() - suffix_length);
+  std::string kept_extension(find_extension(escape_component(rest)));
+  if (kept_extension.size() > kMaxExtensionLength) kept_extension.clear();
+  if (!file_name) file_name = hash_text(rest) + kept_extension;
+  if (directories.size() + file_name->size() > kMaxPathLength) {
+    directories = "%long/";
+    file_name = hash_text(key.name) + kept_extension;
+  }
+  file_name->insert(file_name->size() - find_extension(*file_name).size(),
+                    fmt::format("@{}", label));
+  const auto truck = escape_short_component(key.truck, kMaxComponentLength);
+  return fmt::format("{}/{}{}", truck ? *truck : hash_text(key.truck), directories, *file_name);
 }
 
 }  // namespace
@@ -64,48 +86,66 @@ std::string escape_bytes(std::string_view text, std::string_view kept_characters
   return escaped;
 }
 
-// Only the last component contains "@", so no key is the directory of another.
-std::string make_object_key(const storage::UploadIdentity& identity) {
-  std::string key = escape_truck(identity.truck) + "/" + escape_path(identity.name);
-  const std::size_t separator = key.find_last_of("./");
-  return key.insert(key[separator] == '.' ? separator : key.size(), "@" + to_hex(identity.sha256));
+std::optional<catalog::ClusterId> parse_cluster_id(std::string_view hexadecimal_text) {
+  catalog::ClusterId id{};
+  if (hexadecimal_text.size() != 2 * id.size() ||
+      !std::ranges::all_of(hexadecimal_text, absl::ascii_isxdigit)) {
+    return std::nullopt;
+  }
+  std::ranges::copy(absl::HexStringToBytes(std::string(hexadecimal_text)), id.begin());
+  return id;
 }
 
-std::string make_partial_key(const storage::UploadIdentity& identity, std::uint64_t generation,
-                             std::uint64_t committed_offset, Bytes checksum_list) {
-  const std::string suffix = fmt::format(".{}-of-{}.{}.{}", committed_offset, identity.size,
-                                         generation, hash_checksum_list(checksum_list));
-  std::string key = fmt::format("{}{}{}", kPartialDirectory, make_object_key(identity), suffix);
-  if (key.size() - key.rfind('/') - 1 <= kMaxFileNameLength) return key;
-  // "~" sorts after every byte of an escaped name.
-  return fmt::format("{}{}/~{}@{}{}", kPartialDirectory, escape_truck(identity.truck),
-                     hash_text(identity.name), to_hex(identity.sha256), suffix);
+std::string KeyLayout::get_root() const {
+  return is_owner ? "" : fmt::format("{}{}/", kClusterDirectory, to_hex(cluster_id));
 }
 
-std::string make_checksum_list_key(Bytes checksum_list) {
-  return fmt::format("{}{}", kChecksumDirectory, hash_checksum_list(checksum_list));
+std::string KeyLayout::get_manifest_prefix() const {
+  return fmt::format("{}{}/", kManifestDirectory, to_hex(cluster_id));
+}
+
+std::string KeyLayout::make_content_key(const upload::VersionKey& key,
+                                        const Sha256Digest& sha256) const {
+  return get_root() + make_labelled_path(key, to_hex(sha256), 0);
+}
+
+std::string KeyLayout::make_attempt_key(const upload::VersionKey& key, const Sha256Digest& sha256,
+                                        upload::Ordinal ordinal) const {
+  const auto label = fmt::format("{}.{}-{}", to_hex(sha256), to_hex(key.upload_id), ordinal.value);
+  return get_root() + make_labelled_path(key, label, 0);
+}
+
+std::string KeyLayout::make_partial_prefix(const catalog::Version& version) const {
+  const auto& [key, state] = version;
+  const bool is_named_by_content =
+      state.expected_sha256 &&
+      key.upload_id == upload::derive_upload_id({state.expected_size, *state.expected_sha256});
+  const auto label = is_named_by_content ? to_hex(*state.expected_sha256) : to_hex(key.upload_id);
+  return fmt::format("{}{}{}.", get_root(), kPartialDirectory,
+                     make_labelled_path(key, label, kMaxPartialSuffixLength));
+}
+
+std::string KeyLayout::make_partial_key(const catalog::Version& version, std::uint64_t size,
+                                        Bytes checksum_list) const {
+  return fmt::format("{}{}-of-{}.{}.{}", make_partial_prefix(version), size,
+                     std::max(size, version.state.expected_size), version.state.get_generation(),
+                     hash_checksum_list(checksum_list));
 }
 
 std::optional<std::string> find_checksum_list_key(std::string_view object_key) {
+  const std::size_t root_length = object_key.starts_with(kClusterDirectory)
+                                      ? object_key.find('/', kClusterDirectory.size()) + 1
+                                      : 0;
   const std::string_view hash = object_key.substr(object_key.rfind('.') + 1);
-  if (!object_key.starts_with(kPartialDirectory) || hash.size() != kChecksumListHashLength) {
+  if (!object_key.substr(root_length).starts_with(kPartialDirectory) ||
+      hash.size() != kChecksumListHashLength) {
     return std::nullopt;
   }
-  return fmt::format("{}{}", kChecksumDirectory, hash);
+  return fmt::format("{}{}{}", object_key.substr(0, root_length), kChecksumDirectory, hash);
 }
 
-std::string make_manifest_key(Bytes encoded_manifest) {
-  const std::string digest = to_hex(compute_sha256(encoded_manifest));
-  return fmt::format("{}/{}/{}", kManifestDirectory, digest.substr(0, 3), digest);
-}
-
-Expected<Manifest> parse_manifest(const std::string& key, Bytes encoded_manifest) {
-  const std::optional<Manifest> manifest = decode<Manifest>(encoded_manifest);
-  if (key != make_manifest_key(encoded_manifest) || !manifest ||
-      manifest->format_version != Manifest().format_version) {
-    return make_error(ErrorCause::kFailed, "manifest {} is damaged or has a newer format", key);
-  }
-  return *manifest;
+std::string hash_checksum_list(Bytes checksum_list) {
+  return to_hex(compute_sha256(checksum_list)).substr(0, kChecksumListHashLength);
 }
 
 }  // namespace haul::exporter

@@ -1,38 +1,47 @@
-// The keys of exported objects. Each is a safe relative path whatever bytes the identity holds, and
-// two uploads never share one.
+// The keys of the archive's objects. Each is a safe relative path whatever bytes a name holds.
 #pragma once
 
-#include "server/storage/record.h"
+#include "server/catalog/coordinator.h"
 
 namespace haul::exporter {
 
-inline constexpr const char* kManifestDirectory = ".haul/manifests";
+// Holds the hexadecimal id of the cluster that owns the top level of the archive.
+inline constexpr const char* kOwnerKey = ".haul/cluster-id";
+inline constexpr std::string_view kManifestDirectory = ".haul/index/";
+inline constexpr const char* kFormat1ManifestDirectory = ".haul/manifests/";
 
 // Replaces each byte that is neither an ASCII letter, a digit nor in `kept_characters` with %XX.
 std::string escape_bytes(std::string_view text, std::string_view kept_characters);
 
-// TRUCK/DIRECTORIES/STEM@SHA256.EXTENSION
-std::string make_object_key(const storage::UploadIdentity& identity);
-// Ends with the hash of `checksum_list`; see prefix_checksums.h. It sorts after the key that
-// release 0.1.0 gives the same prefix, so merge_states() prefers it.
-std::string make_partial_key(const storage::UploadIdentity& identity, std::uint64_t generation,
-                             std::uint64_t committed_offset, Bytes checksum_list);
-std::string make_checksum_list_key(Bytes checksum_list);
-// Empty for a complete upload, and for a prefix that release 0.1.0 exported.
-std::optional<std::string> find_checksum_list_key(std::string_view object_key);
+std::optional<catalog::ClusterId> parse_cluster_id(std::string_view hexadecimal_text);
 
-// What the index can be rebuilt from: a snapshot of an upload's state. Snapshots are never
-// replaced, and merging all of them in any order gives the latest state.
-struct Manifest {
-  std::uint32_t format_version = 1;
-  storage::UploadIdentity identity;
-  storage::UploadState state;
+// The keys of one cluster. No other cluster shares one.
+struct KeyLayout {
+  catalog::ClusterId cluster_id{};
+  bool is_owner = true;
 
-  HAUL_FIELDS(format_version, identity, state)
+  // Empty for the owner, and otherwise .clusters/CLUSTER_ID/.
+  [[nodiscard]] std::string get_root() const;
+  [[nodiscard]] std::string get_manifest_prefix() const;
+
+  // TRUCK/DIRECTORIES/STEM@SHA256.EXTENSION: the documented key, which at most one version gets.
+  [[nodiscard]] std::string make_content_key(const upload::VersionKey& key,
+                                             const Sha256Digest& sha256) const;
+  // TRUCK/DIRECTORIES/STEM@SHA256.UPLOAD_ID-ORDINAL.EXTENSION
+  [[nodiscard]] std::string make_attempt_key(const upload::VersionKey& key,
+                                             const Sha256Digest& sha256,
+                                             upload::Ordinal ordinal) const;
+
+  // The start of every partial key of one version, and of no other key.
+  [[nodiscard]] std::string make_partial_prefix(const catalog::Version& version) const;
+  // Ends with the hash of `checksum_list`; see checksum_list.h.
+  [[nodiscard]] std::string make_partial_key(const catalog::Version& version, std::uint64_t size,
+                                             Bytes checksum_list) const;
 };
 
-// The key contains the SHA-256 of `encoded_manifest`, which serves as its checksum.
-std::string make_manifest_key(Bytes encoded_manifest);
-Expected<Manifest> parse_manifest(const std::string& key, Bytes encoded_manifest);
+// Empty for a complete object, and for a prefix that release 0.1.0 exported.
+std::optional<std::string> find_checksum_list_key(std::string_view object_key);
+// The end of both the list's key and its object's.
+std::string hash_checksum_list(Bytes checksum_list);
 
 }  // namespace haul::exporter

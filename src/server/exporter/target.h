@@ -1,21 +1,17 @@
 // The archive's storage, one request per call: S3, a directory, or a simulated one.
 #pragma once
 
-#include <functional>
 #include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "base/error.h"
 #include "base/sha256.h"
+#include "server/storage/callback.h"
 
 namespace haul::exporter {
 
-// Runs once, on the calling thread, never inside the call that received it. It is dropped if the
-// callee is destroyed first.
-template <typename Value = void>
-using Callback = std::function<void(Expected<Value>)>;
+using storage::Callback;
 
 // The bytes of an object or of one part, without a copy into one buffer.
 struct Payload {

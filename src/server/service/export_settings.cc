@@ -7,6 +7,8 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "server/exporter/io/credential_sources.h"
+#include "server/exporter/keys.h"
 
 namespace haul::server {
 namespace {
@@ -38,19 +40,64 @@ void read_url(config::Table table, std::string_view key, std::string& url) {
   }
 }
 
+std::string get_environment_value(const char* name) {
+  const char* value = std::getenv(name);
+  return std::string(absl::StripAsciiWhitespace(value != nullptr ? value : ""));
+}
+
+exporter::CredentialSource read_environment_credentials(config::Table table,
+                                                        exporter::CredentialsFile file) {
+  exporter::S3Credentials keys{get_environment_value("AWS_ACCESS_KEY_ID"),
+                               get_environment_value("AWS_SECRET_ACCESS_KEY"),
+                               get_environment_value("AWS_SESSION_TOKEN")};
+  file.path = get_environment_value("AWS_SHARED_CREDENTIALS_FILE");
+  if (keys.access_key_id.empty() && !file.path.empty()) return file;
+  if (keys.access_key_id.empty()) {
+    table.report_error("access_key_id",
+                       "a value is required, or credentials_file, credential_process, "
+                       "AWS_ACCESS_KEY_ID or AWS_SHARED_CREDENTIALS_FILE");
+  } else if (const Expected<> result = exporter::validate_credentials(keys); !result) {
+    table.report_error("access_key_id", "in the AWS_ variables, " + result.error().message);
+  }
+  return keys;
+}
+
+exporter::CredentialSource read_credential_source(config::Table table) {
+  exporter::S3Credentials keys;
+  exporter::CredentialsFile file;
+  exporter::CredentialProcess process;
+  if (const std::string profile = get_environment_value("AWS_PROFILE"); !profile.empty()) {
+    file.profile = profile;
+  }
+  read_secret(table, "access_key_id", keys.access_key_id);
+  read_secret(table, "secret_access_key", keys.secret_access_key);
+  read_secret(table, "session_token", keys.session_token);
+  table.read("credentials_file", file.path);
+  table.read("profile", file.profile);
+  table.read("credential_process", process.command);
+  const bool has_keys = keys != exporter::S3Credentials();
+  if (has_keys + !file.path.empty() + !process.command.empty() > 1) {
+    table.report_error(
+        file.path.empty() ? "credential_process" : "credentials_file",
+        "only one of access_key_id, credentials_file and credential_process may be set");
+  }
+  if (!file.path.empty()) return file;
+  if (!process.command.empty()) return process;
+  if (!has_keys) return read_environment_credentials(table, file);
+  if (keys.access_key_id.empty()) table.report_error("access_key_id", "a value is required");
+  if (keys.secret_access_key.empty())
+    table.report_error("secret_access_key", "a value is required");
+  return keys;
+}
+
 void read_s3_config(config::Table table, exporter::S3Config& s3) {
   read_url(table, "endpoint", s3.endpoint);
   table.read("bucket", s3.bucket);
   table.read("region", s3.region);
   table.read("prefix", s3.prefix);
-  read_secret(table, "access_key_id", s3.access_key_id);
-  read_secret(table, "secret_access_key", s3.secret_access_key);
   table.read("ca_file", s3.ca_file);
-  for (const auto& [key, value] :
-       {std::pair("bucket", &s3.bucket), std::pair("access_key_id", &s3.access_key_id),
-        std::pair("secret_access_key", &s3.secret_access_key)}) {
-    if (value->empty()) table.report_error(key, "a value is required");
-  }
+  if (s3.bucket.empty()) table.report_error("bucket", "a value is required");
+  s3.credentials = read_credential_source(table);
 }
 
 void read_webhook_config(config::Table table, exporter::WebhookConfig& webhook) {
@@ -69,6 +116,15 @@ void read_export_config(config::Table table, exporter::ExportConfig& config) {
   table.read("concurrency", config.concurrency, 1, 256);
   table.read_byte_count("part_size", config.part_bytes, 5 * kMebibyte, 5 * kGibibyte);
   table.read("rebuild_index", config.rebuild_index);
+  table.read("scrub_interval", config.scrub_interval, 1s);
+  table.read("scrub_objects_per_second", config.scrub_objects_per_second, 1, 10'000);
+  table.read_byte_count("scrub_rate", config.scrub_bytes_per_second, kKibibyte, 16 * kGibibyte);
+  if (table.has_key("cluster_id")) {
+    std::string text;
+    table.read("cluster_id", text);
+    config.cluster_id = exporter::parse_cluster_id(text);
+    if (!config.cluster_id) table.report_error("cluster_id", "expected 32 hexadecimal digits");
+  }
   if (table.has_key("s3")) read_s3_config(table.get_table("s3"), config.s3.emplace());
   if (table.has_key("webhook")) {
     read_webhook_config(table.get_table("webhook"), config.webhook.emplace());

@@ -1,0 +1,28 @@
+// Finds out, without waiting for an upload, whether the target is external and who owns it.
+#pragma once
+
+#include "server/exporter/context.h"
+#include "server/exporter/retry_timer.h"
+
+namespace haul::exporter {
+
+// Sets Context::external_check and Context::layout. A target that is not external is checked until
+// it is, and is then claimed again, since a mount hides what was written before.
+class ArchiveMonitor final : public Task {
+ public:
+  explicit ArchiveMonitor(Context& context) : context_(context) {}
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+  [[nodiscard]] const RetryTimer& get_timer() const { return timer_; }
+
+ private:
+  void handle_external_check(const Expected<>& result);
+  void handle_claim(const Expected<KeyLayout>& layout);
+  void schedule_check();
+
+  Context& context_;
+  RetryTimer timer_;
+};
+
+}  // namespace haul::exporter

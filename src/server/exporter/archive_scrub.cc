@@ -1,0 +1,166 @@
+#include "server/exporter/archive_scrub.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/tagged_codec.h"
+#include "server/exporter/object_check.h"
+#include "server/exporter/object_inspection.h"
+#include "server/exporter/version_purge.h"
+
+namespace haul::exporter {
+namespace {
+
+constexpr const char* kProgressKey = "export_scrub";
+constexpr std::uint32_t kScrubPageSize = 500;
+constexpr std::size_t kMaxConcurrentCheckCount = 4;
+constexpr Duration kPageInterval = 10ms;
+// After a temporary error, so that an outage does not consume the pass.
+constexpr Duration kFailurePause = 10s;
+// The wall clock is read again after this long, since it may have been set.
+constexpr Duration kMaxSleep = 1h;
+
+}  // namespace
+
+ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests)
+    : context_(context),
+      manifests_(manifests),
+      progress_(decode_tagged<Progress>(Bytes(context.store.get_metadata(kProgressKey)))
+                    .value_or(Progress())) {}
+
+bool ArchiveScrub::has_target_changed() const {
+  return progress_.was_external != context_.external_check.has_value() ||
+         progress_.could_evict != context_.may_evict();
+}
+
+TimePoint ArchiveScrub::get_step_time() const {
+  const bool has_records = page_ && !page_->records.empty();
+  return running_count_ < (has_records ? kMaxConcurrentCheckCount : 1) ? step_time_ : kNever;
+}
+
+TimePoint ArchiveScrub::get_next_deadline() const {
+  if (!context_.layout || !context_.is_index_complete) return kNever;
+  if (has_target_changed()) return running_count_ == 0 ? TimePoint{} : kNever;
+  return get_step_time();
+}
+
+void ArchiveScrub::process(TimePoint now) {
+  while (get_next_deadline() <= now) {
+    if (has_target_changed()) {
+      progress_ = {.was_external = context_.external_check.has_value(),
+                   .could_evict = context_.may_evict(),
+                   .is_requeueing = context_.may_evict()};
+      page_.reset();
+      step_time_ = now;
+      save_progress();
+    } else if (!page_) {
+      read_page(now);
+    } else if (page_->records.empty()) {
+      finish_page();
+    } else {
+      scrub_record(page_->records.back(), now);
+      page_->records.pop_back();
+    }
+  }
+}
+
+void ArchiveScrub::read_page(TimePoint now) {
+  if (progress_.last_pass_unix_seconds != 0) {
+    const std::int64_t age = context_.store.get_unix_seconds() - progress_.last_pass_unix_seconds;
+    if (age >= 0 && age < std::max<std::int64_t>(context_.config.scrub_interval / 1s, 1)) {
+      step_time_ = now + std::min<Duration>(context_.config.scrub_interval - age * 1s, kMaxSleep);
+      return;
+    }
+    progress_.last_pass_unix_seconds = 0;
+  }
+  ++running_count_;
+  context_.store.scan_records({.after = progress_.after, .limit = kScrubPageSize},
+                              context_.defer_callback([this](Expected<storage::ScanPage> page) {
+                                handle_page(std::move(page));
+                              }));
+}
+
+void ArchiveScrub::handle_page(Expected<storage::ScanPage> page) {
+  --running_count_;
+  step_time_ = context_.jobs.get_time() + (page ? kPageInterval : kFailurePause);
+  if (!page)
+    return spdlog::warn("the archive scrub cannot read the index: {}", page.error().message);
+  page_ = std::move(*page);
+  std::ranges::reverse(page_->records);
+}
+
+void ArchiveScrub::finish_page() {
+  progress_.after = std::exchange(page_, std::nullopt)->next;
+  if (!progress_.after && !std::exchange(progress_.is_requeueing, false)) {
+    progress_.last_pass_unix_seconds = std::max<std::int64_t>(context_.store.get_unix_seconds(), 1);
+  }
+  save_progress();
+}
+
+// If the write fails, a restart only repeats part of a pass.
+void ArchiveScrub::save_progress() {
+  context_.store.put_metadata(kProgressKey, encode_tagged(progress_), [](const Expected<>&) {});
+}
+
+template <typename Value>
+Callback<Value> ArchiveScrub::track_request() {
+  ++running_count_;
+  return context_.defer_callback([this](const Expected<Value>& result) {
+    --running_count_;
+    if (result || result.error().cause == ErrorCause::kDamaged) return;
+    spdlog::warn("the archive scrub skips an upload: {}", result.error().message);
+    if (result.error().is_temporary()) step_time_ = context_.jobs.get_time() + kFailurePause;
+  });
+}
+
+void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint now) {
+  const storage::UploadState& state = record.state;
+  // The export queue checks the object before it evicts.
+  if (context_.may_evict() && record.copy.get_stored_size() > 0) {
+    if (!state.exports.empty()) context_.store.mark_unprocessed(record.key, track_request<void>());
+    return;
+  }
+  if (progress_.is_requeueing || (state.exports.empty() && !state.is_removed())) return;
+  // A target that is not external may be this server's alone.
+  const bool is_first_replica = context_.coordinator.get_replica_rank(record.key.truck) <= 0U;
+  if (!is_first_replica && context_.external_check) return;
+  if (state.is_removed()) {
+    if (state.kept_attempt >= state.removed_attempt) return;
+    charge_request(0, now);
+    return purge_version(context_, manifests_, record.key, state.seal,
+                         track_request<std::vector<std::string>>());
+  }
+  if (!context_.external_check) return;
+  for (const storage::ExportRecord& object : state.exports) {
+    if (state.is_covered(object.attempt) || (object.is_partial && state.is_complete())) continue;
+    check_object(record.key, object, now);
+  }
+}
+
+void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
+                                TimePoint now) {
+  ++context_.statistics.scrubbed_object_count;
+  const bool has_reliable_tags = context_.target->has_reliable_tags();
+  charge_request(has_reliable_tags ? 0 : object.size, now);
+  auto callback = track_request<storage::ExportRecord>();
+  if (!has_reliable_tags || !object.tag.empty() ||
+      object.status != storage::ObjectStatus::kVerified) {
+    return check_recorded_object(context_, key, object, callback);
+  }
+  // A migrated record has no tag, and a whole bucket is too much to download.
+  inspect_object(context_, {object.key, object.size},
+                 [this, key, object, callback](const Expected<Inspection>& inspection) {
+                   if (!inspection) return callback(make_unexpected(inspection.error()));
+                   if (inspection->is_intact()) return callback(object);
+                   check_recorded_object(context_, key, object, callback);
+                 });
+}
+
+void ArchiveScrub::charge_request(std::uint64_t byte_count, TimePoint now) {
+  const ExportConfig& config = context_.config;
+  step_time_ = std::max(step_time_, now) +
+               from_seconds(std::max(1.0 / static_cast<double>(config.scrub_objects_per_second),
+                                     static_cast<double>(byte_count) /
+                                         static_cast<double>(config.scrub_bytes_per_second)));
+}
+
+}  // namespace haul::exporter

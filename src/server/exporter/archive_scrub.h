@@ -1,0 +1,50 @@
+// Passes over the whole index at a limited rate: checks the objects of live versions, and repeats
+// the purge of removed ones, since a late write may have recreated an object.
+#pragma once
+
+#include "server/exporter/manifest_writer.h"
+
+namespace haul::exporter {
+
+class ArchiveScrub final : public Task {
+ public:
+  ArchiveScrub(Context& context, ManifestWriter& manifests);
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+
+ private:
+  // In the store's metadata, so a pass continues after a restart.
+  struct Progress {
+    std::int64_t last_pass_unix_seconds = 0;  // Its end; 0 while a pass runs.
+    std::optional<upload::VersionKey> after;
+    bool was_external = false;
+    bool could_evict = false;
+    // Eviction has become possible, so this pass only queues the copies that were kept.
+    bool is_requeueing = false;
+
+    HAUL_FIELDS(last_pass_unix_seconds, after, was_external, could_evict, is_requeueing)
+  };
+
+  [[nodiscard]] bool has_target_changed() const;
+  [[nodiscard]] TimePoint get_step_time() const;
+  void read_page(TimePoint now);
+  void handle_page(Expected<storage::ScanPage> page);
+  void finish_page();
+  void save_progress();
+  void scrub_record(const storage::UploadRecord& record, TimePoint now);
+  void check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
+                    TimePoint now);
+  void charge_request(std::uint64_t byte_count, TimePoint now);
+  template <typename Value>
+  Callback<Value> track_request();
+
+  Context& context_;
+  ManifestWriter& manifests_;
+  Progress progress_;
+  std::optional<storage::ScanPage> page_;  // Its remaining records, in reverse.
+  std::size_t running_count_ = 0;
+  TimePoint step_time_;
+};
+
+}  // namespace haul::exporter

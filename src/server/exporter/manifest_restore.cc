@@ -1,0 +1,87 @@
+#include "server/exporter/manifest_restore.h"
+
+#include <spdlog/spdlog.h>
+
+#include "server/exporter/manifest.h"
+#include "server/exporter/operation.h"
+
+namespace haul::exporter {
+namespace {
+
+constexpr std::size_t kMaxConcurrentReadCount = 32;
+constexpr std::size_t kMaxConcurrentCommitCount = 256;
+
+class ManifestRestore final : public Operation<std::size_t> {
+ public:
+  ManifestRestore(Context& context, std::vector<std::string> keys, ResultCallback callback)
+      : Operation(std::move(callback)), context_(context), keys_(std::move(keys)) {}
+
+  void start() { send_requests(); }
+
+ private:
+  void send_requests() {
+    while (!failure_ && !versions_.empty() && commit_count_ < kMaxConcurrentCommitCount) {
+      commit_version(std::move(versions_.back()));
+      versions_.pop_back();
+    }
+    while (!failure_ && versions_.empty() && !keys_.empty() &&
+           read_count_ < kMaxConcurrentReadCount) {
+      read_manifest(keys_.back());
+      keys_.pop_back();
+    }
+    if (read_count_ + commit_count_ > 0) return;
+    finish(failure_ ? make_unexpected(*failure_) : Expected<std::size_t>(damaged_count_));
+  }
+
+  void read_manifest(const std::string& key) {
+    ++read_count_;
+    context_.target->get_object(key, 0, kMaxManifestSize,
+                                bind_step([this, key](const Expected<ObjectRange>& range) {
+                                  --read_count_;
+                                  handle_manifest(range.and_then([&](const ObjectRange& manifest) {
+                                    return parse_manifest(key, manifest.bytes.view);
+                                  }));
+                                  send_requests();
+                                }));
+  }
+
+  void handle_manifest(Expected<std::vector<catalog::Version>> versions) {
+    if (versions) {
+      std::ranges::move(*versions, std::back_inserter(versions_));
+    } else if (versions.error().cause == ErrorCause::kDamaged ||
+               versions.error().cause == ErrorCause::kNotFound) {
+      ++damaged_count_;
+      spdlog::error("cannot restore the uploads of a manifest: {}", versions.error().message);
+    } else {
+      failure_ = versions.error();
+    }
+  }
+
+  void commit_version(catalog::Version version) {
+    ++commit_count_;
+    context_.coordinator.commit_state(std::move(version.key), std::move(version.state),
+                                      bind_step([this](const Expected<>& result) {
+                                        --commit_count_;
+                                        if (result) ++context_.statistics.restored_manifest_count;
+                                        if (!result) failure_ = result.error();
+                                        send_requests();
+                                      }));
+  }
+
+  Context& context_;
+  std::vector<std::string> keys_;
+  std::vector<catalog::Version> versions_;
+  std::size_t read_count_ = 0;
+  std::size_t commit_count_ = 0;
+  std::size_t damaged_count_ = 0;
+  std::optional<Error> failure_;
+};
+
+}  // namespace
+
+void restore_manifests(Context& context, std::vector<std::string> keys,
+                       Callback<std::size_t> callback) {
+  start_operation<ManifestRestore>(context, std::move(keys), std::move(callback));
+}
+
+}  // namespace haul::exporter

@@ -1,0 +1,57 @@
+#include "server/exporter/manifest_writer.h"
+
+#include "server/exporter/manifest.h"
+#include "server/exporter/object_write.h"
+#include "server/exporter/operation.h"
+
+namespace haul::exporter {
+namespace {
+
+// A manifest with fewer entries than this follows the previous one only after the interval.
+constexpr std::size_t kFullEntryCount = 64;
+constexpr Duration kManifestInterval = 100ms;
+
+}  // namespace
+
+void ManifestWriter::write_entry(catalog::Version version, Callback<> callback) {
+  // A webhook that is configured later must not receive the whole archive after a rebuild.
+  for (storage::Completion& completion : version.state.completions) {
+    completion.is_notified |= context_.event_sender == nullptr;
+  }
+  if (batches_.empty() || batches_.back().manifest.size() > kMaxManifestSize / 2) {
+    batches_.emplace_back();
+  }
+  append_manifest_entry(batches_.back().manifest, version);
+  batches_.back().callbacks.push_back(std::move(callback));
+}
+
+TimePoint ManifestWriter::get_next_deadline() const {
+  if (is_writing_ || batches_.empty()) return kNever;
+  return batches_.front().callbacks.size() >= kFullEntryCount ? TimePoint{} : next_write_time_;
+}
+
+void ManifestWriter::process(TimePoint now) {
+  if (now < get_next_deadline()) return;
+  Batch batch = std::move(batches_.front());
+  batches_.pop_front();
+  is_writing_ = true;
+  next_write_time_ = now + kManifestInterval;
+  const Buffer last_key = context_.store.get_metadata(kLastManifestKey);
+  last_sequence_ = std::max<std::uint64_t>(
+      std::max(last_sequence_, get_manifest_sequence(to_string_view(last_key))) + 1,
+      std::max<std::int64_t>(context_.store.get_unix_seconds(), 0) * 1000);
+  const Payload payload = Payload::create(std::move(batch.manifest));
+  const std::string key =
+      make_manifest_key({*context_.coordinator.get_cluster_id()}, last_sequence_, payload.sha256);
+  store_metadata(context_, key, payload,
+                 [this, key, callbacks = std::move(batch.callbacks)](const auto& result) {
+                   is_writing_ = false;
+                   for (const Callback<>& callback : callbacks) callback(get_outcome(result));
+                   // If this is lost, the next start only reads the manifest again.
+                   if (!result || !context_.is_index_complete) return;
+                   context_.store.put_metadata(kLastManifestKey, {key.begin(), key.end()},
+                                               [](const Expected<>&) {});
+                 });
+}
+
+}  // namespace haul::exporter

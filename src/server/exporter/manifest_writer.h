@@ -1,0 +1,35 @@
+// Writes states to the archive, many to a manifest.
+#pragma once
+
+#include "server/exporter/context.h"
+
+namespace haul::exporter {
+
+// The store's metadata holds the key of the last manifest that this disk has written or restored.
+inline constexpr const char* kLastManifestKey = "export_last_manifest";
+
+// Writes one manifest at a time, with ascending keys. Callers limit their waiting entries.
+class ManifestWriter final : public Task {
+ public:
+  explicit ManifestWriter(Context& context) : context_(context) {}
+
+  // Succeeds once the archive has a verified manifest with `version`. Requires a cluster id.
+  void write_entry(catalog::Version version, Callback<> callback);
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+
+ private:
+  struct Batch {
+    Buffer manifest;
+    std::vector<Callback<>> callbacks;
+  };
+
+  Context& context_;
+  std::deque<Batch> batches_;
+  bool is_writing_ = false;
+  TimePoint next_write_time_;
+  std::uint64_t last_sequence_ = 0;
+};
+
+}  // namespace haul::exporter

@@ -1,0 +1,19 @@
+// Uses a recorded object as a replica that can fail: every use compares it with its export record,
+// and commits what has changed.
+#pragma once
+
+#include "server/exporter/context.h"
+
+namespace haul::exporter {
+
+// Returns the object's current record, which is committed. Fails with kDamaged, after committing
+// the loss, if the object is missing or altered. Fails with another cause if the check cannot be
+// made, as on a target that is not external: there, absence proves nothing.
+void check_recorded_object(Context& context, upload::VersionKey key, storage::ExportRecord object,
+                           Callback<storage::ExportRecord> callback);
+
+// As catalog::Archive::read_object().
+void read_recorded_object(Context& context, upload::VersionKey key, storage::ExportRecord object,
+                          std::uint64_t offset, Callback<SharedBytes> callback);
+
+}  // namespace haul::exporter

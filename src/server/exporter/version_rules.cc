@@ -1,0 +1,147 @@
+#include "server/exporter/version_rules.h"
+
+#include <algorithm>
+
+namespace haul::exporter {
+namespace {
+
+using storage::ExportRecord;
+using storage::ObjectStatus;
+using storage::UploadState;
+
+bool has_sealed_content(const UploadState& state, const ExportRecord& object) {
+  return !object.is_partial && state.seal && object.sha256 == state.seal->sha256;
+}
+
+// Replicas of an unsealed version can differ, and a prefix from release 0.1.0 cannot be checked.
+bool has_prefix(const ExportRecord& object, const storage::Copy& copy) {
+  if (object.size < copy.get_stored_size() || !find_checksum_list_key(object.key)) return false;
+  const std::optional<Sha256State> hash = copy.get_hash_state();
+  return !object.sha256 || !hash || hash->byte_count != object.size ||
+         hash->compute_digest() == object.sha256;
+}
+
+bool is_migrated(const storage::Attempt& attempt) { return attempt.migrated_generation != 0; }
+
+// An unrecorded object under the content key may belong to any version, and a tombstone from
+// format 1 has no export record.
+void plan_content_key(const std::string& key, const CommittedVersion& committed,
+                      DeletionPlan& plan) {
+  const UploadState& state = committed.version.state;
+  bool is_kept = state.kept_attempt.is_set();
+  if (find_export_record(state, key) == nullptr) {
+    for (const UploadState& sibling : committed.siblings) {
+      if (sibling.is_live() || find_export_record(sibling, key) != nullptr) return;
+      is_kept |= sibling.kept_attempt.is_set();
+    }
+  }
+  (is_kept ? plan.kept_keys : plan.deleted_keys).insert(key);
+}
+
+}  // namespace
+
+void read_committed_version(catalog::Coordinator& coordinator, const upload::VersionKey& key,
+                            const std::optional<upload::Seal>& expected_seal,
+                            const storage::Callback<CommittedVersion>& callback) {
+  coordinator.read_versions(
+      key, expected_seal ? std::optional(expected_seal->sha256) : std::nullopt,
+      [=, &coordinator](Expected<std::vector<catalog::Version>> versions) {
+        if (!versions) return callback(make_unexpected(versions.error()));
+        CommittedVersion committed{{key}};
+        for (catalog::Version& version : *versions) {
+          (version.key == key ? committed.version.state : committed.siblings.emplace_back()) =
+              std::move(version.state);
+        }
+        const std::optional<upload::Seal>& seal = committed.version.state.seal;
+        if (!seal || seal == expected_seal) return callback(std::move(committed));
+        read_committed_version(coordinator, key, seal, callback);
+      });
+}
+
+const ExportRecord* find_export_record(const UploadState& state, const std::string& object_key) {
+  const auto object = std::ranges::find(state.exports, object_key, &ExportRecord::key);
+  return object == state.exports.end() ? nullptr : &*object;
+}
+
+const ExportRecord* find_covering_object(const UploadState& state, const storage::Copy& copy) {
+  const auto object = std::ranges::find_if(state.exports, [&](const ExportRecord& candidate) {
+    return candidate.status == ObjectStatus::kVerified && !state.is_covered(candidate.attempt) &&
+           (state.is_complete() ? has_sealed_content(state, candidate)
+                                : has_prefix(candidate, copy));
+  });
+  return object == state.exports.end() ? nullptr : &*object;
+}
+
+bool needs_object(const UploadState& state, const storage::Copy& copy) {
+  if (!state.is_live() || find_covering_object(state, copy) != nullptr) return false;
+  if (state.is_complete()) return copy.is_verified() || state.seal->size == 0;
+  return copy.get_stored_size() > 0 && !copy.is_damaged() && !copy.is_mismatched() &&
+         state.exports.size() < storage::kMaxPartialExportCount;
+}
+
+bool needs_manifest(const UploadState& state) {
+  return state.is_complete() && state.archived_attempt < state.completions.back().attempt;
+}
+
+bool needs_purge(const UploadState& state) {
+  // An exporter that was overtaken by the removal records its object after the first purge.
+  const auto is_left = [&](const ExportRecord& object) {
+    return object.status != ObjectStatus::kDeleted && object.attempt > state.kept_attempt;
+  };
+  return state.purged_attempt < state.removed_attempt ||
+         (state.is_removed() && std::ranges::any_of(state.exports, is_left));
+}
+
+ExportRecord plan_complete_object(const KeyLayout& layout, const CommittedVersion& committed) {
+  const auto& [key, state] = committed.version;
+  // Consumers know the key of a lost object, so it is written there again.
+  for (ExportRecord object : state.exports) {
+    if (state.is_covered(object.attempt) || !has_sealed_content(state, object)) continue;
+    ++object.revision;
+    object.status = ObjectStatus::kVerified;
+    return object;
+  }
+  const storage::Attempt& attempt = state.completions.back().attempt;
+  const bool is_only_version = committed.siblings.empty() && !state.removed_attempt.is_set();
+  return {.key = is_only_version
+                     ? layout.make_content_key(key, state.seal->sha256)
+                     : layout.make_attempt_key(key, state.seal->sha256, attempt.ordinal),
+          .attempt = attempt,
+          .size = state.seal->size,
+          .sha256 = state.seal->sha256};
+}
+
+DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& committed,
+                           const std::vector<std::string>& partial_keys) {
+  const auto& [key, state] = committed.version;
+  DeletionPlan plan;
+  if (!state.is_removed()) return plan;
+  const auto add_key = [&plan](const std::string& object_key, bool is_kept) {
+    (is_kept ? plan.kept_keys : plan.deleted_keys).insert(object_key);
+  };
+  for (const ExportRecord& object : state.exports) {
+    // In format 1, clusters shared their keys, and prefixes with equal bytes their checksum list.
+    const bool is_kept =
+        object.attempt <= state.kept_attempt || !object.key.starts_with(layout.get_root());
+    add_key(object.key, is_kept);
+    const std::optional<std::string> list_key = find_checksum_list_key(object.key);
+    if (list_key && !is_kept && !is_migrated(object.attempt)) add_key(*list_key, false);
+  }
+  for (const std::string& partial_key : partial_keys) {
+    if (find_export_record(state, partial_key) != nullptr) continue;
+    add_key(partial_key, state.kept_attempt.is_set());
+  }
+  if (state.seal) {
+    for (const storage::Completion& completion : state.completions) {
+      add_key(layout.make_attempt_key(key, state.seal->sha256, completion.attempt.ordinal),
+              completion.attempt <= state.kept_attempt);
+    }
+    plan_content_key(layout.make_content_key(key, state.seal->sha256), committed, plan);
+  } else if (is_migrated(state.kept_attempt) && state.expected_sha256) {
+    add_key(layout.make_content_key(key, *state.expected_sha256), true);
+  }
+  for (const std::string& kept_key : plan.kept_keys) plan.deleted_keys.erase(kept_key);
+  return plan;
+}
+
+}  // namespace haul::exporter

@@ -1,0 +1,52 @@
+// What a version needs from the archive, as pure functions of its state. The rules for keys and
+// deletions are those of models/archive.m.
+#pragma once
+
+#include <set>
+
+#include "server/exporter/keys.h"
+#include "server/storage/record.h"
+
+namespace haul::exporter {
+
+// What two current replicas know about a version.
+struct CommittedVersion {
+  catalog::Version version;
+  std::vector<storage::UploadState> siblings;  // The other versions with its name and hash.
+};
+
+// Reads again if the committed Seal is not `expected_seal`, since the siblings depend on it.
+void read_committed_version(catalog::Coordinator& coordinator, const upload::VersionKey& key,
+                            const std::optional<upload::Seal>& expected_seal,
+                            const storage::Callback<CommittedVersion>& callback);
+
+// Null if `state` has no record of that key.
+const storage::ExportRecord* find_export_record(const storage::UploadState& state,
+                                                const std::string& object_key);
+
+// A verified object of an uncovered attempt that has every byte of `copy`, and that is complete if
+// the version is. Null if there is none.
+const storage::ExportRecord* find_covering_object(const storage::UploadState& state,
+                                                  const storage::Copy& copy);
+
+// No object covers `copy`, and one can be written from it.
+bool needs_object(const storage::UploadState& state, const storage::Copy& copy);
+// The latest completion is in no manifest yet.
+bool needs_manifest(const storage::UploadState& state);
+// The tombstone is in no manifest yet, or an object of a removed version remains.
+bool needs_purge(const storage::UploadState& state);
+
+// The key, attempt and revision of the next object of a complete version.
+storage::ExportRecord plan_complete_object(const KeyLayout& layout,
+                                           const CommittedVersion& committed);
+
+struct DeletionPlan {
+  std::set<std::string> deleted_keys;
+  std::set<std::string> kept_keys;  // Some may never have been written.
+};
+
+// Empty unless the version is removed. `partial_keys` were listed before `committed` was read.
+DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& committed,
+                           const std::vector<std::string>& partial_keys);
+
+}  // namespace haul::exporter

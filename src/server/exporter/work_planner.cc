@@ -1,0 +1,124 @@
+#include "server/exporter/work_planner.h"
+
+#include "server/exporter/event_delivery.h"
+#include "server/exporter/operation.h"
+#include "server/exporter/version_export.h"
+#include "server/exporter/version_purge.h"
+#include "server/exporter/version_rules.h"
+
+namespace haul::exporter {
+namespace {
+
+// Each size has its own slots, so that huge files delay no small one. The smaller a file is, the
+// more of its time goes to round trips and commits.
+enum SizeClass : std::size_t { kSmall, kSinglePart, kMultipart };
+constexpr std::uint64_t kMaxSmallSize = kMebibyte;
+constexpr std::size_t kSmallSlotFactor = 64;
+constexpr std::size_t kSinglePartSlotFactor = 8;
+// Each slot may hold a connection.
+constexpr std::size_t kMaxSlotCount = 512;
+constexpr std::size_t kEventSlotCount = 32;
+
+// A replica waits for the one before it as if that exported at this rate.
+constexpr std::uint64_t kAssumedBytesPerSecond = 16 * kMebibyte;
+// The server that commits a tombstone purges it itself.
+constexpr Duration kPurgeDelay = 1s;
+constexpr Duration kCatchUpPollInterval = 1s;
+// The wall clock is read again after this long, since it may have been set.
+constexpr Duration kMaxIdleWait = 1h;
+
+// A migrated completion has no time.
+std::int64_t get_completion_seconds(const storage::UploadRecord& record,
+                                    const storage::Completion& completion) {
+  return completion.unix_seconds != 0 ? completion.unix_seconds : record.update_unix_seconds;
+}
+
+}  // namespace
+
+WorkQueue WorkPlanner::make_export_queue() {
+  const std::size_t concurrency = context_.config.concurrency;
+  return {"an export",
+          {std::min(concurrency * kSmallSlotFactor, kMaxSlotCount),
+           std::min(concurrency * kSinglePartSlotFactor, kMaxSlotCount), concurrency},
+          {std::bind_front(&WorkPlanner::find_export_work, this),
+           std::bind_front(&WorkPlanner::run_export_work, this)}};
+}
+
+WorkQueue WorkPlanner::make_event_queue() {
+  return {"an event",
+          {kEventSlotCount},
+          {std::bind_front(&WorkPlanner::find_event_work, this),
+           [this](const storage::UploadRecord& record, Callback<> callback) {
+             deliver_events(context_, manifests_, record.key, std::move(callback));
+           }}};
+}
+
+std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& record) {
+  std::optional<Work> work = plan_export(record);
+  const bool has_events =
+      context_.event_sender != nullptr &&
+      !std::ranges::all_of(record.state.completions, &storage::Completion::is_notified);
+  if (!work && !has_events) context_.store.mark_processed(record, [](const Expected<>&) {});
+  return work;
+}
+
+std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record) const {
+  const storage::UploadState& state = record.state;
+  const std::string& truck = record.key.truck;
+  if (needs_purge(state)) return add_replica_delay({.delay = kPurgeDelay}, truck, 0);
+  const std::uint64_t size = record.copy.get_stored_size();
+  if (!state.is_live() || (!state.is_complete() && size == 0)) return std::nullopt;
+
+  Work work;
+  if (!state.is_complete()) {
+    const std::int64_t wait_seconds =
+        context_.config.partial_idle_time / 1s -
+        (context_.store.get_unix_seconds() - record.update_unix_seconds);
+    if (wait_seconds > 0)
+      return Work{.postponement = std::min(wait_seconds, kMaxIdleWait / 1s) * 1s};
+  }
+  const bool must_write = needs_object(state, record.copy);
+  if ((must_write || !context_.target->has_reliable_tags()) && size > kMaxSmallSize) {
+    work.class_index = size > context_.config.part_bytes ? kMultipart : kSinglePart;
+  }
+  const bool has_object = find_covering_object(state, record.copy) != nullptr;
+  if (must_write || (has_object && needs_manifest(state))) {
+    if (state.is_complete()) {
+      work.start_unix_seconds = get_completion_seconds(record, state.completions.back());
+    }
+    return add_replica_delay(work, truck, must_write ? size : 0);
+  }
+  if (!has_object || size == 0 || !context_.may_evict()) return std::nullopt;
+  work = add_replica_delay(work, truck, 0);
+  work.delay = {};  // Every replica evicts its own copy.
+  return work;
+}
+
+void WorkPlanner::run_export_work(const storage::UploadRecord& record, Callback<> callback) {
+  if (!needs_purge(record.state)) {
+    return export_version(context_, manifests_, record, std::move(callback));
+  }
+  purge_version(
+      context_, manifests_, record.key, record.state.seal,
+      [callback = std::move(callback)](const auto& result) { callback(get_outcome(result)); });
+}
+
+std::optional<Work> WorkPlanner::find_event_work(const storage::UploadRecord& record) const {
+  for (const storage::Completion& completion : record.state.completions) {
+    if (!is_event_ready(context_, record.state, completion)) continue;
+    return add_replica_delay({.start_unix_seconds = get_completion_seconds(record, completion)},
+                             record.key.truck, 0);
+  }
+  return std::nullopt;
+}
+
+// A server that is not a current replica may have missed a tombstone, so it does nothing.
+Work WorkPlanner::add_replica_delay(Work work, const std::string& truck,
+                                    std::uint64_t byte_count) const {
+  const std::optional<std::size_t> rank = context_.coordinator.get_replica_rank(truck);
+  if (!rank) work.postponement = kCatchUpPollInterval;
+  work.delay += rank.value_or(0) * (export_delay_ + byte_count / kAssumedBytesPerSecond * 1s);
+  return work;
+}
+
+}  // namespace haul::exporter

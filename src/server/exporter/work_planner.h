@@ -1,0 +1,32 @@
+// Tells from one local record what the target and the webhook still need, and runs that work.
+#pragma once
+
+#include "server/exporter/manifest_writer.h"
+#include "server/exporter/work_queue.h"
+
+namespace haul::exporter {
+
+class WorkPlanner {
+ public:
+  WorkPlanner(Context& context, ManifestWriter& manifests, Duration export_delay)
+      : context_(context), manifests_(manifests), export_delay_(export_delay) {}
+
+  // The planner must outlive both.
+  WorkQueue make_export_queue();
+  WorkQueue make_event_queue();
+
+ private:
+  // Also takes a record that needs nothing more out of the backlog.
+  std::optional<Work> find_export_work(const storage::UploadRecord& record);
+  [[nodiscard]] std::optional<Work> plan_export(const storage::UploadRecord& record) const;
+  [[nodiscard]] std::optional<Work> find_event_work(const storage::UploadRecord& record) const;
+  void run_export_work(const storage::UploadRecord& record, Callback<> callback);
+  [[nodiscard]] Work add_replica_delay(Work work, const std::string& truck,
+                                       std::uint64_t byte_count) const;
+
+  Context& context_;
+  ManifestWriter& manifests_;
+  Duration export_delay_;
+};
+
+}  // namespace haul::exporter
