@@ -21,6 +21,11 @@ the rejected options below was built; they were rejected by reasoning.
 A server fetches from one peer at a time; otherwise a new one would receive the table once per peer. A change is visible
 before it is synced, because a failed disk must not delay a revocation. Only the acknowledgement waits.
 
+In `DocumentReplicatorTest`, a new server joins ten that hold 36,000 documents of 700 bytes (25.2 MB). The first version
+sent 69.0 MB. After a truncated reply it listed the finished buckets again, and the ten kept comparing themselves with the
+half-filled table. A reply now names the bucket at which it stopped, and a server that is fetching answers no comparison:
+26.4 MB, within 3 s at round trips of up to 60 ms. The two changes were not measured separately.
+
 Two writes of one key at servers that have not heard of each other are ordered by the callers' clocks. Nothing is deleted
 yet: requests will need an expiry time, since a table is limited to 256 MiB.
 

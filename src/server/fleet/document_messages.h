@@ -39,8 +39,8 @@ using DocumentRequest =
 struct DocumentReply {
   std::vector<std::uint64_t> bucket_digests;
   std::vector<Document> documents;
-  bool is_truncated = false;  // More documents match the FetchRequest.
-  HAUL_FIELDS(bucket_digests, documents, is_truncated)
+  std::optional<BucketIndex> truncated_bucket;  // It and higher buckets have more documents.
+  HAUL_FIELDS(bucket_digests, documents, truncated_bucket)
 };
 
 }  // namespace haul::fleet

@@ -83,6 +83,10 @@ void DocumentReplicator::handle_request(DocumentRequest request,
                                         std::function<void(const DocumentReply&)> respond) {
   if (const auto* comparison = std::get_if<CompareRequest>(&request)) {
     if (comparison->table_digest == store_.get_table().compute_digest()) return respond({});
+    if (fetch_) {  // Its table is changing, so the sender would list its documents in vain.
+      if (!comparison->sender.empty()) deferred_servers_.insert(comparison->sender);
+      return;
+    }
     DocumentReply reply;
     for (const auto& bucket : store_.get_table().get_buckets()) {
       reply.bucket_digests.push_back(bucket.digest);
@@ -108,8 +112,10 @@ DocumentReply DocumentReplicator::select_missing_documents(const FetchRequest& r
     for (const auto& [key, entry] : store_.get_table().get_buckets()[index].entries) {
       const auto known = known_revisions.find(key);
       if (known != known_revisions.end() && known->second >= entry.revision) continue;
-      reply.is_truncated = reply_size >= kFetchBatchSize;
-      if (reply.is_truncated) return reply;
+      if (reply_size >= kFetchBatchSize) {
+        reply.truncated_bucket = index;
+        return reply;
+      }
       reply_size += entry.document->get_size();
       reply.documents.push_back(*entry.document);
     }
@@ -129,14 +135,14 @@ void DocumentReplicator::handle_bucket_digests(const std::string& server,
                                                const std::vector<std::uint64_t>& digests) {
   Fetch fetch{server};
   for (std::size_t index = 0; index < std::min(digests.size(), kBucketCount); ++index) {
-    if (digests[index] != store_.get_table().get_buckets()[index].digest) {
+    if (digests[index] != 0 && digests[index] != store_.get_table().get_buckets()[index].digest) {
       fetch.remaining_buckets.push_back(index);
     }
   }
-  if (fetch.remaining_buckets.empty()) {
-    is_caught_up_ = true;
-  } else if (fetch_) {
+  if (fetch_) {
     deferred_servers_.insert(server);
+  } else if (fetch.remaining_buckets.empty()) {
+    is_caught_up_ = true;
   } else {
     fetch_ = std::move(fetch);
     continue_fetch();
@@ -154,15 +160,17 @@ void DocumentReplicator::continue_fetch() {
       request_size += Document::kOverheadSize + key.size();
     }
   }
-  const std::size_t bucket_count = request.buckets.size();
+  const std::size_t last_index = request.buckets.back();
   send_request_(fetch_->server, std::move(request),
-                [this, bucket_count](std::optional<DocumentReply> reply) {
+                [this, last_index](std::optional<DocumentReply> reply) {
                   if (!reply) return finish_fetch();
+                  const std::size_t end_index =
+                      reply->truncated_bucket ? *reply->truncated_bucket : last_index + 1;
                   // A full table takes no more, and must not keep the server from serving.
                   const bool is_full = !store_.merge_documents(std::move(reply->documents));
                   std::deque<BucketIndex>& buckets = fetch_->remaining_buckets;
-                  if (!reply->is_truncated)
-                    buckets.erase(buckets.begin(), buckets.begin() + bucket_count);
+                  buckets.erase(buckets.begin(), std::ranges::lower_bound(buckets, end_index));
+                  if (is_full) deferred_servers_.clear();
                   if (!is_full && !buckets.empty()) return continue_fetch();
                   is_caught_up_ = true;
                   finish_fetch();
@@ -172,7 +180,7 @@ void DocumentReplicator::continue_fetch() {
 void DocumentReplicator::finish_fetch() {
   fetch_.reset();
   for (const std::string& server : std::exchange(deferred_servers_, {})) {
-    compare_tables(server, /*is_mutual=*/false);
+    compare_tables(server, /*is_mutual=*/true);
   }
 }
 
