@@ -6,6 +6,7 @@
 #include "base/file.h"
 #include "server/storage/file_names.h"
 #include "server/storage/frame.h"
+#include "server/storage/migration.h"
 #include "server/storage/testing/store_harness.h"
 
 namespace haul::storage::testing {
@@ -65,6 +66,49 @@ TEST_F(FormatTest, OpensAndContinuesTheSampleOfEveryVersion) {
     EXPECT_EQ(log.append_offset, 1001U);
     EXPECT_TRUE(log.is_completed);
   }
+}
+
+TEST_F(FormatTest, MigratesToTheSameRecordsThroughKillsPowerLossesAndDiskErrors) {
+  load_sample(1);
+  const auto sample = get_disk().take_snapshot();
+  ASSERT_TRUE(open_store());
+  const std::vector<UploadRecord> expected = scan_records({});
+  ASSERT_EQ(expected.size(), 4U);
+  SimulatedDisk& disk = get_disk();
+  SeededRandom random(1);
+  int interrupted_count = 0;
+  for (int round = 0; round < 500; ++round) {
+    close_store();
+    disk.restore_snapshot(*sample);
+    for (int crash_count = 0; crash_count < 3; ++crash_count) {
+      disk.get_conditions().sync_failure_probability = random.draw_bool(0.2) ? 0.1 : 0;
+      // Inside a job, each file operation is a step. The migration writes several tables.
+      disk.submit([&] { migrate_directory(disk.get_file_system(), {.journal_bytes = 100}); },
+                  [] {});
+      for (std::uint64_t count = random.draw_below(45);
+           count > 0 && disk.get_next_deadline() != kNever; --count) {
+        disk.process(std::max(get_time(), disk.get_next_deadline()));
+      }
+      interrupted_count += disk.get_next_deadline() == kNever ? 0 : 1;
+      random.draw_bool(0.5) ? disk.lose_power() : disk.kill_process();
+    }
+    disk.get_conditions() = {};
+    ASSERT_TRUE(open_store()) << round;
+    restart_after_power_loss();
+    ASSERT_EQ(scan_records({}), expected) << round;
+    ASSERT_TRUE(is_content(read_file(in_journal_), in_journal_)) << round;
+  }
+  EXPECT_GT(interrupted_count, 500);
+}
+
+TEST_F(FormatTest, LeavesFormatOneUnchangedOnADiskWithoutSpaceForTheMigration) {
+  load_sample(1);
+  FileSystem& file_system = get_disk().get_file_system();
+  const std::vector<std::string> names = file_system.list_files().value();
+  get_disk().get_conditions().capacity_bytes = get_disk().get_used_bytes() + 40'000;
+  EXPECT_EQ(migrate_directory(file_system, {.journal_bytes = 100}).error().cause,
+            ErrorCause::kNoSpace);
+  EXPECT_EQ(file_system.list_files().value(), names);
 }
 
 TEST_F(FormatTest, RefusesANewerVersion) {
