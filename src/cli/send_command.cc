@@ -35,12 +35,14 @@ std::string format_json_event(const upload::UploadEvent& event) {
                                 {"name", event.description.name},
                                 {"committed_offset", event.committed_offset}};
   if (event.id != 0) {
-    object["size"] = event.description.size;
+    object["size"] = event.description.expected_size;
     object["generation"] = event.generation;
   }
   if (event.server != SocketAddress{}) object["server"] = event.server.to_string();
   if (event.kind == upload::EventKind::kCompleted) {
-    object["sha256"] = to_hex(event.description.sha256);
+    object["sha256"] = to_hex(event.seal->sha256);
+    object["upload_id"] = to_hex(event.description.upload_id);
+    object["completion_sequence"] = event.ordinal.value;
     object["open_count"] = event.open_count;
   }
   if (event.kind == upload::EventKind::kFailed) object["error"] = event.error.message;
@@ -71,16 +73,10 @@ std::string describe_failure(const upload::UploadEvent& event) {
   if (event.id == 0) return escape_unprintable(event.error.message);
   return escape_unprintable(fmt::format("cannot save {}: {} (committed_offset={} of {})",
                                         event.description.name, event.error.message,
-                                        event.committed_offset, event.description.size));
+                                        event.committed_offset, event.description.expected_size));
 }
 
 Expected<> send_files(const SendOptions& options) {
-  auto uploader = send::FileUploader::open(
-      {{options.network.get_network_kind(), options.network.interfaces, options.servers},
-       options.credentials_directory,
-       options.congestion_control});
-  HAUL_TRY(uploader);
-
   const bool shows_progress = !options.is_json && ::isatty(STDERR_FILENO) == 1;
   std::vector<upload::FileSourceOptions> files;
   std::vector<std::uint64_t> sizes;
@@ -90,6 +86,13 @@ Expected<> send_files(const SendOptions& options) {
     const std::uint64_t size = shows_progress ? std::filesystem::file_size(path, error) : 0;
     sizes.push_back(error ? 0 : size);
   }
+  HAUL_TRY(send::check_distinct_names(files));
+  auto uploader = send::FileUploader::open(
+      {{options.network.get_network_kind(), options.network.interfaces, options.servers},
+       options.credentials_directory,
+       options.congestion_control});
+  HAUL_TRY(uploader);
+
   send::ProgressDisplay display(files.size(),
                                 std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0}));
   ProgressRegion region;
@@ -106,12 +109,12 @@ Expected<> send_files(const SendOptions& options) {
   (*uploader)->upload_files(files, [&](std::size_t index, const upload::UploadEvent& event) {
     if (options.is_json) print_text(stdout, format_json_event(event));
     if (event.kind == upload::EventKind::kCompleted && !options.is_json) {
-      display.record_completion(event.description.size);
+      display.record_completion(event.description.expected_size);
       region.erase_lines();
-      print_text(
-          stdout,
-          fmt::format("saved {} ({}, sha256 {})\n", escape_unprintable(event.description.name),
-                      format_byte_count(event.description.size), to_hex(event.description.sha256)));
+      print_text(stdout, fmt::format("saved {} ({}, sha256 {})\n",
+                                     escape_unprintable(event.description.name),
+                                     format_byte_count(event.description.expected_size),
+                                     to_hex(event.seal->sha256)));
     }
     if (event.kind != upload::EventKind::kFailed) return;
     display.record_failure(sizes[index]);

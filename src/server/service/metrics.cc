@@ -123,20 +123,13 @@ void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics) {
   metrics.add("subflows", "Open subflows.", shard.subflow_count);
   metrics.add("receive_buffer_bytes", "Bytes in receive buffers.", shard.receive_buffer_bytes);
   metrics.add("pending_handshakes", "Connections in their TLS handshake.", upload.handshake_count);
-  metrics.add("open_uploads", "Uploads that a connection has open.", upload.open_upload_count);
   metrics.add("unsynced_bytes", "Received bytes that await a disk.", upload.unreleased_bytes);
-  metrics.add("received_bytes_total", "File bytes received from trucks.", upload.appended_bytes);
   metrics.add("refused_sessions_total", "Connections refused by a limit, a role or a revocation.",
               upload.refused_session_count);
   metrics.add("protocol_errors_total", "Connections closed for a malformed message.",
               upload.protocol_error_count);
   metrics.add("record_failures_total", "TLS records that a path rewrote.",
               upload.record_failure_count);
-  for (const auto& [event, count] : {std::pair("opened", upload.opened_upload_count),
-                                     std::pair("completed", upload.completed_upload_count),
-                                     std::pair("failed", upload.failed_upload_count)}) {
-    metrics.add("uploads_total", "Uploads through this server.", count, "event", event);
-  }
   for (const auto& [result, count] :
        {std::pair("full", shard.tls.full_handshake_count),
         std::pair("resumed", shard.tls.resumed_handshake_count),
@@ -145,6 +138,21 @@ void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics) {
     metrics.add("handshakes_total", "TLS handshakes with trucks.", count, "result", result);
   }
   add_transport_metrics(shard.transport, metrics);
+}
+
+void add_upload_metrics(const upload::UploadCounters& upload, MetricSet& metrics) {
+  metrics.add("open_uploads", "Uploads that a truck has open.", upload.open_upload_count);
+  metrics.add("received_bytes_total", "File bytes from trucks that extended an upload's prefix.",
+              upload.appended_bytes);
+  metrics.add("reassembly_bytes", "File bytes that arrived ahead of their upload's prefix.",
+              upload.reassembly_bytes);
+  metrics.add("rejected_bytes_total", "File bytes discarded for lack of reassembly memory.",
+              upload.rejected_bytes);
+  for (const auto& [event, count] : {std::pair("opened", upload.opened_upload_count),
+                                     std::pair("completed", upload.completed_upload_count),
+                                     std::pair("failed", upload.failed_upload_count)}) {
+    metrics.add("uploads_total", "Uploads through this server.", count, "event", event);
+  }
 }
 
 void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& metrics) {

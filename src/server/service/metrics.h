@@ -9,7 +9,7 @@
 #include "server/fleet/truck_registry.h"
 #include "transport/mptcp/counters.h"
 #include "transport/tls/context.h"
-#include "upload/server/server.h"
+#include "upload/server/server_config.h"
 
 namespace haul::server {
 
@@ -30,10 +30,11 @@ struct ShardStatistics {
   std::size_t subflow_count = 0;
   std::size_t receive_buffer_bytes = 0;
   tls::Context::Counters tls;
-  upload::ServerCounters upload;
+  upload::SessionCounters upload;
 };
 
 void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics);
+void add_upload_metrics(const upload::UploadCounters& upload, MetricSet& metrics);
 void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& metrics);
 void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet& metrics);
 void add_process_metrics(MetricSet& metrics);

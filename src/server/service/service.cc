@@ -33,9 +33,10 @@ Expected<Configuration> load_configuration(const SettingsSource& source) {
 
 runtime::ServerHostOptions make_host_options(const Settings& settings) {
   const StartupSettings& startup = settings.startup;
-  runtime::ServerHostOptions options{.network = startup.network,
-                                     .shard_count = startup.thread_count,
-                                     .memory_limit = startup.get_receive_memory()};
+  runtime::ServerHostOptions options{
+      .network = startup.network,
+      .shard_count = startup.thread_count,
+      .memory_limit = startup.get_receive_memory() - startup.get_reassembly_memory()};
   options.listen.addresses = startup.additional_listen;
   options.listen.addresses.insert(options.listen.addresses.begin(), *startup.listen);
   options.listen.stream.receive_buffer_size = startup.receive_buffer_size;
@@ -66,10 +67,8 @@ class Service final : private Task {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(check_map_entry(settings, get_identity().name));
     auto backend = Backend::open(
-        loop_, settings, configuration_.credentials, [this](ingest::IngestReply reply) {
-          const std::size_t shard_index = reply.writer_id >> ingest::kWriterShardShift;
-          replies_.at(shard_index)->send(std::move(reply));
-        });
+        loop_, settings, configuration_.credentials,
+        [this](ingest::IngestReply reply) { uploads_.get_pools().handle_reply(std::move(reply)); });
     HAUL_TRY(backend);
     backend_ = std::move(*backend);
     if (const auto result = trucks_.load_snapshot(snapshot_path_, start_time_); !result) {
@@ -119,7 +118,8 @@ class Service final : private Task {
     visit_shards([](Shard& shard) { shard.begin_stop(); }, [=] { *are_sessions_closed = true; });
     const bool is_drained = loop_.run_until(
         [&] {
-          return *are_sessions_closed && backend_->is_idle() && documents_->get_store().is_saved();
+          return *are_sessions_closed && uploads_.is_idle() && backend_->is_idle() &&
+                 documents_->get_store().is_saved();
         },
         runtime::read_clock() + kStopTimeout);
     if (!is_drained) spdlog::warn("stopping with unsynced bytes, which trucks will send again");
@@ -144,14 +144,13 @@ class Service final : private Task {
         .host = *host_,
         .ingest_loop = loop_,
         .backend = *backend_,
+        .uploads = uploads_,
         .handshake_pool = handshake_pool_.emplace(settings.startup.handshake_thread_count),
         .trucks = trucks_};
     for (std::uint32_t index = 0; index < host_->get_shard_count(); ++index) {
       Shard& shard = *shards_.emplace_back(
           std::make_unique<Shard>(index, environment, settings, configuration_.credentials));
       shard.set_accepting(false);  // Until apply_configuration().
-      replies_.push_back(std::make_unique<runtime::Channel<ingest::IngestReply>>(
-          loop_, shard.get_loop(), std::bind_front(&Shard::handle_reply, &shard)));
     }
   }
 
@@ -265,6 +264,7 @@ class Service final : private Task {
                 access.suspended_trucks.size());
     if (is_stopping_) status.unready_cause = "the server is stopping";
     for (const ShardStatistics& shard : shards) add_shard_metrics(shard, metrics);
+    add_upload_metrics(uploads_.get_counters(), metrics);
     add_process_metrics(metrics);
     metrics.add("ready", "1 if the server can serve uploads and queries.",
                 status.unready_cause.empty());
@@ -338,6 +338,9 @@ class Service final : private Task {
   std::unique_ptr<runtime::ServerHost> host_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<std::unique_ptr<runtime::Channel<storage::IngestReply>>> replies_;
+  UploadService uploads_{
+      loop_, configuration_.settings.startup,
+      [this](ingest::IngestRequest request) { backend_->handle_request(std::move(request)); }};
   std::unique_ptr<Backend> backend_;
   std::shared_ptr<const cluster::Placement> placement_;  // As last passed to update_peers().
   runtime::EventLoop::Registration placement_task_;

@@ -25,24 +25,25 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
       tls_context_(std::make_shared<tls::Context>(
           std::move(credentials),
           tls::ContextOptions{.executor = environment.handshake_pool.make_executor(loop_)})),
-      requests_(loop_, environment.ingest_loop,
-                std::bind_front(&Backend::handle_request, &environment.backend)),
-      server_(
+      inputs_(loop_, environment.ingest_loop,
+              std::bind_front(&upload::PoolTable::handle_input, &environment.uploads.get_pools())),
+      sessions_(
           make_upload_config(index, settings.startup, tls_context_),
-          [this](storage::IngestRequest request) { requests_.send(std::move(request)); },
+          [this](upload::SessionInput input) { inputs_.send(std::move(input)); },
           make_hooks(environment)),
-      server_task_(loop_.add_task(server_)) {
+      session_task_(loop_.add_task(sessions_)) {
   tls_context_->set_revoked_trucks(settings.revoked_trucks);
+  environment.uploads.add_shard(loop_,
+                                std::bind_front(&upload::SessionTable::handle_output, &sessions_));
   environment.host.listen(index, [this](TimePoint now, mptcp::StreamPtr stream) {
-    server_.accept_stream(now, std::move(stream));
+    sessions_.accept_stream(now, std::move(stream));
   });
 }
 
 upload::ServerHooks Shard::make_hooks(const Environment& environment) {
   TruckRegistry& trucks = environment.trucks;
   return {
-      .find_preferred_servers =
-          std::bind_front(&Backend::find_preferred_servers, &environment.backend),
+      .find_route = std::bind_front(&Backend::find_route, &environment.backend),
       .handle_session_change = std::bind_front(&TruckRegistry::record_connection_change, &trucks),
       .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
       .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
@@ -64,13 +65,13 @@ void Shard::apply_settings(const Settings& settings, tls::CredentialsPtr credent
   endpoint_.set_join_policy(settings.join_policy);
   tls_context_->set_credentials(std::move(credentials));
   tls_context_->set_revoked_trucks(settings.revoked_trucks);
-  server_.close_revoked_sessions();
+  sessions_.close_revoked_sessions();
 }
 
 void Shard::begin_stop() {
   endpoint_.set_accepting(false);
-  server_.close_all_sessions();
-  requests_.flush();
+  sessions_.close_all_sessions();
+  inputs_.flush();
 }
 
 ShardStatistics Shard::get_statistics() const {
@@ -79,7 +80,7 @@ ShardStatistics Shard::get_statistics() const {
           .subflow_count = endpoint_.get_subflow_count(),
           .receive_buffer_bytes = endpoint_.get_buffered_bytes(),
           .tls = tls_context_->get_counters(),
-          .upload = server_.get_counters()};
+          .upload = sessions_.get_counters()};
 }
 
 }  // namespace haul::server

@@ -9,8 +9,9 @@
 #include "server/service/handshake_pool.h"
 #include "server/service/metrics.h"
 #include "server/service/settings.h"
+#include "server/service/upload_service.h"
 #include "transport/io/server_host.h"
-#include "upload/server/server.h"
+#include "upload/server/session_table.h"
 
 namespace haul::server {
 
@@ -22,7 +23,9 @@ class Shard {
   struct Environment {
     runtime::ServerHost& host;
     runtime::EventLoop& ingest_loop;
-    Backend& backend;  // Runs on the thread of `ingest_loop`.
+    // These two run on the thread of `ingest_loop`.
+    Backend& backend;
+    UploadService& uploads;
     HandshakePool& handshake_pool;
     TruckRegistry& trucks;
   };
@@ -31,11 +34,10 @@ class Shard {
         tls::CredentialsPtr credentials);
 
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
-  void handle_reply(storage::IngestReply reply) { server_.handle_reply(std::move(reply)); }
   // Also closes the sessions that the new settings or credentials revoke.
   void apply_settings(const Settings& settings, tls::CredentialsPtr credentials);
   void set_accepting(bool is_accepting) { endpoint_.set_accepting(is_accepting); }
-  // Refuses new connections and closes the others. Their last requests reach the ingest loop before
+  // Refuses new connections and closes the others. Their last messages reach the ingest loop before
   // anything that the caller then posts to it.
   void begin_stop();
   [[nodiscard]] ShardStatistics get_statistics() const;
@@ -48,11 +50,11 @@ class Shard {
   runtime::EventLoop& loop_;
   mptcp::Endpoint& endpoint_;
   std::shared_ptr<tls::Context> tls_context_;
-  runtime::Channel<storage::IngestRequest> requests_;
+  runtime::Channel<upload::SessionInput> inputs_;
   TimePoint log_window_end_;
   std::size_t log_window_error_count_ = 0;
-  upload::Server server_;
-  runtime::EventLoop::Registration server_task_;
+  upload::SessionTable sessions_;
+  runtime::EventLoop::Registration session_task_;
 };
 
 }  // namespace haul::server

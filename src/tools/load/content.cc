@@ -12,24 +12,20 @@ constexpr std::size_t kPoolSize = 1'000'003;
 constexpr std::size_t kSequenceCount = 4;
 constexpr std::uint64_t kCheckpointInterval = 16 * kKibibyte;
 
-class SequenceSource final : public upload::Source {
+class SequenceSource final : public upload::SealedSource {
  public:
-  SequenceSource(const Content& content, std::size_t sequence_index,
-                 upload::SourceDescription description)
-      : content_(content), sequence_index_(sequence_index), description_(std::move(description)) {}
+  SequenceSource(const Content& content, std::size_t sequence_index, std::string name,
+                 const upload::Seal& seal)
+      : SealedSource(std::move(name), seal), content_(content), sequence_index_(sequence_index) {}
 
-  [[nodiscard]] const upload::SourceDescription& get_description() const override {
-    return description_;
-  }
   Expected<Bytes> read(std::uint64_t offset) override {
     const Bytes data = content_.read_sequence(sequence_index_, offset);
-    return data.first(std::min<std::uint64_t>(data.size(), description_.size - offset));
+    return data.first(std::min<std::uint64_t>(data.size(), get_seal().size - offset));
   }
 
  private:
   const Content& content_;
   std::size_t sequence_index_;
-  upload::SourceDescription description_;
 };
 
 std::uint64_t draw_log_uniform(RandomSource& random, double minimum, double maximum) {
@@ -65,8 +61,8 @@ std::shared_ptr<upload::Source> Content::create_source(RandomSource& random, std
   const std::size_t index = random.draw_below(kSequenceCount);
   Sha256State state = checkpoints_[index][size / kCheckpointInterval];
   hash_until(index, size, state);
-  return std::make_shared<SequenceSource>(
-      *this, index, upload::SourceDescription{std::move(name), size, state.compute_digest()});
+  return std::make_shared<SequenceSource>(*this, index, std::move(name),
+                                          upload::Seal{size, state.compute_digest()});
 }
 
 Bytes Content::read_sequence(std::size_t sequence_index, std::uint64_t offset) const {

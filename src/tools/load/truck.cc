@@ -40,7 +40,7 @@ void Truck::enqueue_scheduled_file(TimePoint arrival_time) {
   file.is_scheduled = true;
   ++context_.scheduled_file_count;
   if (options.truck_bytes_per_second == 0) return;
-  const auto size = static_cast<double>(file.source->get_description().size);
+  const auto size = static_cast<double>(file.source->get_available_size());
   ideal_idle_time_ = std::max(ideal_idle_time_, arrival_time) +
                      from_seconds(size / options.truck_bytes_per_second);
   file.ideal_duration = ideal_idle_time_ - arrival_time + options.round_trip_time;
@@ -53,10 +53,10 @@ void Truck::start_busy_files(TimePoint now) {
 
 void Truck::refill_busy_files(TimePoint now) {
   std::uint64_t queued_bytes = 0;
-  for (const File& file : files_) queued_bytes += file.source->get_description().size;
+  for (const File& file : files_) queued_bytes += file.source->get_available_size();
   while (files_.size() < kMinBusyFileCount ||
          (files_.size() < kMaxBusyFileCount && queued_bytes < kBusyQueueBytes)) {
-    queued_bytes += enqueue_file(now).source->get_description().size;
+    queued_bytes += enqueue_file(now).source->get_available_size();
   }
 }
 
@@ -99,7 +99,7 @@ void Truck::handle_event(TimePoint now, const upload::UploadEvent& event) {
     record_progress(now);
     statistics.counts.saved_file_count += is_in_interval ? 1 : 0;
     statistics.saved_files.push_back(
-        {name_, event.description.name, event.description.size, event.description.sha256});
+        {name_, event.description.name, event.description.expected_size, event.seal->sha256});
     record_time_to_saved(*file, to_seconds(now - file->arrival_time));
     files_.erase(file);
     if (is_busy_) refill_busy_files(now);
@@ -120,7 +120,7 @@ void Truck::record_progress(TimePoint now) {
 void Truck::record_time_to_saved(const File& file, double seconds) {
   if (!file.is_scheduled) return;
   --context_.scheduled_file_count;
-  const std::uint64_t size = file.source->get_description().size;
+  const std::uint64_t size = file.source->get_available_size();
   context_.statistics.file_records.push_back({name_, size,
                                               to_seconds(file.arrival_time - context_.start_time),
                                               seconds, to_seconds(file.ideal_duration)});

@@ -21,9 +21,9 @@ send::UploaderOptions convert_options(const UploadOptions& options) {
 
 UploadStatus convert_event(const upload::UploadEvent& event) {
   UploadStatus status{.name = event.description.name,
-                      .size = event.description.size,
+                      .size = event.description.expected_size,
                       .committed_offset = event.committed_offset,
-                      .sha256 = event.id == 0 ? "" : to_hex(event.description.sha256),
+                      .sha256 = event.seal ? to_hex(event.seal->sha256) : "",
                       .is_complete = event.kind == upload::EventKind::kCompleted};
   if (event.kind == upload::EventKind::kFailed) {
     status.error = library::to_exception(event.error);
@@ -49,6 +49,9 @@ std::vector<UploadStatus> UploadClient::upload_files(const std::vector<UploadFil
   sources.reserve(files.size());
   for (const UploadFile& file : files) {
     sources.push_back({file.path, file.name.empty() ? file.path.filename().string() : file.name});
+  }
+  if (const auto result = send::check_distinct_names(sources); !result) {
+    throw library::to_exception(result.error());
   }
   std::vector<UploadStatus> statuses(files.size());
   std::exception_ptr handler_exception;

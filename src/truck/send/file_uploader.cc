@@ -1,5 +1,7 @@
 #include "truck/send/file_uploader.h"
 
+#include <fmt/format.h>
+
 #include "transport/tls/context.h"
 #include "upload/protocol/protocol.h"
 
@@ -15,6 +17,18 @@ constexpr std::uint64_t kMaxQueuedBytes = 256 * kMebibyte;
 constexpr std::size_t kMaxQueuedCount = 2 * upload::kMaxOpenUploadCount;
 
 }  // namespace
+
+Expected<> check_distinct_names(const std::vector<upload::FileSourceOptions>& files) {
+  std::map<std::string_view, std::string_view> paths;
+  for (const upload::FileSourceOptions& file : files) {
+    const auto [entry, is_new] = paths.emplace(file.name, file.path);
+    if (is_new) continue;
+    return make_error(ErrorCause::kInvalidArgument,
+                      "{:?} and {:?} would both be stored under the name {:?}; nothing was sent",
+                      entry->second, file.path, file.name);
+  }
+  return {};
+}
 
 Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions& options) {
   if (options.host.servers.empty())
@@ -60,7 +74,7 @@ void FileUploader::upload_files(const std::vector<upload::FileSourceOptions>& fi
            (batch_->next_enqueue_index == batch_->files.size() && batch_->last_events.empty());
   });
   fail_remaining_files(
-      batch_->abort_error.value_or(Error{ErrorCause::kUnavailable, "the upload was cancelled"}));
+      batch_->abort_error.value_or(Error{ErrorCause::kCancelled, "the upload was cancelled"}));
   batch_.reset();
 }
 
@@ -80,28 +94,30 @@ void FileUploader::start_hashing() {
     const std::size_t index = batch_->next_enqueue_index + hashed_files.size();
     if (index == batch_->files.size()) return;
     hashed_files.emplace_back();
-    upload::open_file_source(
-        batch_->files[index], executor,
-        [this, index, batch = std::weak_ptr(batch_)](Expected<upload::OpenedFile> file) {
-          if (batch.expired()) return;
-          batch_->hashed_files[index - batch_->next_enqueue_index] = std::move(file);
-          enqueue_hashed_files();
-        });
+    upload::open_file_source(batch_->files[index], executor,
+                             [this, index, batch = std::weak_ptr(batch_)](
+                                 Expected<std::shared_ptr<upload::SealedSource>> file) {
+                               if (batch.expired()) return;
+                               batch_->hashed_files[index - batch_->next_enqueue_index] =
+                                   std::move(file);
+                               enqueue_hashed_files();
+                             });
   }
 }
 
 void FileUploader::enqueue_hashed_files() {
   while (!batch_->hashed_files.empty() && batch_->hashed_files.front()) {
-    const Expected<upload::OpenedFile> file = std::move(*batch_->hashed_files.front());
+    const auto file = std::move(*batch_->hashed_files.front());
     batch_->hashed_files.pop_front();
     const std::size_t index = batch_->next_enqueue_index++;
     if (!file) {
       report_local_failure(index, file.error());
       continue;
     }
-    const upload::UploadId id = client_->enqueue_upload(file->source);
-    batch_->queued_bytes += file->version.size;
-    batch_->last_events[id] = {index, {.id = id, .description = file->source->get_description()}};
+    const upload::UploadId id = client_->enqueue_upload(*file);
+    batch_->queued_bytes += (*file)->get_seal().size;
+    batch_->last_events[id] = {
+        index, {.id = id, .description = (*file)->get_description(), .seal = (*file)->get_seal()}};
   }
   start_hashing();
 }
@@ -112,7 +128,7 @@ void FileUploader::handle_event(const upload::UploadEvent& event) {
   batch_->handler(index, event);
   const bool has_failed = event.kind == upload::EventKind::kFailed;
   if (!has_failed && event.kind != upload::EventKind::kCompleted) return;
-  batch_->queued_bytes -= event.description.size;
+  batch_->queued_bytes -= event.description.expected_size;
   batch_->last_events.erase(event.id);
   if (event.has_timed_out()) {
     batch_->abort_error = event.error;

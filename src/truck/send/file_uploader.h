@@ -24,6 +24,10 @@ struct UploaderOptions {
   std::string congestion_control{congestion::kDefaultAlgorithm};
 };
 
+// Fails with ErrorCause::kInvalidArgument if two files have the same name, since one would hide the
+// other on the server.
+Expected<> check_distinct_names(const std::vector<upload::FileSourceOptions>& files);
+
 // Not thread-safe, except for cancel_uploads().
 class FileUploader {
  public:
@@ -36,7 +40,7 @@ class FileUploader {
   // Runs the loop until each file has had its kCompleted or kFailed event. Files are hashed a
   // bounded distance ahead of the upload. When the deadline passes, all that remain fail.
   void upload_files(const std::vector<upload::FileSourceOptions>& files, EventHandler handler);
-  // Fails the unfinished files of the running upload_files() with ErrorCause::kUnavailable.
+  // Fails the unfinished files of the running upload_files() with ErrorCause::kCancelled.
   void cancel_uploads();
 
   [[nodiscard]] runtime::EventLoop& get_loop() { return loop_; }
@@ -50,7 +54,7 @@ class FileUploader {
     EventHandler handler;
     std::size_t next_enqueue_index = 0;
     // The files from `next_enqueue_index` on whose hashing has started; empty until it ends.
-    std::deque<std::optional<Expected<upload::OpenedFile>>> hashed_files;
+    std::deque<std::optional<Expected<std::shared_ptr<upload::SealedSource>>>> hashed_files;
     std::map<upload::UploadId, std::pair<std::size_t, upload::UploadEvent>> last_events;
     std::uint64_t queued_bytes = 0;  // The sizes of the files in `last_events`.
     std::optional<Error> abort_error;

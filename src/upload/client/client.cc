@@ -2,10 +2,29 @@
 
 #include <algorithm>
 
-#include "upload/client/connection_set.h"
+#include "upload/client/epoch_reservation.h"
 #include "upload/client/report_sender.h"
+#include "upload/client/sender.h"
 
 namespace haul::upload {
+namespace {
+
+// An authenticated message after this much silence ends an outage.
+constexpr Duration kMinOutageTime = 2s;
+// Shortly before the deadline, links are probed more often.
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kFinalProbeInterval = 200ms;
+constexpr Duration kFinalProbingTime = 5s;
+
+PoolConfig make_pool_config(const ClientConfig& config, RandomSource& random) {
+  return {config.tls_context,
+          config.congestion_group
+              ? config.congestion_group
+              : congestion::create_group(congestion::kDefaultAlgorithm, random).value(),
+          config.interface_policy, config.stream};
+}
+
+}  // namespace
 
 std::string_view to_string(EventKind kind) {
   constexpr std::array<std::string_view, 4> kNames{"opened", "committed", "completed", "failed"};
@@ -14,43 +33,37 @@ std::string_view to_string(EventKind kind) {
 
 class Client::Implementation final : private Task, private mptcp::StreamObserver {
  public:
-  Implementation(ClientDriver& driver, ClientConfig config, EventHandler handler)
+  Implementation(ClientDriver& driver, const ClientConfig& config, EventHandler handler)
       : driver_(driver),
-        config_(std::move(config)),
+        idle_timeout_(config.idle_timeout),
         handler_(std::move(handler)),
-        queue_(config_.progress_timeout, [this] { request_processing(); }),
-        connections_(driver_, config_, queue_, *this) {
-    if (!config_.congestion_group) {
-      config_.congestion_group =
-          congestion::create_group(congestion::kDefaultAlgorithm, driver_.get_random()).value();
-    }
+        queue_(config.progress_timeout, [this] { request_processing(); }),
+        pool_(driver.get_endpoint(), driver.get_random(), *this,
+              make_pool_config(config, driver.get_random())) {
+    pool_.set_servers(config.servers);
+    pool_.set_learned_servers(config.learned_servers);
     request_processing();
   }
-  ~Implementation() override { driver_.schedule_task(*this, timer_, kNever); }
+  ~Implementation() override {
+    driver_.get_link_claims().set_claim(this, 0, {});
+    driver_.schedule_task(*this, timer_, kNever);
+  }
 
-  UploadId enqueue_upload(std::shared_ptr<Source> source) {
+  // For a caller that changes them.
+  UploadQueue& modify_queue() {
     request_processing();
-    return queue_.add_upload(std::move(source));
+    return queue_;
   }
-
-  void cancel_upload(UploadId id) {
+  ConnectionPool& modify_pool() {
     request_processing();
-    queue_.cancel_upload(id);
+    return pool_;
   }
+  [[nodiscard]] const ConnectionPool& get_pool() const { return pool_; }
 
-  void set_interface_policy(mptcp::InterfacePolicy policy) {
-    if (policy == config_.interface_policy) return;
-    config_.interface_policy = std::move(policy);
-    connections_.request_supervision();
+  void reserve_epoch(std::uint64_t recorded_epoch, EpochHandler handler) {
+    epoch_reservation_ = std::make_unique<EpochReservation>(recorded_epoch);
+    epoch_handler_ = std::move(handler);
     request_processing();
-  }
-
-  void set_selects_faster_connection(bool is_enabled) {
-    config_.selects_faster_connection = is_enabled;
-  }
-
-  void set_paused(bool is_paused) {
-    if (std::exchange(is_paused_, is_paused) != is_paused) request_processing();
   }
 
   void set_truck_report(TruckReport report) {
@@ -58,21 +71,10 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
 
   [[nodiscard]] ClientStatus get_status() const {
-    ClientStatus status;
+    ClientStatus status{pool_.get_status(last_process_time_, sender_.get_scheduler())};
     queue_.summarize(status);
-    connections_.summarize(last_process_time_, status);
+    status.counters = {pool_.get_counters(), sender_.get_payload_bytes()};
     return status;
-  }
-
-  [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const {
-    const Connection* active = connections_.get_active_connection();
-    if (active == nullptr) return std::nullopt;
-    return active->session.get_server_unix_seconds(now);
-  }
-
-  [[nodiscard]] mptcp::Stream* get_active_stream() const {
-    const Connection* active = connections_.get_active_connection();
-    return active == nullptr ? nullptr : &active->session.get_stream();
   }
 
  private:
@@ -85,21 +87,51 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
 
   void process(TimePoint now) override {
     last_process_time_ = now;
-    connections_.receive_replies(now);
-    queue_.check_deadline(now, is_paused_, [&] { return connections_.describe_stall(now); });
+    queue_.poll_sources();
+    receive_messages(now);
+    check_deadline(now);
     // The handler runs before sending, so that an upload that it adds leaves in this turn.
     deliver_events(now);
     needs_processing_ = false;
-    queue_.check_deadline(now, is_paused_, [&] { return connections_.describe_stall(now); });
-    update_connections(now);
+    queue_.poll_sources();
+    check_deadline(now);
+    supervise_pool(now);
+    send_messages(now);
     deliver_events(now);
     driver_.schedule_task(*this, timer_, get_next_deadline());
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
     if (needs_processing_) return TimePoint{};
-    return std::min({connections_.get_next_deadline(), queue_.get_deadline(), close_time_,
+    return std::min({pool_.get_next_deadline(), queue_.get_deadline(), close_time_,
                      reports_.get_next_deadline()});
+  }
+
+  void receive_messages(TimePoint now) {
+    const bool was_silent = pool_.get_last_message_time() <= now - kMinOutageTime;
+    for (const ReceivedMessage& message : pool_.receive_messages(now)) {
+      sender_.handle_message(now, message);
+      const auto* reply = std::get_if<UploadReply>(&message.body);
+      if (reply == nullptr || !epoch_reservation_) continue;
+      if (auto epoch = epoch_reservation_->handle_reply(now, pool_, *reply)) {
+        finish_epoch_reservation(now, *std::move(epoch));
+      }
+    }
+    if (was_silent && pool_.get_last_message_time() == now) queue_.extend_deadline(now);
+  }
+
+  void finish_epoch_reservation(TimePoint now, Expected<std::uint64_t> epoch) {
+    epoch_reservation_.reset();
+    std::exchange(epoch_handler_, nullptr)(now, std::move(epoch));
+  }
+
+  void check_deadline(TimePoint now) {
+    queue_.check_deadline(now, sender_.is_waiting_locally(now), [&] {
+      std::string cause = pool_.describe_stall(now);
+      if (cause.empty()) cause = sender_.get_reopen_cause();
+      if (!cause.empty()) return cause;
+      return fmt::format("server {} answers but does not commit", pool_.get_server().to_string());
+    });
   }
 
   void deliver_events(TimePoint now) {
@@ -110,60 +142,98 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     }
   }
 
-  void update_connections(TimePoint now) {
-    const bool is_busy = !queue_.is_empty() && !is_paused_;
+  void supervise_pool(TimePoint now) {
+    const bool is_busy = !queue_.get_pending_uploads().empty() || epoch_reservation_;
     if (is_busy != std::exchange(was_busy_, is_busy)) {
-      connections_.request_supervision();
-      close_time_ = is_busy || !config_.idle_timeout ? kNever : now + *config_.idle_timeout;
+      close_time_ = is_busy || !idle_timeout_ ? kNever : now + *idle_timeout_;
     }
-    const Connection* active = connections_.get_active_connection();
     // A client that would close an idle connection does not open one either.
-    if (!is_busy && config_.idle_timeout &&
-        (now >= close_time_ || active == nullptr || !active->has_answered)) {
+    if (!is_busy && idle_timeout_ && (now >= close_time_ || !pool_.is_working(now))) {
       close_time_ = kNever;
-      reports_.cancel_timer();
-      return connections_.close_all_connections();
+      return pool_.close_connections();
     }
-    connections_.supervise_connections(now, is_busy);
-    connections_.send_uploads(now, is_paused_);
-    reports_.send_report(now, connections_.get_active_connection(), queue_.is_empty());
+    const bool is_final = queue_.get_deadline() <= now + kFinalProbingTime;
+    pool_.set_probe_interval(is_final ? kFinalProbeInterval : kProbeInterval);
+    pool_.supervise_connections(now, is_busy);
+    if (const std::optional<Error> refusal = pool_.take_refusal()) {
+      queue_.fail_pending_uploads(*refusal);
+      if (epoch_reservation_) finish_epoch_reservation(now, make_unexpected(*refusal));
+    }
+  }
+
+  void send_messages(TimePoint now) {
+    if (epoch_reservation_) {
+      epoch_reservation_->send_request(now, pool_, [this] { return sender_.allocate_handle(); });
+    }
+    LinkClaims& claims = driver_.get_link_claims();
+    absl::InlinedVector<ConnectionState, 4> states;
+    LinkClaims::Interfaces interface_ids;
+    for (const Connection* connection : pool_.get_connections()) {
+      ConnectionState& state = states.emplace_back(connection->get_state(now));
+      std::optional<Priority> min_priority;
+      for (const mptcp::PathStatus& path : connection->get_status().paths) {
+        if (path.state != mptcp::PathState::kActive || state.is_stalled) continue;
+        interface_ids.push_back(path.interface_id);
+        const Priority priority = claims.find_priority(this, path.interface_id);
+        min_priority = std::min(priority, min_priority.value_or(priority));
+      }
+      state.min_priority = min_priority.value_or(0);
+    }
+    sender_.send_uploads(now, states);
+    claims.set_claim(this, sender_.get_scheduler().get_highest_priority(), interface_ids);
+    reports_.send_report(now, pool_.get_pool_id(),
+                         pool_.find_connection(sender_.get_scheduler().find_fastest_connection()),
+                         queue_.is_empty());
+    pool_.flush_messages(now);
   }
 
   ClientDriver& driver_;
-  ClientConfig config_;
+  std::optional<Duration> idle_timeout_;
   EventHandler handler_;
   UploadQueue queue_;
-  ConnectionSet connections_;
+  ConnectionPool pool_;
+  Sender sender_{queue_, pool_};
+  std::unique_ptr<EpochReservation> epoch_reservation_;
+  EpochHandler epoch_handler_;
   ClientDriver::Timer timer_;
   ReportSender reports_{driver_.get_endpoint(), [this] { return get_status(); }};
   TimePoint last_process_time_;
   TimePoint close_time_ = kNever;
   bool needs_processing_ = false;
-  bool is_paused_ = false;
   bool was_busy_ = false;
 };
 
-Client::Client(ClientDriver& driver, ClientConfig config, EventHandler handler)
-    : implementation_(
-          std::make_unique<Implementation>(driver, std::move(config), std::move(handler))) {}
+Client::Client(ClientDriver& driver, const ClientConfig& config, EventHandler handler)
+    : implementation_(std::make_unique<Implementation>(driver, config, std::move(handler))) {}
 
 Client::~Client() = default;
 
-UploadId Client::enqueue_upload(std::shared_ptr<Source> source) {
-  return implementation_->enqueue_upload(std::move(source));
+UploadId Client::enqueue_upload(std::shared_ptr<Source> source, Priority priority) {
+  return implementation_->modify_queue().add_upload(std::move(source), priority);
 }
 
-void Client::cancel_upload(UploadId id) { implementation_->cancel_upload(id); }
+void Client::set_priority(UploadId id, Priority priority) {
+  implementation_->modify_queue().set_priority(id, priority);
+}
+
+void Client::cancel_upload(UploadId id) { implementation_->modify_queue().cancel_upload(id); }
+
+void Client::reserve_epoch(std::uint64_t recorded_epoch, EpochHandler handler) {
+  implementation_->reserve_epoch(recorded_epoch, std::move(handler));
+}
 
 void Client::set_interface_policy(mptcp::InterfacePolicy policy) {
-  implementation_->set_interface_policy(std::move(policy));
+  if (policy == implementation_->get_pool().get_interface_policy()) return;
+  implementation_->modify_pool().set_interface_policy(std::move(policy));
 }
 
-void Client::set_selects_faster_connection(bool is_enabled) {
-  implementation_->set_selects_faster_connection(is_enabled);
+void Client::set_servers(const std::vector<SocketAddress>& servers) {
+  implementation_->modify_pool().set_servers(servers);
 }
 
-void Client::set_paused(bool is_paused) { implementation_->set_paused(is_paused); }
+std::vector<SocketAddress> Client::get_learned_servers() const {
+  return implementation_->get_pool().get_learned_servers();
+}
 
 void Client::set_truck_report(TruckReport report) {
   implementation_->set_truck_report(std::move(report));
@@ -172,9 +242,19 @@ void Client::set_truck_report(TruckReport report) {
 ClientStatus Client::get_status() const { return implementation_->get_status(); }
 
 std::optional<std::int64_t> Client::get_server_unix_seconds(TimePoint now) const {
-  return implementation_->get_server_unix_seconds(now);
+  for (const Connection* connection : implementation_->get_pool().get_connections()) {
+    if (const auto seconds = connection->get_server_unix_seconds(now)) return seconds;
+  }
+  return std::nullopt;
 }
 
-mptcp::Stream* Client::get_active_stream() const { return implementation_->get_active_stream(); }
+mptcp::Stream* Client::get_active_stream() const {
+  mptcp::Stream* stream = nullptr;
+  for (const Connection* connection : implementation_->get_pool().get_connections()) {
+    if (stream == nullptr || connection->get_status().is_multipath)
+      stream = &connection->get_stream();
+  }
+  return stream;
+}
 
 }  // namespace haul::upload

@@ -13,12 +13,9 @@
 #include "transport/congestion/controller.h"
 #include "transport/mptcp/config.h"
 #include "upload/client/client_driver.h"
+#include "upload/client/pool_config.h"
 #include "upload/client/source.h"
 #include "upload/protocol/protocol.h"
-
-namespace haul::tls {
-class Context;
-}
 
 namespace haul::upload {
 
@@ -47,6 +44,7 @@ struct UploadEvent {
   // tombstone covers the ordinal. A source's error is passed on as it is.
   Error error;
   std::uint64_t open_count = 0;  // Handles opened so far.
+  std::uint64_t generation = 0;  // See Opened; 0 until the upload has been opened.
 
   // The upload failed without a server's refusal, so the next one would probably fail too.
   [[nodiscard]] bool has_timed_out() const {
@@ -68,8 +66,7 @@ struct ClientConfig {
   // Shared by all clients of one truck. Null selects a new group with the default algorithm.
   std::shared_ptr<congestion::Group> congestion_group;
   mptcp::InterfacePolicy interface_policy;
-  // The history locates a rewriting path; without it the client finds the path by elimination.
-  mptcp::StreamConfig stream{.history_size = 4 * kMebibyte};
+  mptcp::StreamConfig stream;
   // Uploads fail with ErrorCause::kTimeout after this long without a commit or a completion. It
   // runs only for an upload that has uncommitted bytes or a Seal.
   Duration progress_timeout = 61s;
@@ -78,27 +75,16 @@ struct ClientConfig {
   std::optional<Duration> idle_timeout = 30s;
 };
 
-struct ClientCounters {
-  std::uint64_t opened_connection_count = 0;
-  std::uint64_t takeover_count = 0;  // Uploads moved from one connection to another.
-  std::uint64_t record_failure_count = 0;
+struct ClientCounters : PoolCounters {
   std::uint64_t payload_bytes = 0;  // File content written to connections, with repeats.
 };
 
-struct ClientStatus {
+struct ClientStatus : PoolStatus {
   std::size_t queued_upload_count = 0;
   // Sums over the queued uploads.
   std::uint64_t queued_bytes = 0;
   std::uint64_t sent_bytes = 0;
   std::uint64_t committed_bytes = 0;
-  // Of the connection that carries the uploads, once it is authenticated.
-  std::optional<SocketAddress> server;
-  bool is_multipath = false;
-  std::size_t connection_count = 0;
-  std::string last_error;  // Why a connection failed; empty once another is authenticated.
-  // One entry per interface, as the active connection sees it. Byte totals cover all connections
-  // that the client has had. kStripsOptions and kUnused mark interfaces that cannot join.
-  std::vector<mptcp::PathStatus> paths;
   ClientCounters counters;
 };
 
@@ -106,7 +92,7 @@ struct ClientStatus {
 // Reconnects and resumes by itself. Destroying it aborts its connections.
 class Client {
  public:
-  Client(ClientDriver& driver, ClientConfig config, EventHandler handler);
+  Client(ClientDriver& driver, const ClientConfig& config, EventHandler handler);
   ~Client();
 
   // Ends in exactly one kCompleted or kFailed event, unless it is cancelled. The next range is that
@@ -123,7 +109,7 @@ class Client {
 
   void set_interface_policy(mptcp::InterfacePolicy policy);
   // Replaces ClientConfig::servers, as after a host name has been resolved.
-  void set_servers(std::vector<SocketAddress> servers);
+  void set_servers(const std::vector<SocketAddress>& servers);
   // The truck's replicas as a server last named them, for ClientConfig::learned_servers.
   [[nodiscard]] std::vector<SocketAddress> get_learned_servers() const;
   // Replaces what the client reports about the truck; it is sent on each connection and after a
@@ -132,10 +118,10 @@ class Client {
   void set_truck_report(TruckReport report);
 
   [[nodiscard]] ClientStatus get_status() const;
-  // The wall clock of the active connection's server at `now`; nullopt until the server has told
+  // The wall clock of the server at `now`; nullopt until the server has told
   // it.
   [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const;
-  // The stream that carries the uploads, or null. Valid until the next turn of the driver.
+  // The multipath stream, or else any, or null. Valid until the next turn of the driver.
   [[nodiscard]] mptcp::Stream* get_active_stream() const;
 
  private:

@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "base/task.h"
 #include "transport/mptcp/endpoint.h"
+#include "upload/client/link_claims.h"
 
 namespace haul::upload {
 
@@ -36,11 +37,13 @@ class ClientDriver final : public Task {
   void schedule_task(Task& task, Timer& timer, TimePoint deadline);
   [[nodiscard]] mptcp::Endpoint& get_endpoint() const { return endpoint_; }
   [[nodiscard]] RandomSource& get_random() const { return random_; }
+  [[nodiscard]] LinkClaims& get_link_claims() { return link_claims_; }
 
  private:
   mptcp::Endpoint& endpoint_;
   RandomSource& random_;
   absl::btree_map<Timer, Task*> timers_;
+  LinkClaims link_claims_;
   std::uint64_t next_sequence_ = 1;
 };
 

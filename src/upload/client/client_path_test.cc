@@ -1,4 +1,4 @@
-// Fallback, standby connections, path selection and rewriting paths.
+// Striping over links that cannot join, and links that fail, rewrite bytes or are captive portals.
 #include "upload/client/testing/upload_fixture.h"
 
 namespace haul::upload {
@@ -8,6 +8,7 @@ using emulator::Directions;
 using emulator::MiddleboxConfig;
 using emulator::RewritePayloadConfig;
 using mptcp::InterfaceUse;
+using testing::ElementsAre;
 
 const MiddleboxConfig kStrip{emulator::StripOptionsConfig{}};
 
@@ -23,15 +24,20 @@ class ClientPathTest : public UploadFixture {
   [[nodiscard]] mptcp::PathState get_path_state(InterfaceId id) const {
     return client_->get_status().paths.at(id).state;
   }
+  [[nodiscard]] std::vector<LinkKind> list_link_kinds() const {
+    std::vector<LinkKind> kinds;
+    for (const LinkStatus& link : client_->get_status().paths) kinds.push_back(link.kind);
+    return kinds;
+  }
 };
 
-TEST_F(ClientPathTest, StandbyTakesOverWithin2SecondsEvenAt700Milliseconds) {
+TEST_F(ClientPathTest, ContinuesWithin2SecondsEvenAt700Milliseconds) {
   start_hosts({make_path(2, 50ms, {kStrip}), make_path(2, 700ms, {kStrip})});
   network_->add_outage(0, {5s});
   enqueue_file("file", 2'000'000);
   expect_all_saved();
   EXPECT_LT(find_longest_commit_gap(), 2s);
-  EXPECT_EQ(get_counters().takeover_count, 1U);
+  EXPECT_EQ(events_.back().open_count, 1U);
 }
 
 TEST_F(ClientPathTest, ConnectsOnALongPathAtOnceWhenANewConnectionFallsSilent) {
@@ -55,7 +61,7 @@ TEST_F(ClientPathTest, LetsTheTransportRecoverFromAnMtuBlackHole) {
   EXPECT_LE(get_counters().opened_connection_count, 10U);
 }
 
-TEST_F(ClientPathTest, EveryStrippingInterfaceHasAStandby) {
+TEST_F(ClientPathTest, EveryStrippingInterfaceHasAConnection) {
   start_hosts(
       {make_path(2, 30ms, {kStrip}), make_path(1, 50ms, {kStrip}), make_path(1, 600ms, {kStrip})});
   network_->add_outage(0, {5s});
@@ -65,7 +71,7 @@ TEST_F(ClientPathTest, EveryStrippingInterfaceHasAStandby) {
   EXPECT_LT(find_longest_commit_gap(), 2s);
 }
 
-TEST_F(ClientPathTest, PlainStandbyTakesOverFromMultipath) {
+TEST_F(ClientPathTest, PlainTcpContinuesWhenMultipathFails) {
   start_hosts({make_path(4, 30ms), make_path(1, 300ms, {kStrip})});
   network_->add_outage(0, {4s});
   enqueue_file("file", 2'500'000);
@@ -78,32 +84,47 @@ TEST_F(ClientPathTest, KeepsTheConnectionThroughAShortInterruption) {
   network_->add_outage(0, {4s, 4300ms});
   enqueue_file("file", 4'000'000);
   expect_all_saved();
-  EXPECT_EQ(get_counters().takeover_count, 0U);
+  EXPECT_EQ(get_counters().opened_connection_count, 2U);
 }
 
-TEST_F(ClientPathTest, MovesFromSlowPlainTcpToFasterMultipath) {
+TEST_F(ClientPathTest, AddsTheRatesOfSubflowsAndPlainConnections) {
   start_hosts({make_path(2, 20ms, {kStrip}), make_path(4, 60ms), make_path(4, 70ms)});
-  enqueue_file("file", 5'000'000);
+  enqueue_file("file", 10'000'000);
+  run_until(5s);
+  EXPECT_THAT(list_link_kinds(),
+              ElementsAre(LinkKind::kPlain, LinkKind::kSubflow, LinkKind::kSubflow));
+  const LinkStatus link = client_->get_status().paths[0];
+  EXPECT_EQ(link.cause, "strips_options");
+  EXPECT_EQ(link.limit, SendLimit::kNetwork);
+  EXPECT_NEAR(link.bytes_per_second, 235'000, 35'000);
   expect_all_saved();
-  EXPECT_TRUE(client_->get_status().is_multipath);
-  EXPECT_LT(get_time(), 8s);
+  EXPECT_LT(get_time(), 9200ms);
 }
 
-TEST_F(ClientPathTest, MovesFromSlowMultipathToFasterPlainTcp) {
-  start_hosts({make_path(2, 20ms), make_path(8, 60ms, {kStrip})});
-  enqueue_file("file", 5'000'000);
+class UnjoinableLinksTest : public ClientPathTest,
+                            public testing::WithParamInterface<MiddleboxConfig> {};
+
+TEST_P(UnjoinableLinksTest, AllCarryTheUploadAndRepeatFewBytes) {
+  start_hosts({make_path(4, 40ms, {GetParam()}), make_path(4, 60ms, {GetParam()}),
+               make_path(2, 90ms, {GetParam()})});
+  enqueue_file("file", 10'000'000);
   expect_all_saved();
-  EXPECT_FALSE(client_->get_status().is_multipath);
-  EXPECT_LT(get_time(), 8s);
+  EXPECT_LT(get_time(), 9200ms);
+  EXPECT_EQ(get_counters().opened_connection_count, 3U);
+  EXPECT_LT(get_counters().payload_bytes, 10'200'000U);
+  EXPECT_EQ(find_events(EventKind::kOpened).size(), 1U);
 }
 
-TEST_F(ClientPathTest, StaysOnTheFasterConnectionAndBoundsTheDuplicates) {
-  start_hosts({make_path(4, 20ms), make_path(2, 60ms, {kStrip})});
+INSTANTIATE_TEST_SUITE_P(Middleboxes, UnjoinableLinksTest,
+                         testing::Values(kStrip,
+                                         MiddleboxConfig{emulator::TerminatingProxyConfig{}}));
+
+TEST_F(ClientPathTest, DegradesToOneConnectionWithoutCredit) {
+  server_config_.max_reassembly_bytes = 0;
+  start_hosts({make_path(1, 20ms, {kStrip}), make_path(8, 60ms, {kStrip})});
   enqueue_file("file", 5'000'000);
   expect_all_saved();
-  EXPECT_EQ(get_counters().takeover_count, 0U);
-  EXPECT_THAT(get_counters().payload_bytes - 5'000'000,
-              testing::AllOf(testing::Gt(0U), testing::Lt(750'000U)));
+  EXPECT_LT(get_time(), 7s);
 }
 
 TEST_F(ClientPathTest, LeavesAConnectionWhoseRateCollapses) {
@@ -122,8 +143,7 @@ TEST_F(ClientPathTest, LeavesASlowConnectionThatHasBufferedTheWholeFile) {
   EXPECT_LT(get_time(), 3s);
 }
 
-TEST_F(ClientPathTest, StandbyTakesOverWhenOnlyRepliesStillArrive) {
-  client_config_.selects_faster_connection = false;
+TEST_F(ClientPathTest, ContinuesElsewhereWhenOnlyRepliesStillArrive) {
   emulator::PathConfig collapsing = make_path(4, 20ms);
   collapsing.uplink.rate_steps = {{3s, 0.001}};
   start_hosts({collapsing, make_path(2, 200ms, {kStrip})});
@@ -169,38 +189,27 @@ class RewritingPathTest : public ClientPathTest, public testing::WithParamInterf
     std::vector paths{make_path(3, 30ms), make_path(3, 50ms), make_path(3, 70ms)};
     paths[GetParam()].middleboxes = {rewriter};
     start_hosts(paths);
-    enqueue_file("file", 5'000'000);
+    enqueue_file("file", 18'000'000);
     expect_all_saved();
-  }
-  void expect_only_culprit_avoided() {
-    for (InterfaceId id = 0; id < 3; ++id) {
-      EXPECT_EQ(get_path_state(id) == mptcp::PathState::kRewrites, id == GetParam()) << id;
-    }
   }
 };
 
-TEST_P(RewritingPathTest, IsLocatedByOneRecordFailure) {
+TEST_P(RewritingPathTest, IsLeftOutOfTheNextMultipathConnection) {
   upload_through(make_word_swapper(0.02));
-  EXPECT_EQ(get_counters().record_failure_count, 1U);
-  expect_only_culprit_avoided();
+  for (InterfaceId id = 0; id < 3; ++id) {
+    EXPECT_EQ(list_link_kinds()[id] == LinkKind::kSubflow, id != GetParam()) << id;
+  }
   EXPECT_LT(find_longest_commit_gap(), 1s);
-}
-
-TEST_P(RewritingPathTest, IsLocatedByEliminationWithoutHistory) {
-  client_config_.stream.history_size = 0;
-  upload_through(make_word_swapper(0.02));
-  EXPECT_LE(get_counters().record_failure_count, 3U);
-  expect_only_culprit_avoided();
 }
 
 INSTANTIATE_TEST_SUITE_P(EachInterface, RewritingPathTest, testing::Values(0, 1, 2));
 
-TEST_F(ClientPathTest, AvoidsAPathThatRewritesReplies) {
+TEST_F(ClientPathTest, IsolatesAPathThatRewritesReplies) {
   start_hosts(
       {make_path(3, 20ms, {make_word_swapper(0.5, Directions::kDownlink)}), make_path(3, 70ms)});
   enqueue_file("file", 3'000'000);
   expect_all_saved();
-  EXPECT_EQ(get_path_state(0), mptcp::PathState::kRewrites);
+  EXPECT_NE(list_link_kinds()[0], LinkKind::kSubflow);
   EXPECT_LT(find_longest_commit_gap(), 2s);
 }
 
@@ -226,7 +235,7 @@ TEST_F(ClientPathTest, FailsExplicitlyWhenEverySegmentIsRewritten) {
   enqueue_file("file", 3'000'000);
   run_to_end();
   EXPECT_EQ(events_.back().kind, EventKind::kFailed);
-  EXPECT_EQ(events_.back().error.cause, ErrorCause::kUnavailable);
+  EXPECT_EQ(events_.back().error.cause, ErrorCause::kTimeout);
   EXPECT_LT(get_time(), 68s);
   EXPECT_LT(get_counters().opened_connection_count, 130U);
 }

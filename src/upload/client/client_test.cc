@@ -38,15 +38,16 @@ TEST_F(ClientTest, SavesFilesOfEverySizeClassOnOneConnection) {
   EXPECT_GT(get_sent_bytes(1), 300'000U);
 }
 
-TEST_F(ClientTest, NeedsThreeRoundTripsForTheFirstFileAndOneForTheNext) {
+TEST_F(ClientTest, TheReservationOfAnOrdinalCostsOneRoundTrip) {
   start_hosts({make_path(100, 500ms)});
   enqueue_file("first", 1000);
   expect_all_saved();
   const Duration first_time = get_time();
-  EXPECT_LT(first_time, 1700ms);
+  EXPECT_LT(first_time, 2200ms);
   enqueue_file("second", 1000);
   expect_all_saved();
-  EXPECT_LT(get_time() - first_time, 600ms);
+  EXPECT_LT(get_time() - first_time, 1100ms);
+  EXPECT_EQ(events_.back().ordinal, Ordinal{2});
 }
 
 TEST_F(ClientTest, PipelinesMoreFilesThanOneConnectionMayHaveOpen) {
@@ -83,20 +84,20 @@ TEST_F(ClientTest, ResumesAfterAServerRestart) {
   EXPECT_THAT(reopening.time, AllOf(Ge(5s), Le(6500ms)));
 }
 
-TEST_F(ClientTest, RestartsAtZeroInANewGenerationButNotForever) {
+TEST_F(ClientTest, RestartsAtZeroAfterARemovalButNotForever) {
   start_two_paths();
   enqueue_file("file", 2'000'000);
   run_until(1s);
-  servers_[0].ingest->end_generations();
+  servers_[0].ingest->remove_versions();
   expect_all_saved();
   EXPECT_EQ(events_.back().generation, 2U);
 
   enqueue_file("other", 2'000'000);
   for (int count = 0; count < 10; ++count) {
     run_until(get_time() + 1s);
-    servers_[0].ingest->end_generations();
+    servers_[0].ingest->remove_versions();
   }
-  EXPECT_THAT(run_to_failure().error.message, HasSubstr("discarded the committed prefix 6 times"));
+  EXPECT_THAT(run_to_failure().error.message, HasSubstr("removed 6 times"));
 }
 
 TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
@@ -112,26 +113,10 @@ TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
   EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
 }
 
-TEST_F(ClientTest, ALaterAttemptDoesNotInheritTheConfirmationOfACancelledOne) {
-  start_hosts({make_path(20, 20ms)});
-  MemoryIngest& ingest = *servers_[0].ingest;
-  ingest.open_failure = storage::FailedReply{{ErrorCause::kUnavailable, "confirm"}, true};
-  const UploadId id = enqueue_file("file", 10);
-  ASSERT_TRUE(run_until(1s, [&] { return !ingest.open_requests.empty(); }));
-  ingest.open_failure->confirmation = {ingest.open_requests[0].identity, 7};
-  ASSERT_TRUE(run_until(2s, [&] { return ingest.open_requests.size() == 4; }));
-  EXPECT_TRUE(ingest.open_requests.back().confirmation);
-  run_until(get_time() + 50ms);  // The truck has the refusal, and delays its next Open.
-  client_->cancel_upload(id);
-  enqueue_file("file", 10);
-  ASSERT_TRUE(run_until(3s, [&] { return ingest.open_requests.size() == 5; }));
-  EXPECT_FALSE(ingest.open_requests.back().confirmation);
-}
-
 TEST_F(ClientTest, ReportsTheServersRefusal) {
   start_two_paths();
   servers_[0].ingest->open_failure =
-      storage::FailedReply{{ErrorCause::kUnavailable, "the disk is full"}};
+      ingest::FailedReply{{ErrorCause::kUnavailable, "the disk is full"}};
   enqueue_file("file", 1'000'000);
   const TimedEvent failure = run_to_failure();
   EXPECT_EQ(failure.error.cause, ErrorCause::kUnavailable);
@@ -146,7 +131,7 @@ TEST_F(ClientTest, FailsAtOnceWithAnotherAuthority) {
   client_config_.tls_context->set_credentials(tls::Credentials::parse(files.value()).value());
   start_two_paths(2);
   enqueue_file("file", 1000);
-  EXPECT_EQ(run_to_failure().error.cause, ErrorCause::kFailed);
+  EXPECT_EQ(run_to_failure().error.cause, ErrorCause::kPermissionDenied);
   EXPECT_LT(get_time(), 1s);
 }
 
@@ -167,7 +152,7 @@ TEST_F(ClientTest, FailsEveryUploadAfterAnOutageOf62Seconds) {
   const std::vector<TimedEvent> failures = find_events(EventKind::kFailed);
   const TimedEvent last_commit = find_events(EventKind::kCommitted).back();
   ASSERT_EQ(failures.size(), 2U);
-  EXPECT_EQ(failures[0].error.cause, ErrorCause::kUnavailable);
+  EXPECT_EQ(failures[0].error.cause, ErrorCause::kTimeout);
   EXPECT_THAT(failures[0].error.message, HasSubstr("unreachable"));
   EXPECT_EQ(failures[0].committed_offset, last_commit.committed_offset);
   EXPECT_EQ(failures[1].time - last_commit.time, 61s);
@@ -216,19 +201,6 @@ TEST_F(ClientTest, LaterUploadsDoNotHideAStalledOne) {
   EXPECT_EQ(failures[0].time, 61s);
 }
 
-TEST_F(ClientTest, APauseStopsThePayloadAndTheDeadline) {
-  start_two_paths();
-  enqueue_file("file", 2'000'000);
-  run_until(1s);
-  client_->set_paused(true);
-  const std::uint64_t payload_bytes = client_->get_status().counters.payload_bytes;
-  run_until(100s);
-  EXPECT_EQ(client_->get_status().counters.payload_bytes, payload_bytes);
-  EXPECT_EQ(servers_[0].server->get_counters().session_count, 0U);
-  client_->set_paused(false);
-  expect_all_saved();
-}
-
 TEST_F(ClientTest, ClosesAnIdleConnectionAndThenHasNoTimer) {
   start_two_paths();
   enqueue_file("file", 1000);
@@ -255,6 +227,7 @@ TEST_F(ClientTest, CommitsOnTheNextServerWithin2SecondsOfSilence) {
   enqueue_file("file", 3'000'000);
   run_until(2s);
   kill_server(0);
+  servers_[1].ingest->contents = servers_[0].ingest->contents;
   expect_all_saved();
   EXPECT_EQ(events_.back().server, servers_[1].address);
   EXPECT_LT(find_longest_commit_gap(), 2s);
@@ -265,6 +238,8 @@ TEST_F(ClientTest, LeavesAServerThatAnswersButDoesNotCommit) {
   enqueue_file("file", 3'000'000);
   run_until(2s);
   servers_[0].ingest->is_blocked = true;
+  servers_[1].ingest->contents = servers_[0].ingest->contents;
+  servers_[1].ingest->discard_unsynced_state();
   expect_all_saved();
   EXPECT_EQ(events_.back().server, servers_[1].address);
   EXPECT_LT(find_longest_commit_gap(), 2500ms);
@@ -288,8 +263,8 @@ TEST_F(ClientTest, FindsTheOnlyLiveServerAmongMany) {
 
 TEST_F(ClientTest, MovesToAPreferredServerAndFailsOverWithinTheLearnedList) {
   client_config_.servers = {{emulator::get_server_address(0), 7443}};
-  server_hooks_.find_preferred_servers = [this](const std::string&) {
-    return PreferredServers{1, {servers_[2].address, servers_[1].address}};
+  server_hooks_.find_route = [this](const std::string&) {
+    return ingest::Route{1, {servers_[2].address, servers_[1].address}};
   };
   start_two_paths(3);
   enqueue_file("file", 3'000'000);

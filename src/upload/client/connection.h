@@ -1,85 +1,119 @@
-// One of a client's connections, with its part in carrying the uploads.
+// One connection to a server: its stream, TLS and framing, and whether it still carries bytes.
 #pragma once
 
-#include <algorithm>
-#include <memory>
 #include <optional>
 #include <vector>
 
-#include "upload/client/client_session.h"
-#include "upload/client/sender.h"
+#include "transport/mptcp/endpoint.h"
+#include "transport/tls/session.h"
+#include "upload/protocol/protocol.h"
+#include "upload/ranges/range_scheduler.h"
 
 namespace haul::upload {
 
-enum class ConnectionRole : std::uint8_t {
-  kActive,      // Carries the uploads; there is at most one.
-  kStandby,     // Has no open upload.
-  kChallenger,  // Has opened the uploads; takes over if it is answered while the active is not.
-  kDuplicate,   // Sends the same uploads as the active one, for a RateProbe.
-  kSuccessor,   // Has opened the uploads; takes over when it is answered.
+struct ConnectionFailure {
+  enum class Kind : std::uint8_t {
+    kTransport,  // The server or the path ended it.
+    kRewrite,    // A path altered its bytes.
+    kServer,     // The authenticated server ended it, so no other path would do better.
+  };
+
+  Kind kind = Kind::kTransport;
+  Error error;  // Permanent if either side refused the other.
 };
 
-struct Connection {
-  Connection(TimePoint now, mptcp::Endpoint& endpoint, tls::Context& tls_context,
-             const mptcp::ConnectOptions& options, mptcp::StreamObserver& observer,
-             UploadQueue& queue)
-      : session(now, endpoint, tls_context, options, observer),
-        sender(queue, session),
-        start_time(now),
-        policy(options.interface_policy) {}
-
-  [[nodiscard]] bool is_connecting() const {
-    return session.get_stream().get_state() == mptcp::StreamState::kConnecting;
-  }
-  [[nodiscard]] bool is_multipath() const { return session.get_status().is_multipath; }
-  [[nodiscard]] bool is_reply_expected() const {
-    return !session.is_authenticated() || sender.has_open_handles();
-  }
-  [[nodiscard]] Health get_health(TimePoint now) const {
-    if (!is_reply_expected()) return Health::kWorking;
-    // No subflow or standby on a long path may be ready yet, so its handshake must start at once.
-    if (is_new(now) && is_silent(now)) return Health::kStalled;
-    return session.get_stall_detector().get_health(now);
-  }
-  [[nodiscard]] bool is_delivery_overdue(TimePoint now) const {
-    return sender.has_open_handles() && sender.get_delivery_tracker().is_delivery_overdue(
-                                            now, session.get_stall_detector().get_rtt());
-  }
-  // Younger than the three round trips that a path with an RTT of 1 s needs to carry data.
-  [[nodiscard]] bool is_new(TimePoint now) const { return now < start_time + 3s; }
-  // Replies still arrive through an MTU black hole, which the transport repairs.
-  [[nodiscard]] bool is_silent(TimePoint now) const {
-    const TimePoint last_message_time = session.get_last_message_time().value_or(TimePoint::min());
-    return !is_connecting() && !session.get_status().paths.empty() && !has_active_path() &&
-           last_message_time < now - 3 * kMultipathProgressInterval / 2;
-  }
-  [[nodiscard]] bool has_active_path() const {
-    return std::ranges::count(session.get_status().paths, mptcp::PathState::kActive,
-                              &mptcp::PathStatus::state) > 0;
-  }
-  [[nodiscard]] mptcp::PathState get_path_state(InterfaceId id) const {
-    const auto& paths = session.get_status().paths;
-    const auto path = std::ranges::find(paths, id, &mptcp::PathStatus::interface_id);
-    return path == paths.end() ? mptcp::PathState::kUnused : path->state;
-  }
-
-  ClientSession session;
-  Sender sender;
-  ConnectionRole role = ConnectionRole::kStandby;
-  TimePoint start_time;
-  mptcp::InterfacePolicy policy;  // As last given to the stream.
-  // Set while a standby's handshake is restricted to these interfaces.
-  std::optional<std::vector<InterfaceId>> handshake_interfaces;
-  bool has_answered = false;  // Its authentication has been acted on.
-  bool has_reported = false;  // It has carried a TruckReport.
-  bool is_closed = false;     // To be destroyed, which aborts the stream.
-
-  // See RateProbe.
-  TimePoint next_probe_time;
-  std::uint32_t lost_probe_count = 0;
-  double measured_rate = 0;
+// Something that the connection does not handle itself.
+struct ReceivedMessage {
+  ConnectionId connection_id = 0;
+  ServerMessage body;
 };
 
-using Connections = std::vector<std::unique_ptr<Connection>>;
+//   connecting -> TLS handshake -> authenticated (the server is) -> welcomed (the truck is too)
+class Connection {
+ public:
+  // With one round trip, the time without an authenticated answer after which it is stalled.
+  static constexpr Duration kStallTimeout = 800ms;
+
+  Connection(TimePoint now, ConnectionId id, mptcp::Endpoint& endpoint, tls::Context& tls_context,
+             const mptcp::ConnectOptions& options, PoolId pool_id, mptcp::StreamObserver& observer);
+
+  // Reads everything that has arrived, and renews get_status().
+  void receive_messages(TimePoint now, std::vector<ReceivedMessage>& messages);
+
+  // Queued until flush_messages() or send_range(), which may precede the end of the handshake.
+  void queue_message(const ClientMessage& message) { append_frame(output_, message); }
+  void flush_messages(TimePoint now);
+  void send_range(TimePoint now, const Data& data, Bytes payload);
+  // TCP cannot take bytes back, so it gets few in advance if another connection could send them.
+  void limit_backlog(bool is_striped);
+  [[nodiscard]] bool has_room() const { return !failure_ && tls_.get_write_capacity() > 0; }
+
+  void set_interface_policy(mptcp::InterfacePolicy policy);
+  void set_probe_interval(Duration interval);
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  // Keeps the first failure.
+  void fail(ConnectionFailure::Kind kind, const Error& error);
+
+  [[nodiscard]] ConnectionId get_id() const { return id_; }
+  [[nodiscard]] mptcp::Stream& get_stream() const { return *stream_; }
+  [[nodiscard]] const mptcp::StreamStatus& get_status() const { return status_; }
+  // Null if the connection has never had that interface.
+  [[nodiscard]] const mptcp::PathStatus* find_path(InterfaceId id) const;
+  [[nodiscard]] mptcp::PathState get_path_state(InterfaceId id) const;
+  [[nodiscard]] const mptcp::InterfacePolicy& get_interface_policy() const { return policy_; }
+  [[nodiscard]] const std::optional<ConnectionFailure>& get_failure() const { return failure_; }
+  [[nodiscard]] ConnectionState get_state(TimePoint now) const;
+  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const;
+
+  [[nodiscard]] bool is_connecting() const { return handshake_step_count_ == 0; }
+  [[nodiscard]] bool is_authenticated() const { return tls_.is_established(); }
+  [[nodiscard]] bool is_welcomed() const { return welcome_time_ != kNever; }
+  [[nodiscard]] bool is_blocked() const { return progress_.is_blocked; }
+  [[nodiscard]] bool has_unconfirmed_bytes() const { return advance_time_ != kNever; }
+  // The peer has acknowledged the handshake without finishing it, as an overloaded server does.
+  [[nodiscard]] bool is_handshake_queued() const;
+
+  // From then on the connection is stalled, unless the server answers before; may be kNever.
+  [[nodiscard]] TimePoint get_stall_time() const;
+  [[nodiscard]] bool is_stalled(TimePoint now) const { return now >= get_stall_time(); }
+  // A stall in which not even the server's messages arrive.
+  [[nodiscard]] bool is_silent(TimePoint now) const;
+  // How long it has been welcomed and not stalled.
+  [[nodiscard]] Duration get_working_duration(TimePoint now) const { return now - working_time_; }
+  [[nodiscard]] TimePoint get_last_message_time() const { return message_time_; }
+
+ private:
+  void refresh_status(TimePoint now);
+  void handle_message(TimePoint now, ServerMessage message, std::vector<ReceivedMessage>& messages);
+  void handle_progress(TimePoint now, const Progress& progress);
+  void record_write(TimePoint now);
+  void check_tls_failure();
+  void check_stream_failure();
+
+  ConnectionId id_;
+  SocketAddress server_;
+  mptcp::InterfacePolicy policy_;
+  mptcp::StreamPtr stream_;
+  tls::Session tls_;
+  FrameReader<ServerMessage> frame_reader_;
+  Buffer output_;
+  mptcp::StreamStatus status_;
+  Progress progress_;  // The last.
+  std::optional<ConnectionFailure> failure_;
+  Duration rtt_{};  // The lowest among the working paths.
+  Duration probe_interval_{};
+  TimePoint start_time_;
+  TimePoint working_time_;
+  TimePoint message_time_ = TimePoint::min();
+  TimePoint welcome_time_ = kNever;
+  // Since when it has waited for each of these, or kNever.
+  TimePoint advance_time_ = kNever;  // A confirmation of more bytes.
+  TimePoint answer_time_ = kNever;   // Any message.
+  TimePoint path_time_ = kNever;     // A working path.
+  std::int64_t welcome_unix_seconds_ = 0;
+  int handshake_step_count_ = 0;
+  bool is_draining_ = false;
+};
 
 }  // namespace haul::upload

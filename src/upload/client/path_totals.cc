@@ -1,7 +1,5 @@
 #include "upload/client/path_totals.h"
 
-#include <utility>
-
 namespace haul::upload {
 namespace {
 
@@ -23,12 +21,15 @@ void PathTotals::add_counts(const std::vector<mptcp::PathStatus>& paths) {
   }
 }
 
-void PathTotals::add_active_paths(const std::vector<mptcp::PathStatus>& paths) {
-  for (const mptcp::PathStatus& path : paths) {
-    mptcp::PathStatus& total = totals_[path.interface_id];
-    const mptcp::PathStatus previous = std::exchange(total, path);
-    add_byte_counts(total, previous);
-  }
+void copy_measurements(const mptcp::PathStatus& path, mptcp::PathStatus& total) {
+  total.local_address = path.local_address;
+  total.remote_address = path.remote_address;
+  total.smoothed_rtt = path.smoothed_rtt;
+  total.min_rtt = path.min_rtt;
+  total.congestion_window = path.congestion_window;
+  total.bytes_in_flight = path.bytes_in_flight;
+  total.bandwidth_estimate = path.bandwidth_estimate;
+  total.last_receive_time = path.last_receive_time;
 }
 
 std::vector<mptcp::PathStatus> PathTotals::list_paths() const {

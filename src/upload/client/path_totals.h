@@ -8,12 +8,13 @@
 
 namespace haul::upload {
 
+// Copies all but the state and the byte counts.
+void copy_measurements(const mptcp::PathStatus& path, mptcp::PathStatus& total);
+
 class PathTotals {
  public:
   // Adds the byte counts. An interface that is new here is PathState::kUnused.
   void add_counts(const std::vector<mptcp::PathStatus>& paths);
-  // Also takes every other field from `paths`.
-  void add_active_paths(const std::vector<mptcp::PathStatus>& paths);
   // In the order of their interfaces.
   [[nodiscard]] std::vector<mptcp::PathStatus> list_paths() const;
 

@@ -51,21 +51,22 @@ bool ReportSender::set_truck_report(TruckReport report) {
   return true;
 }
 
-void ReportSender::send_report(TimePoint now, Connection* active, bool is_queue_empty) {
+void ReportSender::send_report(TimePoint now, PoolId pool_id, Connection* connection,
+                               bool is_queue_empty) {
   deadline_ = kNever;
-  if (active == nullptr || !active->has_answered) return;
-  if (active->has_reported && !is_stale_) return;
+  if (connection == nullptr || !connection->is_welcomed()) return;
+  const bool has_reported = pool_id == reported_pool_id_;
+  if (has_reported && !is_stale_) return;
   // The end of a backlog is reported at once, since the connection may close next; so is the
   // start of a spool's, since a silent truck raises an alert only if it has one.
   const bool is_drained = truck_report_ ? truck_report_->backlog_file_count == 0 : is_queue_empty;
   const bool is_urgent = is_drained == has_reported_backlog_ && (is_drained || truck_report_);
-  if (active->has_reported && now < next_report_time_ && !is_urgent) {
+  if (has_reported && now < next_report_time_ && !is_urgent) {
     deadline_ = next_report_time_;
     return;
   }
-  active->session.queue_message(build_report());
-  active->session.flush_messages(now);
-  active->has_reported = true;
+  connection->queue_message(build_report());
+  reported_pool_id_ = pool_id;
   is_stale_ = false;
   has_reported_backlog_ = !is_drained;
   next_report_time_ = now + kReportInterval;

@@ -18,8 +18,8 @@ class ReportSender {
   // Replaces the client's queue as the reported backlog. Returns false if nothing changes.
   bool set_truck_report(TruckReport report);
   void mark_stale() { is_stale_ = true; }
-  // Sends a report on `active`, which may be null, if one is due.
-  void send_report(TimePoint now, Connection* active, bool is_queue_empty);
+  // Sends a report on `connection`, which may be null, if one is due.
+  void send_report(TimePoint now, PoolId pool_id, Connection* connection, bool is_queue_empty);
   void cancel_timer() { deadline_ = kNever; }
   [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
 
@@ -29,6 +29,7 @@ class ReportSender {
   const mptcp::Endpoint& endpoint_;
   std::function<ClientStatus()> get_status_;
   std::optional<TruckReport> truck_report_;
+  PoolId reported_pool_id_ = 0;
   TimePoint next_report_time_;
   TimePoint deadline_ = kNever;
   bool is_stale_ = false;

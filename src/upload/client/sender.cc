@@ -5,213 +5,279 @@
 namespace haul::upload {
 namespace {
 
-// Opens run this far ahead of the payload: enough for a round trip, and no further, because each
-// open reserves disk space on the server.
-constexpr std::uint64_t kMaxUnsentOpenBytes = 16 * kMebibyte;
-constexpr std::size_t kMaxUnsentOpenCount = 128;
+// Opens run this far ahead of the payload: enough for two round trips, and no further, because each
+// holds credit and disk space on the server.
+constexpr Duration kOpenAheadTime = 2s;
+constexpr double kMaxOpenAheadBytes = 16 * kMebibyte;
+constexpr std::size_t kMaxOpenAheadCount = 64;
 constexpr std::size_t kPrefetchCount = 16;
 constexpr std::uint64_t kPrefetchBytes = kMebibyte;
+// After this long without a reply, the first upload's requests are repeated on every connection.
+constexpr Duration kReplyTimeout = 300ms;
 constexpr Duration kReopenDelayStep = 50ms;
 constexpr Duration kMaxReopenDelay = 1s;
 
-Handle get_handle(const UploadReply& reply) {
-  return std::visit([](const auto& body) { return body.handle; }, reply);
-}
-
 }  // namespace
 
-void Sender::update_openings(TimePoint now, bool may_open) {
-  std::uint64_t unsent_bytes = 0;
-  std::size_t unsent_count = 0;
-  next_reopen_time_ = kNever;
-  for (auto entry = openings_.begin(); entry != openings_.end();) {
-    auto& [id, opening] = *entry;
-    Upload* upload = queue_.find_upload(id);
-    if (upload == nullptr) {
-      entry = close_opening(entry);
-      continue;
+std::pair<Opening*, Upload*> Sender::find_opening(Handle handle) {
+  const auto entry = openings_.find(handle);
+  Upload* upload =
+      entry == openings_.end() ? nullptr : queue_.find_upload(entry->second.get_upload_id());
+  return {upload == nullptr ? nullptr : &entry->second, upload};
+}
+
+void Sender::handle_message(TimePoint now, const ReceivedMessage& message) {
+  if (pool_.find_connection(message.connection_id) == nullptr) return;
+  update_time_ = now;
+  if (const auto* receipt = std::get_if<Receipt>(&message.body)) {
+    handle_receipt(now, message.connection_id, *receipt);
+  } else if (const auto* reply = std::get_if<UploadReply>(&message.body)) {
+    handle_reply(now, *reply);
+  } else if (const auto* rejected = std::get_if<Rejected>(&message.body)) {
+    scheduler_.handle_rejection(message.connection_id, *rejected);
+    if (Opening* opening = find_opening(rejected->handle).first) opening->stop_speculation();
+  } else if (const auto* credit = std::get_if<OpenCredit>(&message.body)) {
+    open_credit_ = std::clamp<std::size_t>(credit->handle_count, 1, kMaxOpenUploadCount);
+  }
+}
+
+void Sender::handle_receipt(TimePoint now, ConnectionId id, const Receipt& receipt) {
+  for (const Window& window : receipt.windows) {
+    const auto [opening, upload] = find_opening(window.handle);
+    if (opening == nullptr) continue;
+    if (!opening->handle_window(window, *upload)) {
+      close_handle(window.handle);
+    } else if (opening->is_open()) {
+      upload->source->release_before(opening->get_ranges().get_prefix_size());
     }
-    if (!opening.handle && now >= opening.reopen_time) send_open(now, *upload, opening);
-    if (!opening.handle) next_reopen_time_ = std::min(next_reopen_time_, opening.reopen_time);
-    unsent_bytes += opening.size - opening.send_offset;
-    unsent_count += opening.send_offset < opening.size ? 1 : 0;
-    ++entry;
   }
-  while (may_open && openings_.size() < kMaxOpenUploadCount && unsent_bytes < kMaxUnsentOpenBytes &&
-         unsent_count < kMaxUnsentOpenCount) {
-    Upload* upload = queue_.find_next_upload(last_upload_id_);
-    if (upload == nullptr) break;
-    last_upload_id_ = upload->id;
-    send_open(now, *upload, openings_[upload->id]);
-    unsent_bytes += upload->get_size();
-    ++unsent_count;
-  }
-}
-
-void Sender::send_open(TimePoint now, Upload& upload, Opening& opening) {
-  if (upload_ids_.empty()) session_.get_stall_detector().restart(now);
-  const SourceDescription& description = upload.source->get_description();
-  ++upload.open_count;
-  opening.handle = ++last_handle_;
-  opening.failed_handle.reset();
-  opening.size = description.size;
-  opening.send_offset = 0;
-  opening.is_opened = false;
-  // Once a server may hold a prefix, sending from 0 would probably only repeat it.
-  const bool is_new = upload.sent_offset == 0 && upload.committed_offset == 0;
-  opening.send_limit = is_new ? std::min(description.size, kMaxSpeculativeSize) : 0;
-  opening.known_commit = upload.get_commit();
-  upload_ids_.emplace(last_handle_, upload.id);
-  session_.queue_message(Open{last_handle_, description.name, description.size, description.sha256,
-                              upload.generation, upload.committed_offset});
-}
-
-Sender::Openings::iterator Sender::close_opening(Openings::iterator opening) {
-  if (const std::optional<Handle> handle = opening->second.handle) {
-    session_.queue_message(Close{*handle});
-    upload_ids_.erase(*handle);
-  } else if (const std::optional<Handle> failed_handle = opening->second.failed_handle) {
-    session_.queue_message(Close{*failed_handle});
-  }
-  return openings_.erase(opening);
-}
-
-void Sender::close_all_openings() {
-  while (!openings_.empty()) close_opening(openings_.begin());
-  last_upload_id_ = 0;
-  next_reopen_time_ = kNever;
-}
-
-std::uint64_t Sender::send_payload(TimePoint now) {
-  std::uint64_t sent_bytes = 0;
-  for (auto entry = openings_.begin(); entry != openings_.end(); ++entry) {
-    auto& [id, opening] = *entry;
-    if (!opening.handle || opening.send_offset == opening.size) continue;
-    Upload* upload = queue_.find_upload(id);
-    if (upload == nullptr || send_upload(now, *upload, opening, sent_bytes)) continue;
-    prefetch_uploads(entry);
-    break;
-  }
-  return sent_bytes;
-}
-
-bool Sender::send_upload(TimePoint now, Upload& upload, Opening& opening,
-                         std::uint64_t& sent_bytes) {
-  while (opening.send_offset < opening.send_limit) {
-    const std::size_t capacity = session_.get_payload_capacity();
-    if (capacity == 0) return false;
-    const Expected<Bytes> block = upload.source->read(opening.send_offset);
-    if (!block) {
-      queue_.fail_upload(upload, {}, block.error());
-      return true;
-    }
-    if (block->empty()) return false;
-    const std::size_t size =
-        std::min({block->size(), capacity, opening.send_limit - opening.send_offset});
-    session_.send_data(now, *opening.handle, opening.send_offset, block->first(size));
-    opening.send_offset += size;
-    delivery_tracker_.record_message(
-        now, session_.get_stall_detector().get_rtt(),
-        {session_.get_stream().get_written_offset(), upload.id, opening.send_offset});
-    sent_bytes += size;
-    queue_.set_sent_offset(upload, std::max(upload.sent_offset, opening.send_offset));
-  }
-  if (opening.send_offset < opening.size) return false;
-  upload.source->release_buffers();
-  return true;
-}
-
-void Sender::prefetch_uploads(Openings::const_iterator opening) {
-  std::uint64_t preceding_bytes = 0;
-  for (std::size_t count = 0;
-       opening != openings_.end() && count < kPrefetchCount && preceding_bytes < kPrefetchBytes;
-       ++opening, ++count) {
-    const Opening& state = opening->second;
-    const Upload* upload = queue_.find_upload(opening->first);
-    if (upload != nullptr && state.send_offset < state.send_limit) {
-      upload->source->prefetch(state.send_offset);
-    }
-    preceding_bytes += state.size - state.send_offset;
-  }
-}
-
-bool Sender::is_commit_expected() const {
-  return std::ranges::any_of(openings_, [this](const auto& entry) {
-    const Upload* upload = queue_.find_upload(entry.first);
-    const Opening& opening = entry.second;
-    return upload != nullptr && (!opening.is_opened || opening.send_offset == opening.size ||
-                                 opening.send_offset > upload->committed_offset);
-  });
-}
-
-std::uint64_t Sender::sum_send_offsets() const {
-  std::uint64_t sum = 0;
-  for (const auto& [id, opening] : openings_) {
-    if (queue_.find_upload(id) != nullptr) sum += opening.send_offset;
-  }
-  return sum;
-}
-
-bool Sender::is_expected(const UploadReply& reply) const {
-  const auto id = upload_ids_.find(get_handle(reply));
-  return id != upload_ids_.end() && queue_.find_upload(id->second) != nullptr;
+  if (scheduler_.handle_receipt(now, id, receipt.processed_bytes)) return;
+  pool_.find_connection(id)->fail(
+      ConnectionFailure::Kind::kServer,
+      {ErrorCause::kProtocolViolation,
+       fmt::format("a receipt has processed_bytes={}, more than were sent",
+                   receipt.processed_bytes)});
 }
 
 void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
-  Upload& upload = *queue_.find_upload(upload_ids_.at(get_handle(reply)));
-  Opening& opening = openings_.at(upload.id);
-  if (const auto* opened = std::get_if<Opened>(&reply)) {
-    return handle_opened(now, upload, opening, *opened);
-  }
-  if (const auto* committed = std::get_if<Committed>(&reply)) {
-    if (!check_offset(upload, committed->committed_offset, opening.size)) return;
-    opening.reopen_count = 0;
+  const Handle handle = get_handle(reply);
+  const auto [opening, upload] = find_opening(handle);
+  if (opening == nullptr) return;
+  opening->record_activity(now);
+  if (const auto* reserved = std::get_if<Reserved>(&reply)) {
+    if (!upload->ordinal.is_assigned()) upload->ordinal = reserved->ordinal;
+  } else if (const auto* opened = std::get_if<Opened>(&reply)) {
+    if (!opening->handle_opened(*opened)) return close_handle(handle);
+    check_opening(now, *opening, *upload);
+  } else if (const auto* committed = std::get_if<Committed>(&reply)) {
+    if (!opening->handle_commit(committed->committed_offset, *upload)) return close_handle(handle);
     reopen_cause_.clear();
-    // Another connection of this truck may have supplied bytes that this one has yet to send.
-    opening.send_offset = std::max(opening.send_offset, committed->committed_offset);
-    queue_.set_sent_offset(upload, std::max(upload.sent_offset, opening.send_offset));
-    session_.get_stall_detector().handle_commit();
-    return queue_.record_commit(now, upload, session_.get_server(), committed->generation,
-                                committed->committed_offset);
+    if (!check_opening(now, *opening, *upload) || !opening->is_open()) return;
+    queue_.record_commit(now, *upload, pool_.get_server(), committed->committed_offset);
+  } else {
+    remove_opening(handle);
+    if (const auto* failed = std::get_if<Failed>(&reply))
+      return handle_failure(now, *upload, *failed);
+    handle_completion(now, *upload, std::get<Completed>(reply).seal);
   }
-  upload_ids_.erase(*std::exchange(opening.handle, std::nullopt));
-  if (const auto* failed = std::get_if<Failed>(&reply)) {
-    return handle_failed(now, upload, opening, *failed);
-  }
-  session_.get_stall_detector().handle_commit();
-  queue_.complete_upload(now, upload, session_.get_server(), std::get<Completed>(reply).generation);
 }
 
-void Sender::handle_opened(TimePoint now, Upload& upload, Opening& opening, const Opened& opened) {
-  if (!check_offset(upload, opened.resume_offset, opening.size) ||
-      !check_offset(upload, opened.committed_offset, opened.resume_offset)) {
-    return;
+void Sender::handle_completion(TimePoint now, Upload& upload, const Seal& seal) {
+  const SocketAddress server = pool_.get_server();
+  if (upload.seal != seal) {
+    return queue_.fail_upload(
+        upload, server,
+        {ErrorCause::kContentMismatch,
+         fmt::format("the upload was completed with another Seal: size={} sha256={}", seal.size,
+                     to_hex(seal.sha256))});
   }
-  opening.send_offset = std::max(opening.send_offset, opened.resume_offset);
-  opening.send_limit = opening.size;
-  opening.is_opened = has_opened_upload_ = true;
-  session_.get_stall_detector().handle_commit();
-  queue_.set_sent_offset(upload, opening.send_offset);
-  queue_.record_opening(now, upload, session_.get_server(), opening.known_commit,
-                        {opened.generation, opened.committed_offset});
+  queue_.record_commit(now, upload, server, seal.size);
+  queue_.complete_upload(now, upload, server);
 }
 
-void Sender::handle_failed(TimePoint now, Upload& upload, Opening& opening, const Failed& failed) {
-  Error error = failed.refusal.to_error();
-  error.message = fmt::format("server {}: {}", session_.get_server().to_string(), error.message);
-  if (!failed.should_reopen) return queue_.fail_upload(upload, session_.get_server(), error);
-  opening.is_opened = false;
-  opening.failed_handle = failed.handle;
-  reopen_cause_ = std::move(error.message);
-  opening.reopen_time = now + std::min(opening.reopen_count++ * kReopenDelayStep, kMaxReopenDelay);
+void Sender::handle_failure(TimePoint now, Upload& upload, const Failed& failed) {
+  const SocketAddress server = pool_.get_server();
+  const Error error{failed.cause, fmt::format("server {}: {}", server.to_string(), failed.message)};
+  if (error.cause == ErrorCause::kRemoved) return queue_.record_removal(upload, server, error);
+  if (!failed.should_reopen) return queue_.fail_upload(upload, server, error);
+  reopen_cause_ = error.message;
+  const Duration delay = std::min(upload.reopen_count++ * kReopenDelayStep, kMaxReopenDelay);
+  upload.reopen_time = now + delay;
+  pool_.report_server_delay(now, upload.reopen_count * delay);
 }
 
-bool Sender::check_offset(const Upload& upload, std::uint64_t offset, std::uint64_t limit) {
-  if (offset <= limit) return true;
-  session_.fail({{ErrorCause::kFailed,
-                  fmt::format("invalid reply for an upload of size={}: offset={} exceeds {}",
-                              upload.get_size(), offset, limit)}});
-  return false;
+bool Sender::check_opening(TimePoint now, Opening& opening, Upload& upload) {
+  const Expected<std::optional<Opened>> opened = opening.check_opening(upload);
+  if (!opened) {
+    queue_.fail_upload(upload, pool_.get_server(), opened.error());
+  } else if (*opened) {
+    queue_.record_opening(now, upload, pool_.get_server(), **opened);
+  }
+  return opened.has_value();
+}
+
+void Sender::send_uploads(TimePoint now, std::span<const ConnectionState> states) {
+  if (std::exchange(pool_id_, pool_.get_pool_id()) != pool_.get_pool_id()) {
+    while (!openings_.empty()) remove_opening(openings_.begin()->first);
+    closed_handles_.clear();
+    open_credit_ = kInitialOpenCredit;
+    update_time_ = now;
+  }
+  scheduler_.update_connections(now, states);
+  for (Connection* connection : pool_.get_connections())
+    connection->limit_backlog(states.size() > 1);
+  if (std::exchange(connection_count_, states.size()) != states.size()) update_time_ = now;
+  // The last range of an upload asks for another update, which may open the next ones.
+  do {
+    if (now >= update_time_ || queue_change_count_ != queue_.get_change_count())
+      update_openings(now);
+    scheduler_.assign_ranges(now, *this);
+  } while (now >= update_time_);
+}
+
+void Sender::update_openings(TimePoint now) {
+  for (auto entry = openings_.begin(); entry != openings_.end();) {
+    auto& [handle, opening] = *entry++;
+    Upload* upload = queue_.find_upload(opening.get_upload_id());
+    if (upload == nullptr || !update_opening(now, opening, *upload)) close_handle(handle);
+  }
+  open_uploads(now);
+  queue_change_count_ = queue_.get_change_count();
+  update_time_ = now + ConnectionPool::kTickInterval / 2;
+}
+
+bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload) {
+  if (!check_opening(now, opening, upload)) return false;
+  opening.update_connections(now, pool_, upload);
+  opening.update_sendable_size(upload);
+  scheduler_.set_rank(upload.handle, upload.rank);
+  // The server closes a pool's handles with its last connection.
+  if (opening.get_connection_ids().empty() && !pool_.is_welcomed()) return false;
+  const Duration wait_duration = now - opening.get_activity_time();
+  if (!upload.is_pending()) return wait_duration < kOpenAheadTime;
+
+  const bool is_reachable = std::ranges::any_of(opening.get_connection_ids(), [&](ConnectionId id) {
+    return !pool_.find_connection(id)->is_stalled(now);
+  });
+  if (!is_reachable) {
+    opening.attach_connection(*pool_.find_connection(scheduler_.find_fastest_connection()), upload);
+  }
+  if (wait_duration >= kReplyTimeout && &upload == queue_.get_pending_uploads().begin()->second) {
+    for (Connection* connection : pool_.get_connections())
+      opening.attach_connection(*connection, upload);
+  }
+  return true;
+}
+
+void Sender::open_uploads(TimePoint now) {
+  Connection* connection = pool_.find_connection(scheduler_.find_fastest_connection());
+  double rate = 0;
+  for (const Connection* other : pool_.get_connections()) {
+    rate += scheduler_.get_bytes_per_second(other->get_id());
+  }
+  const auto max_unsent_bytes = static_cast<std::uint64_t>(
+      std::clamp<double>(rate * to_seconds(kOpenAheadTime), kPrefetchBytes, kMaxOpenAheadBytes));
+  const auto send_closes = [&] {
+    for (const Handle handle : std::exchange(closed_handles_, {}))
+      connection->queue_message(Close{handle});
+  };
+  if (connection != nullptr) send_closes();
+
+  std::uint64_t unsent_bytes = 0;
+  std::size_t unsent_count = 0;
+  for (const auto& [rank, upload] : queue_.get_pending_uploads()) {
+    if (unsent_bytes >= max_unsent_bytes || unsent_count >= kMaxOpenAheadCount) break;
+    if (upload->handle == 0) {
+      if (now < upload->reopen_time) continue;
+      if (connection == nullptr) {
+        if (upload->received_offset < upload->available_size)
+          upload->source->prefetch(upload->received_offset);
+        break;
+      }
+      if (!acquire_open_credit(*upload)) break;
+      send_closes();
+      const Handle handle = upload->handle = allocate_handle();
+      ++upload->open_count;
+      openings_.try_emplace(handle, now, handle, *upload, scheduler_.add_stream(handle, rank))
+          .first->second.attach_connection(*connection, *upload);
+    }
+    const Opening& opening = openings_.at(upload->handle);
+    const std::optional<Range> range = opening.get_ranges().find_unsent_range();
+    if (range && unsent_count < kPrefetchCount && unsent_bytes < kPrefetchBytes) {
+      upload->source->prefetch(range->begin);
+    }
+    // An upload that waits for its source delays no other.
+    if (opening.is_checking() || scheduler_.is_blocked(upload->handle)) continue;
+    const std::uint64_t byte_count = opening.count_unsent_bytes(*upload);
+    unsent_bytes += byte_count;
+    unsent_count += byte_count > 0 ? 1 : 0;
+  }
+}
+
+bool Sender::acquire_open_credit(const Upload& upload) {
+  const auto get_order = [this](const auto& entry) {
+    const Upload& other = *queue_.find_upload(entry.second.get_upload_id());
+    return std::pair(!other.is_pending(), other.rank);
+  };
+  const StreamRank last_equal_rank{upload.rank.priority, upload.rank.group, UINT64_MAX};
+  while (openings_.size() >= open_credit_) {
+    const auto last = std::ranges::max_element(openings_, {}, get_order);
+    if (get_order(*last) < std::pair(false, last_equal_rank)) return false;
+    close_handle(last->first);
+  }
+  return true;
+}
+
+bool Sender::is_waiting_locally(TimePoint now) const {
+  const auto& pending = queue_.get_pending_uploads();
+  if (pending.empty() || !pool_.is_working(now)) return false;
+  const auto first = openings_.find(pending.begin()->second->handle);
+  return (first != openings_.end() && first->second.is_checking()) ||
+         std::ranges::all_of(pool_.get_connections(), [&](const Connection* connection) {
+           return connection->is_stalled(now) ||
+                  scheduler_.get_limit(connection->get_id()) == SendLimit::kPriority;
+         });
+}
+
+void Sender::close_handle(Handle handle) {
+  // On the attached connections, the Close follows the Open; on the fastest, it arrives first.
+  const ConnectionId fastest_id = scheduler_.find_fastest_connection();
+  for (const ConnectionId id : openings_.at(handle).get_connection_ids()) {
+    Connection* connection = pool_.find_connection(id);
+    if (connection != nullptr && id != fastest_id) connection->queue_message(Close{handle});
+  }
+  closed_handles_.push_back(handle);
+  remove_opening(handle);
+}
+
+void Sender::remove_opening(Handle handle) {
+  if (Upload* upload = find_opening(handle).second) {
+    upload->handle = 0;
+    upload->source->release_buffers();
+  }
+  openings_.erase(handle);
+  scheduler_.remove_stream(handle);
+}
+
+RangeWriter::Result Sender::write_range(TimePoint now, ConnectionId id, Handle handle,
+                                        Range range) {
+  const auto [opening, upload] = find_opening(handle);
+  if (opening == nullptr) return {};
+  const Expected<Bytes> block = upload->source->read(range.begin);
+  if (!block) queue_.fail_upload(*upload, {}, block.error());
+  if (!block || block->empty()) return {};
+
+  Connection& connection = *pool_.find_connection(id);
+  const Bytes payload = block->first(std::min(block->size(), range.size()));
+  opening->attach_connection(connection, *upload);
+  connection.send_range(now, {handle, range.begin, static_cast<std::uint32_t>(payload.size())},
+                        payload);
+  opening->record_activity(now);
+  payload_bytes_ += payload.size();
+  const std::uint64_t end_offset = range.begin + payload.size();
+  upload->sent_offset = std::max(upload->sent_offset, end_offset);
+  if (end_offset == upload->available_size) update_time_ = now;
+  return {payload.size(), connection.get_stream().get_written_offset()};
 }
 
 }  // namespace haul::upload

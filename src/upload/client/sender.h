@@ -1,79 +1,66 @@
-// Sends the queue's uploads over one session, in order, with the opens pipelined ahead.
+// Sends a queue's uploads over a pool: opens them in order, feeds their bytes to the scheduler, and
+// applies the server's replies.
 #pragma once
 
 #include <map>
 
-#include "upload/client/client_session.h"
-#include "upload/client/delivery_tracker.h"
-#include "upload/client/upload_queue.h"
+#include "upload/client/opening.h"
 
 namespace haul::upload {
 
-class Sender {
+class Sender final : private RangeWriter {
  public:
-  Sender(UploadQueue& queue, ClientSession& session) : queue_(queue), session_(session) {}
+  // The arguments must outlive the sender.
+  Sender(UploadQueue& queue, ConnectionPool& pool) : queue_(queue), pool_(pool) {}
 
-  // Closes the handles of uploads that left the queue, and opens further uploads.
-  void update_openings(TimePoint now, bool may_open);
-  // Returns the number of payload bytes written.
-  std::uint64_t send_payload(TimePoint now);
-  // False for a reply whose handle was closed in the meantime.
-  [[nodiscard]] bool is_expected(const UploadReply& reply) const;
-  // Precondition: is_expected(reply). Fails the session if the reply is invalid.
-  void handle_reply(TimePoint now, const UploadReply& reply);
-  void close_all_openings();
-  // Call it after the session has read its input, and before handle_reply().
-  void track_delivery() {
-    delivery_tracker_.handle_confirmation(session_.get_stall_detector().get_confirmation(), queue_);
-  }
-  [[nodiscard]] const DeliveryTracker& get_delivery_tracker() const { return delivery_tracker_; }
+  void handle_message(TimePoint now, const ReceivedMessage& message);
+  // `states` describes the pool's connections.
+  void send_uploads(TimePoint now, std::span<const ConnectionState> states);
+  Handle allocate_handle() { return ++last_handle_; }
 
-  // The server owes a reply.
-  [[nodiscard]] bool has_open_handles() const { return !upload_ids_.empty(); }
-  // The server owes an Opened, or a commit of bytes that were sent.
-  [[nodiscard]] bool is_commit_expected() const;
-  // The sum of the offsets up to which the queued uploads were written or skipped.
-  [[nodiscard]] std::uint64_t sum_send_offsets() const;
-  [[nodiscard]] TimePoint get_next_deadline() const { return next_reopen_time_; }
+  [[nodiscard]] const RangeScheduler& get_scheduler() const { return scheduler_; }
+  // The first upload waits for its source to check a prefix, or every working connection for a more
+  // urgent client.
+  [[nodiscard]] bool is_waiting_locally(TimePoint now) const;
+  [[nodiscard]] std::uint64_t get_payload_bytes() const { return payload_bytes_; }
   // Why the server last asked to open an upload again; cleared by the next commit.
   [[nodiscard]] const std::string& get_reopen_cause() const { return reopen_cause_; }
 
-  // The server has told this connection a resume offset.
-  [[nodiscard]] bool has_opened_upload() const { return has_opened_upload_; }
-
  private:
-  struct Opening {
-    std::optional<Handle> handle;  // Unset while waiting for `reopen_time`.
-    // The handle that failed. Its Close tells the server that no second Open will follow.
-    std::optional<Handle> failed_handle;
-    std::uint64_t size = 0;
-    std::uint64_t send_offset = 0;
-    std::uint64_t send_limit = 0;  // Below `size` until the resume offset is known.
-    Commit known_commit;
-    TimePoint reopen_time;
-    std::uint32_t reopen_count = 0;
-    bool is_opened = false;
-  };
-  using Openings = std::map<UploadId, Opening>;
+  bool has_room(ConnectionId id) override { return pool_.find_connection(id)->has_room(); }
+  Result write_range(TimePoint now, ConnectionId id, Handle handle, Range range) override;
 
-  void send_open(TimePoint now, Upload& upload, Opening& opening);
-  Openings::iterator close_opening(Openings::iterator opening);
-  // Returns false if the following uploads must wait for this one.
-  bool send_upload(TimePoint now, Upload& upload, Opening& opening, std::uint64_t& sent_bytes);
-  void prefetch_uploads(Openings::const_iterator opening);
-  void handle_opened(TimePoint now, Upload& upload, Opening& opening, const Opened& opened);
-  void handle_failed(TimePoint now, Upload& upload, Opening& opening, const Failed& failed);
-  bool check_offset(const Upload& upload, std::uint64_t offset, std::uint64_t limit);
+  // Both are null for a handle that is closed, or whose upload has left the queue.
+  std::pair<Opening*, Upload*> find_opening(Handle handle);
+  void handle_receipt(TimePoint now, ConnectionId id, const Receipt& receipt);
+  void handle_reply(TimePoint now, const UploadReply& reply);
+  void handle_completion(TimePoint now, Upload& upload, const Seal& seal);
+  void handle_failure(TimePoint now, Upload& upload, const Failed& failed);
+  // Returns false if the upload failed.
+  bool check_opening(TimePoint now, Opening& opening, Upload& upload);
+
+  void update_openings(TimePoint now);
+  // Returns false if the handle must be closed.
+  bool update_opening(TimePoint now, Opening& opening, Upload& upload);
+  void open_uploads(TimePoint now);
+  // Closes the handle of a less urgent upload if the credit is used up.
+  bool acquire_open_credit(const Upload& upload);
+  void close_handle(Handle handle);
+  void remove_opening(Handle handle);
 
   UploadQueue& queue_;
-  ClientSession& session_;
-  Openings openings_;
-  DeliveryTracker delivery_tracker_;
-  std::map<Handle, UploadId> upload_ids_;
-  UploadId last_upload_id_ = 0;
-  bool has_opened_upload_ = false;
+  ConnectionPool& pool_;
+  RangeScheduler scheduler_;
+  std::map<Handle, Opening> openings_;
+  std::vector<Handle> closed_handles_;  // Their Close messages await a connection.
+  PoolId pool_id_ = 0;                  // To which the handles and the credit belong.
+  std::size_t open_credit_ = kInitialOpenCredit;
   Handle last_handle_ = 0;
-  TimePoint next_reopen_time_ = kNever;
+  // The openings are updated after a change, and otherwise once per tick.
+  std::uint64_t queue_change_count_ = 0;
+  std::size_t connection_count_ = 0;
+  TimePoint update_time_;
+  std::uint64_t payload_bytes_ = 0;
   std::string reopen_cause_;
 };
 

@@ -10,11 +10,26 @@ constexpr Duration kMaxRetryDelay = 1s;
 
 }  // namespace
 
-ServerList::ServerList(const std::vector<SocketAddress>& configured_servers) {
-  HAUL_CHECK(!configured_servers.empty());
-  for (const SocketAddress& address : configured_servers) {
-    if (find_entry(address) == nullptr) entries_.push_back({address, {}, 0, 0, true});
+void ServerList::set_configured_servers(const std::vector<SocketAddress>& addresses) {
+  for (Entry& entry : entries_) entry.is_configured = false;
+  for (const SocketAddress& address : addresses) {
+    Entry* entry = find_entry(address);
+    (entry == nullptr ? entries_.emplace_back(Entry{address}) : *entry).is_configured = true;
   }
+  remove_unlisted_servers();
+}
+
+void ServerList::remove_unlisted_servers() {
+  std::erase_if(entries_,
+                [](const Entry& entry) { return !entry.is_configured && !entry.is_preferred; });
+}
+
+std::vector<SocketAddress> ServerList::list_preferred_servers() const {
+  std::vector<SocketAddress> addresses;
+  for (const Entry& entry : entries_) {
+    if (entry.is_preferred) addresses.push_back(entry.address);
+  }
+  return addresses;
 }
 
 void ServerList::set_preferred_servers(const PreferredServers& servers) {
@@ -28,13 +43,14 @@ void ServerList::set_preferred_servers(const PreferredServers& servers) {
     entry->is_preferred = true;
     std::rotate(entries_.data(), entry, entry + 1);
   }
-  std::erase_if(entries_,
-                [](const Entry& entry) { return !entry.is_configured && !entry.is_preferred; });
+  if (servers.should_redirect && !entries_.empty()) entries_.front().unanswered_count = 0;
+  remove_unlisted_servers();
 }
 
 bool ServerList::is_preferred(const SocketAddress& address) const {
   const auto entry = std::ranges::find(entries_, address, &Entry::address);
-  return !entries_.front().is_preferred || (entry != entries_.end() && entry->is_preferred);
+  return entries_.empty() || !entries_.front().is_preferred ||
+         (entry != entries_.end() && entry->is_preferred);
 }
 
 std::optional<SocketAddress> ServerList::select_server(
@@ -74,6 +90,7 @@ void ServerList::record_failure(TimePoint now, const SocketAddress& address, con
                                 bool was_useful, RandomSource& random) {
   Entry* entry = find_entry(address);
   if (entry == nullptr) return;
+  entry->unanswered_count = std::max(entry->unanswered_count, 1U);
   entry->has_refused = !error.is_temporary();
   entry->failure_count = was_useful && !entry->has_refused ? 0 : entry->failure_count + 1;
   const Duration delay = std::min(entry->failure_count * kRetryDelayStep, kMaxRetryDelay);

@@ -12,10 +12,10 @@ namespace haul::upload {
 
 class ServerList {
  public:
-  explicit ServerList(const std::vector<SocketAddress>& configured_servers);
-
+  void set_configured_servers(const std::vector<SocketAddress>& addresses);
   // Ignores a list from an older map than the last one.
   void set_preferred_servers(const PreferredServers& servers);
+  [[nodiscard]] std::vector<SocketAddress> list_preferred_servers() const;
   // True for every server while no server has named preferred ones.
   [[nodiscard]] bool is_preferred(const SocketAddress& address) const;
 
@@ -48,6 +48,7 @@ class ServerList {
     bool has_refused = false;
   };
 
+  void remove_unlisted_servers();
   Entry* find_entry(const SocketAddress& address);
 
   std::vector<Entry> entries_;  // The preferred ones first.

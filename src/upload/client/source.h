@@ -13,7 +13,11 @@
 
 namespace haul::upload {
 
-// Constant while the source is queued.
+// Orders the uploads of one priority, before their age does.
+enum class Rank : std::uint8_t { kLive, kNormal, kBulk };
+
+// Constant while the source is queued, except that the modification time is read again for the
+// Seal.
 struct SourceDescription {
   std::string name;
   VersionId upload_id{};
@@ -25,6 +29,7 @@ struct SourceDescription {
   bool is_resumed = false;
   // False: the client reserves the name's next ordinal. True: Source::get_ordinal() supplies one.
   bool supplies_ordinal = false;
+  Rank rank = Rank::kNormal;
 };
 
 // A byte stream that may grow until it has a Seal. Never blocks. All calls, and the ready handler,

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "upload/protocol/protocol.h"
-
 namespace haul::upload {
 namespace {
 
 constexpr Duration kDeadlineExtension = 5s;
-// Commits of a new generation restart the deadline, so repeated restarts need their own limit.
-constexpr std::uint32_t kMaxRestartCount = 5;
+// Commits of a new attempt restart the deadline, so repeated removals need their own limit.
+constexpr std::uint32_t kMaxRemovalCount = 5;
 
 }  // namespace
 
@@ -17,16 +15,26 @@ UploadQueue::~UploadQueue() {
   for (const auto& [id, upload] : uploads_) upload.source->set_ready_handler(nullptr);
 }
 
-UploadId UploadQueue::add_upload(std::shared_ptr<Source> source) {
+UploadId UploadQueue::add_upload(std::shared_ptr<Source> source, Priority priority) {
   const UploadId id = next_id_++;
   Upload& upload = uploads_.emplace(id, Upload{id, std::move(source)}).first->second;
-  upload.source->set_ready_handler(ready_handler_);
-  queued_bytes_ += upload.get_size();
-  if (const Expected<> result = validate_upload_name(upload.source->get_description().name);
-      !result) {
-    fail_upload(upload, {}, result.error());
-  }
+  const SourceDescription& description = upload.source->get_description();
+  upload.rank = {priority, static_cast<std::uint8_t>(description.rank), id};
+  upload.committed_offset = upload.received_offset = description.known_committed_offset;
+  upload.source->set_ready_handler([this, id] {
+    changed_ids_.push_back(id);
+    change_handler_();
+  });
+  changed_ids_.push_back(id);
   return id;
+}
+
+void UploadQueue::set_priority(UploadId id, Priority priority) {
+  Upload* upload = find_upload(id);
+  if (upload == nullptr) return;
+  pending_.erase(upload->rank);
+  upload->rank.priority = priority;
+  update_pending(*upload);
 }
 
 void UploadQueue::cancel_upload(UploadId id) {
@@ -34,53 +42,88 @@ void UploadQueue::cancel_upload(UploadId id) {
   events_.remove_if([id](const UploadEvent& event) { return event.id == id; });
 }
 
+void UploadQueue::poll_sources() {
+  for (const UploadId id : std::exchange(changed_ids_, {})) {
+    Upload* upload = find_upload(id);
+    if (upload == nullptr) continue;
+    if (const Expected<> result = poll_source(*upload); !result) {
+      fail_upload(*upload, {}, result.error());
+    }
+  }
+}
+
+Expected<> UploadQueue::poll_source(Upload& upload) {
+  Source& source = *upload.source;
+  HAUL_TRY(validate_upload_name(source.get_description().name));
+  if (!upload.seal) {
+    const Expected<std::optional<Seal>> seal = source.poll_seal();
+    HAUL_TRY(seal);
+    upload.seal = *seal;
+  }
+  upload.available_size = source.get_available_size();
+  if (source.get_description().supplies_ordinal) upload.ordinal = source.get_ordinal();
+  update_pending(upload);
+  return {};
+}
+
+void UploadQueue::update_pending(Upload& upload) {
+  ++change_count_;
+  if (upload.is_pending()) {
+    pending_.try_emplace(upload.rank, &upload);
+  } else {
+    pending_.erase(upload.rank);
+  }
+}
+
 Upload* UploadQueue::find_upload(UploadId id) {
   const auto upload = uploads_.find(id);
   return upload == uploads_.end() ? nullptr : &upload->second;
 }
 
-Upload* UploadQueue::find_next_upload(UploadId id) {
-  const auto upload = uploads_.upper_bound(id);
-  return upload == uploads_.end() ? nullptr : &upload->second;
-}
-
-void UploadQueue::set_sent_offset(Upload& upload, std::uint64_t offset) {
-  sent_bytes_ += offset - std::exchange(upload.sent_offset, offset);
-}
-
 void UploadQueue::summarize(ClientStatus& status) const {
   status.queued_upload_count = uploads_.size();
-  status.queued_bytes = queued_bytes_;
-  status.sent_bytes = sent_bytes_;
-  status.committed_bytes = committed_bytes_;
+  for (const auto& [id, upload] : uploads_) {
+    const std::uint64_t size = upload.get_size();
+    status.queued_bytes += size;
+    status.sent_bytes += std::min(size, std::max(upload.sent_offset, upload.committed_offset));
+    status.committed_bytes += std::min(size, upload.committed_offset);
+  }
 }
 
 void UploadQueue::record_opening(TimePoint now, Upload& upload, const SocketAddress& server,
-                                 Commit known, Commit opened) {
-  // Another connection may have reported a later commit while the reply was on its way. A reply
-  // below `known` is reported as it is: that server lost data.
-  const auto [generation, offset] =
-      opened >= known ? std::max(opened, upload.get_commit()) : opened;
-  if (set_committed_offset(upload, generation, offset)) restart_deadline(now, upload);
+                                 const Opened& opened) {
+  upload.generation = opened.generation;
+  raise_committed_offset(now, upload, opened.committed_offset);
   queue_event(EventKind::kOpened, upload, server);
-  if (upload.restart_count <= kMaxRestartCount) return;
-  fail_upload(upload, server,
-              {ErrorCause::kUnavailable,
-               fmt::format("the server discarded the committed prefix {} times; generation={}",
-                           upload.restart_count, generation)});
 }
 
 void UploadQueue::record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
-                                std::uint64_t generation, std::uint64_t committed_offset) {
-  // Two connections may report on one upload, and either may be behind the other.
-  if (Commit{generation, committed_offset} <= upload.get_commit()) return;
-  if (set_committed_offset(upload, generation, committed_offset)) restart_deadline(now, upload);
-  queue_event(EventKind::kCommitted, upload, server);
+                                std::uint64_t offset) {
+  // A server that takes committed bytes again is making progress too.
+  if (offset > upload.recommitted_offset) {
+    upload.recommitted_offset = offset;
+    restart_deadline(now, upload);
+  }
+  if (raise_committed_offset(now, upload, offset))
+    queue_event(EventKind::kCommitted, upload, server);
 }
 
-void UploadQueue::complete_upload(TimePoint now, Upload& upload, const SocketAddress& server,
-                                  std::uint64_t generation) {
-  set_committed_offset(upload, generation, upload.get_size());
+void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, const Error& error) {
+  if (upload.source->get_description().supplies_ordinal) return fail_upload(upload, server, error);
+  if (++upload.removal_count > kMaxRemovalCount) {
+    return fail_upload(
+        upload, server,
+        {ErrorCause::kUnavailable,
+         fmt::format("the upload was removed {} times: {}", upload.removal_count, error.message)});
+  }
+  upload.ordinal = {};
+  upload.committed_offset = upload.recommitted_offset = upload.received_offset = 0;
+  upload.sent_offset = 0;
+  update_pending(upload);
+}
+
+void UploadQueue::complete_upload(TimePoint now, Upload& upload, const SocketAddress& server) {
+  upload.committed_offset = upload.get_size();
   restart_deadline(now, upload);
   queue_event(EventKind::kCompleted, upload, server);
   remove_upload(upload);
@@ -91,8 +134,8 @@ void UploadQueue::fail_upload(Upload& upload, const SocketAddress& server, Error
   remove_upload(upload);
 }
 
-void UploadQueue::fail_all_uploads(const Error& error) {
-  while (!uploads_.empty()) fail_upload(uploads_.begin()->second, {}, error);
+void UploadQueue::fail_pending_uploads(const Error& error) {
+  while (!pending_.empty()) fail_upload(*pending_.begin()->second, {}, error);
 }
 
 std::optional<UploadEvent> UploadQueue::take_event() {
@@ -104,67 +147,74 @@ std::optional<UploadEvent> UploadQueue::take_event() {
 
 void UploadQueue::check_deadline(TimePoint now, bool is_paused,
                                  const std::function<std::string()>& describe_cause) {
-  if (is_paused) queue_deadline_ = oldest_deadline_ = kNever;
-  if (now >= get_deadline()) {
-    const Error error{ErrorCause::kUnavailable,
+  if (!is_paused && now >= get_deadline()) {
+    const Error error{ErrorCause::kTimeout,
                       fmt::format("nothing was committed for {} s: {}",
                                   to_seconds(progress_timeout_), describe_cause())};
-    if (now >= queue_deadline_) return fail_all_uploads(error);
-    fail_upload(uploads_.begin()->second, {}, error);
+    if (now >= queue_deadline_) fail_pending_uploads(error);
+    if (Upload* first = find_upload(first_id_)) fail_upload(*first, {}, error);
   }
-  if (is_paused || uploads_.empty()) return;
-  if (queue_deadline_ == kNever) {
+  const Upload* first = is_paused || pending_.empty() ? nullptr : pending_.begin()->second;
+  if (first == nullptr) {
+    queue_deadline_ = kNever;
+  } else if (queue_deadline_ == kNever) {
     queue_deadline_ = now + progress_timeout_;
     is_deadline_extended_ = false;
   }
-  if (oldest_deadline_ == kNever) oldest_deadline_ = now + progress_timeout_;
+  const UploadId first_id = first == nullptr ? 0 : first->id;
+  if (first_id == first_id_) return;
+  if (Upload* previous = find_upload(std::exchange(first_id_, first_id))) {
+    previous->stall_duration = progress_timeout_ - (first_deadline_ - now);
+  }
+  first_deadline_ = first == nullptr ? kNever : now + progress_timeout_ - first->stall_duration;
 }
 
 void UploadQueue::extend_deadline(TimePoint now) {
   if (is_deadline_extended_ || get_deadline() > now + kDeadlineExtension) return;
   is_deadline_extended_ = true;
   queue_deadline_ = std::max(queue_deadline_, now + kDeadlineExtension);
-  oldest_deadline_ = std::max(oldest_deadline_, now + kDeadlineExtension);
+  first_deadline_ = std::max(first_deadline_, now + kDeadlineExtension);
 }
 
-TimePoint UploadQueue::get_deadline() const { return std::min(queue_deadline_, oldest_deadline_); }
-
-bool UploadQueue::set_committed_offset(Upload& upload, std::uint64_t generation,
-                                       std::uint64_t offset) {
-  if (generation != upload.generation) {
-    if (upload.highest_committed_offset > 0) ++upload.restart_count;
-    upload.generation = generation;
-    upload.highest_committed_offset = 0;
-  }
-  committed_bytes_ += offset - std::exchange(upload.committed_offset, offset);
-  if (offset <= upload.highest_committed_offset) return false;
-  upload.highest_committed_offset = offset;
+bool UploadQueue::raise_committed_offset(TimePoint now, Upload& upload, std::uint64_t offset) {
+  if (offset <= upload.committed_offset) return false;
+  upload.committed_offset = offset;
+  restart_deadline(now, upload);
+  if (!upload.is_pending()) update_pending(upload);
   return true;
 }
 
-void UploadQueue::restart_deadline(TimePoint now, const Upload& upload) {
-  last_progress_time_ = now;
+void UploadQueue::restart_deadline(TimePoint now, Upload& upload) {
+  upload.reopen_count = 0;
+  upload.stall_duration = {};
   queue_deadline_ = now + progress_timeout_;
-  if (upload.id == uploads_.begin()->first) oldest_deadline_ = queue_deadline_;
+  if (upload.id == first_id_) first_deadline_ = queue_deadline_;
   is_deadline_extended_ = false;
 }
 
 void UploadQueue::queue_event(EventKind kind, const Upload& upload, const SocketAddress& server,
                               Error error) {
-  events_.push_back({kind, upload.id, upload.source->get_description(), upload.generation,
-                     upload.committed_offset, server, std::move(error), upload.open_count});
+  events_.push_back({.kind = kind,
+                     .id = upload.id,
+                     .description = upload.source->get_description(),
+                     .ordinal = upload.ordinal,
+                     .seal = upload.seal,
+                     .committed_offset = upload.committed_offset,
+                     .server = server,
+                     .error = std::move(error),
+                     .open_count = upload.open_count,
+                     .generation = upload.generation});
 }
 
 void UploadQueue::remove_upload(Upload& upload) {
-  queued_bytes_ -= upload.get_size();
-  sent_bytes_ -= upload.sent_offset;
-  committed_bytes_ -= upload.committed_offset;
+  ++change_count_;
   upload.source->set_ready_handler(nullptr);
   upload.source->release_buffers();
+  pending_.erase(upload.rank);
+  if (pending_.empty()) queue_deadline_ = kNever;
   const UploadId id = upload.id;
-  if (id == uploads_.begin()->first) oldest_deadline_ = kNever;
+  if (id == first_id_) first_deadline_ = kNever;
   uploads_.erase(id);
-  if (uploads_.empty()) queue_deadline_ = kNever;
 }
 
 }  // namespace haul::upload

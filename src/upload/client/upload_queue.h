@@ -1,4 +1,5 @@
-// A client's unfinished uploads: what the servers have committed, the deadline and the events.
+// A client's unfinished uploads: their order, what the servers have committed, the deadline and the
+// events.
 #pragma once
 
 #include <list>
@@ -6,59 +7,74 @@
 #include <memory>
 
 #include "upload/client/client.h"
+#include "upload/ranges/range_scheduler.h"
 
 namespace haul::upload {
-
-struct Commit {
-  std::uint64_t generation = 0;
-  std::uint64_t offset = 0;
-
-  auto operator<=>(const Commit&) const = default;
-};
 
 struct Upload {
   UploadId id = 0;
   std::shared_ptr<Source> source;
-  std::uint64_t generation = 0;
-  std::uint64_t committed_offset = 0;
-  std::uint64_t highest_committed_offset = 0;  // Within `generation`.
-  std::uint64_t sent_offset = 0;
-  std::uint64_t open_count = 0;
-  std::uint32_t restart_count = 0;  // Generations that ended after a commit.
+  StreamRank rank;
+  // As the source last reported them; the ordinal may be one that the client reserved.
+  std::uint64_t available_size = 0;
+  Ordinal ordinal;
+  std::optional<Seal> seal;
 
-  [[nodiscard]] std::uint64_t get_size() const { return source->get_description().size; }
-  [[nodiscard]] Commit get_commit() const { return {generation, committed_offset}; }
+  std::uint64_t generation = 0;
+  // Each is the highest of this attempt.
+  std::uint64_t committed_offset = 0;
+  std::uint64_t recommitted_offset = 0;  // In a Committed message, which may repeat lost bytes.
+  std::uint64_t received_offset = 0;
+  std::uint64_t sent_offset = 0;  // The source has been read, or has checked a prefix, up to here.
+  std::uint64_t open_count = 0;
+  std::uint32_t removal_count = 0;
+  // Requests to open it again since it last advanced, and when that is due.
+  std::uint32_t reopen_count = 0;
+  TimePoint reopen_time;
+  Handle handle = 0;          // 0 while it is not open.
+  Duration stall_duration{};  // For which it has been the first pending upload without advancing.
+
+  [[nodiscard]] std::uint64_t get_size() const {
+    return seal ? seal->size : std::max(available_size, source->get_description().expected_size);
+  }
+  // A server has something to commit.
+  [[nodiscard]] bool is_pending() const { return seal || committed_offset < available_size; }
 };
 
 class UploadQueue {
  public:
-  // `ready_handler` is given to each source.
-  UploadQueue(Duration progress_timeout, std::function<void()> ready_handler)
-      : progress_timeout_(progress_timeout), ready_handler_(std::move(ready_handler)) {}
+  // `change_handler` runs when a source has news.
+  UploadQueue(Duration progress_timeout, std::function<void()> change_handler)
+      : progress_timeout_(progress_timeout), change_handler_(std::move(change_handler)) {}
   ~UploadQueue();
 
-  UploadId add_upload(std::shared_ptr<Source> source);
+  UploadId add_upload(std::shared_ptr<Source> source, Priority priority);
+  void set_priority(UploadId id, Priority priority);
   // Without an event; also withdraws the upload's undelivered events.
   void cancel_upload(UploadId id);
+  // Reads the news of the sources that have any.
+  void poll_sources();
+
   Upload* find_upload(UploadId id);
-  // The first upload whose id is above `id`, or null.
-  Upload* find_next_upload(UploadId id);
+  [[nodiscard]] const std::map<StreamRank, Upload*>& get_pending_uploads() const {
+    return pending_;
+  }
   [[nodiscard]] bool is_empty() const { return uploads_.empty(); }
-  void set_sent_offset(Upload& upload, std::uint64_t offset);
+  // Rises whenever an upload is added, removed or changed by its source or its priority.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   // Fills in the upload count and the byte sums.
   void summarize(ClientStatus& status) const;
-  [[nodiscard]] std::uint64_t get_unsent_bytes() const { return queued_bytes_ - sent_bytes_; }
 
-  // Each queues an event. `upload` is destroyed by the last three.
-  // `known` is what the Open named, and `opened` what the server answered.
-  void record_opening(TimePoint now, Upload& upload, const SocketAddress& server, Commit known,
-                      Commit opened);
+  // Each may queue an event. `upload` may be destroyed by all but the first two.
+  void record_opening(TimePoint now, Upload& upload, const SocketAddress& server,
+                      const Opened& opened);
   void record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
-                     std::uint64_t generation, std::uint64_t committed_offset);
-  void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server,
-                       std::uint64_t generation);
+                     std::uint64_t offset);
+  // Starts a new attempt if the client reserves the ordinals.
+  void record_removal(Upload& upload, const SocketAddress& server, const Error& error);
+  void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server);
   void fail_upload(Upload& upload, const SocketAddress& server, Error error);
-  void fail_all_uploads(const Error& error);
+  void fail_pending_uploads(const Error& error);
   std::optional<UploadEvent> take_event();
 
   // Starts or stops the deadline, and fails the uploads for which it has passed. `describe_cause`
@@ -67,31 +83,34 @@ class UploadQueue {
                       const std::function<std::string()>& describe_cause);
   // An authenticated reply ended an outage; once per deadline, the commit gets time to follow.
   void extend_deadline(TimePoint now);
-  [[nodiscard]] TimePoint get_deadline() const;
-  [[nodiscard]] TimePoint get_last_progress_time() const { return last_progress_time_; }
+  [[nodiscard]] TimePoint get_deadline() const {
+    return std::min(queue_deadline_, first_deadline_);
+  }
 
  private:
-  // Returns true if the offset is a new maximum of its generation.
-  bool set_committed_offset(Upload& upload, std::uint64_t generation, std::uint64_t offset);
-  void restart_deadline(TimePoint now, const Upload& upload);
+  Expected<> poll_source(Upload& upload);
+  void update_pending(Upload& upload);
+  // Returns true if the offset rose.
+  bool raise_committed_offset(TimePoint now, Upload& upload, std::uint64_t offset);
+  void restart_deadline(TimePoint now, Upload& upload);
   void queue_event(EventKind kind, const Upload& upload, const SocketAddress& server,
                    Error error = {});
   void remove_upload(Upload& upload);
 
   Duration progress_timeout_;
-  std::function<void()> ready_handler_;
+  std::function<void()> change_handler_;
   std::map<UploadId, Upload> uploads_;
+  std::map<StreamRank, Upload*> pending_;
+  std::vector<UploadId> changed_ids_;
   UploadId next_id_ = 1;
-  std::uint64_t queued_bytes_ = 0;
-  std::uint64_t sent_bytes_ = 0;
-  std::uint64_t committed_bytes_ = 0;
+  std::uint64_t change_count_ = 0;
   std::list<UploadEvent> events_;
-  // Progress of any upload restarts the first; only progress of the oldest restarts the second, so
-  // that later uploads cannot hide its stall.
+  // Progress of any upload restarts the first deadline; only progress of the first pending upload
+  // restarts the second, so that later uploads cannot hide its stall.
   TimePoint queue_deadline_ = kNever;
-  TimePoint oldest_deadline_ = kNever;
+  TimePoint first_deadline_ = kNever;
+  UploadId first_id_ = 0;
   bool is_deadline_extended_ = false;
-  TimePoint last_progress_time_;
 };
 
 }  // namespace haul::upload

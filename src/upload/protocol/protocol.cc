@@ -51,16 +51,6 @@ Failed Failed::from_error(Handle handle, const Error& error, bool should_reopen)
   return {handle, error.cause, error.message.substr(0, kMaxErrorMessageSize), should_reopen};
 }
 
-std::vector<std::uint32_t> compute_block_digests(Bytes bytes) {
-  std::vector<std::uint32_t> digests;
-  while (!bytes.empty()) {
-    const Bytes block = bytes.first(std::min(bytes.size(), kEvidenceBlockSize));
-    digests.push_back(load_big_endian<std::uint32_t>(compute_sha256(block).data()));
-    bytes = bytes.subspan(block.size());
-  }
-  return digests;
-}
-
 Expected<> validate_upload_name(const std::string& name) {
   if (!name.empty() && name.size() <= kMaxNameSize) return {};
   return make_error(ErrorCause::kInvalidArgument, "the upload name has {} bytes; expected 1 to {}",

@@ -30,13 +30,6 @@ inline constexpr std::size_t kMaxPreferredServerCount = 16;
 inline constexpr std::size_t kInitialOpenCredit = 4;
 inline constexpr std::size_t kMaxOpenUploadCount = 256;
 
-// The time between Progress messages. A plain TCP connection needs the shorter one, because only
-// the upload layer can move its traffic to another path.
-inline constexpr Duration kMultipathProgressInterval = 250ms;
-inline constexpr Duration kFallbackProgressInterval = 100ms;
-
-// Higher is more urgent.
-using Priority = std::uint8_t;
 // Random, chosen by the client. Pools of different trucks never meet, whatever their ids.
 using PoolId = std::uint64_t;
 
@@ -52,28 +45,34 @@ struct JoinPool {
   HAUL_FIELDS(pool_id)
 };
 
-// Reserves the next ordinal of `name`, or with an empty name an epoch above `recorded_epoch`.
-// Answered by Reserved or Failed.
-struct Reserve {
+// Opens `handle` for a reservation of an epoch above `recorded_epoch`, unless it is open.
+struct ReserveEpoch {
   Handle handle = 0;
-  std::string name;
   std::uint64_t recorded_epoch = 0;
-  HAUL_FIELDS(handle, name, recorded_epoch)
+  HAUL_FIELDS(handle, recorded_epoch)
 };
 
 // Opens `handle` unless it is open, and attaches this connection to it. The server stores nothing
-// until an Open of the handle has an assigned ordinal.
+// until the truck has named an ordinal, here or in AssignOrdinal.
 struct Open {
   Handle handle = 0;
   std::string name;
   VersionId upload_id{};
   Ordinal ordinal;
+  bool should_reserve = false;  // The name's next ordinal; answered by Reserved.
   Priority priority = 0;
   std::uint64_t expected_size = 0;        // For reserving space; the upload may grow beyond it.
   std::int64_t modification_time_ns = 0;  // Since 1970; 0 if unknown.
   std::uint64_t known_committed_offset = 0;
-  HAUL_FIELDS(handle, name, upload_id, ordinal, priority, expected_size, modification_time_ns,
-              known_committed_offset)
+  std::optional<Seal> seal;  // As in SealUpload.
+  HAUL_FIELDS(handle, name, upload_id, ordinal, should_reserve, priority, expected_size,
+              modification_time_ns, known_committed_offset, seal)
+};
+
+struct AssignOrdinal {
+  Handle handle = 0;
+  Ordinal ordinal;
+  HAUL_FIELDS(handle, ordinal)
 };
 
 // Lets this connection carry the Data and the replies of an open handle. Has no other effect, and
@@ -88,7 +87,8 @@ struct Attach {
 struct SealUpload {
   Handle handle = 0;
   Seal seal;
-  HAUL_FIELDS(handle, seal)
+  std::int64_t modification_time_ns = 0;
+  HAUL_FIELDS(handle, seal, modification_time_ns)
 };
 
 // Closes the handle on all connections.
@@ -102,8 +102,8 @@ struct Heartbeat {
   HAUL_FIELDS()
 };
 
-using ClientMessage = std::variant<Hello, JoinPool, Data, Reserve, Open, Attach, SealUpload, Close,
-                                   TruckReport, Heartbeat, UnknownAlternative>;
+using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveEpoch, Open, AssignOrdinal, Attach,
+                                   SealUpload, Close, TruckReport, Heartbeat, UnknownAlternative>;
 
 // The last message of a server that ends the session. It has the encoding of base/codec.h in every
 // version.
@@ -134,12 +134,14 @@ struct PreferredServers {
   bool operator==(const PreferredServers&) const = default;
 };
 
-// The authenticated counterpart of the DATA_ACK. Repeated while an upload is open or bytes arrive.
+// The authenticated counterpart of the DATA_ACK.
 struct Progress {
   std::uint64_t received_offset = 0;   // Of the stream below TLS.
+  bool is_repeated = false;            // Another follows within 250 ms, as while a handle is open.
   bool is_blocked = false;             // The server has stopped reading, for flow control.
   bool has_incomplete_record = false;  // The received bytes end inside a TLS record.
-  HAUL_FIELDS(received_offset, is_blocked, has_incomplete_record)
+  std::uint32_t server_delay_ms = 0;   // How long this pool has waited for the server's storage.
+  HAUL_FIELDS(received_offset, is_repeated, is_blocked, has_incomplete_record, server_delay_ms)
 };
 
 // The pool may open a handle while it has fewer than `handle_count` open, and one more for an
@@ -149,7 +151,7 @@ struct OpenCredit {
   HAUL_FIELDS(handle_count)
 };
 
-// Closes the handle. The ordinal of an epoch is (epoch, 0, 0).
+// For ReserveEpoch, the ordinal is (epoch, 0, 0), and this closes the handle.
 struct Reserved {
   Handle handle = 0;
   Ordinal ordinal;
@@ -160,8 +162,13 @@ struct Opened {
   Handle handle = 0;
   ReassemblerId reassembler_id = 0;
   std::uint64_t committed_offset = 0;
-  Sha256State resume_state;  // Of the stored prefix, which includes bytes that are not yet synced.
-  HAUL_FIELDS(handle, reassembler_id, committed_offset, resume_state)
+  std::uint64_t resume_offset = 0;
+  // At `resume_offset`. Absent if that is 0, and possibly if it is the size in `seal`.
+  std::optional<Sha256State> resume_state;
+  std::optional<Seal> seal;      // Of an earlier attempt.
+  std::uint64_t generation = 1;  // One more than the number of times that the version was removed.
+  HAUL_FIELDS(handle, reassembler_id, committed_offset, resume_offset, resume_state, seal,
+              generation)
 };
 
 struct Committed {
@@ -191,23 +198,18 @@ struct Failed {
 // Sent on every connection that is attached to the handle.
 using UploadReply = std::variant<Reserved, Opened, Committed, Completed, Failed>;
 
-// A block that spans segments of two paths names both; about 2% do.
-inline constexpr std::size_t kEvidenceBlockSize = 32;
+inline Handle get_handle(const UploadReply& reply) {
+  return std::visit([](const auto& body) { return body.handle; }, reply);
+}
 
-// The last message after a TLS record failed authentication: what the server received, so that the
-// client can find the path that altered it.
+// The last message after the TLS record at `stream_offset` failed authentication.
 struct RecordFailure {
   std::uint64_t stream_offset = 0;
-  std::uint32_t size = 0;
-  std::vector<std::uint32_t> block_digests;  // See compute_block_digests().
-  HAUL_FIELDS(stream_offset, size, block_digests)
+  HAUL_FIELDS(stream_offset)
 };
 
 using ServerMessage = std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure,
                                    Receipt, Rejected, UploadReply, OpenCredit, UnknownAlternative>;
-
-// The first 32 bits of the SHA-256 of each kEvidenceBlockSize bytes.
-std::vector<std::uint32_t> compute_block_digests(Bytes bytes);
 
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);

@@ -13,6 +13,8 @@ namespace haul::upload {
 using Handle = std::uint64_t;
 // Random, chosen by the receiver. Under another id, earlier receipts for a handle are void.
 using ReassemblerId = std::uint64_t;
+// Higher is more urgent.
+using Priority = std::uint8_t;
 
 inline constexpr std::size_t kMaxRangeSize = 256 * kKibibyte;
 // What a sender may send of a byte stream before it has a Window for it.

@@ -10,8 +10,8 @@ constexpr std::size_t kMaxReadSize = 120 * kKibibyte;
 // Bounds the storage requests that a session causes without the flow control on bytes: messages
 // other than large Data, in one progress interval.
 constexpr std::uint32_t kMaxSmallMessageCount = 2048;
-// A completion refunds its Open and one small Data, so tiny files move at the pace of storage.
-constexpr std::uint32_t kSmallMessagesPerUpload = 2;
+// A completion refunds the messages of a tiny file, so those move at the pace of storage.
+constexpr std::uint32_t kSmallMessagesPerUpload = 4;
 constexpr std::uint32_t kMinLargeDataSize = 1024;
 // Progress is withheld above the first amount of unacknowledged replies, and the session ends above
 // the second.
@@ -19,21 +19,30 @@ constexpr std::uint64_t kMaxUnackedProgressBytes = 16 * kKibibyte;
 constexpr std::uint64_t kMaxUnackedReplyBytes = 2 * kMebibyte;
 // On average; two reports may follow each other at once.
 constexpr Duration kMinReportInterval = 1s;
+constexpr Duration kRouteInterval = 1s;
+// The time between receipts. A sender needs the shorter one to choose among its connections, and
+// to see through a proxy.
+constexpr Duration kMultipathProgressInterval = 250ms;
+constexpr Duration kStripedProgressInterval = 50ms;
 
-// Copies the payloads if they would keep a much larger buffer alive, so that the limits on
-// unreleased bytes bound memory to within a third.
-void detach_sparse_payloads(std::vector<storage::IngestRequest>& requests,
-                            std::size_t buffer_size) {
-  std::size_t payload_size = 0;
-  for (const storage::IngestRequest& request : requests) {
-    const auto* append = std::get_if<storage::AppendRequest>(&request.body);
-    if (append != nullptr) payload_size += append->data.size();
-  }
-  if (4 * payload_size >= 3 * buffer_size) return;
-  for (storage::IngestRequest& request : requests) {
-    auto* append = std::get_if<storage::AppendRequest>(&request.body);
-    if (append == nullptr) continue;
-    append->data = SharedBytes::take({append->data.view.begin(), append->data.view.end()});
+// A reassembler passes consecutive payloads on together, so they may share a buffer that they
+// nearly fill. The limits on unreleased bytes then bound memory to within a third.
+void mark_shareable_payloads(std::vector<SessionInput>& inputs, std::size_t buffer_size) {
+  absl::InlinedVector<Payload*, 16> run;
+  for (SessionInput& input : inputs) {
+    auto* payload = std::get_if<Payload>(&input.body);
+    if (payload == nullptr) continue;
+    if (!run.empty() && (payload->handle != run.back()->handle ||
+                         payload->offset != run.back()->offset + run.back()->data.size())) {
+      run.clear();
+    }
+    run.push_back(payload);
+    if (4 * (payload->offset + payload->data.size() - run.front()->offset) < 3 * buffer_size)
+      continue;
+    for (auto member = run.rbegin(); member != run.rend() && !(*member)->may_share_buffer;
+         ++member) {
+      (*member)->may_share_buffer = true;
+    }
   }
 }
 
@@ -63,11 +72,12 @@ void ServerSession::handle_stream_event(TimePoint, mptcp::Stream& stream) {
 void ServerSession::process(TimePoint now) {
   is_ready_ = false;
   if (has_ended_) return;
-  confirmations_.expire_entries(now);
   tls_.process();
   if (tls_.is_established() && !is_authenticated_) finish_handshake();
   bool has_input = is_authenticated_;
   while (has_input && !has_ended_ && !is_blocked()) has_input = read_records(now);
+  if (has_input) block_time_ = std::min(block_time_, now);
+  if (!has_ended_ && (is_progress_due_ || !output_.empty())) send_progress(now);
   if (has_ended_) return;
   flush_messages();
 
@@ -89,15 +99,18 @@ void ServerSession::finish_handshake() {
 }
 
 void ServerSession::check_revocation() {
-  if (!is_authenticated_ || has_ended_) return;
+  if (!is_authenticated_) return;
+  if (const Expected<> result = check_peer(); !result) end_with_error(result.error());
+}
+
+Expected<> ServerSession::check_peer() const {
   const tls::Identity& peer = tls_.get_peer();
-  Expected<> result = shard_.config.tls_context->check_peer(peer);
   if (shard_.hooks.is_truck_revoked && shard_.hooks.is_truck_revoked(peer.name)) {
-    result = make_error(ErrorCause::kFailed, "truck \"{}\" is revoked", peer.name);
+    return make_error(ErrorCause::kPermissionDenied, "truck \"{}\" is revoked", peer.name);
   }
-  if (result) return;
-  ++shard_.counters.refused_session_count;
-  end_with_error({ErrorCause::kFailed, result.error().message});
+  return shard_.config.tls_context->check_peer(peer).map_error([](const Error& error) {
+    return Error{ErrorCause::kPermissionDenied, error.message};
+  });
 }
 
 bool ServerSession::is_blocked() const {
@@ -112,128 +125,98 @@ bool ServerSession::read_records(TimePoint now) {
   const std::size_t size = tls_.read({buffer.get(), capacity});
   if (size == 0) return false;
   needs_progress_timer_ = true;
+  block_time_ = kNever;
 
-  Requests requests;
-  const Expected<> result = parse_plaintext(now, {buffer, {buffer.get(), size}}, requests);
-  detach_sparse_payloads(requests, capacity);
-  for (storage::IngestRequest& request : requests) shard_.request_sink(std::move(request));
-  if (!result) {
-    ++shard_.counters.protocol_error_count;
-    end_with_error(result.error());
-  }
+  Inputs inputs;
+  const Expected<> result = parse_plaintext(now, {buffer, {buffer.get(), size}}, inputs);
+  mark_shareable_payloads(inputs, capacity);
+  for (SessionInput& input : inputs) shard_.input_sink(std::move(input));
+  if (!result) end_with_error(result.error());
   return true;
 }
 
 Expected<> ServerSession::parse_plaintext(TimePoint now, const SharedBytes& plaintext,
-                                          Requests& requests) {
+                                          Inputs& inputs) {
   Bytes input = plaintext.view;
   while (!input.empty()) {
     if (pending_data_.size > 0) {
       const Bytes payload = input.first(std::min<std::size_t>(input.size(), pending_data_.size));
       input = input.subspan(payload.size());
-      append_payload({plaintext.owner, payload}, requests);
+      append_payload({plaintext.owner, payload}, inputs);
       continue;
     }
     auto message = frame_reader_.read_message(input);
     HAUL_TRY(message);
-    if (*message) HAUL_TRY(handle_message(now, std::move(**message), requests));
+    if (*message) HAUL_TRY(handle_message(now, std::move(**message), inputs));
   }
   return {};
 }
 
-void ServerSession::append_payload(SharedBytes payload, Requests& requests) {
+void ServerSession::append_payload(SharedBytes payload, Inputs& inputs) {
   const std::uint64_t offset = pending_data_.offset;
   pending_data_.offset += payload.size();
   pending_data_.size -= payload.size();
-  const auto upload = uploads_.find(pending_data_.handle);
-  if (upload == uploads_.end()) return;
   if (payload.size() < kMinLargeDataSize) ++small_message_count_;
   unreleased_bytes_ += payload.size();
-  shard_.writers.charge_bytes(upload->second.writer_id, payload.size());
-  requests.push_back(
-      {upload->second.writer_id, storage::AppendRequest{offset, std::move(payload)}});
+  shard_.counters.unreleased_bytes += payload.size();
+  inputs.push_back({id_, Payload{pending_data_.handle, offset, std::move(payload)}});
 }
 
-Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, Requests& requests) {
-  if (std::holds_alternative<Hello>(message) == has_hello_) {
-    return make_error(ErrorCause::kFailed,
-                      "unexpected upload message type={}: Hello must come first, and only once",
-                      message.index());
+Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, Inputs& inputs) {
+  if (std::holds_alternative<Hello>(message) == has_hello_ ||
+      (has_hello_ && std::holds_alternative<JoinPool>(message) == has_pool_)) {
+    return make_error(
+        ErrorCause::kProtocolViolation,
+        "unexpected upload message type={}: Hello and JoinPool must come first, and only once",
+        message.index());
   }
-  if (const auto* data = std::get_if<Data>(&message)) return handle_data(*data);
-  ++small_message_count_;
-  if (const auto* hello = std::get_if<Hello>(&message)) return handle_hello(*hello);
-  if (auto* open = std::get_if<Open>(&message)) return handle_open(std::move(*open), requests);
-  if (const auto* report = std::get_if<TruckReport>(&message)) {
-    return handle_truck_report(now, *report);
-  }
-  handle_close(std::get<Close>(message), requests);
-  return {};
+  if (!std::holds_alternative<Data>(message)) ++small_message_count_;
+  const auto handle_body = [&]<typename Body>(Body& body) -> Expected<> {
+    if constexpr (std::same_as<Body, Data>) {
+      return handle_data(body);
+    } else if constexpr (std::same_as<Body, Hello>) {
+      return handle_hello(now, body);
+    } else if constexpr (std::same_as<Body, JoinPool>) {
+      has_pool_ = true;
+      inputs.push_back({id_, SessionStart{tls_.get_peer().name, body.pool_id}});
+    } else if constexpr (std::same_as<Body, TruckReport>) {
+      return handle_truck_report(now, body);
+    } else if constexpr (std::same_as<Body, Heartbeat>) {
+      is_progress_due_ = true;
+      return check_peer();
+    } else if constexpr (!std::same_as<Body, UnknownAlternative>) {
+      inputs.push_back({id_, std::move(body)});
+    }
+    return {};
+  };
+  return std::visit(handle_body, message);
 }
 
-Expected<> ServerSession::handle_hello(const Hello& hello) {
-  if (hello.version != kProtocolVersion) {
-    return make_error(ErrorCause::kFailed,
-                      "unsupported upload protocol version={}; the server supports version {}",
-                      hello.version, kProtocolVersion);
+Expected<> ServerSession::handle_hello(TimePoint now, const Hello& hello) {
+  if (hello.version < kMinProtocolVersion) {
+    return make_error(
+        ErrorCause::kUnsupportedVersion,
+        "upload protocol version={} is too old; the server needs at least {}. Upgrade "
+        "haul on this truck, which keeps its files until then",
+        hello.version, kMinProtocolVersion);
   }
   has_hello_ = true;
   const tls::WallTime wall_time = tls_context_->get_options().wall_clock();
-  queue_message(Welcome{.unix_seconds = wall_time.is_lower_bound ? 0 : wall_time.seconds});
-  send_preferred_servers();
-  return {};
-}
-
-Expected<> ServerSession::handle_open(Open open, Requests& requests) {
-  if (open.handle <= last_handle_ || uploads_.size() >= kMaxOpenUploadCount) {
-    return make_error(ErrorCause::kFailed,
-                      "invalid Open: handle={} last_handle={} open_upload_count={} (limit {})",
-                      open.handle, last_handle_, uploads_.size(), kMaxOpenUploadCount);
-  }
-  last_handle_ = open.handle;
-  send_preferred_servers();
-  Expected<> admission = validate_upload_name(open.name);
-  if (admission && shard_.counters.open_upload_count >= shard_.config.max_open_upload_count) {
-    admission =
-        make_error(ErrorCause::kUnavailable, "the server is at its limit of {} open uploads",
-                   shard_.config.max_open_upload_count);
-  }
-  if (!admission) {
-    ++shard_.counters.failed_upload_count;
-    queue_message(Failed{open.handle, Refusal::from_error(admission.error())});
-    return {};
-  }
-  ++shard_.counters.opened_upload_count;
-  const storage::WriterId writer_id = shard_.writers.add_writer({id_, open.handle});
-  uploads_.emplace(open.handle, OpenUpload{writer_id, open.size});
-  storage::OpenRequest request{
-      .identity = {tls_.get_peer().name, std::move(open.name), open.size, open.sha256},
-      .known_generation = open.known_generation,
-      .known_committed_offset = open.known_committed_offset,
-      .may_be_abandoned = true};
-  request.confirmation = confirmations_.take_confirmation(request.identity);
-  requests.push_back({writer_id, std::move(request)});
+  queue_message(Welcome{.version = std::min(hello.version, kProtocolVersion),
+                        .unix_seconds = wall_time.is_lower_bound ? 0 : wall_time.seconds});
+  send_route(now);
   return {};
 }
 
 Expected<> ServerSession::handle_data(const Data& data) {
-  const auto upload = uploads_.find(data.handle);
-  if (upload != uploads_.end() &&
-      (data.offset > upload->second.size || data.size > upload->second.size - data.offset)) {
-    return make_error(ErrorCause::kFailed, "Data offset={} size={} exceeds the upload's size={}",
-                      data.offset, data.size, upload->second.size);
+  if (data.size == 0 || data.size > kMaxRangeSize || data.offset > UINT64_MAX - data.size ||
+      data.codec != Codec::kNone) {
+    return make_error(ErrorCause::kProtocolViolation,
+                      "invalid Data: offset={} size={} (limit {}) codec={}", data.offset, data.size,
+                      kMaxRangeSize, static_cast<int>(data.codec));
   }
   pending_data_ = data;
   return {};
-}
-
-void ServerSession::handle_close(const Close& close, Requests& requests) {
-  confirmations_.remove_handle(close.handle);
-  const auto upload = uploads_.find(close.handle);
-  if (upload == uploads_.end()) return;  // Its Completed or Failed is on the way.
-  requests.push_back({upload->second.writer_id, storage::CloseRequest{}});
-  shard_.writers.end_writer(upload->second.writer_id);
-  uploads_.erase(upload);
 }
 
 Expected<> ServerSession::handle_truck_report(TimePoint now, const TruckReport& report) {
@@ -244,73 +227,77 @@ Expected<> ServerSession::handle_truck_report(TimePoint now, const TruckReport& 
   return {};
 }
 
-void ServerSession::handle_reply(const storage::IngestReply& reply) {
+void ServerSession::handle_output(const SessionOutput& output) {
   mark_ready();
-  if (const auto* released = std::get_if<storage::ReleasedReply>(&reply.body)) {
-    unreleased_bytes_ -= released->byte_count;
-    return;
-  }
-  const Handle handle = shard_.writers.find_owner(reply.writer_id)->handle;
-  if (!uploads_.contains(handle)) return;
-  if (const auto* opened = std::get_if<storage::OpenedReply>(&reply.body)) {
-    return queue_message(
-        Opened{handle, opened->generation, opened->committed_offset, opened->resume_offset});
-  }
-  if (const auto* committed = std::get_if<storage::CommittedReply>(&reply.body)) {
-    return queue_message(Committed{handle, committed->generation, committed->committed_offset});
-  }
-  if (const auto* completed = std::get_if<storage::CompletedReply>(&reply.body)) {
-    ++shard_.counters.completed_upload_count;
-    small_message_count_ -= std::min(small_message_count_, kSmallMessagesPerUpload);
-    queue_message(Completed{handle, completed->generation});
-  } else {
-    const auto& failed = std::get<storage::FailedReply>(reply.body);
-    if (failed.confirmation) {
-      confirmations_.add_confirmation(handle, *failed.confirmation);
-    } else {
-      ++shard_.counters.failed_upload_count;
-    }
-    queue_message(Failed{handle, Refusal::from_error(failed.error), failed.should_reopen});
-  }
-  uploads_.erase(handle);
-  shard_.writers.end_writer(reply.writer_id);
+  output_.insert(output_.end(), output.frames.begin(), output.frames.end());
+  receipts_.add_processed_bytes(output.processed_bytes);
+  for (const Window& window : output.windows) receipts_.set_window(window);
+  for (const Handle handle : output.ended_handles) receipts_.remove_window(handle);
+  unreleased_bytes_ -= output.released_bytes;
+  small_message_count_ -=
+      std::min(small_message_count_, output.completion_count * kSmallMessagesPerUpload);
+  has_handles_ = output.has_handles;
+  storage_wait_time_ = output.storage_wait_time;
+  // The first receipt of a striped pool does not wait for a timer of the longer interval.
+  is_progress_due_ |= output.is_receipt_urgent || receipts_.is_due() ||
+                      (output.is_striped && progress_interval_ == kMultipathProgressInterval);
+  is_striped_ = output.is_striped;
+  needs_progress_timer_ |= has_handles_ || output.processed_bytes > 0;
+  if (output.error) end_with_error(*output.error);
 }
 
 std::optional<Duration> ServerSession::take_progress_timer() {
-  if (has_progress_timer_ || !needs_progress_timer_) return std::nullopt;
-  has_progress_timer_ = true;
-  needs_progress_timer_ = false;
-  return is_multipath_ ? kMultipathProgressInterval : kFallbackProgressInterval;
+  if (progress_interval_ || !std::exchange(needs_progress_timer_, false)) return std::nullopt;
+  progress_interval_ =
+      is_multipath_ && !is_striped_ ? kMultipathProgressInterval : kStripedProgressInterval;
+  return progress_interval_;
 }
 
 void ServerSession::handle_progress_timer() {
-  has_progress_timer_ = false;
+  progress_interval_.reset();
   small_message_count_ = 0;
+  is_progress_due_ = true;
   mark_ready();
-  if (has_ended_) return;
+}
+
+void ServerSession::send_progress(TimePoint now) {
+  is_progress_due_ = false;
   const mptcp::StreamStatus status = stream_->get_status();
   is_multipath_ = status.is_multipath;
   const std::uint64_t unacked_bytes =
       status.written_offset - std::min(status.acked_offset, status.written_offset);
   if (unacked_bytes > kMaxUnackedReplyBytes) {
     ++shard_.counters.protocol_error_count;
-    report_error({ErrorCause::kUnavailable,
+    report_error({ErrorCause::kOverloaded,
                   fmt::format("the truck left {} bytes of replies unread; the limit is {}",
                               unacked_bytes, kMaxUnackedReplyBytes)});
     return end();
   }
   const bool has_unread_records = tls_.get_readable_size_bound() > 0;
-  needs_progress_timer_ = !uploads_.empty() || has_unread_records;
-  if (!needs_progress_timer_ && status.received_offset == reported_offset_) return;
-  if (unacked_bytes > kMaxUnackedProgressBytes) {
-    needs_progress_timer_ = true;
+  const bool is_repeated = has_handles_ || has_unread_records;
+  const bool is_withheld = output_.empty() && unacked_bytes > kMaxUnackedProgressBytes;
+  needs_progress_timer_ |= is_repeated || is_withheld;
+  if (is_withheld || !has_hello_) return;
+
+  send_route(now);
+  if (std::optional<Receipt> receipt = receipts_.take_receipt()) queue_message(*std::move(receipt));
+  if (output_.empty() && status.received_offset == reported_offset_ &&
+      is_repeated == (repeat_time_ != kNever) && now < repeat_time_) {
     return;
   }
   reported_offset_ = status.received_offset;
-  queue_message(Progress{
-      .received_offset = status.received_offset,
-      .is_blocked = has_unread_records,
-      .has_incomplete_record = !has_unread_records && tls_.get_incomplete_record_offset()});
+  // Without news, the message is repeated at the longer interval.
+  const Duration skipped_time =
+      is_multipath_ && !is_striped_ ? 0s : kMultipathProgressInterval - kStripedProgressInterval;
+  repeat_time_ = is_repeated ? now + skipped_time : kNever;
+  const TimePoint wait_time =
+      std::min({now, storage_wait_time_, has_unread_records ? block_time_ : kNever});
+  queue_message(
+      Progress{.received_offset = status.received_offset,
+               .is_repeated = is_repeated,
+               .is_blocked = has_unread_records,
+               .has_incomplete_record = !has_unread_records && tls_.get_incomplete_record_offset(),
+               .server_delay_ms = static_cast<std::uint32_t>((now - wait_time) / 1ms)});
 }
 
 bool ServerSession::take_memory_wait() {
@@ -322,24 +309,29 @@ void ServerSession::end_memory_wait() { is_waiting_for_memory_ = false; }
 
 void ServerSession::handle_tls_failure(const tls::Failure& failure) {
   if (failure.kind == tls::FailureKind::kTruncated) return end();
-  report_error({ErrorCause::kFailed, failure.message});
+  const bool is_refusal = failure.kind == tls::FailureKind::kCertificate;
+  report_error({is_refusal ? ErrorCause::kPermissionDenied : ErrorCause::kProtocolViolation,
+                failure.message});
   if (failure.kind == tls::FailureKind::kRecord && tls_.is_established()) {
     ++shard_.counters.record_failure_count;
-    queue_message(RecordFailure{failure.record_offset,
-                                static_cast<std::uint32_t>(failure.record_bytes.size()),
-                                compute_block_digests(failure.record_bytes)});
+    queue_message(RecordFailure{failure.record_offset});
     flush_messages();
   }
   stream_->close_write();  // So that the evidence or the alert is delivered.
   end();
 }
 
-void ServerSession::send_preferred_servers() {
-  if (!shard_.hooks.find_preferred_servers) return;
-  PreferredServers servers = shard_.hooks.find_preferred_servers(tls_.get_peer().name);
-  servers.addresses.resize(std::min(servers.addresses.size(), kMaxPreferredServerCount));
+void ServerSession::send_route(TimePoint now) {
+  if (!shard_.hooks.find_route || now < next_route_time_) return;
+  next_route_time_ = now + kRouteInterval;
+  ingest::Route route = shard_.hooks.find_route(tls_.get_peer().name);
+  route.addresses.resize(std::min(route.addresses.size(), kMaxPreferredServerCount));
+  const PreferredServers servers{route.map_version, std::move(route.addresses),
+                                 route.should_redirect};
   const auto digest = load_big_endian<std::uint64_t>(compute_sha256(encode(servers)).data());
-  if (std::exchange(preferred_servers_digest_, digest) != digest) queue_message(servers);
+  if (std::exchange(route_digest_, digest) != digest || servers.should_redirect) {
+    queue_message(servers);
+  }
 }
 
 void ServerSession::queue_message(const ServerMessage& message) { append_frame(output_, message); }
@@ -358,9 +350,16 @@ void ServerSession::report_error(const Error& error) {
 
 void ServerSession::end_with_error(const Error& error) {
   if (has_ended_) return;
-  if (!error.is_temporary() || !is_authenticated_) report_error(error);
+  SessionCounters& counters = shard_.counters;
+  const bool is_refusal = error.cause == ErrorCause::kPermissionDenied ||
+                          error.cause == ErrorCause::kUnsupportedVersion ||
+                          error.cause == ErrorCause::kOverloaded;
+  if (is_refusal || !error.is_temporary()) {
+    ++(is_refusal ? counters.refused_session_count : counters.protocol_error_count);
+  }
+  if (error.cause != ErrorCause::kUnavailable) report_error(error);
   if (is_authenticated_) {
-    queue_message(Goodbye{Refusal::from_error(error)});
+    queue_message(SessionClose::from_error(error));
     flush_messages();
     tls_.close_write();
   }
@@ -370,10 +369,7 @@ void ServerSession::end_with_error(const Error& error) {
 void ServerSession::end() {
   if (std::exchange(has_ended_, true)) return;
   mark_ready();
-  for (const auto& [handle, upload] : std::exchange(uploads_, {})) {
-    shard_.request_sink({upload.writer_id, storage::CloseRequest{}});
-    shard_.writers.end_writer(upload.writer_id);
-  }
+  if (has_pool_) shard_.input_sink({id_, SessionEnd{}});
   --shard_.counters.session_count;
   if (!is_authenticated_) {
     --shard_.counters.handshake_count;

@@ -2,13 +2,21 @@
 #include <set>
 
 #include "transport/tls/authority/authority.h"
-#include "upload/client/client_session.h"
+#include "upload/client/connection.h"
 #include "upload/client/testing/upload_fixture.h"
 
 namespace haul::upload {
 namespace {
 
 using testing::HasSubstr;
+
+Open make_open(Handle handle, std::uint64_t size = 10, std::string name = "file") {
+  return {.handle = handle,
+          .name = std::move(name),
+          .upload_id = {1},
+          .ordinal = {1},
+          .expected_size = size};
+}
 
 class ServerTest : public UploadFixture, public mptcp::StreamObserver {
  protected:
@@ -18,14 +26,14 @@ class ServerTest : public UploadFixture, public mptcp::StreamObserver {
   }
 
   void start_one_path() { start_hosts({make_path(50, 10ms)}); }
-  ClientSession& open_session() {
-    return *sessions_.emplace_back(std::make_unique<ClientSession>(
-        now_, endpoint_, *client_config_.tls_context,
-        mptcp::ConnectOptions{.server = servers_[0].address}, *this));
+  Connection& open_session() {
+    return *sessions_.emplace_back(std::make_unique<Connection>(
+        now_, sessions_.size() + 1, endpoint_, *client_config_.tls_context,
+        mptcp::ConnectOptions{.server = servers_[0].address}, pool_id_, *this));
   }
   // Returns why the server ended the session, or "".
   std::string send_messages(const std::vector<ClientMessage>& messages) {
-    ClientSession& session = open_session();
+    Connection& session = open_session();
     for (const ClientMessage& message : messages) session.queue_message(message);
     session.flush_messages(now_);
     run_until(get_time() + 1s);
@@ -34,30 +42,46 @@ class ServerTest : public UploadFixture, public mptcp::StreamObserver {
   void handle_stream_event(TimePoint now, mptcp::Stream& stream) override {
     for (const auto& session : sessions_) {
       if (&session->get_stream() != &stream) continue;
-      for (const UploadReply& reply : session->receive_replies(now)) replies_.push_back(reply);
+      session->receive_messages(now, messages_);
     }
   }
-  [[nodiscard]] const ServerCounters& get_counters() const {
-    return servers_[0].server->get_counters();
+  [[nodiscard]] ServerCounters get_counters() const { return servers_[0].server->get_counters(); }
+
+  // The messages of one type that connection `id` has received; the first connection has id 1.
+  template <typename Message>
+  [[nodiscard]] std::vector<Message> find_messages(ConnectionId id = 1) const {
+    std::vector<Message> matches;
+    const auto add_match = [&]<typename Body>(const Body& body) {
+      if constexpr (std::same_as<Body, Message>) matches.push_back(body);
+    };
+    for (const ReceivedMessage& message : messages_) {
+      if (message.connection_id != id) continue;
+      std::visit(add_match, message.body);
+      if (const auto* reply = std::get_if<UploadReply>(&message.body))
+        std::visit(add_match, *reply);
+    }
+    return matches;
+  }
+  void send_range(ConnectionId id, Handle handle, std::uint64_t offset, std::string_view text) {
+    sessions_[id - 1]->send_range(now_, {handle, offset, static_cast<std::uint32_t>(text.size())},
+                                  to_bytes(text));
+    run_until(get_time() + 300ms);
   }
 
-  std::vector<std::unique_ptr<ClientSession>> sessions_;
-  std::vector<UploadReply> replies_;
+  PoolId pool_id_ = 1;
+  std::vector<std::unique_ptr<Connection>> sessions_;
+  std::vector<ReceivedMessage> messages_;
   std::string error_;
 };
 
 TEST_F(ServerTest, EndsASessionThatBreaksTheProtocolAndClosesItsWriters) {
   start_one_path();
-  const Open open{.handle = 1, .name = "file", .size = 10};
-  std::vector<ClientMessage> too_many_opens;
-  for (Handle handle = 1; handle <= kMaxOpenUploadCount + 1; ++handle) {
-    too_many_opens.emplace_back(Open{.handle = handle, .name = "file", .size = 10});
-  }
+  const Open open = make_open(1);
   EXPECT_THAT(send_messages({Hello{}}), HasSubstr("only once"));
-  EXPECT_THAT(send_messages({open, open}), HasSubstr("handle=1 last_handle=1"));
-  EXPECT_THAT(send_messages({open, Data{1, 5, 6}}), HasSubstr("exceeds the upload's size=10"));
-  EXPECT_THAT(send_messages({open, Data{1, ~0UL, 2}}), HasSubstr("exceeds the upload's size=10"));
-  EXPECT_THAT(send_messages(too_many_opens), HasSubstr("limit 256"));
+  EXPECT_THAT(send_messages({open, JoinPool{2}}), HasSubstr("only once"));
+  EXPECT_THAT(send_messages({open, Data{1, 0, kMaxRangeSize + 1}}), HasSubstr("limit 262144"));
+  EXPECT_THAT(send_messages({open, Data{1, ~0UL, 2}}), HasSubstr("invalid Data"));
+  EXPECT_THAT(send_messages({open, Data{1, 0, 2, Codec{9}}}), HasSubstr("codec=9"));
   EXPECT_THAT(send_messages({TruckReport{.links = std::vector<LinkReport>(17)}}),
               HasSubstr("entry_count=17"));
   EXPECT_EQ(get_counters().protocol_error_count, 6U);
@@ -66,25 +90,140 @@ TEST_F(ServerTest, EndsASessionThatBreaksTheProtocolAndClosesItsWriters) {
   EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
 }
 
+TEST_F(ServerTest, RefusesAnOlderProtocolVersionTemporarily) {
+  start_one_path();
+  const mptcp::StreamPtr stream = endpoint_.connect(now_, {.server = servers_[0].address});
+  tls::Session tls(*client_config_.tls_context, *stream, servers_[0].address);
+  // Version 1's Hello, and its Close.
+  tls.write(Buffer{0, 0, 0, 3, 0, 0, 1, 0, 0, 0, 9, 3, 0, 0, 0, 0, 0, 0, 0, 1});
+  Buffer reply(1000);
+  ASSERT_TRUE(run_until(1s, [&] {
+    tls.process();
+    return tls.is_established() && tls.read(reply) > 0;
+  }));
+  EXPECT_EQ(to_hex(Bytes(reply).subspan(4, 2)), "0001");
+  EXPECT_THAT(std::string(to_string_view(reply)), HasSubstr("version=1 is too old"));
+}
+
 TEST_F(ServerTest, RefusesSingleUploadsAndKeepsTheSession) {
   server_config_.max_open_upload_count = 1;
   start_one_path();
-  EXPECT_EQ(send_messages({Open{1, "", 1}, Open{2, std::string(kMaxNameSize + 1, 'x'), 1},
-                           Open{3, "accepted", 1}, Open{4, "beyond the limit", 1}}),
+  EXPECT_EQ(send_messages({make_open(1, 1, ""), make_open(2, 1, std::string(kMaxNameSize + 1, 'x')),
+                           make_open(3), make_open(4), SealUpload{3, {2}}}),
             "");
-  std::map<Handle, bool> is_temporary;
-  for (const UploadReply& reply : replies_) {
-    const auto* failed = std::get_if<Failed>(&reply);
-    if (failed != nullptr) is_temporary[failed->handle] = failed->refusal.is_temporary;
+  send_range(1, 3, 0, "abc");
+  std::map<Handle, ErrorCause> causes;
+  for (const Failed& failed : find_messages<Failed>()) causes[failed.handle] = failed.cause;
+  EXPECT_EQ(causes, (std::map<Handle, ErrorCause>{{1, ErrorCause::kInvalidArgument},
+                                                  {2, ErrorCause::kInvalidArgument},
+                                                  {3, ErrorCause::kProtocolViolation},
+                                                  {4, ErrorCause::kOverloaded}}));
+}
+
+TEST_F(ServerTest, ReassemblesOneUploadFromTwoConnectionsAndAnswersBoth) {
+  start_one_path();
+  Open open = make_open(1, 6);
+  open.seal = {6, compute_sha256(to_bytes("abcdef"))};
+  send_messages({open});
+  send_messages({Attach{1, find_messages<Opened>().at(0).reassembler_id}});
+  send_messages({});
+  send_range(2, 1, 2, "cdef");
+  EXPECT_EQ(get_counters().reassembly_bytes, 4U);
+  EXPECT_EQ(find_messages<Receipt>(2).back().processed_bytes, 4U);
+  send_range(1, 1, 0, "abc");
+  // An Open that was slow on a third connection gets the same answer, and has no effect.
+  sessions_[2]->queue_message(open);
+  send_range(3, 1, 0, "abc");
+  for (const ConnectionId id : {1, 2, 3}) EXPECT_EQ(find_messages<Completed>(id).size(), 1U) << id;
+  EXPECT_EQ(servers_[0].ingest->open_requests.size(), 1U);
+  EXPECT_EQ(get_counters().appended_bytes, 6U);
+}
+
+TEST_F(ServerTest, AttachesNeitherToAnotherPoolNorToAnotherReassembler) {
+  start_one_path();
+  send_messages({make_open(1)});
+  const ReassemblerId id = find_messages<Opened>().at(0).reassembler_id;
+  send_messages({Attach{1, id + 1}});
+  ++pool_id_;
+  send_messages({Attach{1, id}});
+  for (const ConnectionId connection_id : {2, 3}) {
+    send_range(connection_id, 1, 0, "abc");
+    EXPECT_TRUE(find_messages<Failed>(connection_id).at(0).should_reopen);
   }
-  EXPECT_EQ(is_temporary, (std::map<Handle, bool>{{1, false}, {2, false}, {4, true}}));
+  EXPECT_EQ(get_counters().appended_bytes, 0U);
+}
+
+TEST_F(ServerTest, RejectsARangeBeyondItsCreditAndGoesOnReading) {
+  server_config_.max_reassembly_bytes = 1000;
+  start_one_path();
+  send_messages({make_open(1, 10'000)});
+  send_messages({});
+  send_range(1, 1, 498, "abc");
+  send_range(1, 1, 0, std::string(5000, 'x'));
+  ASSERT_EQ(find_messages<Rejected>().size(), 1U);
+  EXPECT_EQ(find_messages<Rejected>()[0].offset, 498U);
+  EXPECT_EQ(find_messages<Committed>().back().committed_offset, 5000U);
+}
+
+// A request that a truck has left behind must not start an attempt after a removal.
+TEST_F(ServerTest, StoresNothingUntilTheTruckHasNamedTheOrdinal) {
+  start_one_path();
+  Open open = make_open(1, 3);
+  open.ordinal = {};
+  open.should_reserve = true;
+  open.seal = {3, compute_sha256(to_bytes("abc"))};
+  send_messages({open});
+  send_range(1, 1, 0, "abc");
+  EXPECT_TRUE(servers_[0].ingest->contents.empty());
+  send_messages({AssignOrdinal{1, find_messages<Reserved>().at(0).ordinal}});
+  EXPECT_EQ(find_messages<Completed>().size(), 1U);
+}
+
+TEST_F(ServerTest, SharesTheOpenCreditAmongTrucksAndThenAmongTheirPools) {
+  server_config_.open_credit_budget = 64;
+  start_one_path();
+  send_messages({make_open(1)});
+  client_config_.tls_context->set_credentials(
+      tls::create_test_credentials(tls::Role::kTruck, "other"));
+  send_messages({make_open(1)});
+  ++pool_id_;
+  std::vector<ClientMessage> opens;
+  for (Handle handle = 1; handle <= 20; ++handle) opens.emplace_back(make_open(handle));
+  send_messages(opens);
+  for (const ConnectionId id : {1, 2, 3}) {
+    EXPECT_EQ(find_messages<OpenCredit>(id).back().handle_count, 128U >> id);
+  }
+  EXPECT_EQ(find_messages<Opened>(3).size(), 17U);
+  EXPECT_EQ(find_messages<Failed>(3).at(0).cause, ErrorCause::kOverloaded);
+}
+
+TEST_F(ServerTest, ClosesAnIdleUploadAndFreesItsCredit) {
+  server_config_.idle_upload_timeout = 8s;
+  start_one_path();
+  send_messages({make_open(1)});
+  send_messages({});
+  send_range(1, 1, 5, "abc");
+  EXPECT_EQ(get_counters().reassembly_bytes, 3U);
+  run_until(11s);
+  EXPECT_TRUE(find_messages<Failed>().at(0).should_reopen);
+  EXPECT_EQ(get_counters().reassembly_bytes, 0U);
+  EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
+}
+
+TEST_F(ServerTest, EndsTheOldestOfTooManyConnectionsOfOneTruck) {
+  server_config_.max_truck_connection_count = 2;
+  start_one_path();
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(send_messages({}), "");
+  EXPECT_THAT(sessions_[0]->get_failure().value_or(ConnectionFailure{}).error.message,
+              HasSubstr("more than 2 connections"));
+  EXPECT_EQ(get_counters().session_count, 2U);
 }
 
 TEST_F(ServerTest, ThrottlesAFloodOfOpensAndCloses) {
   start_one_path();
   std::vector<ClientMessage> messages;
   for (Handle handle = 1; handle <= 20'000; ++handle) {
-    messages.insert(messages.end(), {Open{handle, "file", 1}, Close{handle}});
+    messages.insert(messages.end(), {make_open(handle), Close{handle}});
   }
   EXPECT_EQ(send_messages(messages), "");
   EXPECT_LT(get_counters().opened_upload_count, 12'000U);
@@ -96,7 +235,7 @@ TEST_F(ServerTest, RefusesAnOperatorCertificate) {
   client_config_.tls_context->set_credentials(
       tls::create_test_credentials(tls::Role::kOperator, "operator"));
   start_one_path();
-  EXPECT_NE(send_messages({Open{1, "file", 0}}), "");
+  EXPECT_NE(send_messages({make_open(1)}), "");
   EXPECT_THAT(error_, HasSubstr("operator"));
   EXPECT_TRUE(servers_[0].ingest->contents.empty());
 }
@@ -138,12 +277,13 @@ class PayloadBufferTest : public ServerTest {
     start_one_path();
     MemoryIngest& ingest = *servers_[0].ingest;
     ingest.is_blocked = true;
-    send_messages({Open{1, "file", 100'000}});
+    send_messages({make_open(1, 100'000)});
     const Buffer payload(2000);
-    sessions_[0]->send_data(now_, 1, 0, payload);
+    sessions_[0]->send_range(now_, {1, 0, 2000}, payload);
     run_until(2s);
     for (std::size_t index = 1; index <= 10; ++index) {
-      sessions_[0]->send_data(now_, index <= stored_count ? 1 : 2, index * payload.size(), payload);
+      sessions_[0]->send_range(now_, {index <= stored_count ? 1U : 2U, index * 2000, 2000},
+                               payload);
     }
     run_until(3s);
     std::set<decltype(SharedBytes::owner)> buffers;

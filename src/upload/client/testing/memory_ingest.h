@@ -1,4 +1,4 @@
-// An in-memory stand-in for storage, which tests can block, fail and inspect.
+// An in-memory stand-in for the coordinator, which tests can block, fail and inspect.
 #pragma once
 
 #include <algorithm>
@@ -15,48 +15,40 @@ class MemoryIngest {
  public:
   struct Content {
     Buffer bytes;
+    std::optional<Seal> seal;
+    Ordinal ordinal;
     std::uint64_t committed_offset = 0;
     std::uint64_t generation = 1;
     bool is_complete = false;
   };
 
-  std::map<storage::UploadIdentity, Content> contents;
-  std::optional<storage::FailedReply> open_failure;  // The answer to every open.
-  std::optional<std::string> blocked_name;           // Never committed.
-  bool is_blocked = false;                           // Nothing is committed or released.
+  std::map<VersionKey, Content> contents;
+  std::optional<ingest::FailedReply> open_failure;         // The answer to every open.
+  std::optional<ingest::FailedReply> reservation_failure;  // The answer to every reservation.
+  std::optional<std::string> blocked_name;                 // Never committed.
+  bool is_blocked = false;                                 // Nothing is committed or released.
   std::uint64_t appended_bytes = 0;
-  std::vector<storage::OpenRequest> open_requests;
+  std::uint64_t reservation_count = 0;
+  std::vector<ingest::OpenRequest> open_requests;
   std::function<void(const SharedBytes&)> append_observer;
 
-  explicit MemoryIngest(storage::IngestReplySink reply_sink) : reply_sink_(std::move(reply_sink)) {}
+  explicit MemoryIngest(ingest::IngestReplySink reply_sink) : reply_sink_(std::move(reply_sink)) {}
 
-  void handle_request(const storage::IngestRequest& request) {
-    if (const auto* open = std::get_if<storage::OpenRequest>(&request.body)) {
-      open_requests.push_back(*open);
-      if (open_failure) return reply_sink_({request.writer_id, *open_failure});
-      const Content& content = contents[open->identity];
-      writers_[request.writer_id] = {open->identity, content.committed_offset};
-      reply_sink_(
-          {request.writer_id, storage::OpenedReply{content.generation, content.committed_offset,
-                                                   content.bytes.size()}});
-    } else if (const auto* append = std::get_if<storage::AppendRequest>(&request.body)) {
-      append_bytes(request.writer_id, *append);
-    } else {
-      writers_.erase(request.writer_id);
-    }
+  void handle_request(const ingest::IngestRequest& request) {
+    std::visit([&](const auto& body) { this->handle_body(request.writer_id, body); }, request.body);
   }
 
   // Commits and releases everything that was appended.
   void sync_contents() {
     if (is_blocked) return;
     for (const auto& [id, byte_count] : std::exchange(unreleased_bytes_, {})) {
-      reply_sink_({id, storage::ReleasedReply{byte_count}});
+      reply_sink_({id, ingest::ReleasedReply{byte_count}});
     }
-    for (auto& [identity, content] : contents) {
-      if (identity.name == blocked_name || content.is_complete) continue;
+    for (auto& [key, content] : contents) {
+      if (key.name == blocked_name || content.is_complete) continue;
       content.committed_offset = content.bytes.size();
       content.is_complete =
-          content.bytes.size() == identity.size && compute_sha256(content.bytes) == identity.sha256;
+          content.seal && content.seal == Seal{content.bytes.size(), compute_sha256(content.bytes)};
     }
     for (auto writer = writers_.begin(); writer != writers_.end();) {
       writer = report_progress(writer->first, writer->second) ? writers_.erase(writer) : ++writer;
@@ -67,13 +59,13 @@ class MemoryIngest {
   void discard_unsynced_state() {
     writers_.clear();
     unreleased_bytes_.clear();
-    for (auto& [identity, content] : contents) content.bytes.resize(content.committed_offset);
+    for (auto& [key, content] : contents) content.bytes.resize(content.committed_offset);
   }
 
-  void end_generations() {
-    for (auto& [identity, content] : contents) content = {.generation = content.generation + 1};
+  void remove_versions() {
+    for (auto& [key, content] : contents) content = {.generation = content.generation + 1};
     for (const auto& [id, writer] : std::exchange(writers_, {})) {
-      reply_sink_({id, storage::FailedReply{{ErrorCause::kUnavailable, "generation ended"}, true}});
+      reply_sink_({id, ingest::FailedReply{{ErrorCause::kRemoved, "removed"}}});
     }
   }
 
@@ -81,37 +73,72 @@ class MemoryIngest {
 
  private:
   struct Writer {
-    storage::UploadIdentity identity;
+    VersionKey key;
     std::uint64_t reported_offset = 0;
+    bool is_sealed = false;
   };
 
-  void append_bytes(storage::WriterId id, const storage::AppendRequest& append) {
+  void handle_body(ingest::WriterId id, const ingest::ReserveRequest& reserve) {
+    if (reservation_failure) return reply_sink_({id, *reservation_failure});
+    ++reservation_count;
+    const Ordinal epoch = Ordinal::create(reserve.recorded_epoch + reservation_count, 0).value();
+    reply_sink_(
+        {id, ingest::ReservedReply{reserve.name.empty() ? epoch : Ordinal{reservation_count}}});
+  }
+
+  void handle_body(ingest::WriterId id, const ingest::OpenRequest& open) {
+    HAUL_CHECK(open.ordinal.is_assigned());
+    open_requests.push_back(open);
+    if (open_failure) return reply_sink_({id, *open_failure});
+    Content& content = contents[open.key];
+    content.ordinal = open.ordinal;
+    writers_[id] = {open.key, content.committed_offset};
+    ingest::OpenedReply reply{content.committed_offset, content.committed_offset, std::nullopt,
+                              content.seal, content.generation};
+    if (!content.is_complete) {
+      reply.resume_state.emplace().update(Bytes(content.bytes).first(content.committed_offset));
+    }
+    reply_sink_({id, reply});
+  }
+
+  void handle_body(ingest::WriterId id, const ingest::AppendRequest& append) {
     if (append_observer) append_observer(append.data);
     appended_bytes += append.data.size();
     unreleased_bytes_[id] += append.data.size();
     const auto writer = writers_.find(id);
     if (writer == writers_.end()) return;
-    Buffer& bytes = contents[writer->second.identity].bytes;
-    if (append.offset > bytes.size()) return;
+    Buffer& bytes = contents[writer->second.key].bytes;
+    HAUL_CHECK(append.offset <= bytes.size() && !writer->second.is_sealed);
     const Bytes new_bytes =
         append.data.view.subspan(std::min(bytes.size() - append.offset, append.data.size()));
     bytes.insert(bytes.end(), new_bytes.begin(), new_bytes.end());
   }
 
-  // Returns true if the writer has ended.
-  bool report_progress(storage::WriterId id, Writer& writer) {
-    const Content& content = contents[writer.identity];
-    if (std::exchange(writer.reported_offset, content.committed_offset) <
-        content.committed_offset) {
-      reply_sink_({id, storage::CommittedReply{content.generation, content.committed_offset}});
-    }
-    if (content.is_complete) reply_sink_({id, storage::CompletedReply{content.generation}});
-    return content.is_complete;
+  void handle_body(ingest::WriterId id, const ingest::SealRequest& request) {
+    const auto writer = writers_.find(id);
+    if (writer == writers_.end()) return;
+    writer->second.is_sealed = true;
+    std::optional<Seal>& seal = contents[writer->second.key].seal;
+    seal = seal.value_or(request.seal);
   }
 
-  storage::IngestReplySink reply_sink_;
-  std::map<storage::WriterId, Writer> writers_;
-  std::map<storage::WriterId, std::uint64_t> unreleased_bytes_;
+  void handle_body(ingest::WriterId id, const ingest::CloseRequest&) { writers_.erase(id); }
+
+  // Returns true if the writer has ended.
+  bool report_progress(ingest::WriterId id, Writer& writer) {
+    const Content& content = contents[writer.key];
+    if (std::exchange(writer.reported_offset, content.committed_offset) <
+        content.committed_offset) {
+      reply_sink_({id, ingest::CommittedReply{content.committed_offset}});
+    }
+    if (!content.is_complete || !writer.is_sealed) return false;
+    reply_sink_({id, ingest::CompletedReply{content.seal.value_or(Seal{})}});
+    return true;
+  }
+
+  ingest::IngestReplySink reply_sink_;
+  std::map<ingest::WriterId, Writer> writers_;
+  std::map<ingest::WriterId, std::uint64_t> unreleased_bytes_;
 };
 
 }  // namespace haul::upload

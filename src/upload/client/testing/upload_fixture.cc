@@ -50,7 +50,7 @@ void UploadFixture::start_hosts(std::vector<emulator::PathConfig> paths, std::si
   for (std::size_t index = 0; index < server_count; ++index) {
     ServerHost& host = servers_[index];
     host.address = {emulator::get_server_address(index), 7443};
-    host.ingest = std::make_unique<MemoryIngest>([&host](storage::IngestReply reply) {
+    host.ingest = std::make_unique<MemoryIngest>([&host](ingest::IngestReply reply) {
       if (host.server) host.server->handle_reply(std::move(reply));
     });
     start_server(index);
@@ -80,12 +80,16 @@ void UploadFixture::kill_server(std::size_t index) {
   servers_[index].ingest->discard_unsynced_state();
 }
 
-UploadId UploadFixture::enqueue_file(const std::string& name, std::size_t size) {
+UploadId UploadFixture::enqueue_file(const std::string& name, std::size_t size, Priority priority) {
   Buffer content(size);
   SeededRandom(size).fill_bytes(content);
-  auto source = std::make_shared<MemorySource>(name, SharedBytes::take(std::move(content)));
+  return enqueue_source(std::make_shared<MemorySource>(name, SharedBytes::take(std::move(content))),
+                        priority);
+}
+
+UploadId UploadFixture::enqueue_source(std::shared_ptr<Source> source, Priority priority) {
   files_.push_back(source->get_description());
-  return client_->enqueue_upload(std::move(source));
+  return client_->enqueue_upload(std::move(source), priority);
 }
 
 void UploadFixture::deliver_to_client(TimePoint, std::size_t path_index, Bytes packet) {
@@ -158,7 +162,7 @@ void UploadFixture::expect_all_saved() {
   }
   for (const SourceDescription& file : files_) {
     EXPECT_TRUE(std::ranges::any_of(servers_, [&](const ServerHost& host) {
-      const auto content = host.ingest->contents.find({"truck", file.name, file.size, file.sha256});
+      const auto content = host.ingest->contents.find({"truck", file.name, file.upload_id});
       return content != host.ingest->contents.end() && content->second.is_complete;
     })) << file.name;
   }

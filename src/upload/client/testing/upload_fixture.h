@@ -36,7 +36,8 @@ class UploadFixture : public testing::Test, private emulator::PacketReceiver {
   void start_server(std::size_t index);
   // The server vanishes without a packet.
   void kill_server(std::size_t index);
-  UploadId enqueue_file(const std::string& name, std::size_t size);
+  UploadId enqueue_file(const std::string& name, std::size_t size, Priority priority = 0);
+  UploadId enqueue_source(std::shared_ptr<Source> source, Priority priority = 0);
 
   // Returns the last value of `is_done`.
   bool run_until(Duration time_limit, const std::function<bool()>& is_done);

@@ -1,0 +1,30 @@
+// A client's request for an epoch, repeated until a server answers it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "upload/client/connection_pool.h"
+
+namespace haul::upload {
+
+class EpochReservation {
+ public:
+  explicit EpochReservation(std::uint64_t recorded_epoch) : recorded_epoch_(recorded_epoch) {}
+
+  // Sends the request on each connection that has not carried it.
+  void send_request(TimePoint now, ConnectionPool& pool,
+                    const std::function<Handle()>& allocate_handle);
+  // Returns the result if `reply` ends the reservation.
+  std::optional<Expected<std::uint64_t>> handle_reply(TimePoint now, ConnectionPool& pool,
+                                                      const UploadReply& reply);
+
+ private:
+  std::uint64_t recorded_epoch_;
+  Handle handle_ = 0;  // 0 while no request is unanswered.
+  std::vector<ConnectionId> connection_ids_;
+  TimePoint first_failure_time_ = kNever;
+  TimePoint retry_time_;
+};
+
+}  // namespace haul::upload

@@ -1,0 +1,134 @@
+#include "upload/client/opening.h"
+
+#include <algorithm>
+
+namespace haul::upload {
+
+Opening::Opening(TimePoint now, Handle handle, const Upload& upload, OutgoingStream& ranges)
+    : handle_(handle),
+      upload_id_(upload.id),
+      ranges_(ranges),
+      activity_time_(now),
+      // Once a server may hold a prefix, sending from 0 would probably only repeat it.
+      is_speculative_(upload.received_offset == 0 && !upload.source->get_description().is_resumed),
+      has_ordinal_(upload.ordinal.is_assigned()),
+      has_seal_(upload.seal) {
+  update_sendable_size(upload);
+}
+
+void Opening::attach_connection(Connection& connection, const Upload& upload) {
+  if (std::ranges::count(connection_ids_, connection.get_id()) > 0) return;
+  connection_ids_.push_back(connection.get_id());
+  const SourceDescription& description = upload.source->get_description();
+  if (state_ != State::kRequested) {
+    connection.queue_message(Attach{handle_, opened_.reassembler_id});
+    if (!upload.seal) return;
+    return connection.queue_message(
+        SealUpload{handle_, *upload.seal, description.modification_time_ns});
+  }
+  connection.queue_message(Open{.handle = handle_,
+                                .name = description.name,
+                                .upload_id = description.upload_id,
+                                .ordinal = upload.ordinal,
+                                .should_reserve = !description.supplies_ordinal,
+                                .priority = upload.rank.priority,
+                                .expected_size = upload.get_size(),
+                                .modification_time_ns = description.modification_time_ns,
+                                .known_committed_offset = upload.committed_offset,
+                                .seal = upload.seal});
+}
+
+void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {
+  const auto is_closed = [&](ConnectionId id) { return pool.find_connection(id) == nullptr; };
+  connection_ids_.erase(std::remove_if(connection_ids_.begin(), connection_ids_.end(), is_closed),
+                        connection_ids_.end());
+  const auto send_message = [&](const ClientMessage& message) {
+    activity_time_ = now;
+    for (const ConnectionId id : connection_ids_) pool.find_connection(id)->queue_message(message);
+  };
+  if (upload.seal && !std::exchange(has_seal_, true)) {
+    send_message(
+        SealUpload{handle_, *upload.seal, upload.source->get_description().modification_time_ns});
+  }
+  if (upload.ordinal.is_assigned() && !std::exchange(has_ordinal_, true)) {
+    send_message(AssignOrdinal{handle_, upload.ordinal});
+  }
+}
+
+bool Opening::handle_opened(const Opened& opened) {
+  if (!ranges_.set_window({handle_, opened.reassembler_id, opened.resume_offset})) return false;
+  if (state_ == State::kRequested) {
+    state_ = State::kChecking;
+    opened_ = opened;
+  }
+  return true;
+}
+
+bool Opening::handle_window(const Window& window, Upload& upload) {
+  if (!is_own_prefix(window.prefix_size, upload) || !ranges_.set_window(window)) return false;
+  upload.received_offset = std::max(upload.received_offset, window.prefix_size);
+  return true;
+}
+
+bool Opening::handle_commit(std::uint64_t offset, const Upload& upload) {
+  opened_.committed_offset = std::max(opened_.committed_offset, offset);
+  return is_own_prefix(offset, upload);
+}
+
+// Another writer can extend the prefix beyond what this client has read. Without a Seal, only the
+// hash state of a new Opened shows whether those bytes are the source's.
+bool Opening::is_own_prefix(std::uint64_t size, const Upload& upload) const {
+  return upload.seal || size <= std::max(upload.sent_offset, opened_.resume_offset);
+}
+
+Expected<std::optional<Opened>> Opening::check_opening(Upload& upload) {
+  if (state_ == State::kRequested) return std::nullopt;
+  const std::optional<Seal>& stored_seal = opened_.seal;
+  if (stored_seal &&
+      (upload.seal ? *upload.seal != *stored_seal : upload.available_size > stored_seal->size)) {
+    return make_error(ErrorCause::kContentMismatch,
+                      "the upload id is already sealed, with size={} sha256={}", stored_seal->size,
+                      to_hex(stored_seal->sha256));
+  }
+  const std::uint64_t stored_size = std::max(opened_.resume_offset, opened_.committed_offset);
+  if (upload.seal && stored_size > upload.seal->size) {
+    return make_error(ErrorCause::kContentMismatch,
+                      "the server has {} bytes of an upload of size={}", stored_size,
+                      upload.seal->size);
+  }
+  if (state_ == State::kOpen) return std::nullopt;
+  if (opened_.resume_state) {
+    const Expected<bool> is_checked = upload.source->check_prefix(*opened_.resume_state);
+    HAUL_TRY(is_checked);
+    if (!*is_checked) return std::nullopt;
+  } else if (opened_.resume_offset > 0 && !upload.seal) {
+    HAUL_TRY(read_prefix(upload));
+    return std::nullopt;
+  }
+  state_ = State::kOpen;
+  upload.sent_offset = std::max(upload.sent_offset, opened_.resume_offset);
+  upload.received_offset = std::max(upload.received_offset, opened_.resume_offset);
+  return opened_;
+}
+
+// A sealed version has no hash state. The source produces its own Seal once it has been read.
+Expected<> Opening::read_prefix(Upload& upload) const {
+  while (upload.sent_offset < std::min(opened_.resume_offset, upload.available_size)) {
+    const Expected<Bytes> block = upload.source->read(upload.sent_offset);
+    HAUL_TRY(block);
+    if (block->empty()) break;
+    upload.sent_offset += block->size();
+    upload.source->release_before(upload.sent_offset);
+  }
+  return {};
+}
+
+void Opening::update_sendable_size(const Upload& upload) {
+  const bool may_speculate = state_ == State::kRequested && is_speculative_;
+  sendable_size_ = is_open()
+                       ? upload.available_size
+                       : std::min(upload.available_size, may_speculate ? kMaxSpeculativeSize : 0);
+  ranges_.set_size(sendable_size_);
+}
+
+}  // namespace haul::upload

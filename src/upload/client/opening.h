@@ -1,0 +1,68 @@
+// One open handle of a client: what it has told the server, and on which connections.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "upload/client/connection_pool.h"
+#include "upload/client/upload_queue.h"
+
+namespace haul::upload {
+
+//   kRequested --Opened--> kChecking --the source accepts the server's prefix--> kOpen
+class Opening {
+ public:
+  // `ranges` must outlive the opening.
+  Opening(TimePoint now, Handle handle, const Upload& upload, OutgoingStream& ranges);
+
+  // Lets the connection carry this handle, unless it does.
+  void attach_connection(Connection& connection, const Upload& upload);
+  // Forgets closed connections, and sends the others the ordinal and the Seal once they are known.
+  void update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload);
+  [[nodiscard]] std::span<const ConnectionId> get_connection_ids() const { return connection_ids_; }
+
+  // Each returns false if the upload must be opened again, under another handle.
+  [[nodiscard]] bool handle_opened(const Opened& opened);
+  [[nodiscard]] bool handle_window(const Window& window, Upload& upload);
+  [[nodiscard]] bool handle_commit(std::uint64_t offset, const Upload& upload);
+  // Returns the server's answer once, when the source has accepted it.
+  Expected<std::optional<Opened>> check_opening(Upload& upload);
+  // Lets the scheduler assign what may be sent in this state.
+  void update_sendable_size(const Upload& upload);
+
+  // The server has no room for bytes before it has opened the upload.
+  void stop_speculation() { is_speculative_ = false; }
+  void record_activity(TimePoint now) { activity_time_ = now; }
+  // Of the last range, request or reply.
+  [[nodiscard]] TimePoint get_activity_time() const { return activity_time_; }
+  [[nodiscard]] UploadId get_upload_id() const { return upload_id_; }
+  [[nodiscard]] bool is_checking() const { return state_ == State::kChecking; }
+  [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
+  [[nodiscard]] const OutgoingStream& get_ranges() const { return ranges_; }
+  // Also those that wait for the state kOpen.
+  [[nodiscard]] std::uint64_t count_unsent_bytes(const Upload& upload) const {
+    return ranges_.count_unsent_bytes() + upload.available_size - sendable_size_;
+  }
+
+ private:
+  enum class State : std::uint8_t { kRequested, kChecking, kOpen };
+
+  [[nodiscard]] bool is_own_prefix(std::uint64_t size, const Upload& upload) const;
+  Expected<> read_prefix(Upload& upload) const;
+
+  Handle handle_;
+  UploadId upload_id_;
+  OutgoingStream& ranges_;
+  absl::InlinedVector<ConnectionId, 3> connection_ids_;
+  Opened opened_;  // After kRequested.
+  std::uint64_t sendable_size_ = 0;
+  TimePoint activity_time_;
+  State state_ = State::kRequested;
+  bool is_speculative_;
+  // Sent on every attached connection.
+  bool has_ordinal_;
+  bool has_seal_;
+};
+
+}  // namespace haul::upload

@@ -1,0 +1,108 @@
+// A pool's connections to one server: one multipath connection, and a plain TCP connection on each
+// link that it does not carry. See docs/upload-protocol.md and journal/striping.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "upload/client/connection.h"
+#include "upload/client/path_totals.h"
+#include "upload/client/pool_config.h"
+
+namespace haul::upload {
+
+// What the connections of one pool share.
+struct ConnectionContext {
+  mptcp::Endpoint& endpoint;
+  RandomSource& random;
+  mptcp::StreamObserver& observer;
+  PoolConfig config;
+  PoolCounters counters;
+  PathTotals closed_path_totals;
+  std::string last_error;
+};
+
+class ServerConnections {
+ public:
+  // How long a handshake may wait in a server's queue before another is started beside it.
+  static constexpr Duration kQueuedHandshakeTimeout = 5s;
+
+  struct Member {
+    std::unique_ptr<Connection> connection;
+    std::optional<InterfaceId> link_id;  // Unset for the multipath connection.
+  };
+
+  // `context` must outlive this object. Destruction aborts the connections.
+  ServerConnections(TimePoint now, ConnectionContext& context, const SocketAddress& server);
+  ~ServerConnections();
+
+  // Opens and closes connections. Unless `is_busy`, one that works is enough.
+  void supervise_connections(TimePoint now, bool is_busy);
+  // When supervise_connections() is next due while nothing is sent and nothing arrives.
+  [[nodiscard]] TimePoint get_idle_deadline() const;
+
+  [[nodiscard]] const SocketAddress& get_server() const { return server_; }
+  [[nodiscard]] PoolId get_pool_id() const { return pool_id_; }
+  [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
+  // The server has ended the session, or no link reaches it.
+  [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  // A connection has worked for a while.
+  [[nodiscard]] bool has_worked() const { return has_worked_; }
+  // The server has authenticated, and is not silent.
+  [[nodiscard]] bool is_answering(TimePoint now) const;
+  // The first handshake is advancing, or has waited in the server's queue for less than `timeout`.
+  [[nodiscard]] bool is_starting(TimePoint now, Duration timeout) const;
+  // Sets every field but the byte totals. Returns the connection that carries the link, or null.
+  const Connection* describe_link(TimePoint now, LinkStatus& status) const;
+
+ private:
+  struct Link {
+    InterfaceId id = 0;
+    IpAddress address;
+    TimePoint join_change_time;
+    bool is_joined = false;  // The multipath connection has a working subflow on it, or is racing.
+    TimePoint attempt_time;  // Of its last plain connection.
+    std::uint32_t attempt_count = 0;    // Since one has worked.
+    TimePoint isolation_end_time;       // It has altered bytes, so it may not join until then.
+    std::optional<Error> error;         // Of its last connection, until another has worked.
+    bool has_failed_handshake = false;  // That connection was never welcomed.
+    bool strips_options = false;        // A multipath connection fell back on it.
+  };
+
+  void update_links(TimePoint now);
+  void update_member(TimePoint now, Member& member);
+  void handle_failure(TimePoint now, const Member& member);
+  void delay_multipath(TimePoint now);
+  void check_reachability();
+  // Another connection makes this one unnecessary.
+  [[nodiscard]] bool is_superseded(TimePoint now, const Member& member) const;
+  void close_superseded_connections(TimePoint now);
+  void continue_spare_handshakes(TimePoint now);
+  void open_multipath_connection(TimePoint now, bool is_busy);
+  [[nodiscard]] bool is_covered(TimePoint now, const Link& link) const;
+  void open_plain_connection(TimePoint now, Link& link);
+
+  void open_connection(TimePoint now, std::optional<InterfaceId> link_id,
+                       mptcp::Stream* handshake_source = nullptr);
+  void close_connection(std::size_t index);
+  [[nodiscard]] mptcp::InterfacePolicy make_policy(TimePoint now,
+                                                   std::optional<InterfaceId> link_id,
+                                                   bool is_connecting) const;
+  [[nodiscard]] Connection* find_multipath_connection() const;
+  Link* find_link(std::optional<InterfaceId> id);
+  [[nodiscard]] const Link* find_link(std::optional<InterfaceId> id) const;
+
+  ConnectionContext& context_;
+  SocketAddress server_;
+  PoolId pool_id_;
+  std::vector<Member> members_;  // Oldest first.
+  std::vector<Link> links_;      // The enabled interfaces of the server's address family.
+  TimePoint start_time_;
+  TimePoint multipath_time_;  // No multipath connection is opened before.
+  std::uint32_t multipath_failure_count_ = 0;
+  std::optional<Error> failure_;
+  bool has_worked_ = false;
+};
+
+}  // namespace haul::upload

@@ -1,0 +1,1 @@
+add_layer(DEPENDS haul_upload_protocol)

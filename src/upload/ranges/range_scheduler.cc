@@ -1,0 +1,313 @@
+#include "upload/ranges/range_scheduler.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace haul::upload {
+namespace {
+
+// A range is one TLS record, which is useless until all of it has arrived. It is short where it may
+// have to be copied, and otherwise long enough to cost the receiver little.
+constexpr Duration kStripedRangeTime = 20ms;
+constexpr Duration kSingleRangeTime = 125ms;
+constexpr double kMinRangeSize = kKibibyte;
+constexpr double kMaxRecordRangeSize = 16 * kKibibyte - 64;  // Leaves room for the Data frame.
+// How long a range may block the prefix before it is copied.
+constexpr Duration kPrefixTimeout = 200ms;
+// The rate is measured over two round trips and this.
+constexpr Duration kRateHorizon = 200ms;
+// What a proxy may hold, beyond the bytes that were receipted within that horizon.
+constexpr std::uint64_t kProxyAllowance = 32 * kKibibyte;
+
+}  // namespace
+
+double RangeScheduler::Connection::predict_delay(std::uint64_t end_position, Duration age) const {
+  if (rate.get_recent_bytes() == 0) return std::numeric_limits<double>::infinity();
+  return std::max(to_seconds(get_rtt() - age), static_cast<double>(end_position - receipted_bytes) /
+                                                   rate.get_bytes_per_second());
+}
+
+double RangeScheduler::Connection::predict_new_delay(std::uint64_t size) const {
+  return receipted_bytes == 0 ? to_seconds(get_rtt()) : predict_delay(sent_bytes + size);
+}
+
+bool RangeScheduler::Connection::is_proxy_full() const {
+  if (!state.acked_offset) return false;
+  const std::size_t acked_count = sent_ranges.find_partition_point(
+      [this](const SentRange& sent) { return sent.stream_offset <= state.acked_offset; });
+  return acked_count > 0 && sent_ranges[acked_count - 1].end_position - receipted_bytes >=
+                                rate.get_recent_bytes() + kProxyAllowance;
+}
+
+OutgoingStream& RangeScheduler::add_stream(Handle handle, StreamRank rank) {
+  const auto entry = streams_.emplace(rank, Stream{handle}).first;
+  streams_by_handle_.emplace(handle, entry);
+  return entry->second.ranges;
+}
+
+void RangeScheduler::set_rank(Handle handle, StreamRank rank) {
+  Streams::iterator& entry = streams_by_handle_.at(handle);
+  if (entry->first == rank) return;
+  auto node = streams_.extract(entry);
+  node.key() = rank;
+  entry = streams_.insert(std::move(node)).position;
+}
+
+void RangeScheduler::remove_stream(Handle handle) {
+  streams_.erase(streams_by_handle_.extract(handle).mapped());
+}
+
+void RangeScheduler::update_connections(TimePoint now, std::span<const ConnectionState> states) {
+  std::erase_if(connections_, [&](const Connection& connection) {
+    const ConnectionId id = connection.state.id;
+    if (std::ranges::count(states, id, &ConnectionState::id) > 0) return false;
+    for (auto& [rank, stream] : streams_) stream.ranges.record_loss({0, UINT64_MAX}, id);
+    return true;
+  });
+  for (const ConnectionState& state : states) {
+    Connection* connection = find_connection(state.id);
+    if (connection == nullptr) connection = &connections_.emplace_back();
+    connection->state = state;
+    connection->rate.advance_clock(now, !connection->sent_ranges.empty());
+    connection->rate.expire_samples(2 * connection->get_rtt() + kRateHorizon);
+  }
+  std::ranges::sort(connections_, {}, [](const Connection& connection) {
+    return std::pair(connection.get_rtt(), connection.state.id);
+  });
+}
+
+bool RangeScheduler::handle_receipt(TimePoint now, ConnectionId id, std::uint64_t processed_bytes) {
+  Connection* connection = find_connection(id);
+  if (connection == nullptr) return processed_bytes == 0;
+  if (processed_bytes > connection->sent_bytes) return false;
+  if (processed_bytes <= connection->receipted_bytes) return true;
+  connection->receipted_bytes = processed_bytes;
+  connection->rate.advance_clock(now, true);
+  connection->rate.record_receipt(processed_bytes);
+  auto& sent_ranges = connection->sent_ranges;
+  for (; !sent_ranges.empty() && sent_ranges.front().end_position <= processed_bytes;
+       sent_ranges.pop_front()) {
+    const SentRange& sent = sent_ranges.front();
+    connection->min_receipt_delay =
+        std::min(now - sent.time, connection->min_receipt_delay.value_or(Duration::max()));
+    const auto entry = streams_by_handle_.find(sent.handle);
+    if (entry == streams_by_handle_.end()) continue;
+    entry->second->second.ranges.record_receipt(sent.range, id, sent.end_position);
+  }
+  return true;
+}
+
+void RangeScheduler::handle_rejection(ConnectionId id, const Rejected& rejected) {
+  const auto entry = streams_by_handle_.find(rejected.handle);
+  if (entry == streams_by_handle_.end()) return;
+  entry->second->second.ranges.record_loss({rejected.offset, rejected.offset + rejected.size}, id);
+}
+
+void RangeScheduler::assign_ranges(TimePoint now, RangeWriter& writer) {
+  ++turn_;
+  track_first_flight(now);
+  for (Connection& connection : connections_) fill_connection(now, connection, writer);
+  track_first_flight(now);
+}
+
+void RangeScheduler::track_first_flight(TimePoint now) {
+  const auto entry = std::ranges::find_if(
+      streams_, [](const auto& other) { return !other.second.ranges.get_flights().empty(); });
+  std::pair<Handle, std::uint64_t> flight;
+  if (entry != streams_.end()) {
+    flight = {entry->second.handle, entry->second.ranges.get_flights().begin()->first};
+  }
+  if (std::exchange(first_flight_, flight) != flight) first_flight_time_ = now;
+}
+
+void RangeScheduler::fill_connection(TimePoint now, Connection& connection, RangeWriter& writer) {
+  const ConnectionId id = connection.state.id;
+  while (true) {
+    connection.limit = connection.is_proxy_full() ? SendLimit::kProxy : SendLimit::kNetwork;
+    if (!connection.is_usable() || connection.limit == SendLimit::kProxy || !writer.has_room(id)) {
+      return;
+    }
+    const auto [stream, range] = select_range(now, connection);
+    if (stream == nullptr) return;
+    const auto [size, stream_offset] = writer.write_range(now, id, stream->handle, range);
+    if (size == 0) {
+      stream->blocked_turn = turn_;
+      continue;
+    }
+    const Range sent_range{range.begin, range.begin + size};
+    connection.sent_bytes += size;
+    connection.sent_ranges.push_back(
+        {stream->handle, sent_range, connection.sent_bytes, stream_offset, now});
+    stream->ranges.record_transmission(sent_range, {id, connection.sent_bytes, now});
+  }
+}
+
+RangeScheduler::Assignment RangeScheduler::select_range(TimePoint now, Connection& connection) {
+  using Transmission = OutgoingStream::Transmission;
+  if (connections_.size() == 1) return select_unsent_range(connection);
+
+  Assignment assignment = select_blocking_range(now, connection);
+  if (assignment.stream != nullptr) return assignment;
+  if (is_held_back(connection)) {
+    connection.limit = SendLimit::kBackup;
+    return {};
+  }
+
+  const auto is_stalled = [](const Connection& other) {
+    return other.state.is_stalled && !other.sent_ranges.empty();
+  };
+  if (std::ranges::any_of(connections_, is_stalled)) {
+    assignment = select_copy(connection, [&](const Transmission& transmission, std::uint64_t) {
+      return is_stalled(*find_connection(transmission.connection_id));
+    });
+  }
+  if (assignment.stream == nullptr) assignment = select_unsent_range(connection);
+  const bool is_idle = connection.limit == SendLimit::kIdle;
+  if (assignment.stream != nullptr || (!is_idle && connection.limit != SendLimit::kServer)) {
+    return assignment;
+  }
+
+  // Without a margin, steady links would send the end of every file twice.
+  const double margin = is_idle ? 2 * to_seconds(connection.get_rtt()) : 0;
+  return select_copy(connection, [&](const Transmission& transmission, std::uint64_t size) {
+    return connection.predict_new_delay(size) + margin <
+           find_connection(transmission.connection_id)
+               ->predict_delay(transmission.end_position, now - transmission.time);
+  });
+}
+
+RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
+                                                                 const Connection& connection) {
+  const Duration timeout = is_held_back(connection) ? 3 * kPrefixTimeout : kPrefixTimeout;
+  const auto [handle, offset] = first_flight_;
+  if (handle == 0 || now - first_flight_time_ < timeout) return {};
+  auto& entry = *streams_by_handle_.at(handle);
+  const OutgoingStream::Flight& flight = entry.second.ranges.get_flights().at(offset);
+  if (!is_eligible(connection, entry) || flight.find_transmission(connection.state.id) != nullptr) {
+    return {};
+  }
+  return make_assignment(connection, entry.second, {offset, flight.end});
+}
+
+RangeScheduler::Assignment RangeScheduler::select_unsent_range(Connection& connection) {
+  connection.limit = SendLimit::kIdle;
+  for (auto& entry : streams_) {
+    auto& [rank, stream] = entry;
+    const std::optional<Range> range = stream.ranges.find_unsent_range();
+    if (!range) continue;
+    if (!is_eligible(connection, entry)) {
+      connection.limit = stream.blocked_turn == turn_ ? SendLimit::kSource : SendLimit::kPriority;
+      continue;
+    }
+    const Assignment assignment = make_assignment(connection, stream, *range);
+    if (assignment.stream == nullptr) {
+      connection.limit = SendLimit::kServer;
+    } else if (stream.ranges.count_assignable_bytes() > 0 &&
+               has_faster_alternative(connection, assignment.range.size())) {
+      connection.limit = SendLimit::kFasterLink;
+      return {};
+    } else {
+      return assignment;
+    }
+  }
+  return {};
+}
+
+template <typename Predicate>
+RangeScheduler::Assignment RangeScheduler::select_copy(const Connection& connection,
+                                                       const Predicate& predicate) {
+  for (auto& entry : streams_) {
+    if (!is_eligible(connection, entry)) continue;
+    for (const auto& [offset, flight] : entry.second.ranges.get_flights()) {
+      const Range range{offset, flight.end};
+      if (flight.find_transmission(connection.state.id) != nullptr ||
+          !std::ranges::all_of(flight.transmissions, [&](const auto& transmission) {
+            return predicate(transmission, range.size());
+          })) {
+        continue;
+      }
+      const Assignment assignment = make_assignment(connection, entry.second, range);
+      if (assignment.stream != nullptr) return assignment;
+      break;
+    }
+  }
+  return {};
+}
+
+RangeScheduler::Assignment RangeScheduler::make_assignment(const Connection& connection,
+                                                           Stream& stream, Range range) const {
+  const Duration range_time = connections_.size() > 1 ? kStripedRangeTime : kSingleRangeTime;
+  const double size = std::clamp(connection.rate.get_bytes_per_second() * to_seconds(range_time),
+                                 kMinRangeSize, kMaxRecordRangeSize);
+  range.end = std::min(range.end, range.begin + static_cast<std::uint64_t>(size));
+  range = stream.ranges.fit_credit(range, connection.state.id);
+  return {range.size() > 0 ? &stream : nullptr, range};
+}
+
+bool RangeScheduler::is_eligible(const Connection& connection,
+                                 const Streams::value_type& entry) const {
+  return entry.second.blocked_turn != turn_ &&
+         entry.first.priority >= connection.state.min_priority;
+}
+
+bool RangeScheduler::is_held_back(const Connection& connection) const {
+  return connection.state.is_backup && std::ranges::any_of(connections_, [](const auto& other) {
+           return other.is_usable() && !other.state.is_backup;
+         });
+}
+
+bool RangeScheduler::has_faster_alternative(const Connection& connection,
+                                            std::uint64_t size) const {
+  const double delay = connection.predict_new_delay(size);
+  return std::ranges::any_of(connections_, [&](const Connection& other) {
+    if (&other == &connection || !other.is_usable() || is_held_back(other) ||
+        other.state.min_priority > connection.state.min_priority) {
+      return false;
+    }
+    std::uint64_t assignable_bytes = 0;
+    return std::ranges::all_of(streams_, [&](const auto& entry) {
+      assignable_bytes += entry.second.ranges.count_assignable_bytes();
+      return other.predict_delay(other.sent_bytes + std::max(assignable_bytes, size)) < delay;
+    });
+  });
+}
+
+Priority RangeScheduler::get_highest_priority() const {
+  for (const auto& [rank, stream] : streams_) {
+    if (rank.priority == 0 || (stream.blocked_turn != turn_ && stream.ranges.find_unsent_range())) {
+      return rank.priority;
+    }
+  }
+  return 0;
+}
+
+double RangeScheduler::get_bytes_per_second(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  return connection == nullptr ? 0 : connection->rate.get_bytes_per_second();
+}
+
+SendLimit RangeScheduler::get_limit(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  return connection == nullptr ? SendLimit::kIdle : connection->limit;
+}
+
+ConnectionId RangeScheduler::find_fastest_connection() const {
+  const auto fastest = std::ranges::min_element(connections_, {}, [&](const Connection& other) {
+    const double delay =
+        other.sent_ranges.empty() ? to_seconds(other.get_rtt()) : other.predict_new_delay(0);
+    return std::tuple(!other.is_usable(), is_held_back(other), delay);
+  });
+  return fastest == connections_.end() ? 0 : fastest->state.id;
+}
+
+RangeScheduler::Connection* RangeScheduler::find_connection(ConnectionId id) {
+  return const_cast<Connection*>(std::as_const(*this).find_connection(id));
+}
+
+const RangeScheduler::Connection* RangeScheduler::find_connection(ConnectionId id) const {
+  const auto connection = std::ranges::find_if(
+      connections_, [id](const Connection& other) { return other.state.id == id; });
+  return connection == connections_.end() ? nullptr : &*connection;
+}
+
+}  // namespace haul::upload

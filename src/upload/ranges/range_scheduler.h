@@ -1,0 +1,148 @@
+// Decides which connection sends which range of which byte stream, and when a range is copied to a
+// second connection. See docs/upload-protocol.md and journal/striping.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "upload/ranges/delivery_rate.h"
+#include "upload/ranges/outgoing_stream.h"
+#include "upload/ranges/send_limit.h"
+
+namespace haul::upload {
+
+// The lesser is sent first.
+struct StreamRank {
+  Priority priority = 0;
+  std::uint8_t group = 0;
+  std::uint64_t sequence = 0;  // Unique.
+
+  std::strong_ordering operator<=>(const StreamRank& other) const {
+    return std::tie(other.priority, group, sequence) <=>
+           std::tie(priority, other.group, other.sequence);
+  }
+  bool operator==(const StreamRank&) const = default;
+};
+
+struct ConnectionState {
+  ConnectionId id = 0;
+  Duration min_rtt{};  // As the transport measures it, so possibly only to a proxy.
+  // The acknowledged part of the stream, if a proxy may be the one that acknowledges.
+  std::optional<std::uint64_t> acked_offset;
+  bool is_stalled = false;   // Takes no range, and its ranges are copied.
+  bool is_draining = false;  // Takes no range.
+  bool is_backup = false;    // Takes new ranges only while no other does.
+  Priority min_priority = 0;
+};
+
+class RangeWriter {
+ public:
+  struct Result {
+    std::uint64_t size = 0;           // Of the start of the range that was written; may be 0.
+    std::uint64_t stream_offset = 0;  // After the write; see ConnectionState::acked_offset.
+  };
+
+  // Few bytes are unsent in the connection's transport.
+  virtual bool has_room(ConnectionId id) = 0;
+  // Must not add or remove a stream.
+  virtual Result write_range(TimePoint now, ConnectionId id, Handle handle, Range range) = 0;
+
+ protected:
+  ~RangeWriter() = default;
+};
+
+// Performs no I/O and has no timer. After input, and every 50 ms while ranges are in flight on a
+// pool of several connections, call update_connections() and then assign_ranges().
+class RangeScheduler {
+ public:
+  // The stream stays at its address until it is removed.
+  OutgoingStream& add_stream(Handle handle, StreamRank rank);
+  void set_rank(Handle handle, StreamRank rank);
+  void remove_stream(Handle handle);
+
+  // The ranges of a connection that is no longer listed become unsent.
+  void update_connections(TimePoint now, std::span<const ConnectionState> states);
+  // Apply the receipt's windows first. Returns false if it covers bytes that were never sent.
+  [[nodiscard]] bool handle_receipt(TimePoint now, ConnectionId id, std::uint64_t processed_bytes);
+  void handle_rejection(ConnectionId id, const Rejected& rejected);
+  void assign_ranges(TimePoint now, RangeWriter& writer);
+
+  // In the last turn, the writer did not have the stream's next bytes.
+  [[nodiscard]] bool is_blocked(Handle handle) const {
+    return streams_by_handle_.at(handle)->second.blocked_turn == turn_;
+  }
+  // Of the streams with unsent bytes; 0 if there is none.
+  [[nodiscard]] Priority get_highest_priority() const;
+  // Each has its zero value for an unknown connection.
+  [[nodiscard]] double get_bytes_per_second(ConnectionId id) const;
+  [[nodiscard]] SendLimit get_limit(ConnectionId id) const;
+  // The connection on which a message sent now is answered first; 0 if there is none.
+  [[nodiscard]] ConnectionId find_fastest_connection() const;
+
+ private:
+  struct Stream {
+    Handle handle = 0;
+    OutgoingStream ranges;
+    std::uint64_t blocked_turn = 0;  // The last in which the writer did not have its bytes.
+  };
+  using Streams = std::map<StreamRank, Stream>;
+  struct SentRange {
+    Handle handle = 0;
+    Range range;
+    std::uint64_t end_position = 0;
+    std::uint64_t stream_offset = 0;
+    TimePoint time;
+  };
+  struct Connection {
+    ConnectionState state;
+    RingQueue<SentRange> sent_ranges;  // Without a receipt.
+    std::uint64_t sent_bytes = 0;
+    std::uint64_t receipted_bytes = 0;
+    DeliveryRate rate;
+    std::optional<Duration> min_receipt_delay;
+    SendLimit limit = SendLimit::kIdle;
+
+    [[nodiscard]] bool is_usable() const { return !state.is_stalled && !state.is_draining; }
+    [[nodiscard]] Duration get_rtt() const {
+      return std::max(state.min_rtt, min_receipt_delay.value_or(0s));
+    }
+    // Seconds until the receipt for `end_position`, which was sent `age` ago.
+    [[nodiscard]] double predict_delay(std::uint64_t end_position, Duration age = {}) const;
+    // The same for `size` further bytes. Optimistic until the first receipt.
+    [[nodiscard]] double predict_new_delay(std::uint64_t size) const;
+    [[nodiscard]] bool is_proxy_full() const;
+  };
+  struct Assignment {
+    Stream* stream = nullptr;  // Null if there is none.
+    Range range;
+  };
+
+  Connection* find_connection(ConnectionId id);
+  [[nodiscard]] const Connection* find_connection(ConnectionId id) const;
+  void track_first_flight(TimePoint now);
+  void fill_connection(TimePoint now, Connection& connection, RangeWriter& writer);
+  Assignment select_range(TimePoint now, Connection& connection);
+  Assignment select_blocking_range(TimePoint now, const Connection& connection);
+  Assignment select_unsent_range(Connection& connection);
+  // The lowest flight that `connection` does not carry and that satisfies `predicate`.
+  template <typename Predicate>
+  Assignment select_copy(const Connection& connection, const Predicate& predicate);
+  Assignment make_assignment(const Connection& connection, Stream& stream, Range range) const;
+  [[nodiscard]] bool is_eligible(const Connection& connection,
+                                 const Streams::value_type& entry) const;
+  [[nodiscard]] bool is_held_back(const Connection& connection) const;
+  [[nodiscard]] bool has_faster_alternative(const Connection& connection, std::uint64_t size) const;
+
+  Streams streams_;
+  absl::flat_hash_map<Handle, Streams::iterator> streams_by_handle_;
+  std::vector<Connection> connections_;  // By RTT.
+  // The lowest flight of the first stream that has any, and since when it has been that.
+  std::pair<Handle, std::uint64_t> first_flight_;
+  TimePoint first_flight_time_;
+  std::uint64_t turn_ = 1;
+};
+
+}  // namespace haul::upload

@@ -1,0 +1,140 @@
+#include "upload/server/pool_table.h"
+
+#include <map>
+
+#include "upload/server/server_pool.h"
+
+namespace haul::upload {
+
+class PoolTable::Implementation {
+ public:
+  Implementation(ServerConfig config, RandomSource& random, ingest::IngestRequestSink request_sink,
+                 SessionOutputSink output_sink)
+      : context_{std::move(config), random, std::move(request_sink), std::move(output_sink)} {}
+
+  void queue_input(SessionInput input) { inputs_.push_back(std::move(input)); }
+  void queue_reply(ingest::IngestReply reply) { replies_.push_back(std::move(reply)); }
+
+  void process(TimePoint now) {
+    for (const SessionInput& input : inputs_) {
+      std::visit([&](const auto& body) { this->dispatch_input(now, input.session_id, body); },
+                 input.body);
+    }
+    inputs_.clear();
+    for (const ingest::IngestReply& reply : std::exchange(replies_, {})) {
+      const auto writer = context_.writers.find(reply.writer_id);
+      if (writer != context_.writers.end()) writer->second.pool->handle_reply(now, reply);
+    }
+    close_idle_uploads(now);
+    for (const auto& pool : context_.changed_pools) pool->flush_outputs(now);
+    context_.changed_pools.clear();
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return inputs_.empty() && replies_.empty() ? idle_check_time_ : TimePoint{};
+  }
+
+  [[nodiscard]] UploadCounters get_counters() const {
+    UploadCounters counters = context_.counters;
+    counters.reassembly_bytes = context_.budget.buffered_bytes;
+    return counters;
+  }
+
+ private:
+  struct Truck {
+    TruckActivity activity;
+    absl::btree_map<PoolId, std::shared_ptr<ServerPool>> pools;
+    absl::btree_map<std::uint64_t, SessionId> sessions;  // By Membership::sequence.
+  };
+  using Trucks = std::map<std::string, Truck>;
+  struct Membership {
+    Trucks::iterator truck;
+    ServerPool* pool = nullptr;
+    PoolId pool_id = 0;
+    std::uint64_t sequence = 0;  // In the order of arrival.
+  };
+
+  void dispatch_input(TimePoint now, SessionId id, const SessionStart& start) {
+    const auto entry = trucks_.try_emplace(start.truck, Truck{{start.truck}}).first;
+    Truck& truck = entry->second;
+    std::shared_ptr<ServerPool>& pool = truck.pools[start.pool_id];
+    if (!pool) pool = std::make_shared<ServerPool>(context_, truck.activity);
+    pool->add_session(id);
+    memberships_[id] = {entry, pool.get(), start.pool_id, ++last_sequence_};
+    truck.sessions[last_sequence_] = id;
+
+    // The oldest is the most likely to be dead, and refusing the newest could lock the truck out.
+    const std::size_t limit = context_.config.max_truck_connection_count;
+    if (truck.sessions.size() <= limit) return;
+    const SessionId oldest_id = truck.sessions.begin()->second;
+    context_.output_sink(
+        {.session_id = oldest_id,
+         .error = Error{
+             ErrorCause::kOverloaded,
+             fmt::format("this is the oldest of more than {} connections of the truck", limit)}});
+    dispatch_input(now, oldest_id, SessionEnd{});
+  }
+
+  void dispatch_input(TimePoint, SessionId id, const SessionEnd&) {
+    const auto entry = memberships_.extract(id);
+    if (!entry) return;
+    const Membership& membership = entry.mapped();
+    Truck& truck = membership.truck->second;
+    membership.pool->remove_session(id);
+    if (!membership.pool->has_sessions()) truck.pools.erase(membership.pool_id);
+    truck.sessions.erase(membership.sequence);
+    if (truck.sessions.empty()) trucks_.erase(membership.truck);
+  }
+
+  template <typename Message>
+  void dispatch_input(TimePoint now, SessionId id, const Message& message) {
+    const auto entry = memberships_.find(id);
+    if (entry != memberships_.end()) {
+      entry->second.pool->handle_message(now, id, message);
+    } else if constexpr (std::same_as<Message, Payload>) {
+      context_.output_sink({.session_id = id, .released_bytes = message.data.size()});
+    }
+  }
+
+  void close_idle_uploads(TimePoint now) {
+    if (now >= idle_check_time_) {
+      idle_check_time_ = kNever;
+      for (const auto& [name, truck] : trucks_) {
+        for (const auto& [pool_id, pool] : truck.pools) pool->close_idle_uploads(now);
+      }
+    }
+    idle_check_time_ =
+        context_.counters.open_upload_count == 0
+            ? kNever
+            : std::min(idle_check_time_, now + context_.config.idle_upload_timeout / 4);
+  }
+
+  PoolContext context_;
+  Trucks trucks_;
+  absl::flat_hash_map<SessionId, Membership> memberships_;
+  std::uint64_t last_sequence_ = 0;
+  std::vector<SessionInput> inputs_;
+  std::vector<ingest::IngestReply> replies_;
+  TimePoint idle_check_time_ = kNever;
+};
+
+PoolTable::PoolTable(ServerConfig config, RandomSource& random,
+                     ingest::IngestRequestSink request_sink, SessionOutputSink output_sink)
+    : implementation_(std::make_unique<Implementation>(
+          std::move(config), random, std::move(request_sink), std::move(output_sink))) {}
+
+PoolTable::~PoolTable() = default;
+
+void PoolTable::handle_input(SessionInput input) { implementation_->queue_input(std::move(input)); }
+
+void PoolTable::handle_reply(ingest::IngestReply reply) {
+  implementation_->queue_reply(std::move(reply));
+}
+
+void PoolTable::process(TimePoint now) { implementation_->process(now); }
+
+TimePoint PoolTable::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+UploadCounters PoolTable::get_counters() const { return implementation_->get_counters(); }
+
+}  // namespace haul::upload

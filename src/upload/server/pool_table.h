@@ -1,0 +1,36 @@
+// Reassembles the uploads of any number of sessions, and writes them to the coordinator.
+#pragma once
+
+#include <memory>
+
+#include "base/random.h"
+#include "base/task.h"
+#include "upload/server/server_config.h"
+#include "upload/server/session_messages.h"
+
+namespace haul::upload {
+
+// All sessions of one truck must use the same table. Performs no I/O, reads no clock and is not
+// thread-safe. Destruction sends no further request.
+class PoolTable final : public Task {
+ public:
+  // `random` must outlive the table. `config.tls_context` is unused.
+  PoolTable(ServerConfig config, RandomSource& random, ingest::IngestRequestSink request_sink,
+            SessionOutputSink output_sink);
+  ~PoolTable() override;
+
+  // Each only queues its argument; the next process() acts on it.
+  void handle_input(SessionInput input);
+  void handle_reply(ingest::IngestReply reply);
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+
+  [[nodiscard]] UploadCounters get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace haul::upload

@@ -1,0 +1,83 @@
+// The limits, hooks and counters of the server side of the upload protocol.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "upload/protocol/ingest.h"
+#include "upload/protocol/protocol.h"
+
+namespace haul::tls {
+class Context;
+}
+
+namespace haul::upload {
+
+struct ServerConfig {
+  std::shared_ptr<tls::Context> tls_context;
+  std::uint32_t shard_index = 0;  // The top 8 bits of each SessionId or WriterId.
+  // Sessions stop reading while this many appended bytes await ReleasedReply: for one session, and
+  // for the shard.
+  std::size_t max_session_unreleased_bytes = 16 * kMebibyte;
+  std::size_t max_unreleased_bytes = 256 * kMebibyte;
+  // Beyond these a new connection is reset, or a new upload fails with a temporary error.
+  std::size_t max_handshake_count = 16'384;
+  // Handshake computations that await the TLS executor; about 2 s of work for one core.
+  std::size_t max_queued_handshake_step_count = 4096;
+  std::size_t max_open_upload_count = 262'144;
+  Duration handshake_timeout = 30s;
+  // For ranges that arrive ahead of their upload's prefix.
+  std::size_t max_reassembly_bytes = 256 * kMebibyte;
+  // The trucks that have open uploads get equal shares of this as their OpenCredit.
+  std::size_t open_credit_budget = 4096;
+  // A further connection of the same truck ends its oldest.
+  std::size_t max_truck_connection_count = 1024;
+  // An upload that neither grows nor waits for storage for this long is closed.
+  Duration idle_upload_timeout = 70s;
+};
+
+// Each may be null. They run on the thread of the SessionTable and must not call it.
+struct ServerHooks {
+  // The truck is told when the answer changes, and each redirection.
+  ingest::RouteFinder find_route;
+  // Asked after the handshake and by close_revoked_sessions(), in addition to the TLS context's own
+  // revocation check.
+  std::function<bool(const std::string& truck)> is_truck_revoked;
+  // An authenticated session started or ended. A truck may have several.
+  std::function<void(const std::string& truck, bool is_open)> handle_session_change;
+  // A truck sends one at the start of each session; one session yields at most one a second.
+  std::function<void(const std::string& truck, const TruckReport& report)> handle_truck_report;
+  // A session ended by an error, such as a refused certificate. `truck` is empty if unknown.
+  std::function<void(const SocketAddress& remote_address, const std::string& truck,
+                     const Error& error)>
+      handle_session_error;
+};
+
+struct SessionCounters {
+  // Current values.
+  std::uint64_t session_count = 0;
+  std::uint64_t handshake_count = 0;
+  std::uint64_t unreleased_bytes = 0;
+  // Totals.
+  std::uint64_t authenticated_session_count = 0;
+  std::uint64_t refused_session_count = 0;  // By a limit, the role or a revocation.
+  std::uint64_t failed_handshake_count = 0;
+  std::uint64_t record_failure_count = 0;
+  std::uint64_t protocol_error_count = 0;
+};
+
+struct UploadCounters {
+  // Current values.
+  std::uint64_t open_upload_count = 0;
+  std::uint64_t reassembly_bytes = 0;
+  // Totals.
+  std::uint64_t opened_upload_count = 0;
+  std::uint64_t completed_upload_count = 0;
+  std::uint64_t failed_upload_count = 0;
+  std::uint64_t appended_bytes = 0;  // That extended a prefix.
+  std::uint64_t rejected_bytes = 0;  // For lack of credit.
+};
+
+}  // namespace haul::upload

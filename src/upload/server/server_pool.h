@@ -1,0 +1,131 @@
+// One connection pool of a truck, as the server sees it: the handles that its sessions share.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <vector>
+
+#include "base/random.h"
+#include "base/range_set.h"
+#include "base/ring_queue.h"
+#include "upload/server/server_config.h"
+#include "upload/server/server_upload.h"
+#include "upload/server/session_messages.h"
+
+namespace haul::upload {
+
+class ServerPool;
+
+// What the pools of one PoolTable share.
+struct PoolContext {
+  // An ended writer stays until all of its bytes are released, and keeps its pool alive.
+  struct Writer {
+    std::shared_ptr<ServerPool> pool;
+    Handle handle = 0;
+    std::uint64_t unreleased_bytes = 0;
+    bool is_ended = false;
+  };
+
+  ServerConfig config;
+  RandomSource& random;
+  ingest::IngestRequestSink request_sink;
+  SessionOutputSink output_sink;
+  CreditBudget budget{config.max_reassembly_bytes};
+  UploadCounters counters;
+  std::size_t active_truck_count = 0;  // Those with an open handle.
+  ingest::WriterId last_writer_id = ingest::WriterId{config.shard_index}
+                                    << ingest::kWriterShardShift;
+  ServerUpload::Requests requests;  // Empty between calls; kept for its capacity.
+  absl::flat_hash_map<ingest::WriterId, Writer> writers;
+  std::vector<std::shared_ptr<ServerPool>> changed_pools;  // Each needs flush_outputs().
+};
+
+// What the pools of one truck share.
+struct TruckActivity {
+  std::string name;
+  std::size_t active_pool_count = 0;  // Those with an open handle.
+};
+
+class ServerPool : public std::enable_shared_from_this<ServerPool> {
+ public:
+  // `context` must outlive the pool, and `truck` its sessions.
+  ServerPool(PoolContext& context, TruckActivity& truck) : context_(context), truck_(&truck) {}
+
+  void add_session(SessionId id);
+  // The last session takes every handle with it.
+  void remove_session(SessionId id);
+  [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
+
+  // Precondition: the session was added.
+  void handle_message(TimePoint now, SessionId id, const Payload& payload);
+  void handle_message(TimePoint now, SessionId id, const ReserveEpoch& reserve);
+  void handle_message(TimePoint now, SessionId id, const Open& open);
+  void handle_message(TimePoint now, SessionId id, const AssignOrdinal& assignment);
+  void handle_message(TimePoint now, SessionId id, const Attach& attach);
+  void handle_message(TimePoint now, SessionId id, const SealUpload& seal);
+  void handle_message(TimePoint now, SessionId id, const Close& close);
+  // Precondition: the writer is in the context, and belongs to this pool.
+  void handle_reply(TimePoint now, const ingest::IngestReply& reply);
+
+  void close_idle_uploads(TimePoint now);
+  void flush_outputs(TimePoint now);
+
+ private:
+  struct Session {
+    SessionId id = 0;
+    std::uint32_t handle_count = 0;
+    // As last announced.
+    std::uint32_t open_credit = kInitialOpenCredit;
+    TimePoint storage_wait_time = kNever;
+  };
+  struct Entry {
+    ServerUpload upload;
+    TimePoint activity_time;
+    ingest::WriterId writer_id = 0;  // 0 while there is none.
+    absl::InlinedVector<SessionId, 2> session_ids;
+  };
+  struct Charge {
+    SessionId session_id = 0;
+    std::uint64_t byte_count = 0;
+  };
+
+  Entry* find_entry(Handle handle);
+  // Returns null, after a reply, if the handle has been closed or cannot be opened.
+  Entry* find_or_add_entry(TimePoint now, SessionId id, Handle handle);
+  void attach_session(Entry& entry, SessionId id, bool needs_opening);
+  void report_closed_handle(SessionId id, Handle handle);
+  // Sends the requests that the upload has produced, and its window. On an error, ends the entry.
+  void finish_step(Entry& entry, const Expected<>& result = {});
+  void end_entry(Entry& entry, const UploadReply& reply);
+  void remove_entry(Entry& entry);
+  void end_writer(Entry& entry, bool should_close);
+  void update_activity(bool is_active);
+  [[nodiscard]] std::uint32_t compute_open_credit() const;
+  void release_charges();
+
+  void mark_changed();
+  Session& get_session(SessionId id);
+  SessionOutput& get_output(SessionId id);
+
+  PoolContext& context_;
+  TruckActivity* truck_;
+  absl::InlinedVector<Session, 1> sessions_;
+  absl::btree_map<Handle, std::unique_ptr<Entry>> entries_;
+  // A message that was slow on another connection must not open these again. It gets their final
+  // reply, if that is among the most recent.
+  tcp::RangeSet closed_handles_;
+  RingQueue<UploadReply> final_replies_;
+  // Sessions are released from their payload as far as it exceeds what storage still holds of this
+  // pool. Bytes in a reassembler therefore block no connection.
+  RingQueue<Charge> charges_;
+  std::uint64_t charged_bytes_ = 0;
+  std::uint64_t unreleased_bytes_ = 0;
+  const void* sparse_buffer_ = nullptr;  // The last of which a payload was not passed on whole.
+  std::vector<SessionOutput> outputs_;
+  TimePoint storage_wait_time_ = kNever;
+  bool is_changed_ = false;
+};
+
+}  // namespace haul::upload

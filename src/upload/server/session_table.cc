@@ -1,0 +1,167 @@
+#include "upload/server/session_table.h"
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+
+#include "upload/server/server_session.h"
+
+namespace haul::upload {
+namespace {
+
+// Timers of one duration expire in the order in which they were started.
+struct Timer {
+  TimePoint deadline;
+  SessionId session_id = 0;
+};
+using TimerQueue = std::deque<Timer>;
+
+TimePoint get_first_deadline(const TimerQueue& timers) {
+  return timers.empty() ? kNever : timers.front().deadline;
+}
+
+}  // namespace
+
+class SessionTable::Implementation {
+ public:
+  Implementation(ServerConfig config, SessionInputSink input_sink, ServerHooks hooks)
+      : shard_{std::move(config), std::move(input_sink), std::move(hooks)},
+        next_session_id_((SessionId{shard_.config.shard_index} << kSessionShardShift) + 1) {}
+
+  void accept_stream(TimePoint now, mptcp::StreamPtr stream) {
+    if (shard_.counters.handshake_count >= shard_.config.max_handshake_count ||
+        shard_.config.tls_context->get_queued_work_count() >=
+            shard_.config.max_queued_handshake_step_count) {
+      ++shard_.counters.refused_session_count;
+      return;
+    }
+    const SessionId id = next_session_id_++;
+    sessions_.emplace(id, std::make_unique<ServerSession>(shard_, id, std::move(stream)));
+    handshake_timers_.push_back({now + shard_.config.handshake_timeout, id});
+  }
+
+  void queue_output(SessionOutput output) { outputs_.push_back(std::move(output)); }
+
+  void process(TimePoint now) {
+    for (const SessionOutput& output : outputs_) dispatch_output(output);
+    outputs_.clear();
+    expire_timers(now);
+    // Sessions that waited for memory get it first, in the order in which they began to wait.
+    for (std::size_t count = memory_waiters_.size(); count > 0 && !shard_.is_memory_exhausted();
+         --count) {
+      const SessionId id = memory_waiters_.front();
+      memory_waiters_.pop_front();
+      if (ServerSession* session = find_session(id)) session->end_memory_wait();
+      process_session(now, id);
+    }
+    for (const SessionId id : std::exchange(shard_.ready_sessions, {})) process_session(now, id);
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    if (!outputs_.empty() || !shard_.ready_sessions.empty()) return TimePoint{};
+    TimePoint deadline = get_first_deadline(handshake_timers_);
+    for (const auto& [interval, timers] : progress_timers_) {
+      deadline = std::min(deadline, get_first_deadline(timers));
+    }
+    return deadline;
+  }
+
+  template <typename Visitor>
+  void visit_sessions(const Visitor& visitor) {
+    for (const auto& [id, session] : sessions_) visitor(*session);
+  }
+
+  Shard& get_shard() { return shard_; }
+
+ private:
+  ServerSession* find_session(SessionId id) {
+    const auto session = sessions_.find(id);
+    return session == sessions_.end() ? nullptr : session->second.get();
+  }
+
+  void dispatch_output(const SessionOutput& output) {
+    shard_.counters.unreleased_bytes -= output.released_bytes;
+    if (ServerSession* session = find_session(output.session_id)) session->handle_output(output);
+  }
+
+  // Returns the session of the next expired timer that still has one.
+  ServerSession* pop_expired_timer(TimePoint now, TimerQueue& timers) {
+    while (get_first_deadline(timers) <= now) {
+      ServerSession* session = find_session(timers.front().session_id);
+      timers.pop_front();
+      if (session != nullptr) return session;
+    }
+    return nullptr;
+  }
+
+  void expire_timers(TimePoint now) {
+    while (ServerSession* session = pop_expired_timer(now, handshake_timers_)) {
+      if (session->is_authenticated()) continue;
+      session->end_with_error(
+          {ErrorCause::kTimeout, fmt::format("the TLS handshake did not finish within {} s",
+                                             to_seconds(shard_.config.handshake_timeout))});
+    }
+    for (auto& [interval, timers] : progress_timers_) {
+      while (ServerSession* session = pop_expired_timer(now, timers)) {
+        session->handle_progress_timer();
+      }
+    }
+  }
+
+  void process_session(TimePoint now, SessionId id) {
+    ServerSession* session = find_session(id);
+    if (session == nullptr) return;
+    session->process(now);
+    if (session->has_ended()) {
+      sessions_.erase(id);
+      return;
+    }
+    if (const std::optional<Duration> interval = session->take_progress_timer()) {
+      progress_timers_[*interval].push_back({now + *interval, id});
+    }
+    if (session->take_memory_wait()) memory_waiters_.push_back(id);
+  }
+
+  Shard shard_;
+  absl::btree_map<SessionId, std::unique_ptr<ServerSession>> sessions_;
+  SessionId next_session_id_;
+  std::vector<SessionOutput> outputs_;
+  TimerQueue handshake_timers_;
+  std::map<Duration, TimerQueue> progress_timers_;
+  std::deque<SessionId> memory_waiters_;
+};
+
+SessionTable::SessionTable(ServerConfig config, SessionInputSink input_sink, ServerHooks hooks)
+    : implementation_(std::make_unique<Implementation>(std::move(config), std::move(input_sink),
+                                                       std::move(hooks))) {}
+
+SessionTable::~SessionTable() = default;
+
+void SessionTable::accept_stream(TimePoint now, mptcp::StreamPtr stream) {
+  implementation_->accept_stream(now, std::move(stream));
+}
+
+void SessionTable::handle_output(SessionOutput output) {
+  implementation_->queue_output(std::move(output));
+}
+
+void SessionTable::process(TimePoint now) { implementation_->process(now); }
+
+TimePoint SessionTable::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+void SessionTable::close_revoked_sessions() {
+  implementation_->visit_sessions([](ServerSession& session) { session.check_revocation(); });
+}
+
+void SessionTable::close_all_sessions() {
+  implementation_->visit_sessions([](ServerSession& session) {
+    session.end_with_error({ErrorCause::kUnavailable, "the server is stopping"});
+  });
+}
+
+const SessionCounters& SessionTable::get_counters() const {
+  return implementation_->get_shard().counters;
+}
+
+}  // namespace haul::upload
