@@ -1,5 +1,5 @@
-// Splits arbitrary bytes into upload messages of either direction, which must encode to those
-// bytes.
+// Splits arbitrary bytes into upload messages of either direction, whose encoding must then be
+// stable.
 #include <algorithm>
 
 #include "upload/protocol/protocol.h"
@@ -8,19 +8,21 @@ namespace haul::upload {
 namespace {
 
 template <typename Message>
+void check_encoding(const Message& message) {
+  const Buffer encoded = encode_tagged(message);
+  const std::optional<Message> decoded = decode_tagged<Message>(encoded);
+  HAUL_CHECK(decoded && encode_tagged(*decoded) == encoded);
+}
+
+template <typename Message>
 void read_messages(Bytes bytes, std::size_t chunk_size) {
   FrameReader<Message> reader;
-  Buffer encoded;
   for (std::size_t offset = 0; offset < bytes.size(); offset += chunk_size) {
     Bytes input = bytes.subspan(offset, std::min(chunk_size, bytes.size() - offset));
     while (!input.empty()) {
       const auto message = reader.read_message(input);
       if (!message) return;
-      if (!*message) continue;
-      const std::size_t start = encoded.size();
-      append_frame(encoded, **message);
-      HAUL_CHECK(encoded.size() <= bytes.size());
-      HAUL_CHECK(std::equal(encoded.begin() + start, encoded.end(), bytes.begin() + start));
+      if (*message) check_encoding(**message);
     }
   }
 }

@@ -8,7 +8,7 @@
 
 namespace haul::tls {
 
-class MemoryStream final : public mptcp::Stream, public mptcp::StreamObserver {
+class MemoryStream : public mptcp::Stream, public mptcp::StreamObserver {
  public:
   Buffer input;
   Buffer output;
