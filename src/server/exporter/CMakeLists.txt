@@ -1,1 +1,2 @@
-add_layer(DEPENDS haul_server_catalog spdlog::spdlog nlohmann_json::nlohmann_json absl::time)
+add_layer(DEPENDS haul_server_catalog spdlog::spdlog nlohmann_json::nlohmann_json absl::time
+          TEST_DEPENDS haul_server_storage_testing)

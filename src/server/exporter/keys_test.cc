@@ -1,6 +1,5 @@
 #include "server/exporter/keys.h"
 
-#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -13,21 +12,21 @@ using namespace std::string_literals;
 
 TEST(KeysTest, KeepsAnOrdinaryPathAndItsExtension) {
   const std::string hash(64, '0');
-  EXPECT_EQ(make_object_key({"truck-7", "clips/front 1.mp4"}),
+  EXPECT_EQ(KeyLayout().make_content_key({"truck-7", "clips/front 1.mp4"}, {}),
             "truck-7/clips/front%201@" + hash + ".mp4");
-  EXPECT_EQ(make_object_key({"t.1", "log"}), "t.1/log@" + hash);
+  EXPECT_EQ(KeyLayout().make_content_key({"t.1", "a.d/log"}, {}), "t.1/a.d/log@" + hash);
+  EXPECT_EQ(KeyLayout().make_attempt_key({"t", "a.tar.gz", {0xab}}, {}, {5}),
+            "t/a.tar@" + hash + ".ab" + std::string(30, '0') + "-5.gz");
 }
 
-// Buckets outlive releases, so these bytes must stay readable.
-TEST(KeysTest, ParsesAManifestOfFormatVersion1) {
-  const std::string bytes = absl::HexStringToBytes(
-      "000000010000000174000000016e00000000000000070900000000000000000000000000"
-      "000000000000000000000000000000000000000000000000000200000000000000010000"
-      "00000000000700000000000000050000000000000000010000000000000007000000016b");
-  const auto manifest = parse_manifest(make_manifest_key(to_bytes(bytes)), to_bytes(bytes));
-  ASSERT_TRUE(manifest);
-  EXPECT_EQ(manifest->identity, (storage::UploadIdentity{"t", "n", 7, {9}}));
-  EXPECT_EQ(manifest->state, (storage::UploadState{2, 1, 7, 5, 0, storage::ExportRecord{7, "k"}}));
+TEST(KeysTest, KeepsTheExtensionOfEveryNonAsciiName) {
+  std::string stem;
+  for (int letter_count = 1; letter_count < 200; ++letter_count) {
+    stem += "ж";
+    const std::string key = KeyLayout().make_content_key({"t", stem + ".mp4"}, {});
+    EXPECT_TRUE(key.ends_with(".mp4")) << key;
+    EXPECT_EQ(key.starts_with("t/%D0%B6"), letter_count <= 31) << key;
+  }
 }
 
 TEST(KeysTest, GivesEveryNameADistinctSafePath) {
@@ -54,19 +53,22 @@ TEST(KeysTest, GivesEveryNameADistinctSafePath) {
   std::set<std::string> keys;
   for (const std::string& truck : {".."s, "t"s, "t/x"s, std::string(255, ' ')}) {
     for (const std::string& name : names) {
-      const storage::UploadIdentity identity{truck, name, UINT64_MAX};
-      const std::string partial_key = make_partial_key(identity, UINT64_MAX, UINT64_MAX, {});
-      const std::string older_partial_key =
-          fmt::format(".partial/{0}.{1}-of-{1}.{1}", make_object_key(identity), UINT64_MAX);
-      EXPECT_GT(partial_key, older_partial_key);
-      EXPECT_EQ(find_checksum_list_key(partial_key), make_checksum_list_key({}));
-      EXPECT_FALSE(find_checksum_list_key(older_partial_key));
-      EXPECT_TRUE(keys.insert(partial_key).second) << partial_key;
-      EXPECT_TRUE(keys.insert(make_object_key(identity)).second) << partial_key;
-      EXPECT_LT(partial_key.size(), 900U);
-      EXPECT_LE(std::filesystem::path(partial_key).filename().native().size(), 255U);
-      for (const auto& component : std::filesystem::path(make_object_key(identity))) {
-        EXPECT_FALSE(component.empty() || component == "/" || component.native()[0] == '.');
+      const catalog::Version version{
+          {truck, name}, {.removal_count = UINT64_MAX - 1, .expected_size = UINT64_MAX}};
+      for (const KeyLayout& layout : {KeyLayout(), KeyLayout{.is_owner = false}}) {
+        const std::string partial_key = layout.make_partial_key(version, UINT64_MAX, {});
+        for (const std::string& key : {partial_key, layout.make_content_key(version.key, {}),
+                                       layout.make_attempt_key(version.key, {}, {UINT64_MAX})}) {
+          EXPECT_TRUE(keys.insert(key).second) << key;
+          EXPECT_EQ(find_checksum_list_key(key).has_value(), key == partial_key);
+          EXPECT_LT(key.size(), 900U);
+          for (const std::string component : std::filesystem::path(key)) {
+            EXPECT_FALSE(component.empty() || component == "/" || component == "." ||
+                         component == "..");
+            EXPECT_NE(component, ".haul");
+            EXPECT_LE(component.size(), 255U);
+          }
+        }
       }
     }
   }

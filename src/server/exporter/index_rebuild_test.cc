@@ -1,0 +1,135 @@
+#include <absl/strings/escaping.h>
+
+#include "server/exporter/testing/exporter_fixture.h"
+
+namespace haul::exporter {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+using RebuildTest = ExporterFixture;
+
+TEST_F(RebuildTest, RestoresVersionsRemovalsAndDeliveries) {
+  TestFile first = export_file(make_test_file("log", 100, 1));
+  TestFile second = make_test_file("log", 100, 2);
+  second.attempt.ordinal = {2};
+  export_file(second);
+  first.attempt.ordinal = {3};
+  export_file(first);
+  const TestFile removed = export_file(make_test_file("removed", 100));
+  EXPECT_TRUE(remove_file(removed));
+  webhook_->select_fault = [](const auto&) { return make_fault(ErrorCause::kUnavailable); };
+  export_file(make_test_file("undelivered", 100));
+  const nlohmann::json undelivered_event = webhook_->refused_events.at(0);
+  const std::vector expected_states{get_record(first).state, get_record(second).state};
+
+  replace_disk();
+  restore_index();
+  run_for(1min);
+  EXPECT_EQ((std::vector{get_record(first).state, get_record(second).state}), expected_states);
+  EXPECT_TRUE(get_record(removed).state.is_removed());
+  EXPECT_THAT(webhook_->accepted_events, ElementsAre(undelivered_event));
+}
+
+TEST_F(RebuildTest, StaysUnavailableUntilEveryManifestWasRead) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  config_.rebuild_index = true;
+  fail_requests(bucket_.list_objects(std::string(kManifestDirectory), "").keys.at(0),
+                ErrorCause::kPermissionDenied);
+  replace_disk();
+  run_for(1min);
+  EXPECT_TRUE(coordinator_->is_rebuilding);
+  select_fault_ = nullptr;
+  run_for(1min);
+  EXPECT_FALSE(coordinator_->is_rebuilding);
+  EXPECT_TRUE(get_record(file).state.is_complete());
+}
+
+TEST_F(RebuildTest, ReportsADamagedManifestAndRestoresTheOthers) {
+  export_file(make_test_file("first", 100));
+  const TestFile file = export_file(make_test_file("second", 100));
+  bucket_.replace_object(bucket_.list_objects(std::string(kManifestDirectory), "").keys.at(0), {1});
+  replace_disk();
+  restore_index();
+  EXPECT_TRUE(get_record(file).state.is_complete());
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("1 manifests are damaged"));
+}
+
+// Buckets outlive releases, so these bytes must stay readable.
+TEST_F(RebuildTest, ReadsAManifestOfFormat1) {
+  const std::string bytes = absl::HexStringToBytes(
+      "000000010000000174000000016e00000000000000070900000000000000000000000000"
+      "000000000000000000000000000000000000000000000000000200000000000000010000"
+      "00000000000700000000000000050000000000000000010000000000000007000000016b");
+  const std::string digest = to_hex(compute_sha256(to_bytes(bytes)));
+  bucket_.replace_object(kFormat1ManifestDirectory + digest.substr(0, 3) + "/" + digest,
+                         {bytes.begin(), bytes.end()});
+  restore_index();
+  run_for(1min);
+  const auto state = harness_->find_record({"t", "n", upload::derive_upload_id({7, {9}})}).state;
+  ASSERT_TRUE(state.is_complete());
+  EXPECT_EQ(state.completions.back().attempt.ordinal.value, 5U);
+  EXPECT_EQ(state.get_generation(), 2U);
+  EXPECT_EQ(state.exports.at(0).key, "k");
+  EXPECT_THAT(webhook_->accepted_events, IsEmpty());
+}
+
+TEST_F(RebuildTest, ASingleServerReadsTheManifestsThatItsDiskLacksBeforeItAnswers) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  is_single_server_ = true;
+  replace_disk();
+  ASSERT_TRUE(harness_->run_until([&] { return !coordinator_->is_rebuilding; }));
+  EXPECT_TRUE(get_record(file).state.is_complete());
+  export_file(make_test_file("later", 100));
+  restart_server();
+  run_for(1s);
+  EXPECT_FALSE(coordinator_->is_rebuilding);
+  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
+}
+
+TEST_F(RebuildTest, ASingleServerWithItsDiskDoesNotWaitForAHangingArchive) {
+  is_single_server_ = true;
+  select_fault_ = [](RequestKind, const std::string&) { return RequestFault{30s}; };
+  restart_server();
+  run_for(6s);
+  EXPECT_FALSE(coordinator_->is_rebuilding);
+}
+
+TEST_F(RebuildTest, ASecondClusterNeitherReadsNorDeletesTheObjectsOfTheFirst) {
+  const auto read_cluster_id = [&] {
+    return harness_->wait_for_result<std::optional<catalog::ClusterId>>(
+        std::bind_front(&Exporter::read_cluster_id, exporter_.get()));
+  };
+  const TestFile shared = export_file(make_test_file("shared", 100));
+  const catalog::ClusterId owner_id = coordinator_->id;
+  EXPECT_EQ(read_cluster_id().value(), owner_id);
+
+  replace_disk();
+  coordinator_->id = {2};
+  restore_index();
+  EXPECT_THAT(harness_->scan_records({}), IsEmpty());
+  export_file(make_test_file("own", 100));
+  EXPECT_FALSE(has_copy(export_file(shared)));
+  EXPECT_TRUE(remove_file(shared));
+  EXPECT_THAT(list_data_keys(), ElementsAre(HasSubstr(".clusters/02"), make_content_key(shared)));
+  EXPECT_THAT(exporter_->get_statistics().ownership_warning, HasSubstr("another cluster"));
+
+  config_.rebuild_index = true;
+  replace_disk();
+  run_for(1min);
+  EXPECT_THAT(harness_->scan_records({}), SizeIs(1));
+  EXPECT_TRUE(get_record(shared).state.is_complete());
+  EXPECT_THAT(read_cluster_id().error().message, HasSubstr("export.cluster_id"));
+
+  replace_disk();
+  coordinator_->id = {3};
+  run_for(1min);
+  EXPECT_TRUE(coordinator_->is_rebuilding);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("no manifest of cluster 03"));
+}
+
+}  // namespace
+}  // namespace haul::exporter

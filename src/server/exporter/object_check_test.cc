@@ -1,0 +1,120 @@
+#include "server/exporter/testing/exporter_fixture.h"
+
+namespace haul::exporter {
+namespace {
+
+using ::testing::HasSubstr;
+
+using storage::ObjectStatus;
+
+enum class ArchiveFault : std::uint8_t { kLose, kReplace, kTruncate, kCorruptSilently };
+
+class ObjectCheckTest : public ExporterFixture, public ::testing::WithParamInterface<ArchiveFault> {
+ protected:
+  void damage_object(const std::string& key) {
+    MemoryBucket::Object& object = bucket_.objects.at(key);
+    Buffer zeros(object.content.size() / (GetParam() == ArchiveFault::kTruncate ? 2 : 1));
+    if (GetParam() == ArchiveFault::kLose) {
+      bucket_.objects.erase(key);
+    } else if (GetParam() == ArchiveFault::kCorruptSilently) {
+      target_->are_tags_reliable = false;
+      object.content = SharedBytes::take(zeros);
+    } else {
+      bucket_.replace_object(key, zeros);
+    }
+  }
+
+  ObjectStatus get_status() { return get_record(file_).state.exports.at(0).status; }
+
+  TestFile file_ = make_test_file("clip.mp4", 3 * kPartSize);
+};
+
+INSTANTIATE_TEST_SUITE_P(Faults, ObjectCheckTest,
+                         ::testing::Values(ArchiveFault::kLose, ArchiveFault::kReplace,
+                                           ArchiveFault::kTruncate,
+                                           ArchiveFault::kCorruptSilently));
+
+TEST_P(ObjectCheckTest, RewritesADamagedObjectBeforeItEvictsTheLastCopy) {
+  config_.evict = false;
+  restart_server();
+  export_file(file_);
+  config_.evict = true;
+  restart_server();
+  damage_object(make_content_key(file_));
+  harness_->get_store().add_drop_observer(
+      [&](const auto&, auto) { EXPECT_TRUE(has_object(file_)); });
+  run_for(5s);
+  EXPECT_FALSE(has_copy(file_));
+}
+
+TEST_P(ObjectCheckTest, ChecksAgainIfTheEvictionComesLongAfterTheWrite) {
+  select_fault_ = [](RequestKind, const std::string& key) {
+    return RequestFault{key.starts_with(kManifestDirectory) ? 20s : 0s};
+  };
+  export_file(file_);
+  damage_object(make_content_key(file_));
+  run_for(2min);
+  EXPECT_TRUE(!has_copy(file_) && has_object(file_));
+}
+
+TEST_P(ObjectCheckTest, RefusesACompletionWithoutBytesAndRepairsFromTheTruck) {
+  export_file(file_);
+  EXPECT_TRUE(check_object(file_));
+  damage_object(make_content_key(file_));
+  EXPECT_EQ(check_object(file_).error().cause, ErrorCause::kDamaged);
+  EXPECT_EQ(harness_->get_store().get_statistics().export_lost_upload_count, 1U);
+  file_.attempt.ordinal = {2};
+  export_file(file_);
+  EXPECT_TRUE(!has_copy(file_) && has_object(file_));
+  EXPECT_EQ(harness_->get_store().get_statistics().export_lost_upload_count, 0U);
+}
+
+TEST_P(ObjectCheckTest, TheScrubRecordsALossAndTheReturnOfTheObject) {
+  export_file(file_);
+  damage_object(make_content_key(file_));
+  run_for(config_.scrub_interval + 1min);
+  EXPECT_EQ(get_status(), ObjectStatus::kLost);
+  bucket_.replace_object(make_content_key(file_),
+                         {file_.content.view.begin(), file_.content.view.end()});
+  run_for(config_.scrub_interval + 1min);
+  EXPECT_EQ(get_status(), ObjectStatus::kVerified);
+}
+
+TEST_P(ObjectCheckTest, ReturnsNoByteOfADamagedPrefixOrWithADamagedList) {
+  for (const bool damages_list : {false, true}) {
+    file_ = make_test_file(damages_list ? "list" : "prefix", 5 * kMebibyte);
+    harness_->upload_prefix(file_, 4 * kMebibyte + 10);
+    run_for(2min);
+    EXPECT_TRUE(is_prefix(read_object(file_), file_, 4 * kMebibyte + 10));
+    const std::string key = get_record(file_).state.exports.at(0).key;
+    damage_object(damages_list ? *find_checksum_list_key(key) : key);
+    EXPECT_THAT(read_object(file_).error().message, HasSubstr(key));
+    EXPECT_EQ(get_status(), ObjectStatus::kLost);
+  }
+}
+
+using ObjectReadTest = ExporterFixture;
+
+TEST_F(ObjectReadTest, AcceptsANewTagOnlyWithTheSameBytes) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  bucket_.replace_object(make_content_key(file),
+                         {file.content.view.begin(), file.content.view.end()});
+  EXPECT_TRUE(is_content(read_object(file), file));
+  EXPECT_EQ(get_record(file).state.exports.at(0).tag, bucket_.objects[make_content_key(file)].tag);
+  bucket_.replace_object(make_content_key(file), Buffer(100));
+  EXPECT_EQ(read_object(file).error().cause, ErrorCause::kDamaged);
+}
+
+TEST_F(ObjectReadTest, TakesNeitherAnOutageNorARefusalForALoss) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  for (const ErrorCause cause : {ErrorCause::kUnavailable, ErrorCause::kPermissionDenied}) {
+    fail_requests("", cause);
+    EXPECT_EQ(check_object(file).error().cause, cause);
+    EXPECT_EQ(read_object(file).error().cause, cause);
+    run_for(2 * config_.scrub_interval);
+    EXPECT_EQ(get_record(file).state.exports.at(0).status, ObjectStatus::kVerified);
+  }
+}
+
+}  // namespace
+}  // namespace haul::exporter

@@ -1,0 +1,142 @@
+#include "server/exporter/testing/exporter_fixture.h"
+
+#include "server/exporter/operation.h"
+
+namespace haul::exporter {
+
+void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
+                                        Callback<std::vector<catalog::Version>> callback) {
+  harness_.get_store().scan_records(
+      {.truck = key.truck, .name = key.name}, [=, this](const Expected<storage::ScanPage>& page) {
+        std::vector<catalog::Version> versions;
+        for (const storage::UploadRecord& record : page.value().records) {
+          const auto state = storage::merge_states(record.state, peer_states[record.key]);
+          if (record.key == key || (state.seal && state.seal->sha256 == sha256)) {
+            versions.push_back({record.key, state});
+          }
+        }
+        callback(versions);
+      });
+}
+
+void ScriptedCoordinator::commit_state(upload::VersionKey key, storage::UploadState state,
+                                       Callback<> callback) {
+  harness_.get_store().merge_state(
+      key, state, [callback](const auto& result) { callback(get_outcome(result)); });
+}
+
+void ScriptedWebhook::send_event(CompletionEvent event, Callback<> callback) {
+  const auto json = nlohmann::json::parse(event.json);
+  const RequestFault fault = select_fault ? select_fault(json) : RequestFault();
+  (fault.error ? refused_events : accepted_events).push_back(json);
+  responses_.emplace(now_ + fault.delay, [fault, callback] {
+    callback(fault.error ? make_unexpected(*fault.error) : Expected<>());
+  });
+}
+
+void ScriptedWebhook::process(TimePoint now) {
+  now_ = now;
+  while (get_next_deadline() <= now) responses_.extract(responses_.begin()).mapped()();
+}
+
+TimePoint ScriptedWebhook::get_next_deadline() const {
+  return responses_.empty() ? kNever : responses_.begin()->first;
+}
+
+ExporterFixture::ExporterFixture() { replace_disk(); }
+
+void ExporterFixture::stop_server() {
+  if (harness_) harness_->set_extra_tasks({});
+  exporter_.reset();
+}
+
+void ExporterFixture::replace_disk() {
+  stop_server();
+  coordinator_.emplace(harness_.emplace());
+  restart_server();
+}
+
+void ExporterFixture::restart_server() {
+  stop_server();
+  harness_->restart_after_power_loss();
+  target_.emplace(bucket_).select_fault = [this](RequestKind kind, const std::string& key) {
+    if (!key.empty() && !key.starts_with(".haul/")) ++data_request_counts_[kind];
+    return select_fault_ ? select_fault_(kind, key) : RequestFault{10ms};
+  };
+  exporter_ = Exporter::create(config_,
+                               {harness_->get_store(), *coordinator_, harness_->get_disk(), random_,
+                                &*target_, &webhook_.emplace(), 2min, is_single_server_},
+                               harness_->get_time());
+  harness_->set_extra_tasks({&*target_, &*webhook_, exporter_.get()});
+}
+
+TestFile ExporterFixture::save_file(TestFile file) {
+  EXPECT_TRUE(harness_->upload_file(file).is_completed);
+  return file;
+}
+
+TestFile ExporterFixture::export_file(TestFile file) {
+  save_file(file);
+  run_for(5s);
+  return file;
+}
+
+Expected<std::vector<std::string>> ExporterFixture::remove_file(const TestFile& file,
+                                                                bool keeps_objects) {
+  EXPECT_TRUE(harness_->remove_file(file, keeps_objects));
+  return harness_->wait_for_result<std::vector<std::string>>(
+      std::bind_front(&Exporter::delete_objects, exporter_.get(), file.key));
+}
+
+Expected<> ExporterFixture::check_object(const TestFile& file) {
+  return harness_->wait_for_result<void>(std::bind_front(
+      &Exporter::check_object, exporter_.get(), file.key, get_record(file).state.exports.at(0)));
+}
+
+Expected<Buffer> ExporterFixture::read_object(const TestFile& file) {
+  const storage::ExportRecord object = get_record(file).state.exports.at(0);
+  Buffer content;
+  while (content.size() < object.size) {
+    const auto bytes = harness_->wait_for_result<SharedBytes>(
+        std::bind_front(&Exporter::read_object, exporter_.get(), file.key, object, content.size()));
+    HAUL_TRY(bytes);
+    content.insert(content.end(), bytes->view.begin(), bytes->view.end());
+  }
+  return content;
+}
+
+void ExporterFixture::restore_index() {
+  EXPECT_TRUE(
+      harness_->wait_for_result<void>(std::bind_front(&Exporter::restore_index, exporter_.get())));
+}
+
+bool ExporterFixture::has_object(const TestFile& file, const std::string& key) const {
+  const auto object = bucket_.objects.find(key.empty() ? make_content_key(file) : key);
+  return object != bucket_.objects.end() &&
+         std::ranges::equal(object->second.content.view, file.content.view);
+}
+
+std::vector<std::string> ExporterFixture::list_data_keys() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, object] : bucket_.objects) {
+    if (!key.starts_with(".haul/")) keys.push_back(key);
+  }
+  return keys;
+}
+
+std::string ExporterFixture::make_content_key(const TestFile& file) {
+  return KeyLayout().make_content_key(file.key, file.seal.sha256);
+}
+
+std::string ExporterFixture::make_attempt_key(const TestFile& file) {
+  return KeyLayout().make_attempt_key(file.key, file.seal.sha256, file.attempt.ordinal);
+}
+
+void ExporterFixture::fail_requests(const std::string& prefix, ErrorCause cause) {
+  select_fault_ = [=](RequestKind kind, const std::string& key) {
+    const bool fails = kind != RequestKind::kCheckExternal && key.starts_with(prefix);
+    return fails ? make_fault(cause) : RequestFault{10ms};
+  };
+}
+
+}  // namespace haul::exporter

@@ -1,0 +1,106 @@
+// An exporter on a simulated store, with a scripted coordinator, target and webhook.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "server/exporter/exporter.h"
+#include "server/exporter/keys.h"
+#include "server/exporter/testing/memory_target.h"
+#include "server/storage/testing/store_harness.h"
+
+namespace haul::exporter {
+
+using storage::testing::make_test_file;
+using storage::testing::TestFile;
+
+// Answers from the local store, merged with what `peer_states` says that other replicas know.
+class ScriptedCoordinator final : public catalog::Coordinator {
+ public:
+  explicit ScriptedCoordinator(storage::testing::StoreHarness& harness) : harness_(harness) {}
+
+  void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
+                     Callback<std::vector<catalog::Version>> callback) override;
+  void commit_state(upload::VersionKey key, storage::UploadState state,
+                    Callback<> callback) override;
+  [[nodiscard]] std::optional<std::size_t> get_replica_rank(const std::string&) const override {
+    return rank;
+  }
+  [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const override { return id; }
+  void set_rebuilding(bool value) override { is_rebuilding = value; }
+
+  std::map<upload::VersionKey, storage::UploadState> peer_states;
+  std::optional<std::size_t> rank = 0;
+  catalog::ClusterId id{1};
+  bool is_rebuilding = false;
+
+ private:
+  storage::testing::StoreHarness& harness_;
+};
+
+class ScriptedWebhook final : public EventSender, public Task {
+ public:
+  void send_event(CompletionEvent event, Callback<> callback) override;
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+
+  std::function<RequestFault(const nlohmann::json& event)> select_fault;
+  std::vector<nlohmann::json> accepted_events;
+  std::vector<nlohmann::json> refused_events;
+
+ private:
+  TimePoint now_;
+  std::multimap<TimePoint, std::function<void()>> responses_;
+};
+
+class ExporterFixture : public ::testing::Test {
+ protected:
+  static constexpr std::size_t kPartSize = 64 * kKibibyte;
+
+  ExporterFixture();
+  ~ExporterFixture() override { stop_server(); }
+
+  // Both cut the power of the previous server, and apply `config_`.
+  void restart_server();
+  void replace_disk();
+
+  void run_for(Duration duration) { harness_->run_for(duration); }
+  TestFile save_file(TestFile file);
+  // Also runs until nothing is left to do.
+  TestFile export_file(TestFile file);
+  Expected<std::vector<std::string>> remove_file(const TestFile& file, bool keeps_objects = false);
+  Expected<> check_object(const TestFile& file);
+  Expected<Buffer> read_object(const TestFile& file);
+  void restore_index();
+
+  storage::UploadRecord get_record(const TestFile& file) { return harness_->find_record(file.key); }
+  bool has_copy(const TestFile& file) { return !get_record(file).copy.is_absent(); }
+  // True if the object under `key`, by default the documented one, has the file's bytes.
+  bool has_object(const TestFile& file, const std::string& key = "") const;
+  // Without those below .haul/.
+  [[nodiscard]] std::vector<std::string> list_data_keys() const;
+  static std::string make_content_key(const TestFile& file);
+  static std::string make_attempt_key(const TestFile& file);
+  static RequestFault make_fault(ErrorCause cause) { return {10ms, Error{cause, "injected"}}; }
+  // Every request on a key that starts with `prefix` fails.
+  void fail_requests(const std::string& prefix, ErrorCause cause = ErrorCause::kUnavailable);
+
+  ExportConfig config_{.partial_idle_time = 1min, .part_bytes = kPartSize, .scrub_interval = 1h};
+  bool is_single_server_ = false;
+  MemoryBucket bucket_;
+  std::function<RequestFault(RequestKind, const std::string& key)> select_fault_;
+  std::map<RequestKind, std::size_t> data_request_counts_;  // On keys outside .haul/.
+  std::optional<storage::testing::StoreHarness> harness_;
+  std::optional<ScriptedCoordinator> coordinator_;
+  std::optional<MemoryTarget> target_;
+  std::optional<ScriptedWebhook> webhook_;
+  std::unique_ptr<Exporter> exporter_;
+
+ private:
+  void stop_server();
+
+  SeededRandom random_{1};
+};
+
+}  // namespace haul::exporter

@@ -1,0 +1,220 @@
+#include "server/exporter/testing/exporter_fixture.h"
+
+namespace haul::exporter {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+using ExportTest = ExporterFixture;
+
+TEST_F(ExportTest, ExportsAndEvictsEverySize) {
+  for (const bool checks_checksums : {true, false}) {
+    bucket_.checks_checksums = checks_checksums;
+    for (const std::size_t size : {0UL, 1UL, kPartSize, kPartSize + 1, 20 * kPartSize}) {
+      const TestFile file =
+          export_file(make_test_file(fmt::format("{}-{}", size, checks_checksums), size));
+      EXPECT_TRUE(has_object(file)) << size;
+      EXPECT_EQ(get_record(file).copy.get_stored_size(), 0U);
+      EXPECT_TRUE(is_content(read_object(file), file));
+    }
+  }
+  EXPECT_THAT(harness_->scan_records({.set = storage::RecordSet::kUnprocessed}), IsEmpty());
+  EXPECT_EQ(exporter_->get_statistics().export_failure_count, 0U);
+}
+
+TEST_F(ExportTest, NeedsOneRequestPerSmallFileAndSharesManifests) {
+  coordinator_->rank.reset();
+  for (int index = 0; index < 200; ++index) save_file(make_test_file(std::to_string(index), 1000));
+  coordinator_->rank = 0;
+  run_for(5s);
+  EXPECT_EQ(exporter_->get_statistics().evicted_upload_count, 200U);
+  EXPECT_THAT(data_request_counts_, ElementsAre(std::pair(RequestKind::kPut, 200)));
+  EXPECT_LT(bucket_.objects.size(), 220U);
+}
+
+TEST_F(ExportTest, ReplacesAnObjectThatWasAlteredInTransit) {
+  bucket_.checks_checksums = false;
+  for (const std::size_t size : {kPartSize, 3 * kPartSize}) {
+    bool is_armed = true;
+    bucket_.alter_payload = [&](Buffer& content) {
+      if (content.size() == kPartSize && std::exchange(is_armed, false)) content[5] ^= 1;
+    };
+    EXPECT_TRUE(has_object(export_file(make_test_file("log", size))));
+    EXPECT_FALSE(is_armed);
+  }
+}
+
+TEST_F(ExportTest, KeepsTheCopyWhileEveryWriteIsAltered) {
+  run_for(1s);
+  bucket_.checks_checksums = false;
+  bucket_.alter_payload = [](Buffer& content) { content[0] ^= 1; };
+  const TestFile file = export_file(make_test_file("log", 100));
+  EXPECT_TRUE(has_copy(file));
+  EXPECT_THAT(get_record(file).state.exports, IsEmpty());
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("SHA-256"));
+}
+
+TEST_F(ExportTest, RepeatsOnlyTheRequestsThatFail) {
+  SeededRandom random(7);
+  select_fault_ = [&](RequestKind kind, const std::string&) {
+    RequestFault fault = make_fault(ErrorCause::kOverloaded);
+    fault.has_effect = random.draw_bool(0.5);
+    return kind != RequestKind::kCheckExternal && random.draw_bool(0.05) ? fault : RequestFault();
+  };
+  EXPECT_TRUE(has_object(export_file(make_test_file("video", 300 * kPartSize))));
+  EXPECT_GT(data_request_counts_[RequestKind::kPutPart], 300U);
+  EXPECT_LT(data_request_counts_[RequestKind::kPutPart], 330U);
+}
+
+TEST_F(ExportTest, SendsNoPartAgainIfOnlyTheReplyToTheCompletionIsLost) {
+  select_fault_ = [this](RequestKind kind, const std::string&) {
+    const bool is_lost = kind == RequestKind::kCompleteMultipart && data_request_counts_[kind] == 1;
+    return is_lost ? RequestFault{1s, Error{ErrorCause::kTimeout}, true} : RequestFault();
+  };
+  EXPECT_FALSE(has_copy(export_file(make_test_file("video", 3 * kPartSize))));
+  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], 3U);
+}
+
+TEST_F(ExportTest, AbortsAMultipartUploadThatIsRefused) {
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return kind == RequestKind::kPutPart ? make_fault(ErrorCause::kPermissionDenied)
+                                         : RequestFault();
+  };
+  save_file(make_test_file("video", 9 * kPartSize));
+  ASSERT_TRUE(
+      harness_->run_until([&] { return exporter_->get_statistics().export_failure_count; }));
+  EXPECT_THAT(bucket_.multipart_uploads, IsEmpty());
+}
+
+TEST_F(ExportTest, HoldsNoMorePartsThanTheBudget) {
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return RequestFault{kind == RequestKind::kPutPart ? 1h : 0h};
+  };
+  for (int index = 0; index < 12; ++index) {
+    export_file(make_test_file(std::to_string(index), 5 * kPartSize));
+  }
+  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], config_.concurrency);
+}
+
+TEST_F(ExportTest, LosesNothingAtAPowerLossAfterAnyDelay) {
+  for (int index = 0; index < 40; ++index) {
+    const TestFile file = save_file(make_test_file(std::to_string(index), 2 * kPartSize));
+    run_for(index * 5ms);
+    restart_server();
+    EXPECT_TRUE(has_copy(file) || has_object(file));
+    run_for(5s);
+    EXPECT_TRUE(!has_copy(file) && has_object(file));
+  }
+  EXPECT_THAT(list_data_keys(), SizeIs(40));
+}
+
+TEST_F(ExportTest, GivesASecondVersionWithTheSameContentASuffix) {
+  const TestFile first = export_file(make_test_file("clip.mp4", 100));
+  TestFile second = first;
+  second.key.upload_id = {7};
+  second.attempt.ordinal = {2};
+  export_file(second);
+  EXPECT_TRUE(has_object(second, make_attempt_key(second)));
+  EXPECT_TRUE(remove_file(second));
+  EXPECT_THAT(list_data_keys(), ElementsAre(make_content_key(first)));
+}
+
+TEST_F(ExportTest, ExportsACompletedUploadAgainEvenIfItsPrefixHadEveryByte) {
+  const TestFile file = make_test_file("clip.mp4", 1000);
+  harness_->upload_prefix(file, 1000);
+  run_for(50s);
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+  run_for(20s);
+  EXPECT_THAT(list_data_keys(), ElementsAre(HasSubstr(".mp4.1000-of-1000.1.")));
+  EXPECT_FALSE(has_copy(file));
+  EXPECT_TRUE(has_object(export_file(file)));
+}
+
+TEST_F(ExportTest, LeavesAnUploadToTheReplicasBeforeIt) {
+  coordinator_->rank = 2;
+  const TestFile file = save_file(make_test_file("log", 100));
+  run_for(239s);
+  EXPECT_FALSE(has_object(file));
+  run_for(2s);
+  EXPECT_TRUE(has_object(file));
+}
+
+TEST_F(ExportTest, DoesNotExportAFileThatOtherReplicasHaveRemoved) {
+  coordinator_->rank.reset();
+  const TestFile file = export_file(make_test_file("log", 100));
+  coordinator_->peer_states[file.key] = get_record(file).state.make_tombstone(false);
+  coordinator_->rank = 0;
+  run_for(1min);
+  EXPECT_EQ(data_request_counts_[RequestKind::kPut], 0U);
+  EXPECT_FALSE(has_copy(file));
+}
+
+TEST_F(ExportTest, CountsNoObjectAsACopyUntilTheTargetIsMounted) {
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return kind == RequestKind::kCheckExternal ? make_fault(ErrorCause::kUnavailable)
+                                               : RequestFault();
+  };
+  const TestFile file = export_file(make_test_file("log", 100));
+  EXPECT_TRUE(has_copy(file) && has_object(file));
+  EXPECT_FALSE(get_record(file).state.exports.at(0).is_copy);
+  EXPECT_FALSE(check_object(file));
+  EXPECT_THAT(exporter_->get_statistics().eviction_warning, HasSubstr("not evicted"));
+
+  bucket_.objects.clear();
+  select_fault_ = nullptr;
+  run_for(10s);
+  EXPECT_TRUE(!has_copy(file) && has_object(file));
+  replace_disk();
+  restore_index();
+  EXPECT_TRUE(is_content(read_object(file), file));
+}
+
+TEST_F(ExportTest, EvictsEarlierExportsOnceEvictionIsTurnedOn) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = export_file(make_test_file("log", 100));
+  EXPECT_TRUE(has_copy(file));
+  EXPECT_FALSE(get_record(file).state.exports.at(0).is_copy);
+  config_.evict = true;
+  restart_server();
+  run_for(5s);
+  EXPECT_FALSE(has_copy(file));
+  EXPECT_TRUE(get_record(file).state.exports.at(0).is_copy);
+}
+
+TEST_F(ExportTest, MakesFewRequestsDuringAnOutageAndReportsItsAge) {
+  run_for(1s);
+  fail_requests("");
+  for (int index = 0; index < 3000; ++index) {
+    save_file(make_test_file(std::to_string(index), 10, 1, fmt::format("truck-{}", index % 7)));
+  }
+  data_request_counts_.clear();
+  run_for(10min);
+  EXPECT_LT(data_request_counts_[RequestKind::kPut], 600U * 40);
+  EXPECT_GE(exporter_->get_statistics().unexported_age_seconds, 600U);
+  select_fault_ = nullptr;
+  run_for(65s);
+  EXPECT_EQ(exporter_->get_statistics().evicted_upload_count, 3000U);
+  EXPECT_EQ(exporter_->get_statistics().unexported_age_seconds, 0U);
+  EXPECT_EQ(exporter_->get_statistics().export_failure, "");
+}
+
+TEST_F(ExportTest, RefusedKeysDelayNoOtherFile) {
+  fail_requests("truck/refused", ErrorCause::kPermissionDenied);
+  for (int index = 0; index < 300; ++index) {
+    save_file(make_test_file(fmt::format("refused-{}", index), 10));
+  }
+  run_for(5min);
+  for (const char* truck : {"other", "truck"}) {
+    const TestFile file = save_file(make_test_file("valid", 10, 1, truck));
+    run_for(300ms);
+    EXPECT_TRUE(has_object(file)) << truck;
+  }
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("refused-"));
+}
+
+}  // namespace
+}  // namespace haul::exporter
