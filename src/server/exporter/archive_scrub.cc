@@ -16,16 +16,20 @@ constexpr std::size_t kMaxConcurrentCheckCount = 4;
 constexpr Duration kPageInterval = 10ms;
 // After a temporary error, so that an outage does not consume the pass.
 constexpr Duration kFailurePause = 10s;
-// The wall clock is read again after this long, since it may have been set.
-constexpr Duration kMaxSleep = 1h;
 
 }  // namespace
 
-ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests)
+ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests, TimePoint now)
     : context_(context),
       manifests_(manifests),
       progress_(decode_tagged<Progress>(Bytes(context.store.get_metadata(kProgressKey)))
-                    .value_or(Progress())) {}
+                    .value_or(Progress())) {
+  if (progress_.last_pass_unix_seconds == 0) return;
+  const std::int64_t age_seconds =
+      context.store.get_unix_seconds() - progress_.last_pass_unix_seconds;
+  const Duration interval = context.config.scrub_interval;
+  step_time_ = now + interval - std::clamp<std::int64_t>(age_seconds, 0, interval / 1s) * 1s;
+}
 
 bool ArchiveScrub::has_target_changed() const {
   return progress_.was_external != context_.external_check.has_value() ||
@@ -53,9 +57,9 @@ void ArchiveScrub::process(TimePoint now) {
       step_time_ = now;
       save_progress();
     } else if (!page_) {
-      read_page(now);
+      read_page();
     } else if (page_->records.empty()) {
-      finish_page();
+      finish_page(now);
     } else {
       scrub_record(page_->records.back(), now);
       page_->records.pop_back();
@@ -63,15 +67,8 @@ void ArchiveScrub::process(TimePoint now) {
   }
 }
 
-void ArchiveScrub::read_page(TimePoint now) {
-  if (progress_.last_pass_unix_seconds != 0) {
-    const std::int64_t age = context_.store.get_unix_seconds() - progress_.last_pass_unix_seconds;
-    if (age >= 0 && age < std::max<std::int64_t>(context_.config.scrub_interval / 1s, 1)) {
-      step_time_ = now + std::min<Duration>(context_.config.scrub_interval - age * 1s, kMaxSleep);
-      return;
-    }
-    progress_.last_pass_unix_seconds = 0;
-  }
+void ArchiveScrub::read_page() {
+  progress_.last_pass_unix_seconds = 0;
   ++running_count_;
   context_.store.scan_records({.after = progress_.after, .limit = kScrubPageSize},
                               context_.defer_callback([this](Expected<storage::ScanPage> page) {
@@ -88,10 +85,11 @@ void ArchiveScrub::handle_page(Expected<storage::ScanPage> page) {
   std::ranges::reverse(page_->records);
 }
 
-void ArchiveScrub::finish_page() {
+void ArchiveScrub::finish_page(TimePoint now) {
   progress_.after = std::exchange(page_, std::nullopt)->next;
   if (!progress_.after && !std::exchange(progress_.is_requeueing, false)) {
     progress_.last_pass_unix_seconds = std::max<std::int64_t>(context_.store.get_unix_seconds(), 1);
+    step_time_ = now + context_.config.scrub_interval;
   }
   save_progress();
 }

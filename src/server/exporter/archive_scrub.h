@@ -8,7 +8,7 @@ namespace haul::exporter {
 
 class ArchiveScrub final : public Task {
  public:
-  ArchiveScrub(Context& context, ManifestWriter& manifests);
+  ArchiveScrub(Context& context, ManifestWriter& manifests, TimePoint now);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -28,9 +28,9 @@ class ArchiveScrub final : public Task {
 
   [[nodiscard]] bool has_target_changed() const;
   [[nodiscard]] TimePoint get_step_time() const;
-  void read_page(TimePoint now);
+  void read_page();
   void handle_page(Expected<storage::ScanPage> page);
-  void finish_page();
+  void finish_page(TimePoint now);
   void save_progress();
   void scrub_record(const storage::UploadRecord& record, TimePoint now);
   void check_object(const upload::VersionKey& key, const storage::ExportRecord& object,

@@ -23,6 +23,7 @@ class StoreExporter final : public Exporter {
   StoreExporter(const ExportConfig& config, const Environment& environment, TimePoint now)
       : context_(config, environment, now),
         rebuild_(context_, monitor_.get_timer(), now),
+        scrub_(context_, manifests_, now),
         planner_(context_, manifests_, environment.export_delay) {
     if (context_.event_sender != nullptr) tasks_ = {&event_scan_, &events_};
     if (context_.target) {
@@ -159,7 +160,7 @@ class StoreExporter final : public Exporter {
   ArchiveMonitor monitor_{context_};
   IndexRebuild rebuild_;
   ManifestWriter manifests_{context_};
-  ArchiveScrub scrub_{context_, manifests_};
+  ArchiveScrub scrub_;
   WorkPlanner planner_;
   WorkQueue exports_ = planner_.make_export_queue();
   WorkQueue events_ = planner_.make_event_queue();

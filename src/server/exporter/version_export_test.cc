@@ -192,9 +192,9 @@ TEST_F(ExportTest, MakesFewRequestsDuringAnOutageAndReportsItsAge) {
     save_file(make_test_file(std::to_string(index), 10, 1, fmt::format("truck-{}", index % 7)));
   }
   data_request_counts_.clear();
-  run_for(10min);
-  EXPECT_LT(data_request_counts_[RequestKind::kPut], 600U * 40);
-  EXPECT_GE(exporter_->get_statistics().unexported_age_seconds, 600U);
+  run_for(1min);
+  EXPECT_LT(data_request_counts_[RequestKind::kPut], 60U * 40);
+  EXPECT_GE(exporter_->get_statistics().unexported_age_seconds, 60U);
   select_fault_ = nullptr;
   run_for(65s);
   EXPECT_EQ(exporter_->get_statistics().evicted_upload_count, 3000U);

@@ -84,7 +84,7 @@ TEST_F(PurgeTest, DeletesAnObjectWhoseWriteOutlastsTheRemoval) {
 
 TEST_F(PurgeTest, TheScrubDeletesTheLateWritesOfADeadExporter) {
   coordinator_->rank = 1;
-  const TestFile file = save_file(make_test_file("log", 100));
+  const TestFile file = export_file(make_test_file("log", 100));
   EXPECT_TRUE(remove_file(file));
   coordinator_->rank = 0;
   run_for(5min);

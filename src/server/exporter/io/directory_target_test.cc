@@ -1,0 +1,95 @@
+#include "server/exporter/io/directory_target.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+namespace haul::exporter {
+namespace {
+
+namespace fs = std::filesystem;
+
+class DirectoryTargetTest : public ::testing::Test {
+ protected:
+  ~DirectoryTargetTest() override {
+    target_.reset();
+    fs::remove_all(root_);
+  }
+
+  template <typename Value, typename Method, typename... Arguments>
+  Expected<Value> run_request(Method method, Arguments... arguments) {
+    std::optional<Expected<Value>> result;
+    std::invoke(method, *target_, arguments..., [&](Expected<Value> value) { result = value; });
+    loop_.run_until([&] { return result.has_value(); });
+    return *result;
+  }
+
+  WriteResult put_object(const ObjectHeader& header, Buffer content) {
+    return run_request<WriteResult>(&Target::put_object, header,
+                                    Payload::create(std::move(content)))
+        .value();
+  }
+
+  Expected<ObjectRange> get_object(const std::string& key, std::uint64_t offset) {
+    return run_request<ObjectRange>(&Target::get_object, key, offset, 100);
+  }
+
+  fs::path root_ = fs::temp_directory_path() / fmt::format("haul-directory-target-{}", ::getpid());
+  runtime::EventLoop loop_;
+  std::unique_ptr<Target> target_ = open_directory_target(loop_, {root_, root_}).value();
+};
+
+TEST_F(DirectoryTargetTest, WritesOnlyUnderItsCondition) {
+  EXPECT_FALSE(put_object({"a/b/c", "tag"}, {1}));
+  const std::string tag = put_object({"a/b/c"}, {1}).value().tag;
+  EXPECT_FALSE(put_object({"a/b/c"}, {2}));
+  EXPECT_TRUE(put_object({"a/b/c", tag}, {3, 4}));
+  EXPECT_FALSE(put_object({"a/b/c", tag}, {5}));
+  EXPECT_EQ(to_hex(get_object("a/b/c", 0)->bytes.view), "0304");
+  EXPECT_EQ(get_object("a/b/c", 2).error().cause, ErrorCause::kDamaged);
+  EXPECT_TRUE(fs::is_empty(root_ / ".haul/tmp"));
+}
+
+TEST_F(DirectoryTargetTest, DeletesAnObjectWithItsEmptyDirectories) {
+  put_object({"a/b/c"}, {1});
+  put_object({"a/d"}, {1});
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(run_request<void>(&Target::delete_object, "a/b/c"));
+  }
+  EXPECT_EQ(get_object("a/b/c", 0).error().cause, ErrorCause::kNotFound);
+  EXPECT_FALSE(fs::exists(root_ / "a/b"));
+  EXPECT_TRUE(get_object("a/d", 0));
+}
+
+TEST_F(DirectoryTargetTest, ListsAPrefixInByteOrderAcrossPages) {
+  std::set<std::string> expected_keys;
+  for (const std::string directory : {"p/a", "p/a-", "p/a/x", "p/a0", "p/b"}) {
+    fs::create_directories(root_ / directory);
+    for (int index = 0; index < 500; ++index) {
+      const std::string key = fmt::format("{}/{}", directory, index);
+      std::ofstream(root_ / key) << index;
+      if (directory != "p/b") expected_keys.insert(key);
+    }
+  }
+  std::vector<std::string> keys;
+  for (KeyPage page{.is_truncated = true}; page.is_truncated;) {
+    page =
+        run_request<KeyPage>(&Target::list_objects, "p/a", keys.empty() ? "" : keys.back()).value();
+    keys.insert(keys.end(), page.keys.begin(), page.keys.end());
+  }
+  EXPECT_THAT(keys, ::testing::ElementsAreArray(expected_keys));
+}
+
+// Opening a FIFO blocks as a call on a hung mount does.
+TEST_F(DirectoryTargetTest, EndsARequestThatBlocks) {
+  target_ = open_directory_target(loop_, {.directory = root_, .request_timeout = 50ms}).value();
+  ASSERT_EQ(::mkfifo((root_ / "fifo").c_str(), 0600), 0);
+  EXPECT_EQ(get_object("fifo", 0).error().cause, ErrorCause::kTimeout);
+  const FileDescriptor writer(::open((root_ / "fifo").c_str(), O_RDWR));
+  target_.reset();
+}
+
+}  // namespace
+}  // namespace haul::exporter
