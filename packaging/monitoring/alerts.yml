@@ -70,6 +70,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot deliver completion events; `haul status` shows the error."
+      - alert: HaulExportDelayed
+        expr: haul_unexported_age_seconds > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a file that has waited over an hour for its export."
+      - alert: HaulEventsDelayed
+        expr: haul_undelivered_event_age_seconds > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an event that has waited over an hour for its delivery."
+      - alert: HaulArchiveLostObjects
+        expr: haul_archive_lost_uploads > 0 or increase(haul_archive_lost_objects_total[1h]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found exported objects missing or altered; the logs name them."
       - alert: HaulRepairsStalled
         expr: haul_cluster_pending_repairs > 0 and rate(haul_cluster_repaired_bytes_total[15m]) == 0
         for: 30m

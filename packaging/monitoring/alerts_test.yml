@@ -64,6 +64,11 @@ tests:
       - {series: 'haul_export_failing{instance="bad"}', values: 1x12}
       - {series: 'haul_export_failing{instance="good"}', values: 0x12}
       - {series: 'haul_webhook_failing{instance="bad"}', values: 1x12}
+      - {series: 'haul_unexported_age_seconds{instance="bad"}', values: 4000x12}
+      - {series: 'haul_unexported_age_seconds{instance="good"}', values: 240x12}
+      - {series: 'haul_undelivered_event_age_seconds{instance="bad"}', values: 4000x12}
+      - {series: 'haul_archive_lost_uploads{instance="bad"}', values: 1x12}
+      - {series: 'haul_archive_lost_uploads{instance="good"}', values: 0x12}
       - {series: 'haul_cluster_pending_repairs{instance="bad"}', values: 1x12}
       - {series: 'haul_cluster_pending_repairs{instance="good"}', values: 1x12}
       - {series: 'haul_cluster_repaired_bytes_total{instance="bad"}', values: 1x12}
@@ -73,4 +78,4 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 1h
-        exp_samples: [{labels: '{instance="bad"}', value: 15}]
+        exp_samples: [{labels: '{instance="bad"}', value: 18}]

@@ -161,6 +161,8 @@ void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& m
     metrics.add("stored_uploads", "Uploads in this server's index.", count, "state", state);
   }
   metrics.add("exported_uploads", "Uploads with an exported copy.", storage.exported_upload_count);
+  metrics.add("archive_lost_uploads", "Uploads whose exported object is missing or altered.",
+              storage.export_lost_upload_count);
   metrics.add("damaged_uploads",
               "Uploads whose copy failed a checksum, or awaits repair after a read error.",
               storage.damaged_upload_count);
@@ -192,13 +194,21 @@ void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet&
               statistics.evicted_upload_count);
   metrics.add("export_failures_total", "Failed attempts to export.",
               statistics.export_failure_count);
-  metrics.add("export_failing", "1 if the last attempt to export failed.",
+  metrics.add("export_failing", "1 while a failed export waits for its retry.",
               !statistics.export_failure.empty());
+  metrics.add("unexported_age_seconds", "Age of the oldest complete upload that is not exported.",
+              statistics.unexported_age_seconds);
+  metrics.add("undelivered_event_age_seconds", "Age of the oldest event that is not delivered.",
+              statistics.undelivered_age_seconds);
+  metrics.add("archive_scrubbed_objects_total", "Objects that the archive scrub has checked.",
+              statistics.scrubbed_object_count);
+  metrics.add("archive_lost_objects_total", "Objects that this server found missing or altered.",
+              statistics.lost_object_count);
   metrics.add("webhook_events_total", "Completion events delivered.",
               statistics.webhook_event_count);
   metrics.add("webhook_failures_total", "Failed attempts to deliver an event.",
               statistics.webhook_failure_count);
-  metrics.add("webhook_failing", "1 if the last attempt to deliver an event failed.",
+  metrics.add("webhook_failing", "1 while a failed event waits for its retry.",
               !statistics.webhook_failure.empty());
   metrics.add("restored_manifests_total", "Records restored from the export target.",
               statistics.restored_manifest_count);
