@@ -35,6 +35,8 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
                       {"retained_file_count", status.retained_file_count},
                       {"saved_file_count", status.saved_file_count},
                       {"saved_bytes", status.saved_bytes},
+                      {"dropped_file_count", status.dropped_file_count},
+                      {"dropped_bytes", status.dropped_bytes},
                       {"last_error", status.last_error},
                       {"last_error_age_seconds", status.last_error_age_seconds},
                       {"classes", ordered_json::array()},
@@ -55,7 +57,14 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
          {"state", link.state},
          {"metered", link.is_metered},
          {"month_bytes", link.month_bytes},
-         {"monthly_quota", link.monthly_quota ? ordered_json(*link.monthly_quota) : nullptr}});
+         {"monthly_quota", link.monthly_quota ? ordered_json(*link.monthly_quota) : nullptr},
+         {"kind", link.kind},
+         {"cause", link.cause},
+         {"limit", link.limit},
+         {"bytes_per_second", link.bytes_per_second},
+         {"rtt_ms", link.rtt_ms},
+         {"loss", static_cast<double>(link.loss_per_million) / 1e6},
+         {"repeated_bytes", link.repeated_bytes}});
   }
   return object;
 }
@@ -76,6 +85,11 @@ void print_status(const agent::AgentStatus& status) {
   print_line(fmt::format("saved: {}, {} ({} could not be removed)",
                          format_file_count(status.saved_file_count),
                          format_byte_count(status.saved_bytes), status.retained_file_count));
+  if (status.dropped_file_count > 0) {
+    print_line(fmt::format("deleted unsaved, for free space: {}, {}",
+                           format_file_count(status.dropped_file_count),
+                           format_byte_count(status.dropped_bytes)));
+  }
   for (const agent::ClassStatus& entry : status.classes) {
     print_line(fmt::format("priority {}, links {}: {}, {}{}{}", entry.priority, entry.links,
                            format_file_count(entry.file_count), entry.state,
@@ -87,6 +101,12 @@ void print_status(const agent::AgentStatus& status) {
         fmt::format("link {}: {}, {}, {}{} this month", link.name, link.state,
                     link.is_metered ? "metered" : "unmetered", format_byte_count(link.month_bytes),
                     link.monthly_quota ? " of " + format_byte_count(*link.monthly_quota) : ""));
+    if (link.kind.empty()) continue;
+    print_line(fmt::format("  {}{}, {}/s, RTT {} ms, loss {:.1f}%, {} sent twice, limit: {}",
+                           link.kind, link.cause.empty() ? "" : " (" + link.cause + ")",
+                           format_byte_count(link.bytes_per_second), link.rtt_ms,
+                           static_cast<double>(link.loss_per_million) / 1e4,
+                           format_byte_count(link.repeated_bytes), link.limit));
   }
   if (status.last_error.empty()) return;
   print_line(
@@ -127,7 +147,8 @@ void add_commands(Command& root) {
   command.add_option("--spool-dir", &source.spool_directory, "Watched recursively")
       .set_value_name("DIR");
   command
-      .add_option("--state-dir", &source.state_directory, "For link usage and the control socket")
+      .add_option("--state-dir", &source.state_directory,
+                  "For upload records, link usage and the control socket")
       .set_value_name("DIR");
   command.add_option("--server", &source.servers, "Ingest servers, tried in order");
   command.add_option("--credentials", &source.credentials_directory, "The truck's credentials")

@@ -1,3 +1,3 @@
-add_layer(DEPENDS haul_transport_mptcp haul_transport_tls haul_upload_client haul_upload_protocol
-                  spdlog::spdlog
-          TEST_DEPENDS haul_upload_client_testing)
+add_layer(DEPENDS haul_transport_mptcp haul_transport_tls haul_truck_source haul_upload_client
+                  haul_upload_protocol spdlog::spdlog
+          TEST_DEPENDS haul_tools_simulated_disk haul_upload_client_testing)

@@ -12,16 +12,21 @@ constexpr Duration kReportTime = 2s;
 
 }  // namespace
 
-CheckIn::CheckIn(TimePoint now, upload::ClientDriver& driver, upload::ClientConfig config)
-    : driver_(driver), config_(std::move(config)), start_time_(now + kFirstDelay) {
-  config_.idle_timeout.reset();
-}
+CheckIn::CheckIn(TimePoint now, upload::ClientDriver& driver, const upload::ClientConfig& config,
+                 std::function<void(upload::Client&)> start_handler)
+    : driver_(driver),
+      config_(config),
+      start_handler_(std::move(start_handler)),
+      start_time_(now + kFirstDelay) {}
 
 std::optional<std::int64_t> CheckIn::update(TimePoint now, const upload::TruckReport& report,
                                             const mptcp::InterfacePolicy& policy) {
   if (!client_) {
     if (now < start_time_ || policy.overrides.empty()) return std::nullopt;
-    client_ = std::make_unique<upload::Client>(driver_, config_, nullptr);
+    upload::ClientConfig config = config_;
+    config.idle_timeout.reset();
+    client_ = std::make_unique<upload::Client>(driver_, std::move(config), nullptr);
+    if (start_handler_) start_handler_(*client_);
     client_->set_truck_report(report);
     end_time_ = now + kConnectTimeout;
     has_connected_ = false;

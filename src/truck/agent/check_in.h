@@ -10,8 +10,10 @@ namespace haul::agent {
 // Performs no I/O and reads no clock.
 class CheckIn {
  public:
-  // The first report is due soon after `now`. `driver` must outlive this object.
-  CheckIn(TimePoint now, upload::ClientDriver& driver, upload::ClientConfig config);
+  // The first report is due soon after `now`. `driver` and `config` must outlive this object.
+  // `start_handler` may be null, and can add requests to each new client.
+  CheckIn(TimePoint now, upload::ClientDriver& driver, const upload::ClientConfig& config,
+          std::function<void(upload::Client&)> start_handler = nullptr);
 
   // Call it about once a second. Returns the server's time while it is connected.
   std::optional<std::int64_t> update(TimePoint now, const upload::TruckReport& report,
@@ -21,7 +23,8 @@ class CheckIn {
 
  private:
   upload::ClientDriver& driver_;
-  upload::ClientConfig config_;
+  const upload::ClientConfig& config_;
+  std::function<void(upload::Client&)> start_handler_;
   std::unique_ptr<upload::Client> client_;
   TimePoint start_time_;
   TimePoint end_time_;

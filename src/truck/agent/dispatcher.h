@@ -1,58 +1,66 @@
-// Drains the backlog: one lane per class, higher priorities first.
+// Moves files from the backlog into transfers, and runs those.
 #pragma once
 
-#include "truck/agent/lane.h"
-#include "truck/agent/link_budget.h"
-#include "truck/agent/status.h"
+#include "truck/agent/followed_transfer.h"
+#include "truck/agent/lane_set.h"
 
 namespace haul::agent {
 
-// Performs no I/O and reads no clock. The arguments of its constructor must outlive it, and the
-// spool must not call a handler after its destruction.
-class Dispatcher final : public Task, private LaneObserver {
+// Performs no I/O and reads no clock. The references must outlive it.
+class Dispatcher {
  public:
-  Dispatcher(upload::ClientDriver& driver, upload::ClientConfig client_config, Backlog& backlog,
-             Spool& spool, const LinkBudget& budget);
+  // `end_handler` receives the path of each transfer that has ended.
+  Dispatcher(SpoolContext& context, Backlog& backlog, LaneSet& lanes, TransferObserver& observer,
+             std::function<void(const std::string& path)> end_handler)
+      : context_(context),
+        backlog_(backlog),
+        lanes_(lanes),
+        observer_(observer),
+        end_handler_(std::move(end_handler)) {}
 
-  void process(TimePoint now) override;
-  [[nodiscard]] TimePoint get_next_deadline() const override;
-  // Call it after a change of the backlog, the budget or the interfaces.
-  void request_update() { next_update_time_ = {}; }
-  void set_paused(bool is_paused);
-  void set_truck_report(const upload::TruckReport& report);
+  // Returns when it must be called again, unless the observer is asked for an update.
+  TimePoint update_transfers();
+  // The next update reaches every transfer, as after a pause or a change of the lanes.
+  void request_full_update() { updates_all_ = true; }
+  // Returns true if a transfer is responsible for the file at `path`.
+  bool route_observation(const std::string& path, const std::optional<FileStat>& stat);
+  // Returns false if too many files are followed.
+  bool follow_file(const std::string& path, const QueuedFile& file);
+  void cancel_transfer(const std::string& path);
+  void handle_scan_end() { has_scanned_spool_ = true; }
 
-  // No file can be uploaded or removed now: each is settling, has failed or has a suspended lane.
-  [[nodiscard]] bool is_drained() const;
-  // The cause, if a file or a lane is waiting after a failure.
-  [[nodiscard]] std::optional<Error> find_failure() const;
-  // From an authenticated connection, if there is one.
-  [[nodiscard]] std::optional<std::int64_t> find_server_time(TimePoint now) const;
-  // The lowest smoothed RTT of a working path, or zero without one.
-  [[nodiscard]] Duration find_shortest_rtt() const;
-  // Everything but `truck`.
-  [[nodiscard]] AgentStatus get_status() const;
+  [[nodiscard]] std::vector<const Transfer*> list_transfers() const;
+  [[nodiscard]] std::size_t get_transfer_count() const {
+    return transfers_.size() + followed_transfers_.size();
+  }
+  [[nodiscard]] bool has_unidentified_file() const;
 
  private:
-  void handle_saved_file(const TakenFile& file, const upload::UploadEvent& event) override;
-  void handle_failed_file(const TakenFile& file, const Error& error, Duration delay) override;
-  void handle_suspension(UploadClass upload_class, const Suspension& suspension) override;
-  void handle_recovery(UploadClass upload_class) override;
-  void record_error(Error error);
-  void handle_removal(const TakenFile& file, const Expected<>& result);
-  [[nodiscard]] std::vector<LinkStatus> list_links() const;
+  struct QueueLoad {
+    std::size_t active_count = 0;
+    std::size_t idle_count = 0;
+    std::uint64_t unsent_bytes = 0;
 
-  LaneEnvironment environment_;
-  const LinkBudget& budget_;
-  std::map<UploadClass, Lane> lanes_;
-  upload::TruckReport truck_report_;
-  TimePoint now_;
-  TimePoint next_update_time_{};
-  bool is_paused_ = false;
-  std::size_t pending_removal_count_ = 0;
-  std::uint64_t saved_file_count_ = 0;
-  std::uint64_t saved_bytes_ = 0;
-  std::optional<Error> last_error_;
-  TimePoint last_error_time_;
+    void add_transfer(const Transfer& transfer);
+    [[nodiscard]] bool has_room(bool is_bulk) const;
+  };
+
+  // Returns true if it has ended.
+  bool update_transfer(Transfer& transfer);
+  void take_files(QueueKey key, QueueLoad load);
+  [[nodiscard]] bool is_paused() const { return context_.store.get_state().truck.is_paused; }
+
+  SpoolContext& context_;
+  Backlog& backlog_;
+  LaneSet& lanes_;
+  TransferObserver& observer_;
+  std::function<void(const std::string& path)> end_handler_;
+  bool has_scanned_spool_ = false;
+  bool updates_all_ = false;
+  TimePoint deadline_;
+  std::map<const Lane*, TimePoint> next_probe_times_;           // Of failing lanes.
+  std::map<std::string, std::unique_ptr<Transfer>> transfers_;  // By path.
+  std::vector<std::unique_ptr<FollowedTransfer>> followed_transfers_;
 };
 
 }  // namespace haul::agent

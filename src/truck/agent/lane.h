@@ -1,118 +1,68 @@
-// The uploads of one class, and the connections that carry them.
+// The connections of one link policy, and the uploads that they carry.
 #pragma once
 
 #include <map>
-#include <memory>
 
-#include "truck/agent/backlog.h"
-#include "truck/agent/lane_suspension.h"
-#include "truck/agent/spool.h"
+#include "truck/agent/instance_table.h"
+#include "truck/agent/rules.h"
 #include "upload/client/client.h"
 
 namespace haul::agent {
 
-class LaneObserver {
- public:
-  virtual ~LaneObserver() = default;
-  virtual void handle_saved_file(const TakenFile& file, const upload::UploadEvent& event) = 0;
-  // The file is retried after `delay`, or as soon as it changes.
-  virtual void handle_failed_file(const TakenFile& file, const Error& error, Duration delay) = 0;
-  // The first commit after a suspension.
-  virtual void handle_recovery(UploadClass upload_class) = 0;
-  virtual void handle_suspension(UploadClass upload_class, const Suspension& suspension) = 0;
-};
-
-// All of it must outlive the lanes.
-struct LaneEnvironment {
-  upload::ClientDriver& driver;
-  Backlog& backlog;
-  Spool& spool;
-  LaneObserver& observer;
-  upload::ClientConfig client_config;  // With the congestion group that all connections share.
-};
-
-// Files go over the main client, which uses every permitted link. A link that cannot join its
-// connection gets a side client, which takes files from the end of the main client's queue.
 // Performs no I/O and reads no clock.
-class Lane final : private mptcp::StreamObserver {
+class Lane {
  public:
-  Lane(LaneEnvironment& environment, UploadClass upload_class);
+  // `is_outage` marks a timeout while no link worked, which is not the fault of the file.
+  using UploadHandler = std::function<void(const upload::UploadEvent& event, bool is_outage)>;
+  using ErrorHandler = std::function<void(const Error& error)>;
 
-  // Call it after each event, and at least every 250 ms while has_work().
-  void update(TimePoint now, bool is_paused);
+  // The references must outlive the lane. `event_observer` may be null. `error_handler` receives
+  // the failures that are not the fault of one file.
+  Lane(upload::ClientDriver& driver, upload::ClientConfig config, InstanceTable& instances,
+       LinkPolicy link_policy, upload::EventHandler event_observer, ErrorHandler error_handler);
+
+  // Uploads are named by their source. `handler` must not call the lane.
+  void start_upload(const std::shared_ptr<upload::Source>& source, upload::Priority priority,
+                    UploadHandler handler);
+  // Ignores an upload that has ended.
+  void cancel_upload(const upload::Source& source);
   void set_interface_policy(const mptcp::InterfacePolicy& policy);
-  // Ends a suspension.
-  void resume_uploads();
-  void cancel_transfer(std::uint64_t ticket);
-  void set_truck_report(const upload::TruckReport& report) {
-    main_.client->set_truck_report(report);
-  }
+  void clear_failures() { failure_count_ = 0; }
+  // Asks a server for an epoch, if the agent needs one.
+  void reserve_epoch();
 
-  [[nodiscard]] std::size_t get_file_count() const;
-  [[nodiscard]] bool has_work() const { return get_file_count() > 0; }
-  // It has work, and is neither paused nor suspended.
-  [[nodiscard]] bool is_busy() const { return is_busy_; }
-  // It is busy, with a working path or a connection attempt that has just begun.
-  [[nodiscard]] bool is_sending(TimePoint now) const;
-  // The cause of the suspension, if there is one.
-  [[nodiscard]] const std::optional<Error>& get_suspension_error() const {
-    return suspension_.get_error();
+  [[nodiscard]] upload::Client& get_client() { return client_; }
+  [[nodiscard]] const upload::Client& get_client() const { return client_; }
+  // From a timeout without a working link until a server answers again.
+  [[nodiscard]] std::optional<Error> get_outage_error() const {
+    return uploads_.empty() ? std::nullopt : outage_error_;
   }
-  // The suspension followed a time in which no permitted link answered.
-  [[nodiscard]] bool is_unreachable() const { return suspension_.is_unreachable(); }
-  // The main client's, with the paths of the side clients.
-  [[nodiscard]] upload::ClientStatus get_status() const;
-  [[nodiscard]] std::optional<std::int64_t> get_server_time(TimePoint now) const {
-    return main_.client->get_server_unix_seconds(now);
-  }
-  // An event has happened since the last update().
-  [[nodiscard]] bool needs_update() const { return needs_update_; }
+  // So many files in a row have failed that the cause is probably shared, such as a full server.
+  [[nodiscard]] bool is_failing() const;
 
  private:
-  struct Carrier {
-    std::unique_ptr<upload::Client> client;
-    std::map<upload::UploadId, std::uint64_t> tickets;
+  struct Upload {
+    const upload::Source* source = nullptr;
+    UploadHandler handler;
   };
 
-  struct Transfer {
-    TakenFile file;
-    std::shared_ptr<upload::Source> source;  // Null while the file is hashed.
-    Carrier* carrier = nullptr;
-    upload::UploadId upload_id = 0;
-  };
+  void handle_event(TimePoint now, const upload::UploadEvent& event);
+  void handle_epoch(const Expected<std::uint64_t>& epoch);
+  void report_outage(TimePoint now, const Error& error);
 
-  void handle_stream_event(TimePoint, mptcp::Stream&) override { needs_update_ = true; }
-  void create_client(Carrier& carrier, upload::ClientConfig config);
-
-  void take_files(const upload::ClientStatus& status);
-  void handle_opened_file(std::uint64_t ticket, Expected<std::shared_ptr<upload::Source>> source);
-  void assign_transfer(Transfer& transfer, Carrier* carrier);
-  void return_transfers(Carrier& side);
-  void handle_event(TimePoint now, Carrier& carrier, const upload::UploadEvent& event);
-  void fail_transfer(TimePoint now, Transfer& transfer, const Error& error);
-
-  void suspend_uploads(TimePoint now, const Error& error, bool is_unreachable);
-  void await_link(TimePoint now);
-
-  void update_side_clients(const upload::ClientStatus& status);
-  void balance_side_client(Carrier& side);
-
-  LaneEnvironment& environment_;
-  UploadClass upload_class_;
-  mptcp::InterfacePolicy policy_{.default_use = mptcp::InterfaceUse::kDisabled};
-  std::map<std::uint64_t, Transfer> transfers_;  // By ticket.
-  Carrier main_;
-  std::map<InterfaceId, Carrier> sides_;
-  std::size_t hashing_count_ = 0;
-  std::uint64_t hashing_bytes_ = 0;
-  TimePoint now_;
-  TimePoint last_working_time_;  // Or the start of the current attempt.
-  bool is_busy_ = false;
-  bool needs_update_ = false;
-
-  unsigned file_failure_count_ = 0;  // Since the last commit.
-  LaneSuspension suspension_{environment_.driver, environment_.client_config.servers, policy_,
-                             *this};
+  InstanceTable& instances_;
+  LinkPolicy link_policy_;
+  upload::EventHandler event_observer_;
+  ErrorHandler error_handler_;
+  mptcp::InterfacePolicy interface_policy_;
+  upload::Client client_;
+  std::map<upload::UploadId, Upload> uploads_;
+  bool is_reserving_epoch_ = false;
+  std::optional<Error> outage_error_;
+  TimePoint next_outage_log_time_;
+  std::size_t failure_count_ = 0;  // Since the last commit.
 };
+
+[[nodiscard]] bool has_working_path(const upload::ClientStatus& status);
 
 }  // namespace haul::agent

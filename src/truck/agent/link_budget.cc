@@ -8,11 +8,24 @@ namespace {
 // Earlier months are kept in case the clock has jumped ahead and returns.
 constexpr std::size_t kMaxMonthCount = 4;
 constexpr std::uint64_t kUnsavedShareDivisor = 200;
+constexpr std::uint64_t kMaxUnsavedBytes = 512 * kKibibyte;
 
 }  // namespace
 
-LinkBudget::LinkBudget(const std::vector<LinkUsage>& usage) {
+LinkBudget::LinkBudget(const std::vector<LinkUsage>& usage, std::vector<LinkBinding> bindings)
+    : bindings_(std::move(bindings)) {
   for (const LinkUsage& entry : usage) monthly_bytes_[entry.link][entry.month] = entry.byte_count;
+}
+
+void LinkBudget::set_settings(LinkSettingsMap settings) {
+  settings_ = std::move(settings);
+  set_devices(devices_);
+}
+
+void LinkBudget::set_devices(std::vector<LinkDevice> devices) {
+  devices_ = std::move(devices);
+  links_ = bind_links(devices_, bindings_,
+                      [this](const std::string& link) { return settings_.contains(link); });
 }
 
 void LinkBudget::set_time(std::int64_t unix_seconds) {
@@ -34,9 +47,19 @@ void LinkBudget::add_bytes(const std::string& link, std::uint64_t byte_count) {
   unsaved_bytes_[link] += byte_count;
 }
 
+std::string LinkBudget::get_link(const std::string& interface_name) const {
+  const auto entry = links_.find(interface_name);
+  return entry == links_.end() ? interface_name : entry->second;
+}
+
 LinkSettings LinkBudget::get_settings(const std::string& link) const {
-  const auto entry = settings_.find(link);
-  return entry == settings_.end() ? LinkSettings{} : entry->second;
+  if (const auto entry = settings_.find(link); entry != settings_.end()) return entry->second;
+  const auto is_billable = [&](const LinkDevice& device) {
+    return device.is_modem_or_tunnel && get_link(device.interface_name) == link;
+  };
+  const auto is_metered = [](const auto& entry) { return entry.second.is_metered; };
+  return {.is_metered = std::ranges::any_of(devices_, is_billable) &&
+                        std::ranges::any_of(settings_, is_metered)};
 }
 
 std::uint64_t LinkBudget::get_used_bytes(const std::string& link) const {
@@ -51,12 +74,25 @@ bool LinkBudget::is_exhausted(const std::string& link) const {
   return quota && get_used_bytes(link) >= *quota;
 }
 
-mptcp::InterfacePolicy LinkBudget::make_policy(
-    LinkPolicy link_policy, const std::vector<NetworkInterface>& interfaces) const {
+bool LinkBudget::is_in_reserve(const std::string& link) const {
+  const LinkSettings settings = get_settings(link);
+  return settings.monthly_quota && !is_exhausted(link) &&
+         *settings.monthly_quota - get_used_bytes(link) <= settings.reserve;
+}
+
+bool LinkBudget::has_link_in_reserve() const {
+  return std::ranges::any_of(settings_,
+                             [this](const auto& entry) { return is_in_reserve(entry.first); });
+}
+
+mptcp::InterfacePolicy LinkBudget::make_policy(LinkPolicy link_policy,
+                                               const std::vector<NetworkInterface>& interfaces,
+                                               bool uses_reserve) const {
   mptcp::InterfacePolicy policy{.default_use = mptcp::InterfaceUse::kDisabled};
   for (const NetworkInterface& interface : interfaces) {
-    if (is_exhausted(interface.name)) continue;
-    if (link_policy == LinkPolicy::kAny || !get_settings(interface.name).is_metered) {
+    const std::string link = get_link(interface.name);
+    if (is_exhausted(link) || (is_in_reserve(link) && !uses_reserve)) continue;
+    if (link_policy == LinkPolicy::kAny || !get_settings(link).is_metered) {
       policy.overrides[interface.id] = mptcp::InterfaceUse::kActive;
     } else if (link_policy == LinkPolicy::kPreferUnmetered) {
       policy.overrides[interface.id] = mptcp::InterfaceUse::kBackup;
@@ -76,8 +112,12 @@ std::set<std::string> LinkBudget::list_links() const {
 
 bool LinkBudget::needs_saving() const {
   return std::ranges::any_of(unsaved_bytes_, [this](const auto& entry) {
-    return settings_.contains(entry.first) &&
-           entry.second > get_used_bytes(entry.first) / kUnsavedShareDivisor;
+    const auto& [link, unsaved_bytes] = entry;
+    const LinkSettings settings = get_settings(link);
+    const std::uint64_t used_bytes = get_used_bytes(link);
+    if (is_exhausted(link) && used_bytes - unsaved_bytes < settings.monthly_quota) return true;
+    return (settings.is_metered || settings.monthly_quota) &&
+           unsaved_bytes > std::min(used_bytes / kUnsavedShareDivisor, kMaxUnsavedBytes);
   });
 }
 

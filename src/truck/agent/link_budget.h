@@ -17,9 +17,10 @@ struct LinkSettings {
   bool is_metered = false;
   std::optional<std::uint64_t> monthly_quota;  // Sent and received IP bytes.
   unsigned reset_day = 1;                      // The billing month starts on this day, in UTC.
+  std::uint64_t reserve = 0;  // The last bytes of the quota, which only kMaxPriority may use.
 };
 
-// By interface name. A link that is absent is unmetered.
+// By link; see bind_links().
 using LinkSettingsMap = std::map<std::string, LinkSettings>;
 
 // The bytes of one link in one billing month.
@@ -35,23 +36,31 @@ struct LinkUsage {
 // Performs no I/O and reads no clock.
 class LinkBudget {
  public:
-  explicit LinkBudget(const std::vector<LinkUsage>& usage);
+  explicit LinkBudget(const std::vector<LinkUsage>& usage, std::vector<LinkBinding> bindings = {});
 
-  void set_settings(LinkSettingsMap settings) { settings_ = std::move(settings); }
+  // Once any link is metered, so is a modem or a tunnel without settings.
+  void set_settings(LinkSettingsMap settings);
+  void set_devices(std::vector<LinkDevice> devices);
   // Bytes that a wrong clock put into a later month move to the current one.
   void set_time(std::int64_t unix_seconds);
   void add_bytes(const std::string& link, std::uint64_t byte_count);
 
+  [[nodiscard]] std::string get_link(const std::string& interface_name) const;
+  [[nodiscard]] const std::vector<LinkBinding>& get_bindings() const { return bindings_; }
   [[nodiscard]] LinkSettings get_settings(const std::string& link) const;
   [[nodiscard]] std::uint64_t get_used_bytes(const std::string& link) const;
   [[nodiscard]] bool is_exhausted(const std::string& link) const;
+  // Only its reserve is left.
+  [[nodiscard]] bool is_in_reserve(const std::string& link) const;
+  [[nodiscard]] bool has_link_in_reserve() const;
   // Disables every interface that it does not list, so a new one carries nothing until it is known.
-  [[nodiscard]] mptcp::InterfacePolicy make_policy(
-      LinkPolicy link_policy, const std::vector<NetworkInterface>& interfaces) const;
+  [[nodiscard]] mptcp::InterfacePolicy make_policy(LinkPolicy link_policy,
+                                                   const std::vector<NetworkInterface>& interfaces,
+                                                   bool uses_reserve = false) const;
   // The links with settings, and those that have carried bytes.
   [[nodiscard]] std::set<std::string> list_links() const;
 
-  // True if a power loss now would lose more than 0.5% of the count of a link with settings.
+  // True if a power loss now would lose a noticeable part of a billed link's count.
   [[nodiscard]] bool needs_saving() const;
   [[nodiscard]] bool has_unsaved_bytes() const { return !unsaved_bytes_.empty(); }
   // The counts to store, which are then regarded as saved.
@@ -61,6 +70,9 @@ class LinkBudget {
   [[nodiscard]] std::int64_t get_month(const std::string& link) const;
 
   LinkSettingsMap settings_;
+  std::vector<LinkDevice> devices_;
+  std::vector<LinkBinding> bindings_;
+  std::map<std::string, std::string> links_;  // By interface name.
   std::map<std::string, std::map<std::int64_t, std::uint64_t>> monthly_bytes_;
   std::map<std::string, std::uint64_t> unsaved_bytes_;
   std::int64_t unix_seconds_ = 0;

@@ -54,6 +54,52 @@ TEST(LinkBudgetTest, ClockThatJumpsAheadAndReturnsLosesNoByte) {
   EXPECT_EQ(budget.get_used_bytes("modem"), 900);
 }
 
+TEST(LinkBudgetTest, ReserveIsLeftToTheHighestPriority) {
+  LinkBudget budget({});
+  budget.set_settings({{"modem", {.is_metered = true, .monthly_quota = 1000, .reserve = 100}}});
+  const auto is_usable = [&](bool uses_reserve) {
+    return !budget.make_policy(LinkPolicy::kAny, {{1, "modem"}}, uses_reserve).overrides.empty();
+  };
+  budget.add_bytes("modem", 899);
+  EXPECT_TRUE(is_usable(false));
+  budget.add_bytes("modem", 1);
+  EXPECT_FALSE(is_usable(false));
+  EXPECT_TRUE(is_usable(true));
+  budget.add_bytes("modem", 100);
+  EXPECT_FALSE(is_usable(true));
+}
+
+TEST(LinkBudgetTest, LinkFollowsItsHardwareThroughRenamesAndRestarts) {
+  LinkBudget first = make_budget();
+  first.set_devices({{"modem", "port-1"}, {"other", "port-2"}});
+  LinkBudget second({}, first.get_bindings());
+  second.set_settings({{"modem", first.get_settings("modem")}});
+  second.set_devices({{"modem", "port-2"}, {"other", "port-1"}});
+  EXPECT_EQ(second.get_link("other"), "modem");
+  EXPECT_EQ(second.get_link("modem"), "other");
+  second.set_devices({{"modem", "port-3"}, {"other", "port-1"}});
+  EXPECT_EQ(second.get_link("modem"), "modem+");
+  second.set_devices({{"modem", "replacement"}});
+  EXPECT_EQ(second.get_link("modem"), "modem");
+}
+
+TEST(LinkBudgetTest, UnlistedModemIsMeteredOnceAnyLinkIs) {
+  LinkBudget budget = make_budget();
+  budget.set_devices({{"wwan1", "port-1", true}, {"wlan0", "port-2", false}});
+  EXPECT_TRUE(budget.get_settings("wwan1").is_metered);
+  EXPECT_FALSE(budget.get_settings("wlan0").is_metered);
+  budget.set_settings({});
+  EXPECT_FALSE(budget.get_settings("wwan1").is_metered);
+}
+
+TEST(LinkBudgetTest, UnsavedBytesAreBoundedLateInTheMonth) {
+  LinkBudget budget = make_budget();
+  budget.add_bytes("modem", 50'000'000'000);
+  budget.take_snapshot();
+  budget.add_bytes("modem", 600'000);
+  EXPECT_TRUE(budget.needs_saving());
+}
+
 TEST(LinkBudgetTest, NeedsSavingAfterHalfAPercent) {
   LinkBudget budget = make_budget();
   budget.add_bytes("modem", 1'000'000);

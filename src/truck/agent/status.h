@@ -12,12 +12,20 @@ namespace haul::agent {
 
 struct LinkStatus {
   std::string name;
-  std::string state;  // A mptcp::PathState, "idle", "absent" or "over_quota".
+  std::string state;  // A mptcp::PathState, "idle", "absent", "reserve_only" or "over_quota".
   bool is_metered = false;
   std::uint64_t month_bytes = 0;
   std::optional<std::uint64_t> monthly_quota;
+  std::string kind;   // An upload::LinkKind; empty without a connection attempt.
+  std::string cause;  // Why it is not a subflow.
+  std::string limit;  // An upload::SendLimit, "quota", "rate_limit" or "send_error".
+  std::uint64_t bytes_per_second = 0;
+  std::uint64_t rtt_ms = 0;
+  std::uint64_t loss_per_million = 0;  // Of the recently sent bytes.
+  std::uint64_t repeated_bytes = 0;    // Since the start or the last reload.
 
-  HAUL_FIELDS(name, state, is_metered, month_bytes, monthly_quota)
+  HAUL_FIELDS(name, state, is_metered, month_bytes, monthly_quota, kind, cause, limit,
+              bytes_per_second, rtt_ms, loss_per_million, repeated_bytes)
 };
 
 struct ClassStatus {
@@ -48,10 +56,13 @@ struct AgentStatus {
   std::uint64_t last_error_age_seconds = 0;
   std::vector<ClassStatus> classes;
   std::vector<LinkStatus> links;
+  // Since the state was created; see TruckState.
+  std::uint64_t dropped_file_count = 0;
+  std::uint64_t dropped_bytes = 0;
 
   HAUL_FIELDS(truck, is_paused, backlog_file_count, backlog_bytes, settling_file_count,
               failed_file_count, retained_file_count, saved_file_count, saved_bytes, last_error,
-              last_error_age_seconds, classes, links)
+              last_error_age_seconds, classes, links, dropped_file_count, dropped_bytes)
 };
 
 }  // namespace haul::agent

@@ -25,13 +25,12 @@ void TruckClock::set_server_time(TimePoint now, tls::UnixTime server_time,
       now, is_plausible(now, system_time) ? std::min(server_time, system_time) : server_time};
 }
 
-tls::WallTime TruckClock::get_time(TimePoint now, tls::UnixTime system_time) const {
+std::optional<tls::UnixTime> TruckClock::find_time(TimePoint now, tls::UnixTime system_time) const {
   if (server_sample_ && now - server_sample_->time < kServerSampleLifetime) {
-    // A bound, so that a server that is behind does not invalidate another's new certificate.
-    return {server_sample_->extrapolate(now), true};
+    return server_sample_->extrapolate(now);
   }
-  if (is_plausible(now, system_time)) return {system_time, false};
-  return {get_lower_bound(now), true};
+  if (is_plausible(now, system_time)) return system_time;
+  return std::nullopt;
 }
 
 tls::UnixTime TruckClock::get_lower_bound(TimePoint now) const {

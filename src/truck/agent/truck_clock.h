@@ -8,8 +8,7 @@
 
 namespace haul::agent {
 
-// In order of preference: a server's time from the last day; the system time, if it is plausible;
-// a lower bound, which still lets certificates expire. Reads no clock.
+// Reads no clock.
 class TruckClock {
  public:
   // `lower_bound` is a result of get_lower_bound() from an earlier run, or 0.
@@ -17,10 +16,13 @@ class TruckClock {
 
   // A system time outside the validity of the truck's own certificate is not plausible.
   void set_identity(const tls::Identity& identity);
-  // `server_time` came over an authenticated connection.
+  // `server_time` lies within the validity of the certificate of the server that told it.
   void set_server_time(TimePoint now, tls::UnixTime server_time, tls::UnixTime system_time);
 
-  [[nodiscard]] tls::WallTime get_time(TimePoint now, tls::UnixTime system_time) const;
+  // A server's time from the last day, or else the system time if it is plausible.
+  [[nodiscard]] std::optional<tls::UnixTime> find_time(TimePoint now,
+                                                       tls::UnixTime system_time) const;
+  // Certificates expire by this bound, since a single clock that is ahead cannot raise it.
   [[nodiscard]] tls::UnixTime get_lower_bound(TimePoint now) const;
 
  private:

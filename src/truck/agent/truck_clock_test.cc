@@ -18,23 +18,18 @@ TruckClock make_clock(tls::UnixTime lower_bound) {
 TEST(TruckClockTest, ImplausibleSystemTimeGivesAnAdvancingLowerBound) {
   const TruckClock clock = make_clock(kIssueTime + kYear);
   for (const tls::UnixTime system_time : {tls::UnixTime{0}, kIssueTime, kIssueTime + 60 * kYear}) {
-    const tls::WallTime time = clock.get_time(kBootTime + 1h, system_time);
-    EXPECT_TRUE(time.is_lower_bound);
-    EXPECT_EQ(time.seconds, kIssueTime + kYear + 3600);
+    EXPECT_EQ(clock.find_time(kBootTime + 1h, system_time), std::nullopt);
   }
-  const tls::WallTime time = clock.get_time(kBootTime, kIssueTime + 2 * kYear);
-  EXPECT_FALSE(time.is_lower_bound);
-  EXPECT_EQ(time.seconds, kIssueTime + 2 * kYear);
+  EXPECT_EQ(clock.get_lower_bound(kBootTime + 1h), kIssueTime + kYear + 3600);
+  EXPECT_EQ(clock.find_time(kBootTime, kIssueTime + 2 * kYear), kIssueTime + 2 * kYear);
 }
 
 TEST(TruckClockTest, ServerTimeOverridesAJumpForADay) {
   TruckClock clock = make_clock(0);
   clock.set_server_time(kBootTime, kIssueTime + kYear, 0);
   EXPECT_EQ(clock.get_lower_bound(kBootTime), kIssueTime + kYear);
-  EXPECT_EQ(clock.get_time(kBootTime + 1h, kIssueTime + 2 * kYear).seconds,
-            kIssueTime + kYear + 3600);
-  EXPECT_EQ(clock.get_time(kBootTime + 25h, kIssueTime + 2 * kYear).seconds,
-            kIssueTime + 2 * kYear);
+  EXPECT_EQ(clock.find_time(kBootTime + 1h, kIssueTime + 2 * kYear), kIssueTime + kYear + 3600);
+  EXPECT_EQ(clock.find_time(kBootTime + 25h, kIssueTime + 2 * kYear), kIssueTime + 2 * kYear);
 }
 
 TEST(TruckClockTest, OneClockThatIsAheadDoesNotRaiseTheStoredBound) {

@@ -38,9 +38,12 @@ struct TruckReport {
   std::uint64_t spool_capacity_bytes = 0;  // 0 if the truck has no spool.
   std::vector<LinkReport> links;
   std::vector<FallbackReport> fallbacks;
+  // Unsaved files that the agent has deleted for free space, since its state was created.
+  std::uint64_t dropped_file_count = 0;
+  std::uint64_t dropped_bytes = 0;
 
   HAUL_FIELDS(backlog_file_count, backlog_bytes, spool_used_bytes, spool_capacity_bytes, links,
-              fallbacks)
+              fallbacks, dropped_file_count, dropped_bytes)
   bool operator==(const TruckReport&) const = default;
 };
 

@@ -1,2 +1,3 @@
 add_layer(DEPENDS haul_os_config haul_os_runtime haul_transport_congestion haul_transport_io
-                  haul_transport_tls haul_truck_agent haul_truck_source)
+                  haul_transport_tls haul_truck_agent haul_truck_source
+          TEST_DEPENDS haul_tools_simulated_disk haul_upload_client_testing)

@@ -11,7 +11,7 @@ namespace haul::agent {
 namespace {
 
 constexpr std::size_t kMaxRuleCount = 1024;
-constexpr std::uint64_t kMaxPriority = 9;
+constexpr std::uint64_t kDefaultReserveDivisor = 10;
 // File systems date a file by a clock that ticks every few milliseconds.
 constexpr Duration kMinSettleTime = 50ms;
 
@@ -48,16 +48,36 @@ void read_rules(config::Table root, RuleSet& rules) {
     if (rule.upload_class.priority > 0 && !root.get_table("spool").has_key("settle_time")) {
       rule.settle_time = kUrgentSettleTime;
     }
+    table.read("follow", rule.follows);
+    if (rule.follows) rule.settle_time = kLongSettleTime;
+    table.read("expendable", rule.is_expendable);
     table.read("settle_time", rule.settle_time, kMinSettleTime);
   }
 }
 
-void read_links(config::Table table, LinkSettingsMap& links) {
+void read_ignore_patterns(config::Table spool, Settings& settings) {
+  if (!spool.has_key("ignore")) return;
+  settings.spool.temporary_patterns.clear();
+  spool.read("ignore", settings.ignore_patterns);
+  for (const std::string& pattern : settings.ignore_patterns) {
+    const Expected<> result = settings.spool.ignore_list.add_pattern(pattern);
+    if (!result) spool.report_error("ignore", result.error().message);
+  }
+}
+
+void read_links(config::Table table, const RuleSet& rules, LinkSettingsMap& links) {
+  const bool needs_reserve = std::ranges::any_of(
+      rules.rules, [](const Rule& rule) { return rule.upload_class.priority == kMaxPriority; });
   for (const std::string& name : table.list_keys()) {
     config::Table link_table = table.get_table(name);
     LinkSettings& link = links[name];
     if (link_table.has_key("monthly_quota")) {
       link_table.read_byte_count("monthly_quota", link.monthly_quota.emplace());
+      if (needs_reserve) link.reserve = *link.monthly_quota / kDefaultReserveDivisor;
+    }
+    link_table.read_byte_count("reserve", link.reserve);
+    if (link.reserve > link.monthly_quota.value_or(0)) {
+      link_table.report_error("reserve", "needs a monthly_quota of at least that size");
     }
     link.is_metered = link.monthly_quota.has_value();
     link_table.read("metered", link.is_metered);
@@ -90,11 +110,26 @@ bool is_inside(const std::filesystem::path& path, const std::filesystem::path& d
   return !relative_path.empty() && *relative_path.begin() != "..";
 }
 
+// A leading slash stands for the spool, so an absolute path would protect nothing.
+Expected<> check_ignore_patterns(const Settings& settings) {
+  const std::filesystem::path& spool = settings.startup.spool_directory;
+  for (const std::string& pattern : settings.ignore_patterns) {
+    if (spool.empty() || !pattern.starts_with('/') ||
+        !is_inside(pattern, std::filesystem::absolute(spool))) {
+      continue;
+    }
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the pattern {:?} of spool.ignore must be relative to the spool directory",
+                      pattern);
+  }
+  return {};
+}
+
 // The agent deletes whatever lies in the spool.
 Expected<> check_outside_spool(const Settings& settings, const std::filesystem::path& config_file) {
   for (const std::filesystem::path& path :
-       {settings.startup.state_directory, settings.credentials_directory,
-        settings.spool.saved_directory, config_file}) {
+       {settings.startup.state_directory, settings.credentials_directory, settings.saved_directory,
+        config_file}) {
     const std::filesystem::path& spool = settings.startup.spool_directory;
     if (path.empty() || spool.empty() ||
         !is_inside(std::filesystem::absolute(path), std::filesystem::absolute(spool))) {
@@ -123,21 +158,27 @@ void read_settings(config::Table root, Settings& settings) {
   root.read_choice("congestion_control", settings.congestion_control, algorithms);
 
   config::Table spool = root.get_table("spool");
-  spool.read("saved_dir", settings.spool.saved_directory);
-  spool.read("ignore", settings.spool.ignore_patterns);
+  spool.read("saved_dir", settings.saved_directory);
+  read_ignore_patterns(spool, settings);
+  spool.read_byte_count("min_free_space", settings.spool.min_free_bytes);
+  spool.read("empty_dir_timeout", settings.spool.empty_directory_timeout, 1s);
   spool.read("rescan_interval", settings.spool.rescan_interval, 1s);
   spool.read("max_files", settings.spool.max_file_count, 1, kMaxBacklogFileCount);
   spool.read("detect_writers", settings.spool.detects_writers);
-  spool.read("settle_time", settings.rules.default_rule.settle_time, kMinSettleTime);
-  read_rules(root, settings.rules);
-  read_links(root.get_table("link"), settings.links);
+  spool.read("settle_time", settings.spool.rules.default_rule.settle_time, kMinSettleTime);
+  read_rules(root, settings.spool.rules);
+  if (settings.spool.min_free_bytes > 0 &&
+      std::ranges::none_of(settings.spool.rules.rules, &Rule::is_expendable)) {
+    spool.report_error("min_free_space", "has no effect without a rule with expendable = true");
+  }
+  read_links(root.get_table("link"), settings.spool.rules, settings.links);
   config::read_log_config(root, settings.log);
 }
 
 void warn_about_unused_policies(const Settings& settings) {
   if (std::ranges::any_of(settings.links, [](const auto& link) { return link.second.is_metered; }))
     return;
-  for (const Rule& rule : settings.rules.rules) {
+  for (const Rule& rule : settings.spool.rules.rules) {
     if (rule.upload_class.link_policy == LinkPolicy::kAny) continue;
     spdlog::warn(
         "the rule for {:?} has links={}, but no link is metered; add [link.NAME] or --metered",
@@ -158,7 +199,6 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   if (!source.servers.empty()) settings->servers = source.servers;
   if (!source.interfaces.empty()) startup.interfaces = source.interfaces;
   for (const std::string& name : source.metered_links) settings->links[name].is_metered = true;
-  settings->spool.directory = startup.spool_directory;
 
   HAUL_TRY(config::require_setting(!startup.spool_directory.empty(), "--spool-dir", "spool_dir"));
   HAUL_TRY(config::require_setting(!startup.state_directory.empty(), "--state-dir", "state_dir"));
@@ -166,6 +206,7 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   HAUL_TRY(config::require_setting(!settings->credentials_directory.empty(), "--credentials",
                                    "credentials"));
   HAUL_TRY(check_link_names(*settings));
+  HAUL_TRY(check_ignore_patterns(*settings));
   HAUL_TRY(check_outside_spool(*settings, source.config_file.value_or("")));
   return settings;
 }
@@ -182,6 +223,7 @@ Expected<> check_settings_file(const std::filesystem::path& path) {
   const Expected<Settings> settings = read_settings_file(path);
   HAUL_TRY(settings);
   HAUL_TRY(check_link_names(*settings));
+  HAUL_TRY(check_ignore_patterns(*settings));
   HAUL_TRY(check_outside_spool(*settings, path));
   warn_about_unused_policies(*settings);
   if (!settings->credentials_directory.empty()) {

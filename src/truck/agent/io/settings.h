@@ -7,8 +7,7 @@
 #include "os/config/logging.h"
 #include "transport/congestion/controller.h"
 #include "transport/io/network_kind.h"
-#include "truck/agent/io/spool_directory.h"
-#include "truck/agent/link_budget.h"
+#include "truck/agent/agent_config.h"
 
 namespace haul::agent {
 
@@ -27,8 +26,9 @@ struct Settings {
   std::vector<SocketAddress> servers;
   std::filesystem::path credentials_directory;
   std::string congestion_control{congestion::kDefaultAlgorithm};
-  SpoolOptions spool;
-  RuleSet rules;
+  std::filesystem::path saved_directory;  // If empty, saved files are deleted.
+  SpoolPolicy spool;
+  std::vector<std::string> ignore_patterns;  // As written.
   LinkSettingsMap links;
   config::LogConfig log;
 };

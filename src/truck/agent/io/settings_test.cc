@@ -20,8 +20,8 @@ TEST(AgentSettingsTest, ReadsRulesAndLinks) {
                                 .value();
   EXPECT_TRUE(settings.links.at("wwan0").is_metered);
   EXPECT_EQ(settings.links.at("wwan0").monthly_quota, 50'000'000'000);
-  EXPECT_EQ(settings.rules.find_rule("incidents/a.mp4").settle_time, kUrgentSettleTime);
-  const Rule& video = settings.rules.find_rule("front/a.mp4");
+  EXPECT_EQ(settings.spool.rules.find_rule("incidents/a.mp4").settle_time, kUrgentSettleTime);
+  const Rule& video = settings.spool.rules.find_rule("front/a.mp4");
   EXPECT_EQ(video.upload_class, (UploadClass{0, LinkPolicy::kUnmeteredOnly}));
   EXPECT_EQ(video.deadline, 48h);
   EXPECT_EQ(video.settle_time, kDefaultSettleTime);

@@ -1,108 +1,115 @@
-// The state store and the spool directory, on a real file system.
+// The state and the removal of files, on a real file system.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <atomic>
-#include <fstream>
 #include <thread>
 
 #include "base/file.h"
-#include "base/sha256.h"
-#include "truck/agent/io/spool_directory.h"
-#include "truck/agent/io/state_store.h"
+#include "base/random.h"
+#include "truck/agent/io/elastic_executor.h"
+#include "truck/agent/io/state_directory.h"
+#include "truck/agent/io/testing/temporary_spool.h"
+#include "truck/agent/quarantine.h"
+#include "truck/agent/spool_path.h"
+#include "truck/agent/state_journal.h"
 
 namespace haul::agent {
 namespace {
 
-class StoredFilesTest : public testing::Test {
- protected:
-  ~StoredFilesTest() override { std::filesystem::remove_all(directory_); }
-
-  static std::filesystem::path create_directory() {
-    std::string path = testing::TempDir() + "agent-XXXXXX";
-    HAUL_CHECK(::mkdtemp(path.data()) != nullptr);
-    return path;
-  }
-
-  void write_file(const std::string& name, const std::string& content) const {
-    std::ofstream(directory_ / name) << content;
-  }
-
-  TakenFile take_file(const std::string& name) const {
-    return {1, name, spool_.observe_file(name).version.value()};
-  }
-
-  std::filesystem::path directory_ = create_directory();
-  SpoolDirectory spool_{{.directory = directory_}};
-  const AgentState state_{true, 1'800'000'000, {{"wwan0", 24'324, 123'456}}};
-};
-
-TEST_F(StoredFilesTest, StateSurvivesDamageToEitherCopy) {
-  for (const std::string name : {"state.0", "state.1"}) {
-    ASSERT_TRUE(StateStore(directory_).save_state(state_));
-    std::string content = read_file(directory_ / name, kMebibyte).value();
-    content[content.size() / 2] ^= 1;
-    for (const std::string& damaged : {content, content.substr(0, 10), std::string()}) {
-      write_file(name, damaged);
-      EXPECT_EQ(StateStore(directory_).load_state(), state_);
-    }
-  }
-  write_file("state.0", "");
-  EXPECT_EQ(StateStore(directory_).load_state(), AgentState{});
+Removal prepare_removal(const TemporarySpool& spool, const std::string& path) {
+  const std::shared_ptr<SpoolFile> file = spool.file_system->open_file(path).value();
+  return {path, read_version(*file).value(), file};
 }
 
-TEST_F(StoredFilesTest, StateOfFormatVersion1Opens) {
+Expected<bool> remove_file(const TemporarySpool& spool, const Removal& removal) {
+  return remove_files(*spool.file_system, get_directory(removal.path), {removal},
+                      /*detects_writers=*/true, /*searches_directory=*/false)
+      .results.at(0);
+}
+
+TEST(StoredFilesTest, StateOfFormatVersion1IsMigrated) {
   Buffer content{0,   0,   0, 1,    0,    0,    0, 0, 0,    0,    0, 7, 0, 0, 0, 38,  1,    0,
                  0,   0,   0, 0x6b, 0x49, 0xd2, 0, 0, 0,    0,    1, 0, 0, 0, 5, 'w', 'w',  'a',
                  'n', '0', 0, 0,    0,    0,    0, 0, 0x5f, 0x04, 0, 0, 0, 0, 0, 1,   0xe2, 0x40};
   content.resize(content.size() + sizeof(Sha256Digest));
   std::ranges::copy(compute_sha256(content), content.end() - sizeof(Sha256Digest));
-  write_file("state.0", std::string(to_string_view(content)));
-  EXPECT_EQ(StateStore(directory_).load_state(), state_);
+  const TemporarySpool files;
+  files.write_file("state.0", "damaged");
+  files.write_file("state.1", to_string_view(content));
+  runtime::EventLoop loop;
+  ElasticExecutor executor(loop);
+  const std::unique_ptr<Disk> disk = make_state_disk(files.directory, executor);
+  const AgentState expected{{.is_paused = true,
+                             .time_lower_bound = 1'800'000'000,
+                             .link_usage = {{"wwan0", 24'324, 123'456}},
+                             .format1_change_time_ns = INT64_MAX}};
+  StateJournal journal(disk->get_file_system());
+  EXPECT_EQ(journal.load_state(), expected);
+  ASSERT_TRUE(journal.write_snapshot({expected.truck}, /*generation=*/1));
+  EXPECT_FALSE(files.has_file("state.1"));
+  EXPECT_EQ(StateJournal(disk->get_file_system()).load_state(), expected);
 }
 
-TEST_F(StoredFilesTest, RemovalSparesAFileThatChangedOrIsOpenForWriting) {
-  write_file("log", "old");
-  const TakenFile old_file = take_file("log");
-  write_file("log", "newer");
-  EXPECT_EQ(spool_.remove_file(old_file).error().cause, ErrorCause::kUnavailable);
-  FileDescriptor writer(::open((directory_ / "log").c_str(), O_WRONLY));
-  EXPECT_EQ(spool_.remove_file(take_file("log")).error().cause, ErrorCause::kUnavailable);
+TEST(StoredFilesTest, RemovalSparesAFileThatChangedOrIsOpenForWriting) {
+  const TemporarySpool spool;
+  spool.write_file("log", "old");
+  const Removal old_removal = prepare_removal(spool, "log");
+  spool.write_file("log", "new");
+  EXPECT_EQ(remove_file(spool, old_removal), false);
+  FileDescriptor writer(::open((spool.directory / "log").c_str(), O_WRONLY));
+  EXPECT_EQ(remove_file(spool, prepare_removal(spool, "log")), false);
   writer.reset();
-  EXPECT_TRUE(spool_.remove_file(take_file("log")));
-  spool_.delete_quarantines();
-  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+  EXPECT_EQ(remove_file(spool, prepare_removal(spool, "log")), true);
+  EXPECT_TRUE(is_empty(spool.directory));
 }
 
-TEST_F(StoredFilesTest, RemovalNeverDeletesAConcurrentReplacement) {
+TEST(StoredFilesTest, RemovalNoticesAMappedWriteOnTmpfs) {
+  const TemporarySpool spool("/dev/shm/");
+  spool.write_file("log", "old");
+  const Removal removal = prepare_removal(spool, "log");
+  FileDescriptor writer(::open((spool.directory / "log").c_str(), O_RDWR));
+  void* mapping = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, writer.get(), 0);
+  writer.reset();
+  // After a read, the write causes no fault, and thus no new modification time.
+  auto* byte = static_cast<volatile char*>(mapping);
+  *byte = static_cast<char>(*byte + 1);
+  ::munmap(mapping, 1);
+  EXPECT_EQ(remove_file(spool, removal), false);
+}
+
+TEST(StoredFilesTest, RemovalNeverDeletesAConcurrentReplacement) {
+  const TemporarySpool spool("/dev/shm/");
   SeededRandom random(1);
   for (int round = 0; round < 300; ++round) {
-    write_file("log", "old");
-    write_file("replacement", "replacement");
-    const TakenFile file = take_file("log");
+    remove(spool.directory / "log");
+    spool.write_file("log", "old");
+    spool.write_file("replacement", "replacement");
+    const Removal removal = prepare_removal(spool, "log");
     std::atomic<bool> has_started = false;
     std::jthread writer([&, delay = Duration(random.draw_below(100'000))] {
       has_started = true;
       const auto end_time = std::chrono::steady_clock::now() + delay;
       while (std::chrono::steady_clock::now() < end_time) {
       }
-      std::filesystem::rename(directory_ / "replacement", directory_ / "log");
+      std::filesystem::rename(spool.directory / "replacement", spool.directory / "log");
     });
     while (!has_started) std::this_thread::yield();
-    const Expected<> result = spool_.remove_file(file);
+    const Expected<bool> result = remove_file(spool, removal);
     writer.join();
-    ASSERT_EQ(read_file(directory_ / "log", 100), "replacement") << result.has_value();
+    ASSERT_EQ(read_file(spool.directory / "log", 100), "replacement") << result.value_or(false);
   }
 }
 
-TEST_F(StoredFilesTest, DirectoryThatBecomesALinkIsNotFollowed) {
-  std::filesystem::create_directory(directory_ / "logs");
-  write_file("logs/engine", "content");
-  const TakenFile file = take_file("logs/engine");
-  std::filesystem::rename(directory_ / "logs", directory_ / "moved");
-  std::filesystem::create_directory_symlink("moved", directory_ / "logs");
-  EXPECT_FALSE(spool_.remove_file(file));
-  EXPECT_TRUE(std::filesystem::exists(directory_ / "moved/engine"));
+TEST(StoredFilesTest, DirectoryThatBecomesALinkIsNotFollowed) {
+  const TemporarySpool spool;
+  spool.write_file("logs/engine", "content");
+  const Removal removal = prepare_removal(spool, "logs/engine");
+  std::filesystem::rename(spool.directory / "logs", spool.directory / "moved");
+  std::filesystem::create_directory_symlink("moved", spool.directory / "logs");
+  EXPECT_EQ(remove_file(spool, removal), false);
+  EXPECT_TRUE(spool.has_file("moved/engine"));
 }
 
 }  // namespace

@@ -1,0 +1,265 @@
+#include "truck/agent/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "truck/agent/check_in.h"
+#include "truck/agent/link_log.h"
+#include "truck/agent/link_statistics.h"
+#include "truck/agent/pipeline.h"
+#include "truck/agent/truck_clock.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr Duration kReportInterval = 1s;
+// Between writes for the link counts and the run time.
+constexpr Duration kMinSaveInterval = 100ms;
+constexpr Duration kMaxSaveInterval = 30s;
+
+class SpoolAgent final : public Agent {
+ public:
+  SpoolAgent(TimePoint now, AgentEnvironment environment, std::unique_ptr<StateStore> store)
+      : environment_(std::move(environment)),
+        store_(std::move(store)),
+        instances_(*store_),
+        jobs_(environment_.spool_executor),
+        remover_(jobs_, instances_),
+        context_{now,   config_, environment_.driver.get_random(), *store_, instances_,
+                 jobs_, remover_},
+        budget_(get_truck_state().link_usage, get_truck_state().link_bindings),
+        clock_(now, get_truck_state().time_lower_bound),
+        run_time_origin_(now - std::chrono::milliseconds(get_truck_state().run_time_ms)) {
+    store_->set_write_handler(std::bind_front(&SpoolAgent::refresh_truck_state, this));
+  }
+
+  void process(TimePoint now) override {
+    context_.now = now;
+    const bool had_scanned_spool = pipeline_->has_scanned_spool();
+    jobs_.process(now);
+    if (now >= next_report_time_) pipeline_->maintain_spool();
+    pipeline_->process(now);
+    if (now >= next_report_time_ || had_scanned_spool != pipeline_->has_scanned_spool()) {
+      update_report(now);
+    }
+    store_->process(now);
+  }
+
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return std::min({next_report_time_, jobs_.get_next_deadline(), pipeline_->get_next_deadline(),
+                     store_->get_next_deadline()});
+  }
+
+  void set_config(TimePoint now, AgentConfig config) override {
+    context_.now = now;
+    pipeline_.reset();
+    config_ = std::move(config);
+    remover_.set_file_system(config_.file_system, config_.spool.detects_writers);
+    link_log_ = {};
+    link_statistics_ = {};
+    clock_.set_identity(config_.identity);
+    budget_.set_settings(config_.links);
+    update_billing_time();
+    check_in_.emplace(now, environment_.driver, config_.client,
+                      std::bind_front(&SpoolAgent::reserve_epoch, this));
+    pipeline_.emplace(context_, environment_, budget_, [this] { return read_clocks(); });
+    set_servers(config_.client.servers);
+    update_policies();
+    next_report_time_ = now;
+  }
+
+  void set_servers(std::vector<SocketAddress> servers) override {
+    // An operator who replaces every server has moved the truck to another cluster.
+    const TruckState& truck = get_truck_state();
+    const bool is_same_cluster =
+        servers.empty() ||
+        std::ranges::find_first_of(servers, truck.configured_servers) != servers.end();
+    config_.client.learned_servers = is_same_cluster ? truck.learned_servers : decltype(servers){};
+    config_.client.servers = std::move(servers);
+    pipeline_->get_lanes().update_servers();
+  }
+
+  void set_paused(bool is_paused) override {
+    store_->edit_truck_state().is_paused = is_paused;
+    pipeline_->get_lanes().clear_failures();
+    pipeline_->request_full_update();
+  }
+
+  void save_state(std::function<void(const Expected<>&)> handler) override {
+    save_requests_.push_back(
+        store_->request_sync([this, handler = std::move(handler)](const Expected<>& result) {
+          save_requests_.pop_front();
+          if (handler) handler(result);
+        }));
+  }
+
+  void handle_change(const std::string& path, bool is_directory) override {
+    pipeline_->handle_change(path, is_directory);
+  }
+
+  void request_scan() override { pipeline_->request_scan(); }
+
+  void set_link_devices(std::vector<LinkDevice> devices) override {
+    budget_.set_devices(std::move(devices));
+    if (budget_.get_bindings() != get_truck_state().link_bindings) save_state(nullptr);
+    update_policies();
+  }
+
+  void add_link_bytes(const std::string& interface_name, std::uint64_t sent_bytes,
+                      std::uint64_t received_bytes) override {
+    const std::string link = budget_.get_link(interface_name);
+    const bool was_exhausted = budget_.is_exhausted(link);
+    const bool was_in_reserve = budget_.is_in_reserve(link);
+    budget_.add_bytes(link, sent_bytes + received_bytes);
+    sent_bytes_[link] += sent_bytes;
+    save_state_if_due();
+    if (was_exhausted == budget_.is_exhausted(link) &&
+        was_in_reserve == budget_.is_in_reserve(link)) {
+      return;
+    }
+    spdlog::warn("link {:?} has used its monthly_quota={}{}", link,
+                 budget_.get_settings(link).monthly_quota.value_or(0),
+                 budget_.is_in_reserve(link) ? ", apart from the reserve for priority 9" : "");
+    update_policies();
+  }
+
+  [[nodiscard]] AgentStatus get_status() const override {
+    AgentStatus status = pipeline_->get_status();
+    status.links = link_statistics_.describe_links(
+        budget_, environment_.driver.get_endpoint().get_interfaces(),
+        pipeline_->get_lanes().list_paths());
+    return status;
+  }
+
+  [[nodiscard]] tls::WallTime get_certificate_time(TimePoint now) const override {
+    return {clock_.get_lower_bound(now), /*is_lower_bound=*/true};
+  }
+
+  bool poll_drained(TimePoint now) override { return pipeline_->poll_drained(now); }
+  [[nodiscard]] Expected<> report_outcome() const override { return pipeline_->report_outcome(); }
+
+ private:
+  [[nodiscard]] const TruckState& get_truck_state() const { return store_->get_state().truck; }
+
+  [[nodiscard]] ClockReading read_clocks() const {
+    const Duration system_time = environment_.read_system_time();
+    return {system_time, clock_.find_time(context_.now, system_time / 1s),
+            context_.now - run_time_origin_};
+  }
+
+  void update_billing_time() {
+    budget_.set_time(read_clocks().unix_seconds.value_or(clock_.get_lower_bound(context_.now)));
+  }
+
+  void update_policies() {
+    if (pipeline_->get_lanes().update_policies()) pipeline_->request_full_update();
+  }
+
+  // An idle agent reserves its epoch too, so that a later outage of replicas does not stop it.
+  void reserve_epoch(upload::Client& client) {
+    if (!instances_.should_reserve_epoch()) return;
+    client.reserve_epoch(instances_.get_recorded_epoch(),
+                         [this](TimePoint, const Expected<std::uint64_t>& epoch) {
+                           if (epoch) instances_.set_epoch(*epoch);
+                         });
+  }
+
+  void update_report(TimePoint now) {
+    next_report_time_ = now + kReportInterval;
+    LaneSet& lanes = pipeline_->get_lanes();
+    link_statistics_.add_sample(lanes.list_paths());
+    const AgentStatus status = get_status();
+    link_log_.update(status.links, config_.links);
+    const upload::TruckReport report = make_report(status);
+    lanes.set_truck_report(report);
+    std::optional<std::int64_t> server_time = lanes.find_server_time(now);
+    if (const auto servers = lanes.find_learned_servers()) {
+      check_in_->postpone(now);
+      remember_servers(*servers);
+    } else if (!config_.runs_once) {
+      const auto& interfaces = environment_.driver.get_endpoint().get_interfaces();
+      server_time = check_in_->update(
+          now, report,
+          budget_.make_policy(LinkPolicy::kPreferUnmetered, interfaces, /*uses_reserve=*/true));
+    }
+    if (server_time)
+      clock_.set_server_time(now, *server_time, environment_.read_system_time() / 1s);
+    update_billing_time();
+    update_policies();
+    save_state_if_due();
+  }
+
+  [[nodiscard]] upload::TruckReport make_report(const AgentStatus& status) {
+    const SpoolSpace& space = pipeline_->get_space();
+    upload::TruckReport report{.backlog_file_count = status.backlog_file_count,
+                               .backlog_bytes = status.backlog_bytes,
+                               .spool_used_bytes = space.capacity_bytes - space.free_bytes,
+                               .spool_capacity_bytes = space.capacity_bytes,
+                               .dropped_file_count = status.dropped_file_count,
+                               .dropped_bytes = status.dropped_bytes};
+    for (const LinkStatus& link : status.links) {
+      if (report.links.size() == upload::kMaxReportEntryCount) break;
+      report.links.push_back(
+          {link.name.substr(0, upload::kMaxReportLabelSize), link.state, sent_bytes_[link.name]});
+    }
+    return report;
+  }
+
+  void remember_servers(const std::vector<SocketAddress>& servers) {
+    if (std::exchange(config_.client.learned_servers, servers) == servers) return;
+    TruckState& truck = store_->edit_truck_state();
+    truck.learned_servers = servers;
+    truck.configured_servers = config_.client.servers;
+  }
+
+  void save_state_if_due() {
+    const bool has_changes =
+        budget_.has_unsaved_bytes() || !store_->get_state().first_observations.empty();
+    const Duration interval = budget_.needs_saving() ? kMinSaveInterval : kMaxSaveInterval;
+    if (has_changes && save_requests_.empty() && context_.now - last_save_time_ >= interval) {
+      save_state(nullptr);
+    }
+  }
+
+  void refresh_truck_state(TruckState& truck) {
+    last_save_time_ = context_.now;
+    truck.time_lower_bound = clock_.get_lower_bound(context_.now);
+    truck.link_usage = budget_.take_snapshot();
+    truck.link_bindings = budget_.get_bindings();
+    truck.run_time_ms = (context_.now - run_time_origin_) / 1ms;
+  }
+
+  AgentEnvironment environment_;
+  AgentConfig config_;
+  std::unique_ptr<StateStore> store_;
+  InstanceTable instances_;
+  JobQueue jobs_;
+  Remover remover_;
+  SpoolContext context_;
+  LinkBudget budget_;
+  TruckClock clock_;
+  LinkLog link_log_;
+  LinkStatistics link_statistics_;
+  TimePoint run_time_origin_;
+  TimePoint next_report_time_;
+  TimePoint last_save_time_;
+  std::map<std::string, std::uint64_t> sent_bytes_;  // By link, in this run.
+  std::list<StateStore::SyncRequest> save_requests_;
+  std::optional<CheckIn> check_in_;
+  std::optional<Pipeline> pipeline_;
+};
+
+}  // namespace
+
+Expected<std::unique_ptr<Agent>> Agent::open(TimePoint now, AgentEnvironment environment,
+                                             AgentConfig config) {
+  auto store =
+      std::make_unique<StateStore>(environment.state_disk, environment.driver.get_random());
+  HAUL_TRY(store->load_state());
+  auto agent = std::make_unique<SpoolAgent>(now, std::move(environment), std::move(store));
+  agent->set_config(now, std::move(config));
+  return agent;
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,98 @@
+#include "truck/agent/file_monitor.h"
+
+#include "truck/agent/spool_path.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr std::size_t kHeadSize = kKibibyte;
+
+struct InspectionJob {
+  std::shared_ptr<SpoolFileSystem> file_system;
+  std::shared_ptr<SpoolFile> file;
+  std::array<std::string, 2> paths;
+  InspectionOptions options;
+  bool detects_writers = true;
+
+  Expected<std::pair<std::shared_ptr<SpoolFile>, Inspection>> operator()() {
+    if (!file) HAUL_TRY(file_system->open_file(paths[0]).map([&](auto opened) { file = opened; }));
+    Inspection inspection;
+    // Before the stat, which then includes the writes of a program that has just closed the file.
+    if (options.probes_writers) probe_writers(inspection);
+    HAUL_TRY(read_version(*file).map([&](FileVersion version) { inspection.version = version; }));
+    if (options.reads_head) {
+      inspection.head.resize(std::min(kHeadSize, inspection.version.stat.size));
+      HAUL_TRY(
+          file->read(0, inspection.head).map([&](auto size) { inspection.head.resize(size); }));
+    }
+    HAUL_TRY(find_path(inspection));
+    if (options.checks_removal && inspection.path) {
+      const Expected<> result = file_system->prepare_discard(get_directory(*inspection.path));
+      if (!result) inspection.removal_error = result.error();
+    }
+    return std::pair(std::move(file), std::move(inspection));
+  }
+
+  void probe_writers(Inspection& inspection) const {
+    const Expected<bool> is_leased = detects_writers ? file->acquire_lease() : true;
+    if (detects_writers && is_leased == true) file->release_lease();
+    inspection.is_closed = is_leased.value_or(true);
+    if (!is_leased) inspection.lease_error = is_leased.error();
+  }
+
+  Expected<> find_path(Inspection& inspection) const {
+    for (const std::string& path : paths) {
+      if (inspection.path || path.empty()) break;
+      const Expected<FileStat> stat = file_system->read_stat(path);
+      if (!stat && stat.error().cause != ErrorCause::kNotFound) HAUL_TRY(stat);
+      if (stat && is_same_file(*stat, inspection.version.stat)) inspection.path = path;
+    }
+    return {};
+  }
+};
+
+}  // namespace
+
+FileMonitor::FileMonitor(SpoolContext& context, upload::BlockingExecutor executor,
+                         const std::string& path, const QueuedFile& file)
+    : context_(context),
+      path_(path),
+      inspection_{.version = {file.stat}, .path = path},
+      version_time_(file.observation_time),
+      modification_time_(file.modification_time),
+      path_time_(file.observation_time),
+      jobs_(std::move(executor)) {}
+
+void FileMonitor::inspect_file(InspectionOptions options, Handler handler) {
+  is_inspecting_ = true;
+  const AgentConfig& config = context_.config;
+  jobs_.submit_job(
+      InspectionJob{
+          config.file_system, file_, {path_, other_path_}, options, config.spool.detects_writers},
+      [this, handler = std::move(handler), start_time = context_.now](auto result) {
+        is_inspecting_ = false;
+        if (!result) return handler(make_unexpected(result.error()));
+        if (!std::exchange(file_, std::move(result->first))) {
+          inspection_.version.write_close_count = result->second.version.write_close_count;
+        }
+        apply_inspection(std::move(result->second), start_time);
+        handler({});
+      });
+}
+
+void FileMonitor::add_path(const std::string& path) {
+  if (path != path_) other_path_ = path;
+}
+
+void FileMonitor::apply_inspection(Inspection inspection, TimePoint start_time) {
+  if (inspection.version != inspection_.version) version_time_ = context_.now;
+  if (!is_unmodified(inspection.version.stat, get_stat())) modification_time_ = context_.now;
+  if (inspection.path != inspection_.path) path_time_ = context_.now;
+  if (inspection.path) path_ = *inspection.path;
+  inspection.is_stable =
+      inspection.is_closed &&
+      start_time >= version_time_ + get_timestamp_granularity(inspection.version.stat);
+  inspection_ = std::move(inspection);
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,68 @@
+// Keeps one file open, and tracks its version, its writers and its path.
+#pragma once
+
+#include "truck/agent/backlog.h"
+#include "truck/agent/spool_context.h"
+
+namespace haul::agent {
+
+struct InspectionOptions {
+  // A lease briefly refuses a writer that opens the file with O_NONBLOCK, so it is taken on demand.
+  bool probes_writers = true;
+  bool reads_head = false;
+  bool checks_removal = false;
+};
+
+struct Inspection {
+  FileVersion version;
+  std::optional<std::string> path;  // Empty if no known path leads to the file.
+  // Also true if writers cannot be detected, and false if they were not probed.
+  bool is_closed = false;
+  std::optional<Error> lease_error;
+  std::optional<Error> removal_error;
+  Buffer head;
+  bool is_stable = false;  // See FileVersion.
+};
+
+class FileMonitor {
+ public:
+  using Handler = std::function<void(const Expected<>& result)>;
+
+  FileMonitor(SpoolContext& context, upload::BlockingExecutor executor, const std::string& path,
+              const QueuedFile& file);
+
+  // The first call opens the file. Precondition: !is_inspecting().
+  void inspect_file(InspectionOptions options, Handler handler);
+  // The file was seen at `path`, which is used once its present path no longer leads to it.
+  void add_path(const std::string& path);
+
+  [[nodiscard]] bool is_inspecting() const { return is_inspecting_; }
+  // Null until the first inspection has succeeded.
+  [[nodiscard]] const std::shared_ptr<SpoolFile>& get_file() const { return file_; }
+  [[nodiscard]] const Inspection& get_inspection() const { return inspection_; }
+  [[nodiscard]] const FileStat& get_stat() const { return inspection_.version.stat; }
+  [[nodiscard]] const std::string& get_last_path() const { return path_; }
+  // When the monitor learned of the last change of the version, of the content and of the path.
+  [[nodiscard]] TimePoint get_version_time() const { return version_time_; }
+  [[nodiscard]] TimePoint get_modification_time() const { return modification_time_; }
+  [[nodiscard]] TimePoint get_path_time() const { return path_time_; }
+  [[nodiscard]] const upload::BlockingExecutor& get_executor() const {
+    return jobs_.get_executor();
+  }
+
+ private:
+  void apply_inspection(Inspection inspection, TimePoint start_time);
+
+  SpoolContext& context_;
+  std::shared_ptr<SpoolFile> file_;
+  std::string path_;
+  std::string other_path_;
+  Inspection inspection_;
+  bool is_inspecting_ = false;
+  TimePoint version_time_;
+  TimePoint modification_time_;
+  TimePoint path_time_;
+  upload::JobScope jobs_;
+};
+
+}  // namespace haul::agent

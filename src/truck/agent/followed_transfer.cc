@@ -1,0 +1,157 @@
+#include "truck/agent/followed_transfer.h"
+
+#include <algorithm>
+
+namespace haul::agent {
+namespace {
+
+// Each poll that finds new bytes costs two syncs and a few packets.
+constexpr Duration kFollowInterval = 500ms;
+// How long the copy of a log waits for the truncation of its source: closed, and at most.
+constexpr Duration kTruncationTimeout = 3s;
+constexpr Duration kCopyTimeout = 1min;
+
+bool has_common_prefix(Bytes left, Bytes right) {
+  const std::size_t size = std::min(left.size(), right.size());
+  return size > 0 && std::ranges::equal(left.first(size), right.first(size));
+}
+
+}  // namespace
+
+FollowedTransfer::FollowedTransfer(SpoolContext& context, TransferObserver& observer,
+                                   const std::string& path, const QueuedFile& file,
+                                   const bool& has_scanned_spool)
+    : Transfer(context, observer, path, file),
+      has_scanned_spool_(has_scanned_spool),
+      first_path_(path),
+      start_time_(context.now) {}
+
+void FollowedTransfer::handle_observation(const std::string& path,
+                                          const std::optional<FileStat>& stat) {
+  const bool is_this_file = stat && is_same_file(*stat, file_.stat);
+  const bool is_present_path = path == monitor_.get_inspection().path;
+  if (is_this_file) monitor_.add_path(path);
+  // Appends are left to the polls, which batch them.
+  if (is_this_file != is_present_path || (is_this_file && is_finished())) {
+    Transfer::handle_observation(path, stat);
+  }
+}
+
+bool FollowedTransfer::is_idle() const {
+  const bool finishes_soon =
+      monitor_.get_inspection().is_closed && !is_finished() && (!has_record() || is_rotated());
+  return Transfer::is_idle() && !finishes_soon;
+}
+
+InspectionOptions FollowedTransfer::select_inspection_options() const {
+  InspectionOptions options = Transfer::select_inspection_options();
+  options.probes_writers =
+      !has_record() || rewrite_ || is_rotated() || context_.now >= get_finish_time();
+  options.reads_head = true;
+  return options;
+}
+
+bool FollowedTransfer::is_rotated() const {
+  return monitor_.get_inspection().path != (has_record() ? get_record().name : first_path_);
+}
+
+TimePoint FollowedTransfer::get_finish_time() const {
+  if (!is_rotated()) return monitor_.get_modification_time() + file_.settle_time;
+  // The rotation may go on, and a writer may just have resolved the old name.
+  return std::max(monitor_.get_modification_time(), monitor_.get_path_time()) + kDefaultSettleTime;
+}
+
+bool FollowedTransfer::admit_file() {
+  if (has_record()) update_head();
+  if (!has_record()) identify_file();
+  if (get_outcome()) return false;
+  if (!is_finished() || !has_record() || rewrite_) {
+    schedule_inspection(context_.now + kFollowInterval);
+  }
+  if (!has_record()) return false;
+  context_.instances.set_path(get_record().number, get_path());
+  if (rewrite_ && !has_rewrite_ended(*rewrite_)) return false;
+  rewrite_.reset();
+  update_head();
+  max_size_ = std::max(max_size_, file_.stat.size);
+  return has_record();
+}
+
+void FollowedTransfer::identify_file() {
+  if (const std::optional<std::uint64_t> number = find_record()) {
+    claim_record(*number);
+  } else if (!file_.is_original && !identify_copy()) {
+    return;
+  }
+  file_.is_original = true;
+  if (has_record()) {
+    file_.rule = &context_.config.spool.rules.find_rule(get_record().name);
+  } else if (file_.rule->follows) {
+    create_record(first_path_, /*is_followed=*/true);
+  } else {
+    finish({FileState::kSettling, file_.modification_time + file_.settle_time});
+  }
+}
+
+bool FollowedTransfer::identify_copy() {
+  const Inspection& inspection = monitor_.get_inspection();
+  bool may_be_copy = false;
+  for (const std::uint64_t number : context_.instances.list_copy_sources(first_path_)) {
+    const FileRecord& record = context_.instances.get_record(number);
+    may_be_copy |= inspection.head.empty();
+    if (!has_common_prefix(record.head, inspection.head)) continue;
+    may_be_copy = true;
+    const bool is_left = record.is_truncated ||
+                         (has_scanned_spool_ && context_.now - start_time_ >= kDefaultSettleTime);
+    if (!is_left || context_.instances.is_claimed(number) || !inspection.is_closed) continue;
+    context_.store.edit_record(number).is_truncated = false;
+    is_copy_ = true;
+    claim_record(number);
+    context_.store.edit_record(number).stat =
+        make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
+    return true;
+  }
+  const Duration waiting_time = context_.now - start_time_;
+  return !may_be_copy || waiting_time >= kCopyTimeout ||
+         (waiting_time >= kTruncationTimeout && is_closed_for(kTruncationTimeout) &&
+          has_scanned_spool_);
+}
+
+void FollowedTransfer::update_head() {
+  const Buffer& head = monitor_.get_inspection().head;
+  const Buffer& recorded_head = get_record().head;
+  if (rewrite_ || head == recorded_head) return;
+  if (std::ranges::mismatch(recorded_head, head).in1 != recorded_head.end()) {
+    return handle_rewrite();
+  }
+  context_.store.edit_record(get_record().number).head = head;
+}
+
+void FollowedTransfer::handle_rewrite() {
+  // A change that happened while the agent was stopped tells nothing about the writer.
+  if (has_confirmed_content() && !get_record().seal) rewrite_ = {get_record().number, max_size_};
+  max_size_ = 0;
+  // Otherwise a rotated file may merely have reused the inode number or the path of the record.
+  const bool is_same_instance = is_copy_ || has_confirmed_content();
+  if (is_rotated() && is_same_instance) return restart_version();
+  context_.store.edit_record(get_record().number).is_truncated = true;
+  release_record();
+  first_path_ = get_path();
+  file_.is_original = false;
+  start_time_ = context_.now;
+  observer_.request_scan();
+}
+
+bool FollowedTransfer::has_rewrite_ended(const Rewrite& rewrite) const {
+  const auto& records = context_.store.get_state().records;
+  const bool has_copy = !is_rotated() && records.contains(rewrite.record_number) &&
+                        !records.at(rewrite.record_number).is_truncated;
+  return has_copy || file_.stat.size < rewrite.size || is_closed_for(kDefaultSettleTime);
+}
+
+bool FollowedTransfer::is_closed_for(Duration duration) const {
+  return monitor_.get_inspection().is_closed &&
+         context_.now - monitor_.get_modification_time() >= duration;
+}
+
+}  // namespace haul::agent

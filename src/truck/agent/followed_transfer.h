@@ -1,0 +1,53 @@
+// A log that is uploaded while it grows, through rotations.
+#pragma once
+
+#include "truck/agent/transfer.h"
+
+namespace haul::agent {
+
+// The open descriptor follows a rename or a deletion. After a copy and a truncation, the transfer
+// of the log leaves its record to the transfer of the copy, and starts a new one.
+class FollowedTransfer final : public Transfer {
+ public:
+  // `has_scanned_spool` must outlive the transfer; once it is true, every followed file that is
+  // still in the spool has been observed.
+  FollowedTransfer(SpoolContext& context, TransferObserver& observer, const std::string& path,
+                   const QueuedFile& file, const bool& has_scanned_spool);
+
+  void handle_observation(const std::string& path, const std::optional<FileStat>& stat) override;
+  [[nodiscard]] bool is_idle() const override;
+  // It may yet turn out to be the copy of a truncated log.
+  [[nodiscard]] bool is_unidentified() const { return !has_record() && !get_outcome(); }
+
+ private:
+  // The file was changed below its sent length, as a preallocated log is at every write.
+  struct Rewrite {
+    std::uint64_t record_number = 0;
+    std::uint64_t size = 0;
+  };
+
+  [[nodiscard]] InspectionOptions select_inspection_options() const override;
+  bool admit_file() override;
+  [[nodiscard]] TimePoint get_finish_time() const override;
+  [[nodiscard]] upload::Rank get_rank() const override { return upload::Rank::kLive; }
+  void handle_rewrite() override;
+  void handle_refusal(const Error& error) override { retry_time_ = report_failure(error); }
+
+  [[nodiscard]] bool is_rotated() const;
+  void identify_file();
+  // Claims the record of the log that this file is a copy of. Returns false while that is
+  // undecided.
+  bool identify_copy();
+  void update_head();
+  [[nodiscard]] bool has_rewrite_ended(const Rewrite& rewrite) const;
+  [[nodiscard]] bool is_closed_for(Duration duration) const;
+
+  const bool& has_scanned_spool_;
+  std::string first_path_;
+  TimePoint start_time_;
+  bool is_copy_ = false;
+  std::uint64_t max_size_ = 0;  // Under the present record.
+  std::optional<Rewrite> rewrite_;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,197 @@
+#include "truck/agent/instance_table.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace haul::agent {
+namespace {
+
+bool has_identity(const FileRecord& record, const FileStat& stat) {
+  return record.stat.inode == stat.inode && record.stat.birth_time_ns == stat.birth_time_ns;
+}
+
+}  // namespace
+
+FileStat make_persistent_stat(FileStat stat, FileTraits traits) {
+  stat.device = 0;
+  if (!traits.has_persistent_inode) {
+    stat.inode = 0;
+    stat.birth_time_ns = 0;
+  }
+  return stat;
+}
+
+bool is_rotated_path(std::string_view path, std::string_view name) {
+  path.remove_prefix(path.rfind('/') + 1);
+  name.remove_prefix(name.rfind('/') + 1);
+  const auto has_number_after = [&](std::string_view stem) {
+    return path.starts_with(stem) && path.size() > stem.size() + 1 &&
+           absl::ascii_ispunct(path[stem.size()]) && absl::ascii_isdigit(path[stem.size() + 1]);
+  };
+  return path != name &&
+         (has_number_after(name) || has_number_after(name.substr(0, name.rfind('.'))));
+}
+
+InstanceTable::InstanceTable(StateStore& store) : store_(store) {
+  for (const auto& [number, record] : store_.get_state().records) {
+    add_to_indexes(record);
+    next_number_ = number + 1;
+  }
+  for (const auto& [number, record] : store_.get_state().records) {
+    if (!record.seal && record.ordinal.is_assigned()) discard_ordinal(number);
+  }
+}
+
+std::uint64_t InstanceTable::create_record(const std::string& path, const FileStat& persistent_stat,
+                                           bool is_followed) {
+  const std::uint64_t number = next_number_++;
+  FileRecord& record = store_.edit_record(number);
+  record = {.number = number,
+            .name = path,
+            .path = path,
+            .stat = persistent_stat,
+            .is_followed = is_followed};
+  add_to_indexes(record);
+  return number;
+}
+
+void InstanceTable::erase_record(std::uint64_t number) {
+  const std::string name = get_record(number).name;
+  numbers_by_path_.erase({get_record(number).path, number});
+  numbers_by_name_.at(name).erase(number);
+  followed_numbers_.erase(number);
+  unremovable_numbers_.erase(number);
+  claims_.erase(number);
+  store_.erase_record(number);
+  notify_users(name);
+  if (numbers_by_name_.at(name).empty()) numbers_by_name_.erase(name);
+}
+
+void InstanceTable::set_path(std::uint64_t number, const std::string& path) {
+  if (get_record(number).path == path) return;
+  numbers_by_path_.erase({std::exchange(store_.edit_record(number).path, path), number});
+  numbers_by_path_.emplace(path, number);
+}
+
+void InstanceTable::reset_record(std::uint64_t number) {
+  FileRecord& record = store_.edit_record(number);
+  record = {.number = number,
+            .name = record.name,
+            .path = record.path,
+            .stat = record.stat,
+            .is_followed = record.is_followed};
+  store_.set_volatile(number, false);
+  discard_ordinal(number);
+}
+
+void InstanceTable::claim_record(std::uint64_t number, std::function<void()> change_handler) {
+  HAUL_CHECK(claims_.emplace(number, std::move(change_handler)).second);
+}
+
+std::vector<std::uint64_t> InstanceTable::list_unclaimed_records() const {
+  std::vector<std::uint64_t> numbers;
+  for (const auto& [number, record] : store_.get_state().records) {
+    if (!is_claimed(number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
+std::optional<std::uint64_t> InstanceTable::find_record(const std::string& path,
+                                                        const FileStat& stat) const {
+  const auto is_available = [this](const FileRecord& record) {
+    return !record.is_truncated && !is_claimed(record.number);
+  };
+  for (auto entry = numbers_by_path_.lower_bound({path, 0});
+       entry != numbers_by_path_.end() && entry->first == path; ++entry) {
+    const FileRecord& record = get_record(entry->second);
+    if (is_available(record) && (record.stat.inode == 0 || has_identity(record, stat))) {
+      return record.number;
+    }
+  }
+  for (const std::uint64_t number : followed_numbers_) {
+    const FileRecord& record = get_record(number);
+    // Without a birth time, any new file may have reused the inode number.
+    if (has_identity(record, stat) && is_available(record) &&
+        (stat.birth_time_ns != 0 || path == record.name || is_rotated_path(path, record.name))) {
+      return number;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<std::uint64_t> InstanceTable::list_unclaimed_predecessors(std::uint64_t number) const {
+  std::vector<std::uint64_t> numbers;
+  std::ranges::copy_if(numbers_by_name_.at(get_record(number).name), std::back_inserter(numbers),
+                       [&](std::uint64_t other) { return other < number && !is_claimed(other); });
+  return numbers;
+}
+
+std::vector<std::uint64_t> InstanceTable::list_copy_sources(const std::string& path) const {
+  std::vector<std::uint64_t> numbers;
+  std::ranges::copy_if(followed_numbers_, std::back_inserter(numbers), [&](std::uint64_t number) {
+    return is_rotated_path(path, get_record(number).name);
+  });
+  return numbers;
+}
+
+upload::Ordinal InstanceTable::get_ordinal(std::uint64_t number) {
+  const FileRecord& record = get_record(number);
+  if (record.ordinal.is_assigned()) return record.ordinal;
+  for (const std::uint64_t other : numbers_by_name_.at(record.name)) {
+    if (other > number || needs_epoch()) break;
+    if (get_record(other).ordinal.is_assigned()) continue;
+    store_.edit_record(other).ordinal = upload::Ordinal::create(epoch_, ++counter_).value();
+    if (counter_ == upload::Ordinal::kMaxCounter) epoch_ = 0;
+  }
+  return record.ordinal;
+}
+
+void InstanceTable::discard_ordinal(std::uint64_t number) {
+  const std::string& name = get_record(number).name;
+  const std::set<std::uint64_t>& numbers = numbers_by_name_.at(name);
+  for (auto later = numbers.find(number); later != numbers.end(); ++later) {
+    FileRecord& record = store_.edit_record(*later);
+    record.ordinal = {};
+    record.is_complete = false;
+    unremovable_numbers_.erase(*later);
+  }
+  notify_users(name);
+}
+
+bool InstanceTable::may_seal(std::uint64_t number) const {
+  const std::set<std::uint64_t>& numbers = numbers_by_name_.at(get_record(number).name);
+  return std::all_of(numbers.begin(), numbers.find(number), [this](std::uint64_t earlier) {
+    return unremovable_numbers_.contains(earlier);
+  });
+}
+
+void InstanceTable::mark_unremovable(std::uint64_t number) {
+  unremovable_numbers_.insert(number);
+  notify_users(get_record(number).name);
+}
+
+bool InstanceTable::should_reserve_epoch() const {
+  return needs_epoch() || counter_ > upload::Ordinal::kMaxCounter / 2;
+}
+
+void InstanceTable::set_epoch(std::uint64_t epoch) {
+  if (epoch <= get_recorded_epoch() || epoch > upload::Ordinal::kMaxEpoch) return;
+  store_.edit_truck_state().epoch = epoch_ = epoch;
+  counter_ = 0;
+  for (const auto& [number, change_handler] : claims_) change_handler();
+}
+
+void InstanceTable::add_to_indexes(const FileRecord& record) {
+  numbers_by_name_[record.name].insert(record.number);
+  numbers_by_path_.emplace(record.path, record.number);
+  if (record.is_followed) followed_numbers_.insert(record.number);
+}
+
+void InstanceTable::notify_users(const std::string& name) {
+  for (const std::uint64_t number : numbers_by_name_.at(name)) {
+    if (const auto claim = claims_.find(number); claim != claims_.end()) claim->second();
+  }
+}
+
+}  // namespace haul::agent

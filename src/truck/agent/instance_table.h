@@ -1,0 +1,78 @@
+// The file instances that have a record: their identity, their order and their ordinals.
+#pragma once
+
+#include "truck/agent/state_store.h"
+
+namespace haul::agent {
+
+// `stat` without the fields that do not survive a remount.
+FileStat make_persistent_stat(FileStat stat, FileTraits traits);
+
+// Whether a rotation could give the log `name` this path: "engine.log.1", "engine.log-20270108" or
+// "engine.1.log", in any directory.
+bool is_rotated_path(std::string_view path, std::string_view name);
+
+// Instances of one name take ordinals, and complete, in the order of their numbers. See
+// models/instances.m.
+class InstanceTable {
+ public:
+  // `store` has loaded its state, and must outlive the table.
+  explicit InstanceTable(StateStore& store);
+
+  [[nodiscard]] const FileRecord& get_record(std::uint64_t number) const {
+    return store_.get_state().records.at(number);
+  }
+  std::uint64_t create_record(const std::string& path, const FileStat& persistent_stat,
+                              bool is_followed);
+  // Precondition: the file has durably left the spool.
+  void erase_record(std::uint64_t number);
+  void set_path(std::uint64_t number, const std::string& path);
+  // Starts another version of the instance: forgets its id, its content and its ordinal.
+  void reset_record(std::uint64_t number);
+
+  // A record has at most one user. `change_handler` runs when the result of get_ordinal() or
+  // may_seal() may have changed, and must not call the table.
+  void claim_record(std::uint64_t number, std::function<void()> change_handler);
+  void release_record(std::uint64_t number) { claims_.erase(number); }
+  [[nodiscard]] bool is_claimed(std::uint64_t number) const { return claims_.contains(number); }
+  [[nodiscard]] std::vector<std::uint64_t> list_unclaimed_records() const;
+
+  // The unclaimed record of the file at `path`.
+  [[nodiscard]] std::optional<std::uint64_t> find_record(const std::string& path,
+                                                         const FileStat& stat) const;
+  // The unclaimed records of earlier instances of the same name.
+  [[nodiscard]] std::vector<std::uint64_t> list_unclaimed_predecessors(std::uint64_t number) const;
+  // Of the followed files of which `path` could be a rotated copy, oldest first.
+  [[nodiscard]] std::vector<std::uint64_t> list_copy_sources(const std::string& path) const;
+
+  // Assigns one if the instance has none, unless needs_epoch().
+  upload::Ordinal get_ordinal(std::uint64_t number);
+  // The instance, and every later one of its name, will take a new ordinal.
+  void discard_ordinal(std::uint64_t number);
+  // No earlier instance of the name is left, except for those that could not be removed.
+  [[nodiscard]] bool may_seal(std::uint64_t number) const;
+  void mark_unremovable(std::uint64_t number);
+
+  [[nodiscard]] bool needs_epoch() const { return epoch_ == 0; }
+  // Also true well before the counter overflows, so that uploads need not wait.
+  [[nodiscard]] bool should_reserve_epoch() const;
+  [[nodiscard]] std::uint64_t get_recorded_epoch() const { return store_.get_state().truck.epoch; }
+  // `epoch` was granted to this run.
+  void set_epoch(std::uint64_t epoch);
+
+ private:
+  void add_to_indexes(const FileRecord& record);
+  void notify_users(const std::string& name);
+
+  StateStore& store_;
+  std::map<std::string, std::set<std::uint64_t>> numbers_by_name_;
+  std::set<std::pair<std::string, std::uint64_t>> numbers_by_path_;
+  std::set<std::uint64_t> followed_numbers_;
+  std::set<std::uint64_t> unremovable_numbers_;
+  std::map<std::uint64_t, std::function<void()>> claims_;
+  std::uint64_t next_number_ = 1;
+  std::uint64_t epoch_ = 0;
+  std::uint64_t counter_ = 0;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,212 @@
+// Followed logs, through each kind of rotation.
+#include <fstream>
+
+#include "truck/agent/io/testing/agent_fixture.h"
+
+namespace haul::agent {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class FollowTest : public AgentFixture {
+ protected:
+  FollowTest() {
+    config_.spool.rules.rules = {{.pattern = "*.log", .settle_time = 2min, .follows = true}};
+  }
+
+  void append_line(const std::string& line) {
+    spool_.append_to_file("engine.log", line);
+    if (agent_) run_agent(1s);
+  }
+
+  void shift_old_logs() const {
+    for (int index = 5; index > 0; --index) {
+      std::error_code error;
+      rename(get_path(index), get_path(index + 1), error);
+    }
+  }
+
+  void rotate_by_rename() const {
+    shift_old_logs();
+    rename(path_, get_path(1));
+  }
+
+  void rotate_by_copy() const {
+    shift_old_logs();
+    copy_file(path_, get_path(1));
+    resize_file(path_, 0);
+  }
+
+  void expect_versions(const std::vector<std::string>& versions) {
+    ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
+    EXPECT_EQ(list_complete_versions("engine.log"), versions);
+    EXPECT_THAT(get_ingest().contents, SizeIs(versions.size()));
+  }
+
+  [[nodiscard]] std::filesystem::path get_path(int index) const {
+    return fmt::format("{}.{}", path_.native(), index);
+  }
+
+  std::filesystem::path path_ = spool_.directory / "engine.log";
+};
+
+TEST_F(FollowTest, AppendToAnOpenLogIsCommittedWithinASecond) {
+  std::ofstream writer(path_);
+  start_agent();
+  for (std::uint64_t size = 5; size < 100; size += 5) {
+    writer << "line\n" << std::flush;
+    const Duration start_time = get_time();
+    run_until_committed(size);
+    EXPECT_LT(get_time() - start_time, 1s);
+    run_agent(size * 7ms);
+  }
+}
+
+TEST_F(FollowTest, IdleOpenLogNeitherFailsNorCompletesNorBlocks) {
+  std::ofstream writer(path_);
+  writer << "first" << std::flush;
+  start_agent();
+  run_agent(5min);
+  spool_.write_file("video", "content");
+  run_until_removed("video");
+  EXPECT_EQ(agent_->get_status().last_error, "");
+  EXPECT_THAT(list_complete_versions("engine.log"), IsEmpty());
+  writer << " second";
+  writer.close();
+  run_until_removed("engine.log");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("first second"));
+}
+
+TEST_F(FollowTest, RenamedLogCompletesOnlyAfterItsWriterHasClosedIt) {
+  std::ofstream writer(path_);
+  writer << "one" << std::flush;
+  start_agent();
+  run_agent(1s);
+  rotate_by_rename();
+  append_line("next");
+  rotate_by_rename();
+  run_agent(10s);
+  EXPECT_THAT(list_complete_versions("engine.log"), IsEmpty());
+  writer << " two";
+  writer.close();
+  expect_versions({"one two", "next"});
+  EXPECT_LT(get_time(), 20s);
+}
+
+TEST_F(FollowTest, DeletedLogIsSavedToItsEnd) {
+  start_agent();
+  append_line("one");
+  spool_.append_to_file("engine.log", " two");
+  remove(path_);
+  append_line("next");
+  expect_versions({"one two", "next"});
+}
+
+struct RotationCase {
+  bool copies = false;
+  bool is_offline = false;
+  bool restarts = false;
+  bool follows_rotated_names = false;
+};
+
+class RotationTest : public FollowTest, public testing::WithParamInterface<int> {
+ protected:
+  RotationCase case_{(GetParam() & 1) != 0, (GetParam() & 2) != 0, (GetParam() & 4) != 0,
+                     (GetParam() & 8) != 0};
+};
+
+TEST_P(RotationTest, VersionsJoinToWhatWasWritten) {
+  if (case_.is_offline) network_->add_outage(0, {0s, 100s});
+  if (case_.follows_rotated_names) config_.spool.rules.rules[0].pattern = "*";
+  start_agent();
+  std::vector<std::string> versions;
+  for (int index = 0; index < 4; ++index) {
+    append_line(fmt::format("start {},", index));
+    append_line("middle,");
+    run_agent(5s);
+    if (case_.restarts) stop_agent();
+    spool_.append_to_file("engine.log", "unseen");
+    case_.copies ? rotate_by_copy() : rotate_by_rename();
+    if (case_.restarts) start_agent();
+    versions.push_back(fmt::format("start {},middle,unseen", index));
+  }
+  append_line("last");
+  versions.emplace_back("last");
+  expect_versions(versions);
+}
+
+INSTANTIATE_TEST_SUITE_P(All, RotationTest, testing::Range(0, 16));
+
+TEST_F(FollowTest, LogThatOutgrowsItsOldSizeAfterATruncationIsStillFollowed) {
+  std::ofstream writer(path_, std::ios::app);
+  start_agent();
+  append_line("short");
+  rotate_by_copy();
+  spool_.append_to_file("engine.log", "longer than before");
+  run_until_committed(18);
+  EXPECT_LT(get_time(), 4s);
+  writer.close();
+  expect_versions({"short", "longer than before"});
+}
+
+TEST_F(FollowTest, CopyThatIsDeletedAtOnceStillCompletesTheLog) {
+  start_agent();
+  append_line("one");
+  spool_.append_to_file("engine.log", " two");
+  rotate_by_copy();
+  run_agent(20ms);
+  remove(get_path(1));
+  append_line("next");
+  expect_versions({"one two", "next"});
+}
+
+TEST_F(FollowTest, CopyThatLacksSentBytesKeepsTheNameAndTheOrder) {
+  start_agent();
+  append_line("copied");
+  copy_file(path_, get_path(1));
+  append_line(" discarded");
+  resize_file(path_, 0);
+  append_line("next");
+  run_until_removed("engine.log");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("copied", "next"));
+}
+
+TEST_F(FollowTest, CopyWithoutATruncationIsAFileOfItsOwn) {
+  start_agent();
+  append_line("one");
+  copy_file(path_, get_path(1));
+  run_until_removed("engine.log.1");
+  EXPECT_THAT(list_complete_versions("engine.log.1"), ElementsAre("one"));
+  EXPECT_TRUE(spool_.has_file("engine.log"));
+}
+
+TEST_F(FollowTest, TruncationWithoutACopyBlocksNoLaterVersion) {
+  start_agent();
+  append_line("discarded");
+  resize_file(path_, 0);
+  append_line("next");
+  rotate_by_rename();
+  EXPECT_TRUE(run_agent(5s, [&] { return is_empty(spool_.directory); }));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+}
+
+TEST_F(FollowTest, PreallocatedLogWaitsUntilItIsClosed) {
+  std::string content(100'000, '\0');
+  std::ofstream writer(path_);
+  writer << content << std::flush;
+  start_agent();
+  for (std::size_t offset = 5000; offset < content.size(); offset += 5000) {
+    run_agent(1s);
+    content[offset] = 'x';
+    spool_.overwrite_start("engine.log", content);
+  }
+  EXPECT_THAT(get_ingest().contents, SizeIs(1));
+  writer.close();
+  run_until_removed("engine.log");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre(content));
+}
+
+}  // namespace
+}  // namespace haul::agent

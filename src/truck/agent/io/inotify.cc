@@ -1,0 +1,88 @@
+#include "truck/agent/io/inotify.h"
+
+#include <spdlog/spdlog.h>
+
+#include "truck/agent/io/descriptor_path.h"
+
+namespace haul::agent {
+namespace {
+
+// Without IN_MODIFY: a file that is open for writing is polled or not ready.
+constexpr std::uint32_t kDirectoryEvents =
+    IN_CREATE | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVED_FROM | IN_MOVED_TO | IN_DELETE;
+
+// Returns false if there was no event.
+bool read_events(const FileDescriptor& inotify,
+                 const std::function<void(const inotify_event&)>& handler) {
+  alignas(inotify_event) std::array<char, 65'536> buffer;
+  const ssize_t size = ::read(inotify.get(), buffer.data(), buffer.size());
+  for (ssize_t offset = 0; offset < size;) {
+    const auto& event = *reinterpret_cast<const inotify_event*>(&buffer[offset]);
+    offset += static_cast<ssize_t>(sizeof(event) + event.len);
+    handler(event);
+  }
+  return size > 0;
+}
+
+}  // namespace
+
+void DirectoryWatcher::watch_directory(const FileDescriptor& descriptor,
+                                       const std::string& directory) {
+  const int watch = ::inotify_add_watch(
+      inotify_.get(), get_descriptor_path(descriptor.get()).c_str(), kDirectoryEvents);
+  const std::scoped_lock lock(mutex_);
+  if (watch >= 0) {
+    directories_[watch] = directory;
+  } else if (!std::exchange(has_warned_, true)) {
+    spdlog::warn(
+        "cannot watch the spool directory {:?}, so only rescans find its files; raise the "
+        "fs.inotify limits",
+        directory);
+  }
+}
+
+SpoolChanges DirectoryWatcher::read_changes() {
+  SpoolChanges changes;
+  const std::scoped_lock lock(mutex_);
+  read_events(inotify_, [&](const inotify_event& event) {
+    changes.needs_scan |= (event.mask & IN_Q_OVERFLOW) != 0;
+    if ((event.mask & IN_IGNORED) != 0) directories_.erase(event.wd);
+    const auto directory = directories_.find(event.wd);
+    if (directory == directories_.end() || event.len == 0) return;
+    const bool is_directory = (event.mask & IN_ISDIR) != 0;
+    // A scan forgets the files under the old name.
+    changes.needs_scan |= is_directory && (event.mask & IN_MOVED_FROM) != 0;
+    changes.paths[directory->second + event.name] = is_directory;
+  });
+  return changes;
+}
+
+int WriteCloseCounter::add_watch(const FileDescriptor& file) {
+  const std::scoped_lock lock(mutex_);
+  if (!inotify_.is_valid()) inotify_ = FileDescriptor(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  if (!inotify_.is_valid()) return -1;
+  const int watch =
+      ::inotify_add_watch(inotify_.get(), get_descriptor_path(file.get()).c_str(), IN_CLOSE_WRITE);
+  if (watch >= 0) ++watches_[watch].user_count;
+  return watch;
+}
+
+void WriteCloseCounter::remove_watch(int watch) {
+  const std::scoped_lock lock(mutex_);
+  if (--watches_.at(watch).user_count > 0) return;
+  watches_.erase(watch);
+  ::inotify_rm_watch(inotify_.get(), watch);
+}
+
+std::uint64_t WriteCloseCounter::count_closes(int watch) {
+  const std::scoped_lock lock(mutex_);
+  const auto count_event = [this](const inotify_event& event) {
+    if ((event.mask & IN_Q_OVERFLOW) != 0) ++overflow_count_;
+    if (watches_.contains(event.wd)) ++watches_.at(event.wd).close_count;
+  };
+  while (read_events(inotify_, count_event)) {
+  }
+  return watches_.at(watch).close_count + overflow_count_;
+}
+
+}  // namespace haul::agent

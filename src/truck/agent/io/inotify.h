@@ -1,0 +1,57 @@
+// The two uses of inotify: changes in the spool's directories, and writers that close one file.
+#pragma once
+
+#include <sys/inotify.h>
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "base/file_descriptor.h"
+
+namespace haul::agent {
+
+struct SpoolChanges {
+  std::map<std::string, bool> paths;  // Whether each is a directory.
+  bool needs_scan = false;
+};
+
+// Thread-safe.
+class DirectoryWatcher {
+ public:
+  // Warns once if the kernel refuses.
+  void watch_directory(const FileDescriptor& descriptor, const std::string& directory);
+  // Readable while there are changes; negative if inotify is unavailable.
+  [[nodiscard]] int get_descriptor() const { return inotify_.get(); }
+  SpoolChanges read_changes();
+
+ private:
+  FileDescriptor inotify_{::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+  std::mutex mutex_;
+  std::map<int, std::string> directories_;
+  bool has_warned_ = false;
+};
+
+// The kernel queues IN_CLOSE_WRITE before it stops counting the writer, so after a lease was
+// granted the count includes every earlier writer. Thread-safe.
+class WriteCloseCounter {
+ public:
+  // Returns a watch, which is negative and has set errno after a failure.
+  int add_watch(const FileDescriptor& file);
+  void remove_watch(int watch);
+  std::uint64_t count_closes(int watch);
+
+ private:
+  struct Watch {
+    std::size_t user_count = 0;
+    std::uint64_t close_count = 0;
+  };
+
+  std::mutex mutex_;
+  FileDescriptor inotify_;
+  std::map<int, Watch> watches_;
+  std::uint64_t overflow_count_ = 0;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,235 @@
+#include "truck/agent/io/posix_spool.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+
+#include <cstdio>
+
+#include "truck/agent/quarantine.h"
+#include "truck/agent/spool_path.h"
+#include "truck/source/posix_file.h"
+
+namespace haul::agent {
+namespace {
+
+using upload::make_file_error;
+
+constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
+
+FileDescriptor open_beneath(int directory, const char* path, int flags) {
+  open_how how{.flags = static_cast<std::uint64_t>(flags),
+               .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
+  FileDescriptor descriptor(
+      static_cast<int>(::syscall(SYS_openat2, directory, path, &how, sizeof(how))));
+  if (!descriptor.is_valid() && errno == ELOOP) errno = ENOENT;
+  return descriptor;
+}
+
+// An entry of an open directory.
+struct Location {
+  FileDescriptor directory;
+  std::string base_name;
+};
+
+// Sets errno if it fails. Without RENAME_NOREPLACE, `source` must be a name that no other program
+// uses.
+bool move_file(const Location& source, const Location& target, bool may_replace) {
+  const auto call = [&](auto system_call, unsigned flags) {
+    return system_call(source.directory.get(), source.base_name.c_str(), target.directory.get(),
+                       target.base_name.c_str(), flags) == 0;
+  };
+  if (may_replace) return call(::renameat2, 0);
+  if (call(::renameat2, RENAME_NOREPLACE)) return true;
+  if (errno != EINVAL) return false;
+  if (call(::linkat, 0))
+    return ::unlinkat(source.directory.get(), source.base_name.c_str(), 0) == 0;
+  // A file system without hard links, such as exFAT through FUSE, has no atomic way.
+  if (::faccessat(target.directory.get(), target.base_name.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) ==
+      0) {
+    errno = EEXIST;
+  }
+  return errno == ENOENT && call(::renameat2, 0);
+}
+
+class PosixSpool final : public SpoolFileSystem {
+ public:
+  explicit PosixSpool(PosixSpoolOptions options) : options_(std::move(options)) {}
+
+  Expected<std::vector<DirectoryEntry>> list_directory(const std::string& directory) override {
+    const Expected<FileDescriptor> descriptor = open_directory(directory);
+    HAUL_TRY(descriptor);
+    // The watch precedes the listing, so that no file falls between them.
+    if (!directory.ends_with(fmt::format("{}/", kQuarantineName))) {
+      options_.watcher->watch_directory(*descriptor, directory);
+    }
+    const std::unique_ptr<DIR, int (*)(DIR*)> stream(::fdopendir(::dup(descriptor->get())),
+                                                     ::closedir);
+    std::vector<DirectoryEntry> entries;
+    while (stream) {
+      errno = 0;
+      const dirent* entry = ::readdir(stream.get());
+      if (entry == nullptr) break;
+      const std::string base_name = entry->d_name;
+      if (base_name == "." || base_name == "..") continue;
+      const bool is_directory =
+          entry->d_type == DT_UNKNOWN
+              ? open_beneath(descriptor->get(), entry->d_name, O_PATH | O_DIRECTORY).is_valid()
+              : entry->d_type == DT_DIR;
+      entries.push_back({base_name, is_directory});
+    }
+    if (errno != 0) return make_file_error("read the directory", options_.directory / directory);
+    return entries;
+  }
+
+  Expected<FileStat> read_stat(const std::string& path) override {
+    return locate_path(path).and_then([&](const Location& location) {
+      return read_regular_stat(location.directory, location.base_name, path);
+    });
+  }
+
+  Expected<std::shared_ptr<SpoolFile>> open_file(const std::string& path) override {
+    const Expected<Location> location = locate_path(path);
+    HAUL_TRY(location);
+    // O_NONBLOCK keeps a FIFO from blocking the call; it has no effect on a regular file.
+    FileDescriptor descriptor = open_beneath(location->directory.get(), location->base_name.c_str(),
+                                             O_RDONLY | O_CLOEXEC | O_NOCTTY | O_NONBLOCK);
+    if (!descriptor.is_valid()) return make_file_error("open", path);
+    HAUL_TRY(read_regular_stat(descriptor, "", path));
+    return make_posix_spool_file(std::move(descriptor), path, close_counter_,
+                                 options_.close_descriptor);
+  }
+
+  Expected<bool> create_directory(const std::string& directory) override {
+    const Expected<Location> location = locate_path(remove_final_slash(directory));
+    HAUL_TRY(location);
+    if (::mkdirat(location->directory.get(), location->base_name.c_str(), 0700) == 0) return true;
+    if (errno == EEXIST) return false;
+    return make_file_error("create", directory);
+  }
+
+  Expected<> remove_directory(const std::string& directory) override {
+    return unlink_path(remove_final_slash(directory), AT_REMOVEDIR);
+  }
+
+  Expected<> sync_directory(const std::string& directory) override {
+    const Expected<FileDescriptor> descriptor = open_directory(directory);
+    HAUL_TRY(descriptor);
+    if (::fsync(descriptor->get()) != 0) return make_file_error("sync", directory);
+    return {};
+  }
+
+  Expected<bool> rename_file(const std::string& old_path, const std::string& new_path,
+                             bool may_replace) override {
+    const Expected<Location> source = locate_path(old_path);
+    HAUL_TRY(source);
+    const Expected<Location> target = locate_path(new_path);
+    HAUL_TRY(target);
+    if (move_file(*source, *target, may_replace)) return true;
+    if (errno == EEXIST && !may_replace) return false;
+    return make_file_error("rename", old_path);
+  }
+
+  Expected<> remove_file(const std::string& path) override { return unlink_path(path, 0); }
+
+  Expected<> discard_saved_file(const std::string& path, const std::string& saved_path) override {
+    if (options_.saved_directory.empty()) return remove_file(path);
+    const Expected<Location> source = locate_path(path);
+    HAUL_TRY(source);
+    Expected<FileDescriptor> directory = open_saved_directory(get_directory(saved_path));
+    HAUL_TRY(directory);
+    Location target{std::move(*directory)};
+    for (std::uint32_t index = 0; index == 0 || errno == EEXIST; ++index) {
+      target.base_name = add_number_suffix(get_base_name(saved_path), index);
+      if (move_file(*source, target, /*may_replace=*/false)) return {};
+    }
+    return make_system_error(ErrorCause::kFailed, "cannot move it to {:?}",
+                             (options_.saved_directory / saved_path).string());
+  }
+
+  Expected<> prepare_discard(const std::string& directory) override {
+    const Expected<FileDescriptor> descriptor = open_directory(directory);
+    HAUL_TRY(descriptor);
+    if (::faccessat(descriptor->get(), ".", W_OK, AT_EACCESS) != 0) {
+      return make_file_error("change the directory", options_.directory / directory);
+    }
+    if (!options_.saved_directory.empty()) HAUL_TRY(open_saved_directory(directory));
+    return {};
+  }
+
+  Expected<SpoolSpace> read_space() override {
+    struct statvfs space {};
+    struct stat status {};
+    if (::statvfs(options_.directory.c_str(), &space) != 0 ||
+        ::stat(options_.directory.c_str(), &status) != 0) {
+      return make_file_error("stat", options_.directory);
+    }
+    return SpoolSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize,
+                      space.f_files, status.st_dev};
+  }
+
+ private:
+  static Expected<FileStat> read_regular_stat(const FileDescriptor& descriptor,
+                                              const std::string& base_name,
+                                              const std::string& path) {
+    const auto stat = upload::read_stat_at(descriptor.get(), base_name.c_str(), path);
+    HAUL_TRY(stat);
+    if (!*stat) return make_error(ErrorCause::kNotFound, "{:?} is not a regular file", path);
+    return **stat;
+  }
+
+  // The spool is opened by its path each time, since a file system may be mounted on it later.
+  [[nodiscard]] Expected<FileDescriptor> open_directory(const std::string& directory) const {
+    FileDescriptor root(::open(options_.directory.c_str(), kDirectoryFlags));
+    if (root.is_valid() && directory.empty()) return root;
+    if (root.is_valid()) {
+      FileDescriptor descriptor = open_beneath(root.get(), directory.c_str(), kDirectoryFlags);
+      if (descriptor.is_valid()) return descriptor;
+    }
+    return make_file_error("read the directory", options_.directory / directory);
+  }
+
+  [[nodiscard]] Expected<Location> locate_path(const std::string& path) const {
+    return open_directory(get_directory(path)).map([&](FileDescriptor directory) {
+      return Location{std::move(directory), get_base_name(path)};
+    });
+  }
+
+  [[nodiscard]] Expected<> unlink_path(const std::string& path, int flags) const {
+    const Expected<Location> location = locate_path(path);
+    HAUL_TRY(location);
+    if (::unlinkat(location->directory.get(), location->base_name.c_str(), flags) == 0) return {};
+    return make_file_error("delete", path);
+  }
+
+  [[nodiscard]] Expected<FileDescriptor> open_saved_directory(const std::string& directory) const {
+    const std::filesystem::path path = options_.saved_directory / directory;
+    std::error_code error;  // The open() below reports it.
+    std::filesystem::create_directories(path, error);
+    FileDescriptor descriptor(::open(path.c_str(), kDirectoryFlags));
+    if (descriptor.is_valid()) return descriptor;
+    return make_system_error(ErrorCause::kFailed, "cannot move it to {:?}", path.string());
+  }
+
+  PosixSpoolOptions options_;
+  std::shared_ptr<WriteCloseCounter> close_counter_ = std::make_shared<WriteCloseCounter>();
+};
+
+}  // namespace
+
+std::shared_ptr<SpoolFileSystem> make_posix_spool(PosixSpoolOptions options) {
+  return std::make_shared<PosixSpool>(std::move(options));
+}
+
+Expected<> check_kernel_support() {
+  const FileDescriptor root(::open("/", O_PATH | O_CLOEXEC));
+  if (open_beneath(root.get(), ".", O_PATH | O_CLOEXEC).is_valid()) return {};
+  return make_system_error(ErrorCause::kInvalidArgument,
+                           "the agent needs Linux 5.6 or later, with the system call openat2");
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,117 @@
+#include "truck/agent/io/posix_spool_file.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "truck/source/posix_file.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr std::uint32_t kUbifsMagic = 0x2405'1905;
+constexpr std::uint32_t kZfsMagic = 0x2fc1'2fc1;
+// Their inode numbers last as long as their files.
+constexpr std::array<std::uint32_t, 8> kPersistentInodeTypes{
+    EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+    kUbifsMagic,      kZfsMagic,       TMPFS_MAGIC,       RAMFS_MAGIC};
+
+tl::unexpected<Error> make_lease_error(std::string_view cause, std::string_view remedy) {
+  return make_error(ErrorCause::kFailed,
+                    "cannot tell whether a program still writes it ({}, or set "
+                    "spool.detect_writers = false): {}",
+                    remedy, cause);
+}
+
+class PosixSpoolFile final : public SpoolFile {
+ public:
+  PosixSpoolFile(FileDescriptor descriptor, std::string path,
+                 std::shared_ptr<WriteCloseCounter> close_counter,
+                 DescriptorCloser close_descriptor)
+      : descriptor_(std::move(descriptor)),
+        path_(std::move(path)),
+        close_counter_(std::move(close_counter)),
+        close_descriptor_(std::move(close_descriptor)) {
+    struct statfs status {};
+    ::fstatfs(descriptor_.get(), &status);
+    type_ = static_cast<std::uint32_t>(status.f_type);
+    traits_ = {.has_persistent_inode = std::ranges::count(kPersistentInodeTypes, type_) > 0,
+               .has_reliable_times = type_ != TMPFS_MAGIC && type_ != RAMFS_MAGIC};
+    if (!traits_.has_reliable_times) watch_ = close_counter_->add_watch(descriptor_);
+  }
+  PosixSpoolFile(const PosixSpoolFile&) = delete;
+  PosixSpoolFile& operator=(const PosixSpoolFile&) = delete;
+
+  ~PosixSpoolFile() override {
+    if (watch_ >= 0) close_counter_->remove_watch(watch_);
+    close_descriptor_(std::move(descriptor_));
+  }
+
+  Expected<FileStat> read_stat() override {
+    return upload::read_stat_at(descriptor_.get(), "", path_).map([](const auto& stat) {
+      return stat.value_or(FileStat{});
+    });
+  }
+
+  Expected<std::size_t> read(std::uint64_t offset, MutableBytes output) override {
+    return upload::read_at(descriptor_, offset, output, path_);
+  }
+
+  [[nodiscard]] FileTraits get_traits() const override { return traits_; }
+
+  Expected<bool> acquire_lease() override {
+    // A writer that arrives during the lease raises SIGURG, which is ignored, in place of SIGIO.
+    if (::fcntl(descriptor_.get(), F_SETSIG, SIGURG) != 0 ||
+        ::fcntl(descriptor_.get(), F_SETLEASE, F_RDLCK) != 0) {
+      if (errno == EAGAIN) return false;
+      return make_lease_error(std::generic_category().message(errno),
+                              "run the agent as the file's owner or with CAP_LEASE");
+    }
+    if (type_ == OVERLAYFS_SUPER_MAGIC) {
+      release_lease();
+      return make_lease_error("overlayfs hides writable mappings",
+                              "put the spool on a volume of its own");
+    }
+    if (traits_.has_reliable_times || watch_ >= 0) return true;
+    release_lease();
+    return make_lease_error("the file cannot be watched", "raise the fs.inotify limits");
+  }
+
+  bool release_lease() override {
+    const bool is_intact = ::fcntl(descriptor_.get(), F_GETLEASE) == F_RDLCK;
+    ::fcntl(descriptor_.get(), F_SETLEASE, F_UNLCK);
+    return is_intact;
+  }
+
+  std::uint64_t count_write_closes() override {
+    return watch_ < 0 ? 0 : close_counter_->count_closes(watch_);
+  }
+
+  Expected<> sync() override {
+    if (::fdatasync(descriptor_.get()) != 0) return upload::make_file_error("sync", path_);
+    return {};
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+  std::shared_ptr<WriteCloseCounter> close_counter_;
+  DescriptorCloser close_descriptor_;
+  std::uint32_t type_ = 0;
+  FileTraits traits_;
+  int watch_ = -1;
+};
+
+}  // namespace
+
+std::shared_ptr<SpoolFile> make_posix_spool_file(FileDescriptor descriptor, std::string path,
+                                                 std::shared_ptr<WriteCloseCounter> close_counter,
+                                                 DescriptorCloser close_descriptor) {
+  return std::make_shared<PosixSpoolFile>(std::move(descriptor), std::move(path),
+                                          std::move(close_counter), std::move(close_descriptor));
+}
+
+}  // namespace haul::agent

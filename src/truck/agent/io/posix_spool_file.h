@@ -1,0 +1,16 @@
+// An open file of a real spool.
+#pragma once
+
+#include "truck/agent/io/inotify.h"
+#include "truck/agent/spool_file_system.h"
+
+namespace haul::agent {
+
+using DescriptorCloser = std::function<void(FileDescriptor)>;
+
+// Blocks. `path` is for error messages.
+std::shared_ptr<SpoolFile> make_posix_spool_file(FileDescriptor descriptor, std::string path,
+                                                 std::shared_ptr<WriteCloseCounter> close_counter,
+                                                 DescriptorCloser close_descriptor);
+
+}  // namespace haul::agent

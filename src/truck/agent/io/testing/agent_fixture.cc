@@ -1,0 +1,80 @@
+#include "truck/agent/io/testing/agent_fixture.h"
+
+#include "transport/tls/authority/authority.h"
+
+namespace haul::agent {
+
+std::string generate_content(std::size_t size, std::uint64_t seed) {
+  Buffer content(size);
+  SeededRandom(seed).fill_bytes(content);
+  return std::string(to_string_view(content));
+}
+
+AgentFixture::AgentFixture() {
+  start_hosts({upload::make_path(8, 50ms)});
+  constexpr tls::UnixTime kNow = tls::kSimulatedWallTime.seconds;
+  config_ = {.file_system = spool_.file_system,
+             .client = client_config_,
+             .identity = {.not_before = kNow, .not_after = kNow + 1'000'000}};
+}
+
+void AgentFixture::start_agent() {
+  stop_agent();
+  const auto read_system_time = [] { return std::chrono::system_clock::now().time_since_epoch(); };
+  const auto record_event = [this](TimePoint, const upload::UploadEvent& event) {
+    agent_events_.push_back(event);
+  };
+  agent_ = Agent::open(now_, {driver_, *this, state_disk_, read_system_time, record_event}, config_)
+               .value();
+}
+
+void AgentFixture::stop_agent() {
+  agent_.reset();
+  jobs_.clear();
+  state_disk_.lose_power();
+}
+
+bool AgentFixture::run_agent(Duration timeout, const std::function<bool()>& is_done) {
+  for (const Duration end_time = get_time() + timeout; get_time() < end_time && !is_done();) {
+    for (const auto& [job, completion] : std::exchange(jobs_, {})) {
+      job();
+      completion();
+    }
+    for (const auto& [path, is_directory] : spool_.watcher->read_changes().paths) {
+      agent_->handle_change(path, is_directory);
+    }
+    state_disk_.process(now_);
+    agent_->process(now_);
+    run_until(get_time() + 2ms);
+  }
+  return is_done();
+}
+
+void AgentFixture::run_until_committed(std::uint64_t offset) {
+  agent_events_.clear();
+  ASSERT_TRUE(run_agent(1min, [&] {
+    return !agent_events_.empty() && agent_events_.back().committed_offset >= offset;
+  }));
+}
+
+void AgentFixture::run_until_removed(const std::string& path) {
+  ASSERT_TRUE(run_agent(3min, [&] { return !spool_.has_file(path); })) << path;
+}
+
+std::vector<std::string> AgentFixture::list_complete_versions(const std::string& name) const {
+  std::multimap<upload::Ordinal, std::string> versions;
+  for (const auto& [key, content] : get_ingest().contents) {
+    if (key.name != name || !content.is_complete) continue;
+    versions.emplace(content.ordinal, to_string_view(content.bytes));
+  }
+  std::vector<std::string> contents;
+  contents.reserve(versions.size());
+  for (auto& [ordinal, content] : versions) contents.push_back(std::move(content));
+  return contents;
+}
+
+void AgentFixture::submit(std::function<void()> job, std::function<void()> completion) {
+  jobs_.emplace_back(std::move(job), std::move(completion));
+}
+
+}  // namespace haul::agent

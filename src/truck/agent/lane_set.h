@@ -1,0 +1,55 @@
+// One lane for each set of permitted links.
+#pragma once
+
+#include "truck/agent/agent_config.h"
+#include "truck/agent/lane.h"
+
+namespace haul::agent {
+
+// Performs no I/O and reads no clock. The arguments of its constructor must outlive it.
+class LaneSet {
+ public:
+  LaneSet(const AgentEnvironment& environment, const upload::ClientConfig& config,
+          const LinkBudget& budget, InstanceTable& instances, Lane::ErrorHandler error_handler)
+      : environment_(environment),
+        config_(config),
+        budget_(budget),
+        instances_(instances),
+        error_handler_(std::move(error_handler)) {}
+
+  // Creates the lane on first use.
+  Lane& get_lane(UploadClass upload_class);
+  [[nodiscard]] const Lane* find_lane(UploadClass upload_class) const;
+  [[nodiscard]] const std::set<UploadClass>& get_used_classes() const { return used_classes_; }
+
+  // Call it after a change of the budget or the interfaces. Returns true if a class may have moved
+  // to another lane.
+  bool update_policies();
+  void update_servers();
+  void clear_failures();
+  void set_truck_report(const upload::TruckReport& report);
+
+  // Each from an authenticated connection, if there is one.
+  [[nodiscard]] std::optional<std::int64_t> find_server_time(TimePoint now) const;
+  [[nodiscard]] std::optional<std::vector<SocketAddress>> find_learned_servers() const;
+  [[nodiscard]] std::vector<upload::LinkStatus> list_paths() const;
+
+ private:
+  // The policy, and whether the reserves may be used.
+  using Key = std::pair<LinkPolicy, bool>;
+
+  [[nodiscard]] Key get_key(UploadClass upload_class) const;
+  [[nodiscard]] mptcp::InterfacePolicy make_policy(Key key) const;
+
+  const AgentEnvironment& environment_;
+  const upload::ClientConfig& config_;
+  const LinkBudget& budget_;
+  InstanceTable& instances_;
+  Lane::ErrorHandler error_handler_;
+  std::map<Key, Lane> lanes_;
+  std::set<UploadClass> used_classes_;
+  upload::TruckReport truck_report_;
+  bool has_link_in_reserve_ = false;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,301 @@
+#include "truck/agent/pipeline.h"
+
+#include <spdlog/spdlog.h>
+
+#include "truck/agent/queue_status.h"
+
+namespace haul::agent {
+namespace {
+
+// Beyond the settle time: how long --once waits for files that are still being written.
+constexpr Duration kWriterWaitTime = 2s;
+
+Duration find_longest_settle_time(const RuleSet& rules) {
+  Duration longest = rules.default_rule.settle_time;
+  for (const Rule& rule : rules.rules) {
+    if (!rule.follows) longest = std::max(longest, rule.settle_time);
+  }
+  return longest;
+}
+
+// A file is read only once if its stat has lasted for a timestamp granularity before the first
+// read. An urgent file does not wait for a coarse one.
+TimePoint compute_ready_time(const QueuedFile& file) {
+  const Duration granularity =
+      std::min(get_timestamp_granularity(file.stat), file.settle_time + kFineGranularity);
+  // A program that copies a file gives it the old date just before it renames it.
+  const Duration min_observation = file.is_temporary ? kDefaultSettleTime : Duration{};
+  return std::max(file.modification_time + file.settle_time,
+                  file.observation_time + std::max(granularity, min_observation));
+}
+
+FileState get_settling_state(const QueuedFile& file, TimePoint now) {
+  return file.is_temporary && now < file.modification_time + file.settle_time
+             ? FileState::kTemporary
+             : FileState::kSettling;
+}
+
+bool is_same_entry(const Backlog::Entry& entry, const FileStat& stat) {
+  // A failed removal moves the change time, and each append to a failed log its size.
+  if (entry.state == FileState::kRetained) return is_unmodified(stat, entry.file.stat);
+  if (entry.state == FileState::kFailed && entry.file.rule->follows) {
+    return is_same_file(stat, entry.file.stat);
+  }
+  return stat == entry.file.stat;
+}
+
+}  // namespace
+
+Pipeline::Pipeline(SpoolContext& context, const AgentEnvironment& environment,
+                   const LinkBudget& budget, std::function<ClockReading()> read_clocks)
+    : context_(context),
+      read_clocks_(std::move(read_clocks)),
+      lanes_(environment, context.config.client, budget, context.instances,
+             [this](const Error& error) { record_error(error); }),
+      scanner_(context, *this),
+      dispatcher_(context, backlog_, lanes_, *this,
+                  [this](const std::string& path) { scanner_.handle_change(path, false); }),
+      space_keeper_(context, backlog_, dispatcher_),
+      pruner_(context) {}
+
+void Pipeline::process(TimePoint now) {
+  if (now >= next_update_time_) {
+    next_update_time_ = kNever;
+    const TimePoint deadline = dispatcher_.update_transfers();
+    next_update_time_ = std::min(next_update_time_, deadline);
+    if (needs_record_cleanup_ && !dispatcher_.has_unidentified_file()) {
+      forget_vanished_files(last_scan_.value());
+    }
+  }
+  scanner_.process(now);
+}
+
+TimePoint Pipeline::get_next_deadline() const {
+  return std::min(next_update_time_, scanner_.get_next_deadline());
+}
+
+void Pipeline::maintain_spool() {
+  space_keeper_.check_space();
+  pruner_.prune_directories(get_space());
+  // The periodic scan alone would save at most one backlog of the skipped files per interval.
+  const bool is_half_empty = 2 * get_file_count() <= context_.config.spool.max_file_count;
+  if ((is_full_ || has_skipped_file_) && is_half_empty && scanner_.is_idle()) request_scan();
+  request_full_update();
+}
+
+void Pipeline::handle_change(const std::string& path, bool is_directory) {
+  scanner_.handle_change(path, is_directory);
+  // The writer may have closed the file without changing its stat.
+  const Backlog::Entry* entry = backlog_.find_entry(path);
+  if (entry == nullptr || entry->state != FileState::kSettling) return;
+  const QueuedFile file = entry->file;
+  backlog_.put_file(path, file, FileState::kSettling, compute_ready_time(file));
+  request_update();
+}
+
+void Pipeline::request_full_update() {
+  dispatcher_.request_full_update();
+  request_update();
+}
+
+void Pipeline::handle_scan_start() {
+  unclaimed_records_ = context_.instances.list_unclaimed_records();
+  needs_record_cleanup_ = false;
+  format1_change_time_ns_.reset();
+  has_skipped_file_ = false;
+}
+
+void Pipeline::handle_observation(const std::string& path, const std::optional<FileStat>& stat) {
+  if (stat && stat->change_time_ns <= context_.store.get_state().truck.format1_change_time_ns) {
+    format1_change_time_ns_ = std::max(format1_change_time_ns_, {stat->change_time_ns});
+  }
+  const Backlog::Entry* entry = backlog_.find_entry(path);
+  if (stat && entry != nullptr && is_same_entry(*entry, *stat)) return refresh_entry(path, *entry);
+  backlog_.erase_file(path);
+  if (!dispatcher_.route_observation(path, stat) && stat) add_file(path, *stat);
+}
+
+void Pipeline::add_file(const std::string& path, const FileStat& stat) {
+  const SpoolPolicy& policy = context_.config.spool;
+  const Rule& rule = policy.rules.find_rule(path);
+  const bool is_temporary =
+      std::ranges::any_of(policy.temporary_patterns,
+                          [&](const auto& pattern) { return matches_pattern(pattern, path); });
+  QueuedFile file{
+      .stat = stat,
+      .rule = &rule,
+      .observation_time = context_.now,
+      .modification_time = context_.now - compute_system_age(stat, read_clocks_().system_time),
+      .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
+      .is_temporary = is_temporary};
+  InstanceTable& instances = context_.instances;
+  const std::optional<std::uint64_t> number = instances.find_record(path, stat);
+  if (number) instances.set_path(*number, path);
+  // A possible copy is opened at once, since a rotation may compress and delete it.
+  const bool follows =
+      number ? instances.get_record(*number).is_followed
+             : !is_temporary && (rule.follows || !instances.list_copy_sources(path).empty());
+  if (get_file_count() >= policy.max_file_count && rule.upload_class.priority == 0 && !number &&
+      !follows) {
+    has_skipped_file_ = true;
+    return;
+  }
+  apply_age(path, file);
+  if (follows && dispatcher_.follow_file(path, file)) return;
+  backlog_.put_file(path, file, get_settling_state(file, context_.now), compute_ready_time(file));
+  request_update();
+}
+
+void Pipeline::refresh_entry(const std::string& path, const Backlog::Entry& entry) {
+  backlog_.mark_observed(path);
+  QueuedFile file = entry.file;
+  apply_age(path, file);
+  if (entry.state == FileState::kTemporary) {
+    backlog_.put_file(path, file, get_settling_state(file, context_.now), compute_ready_time(file));
+  } else if (file.deadline < entry.file.deadline - 1s) {
+    backlog_.put_file(path, file, entry.state,
+                      entry.state == FileState::kReady ? context_.now : entry.timer);
+  }
+  request_update();
+}
+
+void Pipeline::apply_age(const std::string& path, QueuedFile& file) {
+  if (!file.rule->deadline && !file.is_temporary) return;
+  const TimePoint time =
+      context_.now - compute_persistent_age(context_.store, path, file.stat, read_clocks_());
+  if (file.is_temporary) file.modification_time = std::min(file.modification_time, time);
+  if (file.rule->deadline) file.deadline = std::min(file.deadline, time + *file.rule->deadline);
+}
+
+void Pipeline::handle_scan_end(const ScanResult& result) {
+  backlog_.erase_unobserved_files();
+  const bool was_full = std::exchange(is_full_, has_skipped_file_);
+  if (is_full_ && !was_full) {
+    spdlog::warn("the spool has more than max_files={} files; the others wait for a later scan",
+                 context_.config.spool.max_file_count);
+  }
+  for (const auto& [directory, error] : result.directory_errors) {
+    if (last_scan_ && last_scan_->directory_errors.contains(directory)) continue;
+    spdlog::error("{}", error.message);
+    record_error(error);
+  }
+  if (!std::exchange(last_scan_, result)) {
+    const AgentStatus status = get_status();
+    spdlog::info("scanned the spool: file_count={} byte_count={}", status.backlog_file_count,
+                 status.backlog_bytes);
+  }
+  if (result.has_covered("") &&
+      context_.store.get_state().truck.format1_change_time_ns != format1_change_time_ns_) {
+    context_.store.edit_truck_state().format1_change_time_ns = format1_change_time_ns_;
+  }
+  dispatcher_.handle_scan_end();
+  space_keeper_.handle_scan_end();
+  pruner_.handle_scan_end(result.start_time);
+  needs_record_cleanup_ = true;
+  request_update();
+}
+
+void Pipeline::forget_vanished_files(const ScanResult& scan) {
+  needs_record_cleanup_ = false;
+  std::map<std::string, FileStat> transfer_stats;
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    transfer_stats[transfer->get_path()] = transfer->get_file().stat;
+  }
+  const auto find_stat = [&](const std::string& path) -> const FileStat* {
+    if (const Backlog::Entry* entry = backlog_.find_entry(path)) return &entry->file.stat;
+    return transfer_stats.contains(path) ? &transfer_stats.at(path) : nullptr;
+  };
+  const AgentState& state = context_.store.get_state();
+  for (const std::uint64_t number : std::exchange(unclaimed_records_, {})) {
+    if (!state.records.contains(number) || context_.instances.is_claimed(number)) continue;
+    const FileRecord& record = state.records.at(number);
+    const FileStat* stat = find_stat(record.path);
+    const bool is_present = stat != nullptr
+                                ? context_.instances.find_record(record.path, *stat) == number
+                                : !scan.has_covered(record.path);
+    if (!is_present) context_.remover.retire_record(number);
+  }
+  for (auto entry = state.first_observations.begin(); entry != state.first_observations.end();) {
+    const std::string path = (entry++)->first;
+    if (find_stat(path) == nullptr && scan.has_covered(path)) {
+      context_.store.erase_first_observation(path);
+    }
+  }
+}
+
+void Pipeline::handle_saved_file(const std::string& name, const upload::Seal& seal) {
+  spdlog::info("saved {:?} size={} sha256={}", name, seal.size, to_hex(seal.sha256));
+  ++saved_file_count_;
+  saved_bytes_ += seal.size;
+  writer_deadline_ = kNever;
+}
+
+void Pipeline::record_error(const Error& error) {
+  last_error_ = error;
+  last_error_time_ = context_.now;
+}
+
+std::size_t Pipeline::get_file_count() const {
+  return backlog_.get_entries().size() + dispatcher_.get_transfer_count();
+}
+
+std::optional<Error> Pipeline::find_scan_error() const {
+  if (!last_scan_ || last_scan_->directory_errors.empty()) return std::nullopt;
+  return last_scan_->directory_errors.begin()->second;
+}
+
+AgentStatus Pipeline::get_status() const {
+  AgentStatus status = describe_queues(context_, backlog_, dispatcher_.list_transfers(), lanes_);
+  status.saved_file_count = saved_file_count_;
+  status.saved_bytes = saved_bytes_;
+  if (last_error_) {
+    status.last_error = last_error_->message;
+    status.last_error_age_seconds = (context_.now - last_error_time_) / 1s;
+  }
+  return status;
+}
+
+bool Pipeline::is_blocked(UploadClass upload_class) const {
+  const Lane* lane = lanes_.find_lane(upload_class);
+  return lane != nullptr && (lane->get_outage_error() || lane->is_failing());
+}
+
+bool Pipeline::poll_drained(TimePoint now) {
+  if (get_next_deadline() <= now || !scanner_.is_idle() || !context_.remover.is_idle())
+    return false;
+  for (const QueueKey key : backlog_.list_queues()) {
+    if (!is_blocked(key.upload_class)) return false;
+  }
+  bool has_writer = backlog_.get_file_count(FileState::kSettling) > 0;
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    if (transfer->is_backing_off() || is_blocked(transfer->get_file().get_class(now))) continue;
+    if (!transfer->is_idle()) return false;
+    has_writer = true;
+  }
+  if (is_full_ && get_file_count() < context_.config.spool.max_file_count) {
+    request_scan();
+    return false;
+  }
+  if (has_writer && writer_deadline_ == kNever) {
+    writer_deadline_ =
+        now + find_longest_settle_time(context_.config.spool.rules) + kWriterWaitTime;
+  }
+  return !has_writer || now >= writer_deadline_;
+}
+
+Expected<> Pipeline::report_outcome() const {
+  const AgentStatus status = get_status();
+  if (status.settling_file_count > 0) {
+    spdlog::warn("skipped {} files that are still being written", status.settling_file_count);
+  }
+  if (last_error_ &&
+      status.backlog_file_count + status.retained_file_count > status.settling_file_count) {
+    return make_unexpected(*last_error_);
+  }
+  if (const std::optional<Error> error = find_scan_error()) return make_unexpected(*error);
+  if (!is_full_) return {};
+  return make_error(ErrorCause::kUnavailable, "files beyond max_files={} are left in the spool",
+                    context_.config.spool.max_file_count);
+}
+
+}  // namespace haul::agent

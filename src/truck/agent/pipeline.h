@@ -1,0 +1,84 @@
+// The way of a file through the agent: scanner, backlog, dispatcher and lanes.
+#pragma once
+
+#include "truck/agent/directory_pruner.h"
+#include "truck/agent/file_ages.h"
+#include "truck/agent/scanner.h"
+#include "truck/agent/space_keeper.h"
+#include "truck/agent/status.h"
+
+namespace haul::agent {
+
+// A reload replaces the whole pipeline; its uploads then resume from their records. Performs no I/O
+// and reads no monotonic clock.
+class Pipeline final : public Task, private ScanObserver, private TransferObserver {
+ public:
+  // The references must outlive the pipeline.
+  Pipeline(SpoolContext& context, const AgentEnvironment& environment, const LinkBudget& budget,
+           std::function<ClockReading()> read_clocks);
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+  // Call it about once a second.
+  void maintain_spool();
+  // Call it after a change of the pause flag or of a class's lane.
+  void request_full_update();
+
+  [[nodiscard]] LaneSet& get_lanes() { return lanes_; }
+  [[nodiscard]] const LaneSet& get_lanes() const { return lanes_; }
+  [[nodiscard]] const SpoolSpace& get_space() const { return space_keeper_.get_space(); }
+  [[nodiscard]] bool has_scanned_spool() const { return last_scan_.has_value(); }
+  // See Agent.
+  void handle_change(const std::string& path, bool is_directory);
+  void request_scan() override { scanner_.request_scan(); }
+  [[nodiscard]] AgentStatus get_status() const;
+  bool poll_drained(TimePoint now);
+  [[nodiscard]] Expected<> report_outcome() const;
+
+ private:
+  void handle_scan_start() override;
+  void handle_observation(const std::string& path, const std::optional<FileStat>& stat) override;
+  void handle_directory(const std::string& directory, bool is_changed) override {
+    pruner_.handle_directory(directory, is_changed);
+  }
+  void handle_scan_end(const ScanResult& result) override;
+
+  void request_update() override { next_update_time_ = {}; }
+  void handle_saved_file(const std::string& name, const upload::Seal& seal) override;
+  void record_error(const Error& error) override;
+
+  void add_file(const std::string& path, const FileStat& stat);
+  void refresh_entry(const std::string& path, const Backlog::Entry& entry);
+  // Moves the times that depend on the file's age forward, if the clocks now show a greater age.
+  void apply_age(const std::string& path, QueuedFile& file);
+  void forget_vanished_files(const ScanResult& scan);
+  [[nodiscard]] std::size_t get_file_count() const;
+  [[nodiscard]] std::optional<Error> find_scan_error() const;
+  // Its lane cannot save files now.
+  [[nodiscard]] bool is_blocked(UploadClass upload_class) const;
+
+  SpoolContext& context_;
+  std::function<ClockReading()> read_clocks_;
+  Backlog backlog_;
+  LaneSet lanes_;
+  Scanner scanner_;
+  Dispatcher dispatcher_;
+  SpaceKeeper space_keeper_;
+  DirectoryPruner pruner_;
+  TimePoint next_update_time_;
+
+  std::optional<ScanResult> last_scan_;
+  std::vector<std::uint64_t> unclaimed_records_;  // At the start of the latest scan.
+  bool needs_record_cleanup_ = false;
+  std::optional<std::int64_t> format1_change_time_ns_;  // The highest in the running scan.
+  bool has_skipped_file_ = false;  // In the running scan, because of the file limit.
+  bool is_full_ = false;           // The same for the last scan.
+
+  std::uint64_t saved_file_count_ = 0;
+  std::uint64_t saved_bytes_ = 0;
+  std::optional<Error> last_error_;
+  TimePoint last_error_time_;
+  TimePoint writer_deadline_ = kNever;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,14 @@
+// Summarizes the backlog and the transfers.
+#pragma once
+
+#include "truck/agent/lane_set.h"
+#include "truck/agent/status.h"
+#include "truck/agent/transfer.h"
+
+namespace haul::agent {
+
+// Everything but the truck's name, the links, the saved files and the last error.
+AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
+                            const std::vector<const Transfer*>& transfers, const LaneSet& lanes);
+
+}  // namespace haul::agent

@@ -1,0 +1,77 @@
+#include "truck/agent/remover.h"
+
+#include "truck/agent/spool_path.h"
+
+namespace haul::agent {
+
+void Remover::set_file_system(std::shared_ptr<SpoolFileSystem> file_system, bool detects_writers) {
+  file_system_ = std::move(file_system);
+  detects_writers_ = detects_writers;
+}
+
+Remover::Request Remover::remove_file(Removal removal, Handler handler) {
+  auto request = std::make_shared<Handler>(std::move(handler));
+  add_to_batch(get_directory(removal.path), [&](Batch& batch) {
+    batch.removals.push_back(std::move(removal));
+    batch.removal_handlers.push_back(request);
+  });
+  return request;
+}
+
+Remover::Request Remover::restore_quarantine(const std::string& directory, Handler handler) {
+  auto request = std::make_shared<Handler>(std::move(handler));
+  add_to_batch(directory, [&](Batch& batch) { batch.restore_handlers.push_back(request); });
+  return request;
+}
+
+void Remover::retire_record(std::uint64_t number) {
+  instances_.claim_record(number, [] {});
+  add_to_batch(get_directory(instances_.get_record(number).path),
+               [&](Batch& batch) { batch.retired_records.push_back(number); });
+}
+
+void Remover::add_to_batch(const std::string& directory, const std::function<void(Batch&)>& add) {
+  const auto [entry, is_idle] = next_batches_.try_emplace(directory);
+  add(entry->second);
+  if (is_idle) start_batch(directory);
+}
+
+void Remover::start_batch(const std::string& directory) {
+  Batch batch = std::exchange(next_batches_.at(directory), {});
+  if (batch.removals.empty() && batch.restore_handlers.empty() && batch.retired_records.empty()) {
+    next_batches_.erase(directory);
+    return;
+  }
+  const std::uint64_t device = batch.removals.empty() ? 0 : batch.removals[0].version.stat.device;
+  const auto report = std::make_shared<RemovalReport>();
+  auto job = [report, file_system = file_system_, directory,
+              removals = std::exchange(batch.removals, {}), detects_writers = detects_writers_,
+              searches_directory = !batch.restore_handlers.empty()] {
+    *report = remove_files(*file_system, directory, removals, detects_writers, searches_directory);
+  };
+  jobs_.make_executor(JobPurpose::kRemove, device, 0)(
+      std::move(job), [this, report, directory, batch = std::move(batch)] {
+        finish_batch(batch, *report);
+        start_batch(directory);
+      });
+}
+
+void Remover::finish_batch(const Batch& batch, const RemovalReport& report) {
+  for (const RestoredFile& file : report.restored_files) {
+    const auto number = instances_.find_record(file.original_path, file.stat);
+    if (number) instances_.set_path(*number, file.path);
+  }
+  for (const std::uint64_t number : batch.retired_records) instances_.erase_record(number);
+  for (std::size_t index = 0; index < report.results.size(); ++index) {
+    if (const Request handler = batch.removal_handlers[index].lock()) {
+      (*handler)(report.results[index]);
+    }
+  }
+  Expected<bool> restoration = !report.restored_files.empty();
+  if (report.restore_error) restoration = make_unexpected(*report.restore_error);
+  for (const auto& request : batch.restore_handlers) {
+    if (const Request handler = request.lock()) (*handler)(restoration);
+  }
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,91 @@
+// What the agent remembers across restarts. The spool alone decides what is uploaded, so the loss
+// of this state loses no file. Fields are only appended; see base/tagged_codec.h.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "truck/agent/link_budget.h"
+#include "truck/agent/spool_file_system.h"
+#include "upload/protocol/version.h"
+
+namespace haul::agent {
+
+// One instance of a file, from the start of its upload until it has durably left the spool.
+struct FileRecord {
+  std::uint64_t number = 0;  // Ascends in order of appearance.
+  std::string name;          // Of the upload: the path that the file first had.
+  std::string path;
+  std::optional<upload::VersionId> upload_id;
+  upload::Ordinal ordinal;
+  FileStat stat;  // Without the fields that do not survive a remount.
+  // While the file has `stat`, it has the hashed bytes.
+  bool is_stat_proof = false;
+  // Every byte that may have been sent under `upload_id` lies within this state.
+  std::optional<Sha256State> hashed_state;
+  // At or below the committed offset. With a proving stat, hashing resumes here.
+  std::optional<Sha256State> resume_state;
+  std::optional<upload::Seal> seal;  // May have been sent.
+  bool is_complete = false;
+  bool is_followed = false;
+  Buffer head;  // The first bytes of a followed file, by which its copy is recognized.
+  // The followed file has lost the hashed bytes, so only a copy can continue the instance.
+  bool is_truncated = false;
+
+  HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
+              resume_state, seal, is_complete, is_followed, head, is_truncated)
+  bool operator==(const FileRecord&) const = default;
+};
+
+// When the agent first saw a file whose modification time does not tell its age.
+struct FirstObservation {
+  std::string path;
+  std::int64_t modification_time_ns = 0;
+  std::int64_t run_time_ms = 0;
+  std::optional<std::int64_t> unix_seconds;
+
+  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds)
+  bool operator==(const FirstObservation&) const = default;
+};
+
+struct TruckState {
+  bool is_paused = false;
+  std::int64_t time_lower_bound = 0;
+  std::vector<LinkUsage> link_usage;
+  std::vector<LinkBinding> link_bindings;
+  std::uint64_t epoch = 0;
+  std::int64_t run_time_ms = 0;  // The sum over all runs.
+  std::vector<SocketAddress> learned_servers;
+  std::vector<SocketAddress> configured_servers;  // From which `learned_servers` came.
+  // Files with a change time up to this one may have a partial upload of format 1.
+  std::optional<std::int64_t> format1_change_time_ns;
+  // Unsaved files that were deleted to keep the minimum of free space.
+  std::uint64_t dropped_file_count = 0;
+  std::uint64_t dropped_bytes = 0;
+
+  HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
+              learned_servers, configured_servers, format1_change_time_ns, dropped_file_count,
+              dropped_bytes)
+  bool operator==(const TruckState&) const = default;
+};
+
+struct AgentState {
+  TruckState truck;
+  std::map<std::uint64_t, FileRecord> records;                 // By number.
+  std::map<std::string, FirstObservation> first_observations;  // By path.
+
+  bool operator==(const AgentState&) const = default;
+};
+
+// One atomic change of an AgentState.
+struct StateUpdate {
+  TruckState truck;
+  std::vector<FileRecord> records;
+  std::vector<std::uint64_t> erased_records;
+  std::vector<FirstObservation> first_observations;
+  std::vector<std::string> erased_first_observations;
+
+  HAUL_FIELDS(truck, records, erased_records, first_observations, erased_first_observations)
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,125 @@
+// One open file of the spool, from the start of its upload to its removal.
+#pragma once
+
+#include "truck/agent/file_monitor.h"
+#include "truck/agent/lane.h"
+#include "truck/agent/spool_source.h"
+
+namespace haul::agent {
+
+class TransferObserver {
+ public:
+  virtual ~TransferObserver() = default;
+  // Transfer::get_next_deadline() may have moved forward.
+  virtual void request_update() = 0;
+  // The end of a scan erases the records that no file has claimed.
+  virtual void request_scan() = 0;
+  virtual void handle_saved_file(const std::string& name, const upload::Seal& seal) = 0;
+  virtual void record_error(const Error& error) = 0;
+};
+
+// How a transfer has ended.
+struct TransferOutcome {
+  std::optional<FileState> state;  // In which the file returns to the backlog, if it does.
+  TimePoint ready_time;
+};
+
+// Uploads a file only while it is closed and at its path. FollowedTransfer changes that policy.
+class Transfer {
+ public:
+  Transfer(SpoolContext& context, TransferObserver& observer, const std::string& path,
+           const QueuedFile& file);
+  Transfer(const Transfer&) = delete;
+  Transfer& operator=(const Transfer&) = delete;
+  virtual ~Transfer();
+
+  // `lane` is null while uploads are paused, and must outlive the transfer.
+  void update(Lane* lane);
+  [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
+  void request_update();
+  // `path` is the file's, or leads to it; `stat` is empty if it leads to no file.
+  virtual void handle_observation(const std::string& path, const std::optional<FileStat>& stat);
+  // Returns the file to the backlog, to be tried again after a backoff.
+  void fail(const Error& error);
+
+  [[nodiscard]] const std::optional<TransferOutcome>& get_outcome() const { return outcome_; }
+  [[nodiscard]] const QueuedFile& get_file() const { return file_; }
+  [[nodiscard]] const std::string& get_path() const { return monitor_.get_last_path(); }
+  [[nodiscard]] bool is_in_spool() const { return monitor_.get_inspection().path.has_value(); }
+  // It waits for a writer, and has nothing to send.
+  [[nodiscard]] virtual bool is_idle() const;
+  [[nodiscard]] bool is_saved() const { return record_number_ && get_record().is_complete; }
+  [[nodiscard]] bool is_backing_off() const { return context_.now < retry_time_; }
+  // No further write is expected.
+  [[nodiscard]] bool is_finished() const;
+  [[nodiscard]] std::uint64_t get_unsent_bytes() const;
+  [[nodiscard]] std::uint64_t get_committed_bytes() const { return committed_offset_; }
+
+ protected:
+  [[nodiscard]] virtual InspectionOptions select_inspection_options() const;
+  // Runs after each inspection. Returns true if the file has a record and may be read.
+  virtual bool admit_file();
+  // From when on a closed file counts as finished.
+  [[nodiscard]] virtual TimePoint get_finish_time() const;
+  [[nodiscard]] virtual upload::Rank get_rank() const;
+  // The file no longer has the bytes that were sent under its id.
+  virtual void handle_rewrite();
+  virtual void handle_refusal(const Error& error) { fail(error); }
+
+  [[nodiscard]] const FileRecord& get_record() const {
+    return context_.instances.get_record(record_number_.value());
+  }
+  [[nodiscard]] bool has_record() const { return record_number_.has_value(); }
+  [[nodiscard]] bool has_confirmed_content() const { return source_ && source_->is_ready(); }
+  [[nodiscard]] std::optional<std::uint64_t> find_record() const;
+  void create_record(const std::string& name, bool is_followed);
+  void claim_record(std::uint64_t number);
+  void release_record();
+  // Continues under a new id.
+  void restart_version();
+  void schedule_inspection(TimePoint time);
+  // Logs the failure, and returns the time of the next attempt.
+  TimePoint report_failure(const Error& error);
+  void finish(TransferOutcome outcome);
+
+  SpoolContext& context_;
+  TransferObserver& observer_;
+  QueuedFile file_;
+  FileMonitor monitor_;
+  TimePoint retry_time_;  // No upload starts before it.
+
+ private:
+  enum class Phase : std::uint8_t { kUploading, kSyncingCompletion, kSaved, kRemoving };
+
+  void handle_inspection(const Expected<>& result);
+  [[nodiscard]] FileCondition make_condition() const;
+  void handle_source_failure();
+  void update_upload(Lane* lane);
+  void stop_upload();
+  void drop_source();
+  void handle_event(const upload::UploadEvent& event, bool is_outage);
+  void handle_final_event(const upload::UploadEvent& event);
+  void handle_foreign_version(const Error& error);
+  void start_removal();
+  void handle_removal(const Expected<bool>& result);
+  void retain_file(const Error& error);
+  void abandon_file();
+  TimePoint draw_retry_time();
+
+  std::optional<std::uint64_t> record_number_;
+  std::shared_ptr<SpoolSource> source_;
+  Phase phase_ = Phase::kUploading;
+  Lane* lane_ = nullptr;  // That carries the upload.
+  std::optional<upload::UploadEvent> final_event_;
+  std::uint64_t committed_offset_ = 0;
+  unsigned late_change_count_ = 0;  // Changes of a file that had counted as finished.
+  unsigned foreign_version_count_ = 0;
+  TimePoint inspection_time_;
+  TimePoint last_inspection_time_;  // Its start.
+  TimePoint deadline_;
+  StateStore::SyncRequest sync_request_;
+  Remover::Request removal_request_;
+  std::optional<TransferOutcome> outcome_;
+};
+
+}  // namespace haul::agent
