@@ -219,7 +219,8 @@ components:
     Truck:
       type: object
       required: [name, last_contact, connection_count, backlog_file_count, backlog_bytes,
-                 spool_used_bytes, spool_capacity_bytes, links, fallbacks]
+                 spool_used_bytes, spool_capacity_bytes, dropped_file_count, dropped_bytes, links,
+                 fallbacks]
       properties:
         name: {type: string}
         last_contact: {type: string, format: date-time}
@@ -228,6 +229,8 @@ components:
         backlog_bytes: {type: integer}
         spool_used_bytes: {type: integer}
         spool_capacity_bytes: {type: integer}
+        dropped_file_count: {type: integer, description: Unsaved files deleted for free space.}
+        dropped_bytes: {type: integer}
         links:
           type: array
           items:

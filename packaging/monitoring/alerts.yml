@@ -115,6 +115,13 @@ groups:
         expr: max by (truck) (haul_truck_spool_used_bytes / haul_truck_spool_capacity_bytes and truck:haul_latest_contact:timestamp_seconds)
       - record: truck:haul_backlog:bytes
         expr: max by (truck) (haul_truck_backlog_bytes and truck:haul_latest_contact:timestamp_seconds)
+      - record: truck:haul_dropped_files:total
+        expr: max by (truck) (haul_truck_dropped_files_total and truck:haul_latest_contact:timestamp_seconds)
+      - alert: HaulTruckDroppedFiles
+        expr: truck:haul_dropped_files:total > 0 unless truck:haul_dropped_files:total == truck:haul_dropped_files:total offset 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.truck }} has deleted unsaved files to keep free space."
       - alert: HaulTruckSpoolFilling
         expr: truck:haul_spool_used:ratio > 0.8 or (truck:haul_spool_used:ratio > 0.5 and predict_linear(truck:haul_spool_used:ratio[2h], 8 * 3600) > 1)
         for: 15m

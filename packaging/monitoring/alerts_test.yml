@@ -27,6 +27,18 @@ tests:
           - exp_labels: {truck: rising, severity: warning}
             exp_annotations: {summary: The spool of rising is 60% full.}
 
+  - name: dropped files alert for an hour
+    interval: 5m
+    input_series:
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="recent"}', values: 0x40}
+      - {series: 'haul_truck_dropped_files_total{truck="recent"}', values: 0x30 2x9}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="earlier"}', values: 0x40}
+      - {series: 'haul_truck_dropped_files_total{truck="earlier"}', values: 5x40}
+    promql_expr_test:
+      - expr: count by (truck) (ALERTS{alertname="HaulTruckDroppedFiles"})
+        eval_time: 3h
+        exp_samples: [{labels: '{truck="recent"}', value: 1}]
+
   - name: a silent truck matters only with a backlog
     interval: 5m
     input_series:

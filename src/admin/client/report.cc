@@ -132,6 +132,11 @@ std::string format_truck_row(const Json& truck, tls::UnixTime now) {
     links.push_back(fmt::format("{} {} {}", format_field(link, "name"), format_field(link, "state"),
                                 format_size_field(link, "sent_bytes")));
   }
+  const std::string dropped_files =
+      truck.at("dropped_file_count") == 0
+          ? ""
+          : fmt::format("; dropped {} unsaved files, {}", format_field(truck, "dropped_file_count"),
+                        format_size_field(truck, "dropped_bytes"));
   const double used_bytes = truck.at("spool_used_bytes");
   const double capacity_bytes = truck.at("spool_capacity_bytes");
   return fmt::format(
@@ -141,8 +146,9 @@ std::string format_truck_row(const Json& truck, tls::UnixTime now) {
       fmt::format("{} files, {}", format_field(truck, "backlog_file_count"),
                   format_size_field(truck, "backlog_bytes")),
       capacity_bytes == 0 ? "-" : fmt::format("{:.0f}%", 100 * used_bytes / capacity_bytes),
-      fmt::format("{}{}", fmt::join(links, ", "),
-                  truck.at("fallbacks").empty() ? "" : "; " + format_counts(truck, "fallbacks")));
+      fmt::format("{}{}{}", fmt::join(links, ", "),
+                  truck.at("fallbacks").empty() ? "" : "; " + format_counts(truck, "fallbacks"),
+                  dropped_files));
 }
 
 // Fails if a server outside request.skipped_servers does not answer.

@@ -103,6 +103,8 @@ Json make_truck_json(const TruckStatus& truck) {
               {"backlog_bytes", report.backlog_bytes},
               {"spool_used_bytes", report.spool_used_bytes},
               {"spool_capacity_bytes", report.spool_capacity_bytes},
+              {"dropped_file_count", report.dropped_file_count},
+              {"dropped_bytes", report.dropped_bytes},
               {"links", Json::array()},
               {"fallbacks", Json::object()}};
   for (const upload::LinkReport& link : report.links) {

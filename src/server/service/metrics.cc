@@ -75,6 +75,8 @@ struct TruckFamilies {
   Family bytes = make_family("truck_backlog_bytes", "Bytes that the truck has yet to save.");
   Family used = make_family("truck_spool_used_bytes", "Used space of the spool's file system.");
   Family capacity = make_family("truck_spool_capacity_bytes", "Size of the spool's file system.");
+  Family dropped = make_family("truck_dropped_files_total",
+                               "Unsaved files that the truck deleted for free space.");
   Family links = make_family("truck_sent_bytes_total", "Bytes that the truck sent, by link.");
   Family fallbacks =
       make_family("truck_fallbacks_total", "Fallbacks and resets that the truck saw.");
@@ -82,6 +84,7 @@ struct TruckFamilies {
   void add_truck(const admin::TruckStatus& truck) {
     const prometheus::ClientMetric::Label name{"truck", truck.name};
     const upload::TruckReport& report = truck.report;
+    add_sample(dropped, {name}, report.dropped_file_count);
     add_sample(contact, {name}, truck.last_contact_time);
     add_sample(files, {name}, report.backlog_file_count);
     add_sample(bytes, {name}, report.backlog_bytes);
@@ -244,7 +247,7 @@ std::string format_prometheus_text(const admin::ServerStatus& status, const Truc
     for (const admin::TruckStatus& entry : page.trucks) truck.add_truck(entry);
   }
   for (auto* family : {&truck.contact, &truck.files, &truck.bytes, &truck.used, &truck.capacity,
-                       &truck.links, &truck.fallbacks}) {
+                       &truck.dropped, &truck.links, &truck.fallbacks}) {
     if (!family->metric.empty()) families.push_back(std::move(*family));
   }
   return prometheus::TextSerializer().Serialize(families);

@@ -9,7 +9,7 @@
 #include "server/fleet/truck_registry.h"
 #include "transport/mptcp/counters.h"
 #include "transport/tls/context.h"
-#include "upload/server/server_config.h"
+#include "upload/server/server.h"
 
 namespace haul::server {
 
