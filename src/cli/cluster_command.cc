@@ -54,9 +54,10 @@ Expected<> finish_change(MapRegistry& registry, const MapOptions& options, Expec
                          cluster::ServerState expected_state) {
   HAUL_TRY(map);
   const std::string& name = options.server.name;
-  if (map->find_server(name)->is_in_handoff()) {
+  if (map->find_server(name)->is_in_handoff() ||
+      std::ranges::count(map->interrupted_handoffs, name, &cluster::ServerEntry::name) > 0) {
     map = wait_for_handoff(
-        registry, map->epoch, from_seconds(options.timeout_seconds),
+        registry, from_seconds(options.timeout_seconds),
         [](const std::vector<std::string>& servers) {
           config::write_stderr(fmt::format("waiting for {}\n", fmt::join(servers, ", ")));
         });
@@ -154,7 +155,8 @@ void add_show_command(Command& parent) {
 
 void add_addition_command(Command& parent) {
   Command command = parent.add_subcommand(
-      "add", "Give a running server its share of the replicas",
+      "add",
+      "Give a running server its share of the replicas, cancel its drain, or change its addresses",
       "haul cluster add ingest-4 --zone a --listen 192.0.2.4:7400 --peer 10.0.0.4:7403 "
       "--etcd https://192.0.2.9:2379");
   auto options = add_handoff_options(command);
@@ -170,9 +172,9 @@ void add_addition_command(Command& parent) {
 }
 
 void add_drain_command(Command& parent) {
-  Command command =
-      parent.add_subcommand("drain", "Move a server's replicas to the other servers",
-                            "haul cluster drain ingest-4 --etcd https://192.0.2.9:2379");
+  Command command = parent.add_subcommand(
+      "drain", "Move a server's replicas to the other servers, or cancel its addition",
+      "haul cluster drain ingest-4 --etcd https://192.0.2.9:2379");
   command.set_action([options = add_handoff_options(command)] {
     MapRegistry registry(options->etcd);
     return drain_server(registry, *options);

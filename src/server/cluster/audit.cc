@@ -1,6 +1,6 @@
 #include "server/cluster/audit.h"
 
-#include "server/cluster/upload_operation.h"
+#include "server/cluster/sync_operation.h"
 
 namespace haul::cluster {
 namespace {
@@ -15,19 +15,21 @@ void Audit::handle_map_change() {
   is_scan_needed_ = true;
   has_scanned_handoff_ = false;
   const std::uint64_t epoch = context_.placement->get_map().epoch;
-  if (finished_epoch_ != epoch) finished_epoch_ = currency_.is_gaining() ? 0 : epoch;
+  if (finished_epoch_ != epoch) finished_epoch_ = catch_up_state_.is_gaining() ? 0 : epoch;
 }
 
 void Audit::advance_scan() {
   if (!context_.placement) return;
-  const bool is_handoff_merged = finished_epoch_ == 0 && !currency_.has_stale_gained_partition();
+  const bool is_handoff_merged =
+      finished_epoch_ == 0 && !catch_up_state_.has_stale_gained_partition();
   if (is_handoff_merged && has_scanned_handoff_ && !repairs_.has_pending_handoff_repair()) {
     finished_epoch_ = context_.placement->get_map().epoch;
   }
-  is_scan_needed_ |= repairs_.take_overflow() || context_.now >= rescan_time_;
+  is_scan_needed_ |= repairs_.has_overflowed() || context_.now >= rescan_time_;
   if (!scan_ && (is_scan_needed_ || (is_handoff_merged && !has_scanned_handoff_))) {
     scan_ = {.map_version = context_.get_map_version(), .covers_handoff = is_handoff_merged};
-    is_scan_needed_ = false;
+    is_scan_needed_ = has_failed_ = false;
+    repairs_.clear_overflow();
     rescan_time_ = kNever;
   }
   if (scan_ && scan_->pending_count == 0) read_page();
@@ -50,14 +52,15 @@ void Audit::read_page() {
 void Audit::handle_page(const Expected<storage::ScanPage>& page) {
   if (!page) {
     scan_.reset();
+    has_failed_ = true;
     schedule_rescan();
     return;
   }
   const bool has_handoff = context_.placement->get_map().find_handoff_server() != nullptr;
   for (const storage::UploadRecord& record : page->records) {
-    if (context_.placement->get_replicas(record.identity.truck).contains(context_.self)) {
-      if (needs_repair(record)) {
-        repairs_.request_repair(record.identity, RepairQueue::Priority::kAudit);
+    if (context_.placement->get_replicas(record.key.truck).contains(context_.self)) {
+      if (copies_.needs_repair(record)) {
+        repairs_.request_repair(record.key, RepairQueue::Priority::kAudit);
       }
     } else if (!has_handoff) {
       release_copy(record);
@@ -72,19 +75,18 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
 // become the only one, such as on a server that was wrongly declared lost.
 void Audit::release_copy(const storage::UploadRecord& record) {
   ++scan_->pending_count;
-  const Progress own{get_open_generation(record.state),
-                     copies_.describe_copy(record, false).held_size};
-  settle_upload(context_, record.identity, {},
-                [this, own, identity = record.identity](const Expected<Quorum>& quorum) {
-                  if (!quorum) schedule_rescan();
-                  if (!quorum || !quorum->get_committed().covers(own) ||
-                      scan_->map_version != context_.get_map_version()) {
-                    finish_page_item();
-                    return;
-                  }
-                  ++context_.counters.released_upload_count;
-                  copies_.erase_copy(identity, [this](const Expected<>&) { finish_page_item(); });
-                });
+  auto erase_if_replicated = [this,
+                              record](const Expected<CommittedVersion, SyncFailure>& version) {
+    const bool is_replicated = version && (version->state.is_covered(record.state.latest_attempt) ||
+                                           version->intact_size >= record.copy.get_stored_size());
+    if (!version || (!is_replicated && version->intact_size < version->size)) schedule_rescan();
+    if (!is_replicated || scan_->map_version != context_.get_map_version())
+      return finish_page_item();
+    context_.counters.released_upload_count += storage::is_reservation_key(record.key) ? 0 : 1;
+    context_.store.erase_record(
+        record.key, context_.defer_callback([this](const Expected<>&) { finish_page_item(); }));
+  };
+  read_version(context_, record.key, SyncGoal::kBytes, std::move(erase_if_replicated));
 }
 
 void Audit::finish_page_item() {

@@ -2,22 +2,24 @@
 // that need repair and deletes those that a finished handoff moved away.
 #pragma once
 
-#include "server/cluster/currency.h"
 #include "server/cluster/repair.h"
 
 namespace haul::cluster {
 
 class Audit {
  public:
-  Audit(Context& context, const Currency& currency, LocalCopies& copies, RepairQueue& repairs)
-      : context_(context), currency_(currency), copies_(copies), repairs_(repairs) {}
+  Audit(Context& context, const CatchUpState& catch_up_state, const LocalCopies& copies,
+        RepairQueue& repairs)
+      : context_(context), catch_up_state_(catch_up_state), copies_(copies), repairs_(repairs) {}
 
   void handle_map_change();
   // Call it a few times a second.
   void advance_scan();
 
-  [[nodiscard]] bool is_running() const { return is_scan_needed_ || scan_.has_value(); }
-  // See Node::get_finished_epoch().
+  [[nodiscard]] bool is_running() const {
+    return is_scan_needed_ || scan_.has_value() || has_failed_ || repairs_.has_overflowed();
+  }
+  // See ServerReport.
   [[nodiscard]] std::uint64_t get_finished_epoch() const { return finished_epoch_; }
 
  private:
@@ -25,7 +27,7 @@ class Audit {
     std::uint64_t map_version = 0;
     bool covers_handoff = false;  // It began after every gained partition became current.
     bool is_at_end = false;
-    std::optional<storage::UploadIdentity> after;
+    std::optional<VersionKey> after;
     std::size_t pending_count = 0;  // Store calls and checks for the present page.
   };
 
@@ -36,11 +38,12 @@ class Audit {
   void schedule_rescan();
 
   Context& context_;
-  const Currency& currency_;
-  LocalCopies& copies_;
+  const CatchUpState& catch_up_state_;
+  const LocalCopies& copies_;
   RepairQueue& repairs_;
   std::optional<Scan> scan_;
   bool is_scan_needed_ = true;
+  bool has_failed_ = false;  // The last scan could not read the index.
   bool has_scanned_handoff_ = false;
   TimePoint rescan_time_ = kNever;
   std::uint64_t finished_epoch_ = 0;

@@ -5,10 +5,12 @@
 namespace haul::cluster {
 namespace {
 
-constexpr ExponentialBackoff kPageBackoff{.first_delay = 30ms, .max_delay = 480ms};
-// For a merge that no stale partition waits for.
-constexpr std::uint32_t kMaxOptionalRetryCount = 8;
+constexpr ExponentialBackoff kRefusalBackoff{.first_delay = 10ms, .max_delay = 480ms};
 constexpr Duration kRepeatDelay = 250ms;
+// Beyond its regular merge, one turn of anti-entropy starts this many for missed writes.
+constexpr std::size_t kMaxExtraMergeCount = 8;
+// What one pass may take before the server stops vouching for its copies.
+constexpr Duration kMaxPassTime = 2s;
 
 }  // namespace
 
@@ -20,103 +22,72 @@ class CatchUp::MergeOperation final : public Operation {
 
   void send_requests() override {
     // A new pass has its own id, so no reply from the previous pass can reach it.
-    if (std::exchange(has_started_, true)) {
-      start_next_pass();
-      return;
-    }
+    if (std::exchange(has_started_, true)) return start_next_pass();
     request_.cursor = owner_.metadata_.get_cursor(peer_);
     request_page();
   }
 
-  void handle_reply(ServerId sender, PeerMessage& message) override {
-    auto* reply = std::get_if<ChangesReply>(&message.body);
-    if (reply == nullptr || sender != peer_ || is_at_end_ || pending_count_ > 0 ||
-        reply->after != request_.after) {
+  void resend_request(ServerId peer) override {
+    if (peer == peer_ && is_awaited_) request_page();
+  }
+
+  void handle_reply(ServerId sender, MessageBody& body) override {
+    auto* reply = std::get_if<ChangesReply>(&body);
+    if (reply == nullptr || sender != peer_ || !is_awaited_ || reply->after != request_.after)
       return;
-    }
+    is_awaited_ = false;
+    if (reply->is_refused) return start_timer(kRefusalBackoff.get_delay(refusal_count_++));
     if (!request_.after) {
-      end_cursor_ = {message.incarnation, reply->change_sequence};
-      current_partitions_ = std::move(reply->current_moving_partitions);
-    } else if (message.incarnation != end_cursor_.incarnation) {
-      start_next_pass();
-      return;
+      source_ = std::move(reply->source);
+    } else if (reply->source.incarnation != source_.incarnation) {
+      return start_next_pass();
     }
-    stop_timer();
-    retry_count_ = 0;
     request_.after = std::move(reply->next);
     pending_count_ = reply->changes.size() + 1;
+    change_count_ += reply->changes.size();
     context_.counters.received_change_count += reply->changes.size();
-    for (Change& change : reply->changes) find_local_record(std::move(change));
+    for (Change& change : reply->changes) merge_change(std::move(change));
     finish_change(true);
   }
 
-  void handle_timeout() override {
-    if (is_at_end_) {
-      start_next_pass();
-    } else if (++retry_count_ > kMaxOptionalRetryCount && !owner_.currency_.needs_merge(peer_)) {
-      end_merge();
-    } else {
-      request_page();
-    }
-  }
+  void handle_timeout() override { is_at_end_ ? start_next_pass() : request_page(); }
 
  private:
   void request_page() {
+    if (!request_.after) start_time_ = context_.now;
+    is_awaited_ = true;
     context_.send_message(peer_, get_id(), request_);
-    start_timer(kPageBackoff.get_delay(retry_count_));
   }
 
-  void find_local_record(Change change) {
-    const storage::UploadIdentity identity = change.identity;
-    context_.store.find_record(
-        identity,
-        context_.defer_callback([&context = context_, id = get_id(), change = std::move(change)](
-                                    const Expected<storage::UploadRecord>& record) {
+  void merge_change(Change change) {
+    owner_.copies_.merge_state(
+        change.key, std::move(change.state),
+        [&context = context_, id = get_id()](const Expected<LocalCopies::MergeResult>& result) {
+          context.counters.merged_change_count += result && result->has_changed ? 1 : 0;
           if (auto* operation = context.find_operation<MergeOperation>(id)) {
-            operation->merge_change(change, record);
+            operation->finish_change(result.has_value());
           }
-        }));
-  }
-
-  void merge_change(const Change& change, const Expected<storage::UploadRecord>& record) {
-    if (!record || merge_states(record->state, change.state) == record->state) {
-      finish_change(record.has_value());
-      return;
-    }
-    ++context_.counters.merged_change_count;
-    if (owner_.currency_.is_current(context_.placement->get_partition(change.identity.truck))) {
-      owner_.copies_.note_unacknowledged_size(*record, change.state.known_size);
-    }
-    owner_.copies_.merge_state(change.identity, change.state,
-                               [&context = context_, id = get_id()](const Expected<>& result) {
-                                 if (auto* operation = context.find_operation<MergeOperation>(id)) {
-                                   operation->finish_change(result.has_value());
-                                 }
-                               });
+        });
   }
 
   void finish_change(bool has_succeeded) {
     has_failed_ |= !has_succeeded;
     if (--pending_count_ > 0) return;
-    if (request_.after && !has_failed_) {
-      request_page();
-      return;
-    }
+    if (request_.after && !has_failed_) return request_page();
     is_at_end_ = true;
     if (!has_failed_) {
-      owner_.metadata_.set_cursor(peer_, end_cursor_);
-      owner_.currency_.note_merge(peer_, current_partitions_);
+      owner_.peers_.at(peer_).merge_time = start_time_;
+      owner_.metadata_.set_cursor(peer_, {source_.incarnation, source_.change_sequence},
+                                  change_count_);
+      owner_.state_.note_merge(peer_, std::move(source_));
     }
-    if (owner_.currency_.needs_merge(peer_)) {
-      start_timer(kRepeatDelay);
-    } else {
-      end_merge();
-    }
+    if (owner_.state_.needs_merge(peer_)) return start_timer(kRepeatDelay);
+    end_merge();
   }
 
   void start_next_pass() {
     end_merge();
-    if (owner_.currency_.needs_merge(peer_)) owner_.start_merge(peer_);
+    if (owner_.state_.needs_merge(peer_)) owner_.start_merge(peer_);
   }
 
   void end_merge() {
@@ -127,34 +98,52 @@ class CatchUp::MergeOperation final : public Operation {
   CatchUp& owner_;
   const ServerId peer_;
   ChangesRequest request_;
-  ChangeCursor end_cursor_;
-  std::vector<PartitionIndex> current_partitions_;
+  SourceStanding source_;
+  TimePoint start_time_;
   std::size_t pending_count_ = 0;
-  std::uint32_t retry_count_ = 0;
+  std::size_t change_count_ = 0;
+  std::uint32_t refusal_count_ = 0;
   bool has_started_ = false;
+  bool is_awaited_ = false;
   bool has_failed_ = false;
   bool is_at_end_ = false;
 };
 
-void CatchUp::start_needed_merges() {
-  for (const ServerId peer : currency_.list_peers()) {
-    if (currency_.needs_merge(peer)) start_merge(peer);
+void CatchUp::handle_map_change() {
+  peers_.clear();
+  for (const ServerId peer : state_.list_peers()) {
+    peers_[peer].is_replica = context_.placement->find_server(peer)->is_member();
+    if (state_.needs_merge(peer)) start_merge(peer);
   }
 }
 
-void CatchUp::run_anti_entropy() {
-  if (context_.now < next_turn_time_) return;
+void CatchUp::start_due_merges() {
+  if (context_.now < next_turn_time_ || peers_.empty()) return;
   next_turn_time_ = context_.now + context_.config.anti_entropy_interval;
-  const std::vector<ServerId> peers = currency_.list_peers();
-  if (peers.empty()) return;
   turn_ = turn_ ? *turn_ + 1 : context_.random.draw_u32();
-  start_merge(peers[*turn_ % peers.size()]);
+  start_merge(
+      std::next(peers_.begin(), static_cast<std::ptrdiff_t>(*turn_ % peers_.size()))->first);
+  std::size_t extra_count = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (extra_count < kMaxExtraMergeCount && peer.merge_time < missed_write_time_) {
+      extra_count += start_merge(id) ? 1 : 0;
+    }
+  }
 }
 
-void CatchUp::start_merge(ServerId peer) {
-  if (merging_peers_.insert(peer).second) {
-    context_.start_operation(std::make_unique<MergeOperation>(*this, peer));
-  }
+bool CatchUp::has_merged_recently(TimePoint now) const {
+  const Duration cycle_time = context_.config.anti_entropy_interval * std::ssize(peers_) * 5 / 4;
+  const TimePoint earliest_time = std::max(missed_write_time_, now - cycle_time - kMaxPassTime);
+  return std::ranges::all_of(peers_, [&](const auto& entry) {
+    return !entry.second.is_replica ||
+           (entry.second.merge_time >= earliest_time && !context_.is_silent(entry.first));
+  });
+}
+
+bool CatchUp::start_merge(ServerId peer) {
+  if (!merging_peers_.insert(peer).second) return false;
+  context_.start_operation(std::make_unique<MergeOperation>(*this, peer));
+  return true;
 }
 
 }  // namespace haul::cluster

@@ -1,9 +1,8 @@
-// Merges the records that changed on other replicas: from every peer after a start or a handoff,
-// and from one peer at a time otherwise (anti-entropy). Only states travel; repair fetches the
-// bytes.
+// Merges the records that changed on other replicas: from every peer after a start, a handoff or a
+// loss of messages, and from one peer at a time otherwise (anti-entropy). Only states travel;
+// repair fetches the bytes.
 #pragma once
 
-#include "server/cluster/currency.h"
 #include "server/cluster/local_copies.h"
 #include "server/cluster/node_metadata.h"
 
@@ -11,23 +10,37 @@ namespace haul::cluster {
 
 class CatchUp {
  public:
-  CatchUp(Context& context, Currency& currency, NodeMetadata& metadata, LocalCopies& copies)
-      : context_(context), currency_(currency), metadata_(metadata), copies_(copies) {}
+  CatchUp(Context& context, CatchUpState& state, NodeMetadata& metadata, LocalCopies& copies)
+      : context_(context), state_(state), metadata_(metadata), copies_(copies) {}
 
-  void start_needed_merges();
-  // Merges from the next peer in turn, once per anti_entropy_interval.
-  void run_anti_entropy();
+  void handle_map_change();
+  // Writes may have bypassed this server until now.
+  void note_missed_writes() { missed_write_time_ = context_.now; }
+  // Call it a few times a second.
+  void start_due_merges();
+
+  // True if every other replica's changes were merged since writes last bypassed this server, and
+  // no longer ago than anti-entropy takes to reach all of them.
+  [[nodiscard]] bool has_merged_recently(TimePoint now) const;
 
  private:
   class MergeOperation;
 
-  void start_merge(ServerId peer);
+  struct Peer {
+    bool is_replica = false;              // Not only departing.
+    std::optional<TimePoint> merge_time;  // When its latest complete pass began.
+  };
+
+  // Returns false if one is running.
+  bool start_merge(ServerId peer);
 
   Context& context_;
-  Currency& currency_;
+  CatchUpState& state_;
   NodeMetadata& metadata_;
   LocalCopies& copies_;
+  std::map<ServerId, Peer> peers_;
   std::set<ServerId> merging_peers_;
+  TimePoint missed_write_time_;
   std::optional<std::uint64_t> turn_;
   TimePoint next_turn_time_;
 };

@@ -1,6 +1,11 @@
 #include "server/cluster/context.h"
 
 namespace haul::cluster {
+namespace {
+
+constexpr Duration kSilenceThreshold = 400ms;
+
+}  // namespace
 
 void Operation::start_timer(Duration delay) {
   stop_timer();
@@ -8,44 +13,95 @@ void Operation::start_timer(Duration delay) {
   context_.timers_.emplace(deadline_, id_);
 }
 
+void Operation::advance_timer(Duration delay) {
+  if (context_.now + delay < deadline_) start_timer(delay);
+}
+
 void Operation::stop_timer() {
-  if (is_timer_running()) context_.timers_.erase({std::exchange(deadline_, kNever), id_});
+  if (deadline_ != kNever) context_.timers_.erase({std::exchange(deadline_, kNever), id_});
 }
 
 void Operation::finish() {
   stop_timer();
   auto entry = context_.operations_.extract(id_);
-  if (entry) context_.finished_operations_.push_back(std::move(entry.mapped()));
+  HAUL_CHECK(!entry.empty());
+  context_.finished_operations_.push_back(std::move(entry.mapped()));
 }
 
 Context::Context(NodeConfig node_config, storage::Store& local_store, RandomSource& random_source,
-                 TimePoint start_time, MessageRouter router)
+                 TimePoint start_time, PeerSink peer_sink)
     : config(std::move(node_config)),
       self(compute_server_id(config.name)),
       incarnation(random_source.draw_u64() | 1),
       store(local_store),
       random(random_source),
       now(start_time),
-      router_(std::move(router)),
-      last_operation_id_(random_source.draw_u64() >> 1) {}
+      links(incarnation, random, std::move(peer_sink)) {}
 
-void Context::send_message(ServerId recipient, OperationId operation_id, MessageBody body) {
-  router_(recipient, {.incarnation = incarnation,
-                      .map_version = get_map_version(),
-                      .map_fingerprint = placement ? placement->get_fingerprint() : 0,
-                      .operation_id = operation_id,
-                      .is_rebuilding = store.get_unavailability().has_value(),
-                      .body = std::move(body)});
+void Context::send_message(ServerId recipient, OperationId operation_id, MessageBody body,
+                           Channel channel, std::size_t chunk_bytes) {
+  if (recipient == self) {
+    local_messages.push_back({operation_id, std::move(body)});
+    return;
+  }
+  ++counters.sent_message_count;
+  links.use_link(recipient).send_message(now, channel, {operation_id, std::move(body)},
+                                         chunk_bytes);
 }
 
-std::uint64_t Context::get_map_version() const {
-  return placement ? placement->get_map().version : 0;
+void Context::send_reply(const Requester& requester, MessageBody body, Channel channel) {
+  if (requester.map_version == get_map_version() &&
+      requester.incarnation == get_incarnation(requester.server)) {
+    send_message(requester.server, requester.operation_id, std::move(body), channel);
+  }
+}
+
+bool Context::has_send_window(ServerId server, Channel channel) const {
+  // A congested disk still has memory for small and urgent files.
+  const bool is_bulk = channel == Channel::kBulk;
+  if (server == self) return !is_bulk || !condition.is_congested;
+  const PeerLink* link = links.find_link(server);
+  return link != nullptr && link->get_incarnation() != 0 &&
+         !(is_bulk && link->get_condition().is_congested) &&
+         link->get_unacknowledged_bytes(channel) <
+             config.max_peer_unacknowledged_bytes / (is_bulk ? 1 : 8);
+}
+
+bool Context::is_silent(ServerId server) const {
+  const PeerLink* link = links.find_link(server);
+  return link != nullptr && link->get_silence(now) >= kSilenceThreshold;
+}
+
+bool Context::shares_map(ServerId server) const {
+  const PeerLink* link = links.find_link(server);
+  return server == self || (link != nullptr && condition.shares_map(link->get_condition()));
+}
+
+Incarnation Context::get_incarnation(ServerId server) const {
+  if (server == self) return incarnation;
+  const PeerLink* link = links.find_link(server);
+  return link == nullptr ? 0 : link->get_incarnation();
+}
+
+std::vector<KnownIncarnation> Context::list_incarnations() const {
+  std::vector<KnownIncarnation> known{{self, incarnation}};
+  for (const ServerId peer : links.list_peers()) known.push_back({peer, get_incarnation(peer)});
+  std::ranges::sort(known, {}, &KnownIncarnation::server);
+  return known;
+}
+
+std::string Context::get_server_name(ServerId server) const {
+  const ServerEntry* entry = placement ? placement->find_server(server) : nullptr;
+  return entry != nullptr ? entry->name : fmt::format("{:016x}", server);
 }
 
 void Context::run_events() {
   while (!events_.empty()) {
     for (Event& event : std::exchange(events_, {})) event();
   }
+}
+
+void Context::run_timers() {
   while (!timers_.empty() && timers_.begin()->first <= now) {
     Operation& operation = *operations_.at(timers_.begin()->second);
     operation.stop_timer();
@@ -54,9 +110,15 @@ void Context::run_events() {
   finished_operations_.clear();
 }
 
+void Context::discard_work() {
+  events_.clear();
+  operations_.clear();
+  finished_operations_.clear();
+}
+
 TimePoint Context::get_next_deadline() const {
-  if (!events_.empty()) return now;
-  return timers_.empty() ? kNever : timers_.begin()->first;
+  if (!events_.empty() || !local_messages.empty()) return now;
+  return std::min(links.get_next_deadline(), timers_.empty() ? kNever : timers_.begin()->first);
 }
 
 OperationId Context::start_operation(std::unique_ptr<Operation> operation) {
@@ -71,12 +133,13 @@ OperationId Context::start_operation(std::unique_ptr<Operation> operation) {
   return id;
 }
 
-void Context::restart_operations() {
+void Context::visit_operations(const std::function<void(Operation&)>& visitor) const {
   std::vector<OperationId> ids;
   ids.reserve(operations_.size());
   for (const auto& entry : operations_) ids.push_back(entry.first);
+  std::ranges::sort(ids);
   for (const OperationId id : ids) {
-    if (Operation* operation = find_operation(id)) operation->send_requests();
+    if (Operation* operation = find_operation(id)) visitor(*operation);
   }
 }
 
@@ -85,6 +148,20 @@ Error Context::make_unavailable_error(std::string_view cause) {
   return {ErrorCause::kUnavailable,
           fmt::format("unavailable on server {}: {}", config.name,
                       placement ? cause : "it has not received the cluster map")};
+}
+
+std::optional<Error> Context::find_suspension() const {
+  if (cluster_mismatch) return Error{ErrorCause::kUnavailable, cluster_mismatch->message};
+  const auto describe_rebuild = [](const std::string& name) {
+    return Error{ErrorCause::kUnavailable,
+                 fmt::format("server {} is rebuilding the index from the export target", name)};
+  };
+  if (condition.is_rebuilding) return describe_rebuild(config.name);
+  for (const ServerId peer : rebuilding_peers) {
+    const ServerEntry* server = placement ? placement->find_server(peer) : nullptr;
+    if (server != nullptr && server->is_member()) return describe_rebuild(server->name);
+  }
+  return std::nullopt;
 }
 
 }  // namespace haul::cluster

@@ -1,16 +1,16 @@
 // What the components of a node share: the map, the time, messaging and running operations.
 #pragma once
 
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
 
-#include <map>
 #include <memory>
 #include <set>
 #include <vector>
 
-#include "base/random.h"
-#include "server/cluster/messages.h"
 #include "server/cluster/node_config.h"
+#include "server/cluster/peer_links.h"
 #include "server/storage/store.h"
 
 namespace haul::cluster {
@@ -24,9 +24,11 @@ class Operation {
   virtual ~Operation() = default;
 
   // Called first, and again after each map change, which invalidates the replies received so far.
-  // Never called while no map is known.
+  // Never called while no map is known; handle_timeout() is then called after the timeout.
   virtual void send_requests() = 0;
-  virtual void handle_reply(ServerId sender, PeerMessage& message) = 0;
+  // Messages to or from `peer` were lost.
+  virtual void resend_request(ServerId peer) = 0;
+  virtual void handle_reply(ServerId sender, MessageBody& body) = 0;
   virtual void handle_timeout() = 0;
 
   [[nodiscard]] OperationId get_id() const { return id_; }
@@ -34,8 +36,9 @@ class Operation {
  protected:
   // Replaces the previous timer.
   void start_timer(Duration delay);
+  // Does nothing if the timer expires sooner.
+  void advance_timer(Duration delay);
   void stop_timer();
-  [[nodiscard]] bool is_timer_running() const { return deadline_ != kNever; }
   // No further call reaches the operation. It is destroyed after the current one returns.
   void finish();
 
@@ -47,16 +50,40 @@ class Operation {
   TimePoint deadline_ = kNever;
 };
 
+// Where the reply to a request goes.
+struct Requester {
+  ServerId server = 0;
+  Incarnation incarnation = 0;
+  OperationId operation_id = 0;
+  std::uint64_t map_version = 0;
+};
+
 class Context {
  public:
   using Event = absl::AnyInvocable<void()>;
-  using MessageRouter = std::function<void(ServerId recipient, PeerMessage message)>;
 
   Context(NodeConfig node_config, storage::Store& local_store, RandomSource& random_source,
-          TimePoint start_time, MessageRouter router);
+          TimePoint start_time, PeerSink peer_sink);
 
-  void send_message(ServerId recipient, OperationId operation_id, MessageBody body);
-  [[nodiscard]] std::uint64_t get_map_version() const;
+  // `chunk_bytes` counts against has_send_window().
+  void send_message(ServerId recipient, OperationId operation_id, MessageBody body,
+                    Channel channel = Channel::kControl, std::size_t chunk_bytes = 0);
+  [[nodiscard]] Requester identify_requester(ServerId sender, OperationId operation_id) const {
+    return {sender, get_incarnation(sender), operation_id, get_map_version()};
+  }
+  // Does nothing if the requester has restarted, or will repeat its request under a later map.
+  void send_reply(const Requester& requester, MessageBody body,
+                  Channel channel = Channel::kControl);
+  [[nodiscard]] bool has_send_window(ServerId server, Channel channel) const;
+  // It has acknowledged nothing for so long that operations stop waiting for it where they can.
+  [[nodiscard]] bool is_silent(ServerId server) const;
+  // As of its latest frame.
+  [[nodiscard]] bool shares_map(ServerId server) const;
+  [[nodiscard]] Incarnation get_incarnation(ServerId server) const;
+  // Sorted.
+  [[nodiscard]] std::vector<KnownIncarnation> list_incarnations() const;
+  [[nodiscard]] std::uint64_t get_map_version() const { return condition.map_version; }
+  [[nodiscard]] std::string get_server_name(ServerId server) const;
 
   // Runs `event` in the next run_events(), in order.
   void post_event(Event event) { events_.push_back(std::move(event)); }
@@ -69,8 +96,11 @@ class Context {
       });
     };
   }
-  // Runs the posted events, those that they post, and the expired timers.
+  // Runs the posted events, and those that they post.
   void run_events();
+  void run_timers();
+  // Destroys the events and operations, which refer to the components.
+  void discard_work();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   OperationId start_operation(std::unique_ptr<Operation> operation);
@@ -79,11 +109,14 @@ class Context {
     const auto entry = operations_.find(id);
     return entry == operations_.end() ? nullptr : static_cast<Derived*>(entry->second.get());
   }
-  void restart_operations();
+  // In the order of their starts. `visitor` may start and finish operations.
+  void visit_operations(const std::function<void(Operation&)>& visitor) const;
   [[nodiscard]] std::size_t get_operation_count() const { return operations_.size(); }
 
   // Counts the failure and describes it.
   Error make_unavailable_error(std::string_view cause);
+  // Set while no upload, reservation or query may be answered, whatever the replicas say.
+  [[nodiscard]] std::optional<Error> find_suspension() const;
 
   const NodeConfig config;
   const ServerId self;
@@ -91,21 +124,24 @@ class Context {
   storage::Store& store;
   RandomSource& random;
   TimePoint now;
+  PeerLinks links;
+  ServerCondition condition;                   // This server's.
   std::shared_ptr<const Placement> placement;  // Null until a map is known.
-  std::set<ServerId> silent_peers;  // Missed a reply and sent nothing since; reads ask them last.
-  std::map<ServerId, TimePoint> peer_message_times;  // Of the last message from each.
-  std::set<ServerId> rebuilding_peers;               // See rebuild_notices.h.
+  catalog::Archive* archive = nullptr;
+  std::vector<PeerMessage> local_messages;  // From this server to itself.
+  // One that falls silent stays here until it sends again, since its rebuild is then incomplete.
+  std::set<ServerId> rebuilding_peers;
+  std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.
   NodeCounters counters;
 
  private:
   friend class Operation;
 
-  MessageRouter router_;
   std::vector<Event> events_;
-  OperationId last_operation_id_;
-  std::map<OperationId, std::unique_ptr<Operation>> operations_;
+  OperationId last_operation_id_ = 0;
+  absl::flat_hash_map<OperationId, std::unique_ptr<Operation>> operations_;
   std::vector<std::unique_ptr<Operation>> finished_operations_;
-  std::set<std::pair<TimePoint, OperationId>> timers_;
+  absl::btree_set<std::pair<TimePoint, OperationId>> timers_;
 };
 
 }  // namespace haul::cluster

@@ -1,61 +1,74 @@
 #include "server/cluster/entry_service.h"
 
-#include "server/cluster/write_operation.h"
+#include "server/cluster/reserve_operation.h"
 
 namespace haul::cluster {
 
-EntryService::EntryService(Context& context)
-    : context_(context),
-      send_windows_(context.config.max_peer_unacknowledged_bytes),
-      operation_sink_([this](storage::IngestReply reply) {
-        if (std::holds_alternative<storage::CompletedReply>(reply.body) ||
-            std::holds_alternative<storage::FailedReply>(reply.body)) {
-          writers_.erase(reply.writer_id);
-        }
-        session_sink_(std::move(reply));
-      }),
-      batcher_(context.config.max_append_delay,
-               std::bind_front(&EntryService::deliver_append, this)) {}
-
-void EntryService::handle_request(storage::IngestRequest request) {
-  const storage::WriterId writer_id = request.writer_id;
-  if (auto* open = std::get_if<storage::OpenRequest>(&request.body)) {
-    const std::uint64_t upload_size = open->identity.size;
-    writers_[writer_id] = {
-        context_.start_operation(std::make_unique<WriteOperation>(
-            context_, send_windows_, writer_id, std::move(*open), operation_sink_)),
-        upload_size};
-  } else if (auto* append = std::get_if<storage::AppendRequest>(&request.body)) {
-    const auto writer = writers_.find(writer_id);
-    batcher_.add_append(context_.now, writer_id, std::move(*append),
-                        writer == writers_.end() ? 0 : writer->second.upload_size);
-  } else {
-    batcher_.flush_writer(writer_id);
-    WriteOperation* operation = find_operation(writer_id);
-    writers_.erase(writer_id);
-    if (operation != nullptr) operation->close_writer();
-  }
+EntryService::EntryService(Context& context) : context_(context) {
+  resources_.reply_sink = [this](ingest::IngestReply reply) {
+    if (std::holds_alternative<ingest::CompletedReply>(reply.body) ||
+        std::holds_alternative<ingest::FailedReply>(reply.body)) {
+      writers_.erase(reply.writer_id);
+    }
+    session_sink_(std::move(reply));
+  };
 }
 
-WriteOperation* EntryService::find_operation(storage::WriterId writer_id) const {
+void EntryService::handle_request(ingest::IngestRequest request) {
+  const ingest::WriterId writer_id = request.writer_id;
+  if (auto* open = std::get_if<ingest::OpenRequest>(&request.body)) {
+    return open_writer(writer_id, std::move(*open));
+  }
+  if (const auto* reserve = std::get_if<ingest::ReserveRequest>(&request.body)) {
+    return start_reservation(writer_id, *reserve);
+  }
+  const auto* append = std::get_if<ingest::AppendRequest>(&request.body);
   const auto writer = writers_.find(writer_id);
-  return writer == writers_.end()
-             ? nullptr
-             : context_.find_operation<WriteOperation>(writer->second.operation_id);
-}
-
-void EntryService::deliver_append(storage::WriterId writer_id, storage::AppendRequest append) {
-  if (WriteOperation* operation = find_operation(writer_id)) {
-    operation->append_data(std::move(append));
+  if (writer == writers_.end()) {
+    if (append != nullptr) session_sink_({writer_id, ingest::ReleasedReply{append->data.size()}});
+  } else if (append != nullptr) {
+    writer->second->append_data(*append);
+  } else if (const auto* seal = std::get_if<ingest::SealRequest>(&request.body)) {
+    writer->second->seal_version(*seal);
   } else {
-    session_sink_({writer_id, storage::ReleasedReply{append.data.size()}});
+    writers_.extract(writer).mapped()->close_writer();
   }
 }
 
-void EntryService::acknowledge_bytes(ServerId replica, const SendPosition& position) {
-  send_windows_.acknowledge_bytes(replica, position.peer_byte_count);
-  while (const std::optional<OperationId> id = send_windows_.pop_unblocked_operation(replica)) {
-    if (auto* operation = context_.find_operation<WriteOperation>(*id)) operation->send_appends();
+void EntryService::start_reservation(ingest::WriterId writer_id,
+                                     const ingest::ReserveRequest& request) {
+  reserve_ordinal(context_, request, [this, writer_id](const Expected<upload::Ordinal>& ordinal) {
+    if (ordinal) return session_sink_({writer_id, ingest::ReservedReply{*ordinal}});
+    const bool should_reopen =
+        ordinal.error().cause == ErrorCause::kUnavailable && !context_.find_suspension();
+    session_sink_({writer_id, ingest::FailedReply{ordinal.error(), should_reopen}});
+  });
+}
+
+void EntryService::open_writer(ingest::WriterId writer_id, ingest::OpenRequest request) {
+  std::optional<Error> error = context_.find_suspension();
+  if (!request.ordinal.is_assigned() || request.key.name.empty() ||
+      storage::is_reservation_key(request.key)) {
+    error = {ErrorCause::kInvalidArgument, "an upload needs a name, an upload id and an ordinal"};
+  }
+  if (error) return session_sink_({writer_id, ingest::FailedReply{std::move(*error)}});
+  auto operation =
+      std::make_unique<WriteOperation>(context_, resources_, writer_id, std::move(request));
+  HAUL_CHECK(writers_.emplace(writer_id, operation.get()).second);
+  context_.start_operation(std::move(operation));
+}
+
+void EntryService::send_changes() {
+  for (auto& [destination, operations] : resources_.blocked_operations) {
+    while (!operations.empty() && context_.has_send_window(destination.first, destination.second)) {
+      const OperationId id = operations.extract(operations.begin()).value();
+      if (auto* operation = context_.find_operation<WriteOperation>(id)) operation->send_changes();
+    }
+  }
+  std::erase_if(resources_.blocked_operations,
+                [](const auto& entry) { return entry.second.empty(); });
+  for (const OperationId id : std::exchange(resources_.changed_operations, {})) {
+    if (auto* operation = context_.find_operation<WriteOperation>(id)) operation->send_changes();
   }
 }
 

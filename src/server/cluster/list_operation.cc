@@ -1,52 +1,44 @@
 #include "server/cluster/list_operation.h"
 
-#include "server/cluster/rebuild_notices.h"
-#include "server/cluster/upload_operation.h"
-
 namespace haul::cluster {
 namespace {
 
-using storage::CatalogEntry;
-using storage::ListPage;
-using storage::UploadIdentity;
+// Between the questions to a server whose answer did not suffice.
+constexpr Duration kPollInterval = 250ms;
 
-constexpr Duration kRetryInterval = 500ms;
-
-CatalogEntry make_entry(const UploadIdentity& identity, const Quorum& quorum) {
-  const Progress& committed = quorum.get_committed();
-  const storage::UploadState state = quorum.get_merged_state();
-  CatalogEntry entry{identity, committed.generation, committed.size, committed.completion_sequence};
-  if (state.generation == committed.generation && state.export_record) {
-    entry.export_key = state.export_record->key;
-  }
-  return entry;
-}
-
-// Delivers a page once the write-backs for its entries have ended.
+// Delivers a page once the write-backs for its versions have ended.
 struct PageBuilder {
-  ListPage page;
-  storage::Callback<ListPage> callback;
+  VersionPage page;
+  Callback<VersionPage> callback;
   std::size_t pending_count = 1;
   std::optional<Error> error;
 
-  void finish_entry() {
-    if (--pending_count > 0) return;
-    if (error) {
-      callback(make_unexpected(*error));
-      return;
+  void set_result(std::size_t index, Expected<CommittedVersion, SyncFailure> result) {
+    ListedVersion& version = page.versions[index];
+    if (result) {
+      version.committed = std::move(*result);
+    } else if (const std::optional<CommittedVersion>& unreplicated = result.error().unreplicated) {
+      version.committed = *unreplicated;
+      version.write_back_failure = result.error().error;
+    } else {
+      error = result.error().error;
     }
-    std::erase_if(page.entries, [](const CatalogEntry& entry) {
-      return entry.committed_offset == 0 && !entry.is_complete();
-    });
-    callback(std::move(page));
+    finish_version();
+  }
+
+  void finish_version() {
+    if (--pending_count > 0) return;
+    callback(error ? Expected<VersionPage>(make_unexpected(*error)) : std::move(page));
   }
 };
 
 class ListOperation final : public Operation {
  public:
-  ListOperation(Context& context, ListRequest request, storage::Callback<ListPage> callback)
+  ListOperation(Context& context, ListRequest request, GoalSelector select_goal,
+                Callback<VersionPage> callback)
       : Operation(context),
         request_(std::move(request)),
+        select_goal_(std::move(select_goal)),
         callback_(std::move(callback)),
         expiry_time_(context.now + context.config.operation_timeout) {
     request_.limit = std::clamp<std::uint32_t>(request_.limit, 1, storage::kMaxPageSize);
@@ -54,38 +46,43 @@ class ListOperation final : public Operation {
 
   void send_requests() override {
     const Placement& placement = *context_.placement;
-    replies_.clear();
     servers_.clear();
     if (request_.truck) {
-      const auto& replicas = placement.get_replicas(*request_.truck).servers;
-      servers_.assign(replicas.begin(), replicas.end());
+      for (const ServerId server : placement.get_replicas(*request_.truck).servers)
+        servers_[server];
     } else {
       for (const ServerEntry& server : placement.get_map().servers) {
-        if (server.is_member()) servers_.push_back(compute_server_id(server.name));
+        if (server.is_member()) servers_[compute_server_id(server.name)];
       }
     }
     reply_counts_.clear();
     uncovered_count_ = request_.truck ? 1 : placement.get_map().partition_count;
-    ask_servers();
+    for (const auto& entry : servers_) ask_server(entry.first);
+    start_timer(kPollInterval);
   }
 
-  void handle_reply(ServerId sender, PeerMessage& message) override {
-    auto* reply = std::get_if<ListReply>(&message.body);
-    if (reply == nullptr) return;
-    if (const std::optional<Error> error = find_rebuild_error(context_)) {
+  void resend_request(ServerId peer) override {
+    const auto server = servers_.find(peer);
+    if (server != servers_.end() && server->second.is_awaited) ask_server(peer);
+  }
+
+  void handle_reply(ServerId sender, MessageBody& body) override {
+    auto* reply = std::get_if<ListReply>(&body);
+    const auto server = servers_.find(sender);
+    if (reply == nullptr || server == servers_.end()) return;
+    if (const std::optional<Error> error = context_.find_suspension()) {
       finish();
-      callback_(make_unexpected(*error));
-      return;
+      return callback_(make_unexpected(*error));
     }
-    if (const auto previous = replies_.find(sender); previous != replies_.end()) {
-      for (const PartitionIndex partition : previous->second.current_partitions) {
-        if (reply_counts_[partition]-- == 2) ++uncovered_count_;
-      }
+    const std::size_t quorum_size =
+        get_quorum_size(context_.placement->get_partitions().front().servers.size());
+    for (const PartitionIndex partition : server->second.reply.current_partitions) {
+      if (reply_counts_[partition]-- == quorum_size) ++uncovered_count_;
     }
     for (const PartitionIndex partition : reply->current_partitions) {
-      if (++reply_counts_[partition] == 2) --uncovered_count_;
+      if (++reply_counts_[partition] == quorum_size) --uncovered_count_;
     }
-    replies_[sender] = std::move(*reply);
+    server->second = {.has_answered = true, .reply = std::move(*reply)};
     if (uncovered_count_ > 0) return;
     finish();
     build_page();
@@ -93,63 +90,79 @@ class ListOperation final : public Operation {
 
   void handle_timeout() override {
     if (context_.now < expiry_time_) {
-      ask_servers();
-      return;
+      for (const auto& [id, server] : servers_) {
+        if (!server.is_awaited && is_stale(id, server.reply)) ask_server(id);
+      }
+      return start_timer(kPollInterval);
     }
     finish();
+    const auto answer_count = std::ranges::count_if(
+        servers_, [](const auto& entry) { return entry.second.has_answered; });
     callback_(make_unexpected(context_.make_unavailable_error(fmt::format(
         "fewer than two current replicas answer for {} partitions ({} of {} servers answered)",
-        uncovered_count_, replies_.size(), servers_.size()))));
+        uncovered_count_, answer_count, servers_.size()))));
   }
 
  private:
-  void ask_servers() {
+  struct Server {
+    bool is_awaited = false;
+    bool has_answered = false;
+    ListReply reply;
+  };
+
+  void ask_server(ServerId server) {
     // Each server holds about kReplicaCount / server count of a page.
     ListRequest request = request_;
     request.limit =
         std::min(request_.limit,
                  static_cast<std::uint32_t>(request_.limit * kReplicaCount / servers_.size() + 32));
-    for (const ServerId server : servers_) context_.send_message(server, get_id(), request);
-    start_timer(kRetryInterval);
+    servers_[server].is_awaited = true;
+    context_.send_message(server, get_id(), std::move(request));
   }
 
-  // The identities up to the point that every reply reaches, which becomes `next`.
-  std::set<UploadIdentity> collect_identities(std::optional<UploadIdentity>& next) const {
-    for (const auto& [server, reply] : replies_) {
-      if (reply.next && (!next || *reply.next < *next)) next = reply.next;
+  // True if `reply` leaves out one of the server's partitions.
+  [[nodiscard]] bool is_stale(ServerId server, const ListReply& reply) const {
+    const auto is_own = [&](const ReplicaSet& replicas) { return replicas.contains(server); };
+    return std::ssize(reply.current_partitions) <
+           (request_.truck ? 1
+                           : std::ranges::count_if(context_.placement->get_partitions(), is_own));
+  }
+
+  // The keys up to the point that every reply reaches, which becomes `next`.
+  std::set<VersionKey> collect_keys(std::optional<VersionKey>& next) const {
+    for (const auto& [id, server] : servers_) {
+      const std::optional<VersionKey>& end = server.reply.next;
+      if (end && (!next || *end < *next)) next = end;
     }
-    std::set<UploadIdentity> identities;
-    for (const auto& [server, reply] : replies_) {
-      for (const ListedCopy& listed : reply.copies) {
-        if (!next || listed.identity <= *next) identities.insert(listed.identity);
+    std::set<VersionKey> keys;
+    for (const auto& [id, server] : servers_) {
+      for (const ListedCopy& listed : server.reply.copies) {
+        if (!next || listed.key <= *next) keys.insert(listed.key);
       }
     }
-    if (identities.size() > request_.limit) {
-      identities.erase(std::next(identities.begin(), request_.limit), identities.end());
-      next = *identities.rbegin();
+    if (keys.size() > request_.limit) {
+      keys.erase(std::next(keys.begin(), request_.limit), keys.end());
+      next = *keys.rbegin();
     }
-    return identities;
+    return keys;
   }
 
-  [[nodiscard]] Quorum build_quorum(const UploadIdentity& identity) const {
-    const PartitionIndex partition = context_.placement->get_partition(identity.truck);
-    const auto& servers = context_.placement->get_partitions()[partition].servers;
-    Quorum quorum;
-    for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-      const auto entry = replies_.find(servers[rank]);
-      if (entry == replies_.end()) continue;
-      const ListReply& reply = entry->second;
+  [[nodiscard]] ReadQuorum build_quorum(const VersionKey& key) const {
+    const PartitionIndex partition = context_.placement->get_partition(key.truck);
+    const ReplicaSet& replicas = context_.placement->get_partitions()[partition];
+    const std::size_t replica_count = replicas.servers.size();
+    ReadQuorum quorum(replica_count, replica_count + replicas.departing.size());
+    for (std::size_t rank = 0; rank < replica_count; ++rank) {
+      const ListReply& reply = servers_.at(replicas.servers[rank]).reply;
       if (!std::ranges::binary_search(reply.current_partitions, partition)) continue;
-      UploadReply status{.is_current = true, .may_commit = true};
-      const auto listed =
-          std::ranges::lower_bound(reply.copies, identity, {}, &ListedCopy::identity);
-      if (listed != reply.copies.end() && listed->identity == identity) status.copy = listed->copy;
-      for (std::size_t other = 0; other < kReplicaCount; ++other) {
-        const auto known =
-            std::ranges::find(reply.incarnations, servers[other], &KnownIncarnation::server);
-        if (known != reply.incarnations.end()) status.incarnations[other] = known->incarnation;
+      ReplicaStanding standing{.is_current = true, .may_commit = true};
+      for (std::size_t other = 0; other < replica_count; ++other) {
+        standing.set_incarnation(other,
+                                 find_incarnation(reply.incarnations, replicas.servers[other]));
       }
-      quorum.add_reply(rank, std::move(status));
+      const auto listed = std::ranges::lower_bound(reply.copies, key, {}, &ListedCopy::key);
+      const bool is_listed = listed != reply.copies.end() && listed->key == key;
+      quorum.add_reply(rank, standing, is_listed ? listed->copy : CopyStatus{});
     }
     return quorum;
   }
@@ -157,66 +170,62 @@ class ListOperation final : public Operation {
   void build_page() {
     const auto builder = std::make_shared<PageBuilder>();
     builder->callback = std::move(callback_);
-    for (const UploadIdentity& identity : collect_identities(builder->page.next)) {
-      const Quorum quorum = build_quorum(identity);
-      const std::size_t index = builder->page.entries.size();
-      builder->page.entries.push_back(make_entry(identity, quorum));
-      if (quorum.is_settled()) continue;
+    for (const VersionKey& key : collect_keys(builder->page.next)) {
+      const ReadQuorum quorum = build_quorum(key);
+      const std::optional<SyncGoal> goal = select_goal_(key, quorum.get_merged_state());
+      if (!goal) continue;
+      const std::size_t index = builder->page.versions.size();
+      builder->page.versions.push_back({key});
       ++builder->pending_count;
-      settle_upload(context_, identity, {}, [builder, index](Expected<Quorum> settled) {
-        CatalogEntry& entry = builder->page.entries[index];
-        if (settled) {
-          entry = make_entry(entry.identity, *settled);
-        } else {
-          builder->error = settled.error();
-        }
-        builder->finish_entry();
-      });
+      if (auto version = quorum.find_committed_version(goal != SyncGoal::kState)) {
+        builder->set_result(index, std::move(*version));
+      } else {
+        read_version(context_, key, *goal,
+                     std::bind_front(&PageBuilder::set_result, builder, index));
+      }
     }
-    builder->finish_entry();
+    builder->finish_version();
   }
 
   ListRequest request_;
-  storage::Callback<ListPage> callback_;
+  GoalSelector select_goal_;
+  Callback<VersionPage> callback_;
   const TimePoint expiry_time_;
-  std::vector<ServerId> servers_;
-  std::map<ServerId, ListReply> replies_;
-  std::map<PartitionIndex, std::uint8_t> reply_counts_;
+  std::map<ServerId, Server> servers_;
+  std::map<PartitionIndex, std::size_t> reply_counts_;
   std::size_t uncovered_count_ = 0;
 };
 
-void collect_pages(Context& context, const ListRequest& request, std::vector<CatalogEntry> entries,
-                   storage::Callback<std::vector<CatalogEntry>> callback) {
-  auto handle_page = [&context, next_request = request, entries = std::move(entries),
-                      callback = std::move(callback)](Expected<ListPage> page) mutable {
-    if (!page) {
-      callback(make_unexpected(page.error()));
-      return;
-    }
-    std::ranges::move(page->entries, std::back_inserter(entries));
+void collect_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
+                   std::vector<ListedVersion> versions,
+                   Callback<std::vector<ListedVersion>> callback) {
+  auto handle_page = [&context, next_request = request, select_goal, versions = std::move(versions),
+                      callback = std::move(callback)](Expected<VersionPage> page) mutable {
+    if (!page) return callback(make_unexpected(page.error()));
+    std::ranges::move(page->versions, std::back_inserter(versions));
+    if (!page->next) return callback(std::move(versions));
     next_request.after = page->next;
-    if (page->next) {
-      collect_pages(context, next_request, std::move(entries), std::move(callback));
-    } else {
-      callback(std::move(entries));
-    }
+    collect_pages(context, next_request, select_goal, std::move(versions), std::move(callback));
   };
-  list_from_replicas(context, request, std::move(handle_page));
+  list_page(context, request, select_goal, std::move(handle_page));
 }
 
 }  // namespace
 
-void list_from_replicas(Context& context, ListRequest request,
-                        storage::Callback<ListPage> callback) {
-  context.start_operation(
-      std::make_unique<ListOperation>(context, std::move(request), std::move(callback)));
+void list_page(Context& context, ListRequest request, GoalSelector select_goal,
+               Callback<VersionPage> callback) {
+  if (const std::optional<Error> error = context.find_suspension()) {
+    return callback(make_unexpected(*error));
+  }
+  context.start_operation(std::make_unique<ListOperation>(
+      context, std::move(request), std::move(select_goal), std::move(callback)));
 }
 
-void list_versions(Context& context, std::string truck, std::string name,
-                   storage::Callback<std::vector<CatalogEntry>> callback) {
+void list_versions(Context& context, std::string truck, std::string name, GoalSelector select_goal,
+                   Callback<std::vector<ListedVersion>> callback) {
   collect_pages(
       context, {.truck = std::move(truck), .name = std::move(name), .limit = storage::kMaxPageSize},
-      {}, std::move(callback));
+      select_goal, {}, std::move(callback));
 }
 
 }  // namespace haul::cluster

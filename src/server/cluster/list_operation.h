@@ -1,17 +1,32 @@
-// Lists uploads from two current replicas of each partition.
+// Lists versions, tombstones included, from two current replicas of each partition.
 #pragma once
 
-#include "server/cluster/context.h"
+#include "server/cluster/sync_operation.h"
 
 namespace haul::cluster {
 
-// Returns one page of the uploads that are complete or have committed bytes. Where the replicas
-// differ, it first writes back.
-void list_from_replicas(Context& context, ListRequest request,
-                        storage::Callback<storage::ListPage> callback);
+struct ListedVersion {
+  VersionKey key;
+  CommittedVersion committed;
+  // If set, `committed` is on one replica only, and this is why no other has taken it.
+  std::optional<Error> write_back_failure;
+};
 
-// Returns every version of one name.
-void list_versions(Context& context, std::string truck, std::string name,
-                   storage::Callback<std::vector<storage::CatalogEntry>> callback);
+struct VersionPage {
+  std::vector<ListedVersion> versions;
+  std::optional<VersionKey> next;
+};
+
+// What the caller needs of a version, given the merged states of its replicas. Empty to omit it, so
+// that its write-back cannot delay or fail the others.
+using GoalSelector = std::function<std::optional<SyncGoal>(const VersionKey&, const UploadState&)>;
+
+// Returns one page. Where the replicas differ, it first writes back.
+void list_page(Context& context, ListRequest request, GoalSelector select_goal,
+               Callback<VersionPage> callback);
+
+// Returns every selected version of one name.
+void list_versions(Context& context, std::string truck, std::string name, GoalSelector select_goal,
+                   Callback<std::vector<ListedVersion>> callback);
 
 }  // namespace haul::cluster

@@ -1,271 +1,130 @@
 #include "server/cluster/local_copies.h"
 
-#include "server/cluster/quorum.h"
-
 namespace haul::cluster {
 namespace {
 
 using storage::UploadRecord;
 
-// Longer than a subscription, so an entry outlives its subscribers.
-constexpr Duration kIdleTimeout = 12s;
-constexpr Duration kReopenDelay = 500ms;
 // Beyond this, reads wait for the repair of bytes that this disk never acknowledged.
 constexpr std::size_t kMaxUnacknowledgedCount = 65536;
 
-bool holds_verified_copy(const UploadRecord& record) {
-  return (record.is_verified && !record.is_damaged) || record.is_fully_exported();
+// Format 1 stored a completion, and the exporter sends its event, only after its bytes' commit.
+bool has_committed_completion(const UploadState& state) {
+  return std::ranges::any_of(state.completions, [&](const storage::Completion& completion) {
+    return !state.is_covered(completion.attempt) &&
+           (completion.is_notified || completion.attempt.migrated_generation != 0);
+  });
 }
 
-std::uint64_t get_held_size(const UploadRecord& record) {
-  const std::uint64_t exported_size =
-      record.state.export_record ? record.state.export_record->size : 0;
-  return std::max(exported_size, record.is_damaged ? 0 : record.stored_size);
+std::uint64_t get_stored_size(const UploadRecord& record) {
+  const UploadState& state = record.state;
+  if (!state.is_live()) return 0;
+  if (has_committed_completion(state)) return state.get_known_size();
+  std::uint64_t size = record.copy.is_mismatched() ? 0 : record.copy.get_stored_size();
+  for (const storage::ExportRecord& object : state.exports) {
+    if (!state.is_covered(object.attempt)) size = std::max(size, object.size);
+  }
+  return size;
 }
 
 }  // namespace
 
-std::uint64_t get_append_offset(const UploadRecord& record) {
-  if (record.is_fully_exported()) return record.identity.size;
-  return record.is_damaged ? 0 : record.stored_size;
+void limit_page_size(storage::ScanPage& page) {
+  std::size_t count = 0;
+  for (std::size_t size = 0; count < page.records.size() && size < kMaxPageBytes; ++count) {
+    size += estimate_size(page.records[count].key, page.records[count].state);
+  }
+  if (count == page.records.size()) return;
+  page.records.resize(count);
+  page.next = page.records.back().key;
 }
 
-std::uint64_t get_expected_size(const UploadRecord& record) {
-  return record.state.is_complete() ? record.identity.size : record.state.known_size;
-}
-
-std::uint64_t get_export_only_size(const UploadRecord& record) {
-  return get_held_size(record) - get_append_offset(record);
-}
-
-bool expects_more(const storage::UploadState& later, const storage::UploadState& earlier) {
-  return later.generation > earlier.generation || later.known_size > earlier.known_size ||
-         later.completion_sequence > earlier.completion_sequence;
-}
-
-bool needs_repair(const UploadRecord& record) {
-  if (!record.state.is_live() || holds_verified_copy(record)) return false;
-  const std::uint64_t expected_size = get_expected_size(record);
-  return get_held_size(record) < expected_size || expected_size == record.identity.size;
-}
-
-LocalCopies::LocalCopies(Context& context, CopyHandler change_handler)
-    : context_(context), change_handler_(std::move(change_handler)) {
-  // Receives the releases of appends that reach the store after their writer has ended.
-  context_.store.set_reply_sink(make_writer_sink());
-}
-
-storage::IngestReplySink LocalCopies::make_writer_sink() {
-  return [this](storage::IngestReply reply) {
-    context_.post_event([this, reply = std::move(reply)] { handle_writer_reply(reply); });
+void LocalCopies::merge_state(const VersionKey& key, UploadState state,
+                              Callback<MergeResult> callback) {
+  auto merge_if_new = [this, state = std::move(state),
+                       callback = std::move(callback)](Expected<UploadRecord> record) mutable {
+    if (!record) return callback(make_unexpected(record.error()));
+    if (includes_state(record->state, state)) return callback(MergeResult{std::move(*record)});
+    note_merged_size(*record, merge_states(record->state, state).get_known_size());
+    context_.store.merge_state(
+        record->key, std::move(state),
+        context_.defer_callback([callback = std::move(callback)](Expected<UploadRecord> merged) {
+          if (!merged) return callback(make_unexpected(merged.error()));
+          callback(MergeResult{std::move(*merged), true});
+        }));
   };
+  context_.store.find_record(key, context_.defer_callback(std::move(merge_if_new)));
 }
 
-void LocalCopies::use_copy(const storage::UploadIdentity& identity, CopyHandler handler,
-                           std::function<void()> failure_handler) {
-  const auto [position, is_new] = entries_.try_emplace(identity);
-  Entry& entry = position->second;
-  entry.use_time = context_.now;
-  if (entry.is_loaded) {
-    handler(entry.copy);
-    return;
-  }
-  entry.waiting_handlers.emplace_back(std::move(handler), std::move(failure_handler));
-  if (!is_new) return;
-  context_.store.find_record(
-      identity, context_.defer_callback([this, identity](const Expected<UploadRecord>& record) {
-        finish_loading(identity, record);
-      }));
-}
-
-void LocalCopies::finish_loading(const storage::UploadIdentity& identity,
-                                 const Expected<UploadRecord>& record) {
-  const auto position = entries_.find(identity);
-  // The observer may have supplied a newer record meanwhile.
-  if (position == entries_.end() || position->second.is_loaded) return;
-  if (record) {
-    apply_record(position->second, *record);
-    return;
-  }
-  const auto entry = entries_.extract(position);
-  for (const auto& [handler, failure_handler] : entry.mapped().waiting_handlers) {
-    if (failure_handler) failure_handler();
-  }
-}
-
-LocalCopy* LocalCopies::find_copy(const storage::UploadIdentity& identity) {
-  const auto position = entries_.find(identity);
-  return position != entries_.end() && position->second.is_loaded ? &position->second.copy
-                                                                  : nullptr;
-}
-
-bool LocalCopies::append_data(LocalCopy& copy, std::uint64_t generation, std::uint64_t offset,
-                              const SharedBytes& data) {
-  Entry& entry = entries_.at(copy.record.identity);
-  if (generation < copy.write_generation || context_.now < entry.next_open_time) return false;
-  if (generation > copy.write_generation) {
-    close_writer(entry);
-    copy.write_generation = generation;
-    copy.accepted_size = 0;
-  } else if (holds_verified_copy(copy.record) && copy.record.state.generation == generation) {
-    return false;
-  }
-  if (offset > copy.accepted_size || data.size() > copy.record.identity.size - offset) return false;
-  if (!entry.writer_id) open_writer(entry);
-  const std::uint64_t held_byte_count = copy.accepted_size - offset;
-  if (held_byte_count >= data.size()) return false;
-  if (buffered_bytes_ >= context_.config.max_replica_buffered_bytes) {
-    ++context_.counters.discarded_append_count;
-    return false;
-  }
-  storage::AppendRequest append{copy.accepted_size, data.slice(held_byte_count)};
-  copy.accepted_size += append.data.size();
-  copy.unreleased_bytes += append.data.size();
-  buffered_bytes_ += append.data.size();
-  context_.store.handle_request({*entry.writer_id, std::move(append)});
-  return true;
-}
-
-void LocalCopies::merge_state(const storage::UploadIdentity& identity,
-                              const storage::UploadState& state, storage::Callback<> callback) {
-  context_.store.merge_state(identity, state,
-                             context_.defer_callback([callback = std::move(callback)](
-                                                         const Expected<UploadRecord>& record) {
-                               callback(record.map([](const UploadRecord&) {}));
-                             }));
-}
-
-void LocalCopies::erase_copy(const storage::UploadIdentity& identity,
-                             storage::Callback<> callback) {
-  context_.store.erase_record(
-      identity,
-      context_.defer_callback([this, identity, callback = std::move(callback)](Expected<> result) {
-        if (result) handle_record({.identity = identity});
-        callback(std::move(result));
-      }));
-}
-
-void LocalCopies::note_unacknowledged_size(const UploadRecord& record, std::uint64_t size) {
-  const auto known = unacknowledged_sizes_.find(record.identity);
-  if (known != unacknowledged_sizes_.end()) {
-    known->second = std::max(known->second, size);
-  } else if (get_held_size(record) >= record.state.known_size && size > record.state.known_size &&
+void LocalCopies::note_merged_size(const UploadRecord& record, std::uint64_t known_size) {
+  if (!catch_up_state_.is_current(context_.placement->get_partition(record.key.truck))) return;
+  const std::uint64_t stored_size = get_stored_size(record);
+  if (const auto noted = unacknowledged_sizes_.find(record.key);
+      noted != unacknowledged_sizes_.end()) {
+    noted->second = std::max(noted->second, known_size);
+  } else if (stored_size >= record.state.get_known_size() && known_size > stored_size &&
              unacknowledged_sizes_.size() < kMaxUnacknowledgedCount) {
-    unacknowledged_sizes_.emplace(record.identity, size);
+    unacknowledged_sizes_.emplace(record.key, known_size);
   }
 }
 
 void LocalCopies::handle_record(const UploadRecord& record) {
-  const auto known = unacknowledged_sizes_.find(record.identity);
-  if (known != unacknowledged_sizes_.end() &&
-      (record.is_damaged || record.has_hash_mismatch || !record.state.is_live() ||
-       get_held_size(record) >= known->second)) {
-    unacknowledged_sizes_.erase(known);
-  }
-  const auto position = entries_.find(record.identity);
-  if (position != entries_.end()) apply_record(position->second, record);
-}
-
-void LocalCopies::apply_record(Entry& entry, const UploadRecord& record) {
-  LocalCopy& copy = entry.copy;
-  const bool has_shrunk = get_held_size(record) < get_held_size(copy.record);
-  // Together with bytes that only the export target holds, the flag ends the generation, so it must
-  // result from a read of those bytes.
-  if (has_shrunk || get_export_only_size(record) > get_export_only_size(copy.record) ||
-      expects_more(record.state, copy.record.state) || !needs_repair(record)) {
-    copy.is_unrepairable = false;
-  }
-  const bool is_erased = record.state.generation < copy.record.state.generation;
-  copy.record = record;
-  const std::uint64_t generation = get_open_generation(record.state);
-  if (is_erased || generation > copy.write_generation ||
-      (has_shrunk && generation == copy.write_generation) ||
-      (holds_verified_copy(record) && copy.unreleased_bytes == 0 &&
-       generation == copy.write_generation)) {
-    close_writer(entry);
-    copy.write_generation = generation;
-  }
-  if (generation == copy.write_generation) {
-    copy.accepted_size =
-        std::max(entry.writer_id ? copy.accepted_size : 0, get_append_offset(record));
-  }
-  entry.is_loaded = true;
-  change_handler_(copy);
-  for (const auto& waiting : std::exchange(entry.waiting_handlers, {})) waiting.first(copy);
-}
-
-void LocalCopies::open_writer(Entry& entry) {
-  entry.writer_id = ++last_writer_id_;
-  writers_.emplace(last_writer_id_, &entry);
-  context_.store.open_replica_writer(last_writer_id_, entry.copy.record.identity,
-                                     entry.copy.write_generation, make_writer_sink());
-}
-
-void LocalCopies::close_writer(Entry& entry) {
-  entry.copy.unreleased_bytes = 0;
-  if (!entry.writer_id) return;
-  context_.store.handle_request({*entry.writer_id, storage::CloseRequest{}});
-  writers_.erase(*entry.writer_id);
-  entry.writer_id.reset();
-}
-
-void LocalCopies::handle_writer_reply(const storage::IngestReply& reply) {
-  const auto* released = std::get_if<storage::ReleasedReply>(&reply.body);
-  if (released != nullptr) buffered_bytes_ -= released->byte_count;
-  const auto writer = writers_.find(reply.writer_id);
-  if (writer == writers_.end()) return;
-  Entry& entry = *writer->second;
-  LocalCopy& copy = entry.copy;
-  if (released != nullptr) {
-    copy.unreleased_bytes -= released->byte_count;
-  } else if (const auto* opened = std::get_if<storage::OpenedReply>(&reply.body)) {
-    copy.refusal.reset();
-    if (opened->resume_offset <= copy.accepted_size) return;
-    copy.accepted_size = opened->resume_offset;
-  } else if (const auto* failed = std::get_if<storage::FailedReply>(&reply.body)) {
-    close_writer(entry);
-    copy.write_generation = get_open_generation(copy.record.state);
-    copy.accepted_size = get_append_offset(copy.record);
-    if (!failed->should_reopen) {
-      copy.refusal = failed->error;
-      entry.next_open_time = context_.now + kReopenDelay;
-    }
-  } else {
-    return;
-  }
-  change_handler_(copy);
-}
-
-void LocalCopies::expire_copies() {
-  for (auto position = entries_.begin(); position != entries_.end();) {
-    Entry& entry = position->second;
-    if (context_.now >= entry.next_open_time) entry.copy.refusal.reset();
-    if (entry.is_loaded && context_.now - entry.use_time >= kIdleTimeout) {
-      close_writer(entry);
-      position = entries_.erase(position);
-    } else {
-      ++position;
-    }
+  const auto noted = unacknowledged_sizes_.find(record.key);
+  if (noted != unacknowledged_sizes_.end() &&
+      (record.copy.is_mismatched() || record.state.is_removed() ||
+       get_stored_size(record) >= noted->second)) {
+    unacknowledged_sizes_.erase(noted);
   }
 }
 
-void LocalCopies::set_unrepairable(LocalCopy& copy) {
-  if (!std::exchange(copy.is_unrepairable, true)) ++context_.counters.unrepairable_count;
-  change_handler_(copy);
+void LocalCopies::forget_stale_partitions() {
+  std::erase_if(unacknowledged_sizes_, [&](const auto& entry) {
+    return !catch_up_state_.is_current(context_.placement->get_partition(entry.first.truck));
+  });
 }
 
-CopyStatus LocalCopies::describe_copy(const UploadRecord& record, bool is_unrepairable) const {
-  CopyStatus status{.state = record.state};
-  if (!record.state.is_live()) return status;
-  status.required_size = status.held_size = get_held_size(record);
-  status.is_verified = holds_verified_copy(record);
-  status.has_hash_mismatch = record.has_hash_mismatch;
-  status.is_unrepairable = is_unrepairable;
-  if (!is_unrepairable &&
-      (record.state.is_complete() || !unacknowledged_sizes_.contains(record.identity))) {
-    status.required_size = std::max(status.held_size, get_expected_size(record));
+CopyStatus LocalCopies::describe_copy(const UploadRecord& record) const {
+  const storage::ExportRecord* object = find_archived_copy(record.state);
+  return {
+      .state = record.state,
+      .stored_size = get_stored_size(record),
+      .required_size = get_required_size(record),
+      .intact_size = std::max(get_usable_size(record.copy), object != nullptr ? object->size : 0)};
+}
+
+std::uint64_t LocalCopies::get_required_size(const UploadRecord& record) const {
+  const std::uint64_t stored_size = get_stored_size(record);
+  if (unacknowledged_sizes_.contains(record.key)) return stored_size;
+  return std::max(stored_size, record.state.get_known_size());
+}
+
+ReplicaStanding LocalCopies::get_standing(PartitionIndex partition) const {
+  const ServerList& servers = context_.placement->get_partitions()[partition].servers;
+  ReplicaStanding standing{.is_current = catch_up_state_.is_current(partition),
+                           .may_commit = catch_up_state_.may_commit(partition)};
+  for (std::size_t rank = 0; rank < servers.size(); ++rank) {
+    standing.set_incarnation(rank, context_.get_incarnation(servers[rank]));
   }
-  return status;
+  return standing;
+}
+
+const storage::ExportRecord* LocalCopies::find_archived_copy(const UploadState& state) const {
+  const storage::ExportRecord* object = state.find_object();
+  if (object == nullptr || object->is_copy) return object;
+  // Format 1 did not record whether an object was a copy.
+  const bool is_migrated = object->attempt.migrated_generation != 0 && object->tag.empty();
+  return is_migrated && context_.archive != nullptr && context_.archive->is_eviction_enabled()
+             ? object
+             : nullptr;
+}
+
+bool LocalCopies::needs_repair(const UploadRecord& record) const {
+  if (!record.state.is_live() || record.copy.is_verified()) return false;
+  if (record.copy.is_damaged() || record.copy.is_mismatched()) return true;
+  const std::uint64_t known_size = record.state.get_known_size();
+  if (record.copy.get_intact_size() >= known_size) return false;
+  const storage::ExportRecord* object = find_archived_copy(record.state);
+  return object == nullptr || object->size < known_size;
 }
 
 }  // namespace haul::cluster

@@ -58,9 +58,8 @@ Expected<> require_no_handoff(const ClusterMap& map) {
   const ServerEntry* server = map.find_handoff_server();
   if (server == nullptr) return {};
   return make_error(ErrorCause::kUnavailable,
-                    "the handoff for server {} (state {}) is still running; map changes run one at "
-                    "a time",
-                    server->name, to_string(server->state));
+                    "the handoff for server {} (state {}) is still running", server->name,
+                    to_string(server->state));
 }
 
 Expected<ServerEntry*> require_server(ClusterMap& map, std::string_view name) {
@@ -75,7 +74,33 @@ Expected<ClusterMap> raise_version(ClusterMap map) {
   return map;
 }
 
+std::set<std::pair<std::string, std::string>> list_members(const ClusterMap& map) {
+  std::set<std::pair<std::string, std::string>> members;
+  for (const ServerEntry& server : map.servers) {
+    if (server.is_member()) members.emplace(server.name, server.zone);
+  }
+  return members;
+}
+
+void end_server_transitions(ClusterMap& map) {
+  for (ServerEntry& server : map.servers) {
+    server.state = server.is_member() ? ServerState::kActive : ServerState::kDrained;
+  }
+}
+
+void begin_handoff(ClusterMap& map) {
+  if (const ServerEntry* running = map.find_handoff_server()) {
+    map.interrupted_handoffs.insert(map.interrupted_handoffs.begin(), *running);
+  }
+  end_server_transitions(map);
+  ++map.epoch;
+}
+
 }  // namespace
+
+ClusterMap make_single_server_map(std::string name) {
+  return {.partition_count = 1, .servers = {{.name = std::move(name)}}};
+}
 
 ServerId compute_server_id(std::string_view name) {
   return load_big_endian<ServerId>(compute_sha256(to_bytes(name)).data());
@@ -119,9 +144,10 @@ Expected<> validate_map(const ClusterMap& map) {
                       "the cluster map has {} servers; the limit is {}", map.servers.size(),
                       kMaxServerCount);
   }
-  if (map.interrupted_handoffs.size() > map.servers.size()) {
+  if (map.interrupted_handoffs.size() > kMaxInterruptedHandoffCount) {
     return make_error(ErrorCause::kInvalidArgument,
-                      "the cluster map has more interrupted handoffs than servers");
+                      "the cluster map has more than {} interrupted handoffs",
+                      kMaxInterruptedHandoffCount);
   }
   std::set<ServerId> ids;
   std::set<SocketAddress> peer_addresses;
@@ -147,16 +173,36 @@ Expected<> validate_map(const ClusterMap& map) {
   return validate_interrupted_handoffs(map);
 }
 
+Expected<> check_succession(const ClusterMap& known, const ClusterMap& next) {
+  if (next.version == known.version) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the cluster map differs from the stored one, but both have version={}",
+                      known.version);
+  }
+  if (next.partition_count != known.partition_count) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "partition_count={} differs from the stored value {}", next.partition_count,
+                      known.partition_count);
+  }
+  if (next.epoch < known.epoch ||
+      (next.epoch == known.epoch && list_members(next) != list_members(known))) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "cluster map version={} changes the servers or zones of version={} without a "
+                      "handoff; membership changes need etcd",
+                      next.version, known.version);
+  }
+  return {};
+}
+
 Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server) {
   const ServerEntry* existing = map.find_server(server.name);
   if (existing != nullptr && existing->is_member()) {
     return make_error(ErrorCause::kInvalidArgument, "server {} is already a member", server.name);
   }
-  HAUL_TRY(require_no_handoff(map));
+  begin_handoff(map);
   std::erase_if(map.servers, [&](const ServerEntry& entry) { return entry.name == server.name; });
   server.state = ServerState::kJoining;
   map.servers.push_back(std::move(server));
-  ++map.epoch;
   return raise_version(std::move(map));
 }
 
@@ -172,12 +218,12 @@ Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is
     }
     return raise_version(std::move(map));
   }
-  HAUL_TRY(require_no_handoff(map));
-  if ((*server)->state == ServerState::kDrained) {
-    return make_error(ErrorCause::kInvalidArgument, "server {} is already drained", name);
+  if (!(*server)->is_member()) {
+    return make_error(ErrorCause::kInvalidArgument, "server {} is already {}", name,
+                      to_string((*server)->state));
   }
+  begin_handoff(map);
   (*server)->state = is_lost ? ServerState::kLost : ServerState::kLeaving;
-  ++map.epoch;
   return raise_version(std::move(map));
 }
 
@@ -195,22 +241,19 @@ Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name) {
   return raise_version(std::move(map));
 }
 
+Expected<ClusterMap> change_addresses(ClusterMap map, const ServerEntry& server) {
+  const auto entry = require_server(map, server.name);
+  HAUL_TRY(entry);
+  (*entry)->listen_address = server.listen_address;
+  (*entry)->peer_address = server.peer_address;
+  return raise_version(std::move(map));
+}
+
 ClusterMap finish_handoff(ClusterMap map) {
-  for (ServerEntry& server : map.servers) {
-    server.state = server.is_member() ? ServerState::kActive : ServerState::kDrained;
-  }
+  end_server_transitions(map);
   map.interrupted_handoffs.clear();
   ++map.version;
   return map;
-}
-
-Expected<ClusterMap> interrupt_handoff(ClusterMap map, std::string_view name, bool is_lost) {
-  std::vector<ServerEntry> interrupted = map.interrupted_handoffs;
-  interrupted.insert(interrupted.begin(), *map.find_handoff_server());
-  return drain_server(finish_handoff(std::move(map)), name, is_lost).map([&](ClusterMap next) {
-    next.interrupted_handoffs = std::move(interrupted);
-    return next;
-  });
 }
 
 }  // namespace haul::cluster

@@ -9,12 +9,14 @@
 #include "base/address.h"
 #include "base/codec.h"
 #include "base/error.h"
+#include "server/catalog/coordinator.h"
 
 namespace haul::cluster {
 
 inline constexpr std::size_t kReplicaCount = 3;
 inline constexpr std::size_t kMaxServerCount = 1024;
 inline constexpr std::size_t kMaxNameLength = 64;
+inline constexpr std::size_t kMaxInterruptedHandoffCount = 32;
 inline constexpr std::uint32_t kDefaultPartitionCount = 16384;
 inline constexpr std::uint32_t kMaxPartitionCount = 65536;
 
@@ -56,6 +58,8 @@ struct ClusterMap {
   // The handoffs that were interrupted on the way to the running one, the latest first: the server
   // of each, in the state that it had then.
   std::vector<ServerEntry> interrupted_handoffs;
+  // Only in a file or in etcd. A node keeps its id beside its map, and frames carry it apart.
+  std::optional<catalog::ClusterId> cluster_id;
 
   HAUL_FIELDS(version, epoch, partition_count, servers, interrupted_handoffs)
   [[nodiscard]] const ServerEntry* find_server(std::string_view name) const;
@@ -66,21 +70,27 @@ struct ClusterMap {
   bool operator==(const ClusterMap&) const = default;
 };
 
+// A replica set of one. It is never stored or sent.
+ClusterMap make_single_server_map(std::string name);
+
 // Fails with ErrorCause::kInvalidArgument.
 Expected<> validate_map(const ClusterMap& map);
+// Fails likewise if `next`, which is neither older nor equal, cannot follow `known`.
+Expected<> check_succession(const ClusterMap& known, const ClusterMap& next);
 
-// Each returns the next version. They fail with ErrorCause::kUnavailable while a handoff is
-// running, because a handoff may move only one of a partition's replicas.
+// Each returns the next version. A handoff that is running becomes an interrupted one, which ends
+// together with the new one. Adding a server that is leaving thus cancels its drain, and
+// conversely.
 Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server);
 // With `is_lost`, also applies to a server that is already leaving.
 Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is_lost);
 // The server must be drained.
 Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name);
+// Gives the server of that name the addresses of `server`. Starts no handoff.
+Expected<ClusterMap> change_addresses(ClusterMap map, const ServerEntry& server);
 
-// Precondition: every server that receives replicas has reported Node::get_finished_epoch() equal
-// to map.epoch.
+// Precondition: every server that receives replicas has reported ServerReport::finished_epoch
+// equal to map.epoch.
 ClusterMap finish_handoff(ClusterMap map);
-// Drains `name` during a handoff. Precondition: as for finish_handoff(), except for `name`.
-Expected<ClusterMap> interrupt_handoff(ClusterMap map, std::string_view name, bool is_lost);
 
 }  // namespace haul::cluster

@@ -1,4 +1,4 @@
-// The messages between servers. They may be lost, duplicated, delayed and reordered.
+// What servers send each other, in base/tagged_codec.h. PeerLink puts the messages into frames.
 #pragma once
 
 #include <cstdint>
@@ -6,87 +6,167 @@
 #include <variant>
 #include <vector>
 
+#include "base/tagged_codec.h"
+#include "server/catalog/coordinator.h"
 #include "server/cluster/placement.h"
-#include "server/storage/record.h"
 
 namespace haul::cluster {
 
-inline constexpr std::uint8_t kPeerFormatVersion = 1;
-inline constexpr std::size_t kMaxEncodedMessageSize = 16 * kMebibyte;
+// The range that this release speaks. Unknown fields and messages are skipped, so the lowest
+// version rises only when an older peer could no longer be ignored safely.
+inline constexpr std::uint32_t kMinPeerProtocolVersion = 2;
+inline constexpr std::uint32_t kMaxPeerProtocolVersion = 2;
+inline constexpr std::size_t kMaxEncodedFrameSize = 16 * kMebibyte;
+// A page of records ends once estimate_size() of its entries exceeds this.
+inline constexpr std::size_t kMaxPageBytes = 2 * kMebibyte;
+
+using catalog::ClusterId;
+using storage::Callback;
+using storage::UploadState;
+using upload::VersionKey;
 
 // Identifies one run of a server process. Random, because an empty or restored disk cannot supply
-// a higher number; see IncarnationTable for how runs are ordered. 0 means unknown.
+// a higher number; PeerLink orders the runs. 0 means unknown.
 using Incarnation = std::uint64_t;
-// Pairs replies with the operation that asked. Not reused across incarnations.
+// The handle of an operation, and of its subscriptions, in the incarnation that drives it.
 using OperationId = std::uint64_t;
 
-struct MapRequest {
-  HAUL_FIELDS()
+// What a reply counts for in the partition that it concerns. See CatchUpState.
+struct ReplicaStanding {
+  bool is_current = false;
+  bool may_commit = false;
+  // Of the partition's replicas, as the sender knows them.
+  Incarnation first_incarnation = 0;
+  Incarnation second_incarnation = 0;
+  Incarnation third_incarnation = 0;
+
+  [[nodiscard]] Incarnation get_incarnation(std::size_t rank) const {
+    return std::array{first_incarnation, second_incarnation, third_incarnation}[rank];
+  }
+  void set_incarnation(std::size_t rank, Incarnation incarnation) {
+    *std::array{&first_incarnation, &second_incarnation, &third_incarnation}[rank] = incarnation;
+  }
+  HAUL_FIELDS(is_current, may_commit, first_incarnation, second_incarnation, third_incarnation)
 };
 
-struct MapReply {
+struct Failure {
+  ErrorCause cause = ErrorCause::kFailed;
+  std::string message;
+
+  static Failure from_error(const Error& error) { return {error.cause, error.message}; }
+  [[nodiscard]] Error to_error() const { return {cause, message}; }
+  HAUL_FIELDS(cause, message)
+};
+
+// Sent to a server whose frame names an older map.
+struct MapNotice {
   ClusterMap map;
   HAUL_FIELDS(map)
 };
 
-struct ProbeRequest {
-  std::uint64_t nonce = 0;
-  HAUL_FIELDS(nonce)
+struct WriteOpening {
+  VersionKey key;
+  upload::Ordinal ordinal;
+  std::uint64_t expected_size = 0;
+  std::optional<Sha256Digest> expected_sha256;
+  std::int64_t modification_time_ns = 0;
+  HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns)
 };
 
-struct ProbeReply {
-  std::uint64_t nonce = 0;
-  HAUL_FIELDS(nonce)
+struct WriteChunk {
+  SharedBytes data;
+  std::optional<Sha256State> base_state;
+  HAUL_FIELDS(data, base_state)
 };
 
-// The sender's position when it sent a request. The replica returns the latest one.
-struct SendPosition {
+struct WriteSeal {
+  upload::Seal seal;
+  std::int64_t modification_time_ns = 0;
+  std::int64_t unix_seconds = 0;
+  HAUL_FIELDS(seal, modification_time_ns, unix_seconds)
+};
+
+// The parts apply in the order of the fields, so a small file is one message. The replica sends a
+// WriteStatus after each change, until it reports the completion or receives `is_last`.
+struct WriteRequest {
   std::uint64_t request_number = 0;
-  std::uint64_t sent_offset = 0;      // Of this upload.
-  std::uint64_t peer_byte_count = 0;  // Of all uploads, to this replica.
-  HAUL_FIELDS(request_number, sent_offset, peer_byte_count)
+  std::optional<WriteOpening> opening;  // Starts the subscription, or starts it again.
+  bool needs_hash_state = false;
+  std::vector<WriteChunk> chunks;  // Consecutive; they end at sent_offset.
+  std::uint64_t sent_offset = 0;
+  bool should_flush = false;      // The entry server has already waited for a batch.
+  std::uint64_t repair_size = 0;  // Fetch this prefix from the other replicas.
+  bool is_repair_urgent = false;
+  std::optional<WriteSeal> seal;
+  bool is_last = false;
+  HAUL_FIELDS(request_number, opening, needs_hash_state, chunks, sent_offset, should_flush,
+              repair_size, is_repair_urgent, seal, is_last)
 };
 
-// Subscribes to the upload's status for a few seconds, and applies the fields that are set.
-struct UploadRequest {
-  storage::UploadIdentity identity;
-  SendPosition position;
-  std::optional<storage::UploadState> state;  // To merge.
-  std::uint64_t generation = 0;               // Of the fields below.
-  std::optional<SharedBytes> data;            // To append; it ends at position.sent_offset.
-  std::optional<std::uint64_t> repair_size;   // Fetch this prefix from the other replicas.
-  bool is_urgent = false;                     // A client waits for that repair.
-  HAUL_FIELDS(identity, position, state, generation, data, repair_size, is_urgent)
+enum class AttemptPhase : std::uint8_t { kOpen = 0, kCompleted = 1, kRemoved = 2 };
+
+// How a replica stands with the bytes that it was asked to fetch.
+enum class RepairPhase : std::uint8_t { kIdle = 0, kRunning = 1, kStalled = 2 };
+
+struct WriteStatus {
+  // Both from the latest request.
+  std::uint64_t request_number = 0;
+  std::uint64_t sent_offset = 0;
+  ReplicaStanding standing;
+  AttemptPhase phase = AttemptPhase::kOpen;
+  std::uint64_t held_size = 0;      // Durable and intact, together with the attempt.
+  std::uint64_t accepted_size = 0;  // Where the next chunk must start.
+  std::uint64_t released_size = 0;  // The accepted prefix that has left memory.
+  std::uint64_t required_size = 0;  // See CopyStatus.
+  std::uint64_t prefix_digest = 0;  // The first 64 bits of the SHA-256 of the held bytes.
+  std::optional<Sha256State> hash_state;
+  std::optional<upload::Seal> seal;  // Omitted if it equals the request's.
+  std::uint64_t removal_count = 0;
+  RepairPhase repair_phase = RepairPhase::kIdle;
+  std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
+  HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
+              required_size, prefix_digest, hash_state, seal, removal_count, repair_phase, refusal)
 };
 
-// One replica's durable copy of an upload.
+// One server's durable record of a version.
 struct CopyStatus {
-  storage::UploadState state;
-  std::uint64_t held_size = 0;  // Readable from its disk or from the export target.
-  // The longest prefix that it may ever have acknowledged. Above held_size until a repair ends.
+  UploadState state;
+  // On its disk, readable or not, or in an object that was exported, lost or not.
+  std::uint64_t stored_size = 0;
+  // The longest prefix that it may ever have acknowledged, or that it must treat as such.
   std::uint64_t required_size = 0;
-  bool is_verified = false;  // All bytes are held, and they matched the SHA-256.
-  bool has_hash_mismatch = false;
-  bool is_unrepairable = false;  // No other replica can supply the next byte.
-  HAUL_FIELDS(state, held_size, required_size, is_verified, has_hash_mismatch, is_unrepairable)
+  std::uint64_t intact_size = 0;  // On its disk, or in an object that counts as a copy.
+  HAUL_FIELDS(state, stored_size, required_size, intact_size)
 };
 
-struct UploadReply {
-  CopyStatus copy;
-  SendPosition position;
-  std::uint64_t reply_number = 0;  // Rises within an incarnation.
-  bool is_current = false;         // See Currency.
-  bool may_commit = false;
-  std::array<Incarnation, kReplicaCount> incarnations{};  // As the sender knows them, by rank.
-  std::uint64_t highest_completion_sequence = 0;
-  std::uint64_t write_generation = 0;  // Of the two sizes below.
-  std::uint64_t accepted_size = 0;     // Where the next append must start.
-  std::uint64_t released_size = 0;     // The accepted prefix that has left memory.
-  std::string refusal;                 // Why its disk rejects the appends; empty if it does not.
-  bool is_refusal_permanent = false;
-  HAUL_FIELDS(copy, position, reply_number, is_current, may_commit, incarnations,
-              highest_completion_sequence, write_generation, accepted_size, released_size, refusal,
-              is_refusal_permanent)
+// Answered once `state` is durable, and the repair has ended or has run for a while.
+struct SyncRequest {
+  VersionKey key;
+  UploadState state;
+  std::uint64_t repair_size = 0;
+  HAUL_FIELDS(key, state, repair_size)
+};
+
+struct SyncReply {
+  ReplicaStanding standing;
+  std::optional<CopyStatus> copy;  // Empty if the index cannot be read.
+  std::optional<Failure> failure;  // Of that read, the merge or the repair.
+  HAUL_FIELDS(standing, copy, failure)
+};
+
+struct GrantRequest {
+  VersionKey key;  // From make_reservation_key().
+  upload::Ordinal ordinal;
+  HAUL_FIELDS(key, ordinal)
+};
+
+struct GrantReply {
+  ReplicaStanding standing;
+  upload::Ordinal ordinal;  // From the request.
+  bool is_granted = false;
+  upload::Ordinal highest_ordinal;  // Before the request.
+  std::optional<Failure> failure;
+  HAUL_FIELDS(standing, ordinal, is_granted, highest_ordinal, failure)
 };
 
 // A position in another server's changes.
@@ -99,38 +179,14 @@ struct ChangeCursor {
 
 struct ChangesRequest {
   ChangeCursor cursor;
-  std::optional<storage::UploadIdentity> after;
+  std::optional<VersionKey> after;
   HAUL_FIELDS(cursor, after)
 };
 
 struct Change {
-  storage::UploadIdentity identity;
-  storage::UploadState state;
-  HAUL_FIELDS(identity, state)
-};
-
-struct ChangesReply {
-  std::optional<storage::UploadIdentity> after;  // From the request.
-  std::vector<Change> changes;
-  std::optional<storage::UploadIdentity> next;
-  // Both as of the start of this page.
-  std::uint64_t change_sequence = 0;
-  std::vector<PartitionIndex> current_moving_partitions;
-  HAUL_FIELDS(after, changes, next, change_sequence, current_moving_partitions)
-};
-
-struct ListRequest {
-  std::optional<std::string> truck;
-  std::optional<std::string> name;
-  std::optional<storage::UploadIdentity> after;
-  std::uint32_t limit = 0;
-  HAUL_FIELDS(truck, name, after, limit)
-};
-
-struct ListedCopy {
-  storage::UploadIdentity identity;
-  CopyStatus copy;
-  HAUL_FIELDS(identity, copy)
+  VersionKey key;
+  UploadState state;
+  HAUL_FIELDS(key, state)
 };
 
 struct KnownIncarnation {
@@ -139,29 +195,70 @@ struct KnownIncarnation {
   HAUL_FIELDS(server, incarnation)
 };
 
+// `known` is sorted by server.
+Incarnation find_incarnation(const std::vector<KnownIncarnation>& known, ServerId server);
+
+// The sender of a pass over its changes, as it was at the start of that pass.
+struct SourceStanding {
+  Incarnation incarnation = 0;
+  std::uint64_t change_sequence = 0;
+  bool is_blank = false;  // See NodeMetadata.
+  // Only for the partitions that a handoff moves. All are sorted.
+  std::vector<PartitionIndex> recovered_partitions;
+  std::vector<PartitionIndex> current_partitions;
+  std::vector<KnownIncarnation> incarnations;
+  HAUL_FIELDS(incarnation, change_sequence, is_blank, recovered_partitions, current_partitions,
+              incarnations)
+};
+
+struct ChangesReply {
+  std::optional<VersionKey> after;  // From the request.
+  bool is_refused = false;          // For now.
+  SourceStanding source;            // After the first page, only its incarnation.
+  std::vector<Change> changes;
+  std::optional<VersionKey> next;
+  HAUL_FIELDS(after, is_refused, source, changes, next)
+};
+
+struct ListRequest {
+  std::optional<std::string> truck;
+  std::optional<std::string> name;
+  std::string name_prefix;
+  std::optional<VersionKey> after;
+  std::uint32_t limit = 0;
+  HAUL_FIELDS(truck, name, name_prefix, after, limit)
+};
+
+struct ListedCopy {
+  VersionKey key;
+  CopyStatus copy;
+  HAUL_FIELDS(key, copy)
+};
+
 struct ListReply {
   std::vector<PartitionIndex> current_partitions;  // Sorted. The reply covers only these.
   std::vector<ListedCopy> copies;
-  std::optional<storage::UploadIdentity> next;
+  std::optional<VersionKey> next;
   std::vector<KnownIncarnation> incarnations;
   HAUL_FIELDS(current_partitions, copies, next, incarnations)
 };
 
 struct ReadRequest {
-  storage::UploadIdentity identity;
-  std::uint64_t generation = 0;
+  VersionKey key;
   std::uint64_t offset = 0;
-  bool requires_verified_copy = false;
-  HAUL_FIELDS(identity, generation, offset, requires_verified_copy)
+  std::optional<upload::Seal> seal;  // Only from a copy that has matched it.
+  HAUL_FIELDS(key, offset, seal)
 };
 
 struct ReadReply {
   SharedBytes data;
-  bool is_absent = false;  // Without data and without this flag, the read failed for now.
-  HAUL_FIELDS(data, is_absent)
+  // Without data. kNotFound means that this disk does not have the bytes.
+  std::optional<Failure> failure;
+  UploadState state;
+  HAUL_FIELDS(data, failure, state)
 };
 
-// For cluster_runtime::ServerQueries. These never reach a node.
+// See Node::send_query().
 struct QueryRequest {
   SharedBytes payload;
   HAUL_FIELDS(payload)
@@ -172,25 +269,79 @@ struct QueryReply {
   HAUL_FIELDS(payload)
 };
 
-using MessageBody = std::variant<MapRequest, MapReply, ProbeRequest, ProbeReply, UploadRequest,
-                                 UploadReply, ChangesRequest, ChangesReply, ListRequest, ListReply,
-                                 ReadRequest, ReadReply, QueryRequest, QueryReply>;
+using MessageBody =
+    std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest, GrantReply,
+                 ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply,
+                 QueryRequest, QueryReply, MapNotice, UnknownAlternative>;
 
 struct PeerMessage {
-  std::uint8_t format_version = kPeerFormatVersion;
-  Incarnation incarnation = 0;
-  // Only map and probe messages pass between servers whose maps differ.
-  std::uint64_t map_version = 0;
-  std::uint64_t map_fingerprint = 0;
   OperationId operation_id = 0;
-  bool is_rebuilding = false;  // See rebuild_notices.h.
   MessageBody body;
-  HAUL_FIELDS(format_version, incarnation, map_version, map_fingerprint, operation_id,
-              is_rebuilding, body)
+  HAUL_FIELDS(operation_id, body)
 };
 
-Buffer encode_peer_message(const PeerMessage& message);
+// See HealthMonitor.
+struct ServerHealth {
+  bool is_failing = false;     // Its store cannot commit, or its peers cannot reach it.
+  std::uint32_t delay_us = 0;  // What it adds to each commit of the trucks that enter through it.
+  std::uint64_t entry_bytes_per_second = 0;
+  HAUL_FIELDS(is_failing, delay_us, entry_bytes_per_second)
+};
+
+// What every frame says about its sender.
+struct ServerCondition {
+  std::optional<ClusterId> cluster_id;
+  // Only queries and maps pass between servers whose maps differ.
+  std::uint64_t map_version = 0;
+  std::uint64_t map_fingerprint = 0;
+  bool is_caught_up = false;
+  bool is_rebuilding = false;
+  bool is_congested = false;  // Its disk is behind, so it must be sent no chunks.
+  ServerHealth health;
+
+  [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
+    return cluster_id && cluster_id == other.cluster_id;
+  }
+  [[nodiscard]] bool shares_map(const ServerCondition& other) const {
+    return shares_cluster(other) && map_version != 0 && map_fingerprint == other.map_fingerprint;
+  }
+  HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
+              health)
+};
+
+// Each keeps its own order, so that replies and small files do not wait behind bulk data.
+enum class Channel : std::uint8_t { kControl = 0, kBulk = 1 };
+inline constexpr std::size_t kChannelCount = 2;
+
+// Frames may be lost, duplicated, delayed and reordered. PeerLink explains the fields.
+struct PeerFrame {
+  std::uint32_t min_protocol_version = kMinPeerProtocolVersion;
+  std::uint32_t max_protocol_version = kMaxPeerProtocolVersion;
+  Incarnation incarnation = 0;
+  Incarnation recipient_incarnation = 0;
+  std::uint64_t challenge = 0;
+  std::uint64_t response = 0;
+  std::uint64_t serial_number = 0;  // Orders the conditions over both channels.
+  Channel channel = Channel::kControl;
+  std::uint64_t frame_number = 0;  // In its channel; 0 if it needs no acknowledgement.
+  std::uint64_t received_control_number = 0;
+  std::uint64_t received_bulk_number = 0;
+  std::uint64_t reset_count = 0;
+  ServerCondition condition;
+  std::vector<PeerMessage> messages;
+  HAUL_FIELDS(min_protocol_version, max_protocol_version, incarnation, recipient_incarnation,
+              challenge, response, serial_number, channel, frame_number, received_control_number,
+              received_bulk_number, reset_count, condition, messages)
+};
+
+// Approximate encoded sizes, for limits on pages, frames and queues.
+std::size_t estimate_size(const VersionKey& key, const UploadState& state);
+std::size_t estimate_size(const MessageBody& body);
+std::size_t estimate_size(const PeerFrame& frame);
+
+Buffer encode_peer_frame(const PeerFrame& frame);
+void append_peer_frame(Buffer& output, const PeerFrame& frame);
 // The result's data refers to `input`.
-Expected<PeerMessage> decode_peer_message(const SharedBytes& input);
+Expected<PeerFrame> decode_peer_frame(const SharedBytes& input);
 
 }  // namespace haul::cluster

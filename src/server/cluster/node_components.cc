@@ -1,71 +1,54 @@
 #include "server/cluster/node_components.h"
 
-#include "server/cluster/rebuild_notices.h"
-
 namespace haul::cluster {
 namespace {
 
 constexpr Duration kPeriodicInterval = 250ms;
-constexpr Duration kExpiryInterval = 1s;
-constexpr Duration kMapMessageInterval = 50ms;
+// A longer time between two calls of process() is a pause, during which writes bypass the server.
+constexpr Duration kPauseThreshold = 3 * kPeriodicInterval;
 
-std::set<std::pair<std::string, std::string>> list_members(const ClusterMap& map) {
-  std::set<std::pair<std::string, std::string>> members;
-  for (const ServerEntry& server : map.servers) {
-    if (server.is_member()) members.emplace(server.name, server.zone);
-  }
-  return members;
-}
-
-Expected<> check_succession(const ClusterMap& known, const ClusterMap& next) {
-  if (next.version == known.version) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "the cluster map differs from the stored one, but both have version={}",
-                      known.version);
-  }
-  if (next.partition_count != known.partition_count) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "partition_count={} differs from the stored value {}", next.partition_count,
-                      known.partition_count);
-  }
-  if (next.epoch < known.epoch ||
-      (next.epoch == known.epoch && list_members(next) != list_members(known))) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "cluster map version={} changes the servers or zones of version={} without a "
-                      "handoff; membership changes need etcd",
-                      next.version, known.version);
-  }
-  return {};
+bool needs_same_map(const MessageBody& body) {
+  return !std::holds_alternative<MapNotice>(body) && !std::holds_alternative<QueryRequest>(body) &&
+         !std::holds_alternative<QueryReply>(body);
 }
 
 }  // namespace
-
-Node::Components::Components(NodeConfig config, storage::Store& store, RandomSource& random,
-                             TimePoint now, PeerSink sink)
-    : context(std::move(config), store, random, now,
-              [this](ServerId recipient, PeerMessage message) {
-                if (recipient == context.self) {
-                  post_message(recipient, std::move(message));
-                } else {
-                  unsent_messages_.emplace_back(recipient, std::move(message));
-                }
-              }),
-      peer_sink_(std::move(sink)) {}
 
 Expected<> Node::Components::load_metadata() {
   HAUL_TRY(metadata.load_metadata());
   context.store.add_observer([this](const storage::UploadRecord& record) {
     context.post_event([this, record] {
       copies.handle_record(record);
+      writers.handle_record(record);
       repairs.handle_record(record);
     });
   });
-  if (metadata.get_map()) adopt_map(*metadata.get_map());
+  context.condition.cluster_id = metadata.get_cluster_id();
+  if (context.config.is_single) {
+    adopt_map(make_single_server_map(context.config.name));
+  } else if (const std::optional<ClusterMap>& map = metadata.get_map()) {
+    adopt_map(*map);
+  }
   return {};
 }
 
-Expected<> Node::Components::offer_map(const ClusterMap& map) {
+Expected<> Node::Components::update_map(const ClusterMap& map) {
+  HAUL_CHECK(!context.config.is_single);
+  context.cluster_mismatch = identity.find_mismatch(map);
+  if (context.cluster_mismatch) return make_unexpected(*context.cluster_mismatch);
+  HAUL_TRY(offer_map(map));
+  // An older map shows that its source has lost changes, or that this disk is another cluster's.
+  if (map.version == context.get_map_version()) {
+    has_read_latest_map_ = true;
+    if (map.cluster_id && !metadata.get_cluster_id()) metadata.set_cluster_id(*map.cluster_id);
+  }
+  update_condition();
+  return {};
+}
+
+Expected<> Node::Components::offer_map(ClusterMap map) {
   HAUL_TRY(validate_map(map));
+  map.cluster_id.reset();
   if (context.placement) {
     const ClusterMap& known = context.placement->get_map();
     if (map.version < known.version || map == known) return {};
@@ -78,97 +61,201 @@ Expected<> Node::Components::offer_map(const ClusterMap& map) {
 
 void Node::Components::adopt_map(const ClusterMap& map) {
   context.placement = std::make_shared<const Placement>(map);
-  const std::vector<ServerId> restarted_peers = currency.adopt_placement(context.placement);
-  for (const ServerId peer : restarted_peers) metadata.set_cursor(peer, {});
-  if (!restarted_peers.empty()) copies.forget_unacknowledged_sizes();
+  context.condition.map_version = map.version;
+  context.condition.map_fingerprint = context.placement->get_fingerprint();
+  for (const ServerId peer : catch_up_state.adopt_placement(context.placement)) {
+    metadata.set_cursor(peer, {}, 0);
+  }
+  copies.forget_stale_partitions();
   audit.handle_map_change();
-  context.restart_operations();
-  catch_up.start_needed_merges();
+  health.publish_routes();
+  restart_exchanges();
+  catch_up.handle_map_change();
 }
 
-void Node::Components::post_message(ServerId sender, PeerMessage message) {
-  context.post_event(
-      [this, sender, message = std::move(message)]() mutable { handle_message(sender, message); });
+void Node::Components::restart_exchanges() {
+  if (!context.placement) return;
+  for (const ServerEntry& server : context.placement->get_map().servers) {
+    if (server.name != context.config.name) context.links.use_link(compute_server_id(server.name));
+  }
+  for (const ServerId peer : context.links.list_peers()) {
+    writers.end_subscriptions(peer);
+    context.links.use_link(peer).discard_unsent_messages();
+    context.links.use_link(peer).request_resend(context.now);
+  }
+  writers.end_subscriptions(context.self);
+  context.local_messages.clear();
+  context.visit_operations(&Operation::send_requests);
+}
+
+void Node::Components::update_condition() {
+  ServerCondition& condition = context.condition;
+  const auto get_flags = [&] {
+    return std::tuple(condition.is_caught_up, condition.is_rebuilding, condition.is_congested);
+  };
+  const auto previous_flags = get_flags();
+  if (condition.cluster_id != metadata.get_cluster_id()) {
+    condition.cluster_id = metadata.get_cluster_id();
+    if (!context.config.is_single) restart_exchanges();
+  }
+  if (has_read_latest_map_ && !metadata.is_blank()) catch_up_state.confirm_map();
+  condition.is_caught_up = catch_up_state.is_caught_up();
+  condition.is_rebuilding = is_rebuild_requested || restoration.is_needed();
+  condition.is_congested = writers.get_buffered_bytes() * (condition.is_congested ? 3 : 2) >
+                           context.config.max_replica_buffered_bytes;
+  if (get_flags() == previous_flags) return;
+  for (const ServerId peer : context.links.list_peers()) {
+    context.links.use_link(peer).send_ping(context.now);
+  }
+}
+
+void Node::Components::process_inputs(TimePoint now) {
+  const bool was_paused = now - std::exchange(context.now, now) > kPauseThreshold;
+  if (was_paused) catch_up.note_missed_writes();
+  for (auto& [sender, frame] : std::exchange(received_frames, {})) handle_frame(sender, frame);
+  update_condition();
+  for (ingest::IngestRequest& request : std::exchange(received_requests, {})) {
+    entry.handle_request(std::move(request));
+  }
+  if (now >= next_periodic_time_) run_periodic_work();
+  do {
+    for (PeerMessage& message : std::exchange(context.local_messages, {})) {
+      handle_message(context.self, message);
+    }
+    context.run_events();
+    identity.advance_search();
+    if (identity.get_durable_id()) restoration.advance_restoration();
+    update_condition();
+    context.run_timers();
+    repairs.start_due_repairs();
+    entry.send_changes();
+    writers.send_statuses();
+  } while (!context.local_messages.empty());
+  context.links.send_frames(now, context.condition);
+}
+
+TimePoint Node::Components::get_next_deadline() const {
+  if (!received_frames.empty() || !received_requests.empty()) return context.now;
+  return std::min({context.get_next_deadline(), next_periodic_time_, repairs.get_next_deadline()});
+}
+
+void Node::Components::handle_frame(ServerId sender, PeerFrame& frame) {
+  if (context.condition.cluster_id && frame.condition.cluster_id &&
+      !context.condition.shares_cluster(frame.condition)) {
+    ++context.counters.foreign_frame_count;
+    return;
+  }
+  PeerLink& link = context.links.use_link(sender);
+  const PeerLink::Reception reception = link.receive_frame(context.now, frame);
+  if (reception.has_lost_requests) {
+    writers.end_subscriptions(sender);
+    catch_up.note_missed_writes();
+  }
+  if (reception.needs_resend) notified_map_versions_.erase(sender);
+  if (reception.is_authentic) handle_condition(sender, link.get_condition());
+  if (reception.needs_resend) {
+    ++context.counters.link_reset_count;
+    context.visit_operations([&](Operation& operation) { operation.resend_request(sender); });
+  }
+  if (!reception.is_deliverable || !context.condition.shares_cluster(frame.condition)) return;
+  for (PeerMessage& message : frame.messages) {
+    if (!needs_same_map(message.body) || context.condition.shares_map(frame.condition)) {
+      handle_message(sender, message);
+    }
+  }
+}
+
+void Node::Components::handle_condition(ServerId sender, const ServerCondition& condition) {
+  if (condition.is_rebuilding) {
+    context.rebuilding_peers.insert(sender);
+  } else {
+    context.rebuilding_peers.erase(sender);
+  }
+  health.note_contact();
+  if (context.condition.shares_map(condition)) {
+    if (condition.is_caught_up) catch_up_state.note_witness(sender);
+  } else if (condition.map_version == context.get_map_version()) {
+    context.counters.map_conflict_count +=
+        condition.map_fingerprint != context.condition.map_fingerprint ? 1 : 0;
+  } else if (const std::uint64_t version = context.get_map_version();
+             context.condition.shares_cluster(condition) && condition.map_version < version &&
+             std::exchange(notified_map_versions_[sender], version) != version) {
+    context.send_message(sender, 0, MapNotice{context.placement->get_map()});
+  }
 }
 
 void Node::Components::handle_message(ServerId sender, PeerMessage& message) {
-  context.silent_peers.erase(sender);
-  context.peer_message_times[sender] = context.now;
-  note_rebuild_state(context, sender, message);
-  if (handle_control_message(sender, message)) return;
-  if (message.map_version != context.get_map_version() || !context.placement) {
-    reconcile_maps(sender, message.map_version);
-    return;
-  }
-  if (message.map_fingerprint != context.placement->get_fingerprint()) {
-    ++context.counters.map_conflict_count;
-    return;
-  }
   const OperationId id = message.operation_id;
-  if (auto* upload = std::get_if<UploadRequest>(&message.body)) {
-    replica.handle_request(sender, id, std::move(*upload));
-  } else if (const auto* list = std::get_if<ListRequest>(&message.body)) {
-    replica.handle_request(sender, id, *list);
-  } else if (const auto* read = std::get_if<ReadRequest>(&message.body)) {
-    replica.handle_request(sender, id, *read);
-  } else if (const auto* changes = std::get_if<ChangesRequest>(&message.body)) {
-    change_feed.handle_request(sender, message.incarnation, id, *changes);
-  } else {
-    if (const auto* reply = std::get_if<UploadReply>(&message.body)) {
-      entry.acknowledge_bytes(sender, reply->position);
-    }
-    if (Operation* operation = context.find_operation(id)) operation->handle_reply(sender, message);
+  MessageBody& body = message.body;
+  if (auto* write = std::get_if<WriteRequest>(&body)) {
+    writers.handle_request(sender, id, std::move(*write));
+  } else if (auto* sync = std::get_if<SyncRequest>(&body)) {
+    replica.handle_request(context.identify_requester(sender, id), std::move(*sync));
+  } else if (const auto* list = std::get_if<ListRequest>(&body)) {
+    replica.handle_request(context.identify_requester(sender, id), *list);
+  } else if (const auto* read = std::get_if<ReadRequest>(&body)) {
+    replica.handle_request(context.identify_requester(sender, id), *read);
+  } else if (const auto* grant = std::get_if<GrantRequest>(&body)) {
+    grants.handle_request(context.identify_requester(sender, id), *grant);
+  } else if (const auto* changes = std::get_if<ChangesRequest>(&body)) {
+    change_feed.handle_request(context.identify_requester(sender, id), *changes);
+  } else if (const auto* query = std::get_if<QueryRequest>(&body)) {
+    answer_query(context.identify_requester(sender, id), *query);
+  } else if (const auto* notice = std::get_if<MapNotice>(&body)) {
+    if (!offer_map(notice->map)) ++context.counters.map_conflict_count;
+  } else if (Operation* operation = context.find_operation(id)) {
+    operation->handle_reply(sender, body);
   }
 }
 
-// Returns false for a message that is valid only under its own map.
-bool Node::Components::handle_control_message(ServerId sender, const PeerMessage& message) {
-  if (const auto* probe_reply = std::get_if<ProbeReply>(&message.body)) {
-    incarnations.handle_probe_reply(sender, message.incarnation, *probe_reply);
-    return true;
-  }
-  if (const auto* probe = std::get_if<ProbeRequest>(&message.body)) {
-    context.send_message(sender, 0, ProbeReply{probe->nonce});
-  } else if (const auto* map_reply = std::get_if<MapReply>(&message.body)) {
-    if (!offer_map(map_reply->map)) ++context.counters.map_conflict_count;
-  } else if (std::holds_alternative<MapRequest>(message.body)) {
-    reconcile_maps(sender, message.map_version);
-  }
-  incarnations.observe_message(sender, message.incarnation);
-  return std::holds_alternative<ProbeRequest>(message.body) ||
-         std::holds_alternative<MapReply>(message.body) ||
-         std::holds_alternative<MapRequest>(message.body);
-}
-
-void Node::Components::reconcile_maps(ServerId peer, std::uint64_t peer_map_version) {
-  if (peer == context.self || peer_map_version == context.get_map_version()) return;
-  TimePoint& next_time = next_map_message_times_[peer];
-  if (context.now < next_time) return;
-  next_time = context.now + kMapMessageInterval;
-  if (peer_map_version < context.get_map_version()) {
-    context.send_message(peer, 0, MapReply{context.placement->get_map()});
-  } else {
-    context.send_message(peer, 0, MapRequest{});
-  }
-}
-
-void Node::Components::send_messages() {
-  context.counters.sent_message_count += unsent_messages_.size();
-  for (auto& [recipient, message] : std::exchange(unsent_messages_, {})) {
-    peer_sink_(recipient, std::move(message));
-  }
+void Node::Components::answer_query(const Requester& requester, const QueryRequest& request) {
+  if (!query_handler) return;
+  query_handler(request.payload.view, context.defer_callback([this, requester](Buffer answer) {
+    context.send_reply(requester, QueryReply{SharedBytes::take(std::move(answer))});
+  }));
 }
 
 void Node::Components::run_periodic_work() {
-  next_periodic_time = context.now + kPeriodicInterval;
+  next_periodic_time_ = context.now + kPeriodicInterval;
   metadata.write_changes();
-  catch_up.run_anti_entropy();
+  catch_up.start_due_merges();
   audit.advance_scan();
-  send_rebuild_probes(context);
-  if (context.now >= next_expiry_time_) {
-    next_expiry_time_ = context.now + kExpiryInterval;
-    copies.expire_copies();
+  replica.report_repair_progress();
+  health.check_health();
+  // An entry server that has died leaves its subscriptions behind.
+  for (const ServerId peer : context.links.list_peers()) {
+    if (writers.has_subscription(peer) && health.is_down(peer)) {
+      writers.end_subscriptions(peer);
+      context.links.use_link(peer).request_resend(context.now);
+    }
   }
+}
+
+bool Node::Components::may_lack_copies(TimePoint now) const {
+  return audit.is_running() || now - context.now > kPauseThreshold ||
+         !catch_up.has_merged_recently(now);
+}
+
+std::string Node::Components::find_unready_cause() const {
+  if (context.cluster_mismatch) return context.cluster_mismatch->message;
+  if (!context.placement) return "the cluster map is not known yet";
+  if (!metadata.get_cluster_id() && (!context.config.is_single || restoration.is_needed())) {
+    return identity.describe_search();
+  }
+  if (!catch_up_state.is_caught_up()) {
+    return fmt::format(
+        "catching up: {} of {} partitions need an answer from another replica{}{}",
+        catch_up_state.get_stale_partition_count(), catch_up_state.get_own_partitions().size(),
+        context.counters.map_conflict_count > 0 ? "; a peer has a conflicting map" : "",
+        context.counters.foreign_frame_count > 0
+            ? "; a peer has another cluster_id than this data directory"
+            : "");
+  }
+  if (const std::optional<Error> error = context.find_suspension()) {
+    return error->message +
+           (restoration.get_failure().empty() ? "" : ": " + restoration.get_failure());
+  }
+  return health.describe_failure();
 }
 
 }  // namespace haul::cluster

@@ -4,47 +4,71 @@
 #include "server/cluster/audit.h"
 #include "server/cluster/catch_up.h"
 #include "server/cluster/change_feed.h"
+#include "server/cluster/cluster_identity.h"
 #include "server/cluster/entry_service.h"
+#include "server/cluster/grant_service.h"
+#include "server/cluster/health_monitor.h"
+#include "server/cluster/index_restoration.h"
 #include "server/cluster/node.h"
+#include "server/cluster/quorum_catalog.h"
 #include "server/cluster/replica_service.h"
+#include "server/cluster/replica_writers.h"
 
 namespace haul::cluster {
 
 struct Node::Components {
   Components(NodeConfig config, storage::Store& store, RandomSource& random, TimePoint now,
-             PeerSink sink);
+             PeerSink sink)
+      : context(std::move(config), store, random, now, std::move(sink)) {}
 
   Expected<> load_metadata();
-  // Fails if `map` contradicts the known one. Ignores an older one.
-  Expected<> offer_map(const ClusterMap& map);
-  void post_message(ServerId sender, PeerMessage message);
-  void run_periodic_work();
-  void send_messages();
-  [[nodiscard]] bool has_unsent_messages() const { return !unsent_messages_.empty(); }
+  Expected<> update_map(const ClusterMap& map);
+  void process_inputs(TimePoint now);
+  // Brings context.condition up to date, and tells the peers what they cannot wait to learn.
+  void update_condition();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool may_lack_copies(TimePoint now) const;
+  [[nodiscard]] std::string find_unready_cause() const;
 
   Context context;
   NodeMetadata metadata{context};
-  IncarnationTable incarnations{context};
-  Currency currency{context.self};
-  LocalCopies copies{context, [this](const LocalCopy& copy) { replica.mark_changed(copy); }};
-  RepairQueue repairs{context, copies};
-  Audit audit{context, currency, copies, repairs};
-  ReplicaService replica{context, currency, incarnations, copies, repairs};
-  ChangeFeed change_feed{context, currency, incarnations, metadata};
-  CatchUp catch_up{context, currency, metadata, copies};
+  ClusterIdentity identity{context, metadata};
+  CatchUpState catch_up_state{context.self};
+  IndexRestoration restoration{context, catch_up_state, metadata};
+  LocalCopies copies{context, catch_up_state};
+  RepairQueue repairs{context, copies,
+                      [this](const VersionKey& key) { return writers.is_being_written(key); }};
+  Audit audit{context, catch_up_state, copies, repairs};
+  ReplicaWriters writers{context, copies, repairs};
+  ReplicaService replica{context, catch_up_state, copies, repairs};
+  GrantService grants{context, copies};
+  ChangeFeed change_feed{context, catch_up_state, metadata};
+  CatchUp catch_up{context, catch_up_state, metadata, copies};
   EntryService entry{context};
-  TimePoint next_periodic_time;
+  QuorumCatalog catalog{context};
+  Router router{context.self};
+  HealthMonitor health{context, router};
+
+  QueryHandler query_handler;
+  bool is_rebuild_requested = false;
+  std::vector<ingest::IngestRequest> received_requests;
+  std::vector<std::pair<ServerId, PeerFrame>> received_frames;
 
  private:
+  // Fails if `map` contradicts the known one. Ignores an older one.
+  Expected<> offer_map(ClusterMap map);
   void adopt_map(const ClusterMap& map);
+  // Ends every subscription, and repeats every request, in both directions.
+  void restart_exchanges();
+  void handle_frame(ServerId sender, PeerFrame& frame);
+  void handle_condition(ServerId sender, const ServerCondition& condition);
   void handle_message(ServerId sender, PeerMessage& message);
-  bool handle_control_message(ServerId sender, const PeerMessage& message);
-  void reconcile_maps(ServerId peer, std::uint64_t peer_map_version);
+  void answer_query(const Requester& requester, const QueryRequest& request);
+  void run_periodic_work();
 
-  PeerSink peer_sink_;
-  std::vector<std::pair<ServerId, PeerMessage>> unsent_messages_;
-  std::map<ServerId, TimePoint> next_map_message_times_;
-  TimePoint next_expiry_time_;
+  bool has_read_latest_map_ = false;
+  std::map<ServerId, std::uint64_t> notified_map_versions_;
+  TimePoint next_periodic_time_;
 };
 
 }  // namespace haul::cluster

@@ -10,7 +10,9 @@
 namespace haul::cluster {
 
 struct NodeConfig {
-  std::string name;  // As in the cluster map and in the server's certificate.
+  std::string name;          // As in the cluster map and in the server's certificate.
+  bool is_single = false;    // A replica set of one, without a map.
+  bool has_webhook = false;  // Each completion waits for its event.
   // Limits background repair. Repair that a client waits for is not limited.
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
   // One peer's changes are merged per interval, so this traffic is linear in the server count.
@@ -19,6 +21,8 @@ struct NodeConfig {
   Duration max_append_delay = 100ms;
   // A replica that is further behind gets no more appends, and later repairs itself.
   std::uint64_t max_peer_unacknowledged_bytes = 32 * kMebibyte;
+  // Committed bytes that stay in memory for replicas that have not been sent them yet.
+  std::uint64_t max_retained_bytes = 128 * kMebibyte;
   // Appended bytes that wait for this server's disk. Further appends are discarded.
   std::uint64_t max_replica_buffered_bytes = 512 * kMebibyte;
   // After this long without progress a query fails as unavailable and a writer must reopen.
@@ -32,6 +36,11 @@ struct NodeConfig {
 // Totals since the process started.
 struct NodeCounters {
   std::uint64_t sent_message_count = 0;
+  std::uint64_t sent_frame_count = 0;
+  std::uint64_t link_reset_count =
+      0;  // Times that requests were repeated because frames were lost.
+  std::uint64_t foreign_frame_count = 0;  // From servers of another cluster.
+  std::uint64_t redirection_count = 0;
   std::uint64_t committed_byte_count = 0;  // Through this server as the entry point.
   std::uint64_t completion_count = 0;
   std::uint64_t unavailable_count = 0;  // Operations that timed out.
@@ -40,7 +49,7 @@ struct NodeCounters {
   std::uint64_t merged_change_count = 0;    // Those that this disk lacked.
   std::uint64_t repaired_byte_count = 0;
   std::uint64_t unrepairable_count = 0;
-  std::uint64_t lost_upload_count = 0;  // Generations ended because no replica held their bytes.
+  std::uint64_t lost_upload_count = 0;      // Resumed below an offset that their truck was told.
   std::uint64_t released_upload_count = 0;  // Copies deleted after a handoff.
   std::uint64_t map_conflict_count = 0;     // Messages under another map of the same version.
 };
@@ -52,9 +61,14 @@ struct NodeStatus {
   std::uint64_t pending_repair_count = 0;
   std::uint64_t operation_count = 0;
   std::uint64_t buffered_bytes = 0;
-  bool is_auditing = false;   // The scan for incomplete copies has not ended.
-  std::string rebuild_cause;  // Empty unless a server is rebuilding the index.
+  // It may lack copies that pending_repair_count does not include yet.
+  bool is_auditing = false;
+  std::string unready_cause;  // Empty if it answers uploads and queries.
   NodeCounters counters;
+  std::uint64_t unreachable_server_count = 0;
+  // Of the cluster's partitions, those with two or three replicas that this server cannot reach.
+  std::uint64_t unavailable_partition_count = 0;
+  std::uint64_t delay_us = 0;  // See ServerHealth.
 
   [[nodiscard]] bool is_caught_up() const { return map_version > 0 && stale_partition_count == 0; }
 };

@@ -1,50 +1,99 @@
 #include "server/cluster/node_metadata.h"
 
-#include "server/cluster/node.h"
-
 namespace haul::cluster {
 namespace {
 
+constexpr const char* kMetadataKey = "cluster";
+constexpr std::uint8_t kFormatVersion = 2;  // The value's first byte.
 constexpr std::size_t kMaxStartCount = 64;
-// A start merges again what changed in this much time before the stop.
+// A start merges again what changed in this much time before the stop, up to this many records.
 constexpr Duration kCursorWriteInterval = 10s;
+constexpr std::size_t kMaxUnwrittenChangeCount = 2000;
 
 }  // namespace
+
+std::optional<NodeMetadata::Value> NodeMetadata::decode_value(Bytes stored) {
+  if (stored[0] == kFormatVersion) return decode_tagged<Value>(stored.subspan(1));
+  Value value;
+  Decoder decoder(stored.subspan(1));
+  const bool is_valid = stored[0] == 1 && decoder.read(value.server_name) &&
+                        decoder.read(value.starts) && decoder.read(value.cursors) &&
+                        decoder.read(value.map) && decoder.get_remaining().empty();
+  if (!is_valid) return std::nullopt;
+  // The migration of the index has renumbered the changes.
+  value.starts.clear();
+  value.cursors.clear();
+  return value;
+}
 
 Expected<> NodeMetadata::load_metadata() {
   const Buffer stored = context_.store.get_metadata(kMetadataKey);
   const storage::StorageStatistics statistics = context_.store.get_statistics();
-  if (stored.empty() && statistics.complete_upload_count + statistics.partial_upload_count > 0) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "the data directory holds the uploads of a single server; a cluster server "
-                      "needs its own directory or an empty one");
-  }
   if (!stored.empty()) {
-    std::optional<Value> value = decode<Value>(Bytes(stored));
-    if (!value || value->format_version != value_.format_version) {
-      return make_error(ErrorCause::kFailed, "the cluster metadata has an unknown format");
-    }
-    if (value->server_name != context_.config.name) {
-      return make_error(ErrorCause::kInvalidArgument,
-                        "the data directory belongs to server {}, not to {}", value->server_name,
-                        context_.config.name);
+    std::optional<Value> value = decode_value(stored);
+    if (!value || (value->map && !validate_map(*value->map))) {
+      return make_error(ErrorCause::kDamaged, "the cluster metadata has an unknown format");
     }
     value_ = std::move(*value);
+  } else {
+    value_.is_blank = true;
   }
-  value_.server_name = context_.config.name;
+  // A single server had no metadata in format 1.
+  const bool has_uploads = statistics.complete_upload_count + statistics.partial_upload_count > 0;
+  if (stored.empty() && has_uploads) value_.is_blank = false;
+  if (value_.server_name.empty() && !has_uploads && !context_.config.is_single) {
+    value_ = {.server_name = context_.config.name, .is_blank = true};
+  }
+  HAUL_TRY(check_owner());
   if (value_.starts.size() == kMaxStartCount) value_.starts.erase(value_.starts.begin());
   value_.starts.push_back({context_.incarnation, context_.store.get_change_sequence()});
   write_changes();
   return {};
 }
 
+Expected<> NodeMetadata::check_owner() const {
+  const NodeConfig& config = context_.config;
+  if (value_.server_name == (config.is_single ? "" : config.name)) return {};
+  if (config.is_single) {
+    // Alone, it would commit after one sync and call the other replicas' uploads absent.
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the data directory belongs to a cluster, but neither a cluster map nor etcd "
+                      "is configured");
+  }
+  if (value_.server_name.empty()) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the data directory holds the uploads of a single server; a cluster server "
+                      "needs its own directory or an empty one");
+  }
+  return make_error(ErrorCause::kInvalidArgument,
+                    "the data directory belongs to server {}, not to {}", value_.server_name,
+                    config.name);
+}
+
 void NodeMetadata::set_map(const ClusterMap& map) {
   value_.map = map;
+  write_revision();
+}
+
+void NodeMetadata::set_cluster_id(const ClusterId& id) {
+  value_.cluster_id = id;
+  id_revision_ = revision_ + 1;
+  write_revision();
+}
+
+void NodeMetadata::clear_blank() {
+  value_.is_blank = false;
+  write_revision();
+}
+
+void NodeMetadata::write_revision() {
   ++revision_;
   write_changes();
 }
 
-void NodeMetadata::set_cursor(ServerId peer, const ChangeCursor& cursor) {
+void NodeMetadata::set_cursor(ServerId peer, const ChangeCursor& cursor, std::size_t change_count) {
+  unwritten_change_count_ += change_count;
+  if (unwritten_change_count_ >= kMaxUnwrittenChangeCount) next_write_time_ = context_.now;
   auto entry = std::ranges::lower_bound(value_.cursors, peer, {}, &PeerCursor::peer);
   if (entry == value_.cursors.end() || entry->peer != peer) {
     entry = value_.cursors.insert(entry, {peer});
@@ -58,9 +107,12 @@ void NodeMetadata::write_changes() {
   }
   is_writing_ = true;
   has_changed_cursors_ = false;
+  unwritten_change_count_ = 0;
   next_write_time_ = context_.now + kCursorWriteInterval;
+  Buffer encoded{kFormatVersion};
+  append_tagged(encoded, value_);
   context_.store.put_metadata(
-      kMetadataKey, encode(value_),
+      kMetadataKey, std::move(encoded),
       context_.defer_callback([this, revision = revision_](const Expected<>& result) {
         is_writing_ = false;
         if (!result) return;

@@ -15,14 +15,21 @@ class NodeMetadata {
   // Also appends this incarnation to the disk's history.
   Expected<> load_metadata();
   void set_map(const ClusterMap& map);
-  void set_cursor(ServerId peer, const ChangeCursor& cursor);
+  void set_cluster_id(const ClusterId& id);
+  void clear_blank();
+  // `cursor` has passed `change_count` more records.
+  void set_cursor(ServerId peer, const ChangeCursor& cursor, std::size_t change_count);
   // Writes a new map or incarnation at once, and changed cursors now and then.
   void write_changes();
 
   [[nodiscard]] const std::optional<ClusterMap>& get_map() const { return value_.map; }
+  [[nodiscard]] const std::optional<ClusterId>& get_cluster_id() const { return value_.cluster_id; }
+  // The disk was empty at a start, and has not received its history from peers or the archive.
+  [[nodiscard]] bool is_blank() const { return value_.is_blank; }
   [[nodiscard]] ChangeCursor get_cursor(ServerId peer) const;
-  // True once this incarnation and the latest map are durable.
+  // True once this incarnation, the cluster id and the latest map are durable.
   [[nodiscard]] bool is_durable() const { return durable_revision_ == revision_; }
+  [[nodiscard]] bool is_cluster_id_durable() const { return durable_revision_ >= id_revision_; }
   // The change sequence number up to which this disk's history is what `cursor`'s holder merged.
   // A restored disk issues the same numbers again, so they count only with their incarnation.
   [[nodiscard]] std::uint64_t resolve_cursor(const ChangeCursor& cursor) const;
@@ -35,20 +42,27 @@ class NodeMetadata {
   };
 
   struct Value {
-    std::uint8_t format_version = 1;
-    std::string server_name;
+    std::string server_name;           // Empty for a single server.
     std::vector<ChangeCursor> starts;  // The recent incarnations of this disk, oldest first.
     std::vector<PeerCursor> cursors;
     std::optional<ClusterMap> map;
-    HAUL_FIELDS(format_version, server_name, starts, cursors, map)
+    std::optional<ClusterId> cluster_id;
+    bool is_blank = false;
+    HAUL_FIELDS(server_name, starts, cursors, map, cluster_id, is_blank)
   };
+
+  static std::optional<Value> decode_value(Bytes stored);
+  [[nodiscard]] Expected<> check_owner() const;
+  void write_revision();
 
   Context& context_;
   Value value_;
   std::uint64_t revision_ = 1;
   std::uint64_t durable_revision_ = 0;
+  std::uint64_t id_revision_ = 0;
   bool is_writing_ = false;
   bool has_changed_cursors_ = false;
+  std::size_t unwritten_change_count_ = 0;
   TimePoint next_write_time_;
 };
 

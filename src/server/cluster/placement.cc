@@ -8,7 +8,6 @@
 namespace haul::cluster {
 namespace {
 
-using Replicas = std::array<ServerId, kReplicaCount>;
 using Zones = std::map<std::string_view, std::vector<ServerId>>;
 using ScoredServer = std::pair<std::uint64_t, ServerId>;
 
@@ -29,7 +28,7 @@ struct HighestScores {
 };
 
 // Takes the highest score of each of the best zones, then the highest remaining scores.
-Replicas select_replicas(const Zones& zones, PartitionIndex partition) {
+ServerList select_replicas(const Zones& zones, PartitionIndex partition) {
   const std::uint64_t salt = SeededRandom(partition).draw_u64();
   HighestScores zone_winners;
   HighestScores all_servers;
@@ -50,16 +49,11 @@ Replicas select_replicas(const Zones& zones, PartitionIndex partition) {
       ++selected_count;
     }
   }
-  Replicas replicas{};
-  std::ranges::transform(zone_winners.entries, replicas.begin(), &ScoredServer::second);
-  return replicas;
-}
-
-std::optional<ServerId> find_difference(const Replicas& included, const Replicas& excluded) {
-  for (const ServerId server : included) {
-    if (std::ranges::count(excluded, server) == 0) return server;
+  ServerList replicas;
+  for (const ScoredServer& winner : zone_winners.entries) {
+    if (winner != ScoredServer{}) replicas.push_back(winner.second);
   }
-  return std::nullopt;
+  return replicas;
 }
 
 // The membership before the handoff of `server`, given the one after it.
@@ -92,33 +86,34 @@ Handoffs list_handoffs(const ClusterMap& map, Zones zones) {
   return handoffs;
 }
 
-// Follows the moved replica back until a server that had received the partition fully.
-void trace_moved_replica(const Handoffs& handoffs, PartitionIndex partition, ReplicaSet& replicas) {
-  Replicas later = replicas.servers;
-  std::optional<ServerId> departed;
+void list_earlier_sets(const Handoffs& handoffs, std::uint64_t epoch, PartitionIndex partition,
+                       ReplicaSet& replicas) {
+  ServerList later = replicas.servers;
   for (const Zones& zones : handoffs.previous_zones) {
-    const Replicas earlier = select_replicas(zones, partition);
-    const std::optional<ServerId> gained = find_difference(later, earlier);
-    if (!gained || (departed && gained != departed)) return;
-    if (!departed) replicas.gaining = gained;
-    replicas.has_complete_departing = !departed;
-    departed = find_difference(earlier, later);
-    if (!handoffs.lost_servers.contains(*departed) && !replicas.contains(*departed)) {
-      replicas.departing.push_back(*departed);
+    const ServerList earlier = select_replicas(zones, partition);
+    if (!std::ranges::is_permutation(earlier, later))
+      replicas.earlier_sets.push_back({earlier, epoch});
+    for (const ServerId server : earlier) {
+      if (!replicas.is_source(server) && !handoffs.lost_servers.contains(server)) {
+        replicas.departing.push_back(server);
+      }
     }
     later = earlier;
+    --epoch;
   }
 }
 
 }  // namespace
 
-std::vector<ServerId> ReplicaSet::list_sources(ServerId self) const {
+bool ReplicaSet::is_gaining(ServerId server) const {
+  return contains(server) && std::ranges::any_of(earlier_sets, [&](const EarlierSet& earlier) {
+           return !earlier.contains(server);
+         });
+}
+
+std::vector<ServerId> ReplicaSet::list_sources() const {
   std::vector<ServerId> sources(servers.begin(), servers.end());
-  // Interrupted handoffs can name a server twice, and callers count the sources.
-  for (const ServerId server : departing) {
-    if (std::ranges::count(sources, server) == 0) sources.push_back(server);
-  }
-  std::erase(sources, self);
+  sources.insert(sources.end(), departing.begin(), departing.end());
   return sources;
 }
 
@@ -136,7 +131,7 @@ Placement::Placement(ClusterMap map)
   for (PartitionIndex partition = 0; partition < map_.partition_count; ++partition) {
     ReplicaSet& replicas = partitions_[partition];
     replicas.servers = select_replicas(zones, partition);
-    trace_moved_replica(handoffs, partition, replicas);
+    list_earlier_sets(handoffs, map_.epoch, partition, replicas);
   }
 }
 

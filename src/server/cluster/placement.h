@@ -1,6 +1,8 @@
 // Maps each truck to a partition, and each partition to three replicas by rendezvous hashing.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdint>
@@ -15,15 +17,24 @@ namespace haul::cluster {
 
 using PartitionIndex = std::uint32_t;
 
+using ServerList = absl::InlinedVector<ServerId, kReplicaCount>;
+
+// The replicas that a partition had before one of the handoffs that have not finished.
+struct EarlierSet {
+  ServerList servers;
+  std::uint64_t end_epoch = 0;  // The first one with other replicas.
+
+  [[nodiscard]] bool contains(ServerId server) const {
+    return std::ranges::count(servers, server) > 0;
+  }
+};
+
 struct ReplicaSet {
-  std::array<ServerId, kReplicaCount> servers{};  // In order of preference.
-  // Set if the running handoff moves this partition; one of `servers`.
-  std::optional<ServerId> gaining;
-  // The former replicas that may hold what `gaining` lacks. There are several if one of them was
-  // still gaining when it left. Excludes those that were declared lost.
+  ServerList servers;  // In order of preference. Three, or one on a single server.
+  // Each may have committed what `servers` lack. The latest first; empty unless it is moving.
+  std::vector<EarlierSet> earlier_sets;
+  // The servers that are only in earlier sets, without those that were declared lost.
   std::vector<ServerId> departing;
-  // False if the replica that leaves in the running handoff had not received the partition fully.
-  bool has_complete_departing = false;
 
   [[nodiscard]] std::optional<std::size_t> find_rank(ServerId server) const {
     const auto* position = std::ranges::find(servers, server);
@@ -31,17 +42,23 @@ struct ReplicaSet {
     return static_cast<std::size_t>(position - servers.begin());
   }
   [[nodiscard]] bool contains(ServerId server) const { return find_rank(server).has_value(); }
+  [[nodiscard]] bool is_moving() const { return !earlier_sets.empty(); }
+  // A replica that is missing from some earlier set.
+  [[nodiscard]] bool is_gaining(ServerId server) const;
   [[nodiscard]] bool is_departing(ServerId server) const {
     return std::ranges::count(departing, server) > 0;
   }
-  // The servers other than `self` that may hold the partition's data, the departing ones last.
-  [[nodiscard]] std::vector<ServerId> list_sources(ServerId self) const;
+  [[nodiscard]] bool is_source(ServerId server) const {
+    return contains(server) || is_departing(server);
+  }
+  // The servers that may hold the partition's data: the replicas by rank, then the departing ones.
+  [[nodiscard]] std::vector<ServerId> list_sources() const;
 };
 
 // Immutable. Adding or removing one server changes at most one replica of each partition.
 class Placement {
  public:
-  // Precondition: validate_map(map) succeeds.
+  // Precondition: validate_map(map) succeeds, or the map is from make_single_server_map().
   explicit Placement(ClusterMap map);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }

@@ -4,101 +4,179 @@ namespace haul::cluster {
 namespace {
 
 // After these delays the next source is asked too, and the first data to arrive is used. A source
-// that sends other messages is probably busy, and a duplicate read would add to the congestion.
+// that acknowledges frames is probably busy, and a duplicate read would add to the congestion.
 constexpr Duration kSilentHedgeDelay = 400ms;
 constexpr Duration kBusyHedgeDelay = 2s;
 
 class ReadOperation final : public Operation {
  public:
-  ReadOperation(Context& context, ReadRequest request, ReadSources source_kind,
-                storage::Callback<SharedBytes> callback)
+  ReadOperation(Context& context, ReadRequest request, ReadPurpose purpose, UploadState state,
+                Callback<SharedBytes> callback)
       : Operation(context),
         request_(std::move(request)),
-        source_kind_(source_kind),
+        purpose_(purpose),
+        state_(std::move(state)),
         callback_(std::move(callback)),
         expiry_time_(context.now + context.config.operation_timeout) {}
 
   void send_requests() override {
-    const ReplicaSet& replicas = context_.placement->get_replicas(request_.identity.truck);
-    sources_ = replicas.list_sources(context_.self);
-    if (context_.random.draw_bool(0.5)) std::swap(sources_[0], sources_[1]);
-    if (source_kind_ == ReadSources::kAllReplicas && replicas.contains(context_.self)) {
-      sources_.insert(sources_.begin(), context_.self);
-    }
-    std::ranges::stable_partition(
-        sources_, [&](ServerId server) { return !context_.silent_peers.contains(server); });
-    absent_sources_.clear();
-    answered_sources_.clear();
-    asked_count_ = 0;
-    ask_next_source();
+    std::vector<ServerId> servers =
+        context_.placement->get_replicas(request_.key.truck).list_sources();
+    const bool is_source = std::erase(servers, context_.self) > 0;
+    if (servers.size() >= 2 && context_.random.draw_bool(0.5)) std::swap(servers[0], servers[1]);
+    if (is_source && purpose_ == ReadPurpose::kQuery)
+      servers.insert(servers.begin(), context_.self);
+    std::ranges::stable_partition(servers, [&](ServerId id) { return !context_.is_silent(id); });
+    sources_.clear();
+    for (const ServerId server : servers) sources_.push_back({server});
+    start_timer(kSilentHedgeDelay);
+    advance_read();
   }
 
-  void handle_reply(ServerId sender, PeerMessage& message) override {
-    auto* reply = std::get_if<ReadReply>(&message.body);
-    if (reply == nullptr || std::ranges::count(sources_, sender) == 0) return;
-    answered_sources_.insert(sender);
-    if (reply->is_absent) absent_sources_.insert(sender);
-    if (reply->data.size() > 0) {
-      finish();
-      callback_(std::move(reply->data));
-    } else if (absent_sources_.size() == sources_.size()) {
-      finish();
-      callback_(make_error(ErrorCause::kNotFound, "no replica holds offset {} of {:?}",
-                           request_.offset, request_.identity.name));
-    } else if (asked_count_ < sources_.size()) {
-      ask_next_source();
-    }
+  void resend_request(ServerId peer) override {
+    const auto source = std::ranges::find(sources_, peer, &Source::server);
+    if (source != sources_.end() && source->is_awaited) ask_server(*source);
+  }
+
+  void handle_reply(ServerId sender, MessageBody& body) override {
+    auto* reply = std::get_if<ReadReply>(&body);
+    const auto source = std::ranges::find(sources_, sender, &Source::server);
+    if (reply == nullptr || source == sources_.end()) return;
+    if (reply->data.size() > 0) return end_read(std::move(reply->data));
+    state_ = merge_states(state_, reply->state);
+    source->is_awaited = false;
+    source->failure = reply->failure.value_or(Failure{ErrorCause::kUnavailable}).to_error();
+    advance_read();
   }
 
   void handle_timeout() override {
-    if (context_.now >= expiry_time_) {
-      finish();
-      const bool is_unreadable = answered_sources_.size() == sources_.size();
-      Error error = context_.make_unavailable_error(
-          fmt::format("no replica that holds offset {} of {:?} {}", request_.offset,
-                      request_.identity.name, is_unreadable ? "can read it" : "answers"));
-      if (is_unreadable) error.cause = ErrorCause::kFailed;
-      callback_(make_unexpected(std::move(error)));
-      return;
+    if (context_.now >= expiry_time_ && !archive_.is_awaited) {
+      return end_read(make_unexpected(context_.make_unavailable_error(describe_failure().message)));
     }
-    const ServerId last_source = sources_[(asked_count_ - 1) % sources_.size()];
-    const bool is_awaited = !answered_sources_.contains(last_source);
-    const bool is_silent =
-        context_.now - context_.peer_message_times[last_source] >= kSilentHedgeDelay;
-    if (is_awaited && !is_silent && context_.now - request_time_ < kBusyHedgeDelay) {
-      start_timer(kSilentHedgeDelay);
-      return;
+    start_timer(kSilentHedgeDelay);
+    for (Source& source : sources_) {
+      if (purpose_ == ReadPurpose::kQuery && source.failure && source.failure->is_temporary() &&
+          !source.is_awaited) {
+        ask_server(source);
+      }
     }
-    if (is_awaited) context_.silent_peers.insert(last_source);
-    ask_next_source();
+    advance_read();
   }
 
  private:
-  void ask_next_source() {
-    const ServerId source = sources_[asked_count_++ % sources_.size()];
-    answered_sources_.erase(source);
-    request_time_ = context_.now;
-    context_.send_message(source, get_id(), request_);
-    start_timer(kSilentHedgeDelay);
+  struct Source {
+    ServerId server = 0;
+    TimePoint request_time = kNever;
+    bool is_awaited = false;
+    std::optional<Error> failure;
+  };
+
+  void ask_server(Source& source) {
+    source.request_time = context_.now;
+    source.is_awaited = true;
+    context_.send_message(source.server, get_id(), request_);
+  }
+
+  [[nodiscard]] bool is_expected_soon(const Source& source) const {
+    const Duration delay = source.server == context_.self ? kSilentHedgeDelay : kBusyHedgeDelay;
+    return source.is_awaited && !source.failure && !context_.is_silent(source.server) &&
+           context_.now - source.request_time < delay;
+  }
+
+  void advance_read() {
+    for (Source& source : sources_) {
+      if (source.request_time == kNever) ask_server(source);
+      if (is_expected_soon(source)) return;
+    }
+    if (archive_.request_time == kNever) ask_archive();
+    if (archive_.is_awaited || std::ranges::any_of(sources_, [&](const Source& source) {
+          return source.is_awaited && !context_.is_silent(source.server);
+        })) {
+      return;
+    }
+    Error error = describe_failure();
+    if (!error.is_temporary() || purpose_ == ReadPurpose::kRepair || archive_.failure) {
+      end_read(make_unexpected(std::move(error)));
+    }
+  }
+
+  // A query also tries a lost object, which an operator may have restored.
+  [[nodiscard]] const storage::ExportRecord* find_object() const {
+    const storage::ExportRecord* verified = state_.find_object();
+    if (verified != nullptr && verified->size > request_.offset) return verified;
+    const auto lost =
+        std::ranges::find_if(state_.exports, [&](const storage::ExportRecord& object) {
+          return object.size > request_.offset && !state_.is_covered(object.attempt);
+        });
+    return purpose_ == ReadPurpose::kQuery && lost != state_.exports.end() ? &*lost : nullptr;
+  }
+
+  void ask_archive() {
+    const storage::ExportRecord* object = find_object();
+    if (object == nullptr) return;
+    archive_.request_time = context_.now;
+    if (context_.archive == nullptr) {
+      archive_.failure = {ErrorCause::kUnavailable, "no export target is configured"};
+      return;
+    }
+    archive_.is_awaited = true;
+    context_.archive->read_object(
+        request_.key, *object, request_.offset,
+        context_.defer_callback([&context = context_, id = get_id()](Expected<SharedBytes> data) {
+          if (auto* operation = context.find_operation<ReadOperation>(id)) {
+            operation->handle_archive_data(std::move(data));
+          }
+        }));
+  }
+
+  void handle_archive_data(Expected<SharedBytes> data) {
+    if (data) return end_read(std::move(data));
+    archive_.is_awaited = false;
+    archive_.failure = data.error();
+    advance_read();
+  }
+
+  [[nodiscard]] Error describe_failure() const {
+    Error error{ErrorCause::kNotFound,
+                fmt::format("no copy of {} can be read at offset {}",
+                            storage::describe_upload(request_.key), request_.offset)};
+    if (state_.is_removed()) return {ErrorCause::kRemoved, error.message + ": it was removed"};
+    const auto add_failure = [&](std::string_view name, const Error& failure) {
+      error.message += fmt::format("; {}: {}", name, failure.message);
+      if (error.is_temporary()) return;
+      error.cause = failure.is_temporary() ? ErrorCause::kUnavailable : ErrorCause::kDamaged;
+    };
+    for (const Source& source : sources_) {
+      const Error failure = source.failure.value_or(Error{ErrorCause::kUnavailable, "no answer"});
+      if (failure.cause != ErrorCause::kNotFound) {
+        add_failure(context_.get_server_name(source.server), failure);
+      }
+    }
+    if (archive_.failure) add_failure("export target", *archive_.failure);
+    return error;
+  }
+
+  // The callback never runs inside read_from_replicas().
+  void end_read(Expected<SharedBytes> data) {
+    finish();
+    context_.defer_callback(std::move(callback_))(std::move(data));
   }
 
   const ReadRequest request_;
-  const ReadSources source_kind_;
-  storage::Callback<SharedBytes> callback_;
+  const ReadPurpose purpose_;
+  UploadState state_;
+  Callback<SharedBytes> callback_;
   const TimePoint expiry_time_;
-  std::vector<ServerId> sources_;
-  std::set<ServerId> absent_sources_;
-  std::set<ServerId> answered_sources_;  // Since the last request to each.
-  TimePoint request_time_;
-  std::size_t asked_count_ = 0;
+  std::vector<Source> sources_;
+  Source archive_;
 };
 
 }  // namespace
 
-void read_from_replicas(Context& context, ReadRequest request, ReadSources sources,
-                        storage::Callback<SharedBytes> callback) {
-  context.start_operation(
-      std::make_unique<ReadOperation>(context, std::move(request), sources, std::move(callback)));
+void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
+                        UploadState state, Callback<SharedBytes> callback) {
+  context.start_operation(std::make_unique<ReadOperation>(context, std::move(request), purpose,
+                                                          std::move(state), std::move(callback)));
 }
 
 }  // namespace haul::cluster

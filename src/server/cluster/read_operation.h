@@ -1,15 +1,19 @@
-// Reads stored bytes from whichever replica has them.
+// Reads stored bytes from whichever replica has them, or else from the archive.
 #pragma once
 
 #include "server/cluster/context.h"
 
 namespace haul::cluster {
 
-enum class ReadSources : std::uint8_t { kAllReplicas, kOtherReplicas };
+enum class ReadPurpose : std::uint8_t {
+  kQuery,
+  kRepair,  // Skips this disk, and fails as soon as no source that answers can supply the bytes.
+};
 
-// Fails with ErrorCause::kNotFound only if every source answered that it lacks the bytes, and with
-// kPermanent if, until the timeout, each answered either that or that its read has failed.
-void read_from_replicas(Context& context, ReadRequest request, ReadSources sources,
-                        storage::Callback<SharedBytes> callback);
+// `state` is what the caller knows of the exported objects; the replicas add theirs. Fails with
+// kNotFound only if every source lacks the bytes, and with kDamaged if each lacks them or has
+// damaged ones. Both become kRemoved if a replica has a tombstone.
+void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
+                        UploadState state, Callback<SharedBytes> callback);
 
 }  // namespace haul::cluster

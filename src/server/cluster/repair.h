@@ -1,10 +1,10 @@
-// Completes this server's copies from the other replicas.
+// Orders, limits and retries the repairs of this server's copies.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "server/cluster/local_copies.h"
+#include "server/cluster/repair_attempt.h"
 
 namespace haul::cluster {
 
@@ -13,14 +13,18 @@ class RepairQueue {
   enum class Priority : std::uint8_t {
     kUrgent,   // A client waits: no delay and no rate limit.
     kAudit,    // Found by the audit, which waits for it.
-    kDelayed,  // Appends that are still in flight may make it unnecessary.
+    kDelayed,  // Without a size, appends that are still in flight may make it unnecessary.
   };
 
-  RepairQueue(Context& context, LocalCopies& copies);
+  // `is_being_written` tells whether an entry server is sending this replica a version's bytes.
+  RepairQueue(Context& context, const LocalCopies& copies,
+              std::function<bool(const VersionKey&)> is_being_written)
+      : context_(context), copies_(copies), is_being_written_(std::move(is_being_written)) {}
 
-  // Repairs up to the record's expected size, and to `size` if `generation` is still open.
-  void request_repair(const storage::UploadIdentity& identity, Priority priority,
-                      std::uint64_t generation = 0, std::uint64_t size = 0);
+  // Repairs what the record needs, and at least `size` bytes. `callback` is called when the repair
+  // ends or an attempt fails; the queue itself retries.
+  void request_repair(const VersionKey& key, Priority priority, std::uint64_t size = 0,
+                      Callback<> callback = nullptr);
   // The store's observer.
   void handle_record(const storage::UploadRecord& record);
 
@@ -31,26 +35,28 @@ class RepairQueue {
   [[nodiscard]] bool has_room_for_page() const;
   // True if a repair that the audit found in a partition of the running handoff is pending.
   [[nodiscard]] bool has_pending_handoff_repair() const;
-  // True, once, if a request was dropped because the queue was full.
-  bool take_overflow() { return std::exchange(has_overflowed_, false); }
+  // A request was dropped because the queue was full.
+  [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
+  void clear_overflow() { has_overflowed_ = false; }
 
  private:
   struct Repair {
-    std::uint64_t generation = 0;
     std::uint64_t size = 0;
     bool is_urgent = false;
     bool is_from_audit = false;
     bool is_running = false;
-    storage::UploadState read_state;  // The local state when the running read began.
+    bool has_new_request = false;  // Since the running step began.
+    bool is_counted = false;       // As unrepairable.
     std::uint32_t retry_count = 0;
-    std::uint32_t unreadable_count = 0;  // Consecutive reads that only met read errors.
     TimePoint due_time;
+    std::shared_ptr<RepairAttempt> attempt;
+    std::vector<Callback<>> callbacks;
   };
-  using Repairs = std::map<storage::UploadIdentity, Repair>;
+  using Repairs = std::map<VersionKey, Repair>;
   using Position = Repairs::iterator;
 
   // The waiting repairs of one urgency, in a deterministic order.
-  struct Lane {
+  struct WaitQueue {
     struct IsEarlier {
       bool operator()(Position left, Position right) const {
         return std::tie(left->second.due_time, left->first) <
@@ -58,24 +64,25 @@ class RepairQueue {
       }
     };
     std::set<Position, IsEarlier> waiting;
-    std::uint64_t running_bytes = 0;
+    std::size_t running_count = 0;
   };
 
   [[nodiscard]] TimePoint get_start_time(bool is_urgent) const;
   void schedule_repair(Position repair, TimePoint due_time);
-  void run_step(Position repair, LocalCopy& copy);
-  void store_data(Position repair, std::uint64_t generation, std::uint64_t offset,
-                  const Expected<SharedBytes>& data);
-  void handle_unreadable_source(Position repair, LocalCopy& copy);
-  void commit_data(Position repair, bool has_advanced);
-  void end_step(Position repair);
+  void run_step(Position repair);
+  void handle_step(Position repair, const RepairAttempt::Step& step);
+  void handle_failure(Position repair, const Error& error);
+  void check_handoff_need(Position repair, bool is_damaged);
+  void notify_callbacks(Position repair, const Expected<>& result);
   void retry_repair(Position repair);
-  void finish_repair(Position repair);
 
   Context& context_;
-  LocalCopies& copies_;
+  const LocalCopies& copies_;
+  std::function<bool(const VersionKey&)> is_being_written_;
   Repairs repairs_;
-  std::array<Lane, 2> lanes_;  // Indexed by is_urgent.
+  std::array<WaitQueue, 2> queues_;  // Indexed by is_urgent.
+  // A moving average. Small copies are repaired many at a time, so that they share their syncs.
+  std::uint64_t step_bytes_ = storage::kMaxReadSize;
   TimePoint next_background_time_;
   bool has_overflowed_ = false;
 };

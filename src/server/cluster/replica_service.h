@@ -1,44 +1,43 @@
-// Answers the requests of entry servers from this server's copies.
+// Answers the reads and write-backs of other servers from this server's records.
 #pragma once
 
-#include "server/cluster/currency.h"
-#include "server/cluster/incarnation_table.h"
+#include <deque>
+
 #include "server/cluster/repair.h"
 
 namespace haul::cluster {
 
-// Precondition of each request: it carries this server's map version.
+// Each request carries this server's map version. It is answered, even after a failure, unless the
+// map changes first.
 class ReplicaService {
  public:
-  ReplicaService(Context& context, const Currency& currency, const IncarnationTable& incarnations,
-                 LocalCopies& copies, RepairQueue& repairs)
-      : context_(context),
-        currency_(currency),
-        incarnations_(incarnations),
-        copies_(copies),
-        repairs_(repairs) {}
+  ReplicaService(Context& context, const CatchUpState& catch_up_state, LocalCopies& copies,
+                 RepairQueue& repairs)
+      : context_(context), catch_up_state_(catch_up_state), copies_(copies), repairs_(repairs) {}
 
-  void handle_request(ServerId sender, OperationId operation_id, UploadRequest request);
-  void handle_request(ServerId sender, OperationId operation_id, const ListRequest& request);
-  void handle_request(ServerId sender, OperationId operation_id, const ReadRequest& request);
-
-  // The status goes to the copy's subscribers in the next send_statuses().
-  void mark_changed(const LocalCopy& copy);
-  void send_statuses();
+  void handle_request(const Requester& requester, SyncRequest request);
+  void handle_request(const Requester& requester, const ListRequest& request);
+  void handle_request(const Requester& requester, const ReadRequest& request);
+  // Call it a few times a second.
+  void report_repair_progress();
 
  private:
-  void apply_request(LocalCopy& copy, const UploadRequest& request);
-  [[nodiscard]] bool should_open_window(ServerId sender, const SendPosition& position);
-  [[nodiscard]] std::optional<UploadReply> build_reply(const LocalCopy& copy);
+  struct PendingSync {
+    Requester requester;
+    VersionKey key;
+    TimePoint request_time;
+    bool is_answered = false;
+  };
+
+  void answer_sync(const std::shared_ptr<PendingSync>& sync, const Expected<>& result);
+  void send_sync_reply(const PendingSync& sync, const Expected<storage::UploadRecord>& record,
+                       const Expected<>& result);
 
   Context& context_;
-  const Currency& currency_;
-  const IncarnationTable& incarnations_;
+  const CatchUpState& catch_up_state_;
   LocalCopies& copies_;
   RepairQueue& repairs_;
-  std::set<storage::UploadIdentity> changed_uploads_;
-  std::map<ServerId, std::uint64_t> acknowledged_byte_counts_;
-  std::uint64_t reply_count_ = 0;
+  std::deque<std::shared_ptr<PendingSync>> repairing_syncs_;
 };
 
 }  // namespace haul::cluster

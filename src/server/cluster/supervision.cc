@@ -5,14 +5,112 @@
 #include "server/cluster/placement.h"
 
 namespace haul::cluster {
+namespace {
+
+// The share of a receiver's free space that a handoff may take.
+constexpr double kMaxFreeSpaceFraction = 0.8;
+
+// The receivers in the running handoff whose report has another epoch in `field`.
+std::vector<std::string> list_lagging_receivers(const ClusterMap& map, const ServerReports& reports,
+                                                std::uint64_t ServerReport::*field) {
+  if (map.find_handoff_server() == nullptr) return {};
+  const Placement placement(map);
+  std::set<ServerId> gaining_servers;
+  for (const ReplicaSet& replicas : placement.get_partitions()) {
+    for (const ServerId server : replicas.servers) {
+      if (replicas.is_gaining(server)) gaining_servers.insert(server);
+    }
+  }
+  std::vector<std::string> names;
+  for (const ServerEntry& server : map.servers) {
+    const auto report = reports.find(server.name);
+    if (gaining_servers.contains(compute_server_id(server.name)) &&
+        (report == reports.end() || report->second.*field != map.epoch)) {
+      names.push_back(server.name);
+    }
+  }
+  return names;
+}
+
+Expected<> require_merged_handoff(const ClusterMap& map, const ServerReports& reports,
+                                  std::string_view changed_name) {
+  for (const std::string& name :
+       list_lagging_receivers(map, reports, &ServerReport::merged_epoch)) {
+    if (name == changed_name || !is_alive(reports, name)) continue;
+    return make_error(ErrorCause::kUnavailable,
+                      "the handoff for server {} is still running, and {} has not merged its "
+                      "records yet; only its cancellation can start now",
+                      map.find_handoff_server()->name, name);
+  }
+  return {};
+}
+
+// Assumes that the partitions are of equal size.
+Expected<> require_space(const ClusterMap& map, const ClusterMap& next,
+                         const ServerReports& reports) {
+  std::map<ServerId, double> held_counts;
+  std::map<ServerId, double> gained_counts;
+  const Placement placement(next);
+  for (const ReplicaSet& replicas : placement.get_partitions()) {
+    const ServerList& holders =
+        replicas.is_moving() ? replicas.earlier_sets.back().servers : replicas.servers;
+    for (const ServerId server : holders) ++held_counts[server];
+    for (const ServerId server : replicas.servers) {
+      if (std::ranges::count(holders, server) == 0) ++gained_counts[server];
+    }
+  }
+  double stored_bytes = 0;
+  double held_count = 0;
+  for (const auto& [name, report] : reports) {
+    const double count = held_counts[compute_server_id(name)];
+    if (!report.space || count == 0) continue;
+    stored_bytes += static_cast<double>(report.space->stored_bytes);
+    held_count += count;
+  }
+  const double partition_bytes = stored_bytes / std::max(held_count, 1.0);
+  for (const auto& [name, report] : reports) {
+    const ServerId server = compute_server_id(name);
+    if (!report.space) continue;
+    // What it has beyond its share has come with the running handoff.
+    const double surplus_bytes =
+        static_cast<double>(report.space->stored_bytes) - partition_bytes * held_counts[server];
+    const double received_bytes =
+        map.find_handoff_server() != nullptr ? std::max(surplus_bytes, 0.0) : 0;
+    const double needed_bytes = partition_bytes * gained_counts[server] - received_bytes;
+    if (needed_bytes > kMaxFreeSpaceFraction * static_cast<double>(report.space->free_bytes) &&
+        (name == next.find_handoff_server()->name || !next.find_handoff_server()->is_member())) {
+      return make_error(ErrorCause::kNoSpace,
+                        "server {} would receive about {:.0f} bytes, but has free_bytes={}; add a "
+                        "server with more space first",
+                        name, needed_bytes, report.space->free_bytes);
+    }
+  }
+  return {};
+}
+
+Expected<ClusterMap> check_handoff(const ClusterMap& map, Expected<ClusterMap> next,
+                                   const ServerReports& reports) {
+  if (!next || next->epoch == map.epoch) return next;
+  const ServerEntry& server = *next->find_handoff_server();
+  const ServerEntry* running = map.find_handoff_server();
+  if (running != nullptr && running->name == server.name) return next;
+  if (server.state == ServerState::kLost) return next;
+  HAUL_TRY(require_merged_handoff(map, reports, server.name));
+  HAUL_TRY(require_space(map, *next, reports));
+  return next;
+}
+
+}  // namespace
+
+bool is_alive(const ServerReports& reports, std::string_view name) {
+  const auto report = reports.find(name);
+  return report != reports.end() && report->second.is_alive;
+}
 
 std::vector<std::string> list_missing_servers(const ClusterMap& map, const ServerReports& reports) {
   std::vector<std::string> names;
   for (const ServerEntry& server : map.servers) {
-    const auto report = reports.find(server.name);
-    if (server.is_member() && (report == reports.end() || !report->second.is_alive)) {
-      names.push_back(server.name);
-    }
+    if (server.is_member() && !is_alive(reports, server.name)) names.push_back(server.name);
   }
   return names;
 }
@@ -25,38 +123,40 @@ bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports)
 
 std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
                                                  const ServerReports& reports) {
-  if (map.find_handoff_server() == nullptr) return {};
-  const Placement placement(map);
-  std::set<ServerId> gaining_servers;
-  for (const ReplicaSet& replicas : placement.get_partitions()) {
-    if (replicas.gaining) gaining_servers.insert(*replicas.gaining);
-  }
-  std::vector<std::string> names;
-  for (const ServerEntry& server : map.servers) {
-    const auto report = reports.find(server.name);
-    if (gaining_servers.contains(compute_server_id(server.name)) &&
-        (report == reports.end() || report->second.finished_epoch != map.epoch)) {
-      names.push_back(server.name);
+  return list_lagging_receivers(map, reports, &ServerReport::finished_epoch);
+}
+
+Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,
+                                   const ServerEntry& server) {
+  const ServerEntry* existing = map.find_server(server.name);
+  if (existing != nullptr && existing->zone == server.zone) {
+    // A server at another address than the map's holds no lease.
+    if (existing->listen_address != server.listen_address ||
+        existing->peer_address != server.peer_address) {
+      return change_addresses(map, server);
     }
+    if (existing->is_member()) return map;
   }
-  return names;
+  if (!is_alive(reports, server.name)) {
+    return make_error(ErrorCause::kUnavailable,
+                      "server {} has no lease in etcd; start it before adding it", server.name);
+  }
+  return check_handoff(map, add_server(map, server), reports);
 }
 
 Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,
                                 std::string_view name, bool is_lost) {
-  const std::vector<std::string> unfinished = list_unfinished_servers(map, reports);
-  if (unfinished.size() == 1 && unfinished.front() == name) {
-    return interrupt_handoff(map, name, is_lost);
-  }
-  return drain_server(map, name, is_lost);
+  return check_handoff(map, drain_server(map, name, is_lost), reports);
 }
 
 std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const ServerReports& reports,
                                                 bool may_replace) {
-  if (map.find_handoff_server() != nullptr && list_unfinished_servers(map, reports).empty()) {
-    return finish_handoff(map);
+  const std::vector<std::string> unfinished = list_unfinished_servers(map, reports);
+  if (map.find_handoff_server() != nullptr && unfinished.empty()) return finish_handoff(map);
+  if (!may_replace || is_partition_suspected(map, reports) ||
+      std::ranges::any_of(unfinished, std::bind_front(is_alive, std::cref(reports)))) {
+    return std::nullopt;
   }
-  if (!may_replace || is_partition_suspected(map, reports)) return std::nullopt;
   for (const std::string& name : list_missing_servers(map, reports)) {
     if (reports.contains(name)) continue;
     if (Expected<ClusterMap> next = plan_drain(map, reports, name, false)) return std::move(*next);

@@ -11,15 +11,24 @@
 
 namespace haul::cluster {
 
+struct DiskSpace {
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t free_bytes = 0;
+};
+
 struct ServerReport {
-  bool is_alive = false;             // It renewed its lease in the last few seconds.
-  std::uint64_t finished_epoch = 0;  // See Node::get_finished_epoch().
-  std::int64_t alive_revision = 0;   // Changes when it returns after its lease had expired.
+  bool is_alive = false;  // It renewed its lease in the last few seconds.
+  // The map's epoch once it holds every copy that the running handoff gives it, else 0.
+  std::uint64_t finished_epoch = 0;
+  std::int64_t alive_revision = 0;  // Changes when it returns after its lease had expired.
+  std::uint64_t merged_epoch = 0;   // As finished_epoch, for the records without their bytes.
+  std::optional<DiskSpace> space;
 };
 
 // By server name. A server without an entry has been missing for the replacement timeout.
 using ServerReports = std::map<std::string, ServerReport, std::less<>>;
 
+bool is_alive(const ServerReports& reports, std::string_view name);
 // The members that are not alive.
 std::vector<std::string> list_missing_servers(const ClusterMap& map, const ServerReports& reports);
 
@@ -29,7 +38,13 @@ bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports)
 std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
                                                  const ServerReports& reports);
 
-// As drain_server(), but also during a handoff that waits for `name` alone.
+// As add_server() and drain_server(). Both fail with kNoSpace if a receiver's disk would fill, and
+// with kUnavailable while a working server still merges the records of the running handoff, since
+// two replicas of a partition would then be stale. A cancellation, and the declaration of a lost
+// server, need no space. For a server that the map lists at other addresses, plan_addition() only
+// changes these.
+Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,
+                                   const ServerEntry& server);
 Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,
                                 std::string_view name, bool is_lost);
 

@@ -1,360 +1,356 @@
 #include "server/cluster/write_operation.h"
 
-#include "server/cluster/rebuild_notices.h"
-
 namespace haul::cluster {
 namespace {
 
-constexpr Duration kRepairRequestInterval = 1s;
-constexpr std::size_t kMaxAppendSize = 4 * kMebibyte;
+constexpr std::uint64_t kBatchSize = 96 * kKibibyte;
+// A file up to this size, like an urgent one, does not wait behind bulk data.
+constexpr std::uint64_t kMaxControlFileSize = 256 * kKibibyte;
+// After this long without progress, a replica that is behind is needed for the quorum.
+constexpr Duration kRecoveryInterval = 150ms;
+// After this long without progress, the truck sends again what only one replica holds.
+constexpr Duration kWriteBackTimeout = 3s;
+// Reopening cannot speed up replicas that are only slow, so they get this many operation timeouts.
+constexpr int kSlowReplicaTimeoutFactor = 4;
 
-// Appends continue a local copy, so the replica must first fetch what only the export target holds.
-bool cannot_restore_evicted_prefix(const UploadReply& reply) {
-  return reply.copy.is_unrepairable && reply.accepted_size < reply.copy.held_size;
+Channel select_channel(const ingest::OpenRequest& request) {
+  const bool is_small = request.expected_size > 0 && request.expected_size <= kMaxControlFileSize;
+  return is_small || request.priority > 0 ? Channel::kControl : Channel::kBulk;
 }
 
 }  // namespace
 
-WriteOperation::WriteOperation(Context& context, SendWindows& send_windows,
-                               storage::WriterId writer_id, storage::OpenRequest request,
-                               const storage::IngestReplySink& reply_sink)
-    : UploadOperation(context, std::move(request.identity)),
-      send_windows_(send_windows),
+WriteOperation::WriteOperation(Context& context, WriteResources& resources,
+                               ingest::WriterId writer_id, ingest::OpenRequest request)
+    : Operation(context),
+      resources_(resources),
       writer_id_(writer_id),
-      known_generation_(request.known_generation),
-      known_committed_offset_(std::min(request.known_committed_offset, identity_.size)),
-      may_be_abandoned_(request.may_be_abandoned),
-      confirmation_(std::move(request.confirmation)),
-      reply_sink_(reply_sink) {}
+      known_committed_offset_(request.known_committed_offset),
+      is_urgent_(request.priority > 0),
+      stream_{.channel = select_channel(request),
+              .opening = {std::move(request.key), request.ordinal, request.expected_size,
+                          request.expected_sha256, request.modification_time_ns},
+              .window = AppendWindow(resources.retained_bytes),
+              .should_flush = is_urgent_},
+      progress_time_(context.now) {}
 
-void WriteOperation::append_data(storage::AppendRequest request) {
-  if (phase_ == Phase::kOpening) {
-    window_.push_back(std::move(request));
-    return;
+void WriteOperation::append_data(const ingest::AppendRequest& request) {
+  AppendWindow& window = stream_.window;
+  if (phase_ == Phase::kOpening && window.get_end() == 0) {
+    window.restart_at(request.offset);
+    stream_.batch_end = request.offset;
   }
-  const std::uint64_t size = request.data.size();
-  if (request.offset > window_end_ || request.offset + size <= window_end_ ||
-      request.offset + size > identity_.size) {
-    release_bytes(size);
-    return;
+  window.add_append(request);
+  report_releases();
+  if (window.get_end() == stream_.batch_end) return;
+  if (window.get_end() - stream_.batch_end >= kBatchSize || is_urgent_ || stream_.seal ||
+      window.get_end() == stream_.opening.expected_size || context_.config.is_single) {
+    end_batch();
+  } else if (batch_time_ == kNever) {
+    batch_time_ = context_.now + context_.config.max_append_delay;
+    advance_timer(context_.config.max_append_delay);
   }
-  release_bytes(window_end_ - request.offset);
-  for (std::uint64_t index = window_end_ - request.offset; index < size;) {
-    const std::uint64_t length = std::min(size - index, kMaxAppendSize);
-    window_.push_back({window_end_, request.data.slice(index, length)});
-    window_end_ += length;
-    index += length;
-  }
-  if (!is_timer_running()) note_progress();
-  send_appends();
+}
+
+void WriteOperation::seal_version(const ingest::SealRequest& request) {
+  if (stream_.seal) return;
+  end_batch();
+  stream_.seal = {request.seal, request.modification_time_ns, context_.store.get_unix_seconds()};
 }
 
 void WriteOperation::close_writer() {
-  is_closed_ = true;
-  if (window_.empty() && phase_ <= Phase::kAppending) release_resources();
+  end_batch();
+  start_draining();
 }
 
-void WriteOperation::send_appends() {
-  if (phase_ != Phase::kAppending) return;
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-    Follower& follower = followers_[rank];
-    if (follower.is_paused || follower.sent_offset < get_window_start()) continue;
-    auto append = std::ranges::partition_point(window_, [&](const storage::AppendRequest& entry) {
-      return entry.offset + entry.data.size() <= follower.sent_offset;
-    });
-    for (; append != window_.end(); ++append) {
-      SharedBytes data = append->data.slice(follower.sent_offset - append->offset);
-      if (!send_windows_.reserve_bytes(replicas_[rank], data.size(), get_id())) break;
-      follower.sent_offset += data.size();
-      send_request(rank, {.generation = generation_, .data = std::move(data)});
+void WriteOperation::end_batch() {
+  if (!is_waiting()) progress_time_ = context_.now;
+  stream_.batch_end = stream_.window.get_end();
+  batch_time_ = kNever;
+  mark_changed();
+}
+
+void WriteOperation::mark_changed() {
+  if (!std::exchange(is_changed_, true)) resources_.changed_operations.push_back(get_id());
+}
+
+void WriteOperation::send_changes() {
+  is_changed_ = false;
+  for (WriteFollower& follower : followers_) {
+    if (!follower.send_requests(context_, stream_)) {
+      resources_.blocked_operations[{follower.get_server(), stream_.channel}].insert(get_id());
     }
   }
+  trim_window();
+  if (phase_ == Phase::kDraining && stream_.window.get_start() == stream_.window.get_end()) {
+    return end_operation();
+  }
+  if (is_waiting()) advance_timer(kRecoveryInterval);
+}
+
+void WriteOperation::trim_window() {
+  std::uint64_t needed_offset = UINT64_MAX;
+  for (const WriteFollower& follower : followers_) {
+    const std::optional<std::uint64_t> offset = follower.get_needed_offset(stream_.window);
+    if (offset && resources_.retained_bytes <= context_.config.max_retained_bytes &&
+        (*offset >= stream_.batch_end || !context_.is_silent(follower.get_server()))) {
+      needed_offset = std::min(needed_offset, *offset);
+    }
+  }
+  stream_.window.forget_chunks(needed_offset);
 }
 
 void WriteOperation::send_requests() {
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-    send_windows_.forget_operation(replicas_[rank], get_id());
-    followers_[rank] = {.sent_offset = window_end_, .rewind_request_count = request_count_};
+  std::uint64_t request_count = 0;
+  for (const WriteFollower& follower : followers_) {
+    request_count = std::max(request_count, follower.get_request_count());
   }
-  if (!is_timer_running()) note_progress();
-  UploadOperation::send_requests();
+  followers_.clear();
+  for (const ServerId server :
+       context_.placement->get_replicas(stream_.opening.key.truck).servers) {
+    followers_.emplace_back(server, request_count);
+  }
+  quorum_ = WriteQuorum(followers_.size());
+  stream_.operation_id = get_id();
+  mark_changed();
 }
 
-void WriteOperation::send_request(std::size_t rank, UploadRequest request) {
-  const Follower& follower = followers_[rank];
-  request.position = {++request_count_, follower.sent_offset,
-                      send_windows_.get_sent_byte_count(replicas_[rank])};
-  UploadOperation::send_request(rank, std::move(request));
+void WriteOperation::resend_request(ServerId peer) {
+  auto* follower = std::ranges::find(followers_, peer, &WriteFollower::get_server);
+  if (follower == followers_.end()) return;
+  follower->restart_subscription();
+  mark_changed();
 }
 
-void WriteOperation::resend_requests() {
-  if (phase_ != Phase::kAppending) {
-    UploadOperation::resend_requests();
+void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
+  auto* status = std::get_if<WriteStatus>(&body);
+  auto* follower = std::ranges::find(followers_, sender, &WriteFollower::get_server);
+  if (status == nullptr || follower == followers_.end() || !follower->handle_status(*status))
     return;
+  const auto rank = static_cast<std::size_t>(follower - followers_.begin());
+  const std::optional<WriteStatus>& previous = quorum_.get_status(rank);
+  if (previous && status->held_size > previous->held_size &&
+      status->repair_phase == RepairPhase::kRunning && phase_ != Phase::kDraining) {
+    progress_time_ = std::max(progress_time_, context_.now - kRecoveryInterval);
   }
-  for (Follower& follower : followers_) follower.is_paused = false;
-  send_appends();
-  // A group commit may take a few hundred milliseconds.
-  if (retry_count_ < 2 && get_second_highest(&UploadReply::accepted_size) >= window_end_) return;
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-    if (followers_[rank].sent_offset < get_window_start() || window_end_ == identity_.size) {
-      request_repair(rank, /*is_urgent=*/true);
-    } else {
-      send_request(rank, {});
-    }
-  }
+  quorum_.set_status(rank, std::move(*status));
+  apply_statuses();
+  mark_changed();
 }
 
-void WriteOperation::handle_status(std::size_t rank) {
-  const std::uint64_t generation = get_open_generation(quorum_.get_reply(rank)->copy.state);
-  if (phase_ == Phase::kEndingGeneration) {
-    if (!quorum_.is_state_committed(desired_state_)) return;
-    fail_writer({ErrorCause::kFailed, end_cause_}, /*should_reopen=*/true);
-  } else if (phase_ != Phase::kOpening && generation > generation_) {
-    fail_writer({ErrorCause::kUnavailable,
-                 fmt::format("generation {} of {:?} has ended", generation_, identity_.name)},
-                /*should_reopen=*/true);
-  } else if (detect_hash_mismatch(rank)) {
-    end_generation(fmt::format("the bytes received for {:?} do not match sha256={}", identity_.name,
-                               to_hex(identity_.sha256)));
-  } else if (phase_ == Phase::kOpening) {
-    try_open();
-  } else {
-    advance_upload(rank);
+void WriteOperation::apply_statuses() {
+  if (phase_ == Phase::kDraining) return;
+  const auto fail_version = [&](ErrorCause cause, std::string_view text) {
+    fail_writer({cause, fmt::format("{} {}", storage::describe_upload(stream_.opening.key), text)},
+                /*should_reopen=*/false);
+  };
+  if (quorum_.get_highest(&WriteStatus::phase) == AttemptPhase::kRemoved) {
+    return fail_version(ErrorCause::kRemoved, "was removed");
   }
-}
-
-void WriteOperation::handle_unavailable(Error error) {
-  fail_writer(std::move(error), /*should_reopen=*/true);
+  if (quorum_.is_forked()) {
+    return fail_version(ErrorCause::kContentMismatch, "has different bytes on two replicas");
+  }
+  std::optional<Error> error = context_.find_suspension();
+  if (quorum_.count_statuses([](const WriteStatus& status) {
+        return status.refusal.has_value();
+      }) >= get_quorum_size(followers_.size())) {
+    error = quorum_.find_refusal();
+  }
+  if (error) return fail_writer(std::move(*error), /*should_reopen=*/false);
+  if (phase_ == Phase::kOpening) try_open();
+  if (phase_ != Phase::kAppending) return;
+  report_commit();
+  if (stream_.seal && quorum_.is_completed()) {
+    ++context_.counters.completion_count;
+    start_draining();
+    resources_.reply_sink({writer_id_, ingest::CompletedReply{stream_.seal->seal}});
+  }
 }
 
 void WriteOperation::try_open() {
-  if (const std::optional<Error> error = find_rebuild_error(context_)) {
-    fail_writer(*error, /*should_reopen=*/false);
+  const WriteStatus* commit = quorum_.find_commit();
+  if (commit == nullptr) return;
+  const std::uint64_t required_size = quorum_.get_highest(&WriteStatus::required_size);
+  if (!quorum_.is_completed() && (!has_enough_statuses() || (commit->held_size < required_size &&
+                                                             request_write_back(required_size)))) {
     return;
   }
-  if (!quorum_.is_settled() && !can_resume_unsettled()) {
-    write_back();
-    return;
-  }
-  const Progress& committed = quorum_.get_committed();
-  const Progress known{known_generation_, known_committed_offset_};
-  const bool lacks_known_bytes =
-      committed.generation == known_generation_ && !committed.covers(known);
-  if (!lacks_known_bytes && (committed.completion_sequence == 0 || committed.is_verified)) {
-    // Only two current replicas can supply the sequence number; try_complete() waits for them.
-    if (!quorum_.is_settled() || !request_confirmation()) report_open();
-  } else if (!lacks_known_bytes || quorum_.is_lost(known)) {
-    ++context_.counters.lost_upload_count;
-    end_generation(fmt::format("every copy of {:?} is damaged after offset {}", identity_.name,
-                               committed.size));
-  }
+  report_open(required_size > 0 ? commit : nullptr);
 }
 
-// While fewer than two replicas are current, the truck's own last commit stands in for the read.
-bool WriteOperation::can_resume_unsettled() const {
-  const Progress& committed = quorum_.get_committed();
-  return retry_count_ > 0 && known_generation_ > 0 && committed.generation == known_generation_ &&
-         quorum_.get_target().generation == known_generation_ &&
-         committed.size >= known_committed_offset_ && committed.completion_sequence == 0 &&
-         quorum_.is_consistent();
+// Fewer than two current replicas may all have missed a commit, which only costs the truck time.
+bool WriteOperation::has_enough_statuses() const {
+  return quorum_.count_statuses([](const WriteStatus& status) {
+    return status.standing.is_current;
+  }) >= get_quorum_size(followers_.size()) ||
+         context_.now - progress_time_ >= kRecoveryInterval ||
+         std::ranges::all_of(followers_, [&](const WriteFollower& follower) {
+           return follower.has_answered() || context_.is_silent(follower.get_server());
+         });
 }
 
-void WriteOperation::report_open() {
+bool WriteOperation::request_write_back(std::uint64_t size) {
+  std::size_t candidate_count = 0;
+  for (std::size_t rank = 0; rank < followers_.size(); ++rank) {
+    WriteFollower& follower = followers_[rank];
+    const std::optional<WriteStatus>& status = quorum_.get_status(rank);
+    if (status && status->held_size < size) {
+      follower.request_repair(context_.now, size, /*is_urgent=*/true);
+      if (status->refusal || follower.is_stalled()) continue;
+    }
+    candidate_count += context_.is_silent(follower.get_server()) ? 0 : 1;
+  }
+  return candidate_count >= get_quorum_size(followers_.size()) &&
+         context_.now - progress_time_ < kWriteBackTimeout;
+}
+
+// `commit` is null for a version that had no bytes when it was opened.
+void WriteOperation::report_open(const WriteStatus* commit) {
+  committed_offset_ = commit != nullptr ? commit->held_size : 0;
+  ingest::OpenedReply reply{
+      .committed_offset = committed_offset_,
+      .resume_offset = committed_offset_,
+      .resume_state = committed_offset_ > 0 ? commit->hash_state : Sha256State{},
+      .seal = quorum_.get_highest(&WriteStatus::seal),
+      .generation = quorum_.get_highest(&WriteStatus::removal_count) + 1};
+  if (!reply.resume_state && !reply.seal && stream_.seal) reply.seal = stream_.seal->seal;
+  context_.counters.lost_upload_count += committed_offset_ < known_committed_offset_ ? 1 : 0;
+  if (committed_offset_ < stream_.window.get_start()) {
+    stream_.window.restart_at(committed_offset_);
+    stream_.batch_end = committed_offset_;
+  }
   phase_ = Phase::kAppending;
-  generation_ = quorum_.get_committed().generation;
-  committed_offset_ = quorum_.get_committed().size;
-  window_end_ = std::max(committed_offset_, get_second_highest(&UploadReply::accepted_size));
-  reply_sink_({writer_id_, storage::OpenedReply{generation_, committed_offset_, window_end_}});
-  note_progress();
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-    followers_[rank].sent_offset = window_end_;
-    followers_[rank].rewind_request_count = request_count_;
-    if (identity_.size == 0) send_request(rank, {.generation = generation_, .data = SharedBytes{}});
-  }
-  for (storage::AppendRequest& append : std::exchange(window_, {})) append_data(std::move(append));
-  if (window_end_ == committed_offset_ && window_end_ < identity_.size) stop_timer();
-  try_complete();
+  stream_.needs_hash_state = false;
+  progress_time_ = context_.now;
+  resources_.reply_sink({writer_id_, reply});
 }
 
-void WriteOperation::advance_upload(std::size_t rank) {
-  if (quorum_.count_replies([](const auto& reply) { return !reply.refusal.empty(); }) >= 2) {
-    const UploadReply& reply = *quorum_.get_reply(rank);
-    fail_writer({reply.is_refusal_permanent ? ErrorCause::kFailed : ErrorCause::kUnavailable,
-                 "two replicas refuse the upload: " + reply.refusal},
-                /*should_reopen=*/false);
-    return;
+void WriteOperation::report_commit() {
+  if (const WriteStatus* commit = quorum_.find_commit();
+      commit != nullptr && commit->held_size > committed_offset_) {
+    context_.counters.committed_byte_count += commit->held_size - committed_offset_;
+    committed_offset_ = commit->held_size;
+    progress_time_ = context_.now;
+    resources_.reply_sink({writer_id_, ingest::CommittedReply{committed_offset_}});
   }
-  if (quorum_.count_replies(cannot_restore_evicted_prefix) >= 2) {
-    ++context_.counters.lost_upload_count;
-    end_generation(
-        fmt::format("the exported prefix of {:?} is missing or altered", identity_.name));
-    return;
-  }
-  update_follower(rank);
-  const bool has_released = release_appends();
-  if (report_commit() || has_released) note_progress();
-  send_appends();
-  if (committed_offset_ == identity_.size) {
-    try_complete();
-  } else if (window_.empty() && is_closed_) {
-    release_resources();
-  } else if (window_end_ <= committed_offset_) {
-    stop_timer();
-  }
-}
-
-void WriteOperation::update_follower(std::size_t rank) {
-  const UploadReply& reply = *quorum_.get_reply(rank);
-  Follower& follower = followers_[rank];
-  const std::uint64_t accepted_size =
-      reply.write_generation == generation_ ? std::min(reply.accepted_size, window_end_) : 0;
-  follower.sent_offset = std::max(follower.sent_offset, accepted_size);
-  if (reply.position.request_number > follower.rewind_request_count &&
-      accepted_size < reply.position.sent_offset) {
-    follower.is_paused = follower.rewind_offset == accepted_size;
-    follower.rewind_offset = follower.sent_offset = accepted_size;
-    follower.rewind_request_count = request_count_;
-  }
-}
-
-void WriteOperation::request_repair(std::size_t rank, bool is_urgent) {
-  followers_[rank].next_repair_time = context_.now + kRepairRequestInterval;
-  send_request(
-      rank, {.generation = generation_, .repair_size = get_window_start(), .is_urgent = is_urgent});
-}
-
-bool WriteOperation::release_appends() {
-  const std::uint64_t released_size =
-      std::max(committed_offset_, get_second_highest(&UploadReply::released_size));
-  std::uint64_t byte_count = 0;
-  while (!window_.empty() &&
-         window_.front().offset + window_.front().data.size() <= released_size) {
-    byte_count += window_.front().data.size();
-    window_.pop_front();
-  }
-  release_bytes(byte_count);
-  return byte_count > 0;
-}
-
-bool WriteOperation::report_commit() {
-  const Progress& committed = quorum_.get_committed();
-  if (committed.generation != generation_ || committed.size <= committed_offset_) return false;
-  context_.counters.committed_byte_count += committed.size - committed_offset_;
-  committed_offset_ = committed.size;
-  reply_sink_({writer_id_, storage::CommittedReply{generation_, committed_offset_}});
-  release_appends();
+  AppendWindow& window = stream_.window;
   // Another writer may have supplied bytes beyond this one's.
-  window_end_ = std::max(window_end_, committed_offset_);
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-    if (followers_[rank].sent_offset < get_window_start() &&
-        context_.now >= followers_[rank].next_repair_time) {
-      request_repair(rank, /*is_urgent=*/false);
+  if (committed_offset_ > window.get_end()) window.restart_at(committed_offset_);
+  window.release_chunks(std::max(committed_offset_, quorum_.get_released_size()));
+  stream_.batch_end = std::max(stream_.batch_end, window.get_start());
+  report_releases();
+  for (WriteFollower& follower : followers_) {
+    if (follower.is_behind(window) && committed_offset_ >= window.get_start()) {
+      follower.request_repair(context_.now, window.get_start(), /*is_urgent=*/false);
     }
   }
-  return true;
 }
 
-void WriteOperation::try_complete() {
-  if (phase_ == Phase::kCompleting) {
-    if (!quorum_.is_state_committed(desired_state_)) return;
-    ++context_.counters.completion_count;
-    end_writer(storage::CompletedReply{generation_});
-    return;
-  }
-  // Two current replicas together know every completion sequence number that is committed.
-  const std::size_t ready_count = quorum_.count_replies([&](const UploadReply& reply) {
-    return reply.is_current && reply.copy.is_verified && reply.copy.state.generation == generation_;
+void WriteOperation::handle_timeout() {
+  if (context_.now >= batch_time_) end_batch();
+  if (batch_time_ != kNever) start_timer(batch_time_ - context_.now);
+  mark_changed();
+  if (phase_ == Phase::kOpening) apply_statuses();
+  const Duration waiting_time = is_waiting() ? context_.now - progress_time_ : Duration();
+  if (waiting_time < kRecoveryInterval) return;
+  const Duration timeout = context_.config.operation_timeout;
+  if (phase_ == Phase::kDraining) return waiting_time < timeout ? void() : end_operation();
+
+  const std::size_t quorum_size = get_quorum_size(followers_.size());
+  const auto stalled_count = std::ranges::count_if(followers_, [&](const WriteFollower& follower) {
+    return follower.is_behind(stream_.window) && follower.is_stalled();
   });
-  if (ready_count < 2 || !quorum_.get_committed().is_verified || request_confirmation()) return;
-  // A new number would be wrong if this server was paused since the confirmation.
-  const bool is_repeated = confirmation_ && quorum_.get_merged_state().is_complete();
-  phase_ = Phase::kCompleting;
-  desired_state_ = {.generation = generation_,
-                    .completion_sequence =
-                        is_repeated ? confirmation_->completion_sequence : compute_next_sequence()};
-  note_progress();
-  write_back();
+  const bool is_slow = count_working_followers() >= quorum_size;
+  if (static_cast<std::size_t>(stalled_count) < quorum_size &&
+      waiting_time < timeout * (is_slow ? kSlowReplicaTimeoutFactor : 1)) {
+    return recover_followers();
+  }
+  const std::optional<Error> refusal = quorum_.find_refusal();
+  if (refusal && refusal->cause != ErrorCause::kLimitExceeded) {
+    return fail_writer(*refusal, /*should_reopen=*/false);
+  }
+  fail_writer(context_.make_unavailable_error(describe_followers()), /*should_reopen=*/true);
 }
 
-std::uint64_t WriteOperation::compute_next_sequence() const {
-  std::uint64_t highest_sequence = 0;
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-    if (const auto& reply = quorum_.get_reply(rank)) {
-      highest_sequence = std::max(highest_sequence, reply->highest_completion_sequence);
+void WriteOperation::recover_followers() {
+  std::size_t streaming_count = count_working_followers();
+  for (const WriteFollower& follower : followers_) {
+    streaming_count -= follower.is_behind(stream_.window) && streaming_count > 0 ? 1 : 0;
+  }
+  const bool is_urgent = streaming_count < get_quorum_size(followers_.size()) ||
+                         context_.now - progress_time_ >= 4 * kRecoveryInterval;
+  for (std::size_t rank = 0; rank < followers_.size(); ++rank) {
+    WriteFollower& follower = followers_[rank];
+    follower.resume_chunks();
+    if (follower.has_answered() && quorum_.is_outdated(rank)) {
+      follower.restart_subscription();
+    } else if (is_urgent && phase_ == Phase::kAppending && follower.is_behind(stream_.window)) {
+      follower.request_repair(context_.now, stream_.window.get_start(), /*is_urgent=*/true);
     }
   }
-  return highest_sequence + 1;
 }
 
-// The truck may have finished elsewhere while this server was paused or cut off. A new completion
-// would then hide a later version, and a new generation would undo a removal.
-bool WriteOperation::request_confirmation() {
-  const storage::UploadState state = quorum_.get_merged_state();
-  const bool has_ended = state.generation > 0 && !state.is_live();
-  const bool is_confirmed =
-      confirmation_ && confirmation_->ended_generation >= state.ended_generation;
-  if (!may_be_abandoned_ || is_confirmed || (!state.is_complete() && !has_ended)) return false;
-  end_writer(storage::FailedReply{
-      {ErrorCause::kUnavailable,
-       fmt::format("{:?} was sent before; open it again to confirm", identity_.name)},
-      /*should_reopen=*/true,
-      storage::Confirmation{identity_, compute_next_sequence(), state.ended_generation}});
-  return true;
+bool WriteOperation::is_waiting() const {
+  return phase_ != Phase::kAppending || stream_.batch_end > committed_offset_ ||
+         (stream_.seal && stream_.batch_end >= stream_.seal->seal.size);
 }
 
-// One mismatch may be that replica's own fault, and it then repairs its copy from the others.
-bool WriteOperation::detect_hash_mismatch(std::size_t rank) {
-  const CopyStatus& copy = quorum_.get_reply(rank)->copy;
-  followers_[rank].has_reported_mismatch |=
-      copy.has_hash_mismatch && copy.state.generation == quorum_.get_target().generation;
-  return std::ranges::count(followers_, true, &Follower::has_reported_mismatch) >= 2 &&
-         quorum_.count_replies([](const UploadReply& reply) { return reply.is_current; }) >= 2 &&
-         !quorum_.get_merged_state().is_complete();
-}
-
-void WriteOperation::end_generation(std::string cause) {
-  const std::uint64_t generation =
-      phase_ == Phase::kOpening ? std::max(quorum_.get_committed().generation, std::uint64_t{1})
-                                : generation_;
-  phase_ = Phase::kEndingGeneration;
-  end_cause_ = std::move(cause);
-  desired_state_ = {.generation = generation, .ended_generation = generation};
-  note_progress();
-  UploadOperation::resend_requests();
-}
-
-std::uint64_t WriteOperation::get_second_highest(std::uint64_t UploadReply::*field) const {
-  std::array<std::uint64_t, kReplicaCount> values{};
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
-    const std::optional<UploadReply>& reply = quorum_.get_reply(rank);
-    if (reply && reply->write_generation == generation_) values[rank] = (*reply).*field;
+std::size_t WriteOperation::count_working_followers() const {
+  std::size_t count = 0;
+  for (std::size_t rank = 0; rank < followers_.size(); ++rank) {
+    const WriteFollower& follower = followers_[rank];
+    const bool is_failing =
+        !context_.shares_map(follower.get_server()) || context_.is_silent(follower.get_server()) ||
+        quorum_.is_outdated(rank) || (follower.is_behind(stream_.window) && follower.is_stalled());
+    count += is_failing ? 0 : 1;
   }
-  std::ranges::sort(values);
-  return values[kReplicaCount - 2];
+  return count;
+}
+
+std::string WriteOperation::describe_followers() const {
+  std::string text = fmt::format("no two replicas of truck {:?} commit", stream_.opening.key.truck);
+  for (std::size_t rank = 0; rank < followers_.size(); ++rank) {
+    const WriteFollower& follower = followers_[rank];
+    const std::optional<WriteStatus>& status = quorum_.get_status(rank);
+    std::string_view state =
+        follower.is_behind(stream_.window) ? "is repairing its copy" : "answers";
+    if (status && !status->standing.may_commit) state = "is catching up";
+    if (!status || context_.is_silent(follower.get_server())) state = "does not answer";
+    text += fmt::format("; {} {}", context_.get_server_name(follower.get_server()), state);
+  }
+  return text;
 }
 
 void WriteOperation::fail_writer(Error error, bool should_reopen) {
-  end_writer(storage::FailedReply{std::move(error), should_reopen});
+  stream_.window.restart_at(stream_.window.get_end());
+  start_draining();
+  resources_.reply_sink({writer_id_, ingest::FailedReply{std::move(error), should_reopen}});
 }
 
-template <typename Reply>
-void WriteOperation::end_writer(Reply reply) {
-  release_resources();
-  reply_sink_({writer_id_, std::move(reply)});
+void WriteOperation::start_draining() {
+  HAUL_CHECK(phase_ != Phase::kDraining);
+  phase_ = Phase::kDraining;
+  progress_time_ = context_.now;
+  stream_.window.release_chunks(stream_.window.get_end());
+  report_releases();
+  mark_changed();
 }
 
-void WriteOperation::release_bytes(std::uint64_t byte_count) {
-  if (byte_count > 0) reply_sink_({writer_id_, storage::ReleasedReply{byte_count}});
-}
-
-void WriteOperation::release_resources() {
-  std::uint64_t byte_count = 0;
-  for (const storage::AppendRequest& append : std::exchange(window_, {})) {
-    byte_count += append.data.size();
+void WriteOperation::report_releases() {
+  if (const std::uint64_t byte_count = stream_.window.take_released_bytes(); byte_count > 0) {
+    resources_.reply_sink({writer_id_, ingest::ReleasedReply{byte_count}});
   }
-  release_bytes(byte_count);
-  for (const ServerId replica : replicas_) send_windows_.forget_operation(replica, get_id());
+}
+
+// A replica that was skipped learns it at once, so that it never reports its copies complete.
+void WriteOperation::end_operation() {
+  stream_.window.restart_at(stream_.window.get_end());
+  for (WriteFollower& follower : followers_) {
+    follower.end_subscription(context_, stream_, committed_offset_);
+    const auto blocked =
+        resources_.blocked_operations.find({follower.get_server(), stream_.channel});
+    if (blocked != resources_.blocked_operations.end()) blocked->second.erase(get_id());
+  }
   finish();
 }
 

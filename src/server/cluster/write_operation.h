@@ -1,90 +1,79 @@
-// One writer at its entry server: sends the appends to all three replicas and reports the commits.
+// One writer at its entry server: sends its bytes to every replica and reports the commits.
 #pragma once
 
-#include <deque>
-
-#include "server/cluster/send_windows.h"
-#include "server/cluster/upload_operation.h"
+#include "server/cluster/write_follower.h"
+#include "server/cluster/write_quorum.h"
 
 namespace haul::cluster {
 
-// Keeps an append only until two replicas have taken it out of memory. A replica that falls behind
-// that point fetches the bytes from the other two, so a slow one costs no memory here.
-class WriteOperation final : public UploadOperation {
- public:
-  // `reply_sink` receives no call after CompletedReply or FailedReply.
-  WriteOperation(Context& context, SendWindows& send_windows, storage::WriterId writer_id,
-                 storage::OpenRequest request, const storage::IngestReplySink& reply_sink);
+// What the write operations of one node share.
+struct WriteResources {
+  // Receives no call for a writer after its CompletedReply or FailedReply.
+  ingest::IngestReplySink reply_sink;
+  std::uint64_t retained_bytes = 0;             // See AppendWindow.
+  std::vector<OperationId> changed_operations;  // Each awaits a call of send_changes().
+  // Each awaits that call once the replica's channel has room. The oldest goes first.
+  std::map<std::pair<ServerId, Channel>, absl::btree_set<OperationId>> blocked_operations;
+};
 
-  void append_data(storage::AppendRequest request);
-  // Ends the operation once the appended data is committed.
+// A replica that falls behind the window fetches the bytes from the others, so a slow one costs
+// bounded memory here and no time.
+//
+//   kOpening --> kAppending    A quorum holds what earlier attempts may have committed, or cannot.
+//   either ----> kDraining     The attempt has completed or failed, or its session has closed it.
+//   kDraining -> end           Each replica that keeps up has been sent every byte.
+class WriteOperation final : public Operation {
+ public:
+  WriteOperation(Context& context, WriteResources& resources, ingest::WriterId writer_id,
+                 ingest::OpenRequest request);
+
+  void append_data(const ingest::AppendRequest& request);
+  void seal_version(const ingest::SealRequest& request);
   void close_writer();
-  // Sends what the replicas' windows allow.
-  void send_appends();
+  // Sends what the calls above and the replicas' statuses have made due.
+  void send_changes();
 
   void send_requests() override;
+  void resend_request(ServerId peer) override;
+  void handle_reply(ServerId sender, MessageBody& body) override;
+  void handle_timeout() override;
 
  private:
-  enum class Phase : std::uint8_t { kOpening, kAppending, kCompleting, kEndingGeneration };
+  enum class Phase : std::uint8_t { kOpening, kAppending, kDraining };
 
-  struct Follower {
-    std::uint64_t sent_offset = 0;
-    std::uint64_t rewind_request_count = 0;  // Replies to earlier requests cause no rewind.
-    std::optional<std::uint64_t> rewind_offset;
-    bool is_paused = false;  // It rejected the same offset twice; wait for the timer.
-    bool has_reported_mismatch = false;
-    TimePoint next_repair_time;
-  };
-
-  void handle_status(std::size_t rank) override;
-  void handle_unavailable(Error error) override;
-  void send_request(std::size_t rank, UploadRequest request) override;
-  void resend_requests() override;
-
+  void end_batch();
+  void mark_changed();
+  void apply_statuses();
   void try_open();
-  [[nodiscard]] bool can_resume_unsettled() const;
-  void report_open();
-  void advance_upload(std::size_t rank);
-  void update_follower(std::size_t rank);
-  void request_repair(std::size_t rank, bool is_urgent);
-  bool release_appends();
-  bool report_commit();
-  void try_complete();
-  [[nodiscard]] std::uint64_t compute_next_sequence() const;
-  // Returns true if it has ended the writer, because only a waiting truck may continue.
-  bool request_confirmation();
-  bool detect_hash_mismatch(std::size_t rank);
-  void end_generation(std::string cause);
-
-  // The highest value of `field` that two replicas have reached in this generation.
-  [[nodiscard]] std::uint64_t get_second_highest(std::uint64_t UploadReply::*field) const;
-  [[nodiscard]] std::uint64_t get_window_start() const {
-    return window_.empty() ? window_end_ : window_.front().offset;
-  }
+  [[nodiscard]] bool has_enough_statuses() const;
+  // Returns false if no replica can still reach `size`.
+  bool request_write_back(std::uint64_t size);
+  void report_open(const WriteStatus* commit);
+  void report_commit();
+  void recover_followers();
+  void trim_window();
+  // True if the truck waits for the replicas, not the reverse.
+  [[nodiscard]] bool is_waiting() const;
+  [[nodiscard]] std::size_t count_working_followers() const;
+  [[nodiscard]] std::string describe_followers() const;
   void fail_writer(Error error, bool should_reopen);
-  template <typename Reply>
-  void end_writer(Reply reply);
-  void release_bytes(std::uint64_t byte_count);
-  void release_resources();
+  void start_draining();
+  void report_releases();
+  void end_operation();
 
-  SendWindows& send_windows_;
-  const storage::WriterId writer_id_;
-  const std::uint64_t known_generation_;
+  WriteResources& resources_;
+  const ingest::WriterId writer_id_;
   const std::uint64_t known_committed_offset_;
-  const bool may_be_abandoned_;
-  const std::optional<storage::Confirmation> confirmation_;
-  const storage::IngestReplySink& reply_sink_;
+  const bool is_urgent_;
 
   Phase phase_ = Phase::kOpening;
-  bool is_closed_ = false;
-  std::uint64_t generation_ = 0;
+  WriteStream stream_;
+  absl::InlinedVector<WriteFollower, kReplicaCount> followers_;
+  WriteQuorum quorum_;
   std::uint64_t committed_offset_ = 0;
-  std::deque<storage::AppendRequest> window_;  // Contiguous, except while opening.
-  std::uint64_t window_end_ = 0;
-  // Continues across map changes, because a replica ignores a lower number than it has seen.
-  std::uint64_t request_count_ = 0;
-  std::array<Follower, kReplicaCount> followers_;
-  std::string end_cause_;
+  bool is_changed_ = false;
+  TimePoint batch_time_ = kNever;  // When the bytes beyond stream_.batch_end are due.
+  TimePoint progress_time_;
 };
 
 }  // namespace haul::cluster

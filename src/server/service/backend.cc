@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "os/runtime/thread_disk.h"
-#include "server/exporter/io/destinations.h"
 
 namespace haul::server {
 namespace {
@@ -11,7 +10,7 @@ namespace {
 void describe_cluster(const cluster_runtime::ServiceStatus& cluster, admin::ServerStatus& status,
                       MetricSet& metrics) {
   for (const auto& [name, help, value] : cluster.list_metrics()) metrics.add(name, help, value);
-  if (status.unready_cause.empty()) status.unready_cause = cluster.get_unready_cause();
+  std::ranges::copy(cluster.warnings, std::back_inserter(status.warnings));
   if (!cluster.placement) return;
   for (const cluster::ServerEntry& server : cluster.placement->get_map().servers) {
     const bool is_missing = std::ranges::count(cluster.missing_servers, server.name) > 0;
@@ -31,6 +30,8 @@ void describe_export(const exporter::ExportStatistics& statistics, admin::Server
     status.warnings.push_back("export: " + statistics.export_failure);
   if (!statistics.eviction_warning.empty())
     status.warnings.push_back("export: " + statistics.eviction_warning);
+  if (!statistics.ownership_warning.empty())
+    status.warnings.push_back("export: " + statistics.ownership_warning);
   if (!statistics.webhook_failure.empty())
     status.warnings.push_back("webhook: " + statistics.webhook_failure);
 }
@@ -39,7 +40,7 @@ void describe_export(const exporter::ExportStatistics& statistics, admin::Server
 
 Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const Settings& settings,
                                                  const tls::CredentialsPtr& credentials,
-                                                 storage::IngestReplySink reply_sink) {
+                                                 ingest::IngestReplySink reply_sink) {
   std::unique_ptr<Backend> backend(new Backend);
   auto disk = runtime::open_thread_disk(loop, settings.startup.data_directory);
   HAUL_TRY(disk);
@@ -49,79 +50,72 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   HAUL_TRY(store);
   backend->store_ = std::move(*store);
   backend->store_task_ = loop.add_task(*backend->store_);
-  if (settings.cluster.is_enabled()) {
-    auto cluster =
-        cluster_runtime::Service::start(settings.cluster, loop, *backend->store_, credentials);
-    HAUL_TRY(cluster);
-    backend->cluster_ = std::move(*cluster);
-    backend->cluster_->get_node().set_reply_sink(std::move(reply_sink));
-  } else if (!backend->store_->get_metadata(cluster::kMetadataKey).empty()) {
-    // Alone, it would commit after one sync and call the other replicas' uploads absent.
-    return make_error(ErrorCause::kInvalidArgument,
-                      "data directory {} belongs to a cluster, but neither a cluster map nor etcd "
-                      "is configured",
-                      settings.startup.data_directory.native());
-  } else {
-    backend->store_->set_reply_sink(std::move(reply_sink));
-  }
+  cluster_runtime::ServiceConfig cluster_config = settings.cluster;
+  cluster_config.node.has_webhook = settings.startup.export_config.webhook.has_value();
+  backend->is_single_ = !cluster_config.is_enabled();
+  auto cluster =
+      cluster_runtime::Service::start(cluster_config, loop, *backend->store_, credentials);
+  HAUL_TRY(cluster);
+  backend->cluster_ = std::move(*cluster);
+  backend->cluster_->get_node().set_reply_sink(std::move(reply_sink));
   if (settings.startup.export_config.is_enabled())
-    HAUL_TRY(backend->start_exporter(loop, settings.startup));
+    HAUL_TRY(backend->start_exporter(loop, settings));
   return backend;
 }
 
-Expected<> Backend::start_exporter(runtime::EventLoop& loop, const StartupSettings& startup) {
-  const exporter::ExportConfig& config = startup.export_config;
-  auto destinations = exporter::open_destinations(config, startup.data_directory);
+Expected<> Backend::start_exporter(runtime::EventLoop& loop, const Settings& settings) {
+  const exporter::ExportConfig& config = settings.startup.export_config;
+  auto destinations = exporter::open_destinations(loop, config, settings.startup.data_directory);
   HAUL_TRY(destinations);
-  exporter::ReplicaHooks hooks;
-  if (cluster_) {
-    hooks = {std::bind_front(&cluster::Node::replicate_state, &cluster_->get_node()),
-             std::bind_front(&cluster::Node::get_export_delay, &cluster_->get_node())};
-  }
-  export_executor_ = runtime::make_thread_executor(
-      loop, exporter::Exporter::get_thread_count(config), "haul-export");
-  exporter_ =
-      exporter::Exporter::create(config, *store_, *export_executor_, std::move(*destinations),
-                                 std::move(hooks), runtime::read_clock());
+  destinations_ = std::move(*destinations);
+  export_executor_ =
+      runtime::make_thread_executor(loop, exporter::Exporter::kHashThreadCount, "haul-export");
+  exporter_ = exporter::Exporter::create(
+      config,
+      {*store_, cluster_->get_node(), *export_executor_, random_, destinations_.target.get(),
+       destinations_.event_sender.get(), settings.cluster.node.export_delay, is_single_},
+      runtime::read_clock());
+  if (destinations_.target) cluster_->get_node().set_archive(exporter_.get());
   exporter_task_ = loop.add_task(*exporter_);
   return {};
 }
 
-void Backend::handle_request(storage::IngestRequest request) {
-  if (cluster_) return cluster_->get_node().handle_request(std::move(request));
-  store_->handle_request(std::move(request));
+void Backend::handle_request(ingest::IngestRequest request) {
+  cluster_->get_node().handle_request(std::move(request));
 }
 
-storage::Catalog& Backend::get_catalog() const {
-  if (cluster_) return cluster_->get_node();
-  return *store_;
-}
+catalog::Catalog& Backend::get_catalog() const { return cluster_->get_node().get_catalog(); }
 
 void Backend::apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials) {
   store_->reload_config(settings.store);
-  if (cluster_) cluster_->set_credentials(credentials);
+  cluster_->set_credentials(credentials);
 }
 
-upload::PreferredServers Backend::find_preferred_servers(const std::string& truck) const {
-  return cluster_ ? cluster_->find_preferred_servers<upload::PreferredServers>(truck)
-                  : upload::PreferredServers{};
+ingest::Route Backend::find_route(const std::string& truck) const {
+  return cluster_->get_node().find_route(truck);
 }
 
-void Backend::set_query_handler(cluster_runtime::QueryHandler handler) {
-  if (cluster_) cluster_->get_queries().set_handler(std::move(handler));
+std::shared_ptr<const cluster::Placement> Backend::get_placement() const {
+  return is_single_ ? nullptr : cluster_->get_node().get_placement();
+}
+
+void Backend::set_query_handler(cluster::QueryHandler handler) {
+  cluster_->get_node().set_query_handler(std::move(handler));
 }
 
 void Backend::send_query(const std::vector<std::string>& servers, Buffer request,
-                         std::function<void(cluster_runtime::QueryAnswers)> callback) {
-  if (!cluster_) return callback({});
-  cluster_->get_queries().send_query(servers, std::move(request), std::move(callback));
+                         std::function<void(cluster::QueryAnswers)> callback) {
+  if (is_single_) return callback({});
+  cluster_->get_node().send_query(servers, std::move(request), std::move(callback));
 }
 
 void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {
   const storage::StorageStatistics statistics = store_->get_statistics();
   add_storage_metrics(statistics, metrics);
   status.unready_cause = statistics.disk_failure;
-  if (cluster_) describe_cluster(cluster_->get_status(), status, metrics);
+  const cluster_runtime::ServiceStatus cluster = cluster_->get_status();
+  if (status.unready_cause.empty()) status.unready_cause = cluster.node.unready_cause;
+  if (!is_single_) describe_cluster(cluster, status, metrics);
   if (exporter_) describe_export(exporter_->get_statistics(), status, metrics);
 }
 

@@ -6,6 +6,7 @@
 #include "os/runtime/event_loop.h"
 #include "server/cluster/io/service.h"
 #include "server/exporter/exporter.h"
+#include "server/exporter/io/destinations.h"
 #include "server/service/metrics.h"
 #include "server/service/settings.h"
 #include "server/storage/store.h"
@@ -18,17 +19,19 @@ class Backend {
   // Blocks while the store recovers.
   static Expected<std::unique_ptr<Backend>> open(runtime::EventLoop& loop, const Settings& settings,
                                                  const tls::CredentialsPtr& credentials,
-                                                 storage::IngestReplySink reply_sink);
+                                                 ingest::IngestReplySink reply_sink);
 
-  void handle_request(storage::IngestRequest request);
-  [[nodiscard]] storage::Catalog& get_catalog() const;
+  void handle_request(ingest::IngestRequest request);
+  [[nodiscard]] catalog::Catalog& get_catalog() const;
   void apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials);
   // Thread-safe.
-  [[nodiscard]] upload::PreferredServers find_preferred_servers(const std::string& truck) const;
+  [[nodiscard]] ingest::Route find_route(const std::string& truck) const;
+  // Null on a single server, and until a map is known.
+  [[nodiscard]] std::shared_ptr<const cluster::Placement> get_placement() const;
   // On a single server, no query arrives and none is answered.
-  void set_query_handler(cluster_runtime::QueryHandler handler);
+  void set_query_handler(cluster::QueryHandler handler);
   void send_query(const std::vector<std::string>& servers, Buffer request,
-                  std::function<void(cluster_runtime::QueryAnswers)> callback);
+                  std::function<void(cluster::QueryAnswers)> callback);
   // True once everything received is durable.
   [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
   // Adds metrics, and a cause if uploads or queries cannot be served.
@@ -36,13 +39,15 @@ class Backend {
 
  private:
   Backend() = default;
-  Expected<> start_exporter(runtime::EventLoop& loop, const StartupSettings& startup);
+  Expected<> start_exporter(runtime::EventLoop& loop, const Settings& settings);
 
   SecureRandom random_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<storage::Store> store_;
   runtime::EventLoop::Registration store_task_;
-  std::unique_ptr<cluster_runtime::Service> cluster_;  // Null on a single server.
+  std::unique_ptr<cluster_runtime::Service> cluster_;
+  bool is_single_ = false;
+  exporter::Destinations destinations_;
   std::unique_ptr<Executor> export_executor_;
   std::unique_ptr<exporter::Exporter> exporter_;  // Null without an [export] destination.
   runtime::EventLoop::Registration exporter_task_;

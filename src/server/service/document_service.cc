@@ -52,11 +52,10 @@ void DocumentService::save_buckets(fleet::BucketSnapshots buckets, fleet::Result
 
 void DocumentService::send_request(const std::string& server, const fleet::DocumentRequest& request,
                                    fleet::DocumentReplicator::ReplyCallback callback) const {
-  peers_.send_query(
-      {server}, encode_tagged(PeerQuery(DocumentQuery{request})),
-      [server, callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
-        callback(decode_answer<fleet::DocumentReply>(answers, server));
-      });
+  peers_.send_query({server}, encode_tagged(PeerQuery(DocumentQuery{request})),
+                    [server, callback = std::move(callback)](const cluster::QueryAnswers& answers) {
+                      callback(decode_answer<fleet::DocumentReply>(answers, server));
+                    });
 }
 
 }  // namespace haul::server

@@ -62,8 +62,7 @@ void FleetView::collect_status(StatusCallback callback) const {
     if (servers.empty()) return callback(std::move(status));
     peers_.send_query(
         servers, encode_tagged(PeerQuery(SummaryQuery{})),
-        [callback,
-         status = std::move(status)](const cluster_runtime::QueryAnswers& answers) mutable {
+        [callback, status = std::move(status)](const cluster::QueryAnswers& answers) mutable {
           for (admin::MemberStatus& member : status.members) {
             member.summary = member.name == status.name
                                  ? summarize_status(status)
@@ -86,8 +85,7 @@ void FleetView::list_trucks(const admin::TrucksRequest& request,
   if (servers.empty()) return callback({trucks_.list_trucks(query.after, limit)});
   peers_.send_query(
       servers, encode_tagged(PeerQuery(query)),
-      [this, servers, query,
-       callback = std::move(callback)](const cluster_runtime::QueryAnswers& answers) {
+      [this, servers, query, callback = std::move(callback)](const cluster::QueryAnswers& answers) {
         std::vector<admin::TruckPage> pages{trucks_.list_trucks(query.after, query.limit)};
         std::vector<std::string> unreachable_servers;
         for (const std::string& server : servers) {

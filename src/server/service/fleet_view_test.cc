@@ -14,8 +14,8 @@ namespace {
 class FleetViewTest : public testing::Test {
  protected:
   void send_query(const std::vector<std::string>& servers, const Buffer& request,
-                  const std::function<void(cluster_runtime::QueryAnswers)>& callback) {
-    cluster_runtime::QueryAnswers answers;
+                  const std::function<void(cluster::QueryAnswers)>& callback) {
+    cluster::QueryAnswers answers;
     for (const std::string& name : servers) {
       if (!registries_.contains(name)) continue;
       make_view(name).answer_query(

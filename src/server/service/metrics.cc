@@ -121,7 +121,7 @@ void MetricSet::add(std::string_view name, std::string_view help, std::uint64_t 
 }
 
 void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics) {
-  const upload::ServerCounters& upload = shard.upload;
+  const upload::SessionCounters& upload = shard.upload;
   metrics.add("connections", "Open Multipath TCP connections.", shard.connection_count);
   metrics.add("subflows", "Open subflows.", shard.subflow_count);
   metrics.add("receive_buffer_bytes", "Bytes in receive buffers.", shard.receive_buffer_bytes);

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "server/cluster/io/server_queries.h"
+#include "server/cluster/query_operation.h"
 #include "server/fleet/document_messages.h"
 
 namespace haul::server {
@@ -33,12 +33,12 @@ struct Peers {
   // The other servers of the map; none on a single server. Has no value until a map is known.
   std::function<std::optional<std::vector<std::string>>()> list_names;
   std::function<void(const std::vector<std::string>& servers, Buffer request,
-                     std::function<void(cluster_runtime::QueryAnswers)>)>
+                     std::function<void(cluster::QueryAnswers)>)>
       send_query;
 };
 
 template <typename Answer>
-std::optional<Answer> decode_answer(const cluster_runtime::QueryAnswers& answers,
+std::optional<Answer> decode_answer(const cluster::QueryAnswers& answers,
                                     const std::string& server) {
   const auto answer = answers.find(server);
   return answer == answers.end() ? std::nullopt : decode_tagged<Answer>(answer->second);

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "os/runtime/thread_attributes.h"
+#include "server/api/http_server.h"
 #include "server/fleet/access_control.h"
 #include "server/service/admin_service.h"
 #include "server/service/backend.h"
@@ -337,7 +338,6 @@ class Service final : private Task {
   runtime::EventLoop loop_;
   std::unique_ptr<runtime::ServerHost> host_;
   std::vector<std::unique_ptr<Shard>> shards_;
-  std::vector<std::unique_ptr<runtime::Channel<storage::IngestReply>>> replies_;
   UploadService uploads_{
       loop_, configuration_.settings.startup,
       [this](ingest::IngestRequest request) { backend_->handle_request(std::move(request)); }};

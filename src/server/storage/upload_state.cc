@@ -92,7 +92,10 @@ const Completion* UploadState::find_completion(const Attempt& attempt) const {
 
 std::uint64_t UploadState::get_known_size() const {
   if (seal && is_complete()) return seal->size;
-  const std::uint64_t size = synced_prefixes.empty() ? 0 : synced_prefixes.front().size;
+  std::uint64_t size = synced_prefixes.empty() ? 0 : synced_prefixes.front().size;
+  for (const ExportRecord& object : exports) {
+    if (!is_covered(object.attempt)) size = std::max(size, object.size);
+  }
   return seal ? std::min(size, seal->size) : size;
 }
 

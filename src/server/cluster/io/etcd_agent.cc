@@ -14,22 +14,35 @@ constexpr Duration kRoundInterval = 1s;
 // load on etcd is linear in the server count.
 constexpr std::uint64_t kSupervisionTurnCount = 3;
 
+// Each write stays in etcd's history until it is compacted, so small changes are not published.
+bool is_similar(const cluster::DiskSpace& left, const cluster::DiskSpace& right) {
+  const auto get_distance = [](std::uint64_t first, std::uint64_t second) {
+    return std::max(first, second) - std::min(first, second);
+  };
+  const std::uint64_t tolerance = (left.stored_bytes + left.free_bytes) / 50;
+  return get_distance(left.stored_bytes, right.stored_bytes) <= tolerance &&
+         get_distance(left.free_bytes, right.free_bytes) <= tolerance;
+}
+
 }  // namespace
 
 EtcdAgent::EtcdAgent(EtcdConfig config, std::string server_name, Duration replacement_timeout,
-                     std::shared_ptr<const cluster::Placement> placement, MapHandler map_handler)
+                     NodeView node, MapHandler map_handler)
     : registry_(std::move(config)),
       server_name_(std::move(server_name)),
       replacement_timeout_(replacement_timeout),
       map_handler_(std::move(map_handler)),
-      placement_(std::move(placement)),
+      node_(std::move(node)),
       thread_([this](const std::stop_token& stop_token) { run_rounds(stop_token); }) {}
 
-void EtcdAgent::set_node_state(std::shared_ptr<const cluster::Placement> placement,
-                               std::uint64_t finished_epoch) {
+void EtcdAgent::set_node_view(NodeView node) {
+  const auto get_news = [](const NodeView& view) {
+    return std::tie(view.cluster_id, view.report.is_alive, view.report.finished_epoch);
+  };
   const std::scoped_lock lock(mutex_);
-  placement_ = std::move(placement);
-  if (std::exchange(finished_epoch_, finished_epoch) != finished_epoch) wakeup_.notify_one();
+  has_news_ |= get_news(node) != get_news(node_);
+  node_ = std::move(node);
+  if (has_news_) wakeup_.notify_one();
 }
 
 EtcdStatus EtcdAgent::get_status() const {
@@ -40,41 +53,65 @@ EtcdStatus EtcdAgent::get_status() const {
 void EtcdAgent::run_rounds(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
-    const std::shared_ptr<const cluster::Placement> placement = placement_;
-    const std::uint64_t finished_epoch = finished_epoch_;
+    const NodeView node = node_;
+    has_news_ = false;
     lock.unlock();
-    const Expected<> result = run_round(placement.get(), finished_epoch);
+    const Expected<> result = run_round(node);
     const TimePoint now = runtime::read_clock();
-    if (!result || was_paused(now)) replacement_timer_.reset_timeout();
+    if (!result || was_paused(now) || !node.report.is_alive) replacement_timer_.reset_timeout();
     last_round_time_ = now;
-    const std::string failure = result ? "" : result.error().message;
-    if (!result && last_failure_.empty()) spdlog::warn("map changes are suspended: {}", failure);
-    if (result && !last_failure_.empty()) spdlog::info("etcd is available again");
-    last_failure_ = failure;
+    const auto cause = result ? std::nullopt : std::optional(result.error().cause);
+    if (std::exchange(last_failure_cause_, cause) != cause) {
+      if (result) spdlog::info("etcd is available again");
+      if (!result) spdlog::warn("map changes are suspended: {}", result.error().message);
+    }
     lock.lock();
     status_.is_reachable = result.has_value();
-    wakeup_.wait_for(lock, stop_token, kRoundInterval,
-                     [&] { return finished_epoch_ != finished_epoch; });
+    status_.failure = result ? "" : result.error().message;
+    wakeup_.wait_for(lock, stop_token, kRoundInterval, [&] { return has_news_; });
   }
 }
 
-Expected<> EtcdAgent::run_round(const cluster::Placement* placement, std::uint64_t finished_epoch) {
+// etcd is new, was restored from an older snapshot, or has a map that precedes the cluster id.
+Expected<bool> EtcdAgent::restore_map(const NodeView& node, const StoredMap& stored) {
+  ClusterMap own = node.placement->get_map();
+  if (stored.map && stored.map->version >= own.version &&
+      (*stored.map != own || !node.cluster_id)) {
+    return false;
+  }
+  own.cluster_id = node.cluster_id;
+  if (!stored.map || stored.map->version < own.version) {
+    spdlog::warn("writing cluster map version={} back to etcd", own.version);
+    replacement_timer_.reset_timeout();
+  }
+  return registry_.replace_map(own, stored.revision).map([](bool) { return true; });
+}
+
+Expected<> EtcdAgent::publish_report(cluster::ServerReport report) {
+  if (published_space_ && report.space && is_similar(*published_space_, *report.space)) {
+    report.space = published_space_;
+  }
+  published_space_ = report.space;
+  return registry_.publish_report(server_name_, report, replacement_timeout_);
+}
+
+Expected<> EtcdAgent::run_round(const NodeView& node) {
   const Expected<StoredMap> stored = registry_.read_map();
   HAUL_TRY(stored);
-  if (placement != nullptr &&
-      (!stored->map || stored->map->version < placement->get_map().version)) {
-    // etcd is new, or was restored from an older snapshot.
-    spdlog::warn("writing cluster map version={} back to etcd", placement->get_map().version);
-    replacement_timer_.reset_timeout();
-    HAUL_TRY(registry_.replace_map(placement->get_map(), stored->revision));
-    return registry_.publish_report(server_name_, finished_epoch, replacement_timeout_);
-  }
   if (stored->map && stored->map != delivered_map_) {
     delivered_map_ = stored->map;
     map_handler_(*stored->map);
   }
-  HAUL_TRY(registry_.publish_report(server_name_, finished_epoch, replacement_timeout_));
-  if (!stored->map) return {};
+  // Only a working server of this cluster, which its peers reach, writes anything.
+  if (!node.report.is_alive ||
+      (stored->map && stored->map->cluster_id && stored->map->cluster_id != node.cluster_id)) {
+    return {};
+  }
+  const Expected<bool> is_restored = restore_map(node, *stored);
+  HAUL_TRY(is_restored);
+  HAUL_TRY(publish_report(node.report));
+  if (*is_restored || !stored->map) return {};
+  const std::uint64_t finished_epoch = node.report.finished_epoch;
   const bool has_just_finished =
       std::exchange(published_epoch_, finished_epoch) != finished_epoch &&
       stored->map->find_handoff_server() != nullptr;
@@ -97,8 +134,17 @@ Expected<> EtcdAgent::supervise_cluster() {
           spdlog::warn("replacing server {}, which has been missing for {} s",
                        next->find_handoff_server()->name, to_seconds(replacement_timeout_));
         }
+        std::vector<std::string> missing_servers = list_missing_servers(latest, reports);
+        std::string obstacle;
+        for (const std::string& name : missing_servers) {
+          if (next || !may_replace || reports.contains(name)) continue;
+          const Expected<ClusterMap> drain = plan_drain(latest, reports, name, false);
+          if (drain || drain.error().cause != ErrorCause::kNoSpace) continue;
+          obstacle = fmt::format("server {} is not replaced: {}", name, drain.error().message);
+        }
         const std::scoped_lock lock(mutex_);
-        status_.missing_servers = list_missing_servers(latest, reports);
+        status_.missing_servers = std::move(missing_servers);
+        status_.replacement_obstacle = std::move(obstacle);
         return std::move(next).value_or(latest);
       });
   return map.map([](const ClusterMap&) {});

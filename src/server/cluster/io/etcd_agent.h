@@ -12,8 +12,16 @@
 
 namespace haul::cluster_runtime {
 
+struct NodeView {
+  std::shared_ptr<const cluster::Placement> placement;  // Null until a map is known.
+  std::optional<catalog::ClusterId> cluster_id;
+  cluster::ServerReport report;
+};
+
 struct EtcdStatus {
   bool is_reachable = false;
+  std::string failure;                       // Of the last round.
+  std::string replacement_obstacle;          // Why an overdue server is not being replaced.
   std::vector<std::string> missing_servers;  // As of this server's last turn at supervision.
 };
 
@@ -23,17 +31,18 @@ class EtcdAgent {
   // Runs on the agent's thread, for the first map that it reads and for each change.
   using MapHandler = std::function<void(cluster::ClusterMap)>;
 
-  // `placement` is the node's stored one, or null.
-  EtcdAgent(EtcdConfig config, std::string server_name, Duration replacement_timeout,
-            std::shared_ptr<const cluster::Placement> placement, MapHandler map_handler);
+  EtcdAgent(EtcdConfig config, std::string server_name, Duration replacement_timeout, NodeView node,
+            MapHandler map_handler);
 
-  void set_node_state(std::shared_ptr<const cluster::Placement> placement,
-                      std::uint64_t finished_epoch);
+  void set_node_view(NodeView node);
   [[nodiscard]] EtcdStatus get_status() const;
 
  private:
   void run_rounds(const std::stop_token& stop_token);
-  Expected<> run_round(const cluster::Placement* placement, std::uint64_t finished_epoch);
+  Expected<> run_round(const NodeView& node);
+  // Returns true if it has tried to write the map.
+  Expected<bool> restore_map(const NodeView& node, const StoredMap& stored);
+  Expected<> publish_report(cluster::ServerReport report);
   Expected<> supervise_cluster();
   [[nodiscard]] bool was_paused(TimePoint now) const;
 
@@ -48,13 +57,14 @@ class EtcdAgent {
   // after an outage of etcd, and after a pause in which this server may have missed one.
   cluster::ReplacementTimer replacement_timer_{replacement_timeout_};
   TimePoint last_round_time_;
-  std::string last_failure_;
+  std::optional<ErrorCause> last_failure_cause_;
+  std::optional<cluster::DiskSpace> published_space_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any wakeup_;
-  std::shared_ptr<const cluster::Placement> placement_;  // Guarded by mutex_.
-  std::uint64_t finished_epoch_ = 0;                     // Guarded by mutex_.
-  EtcdStatus status_;                                    // Guarded by mutex_.
+  NodeView node_;          // Guarded by mutex_.
+  bool has_news_ = false;  // Guarded by mutex_.
+  EtcdStatus status_;      // Guarded by mutex_.
   std::jthread thread_;
 };
 

@@ -1,5 +1,8 @@
 #include "server/cluster/io/map_json.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
@@ -49,6 +52,16 @@ Expected<ServerState> parse_state(std::string_view text) {
   return make_error(ErrorCause::kInvalidArgument, "unknown server state {:?}", text);
 }
 
+Expected<catalog::ClusterId> parse_cluster_id(const std::string& text) {
+  catalog::ClusterId id;
+  if (text.size() != 2 * id.size() || !std::ranges::all_of(text, absl::ascii_isxdigit)) {
+    return make_error(ErrorCause::kInvalidArgument, "cluster_id={:?} must be {} hexadecimal digits",
+                      text, 2 * id.size());
+  }
+  std::ranges::copy(absl::HexStringToBytes(text), id.begin());
+  return id;
+}
+
 Expected<ServerEntry> convert_server(const Json& object) {
   HAUL_TRY(check_keys(object, {"name", "zone", "listen", "peer", "state"}));
   const auto listen_address = parse_socket_address(object.at("listen").get<std::string>());
@@ -86,9 +99,15 @@ Json format_servers(const std::vector<ServerEntry>& servers) {
 }
 
 Expected<ClusterMap> convert_map(const Json& object) {
-  HAUL_TRY(check_keys(object,
-                      {"version", "epoch", "partition_count", "servers", "interrupted_handoffs"}));
+  HAUL_TRY(check_keys(object, {"cluster_id", "version", "epoch", "partition_count", "servers",
+                               "interrupted_handoffs"}));
   ClusterMap map;
+  if (object.contains("cluster_id")) {
+    const Expected<catalog::ClusterId> id =
+        parse_cluster_id(object["cluster_id"].get<std::string>());
+    HAUL_TRY(id);
+    map.cluster_id = *id;
+  }
   HAUL_TRY(read_count(object, "version", map.version));
   HAUL_TRY(read_count(object, "epoch", map.epoch));
   HAUL_TRY(read_count(object, "partition_count", map.partition_count));
@@ -116,11 +135,12 @@ Expected<ClusterMap> read_map_file(const std::filesystem::path& path) {
 }
 
 std::string format_map(const ClusterMap& map) {
-  const Json object{{"version", map.version},
-                    {"epoch", map.epoch},
-                    {"partition_count", map.partition_count},
-                    {"servers", format_servers(map.servers)},
-                    {"interrupted_handoffs", format_servers(map.interrupted_handoffs)}};
+  Json object{{"version", map.version},
+              {"epoch", map.epoch},
+              {"partition_count", map.partition_count},
+              {"servers", format_servers(map.servers)},
+              {"interrupted_handoffs", format_servers(map.interrupted_handoffs)}};
+  if (map.cluster_id) object["cluster_id"] = to_hex(*map.cluster_id);
   return object.dump(2) + '\n';
 }
 

@@ -1,6 +1,6 @@
 #include "server/cluster/io/map_registry.h"
 
-#include <absl/strings/numbers.h>
+#include <sstream>
 
 #include "server/cluster/io/map_json.h"
 
@@ -15,6 +15,22 @@ constexpr std::string_view kAliveSuffix = "/alive";
 constexpr std::string_view kEpochSuffix = "/epoch";
 constexpr Duration kAliveLifetime = 5s;
 constexpr int kMaxChangeAttemptCount = 10;
+
+std::string format_report(const cluster::ServerReport& report) {
+  const cluster::DiskSpace space = report.space.value_or(cluster::DiskSpace{});
+  return fmt::format("{} {} {} {}", report.finished_epoch, report.merged_epoch, space.stored_bytes,
+                     space.free_bytes);
+}
+
+// Format 1 has only the first number.
+void parse_report(const std::string& text, cluster::ServerReport& report) {
+  std::istringstream numbers(text);
+  cluster::DiskSpace space;
+  if (numbers >> report.finished_epoch >> report.merged_epoch >> space.stored_bytes >>
+      space.free_bytes) {
+    report.space = space;
+  }
+}
 
 }  // namespace
 
@@ -58,8 +74,8 @@ Expected<cluster::ServerReports> MapRegistry::read_reports() {
     if (entry.key.ends_with(kAliveSuffix)) {
       report.is_alive = true;
       report.alive_revision = entry.creation_revision;
-    } else if (!absl::SimpleAtoi(entry.value, &report.finished_epoch)) {
-      report.finished_epoch = 0;
+    } else {
+      parse_report(entry.value, report);
     }
   }
   return reports;
@@ -85,7 +101,7 @@ Expected<ClusterMap> MapRegistry::change_map(const MapChange& change) {
                     kMaxChangeAttemptCount);
 }
 
-Expected<> MapRegistry::publish_report(const std::string& name, std::uint64_t finished_epoch,
+Expected<> MapRegistry::publish_report(const std::string& name, const cluster::ServerReport& report,
                                        Duration replacement_timeout) {
   const std::string prefix = std::string(kServersPrefix) + name;
   const std::string key = prefix + std::string(kEpochSuffix);
@@ -95,7 +111,7 @@ Expected<> MapRegistry::publish_report(const std::string& name, std::uint64_t fi
     HAUL_TRY(entries);
     if (entries->empty() || entries->front().value != epoch_key_.value) epoch_key_.value.reset();
   }
-  HAUL_TRY(refresh_key(epoch_key_, key, std::to_string(finished_epoch), replacement_timeout));
+  HAUL_TRY(refresh_key(epoch_key_, key, format_report(report), replacement_timeout));
   return refresh_key(alive_key_, prefix + std::string(kAliveSuffix), "",
                      std::min(kAliveLifetime, replacement_timeout));
 }

@@ -2,7 +2,8 @@
 //
 //   map                    the cluster map as JSON
 //   servers/NAME/alive     exists while the server renews a short lease
-//   servers/NAME/epoch     its finished epoch; the lease lasts for the replacement timeout
+//   servers/NAME/epoch     its finished and merged epochs and its stored and free bytes, under a
+//                          lease that lasts for the replacement timeout
 #pragma once
 
 #include <functional>
@@ -37,7 +38,7 @@ class MapRegistry {
   Expected<cluster::ClusterMap> change_map(const MapChange& change);
 
   // Renews or recreates the server's two keys.
-  Expected<> publish_report(const std::string& name, std::uint64_t finished_epoch,
+  Expected<> publish_report(const std::string& name, const cluster::ServerReport& report,
                             Duration replacement_timeout);
 
  private:

@@ -11,10 +11,11 @@ using cluster::ClusterMap;
 using cluster::ServerReports;
 
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kLeaseTimeout = 10s;
 
-bool is_alive(const ServerReports& reports, const std::string& name) {
-  const auto report = reports.find(name);
-  return report != reports.end() && report->second.is_alive;
+bool has_same_servers(ClusterMap map, const ClusterMap& other) {
+  map.cluster_id = other.cluster_id;
+  return map == other;
 }
 
 }  // namespace
@@ -25,27 +26,29 @@ Expected<> initialize_cluster(MapRegistry& registry, const ClusterMap& map) {
                       "the first map of a cluster must not have a handoff");
   }
   HAUL_TRY(registry.replace_map(map, 0));
-  const Expected<ClusterMap> stored = registry.require_map();
-  HAUL_TRY(stored);
-  if (*stored == map) return {};
-  return make_error(ErrorCause::kInvalidArgument,
-                    "etcd already holds another cluster map, version={}", stored->version);
+  HAUL_TRY(registry.change_map(
+      [&](const ClusterMap& stored, const ServerReports&) -> Expected<ClusterMap> {
+        if (has_same_servers(stored, map) && !stored.cluster_id) return map;
+        if (stored == map || (has_same_servers(stored, map) && !map.cluster_id)) return stored;
+        return make_error(ErrorCause::kInvalidArgument,
+                          "etcd already holds another cluster map, version={}", stored.version);
+      }));
+  return {};
 }
 
 Expected<ClusterMap> start_addition(MapRegistry& registry, const cluster::ServerEntry& server) {
-  return registry.change_map([&](const ClusterMap& map,
-                                 const ServerReports& reports) -> Expected<ClusterMap> {
-    if (const cluster::ServerEntry* existing = map.find_server(server.name)) {
-      cluster::ServerEntry expected = server;
-      expected.state = existing->state;
-      if (existing->is_member() && *existing == expected) return map;
-    }
-    if (!is_alive(reports, server.name)) {
-      return make_error(ErrorCause::kUnavailable,
-                        "server {} has no lease in etcd; start it before adding it", server.name);
-    }
-    return add_server(map, server);
-  });
+  const auto add = [&](const ClusterMap& map, const ServerReports& reports) {
+    return plan_addition(map, reports, server);
+  };
+  Expected<ClusterMap> map = registry.change_map(add);
+  if (!map || map->find_server(server.name)->is_member()) return map;
+  // A drained server has got new addresses, and takes its lease once it is reached there.
+  const TimePoint deadline = runtime::read_clock() + kLeaseTimeout;
+  do {
+    std::this_thread::sleep_for(kPollInterval);
+    map = registry.change_map(add);
+  } while (!map && runtime::read_clock() < deadline);
+  return map;
 }
 
 Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name, bool is_lost) {
@@ -72,13 +75,13 @@ Expected<> erase_drained_server(MapRegistry& registry, const std::string& name) 
 }
 
 Expected<ClusterMap> wait_for_handoff(
-    MapRegistry& registry, std::uint64_t epoch, Duration timeout,
+    MapRegistry& registry, Duration timeout,
     const std::function<void(const std::vector<std::string>&)>& report_progress) {
   const TimePoint deadline = runtime::read_clock() + timeout;
   std::vector<std::string> reported_servers;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     Expected<ClusterMap> map = registry.require_map();
-    if (map && (map->epoch > epoch || map->find_handoff_server() == nullptr)) return map;
+    if (map && map->find_handoff_server() == nullptr) return map;
     if (runtime::read_clock() >= deadline) {
       HAUL_TRY(map);
       return make_error(ErrorCause::kUnavailable,

@@ -5,7 +5,7 @@
 
 namespace haul::cluster_runtime {
 
-// Fails if etcd already holds another map.
+// Fails if etcd already holds another map. Adds the cluster id to the same map without one.
 Expected<> initialize_cluster(MapRegistry& registry, const cluster::ClusterMap& map);
 
 // Each starts a handoff and returns the map that runs it. Repeating a call changes nothing.
@@ -17,10 +17,10 @@ Expected<cluster::ClusterMap> start_drain(MapRegistry& registry, const std::stri
 // The server must be drained.
 Expected<> erase_drained_server(MapRegistry& registry, const std::string& name);
 
-// Returns the map once the handoff of `epoch` has ended. Passes each new set of servers that it
+// Returns the map once no handoff is running. Passes each new set of servers that it
 // waits for to `report_progress`.
 Expected<cluster::ClusterMap> wait_for_handoff(
-    MapRegistry& registry, std::uint64_t epoch, Duration timeout,
+    MapRegistry& registry, Duration timeout,
     const std::function<void(const std::vector<std::string>&)>& report_progress);
 
 }  // namespace haul::cluster_runtime

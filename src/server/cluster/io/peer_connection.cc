@@ -20,27 +20,10 @@ constexpr Duration kReceiverIdleTimeout = 120s;
 // A new connection recovers from a partition sooner than TCP's retransmission backoff.
 constexpr unsigned kUnacknowledgedTimeoutMilliseconds = 3000;
 
-std::size_t estimate_size(const cluster::PeerMessage& message) {
-  constexpr std::size_t kEntrySize = 512;
-  const cluster::MessageBody& body = message.body;
-  if (const auto* upload = std::get_if<cluster::UploadRequest>(&body)) {
-    return kEntrySize + (upload->data ? upload->data->size() : 0);
-  }
-  if (const auto* read = std::get_if<cluster::ReadReply>(&body))
-    return kEntrySize + read->data.size();
-  if (const auto* list = std::get_if<cluster::ListReply>(&body)) {
-    return kEntrySize * (1 + list->copies.size()) + 4 * list->current_partitions.size();
-  }
-  const auto* changes = std::get_if<cluster::ChangesReply>(&body);
-  return kEntrySize * (1 + (changes != nullptr ? changes->changes.size() : 0));
-}
-
-template <typename Value>
-void append_frame(Buffer& output, const Value& value) {
+void append_record(Buffer& output, const std::function<void()>& append_content) {
   const std::size_t start = output.size();
-  Encoder encoder(output);
-  encoder.write(std::uint32_t{0});
-  encoder.write(value);
+  output.resize(start + 4);
+  append_content();
   store_big_endian(&output[start], static_cast<std::uint32_t>(output.size() - start - 4));
 }
 
@@ -71,7 +54,7 @@ PeerConnection::PeerConnection(runtime::EventLoop& loop, ssl_ctx_st& tls_context
     close_connection(std::generic_category().message(errno));
     return;
   }
-  append_frame(output_, own_address);
+  append_record(output_, [&] { Encoder(output_).write(own_address); });
   start_tls(tls_context);
 }
 
@@ -107,7 +90,7 @@ void PeerConnection::start_tls(ssl_ctx_st& tls_context) {
                                   [this](std::uint32_t) { transfer_data(); });
 }
 
-void PeerConnection::queue_message(cluster::PeerMessage message) {
+void PeerConnection::queue_message(cluster::PeerFrame message) {
   if (is_closed() || queued_bytes_ >= kMaxQueuedBytes) return;
   queued_bytes_ += estimate_size(message);
   queue_.push_back(std::move(message));
@@ -177,7 +160,7 @@ void PeerConnection::fill_output() {
   while (!queue_.empty() && output_.size() < kBatchSize) {
     const std::size_t size = estimate_size(queue_.front());
     if (size > kBatchSize) output_.reserve(output_.size() + size + kBatchSize);
-    append_frame(output_, queue_.front());
+    append_record(output_, [&] { append_peer_frame(output_, queue_.front()); });
     queued_bytes_ -= size;
     queue_.pop_front();
   }
@@ -200,9 +183,9 @@ void PeerConnection::read_frames() {
       const Bytes view(frame_.get(), frame_size);
       unread_ = header_;
       handle_frame({std::exchange(frame_, nullptr), view});
-    } else if (frame_size == 0 || frame_size > cluster::kMaxEncodedMessageSize) {
+    } else if (frame_size == 0 || frame_size > cluster::kMaxEncodedFrameSize) {
       close_connection(fmt::format("frame_size={} is not from 1 to {}", frame_size,
-                                   cluster::kMaxEncodedMessageSize));
+                                   cluster::kMaxEncodedFrameSize));
     } else {
       frame_.reset(new std::uint8_t[frame_size]);
       unread_ = {frame_.get(), frame_size};
@@ -212,7 +195,7 @@ void PeerConnection::read_frames() {
 
 void PeerConnection::handle_frame(const SharedBytes& frame) {
   if (std::exchange(has_address_, true)) {
-    Expected<cluster::PeerMessage> message = cluster::decode_peer_message(frame);
+    Expected<cluster::PeerFrame> message = cluster::decode_peer_frame(frame);
     if (message) {
       handlers_->handle_message(peer_, std::move(*message));
     } else {

@@ -1,7 +1,7 @@
 // One TLS connection between servers. Messages flow only from the side that opened it.
 //
 // Each frame has a 32-bit length. The first holds the opener's own peer address, so that a server
-// with an older map can answer; each later one holds a PeerMessage.
+// with an older map can answer; each later one holds a PeerFrame.
 #pragma once
 
 #include <deque>
@@ -17,7 +17,7 @@ class PeerConnection {
  public:
   struct Handlers {
     std::function<void(cluster::ServerId sender, const SocketAddress& address)> handle_address;
-    std::function<void(cluster::ServerId sender, cluster::PeerMessage message)> handle_message;
+    std::function<void(cluster::ServerId sender, cluster::PeerFrame message)> handle_message;
   };
 
   // Opens a connection, which fails unless the certificate names `recipient`.
@@ -28,7 +28,7 @@ class PeerConnection {
                  const SocketAddress& address, const Handlers& handlers);
 
   // Drops the message if too much is queued.
-  void queue_message(cluster::PeerMessage message);
+  void queue_message(cluster::PeerFrame message);
   // Advances the handshake, then writes or reads until the socket would block.
   void transfer_data();
   // Closes the connection if its handshake or its traffic has stopped, or its peer is revoked.
@@ -70,7 +70,7 @@ class PeerConnection {
   TimePoint activity_time_;
   std::string failure_;
 
-  std::deque<cluster::PeerMessage> queue_;
+  std::deque<cluster::PeerFrame> queue_;
   std::size_t queued_bytes_ = 0;
   Buffer output_;
   std::size_t written_size_ = 0;

@@ -15,24 +15,24 @@
 namespace haul::cluster_runtime {
 namespace {
 
-using cluster::PeerMessage;
+using cluster::PeerFrame;
 using cluster::ServerId;
 
 constexpr Duration kHealthInterval = 500ms;
 constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kWarningInterval = 30s;
-constexpr std::size_t kMaxAcceptedCount = 2 * cluster::kMaxServerCount;  // Per thread.
+constexpr std::size_t kMaxAcceptedCount = 4 * cluster::kMaxServerCount;  // Per thread.
 
 struct OutgoingMessage {
   ServerId recipient = 0;
   std::string name;  // For the log; empty if the map does not list the recipient.
   SocketAddress address;
-  PeerMessage message;
+  PeerFrame message;
 };
 
 struct IncomingMessage {
   ServerId sender = 0;
-  std::variant<SocketAddress, PeerMessage> content;
+  std::variant<SocketAddress, PeerFrame> content;
 };
 
 }  // namespace
@@ -46,7 +46,7 @@ class PeerTransport::Worker {
         outgoing_(owner.loop_, loop_, [this](OutgoingMessage item) { forward_message(item); }),
         incoming_(loop_, owner.loop_,
                   [&owner, handler](IncomingMessage item) {
-                    if (auto* message = std::get_if<PeerMessage>(&item.content)) {
+                    if (auto* message = std::get_if<PeerFrame>(&item.content)) {
                       handler(item.sender, std::move(*message));
                     } else {
                       owner.announced_addresses_[item.sender] =
@@ -56,7 +56,7 @@ class PeerTransport::Worker {
         handlers_{[this](ServerId sender, const SocketAddress& address) {
                     incoming_.send({sender, address});
                   },
-                  [this](ServerId sender, PeerMessage message) {
+                  [this](ServerId sender, PeerFrame message) {
                     incoming_.send({sender, std::move(message)});
                   }},
         health_timer_(
@@ -94,12 +94,13 @@ class PeerTransport::Worker {
   }
 
   void forward_message(OutgoingMessage& item) {
-    std::unique_ptr<PeerConnection>& connection = senders_[item.recipient];
+    std::unique_ptr<PeerConnection>& connection = senders_[{item.recipient, item.message.channel}];
     const bool should_reconnect =
         connection && connection->is_closed() &&
         (connection->get_failure().empty() ||
          loop_.get_time() - connection->get_activity_time() >= kReconnectDelay);
-    if (connection) log_sender_state(item, *connection);
+    if (connection && item.message.channel == cluster::Channel::kControl)
+      log_sender_state(item, *connection);
     if (!connection || should_reconnect || connection->get_address() != item.address) {
       connection = std::make_unique<PeerConnection>(loop_, *tls_context_, item.recipient,
                                                     item.address, own_address_);
@@ -146,7 +147,7 @@ class PeerTransport::Worker {
   const PeerConnection::Handlers handlers_;
   tls::CredentialsPtr credentials_;
   tls::SslContextPtr tls_context_;
-  std::map<ServerId, std::unique_ptr<PeerConnection>> senders_;
+  std::map<std::pair<ServerId, cluster::Channel>, std::unique_ptr<PeerConnection>> senders_;
   std::list<PeerConnection> receivers_;
   std::set<ServerId> unreachable_peers_;
   std::map<IpAddress, TimePoint> warning_times_;
@@ -182,7 +183,7 @@ PeerTransport::PeerTransport(runtime::EventLoop& loop, FileDescriptor listener)
 PeerTransport::~PeerTransport() = default;
 
 void PeerTransport::send_message(ServerId recipient, const cluster::ServerEntry* entry,
-                                 PeerMessage message) {
+                                 PeerFrame message) {
   Worker& worker = *workers_[recipient % workers_.size()];
   if (entry != nullptr) {
     worker.send_message({recipient, entry->name, entry->peer_address, std::move(message)});

@@ -14,7 +14,7 @@ namespace haul::cluster_runtime {
 // drops the messages for a peer that it cannot reach. Use it on the thread of `loop`.
 class PeerTransport {
  public:
-  using MessageHandler = std::function<void(cluster::ServerId sender, cluster::PeerMessage)>;
+  using MessageHandler = std::function<void(cluster::ServerId sender, cluster::PeerFrame)>;
 
   // `handler` runs on the thread of `loop`, which must not run after the transport's destruction.
   static Expected<std::unique_ptr<PeerTransport>> start(runtime::EventLoop& loop,
@@ -27,7 +27,7 @@ class PeerTransport {
   // `entry` is the recipient's in the map. If it is null, uses the address that the recipient
   // announced.
   void send_message(cluster::ServerId recipient, const cluster::ServerEntry* entry,
-                    cluster::PeerMessage message);
+                    cluster::PeerFrame message);
   void set_credentials(const tls::CredentialsPtr& credentials);
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
 

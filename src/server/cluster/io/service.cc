@@ -10,13 +10,27 @@
 namespace haul::cluster_runtime {
 namespace {
 
-constexpr Duration kLogInterval = 250ms;
+constexpr Duration kReportInterval = 100ms;
 
 }  // namespace
 
 Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime::EventLoop& loop,
                                                   storage::Store& store,
                                                   const tls::CredentialsPtr& credentials) {
+  config.node.name = credentials->get_identity().name;
+  config.node.is_single = !config.is_enabled();
+  std::unique_ptr<Service> service(new Service);
+  auto node = cluster::Node::create(config.node, store, service->random_, runtime::read_clock(),
+                                    std::bind_front(&Service::send_frame, service.get()));
+  HAUL_TRY(node);
+  service->node_ = std::move(*node);
+  if (config.is_enabled()) HAUL_TRY(service->join_cluster(config, loop, credentials));
+  service->registration_ = loop.add_task(*service);
+  return service;
+}
+
+Expected<> Service::join_cluster(ServiceConfig& config, runtime::EventLoop& loop,
+                                 const tls::CredentialsPtr& credentials) {
   if (config.map_file.empty() == config.etcd.endpoints.empty()) {
     return make_error(ErrorCause::kInvalidArgument,
                       "a cluster needs either a map file or etcd endpoints");
@@ -25,39 +39,22 @@ Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime:
     return make_error(ErrorCause::kInvalidArgument,
                       "a server that uses etcd needs a peer listen address");
   }
-  config.node.name = credentials->get_identity().name;
-  std::unique_ptr<Service> owner(new Service);
-  Service& service = *owner;
-  auto node =
-      cluster::Node::create(config.node, store, service.random_, runtime::read_clock(),
-                            [&service](cluster::ServerId recipient, cluster::PeerMessage message) {
-                              service.send_message(recipient, std::move(message));
-                            });
-  HAUL_TRY(node);
-  service.node_ = std::move(*node);
-  if (!config.map_file.empty()) HAUL_TRY(service.apply_static_map(config));
-
-  service.queries_.emplace(loop, service.random_.draw_u64() >> 1,
-                           std::bind_front(&Service::send_message, &service));
+  if (!config.map_file.empty()) HAUL_TRY(apply_static_map(config));
   auto transport =
       PeerTransport::start(loop, *config.peer_listen_address, config.peer_thread_count, credentials,
-                           [&service](cluster::ServerId sender, cluster::PeerMessage message) {
-                             if (service.queries_->handle_message(sender, message)) return;
-                             service.node_->handle_peer_message(sender, std::move(message));
-                           });
+                           std::bind_front(&cluster::Node::handle_peer_frame, node_.get()));
   if (!transport) {
     return make_error(transport.error().cause,
                       "the peer address of {:?}, from cluster.peer_listen or the map: {}",
                       config.node.name, transport.error().message);
   }
-  service.transport_ = std::move(*transport);
-  if (config.map_file.empty()) service.start_etcd_agent(config, loop);
+  transport_ = std::move(*transport);
+  if (config.map_file.empty()) start_etcd_agent(config, loop);
   if (const Expected<> result = lock_code_pages(); !result) {
     spdlog::info("a slow disk may stall this server unless RLIMIT_MEMLOCK is 128 MiB or more: {}",
                  result.error().message);
   }
-  service.registration_ = loop.add_task(service);
-  return owner;
+  return {};
 }
 
 Service::~Service() = default;
@@ -84,7 +81,7 @@ Expected<> Service::apply_static_map(ServiceConfig& config) {
 
 void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& loop) {
   etcd_agent_ = std::make_unique<EtcdAgent>(
-      config.etcd, config.node.name, config.replacement_timeout, node_->get_placement(),
+      config.etcd, config.node.name, config.replacement_timeout, get_node_view(),
       [this, &loop](cluster::ClusterMap map) {
         loop.post([this, map = std::move(map)] {
           if (const Expected<> result = node_->update_map(map); !result) {
@@ -95,32 +92,37 @@ void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& 
 }
 
 ServiceStatus Service::get_status() const {
-  ServiceStatus status{node_->get_status(), node_->get_placement()};
+  ServiceStatus status{node_->get_status(runtime::read_clock()), node_->get_placement()};
   if (etcd_agent_) {
     EtcdStatus etcd = etcd_agent_->get_status();
     status.is_etcd_reachable = etcd.is_reachable;
     status.missing_servers = std::move(etcd.missing_servers);
+    if (!etcd.failure.empty()) status.warnings.push_back("etcd: " + etcd.failure);
+    if (!etcd.replacement_obstacle.empty()) status.warnings.push_back(etcd.replacement_obstacle);
   }
   return status;
 }
 
 void Service::set_credentials(const tls::CredentialsPtr& credentials) {
-  transport_->set_credentials(credentials);
+  if (transport_) transport_->set_credentials(credentials);
 }
 
-void Service::send_message(cluster::ServerId recipient, cluster::PeerMessage message) {
+void Service::send_frame(cluster::ServerId recipient, cluster::PeerFrame frame) {
   const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
   transport_->send_message(recipient, placement ? placement->find_server(recipient) : nullptr,
-                           std::move(message));
+                           std::move(frame));
 }
 
-std::shared_ptr<const cluster::Placement> Service::get_published_placement() const {
-  const std::scoped_lock lock(placement_mutex_);
-  return placement_;
+NodeView Service::get_node_view() const {
+  return {node_->get_placement(), node_->get_cluster_id(), node_->get_report()};
 }
 
-void Service::log_catch_up() {
+void Service::log_changes() {
   const cluster::NodeStatus status = node_->get_status();
+  if (std::exchange(map_version_, status.map_version) != status.map_version) {
+    spdlog::info("using cluster map version={} with {} servers", map_version_,
+                 node_->get_placement()->get_map().servers.size());
+  }
   if (status.map_version == 0 || is_caught_up_ == status.is_caught_up()) return;
   is_caught_up_ = status.is_caught_up();
   if (status.is_caught_up()) {
@@ -134,19 +136,10 @@ void Service::log_catch_up() {
 
 void Service::process(TimePoint now) {
   node_->process(now);
-  if (now >= next_log_time_) {
-    next_log_time_ = now + kLogInterval;
-    log_catch_up();
-  }
-  const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
-  if (placement == placement_ && node_->get_finished_epoch() == finished_epoch_) return;
-  finished_epoch_ = node_->get_finished_epoch();
-  if (etcd_agent_) etcd_agent_->set_node_state(placement, finished_epoch_);
-  if (placement == placement_) return;
-  spdlog::info("using cluster map version={} with {} servers", placement->get_map().version,
-               placement->get_map().servers.size());
-  const std::scoped_lock lock(placement_mutex_);
-  placement_ = placement;
+  if (now < next_report_time_ || !transport_) return;
+  next_report_time_ = now + kReportInterval;
+  log_changes();
+  if (etcd_agent_) etcd_agent_->set_node_view(get_node_view());
 }
 
 TimePoint Service::get_next_deadline() const { return node_->get_next_deadline(); }

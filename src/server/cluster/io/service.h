@@ -1,14 +1,12 @@
-// Runs a cluster node in a server process: its peer transport and its source of maps.
+// Runs a node in a server process; in a cluster, with its peer transport and its source of maps.
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "os/runtime/event_loop.h"
-#include "server/cluster/io/server_queries.h"
 #include "server/cluster/io/service_config.h"
 #include "server/cluster/io/service_status.h"
 #include "server/cluster/node.h"
@@ -18,6 +16,7 @@ namespace haul::cluster_runtime {
 
 class EtcdAgent;
 class PeerTransport;
+struct NodeView;
 
 // Create, use and destroy it on the thread of `loop`, or while that loop is not running. The loop
 // must not run afterwards. Block signals first: it starts threads.
@@ -30,43 +29,29 @@ class Service final : private Task {
   ~Service() override;
 
   [[nodiscard]] cluster::Node& get_node() { return *node_; }
-  [[nodiscard]] ServerQueries& get_queries() { return *queries_; }
   [[nodiscard]] ServiceStatus get_status() const;
   void set_credentials(const tls::CredentialsPtr& credentials);
 
-  // Thread-safe. Returns upload::PreferredServers: the truck's replicas, best first.
-  template <typename PreferredServers>
-  [[nodiscard]] PreferredServers find_preferred_servers(std::string_view truck) const {
-    const std::shared_ptr<const cluster::Placement> placement = get_published_placement();
-    if (!placement) return {};
-    PreferredServers preferred{placement->get_map().version};
-    for (const cluster::ServerId server : placement->get_replicas(truck).servers) {
-      preferred.addresses.push_back(placement->find_server(server)->listen_address);
-    }
-    return preferred;
-  }
-
  private:
   Service() = default;
+  Expected<> join_cluster(ServiceConfig& config, runtime::EventLoop& loop,
+                          const tls::CredentialsPtr& credentials);
   Expected<> apply_static_map(ServiceConfig& config);
   void start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& loop);
-  void send_message(cluster::ServerId recipient, cluster::PeerMessage message);
-  [[nodiscard]] std::shared_ptr<const cluster::Placement> get_published_placement() const;
+  void send_frame(cluster::ServerId recipient, cluster::PeerFrame frame);
+  [[nodiscard]] NodeView get_node_view() const;
 
-  void log_catch_up();
+  void log_changes();
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
   SecureRandom random_;
   std::unique_ptr<cluster::Node> node_;
-  std::optional<ServerQueries> queries_;
-  std::unique_ptr<PeerTransport> transport_;
+  std::unique_ptr<PeerTransport> transport_;  // Null on a single server.
   std::unique_ptr<EtcdAgent> etcd_agent_;
-  std::uint64_t finished_epoch_ = 0;
+  std::uint64_t map_version_ = 0;     // As last logged.
   std::optional<bool> is_caught_up_;  // As last logged.
-  TimePoint next_log_time_;
-  mutable std::mutex placement_mutex_;
-  std::shared_ptr<const cluster::Placement> placement_;  // Written under placement_mutex_.
+  TimePoint next_report_time_;
   runtime::EventLoop::Registration registration_;
 };
 

@@ -12,11 +12,27 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
       {"cluster_stale_partitions", "Partitions that await catch-up", node.stale_partition_count},
       {"cluster_pending_repairs", "Incomplete copies in the repair queue",
        node.pending_repair_count},
-      {"cluster_audit_running", "1 during the scan for incomplete copies",
+      {"cluster_audit_running", "1 while it may lack copies that are not yet in the repair queue",
        node.is_auditing ? 1U : 0U},
       {"cluster_operations", "Running writes, reads and merges", node.operation_count},
       {"cluster_buffered_bytes", "Replicated bytes that await this disk", node.buffered_bytes},
       {"cluster_sent_messages_total", "Messages to other servers", counters.sent_message_count},
+      {"cluster_sent_frames_total", "Frames to other servers", counters.sent_frame_count},
+      {"cluster_link_resets_total",
+       "Times that requests to a server were repeated: after lost frames, its start or a map "
+       "change",
+       counters.link_reset_count},
+      {"cluster_foreign_frames_total", "Refused frames from servers with another cluster id",
+       counters.foreign_frame_count},
+      {"cluster_unreachable_servers", "Members that do not answer this server",
+       node.unreachable_server_count},
+      {"cluster_unavailable_partitions",
+       "Partitions with two replicas that do not answer this server",
+       node.unavailable_partition_count},
+      {"cluster_entry_delay_microseconds",
+       "What this server adds to each commit as the entry point", node.delay_us},
+      {"cluster_redirections_total", "Trucks sent to a healthier replica",
+       counters.redirection_count},
       {"cluster_committed_bytes_total", "Bytes committed with this server as the entry point",
        counters.committed_byte_count},
       {"cluster_completions_total", "Uploads completed with this server as the entry point",
@@ -31,7 +47,8 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
       {"cluster_repaired_bytes_total", "Bytes fetched by repair", counters.repaired_byte_count},
       {"cluster_unrepairable_total", "Repairs that no other replica had the bytes for",
        counters.unrepairable_count},
-      {"cluster_lost_uploads_total", "Uploads restarted because no replica held committed bytes",
+      {"cluster_lost_uploads_total",
+       "Uploads that resumed below an offset that their truck was told",
        counters.lost_upload_count},
       {"cluster_released_uploads_total", "Copies deleted after a handoff",
        counters.released_upload_count},
@@ -45,14 +62,6 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
         {"cluster_missing_servers", "Members without a lease in etcd", missing_servers.size()});
   }
   return metrics;
-}
-
-std::string ServiceStatus::get_unready_cause() const {
-  if (!placement) return "the cluster map is not known yet";
-  if (node.is_caught_up()) return node.rebuild_cause;
-  return fmt::format("catching up: {} of {} partitions need an answer from another replica{}",
-                     node.stale_partition_count, node.partition_count,
-                     node.counters.map_conflict_count > 0 ? "; a peer has a conflicting map" : "");
 }
 
 }  // namespace haul::cluster_runtime

@@ -16,6 +16,7 @@ struct ServiceStatus {
   std::shared_ptr<const cluster::Placement> placement;  // Null until a map is known.
   std::optional<bool> is_etcd_reachable;                // Empty with a static map.
   std::vector<std::string> missing_servers;             // According to etcd.
+  std::vector<std::string> warnings;
 
   struct Metric {
     std::string_view name;  // A counter if it ends in "_total".
@@ -23,8 +24,6 @@ struct ServiceStatus {
     std::uint64_t value = 0;
   };
   [[nodiscard]] std::vector<Metric> list_metrics() const;
-  // Empty if the node has a map and has caught up.
-  [[nodiscard]] std::string get_unready_cause() const;
 };
 
 }  // namespace haul::cluster_runtime

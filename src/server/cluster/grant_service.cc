@@ -1,0 +1,62 @@
+#include "server/cluster/grant_service.h"
+
+namespace haul::cluster {
+
+void GrantService::handle_request(const Requester& requester, const GrantRequest& request) {
+  const auto [queue, is_new] =
+      queues_.try_emplace(storage::make_reservation_key(request.key.truck, request.key.name));
+  queue->second.push_back({requester, {.ordinal = request.ordinal}});
+  if (is_new) start_grant(queue);
+}
+
+void GrantService::start_grant(Queues::iterator queue) {
+  GrantReply& reply = queue->second.front().reply;
+  reply.standing = copies_.get_standing(queue->first.truck);
+  if (!reply.standing.is_current) return finish_grant(queue, std::nullopt);
+  if (!queue->first.name.empty()) return read_page(queue, std::nullopt);
+  reply.highest_ordinal =
+      upload::Ordinal::create(context_.store.get_highest_epoch(queue->first.truck), 0)
+          .value_or(upload::Ordinal{});
+  decide_grant(queue);
+}
+
+void GrantService::read_page(Queues::iterator queue, std::optional<VersionKey> after) {
+  context_.store.scan_records(
+      {.truck = queue->first.truck, .name = queue->first.name, .after = std::move(after)},
+      context_.defer_callback([this, queue](Expected<storage::ScanPage> page) {
+        if (!page) return finish_grant(queue, page.error());
+        upload::Ordinal& highest = queue->second.front().reply.highest_ordinal;
+        for (const storage::UploadRecord& record : page->records) {
+          highest = std::max(highest, record.state.get_highest_ordinal());
+        }
+        if (page->next) return read_page(queue, std::move(page->next));
+        decide_grant(queue);
+      }));
+}
+
+void GrantService::decide_grant(Queues::iterator queue) {
+  const GrantReply& reply = queue->second.front().reply;
+  if (reply.ordinal <= reply.highest_ordinal) return finish_grant(queue, std::nullopt);
+  context_.store.merge_state(
+      queue->first, {.reserved_ordinal = reply.ordinal},
+      context_.defer_callback([this, queue](const Expected<storage::UploadRecord>& record) {
+        queue->second.front().reply.is_granted = record.has_value();
+        finish_grant(queue, record ? std::nullopt : std::optional(record.error()));
+      }));
+}
+
+void GrantService::finish_grant(Queues::iterator queue, const std::optional<Error>& error) {
+  PendingGrant grant = std::move(queue->second.front());
+  queue->second.pop_front();
+  grant.reply.standing = copies_.get_standing(queue->first.truck);
+  grant.reply.is_granted &= grant.reply.standing.is_current;
+  if (error) grant.reply.failure = Failure::from_error(*error);
+  context_.send_reply(grant.requester, std::move(grant.reply));
+  if (queue->second.empty()) {
+    queues_.erase(queue);
+  } else {
+    context_.post_event([this, queue] { start_grant(queue); });
+  }
+}
+
+}  // namespace haul::cluster

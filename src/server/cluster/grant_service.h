@@ -1,0 +1,35 @@
+// A replica's part in a reservation.
+#pragma once
+
+#include <deque>
+
+#include "server/cluster/local_copies.h"
+
+namespace haul::cluster {
+
+// Grants a value only while current, and only above all that this disk has granted or stored for
+// the truck or the name. The requests for one key run in turn, so no value is granted twice.
+class GrantService {
+ public:
+  GrantService(Context& context, const LocalCopies& copies) : context_(context), copies_(copies) {}
+
+  void handle_request(const Requester& requester, const GrantRequest& request);
+
+ private:
+  struct PendingGrant {
+    Requester requester;
+    GrantReply reply;
+  };
+  using Queues = std::map<VersionKey, std::deque<PendingGrant>>;
+
+  void start_grant(Queues::iterator queue);
+  void read_page(Queues::iterator queue, std::optional<VersionKey> after);
+  void decide_grant(Queues::iterator queue);
+  void finish_grant(Queues::iterator queue, const std::optional<Error>& error);
+
+  Context& context_;
+  const LocalCopies& copies_;
+  Queues queues_;
+};
+
+}  // namespace haul::cluster

@@ -1,0 +1,113 @@
+#include "server/cluster/quorum_catalog.h"
+
+#include "server/cluster/list_operation.h"
+#include "server/cluster/read_operation.h"
+#include "server/cluster/removal.h"
+
+namespace haul::cluster {
+namespace {
+
+using catalog::CatalogEntry;
+using Versions = std::vector<ListedVersion>;
+
+std::optional<SyncGoal> require_bytes_if(bool is_selected) {
+  return is_selected ? std::optional(SyncGoal::kBytes) : std::nullopt;
+}
+
+std::vector<CatalogEntry> make_entries(const Versions& versions) {
+  std::vector<CatalogEntry> entries;
+  for (const auto& [key, committed, write_back_failure] : versions) {
+    if (committed.size == 0 && !committed.state.is_complete()) continue;
+    entries.push_back(catalog::make_catalog_entry(key, committed.state, committed.size));
+    entries.back().is_replicated = !write_back_failure;
+  }
+  return entries;
+}
+
+Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& query,
+                                                 const Versions& versions) {
+  Expected<CatalogEntry> entry = select_version(query, make_entries(versions));
+  if (!entry || entry->is_replicated) return entry;
+  const auto version = std::ranges::find(versions, entry->key, &ListedVersion::key);
+  return make_unexpected(version->write_back_failure.value_or(Error{}));
+}
+
+Expected<std::vector<catalog::Version>> extract_states(Versions versions) {
+  std::vector<catalog::Version> states;
+  for (ListedVersion& version : versions) {
+    if (version.write_back_failure) return make_unexpected(*version.write_back_failure);
+    states.push_back({std::move(version.key), std::move(version.committed.state)});
+  }
+  return states;
+}
+
+}  // namespace
+
+void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEntry> callback) {
+  context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    const auto select_goal = [query](const VersionKey& key, const UploadState& state) {
+      // A version without a Seal or a tombstone cannot affect a query for complete ones.
+      const bool has_tombstone = state.removed_attempt.is_set();
+      return require_bytes_if((query.allow_partial || state.seal || has_tombstone) &&
+                              query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
+    };
+    list_versions(context_, query.filter.truck, query.filter.name, select_goal,
+                  [query, callback](const Expected<Versions>& versions) {
+                    callback(versions.and_then(std::bind_front(select_replicated_version, query)));
+                  });
+  });
+}
+
+void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
+                              Callback<SharedBytes> callback) {
+  ReadRequest request{entry.key, offset};
+  if (entry.is_complete() && entry.sha256) request.seal = {entry.size, *entry.sha256};
+  auto trim_data = [remaining_size = entry.committed_offset - offset,
+                    callback = std::move(callback)](Expected<SharedBytes> data) {
+    if (data)
+      return callback(data->slice(0, std::min<std::uint64_t>(data->size(), remaining_size)));
+    // Only a new find_version() can tell whether the upload was removed.
+    if (data.error().cause != ErrorCause::kDamaged) data.error().cause = ErrorCause::kUnavailable;
+    callback(std::move(data));
+  };
+  context_.post_event([this, request = std::move(request), trim_data = std::move(trim_data)] {
+    read_from_replicas(context_, request, ReadPurpose::kQuery, {}, trim_data);
+  });
+}
+
+void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::ListPage> callback) {
+  context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    list_page(
+        context_, {query.truck, std::nullopt, query.name_prefix, query.after, query.limit},
+        [](const VersionKey&, const UploadState&) { return SyncGoal::kBytes; },
+        [callback](const Expected<VersionPage>& page) {
+          callback(page.map([](const VersionPage& listed) {
+            return catalog::ListPage{make_entries(listed.versions), listed.next};
+          }));
+        });
+  });
+}
+
+void QuorumCatalog::remove_versions(catalog::RemoveQuery query,
+                                    Callback<catalog::RemoveResult> callback) {
+  context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    run_removal(context_, query, callback);
+  });
+}
+
+void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
+                                  Callback<std::vector<catalog::Version>> callback) {
+  context_.post_event([this, key = std::move(key), sha256, callback = std::move(callback)] {
+    const auto select_goal = [key, sha256](const VersionKey& other, const UploadState& state) {
+      return require_bytes_if(
+          other == key ||
+          (sha256 && catalog::make_catalog_entry(other, state, 0).sha256 == sha256));
+    };
+    list_versions(context_, key.truck, key.name, select_goal,
+                  [callback](Expected<Versions> versions) {
+                    callback(std::move(versions).and_then(extract_states));
+                  });
+  });
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,101 @@
+#include "server/cluster/removal.h"
+
+#include "server/cluster/list_operation.h"
+
+namespace haul::cluster {
+namespace {
+
+// True if a removal without keep_exported would have to delete an object.
+bool has_deletable_object(const UploadState& state) {
+  return (state.is_live() || state.purged_attempt < state.removed_attempt) &&
+         std::ranges::any_of(state.exports, [&](const storage::ExportRecord& object) {
+           return object.status != storage::ObjectStatus::kDeleted &&
+                  object.attempt > std::max(state.kept_attempt, state.purged_attempt);
+         });
+}
+
+class Removal : public std::enable_shared_from_this<Removal> {
+ public:
+  Removal(Context& context, catalog::RemoveQuery query, Callback<catalog::RemoveResult> callback)
+      : context_(context), query_(std::move(query)), callback_(std::move(callback)) {}
+
+  void read_versions() {
+    const auto select_goal = [filter = query_.filter](const VersionKey& key,
+                                                      const UploadState& state) {
+      return filter.matches(catalog::make_catalog_entry(key, state, 0))
+                 ? std::optional(SyncGoal::kState)
+                 : std::nullopt;
+    };
+    list_versions(context_, query_.filter.truck, query_.filter.name, select_goal,
+                  std::bind_front(&Removal::handle_versions, shared_from_this()));
+  }
+
+ private:
+  void handle_versions(Expected<std::vector<ListedVersion>> versions) {
+    if (!versions) return callback_(make_unexpected(versions.error()));
+    versions_ = std::move(*versions);
+    // A version that is already removed remains if an earlier call failed to delete its objects.
+    std::erase_if(versions_, [&](const ListedVersion& version) {
+      const UploadState& state = version.committed.state;
+      return !state.is_live() && !version.write_back_failure &&
+             (query_.keep_exported || !has_deletable_object(state));
+    });
+    if (versions_.empty()) {
+      return callback_(
+          make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query_.filter)));
+    }
+    if (context_.archive == nullptr && !query_.keep_exported &&
+        std::ranges::any_of(versions_, [](const ListedVersion& version) {
+          return has_deletable_object(version.committed.state);
+        })) {
+      return callback_(make_error(ErrorCause::kFailed,
+                                  "{} was exported, but server {} has no export target to delete "
+                                  "it from; use --keep-exported to remove only the servers' copies",
+                                  describe_filter(query_.filter), context_.config.name));
+    }
+    commit_tombstone(0);
+  }
+
+  // Every tombstone precedes the first deletion, since the versions may share a key.
+  void commit_tombstone(std::size_t index) {
+    if (index == versions_.size()) return delete_objects(0);
+    commit_state(context_, versions_[index].key, make_tombstone(versions_[index].committed.state),
+                 [self = shared_from_this(), index](const Expected<>& result) {
+                   if (!result) return self->callback_(make_unexpected(result.error()));
+                   self->commit_tombstone(index + 1);
+                 });
+  }
+
+  // With the rest of the state, so that each replica that has the tombstone knows its hash.
+  [[nodiscard]] UploadState make_tombstone(const UploadState& state) const {
+    return merge_states(state, state.make_tombstone(query_.keep_exported));
+  }
+
+  void delete_objects(std::size_t index) {
+    if (index == versions_.size() || context_.archive == nullptr)
+      return callback_(std::move(result_));
+    context_.archive->delete_objects(
+        versions_[index].key,
+        context_.defer_callback([self = shared_from_this(),
+                                 index](const Expected<std::vector<std::string>>& kept_keys) {
+          if (!kept_keys) return self->callback_(make_unexpected(kept_keys.error()));
+          std::ranges::copy(*kept_keys, std::back_inserter(self->result_.kept_keys));
+          self->delete_objects(index + 1);
+        }));
+  }
+
+  Context& context_;
+  const catalog::RemoveQuery query_;
+  Callback<catalog::RemoveResult> callback_;
+  std::vector<ListedVersion> versions_;
+  catalog::RemoveResult result_;
+};
+
+}  // namespace
+
+void run_removal(Context& context, catalog::RemoveQuery query,
+                 Callback<catalog::RemoveResult> callback) {
+  std::make_shared<Removal>(context, std::move(query), std::move(callback))->read_versions();
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,119 @@
+#include "server/cluster/repair_attempt.h"
+
+#include "server/cluster/read_operation.h"
+
+namespace haul::cluster {
+
+using storage::UploadRecord;
+
+void RepairAttempt::run_step(std::uint64_t requested_size, Callback<Step> callback) {
+  requested_size_ = requested_size;
+  callback_ = std::move(callback);
+  context_.store.find_record(key_, context_.defer_callback([this](Expected<UploadRecord> record) {
+    if (!record) return end_step(make_unexpected(record.error()));
+    record_ = std::move(*record);
+    continue_step();
+  }));
+}
+
+bool RepairAttempt::is_finished() const {
+  return !context_.placement->get_replicas(key_.truck).contains(context_.self) ||
+         !record_.state.is_live() || record_.copy.is_verified() ||
+         (!copies_.needs_repair(record_) && record_.copy.get_intact_size() >= requested_size_);
+}
+
+std::uint64_t RepairAttempt::get_target_size() const {
+  return std::max(
+      {requested_size_, record_.state.get_known_size(), record_.copy.get_stored_size()});
+}
+
+void RepairAttempt::continue_step() {
+  if (is_finished()) return end_step(Step{.is_finished = true});
+  if (record_.copy.is_mismatched()) return drop_mismatched_copy();
+  if (writer_failure_) return end_step(make_unexpected(*writer_failure_));
+  if (!writer_) return open_writer();
+  const std::uint64_t intact_size = record_.copy.get_intact_size();
+  offset_ = std::max(offset_, intact_size);
+  // Another writer may have supplied the bytes.
+  const bool has_requested_bytes = intact_size < requested_size_ && offset_ >= requested_size_;
+  if (offset_ >= get_target_size() || (has_requested_bytes && !record_.copy.is_damaged())) {
+    return commit_data(0);
+  }
+  fetch_data();
+}
+
+void RepairAttempt::open_writer() {
+  is_opening_ = true;
+  writer_ = context_.store.open_writer(
+      key_,
+      {.latest_attempt = record_.state.latest_attempt,
+       .expected_size = std::min(record_.state.expected_size, get_target_size())},
+      [&context = context_, attempt = weak_from_this()](storage::WriterEvent event) {
+        if (std::holds_alternative<storage::BytesReleased>(event)) return;
+        context.post_event([attempt, event = std::move(event)] {
+          if (const auto self = attempt.lock()) self->handle_writer_event(event);
+        });
+      });
+}
+
+void RepairAttempt::handle_writer_event(const storage::WriterEvent& event) {
+  if (const auto* opened = std::get_if<storage::WriterOpened>(&event)) {
+    offset_ = opened->append_offset;
+  } else {
+    writer_failure_ = std::get<storage::WriterFailed>(event).error;
+  }
+  if (std::exchange(is_opening_, false)) continue_step();
+}
+
+void RepairAttempt::fetch_data() {
+  const ReadRequest request{key_, offset_,
+                            needs_verified_source_ ? record_.state.seal : std::nullopt};
+  read_from_replicas(context_, request, ReadPurpose::kRepair, record_.state,
+                     [this](const Expected<SharedBytes>& data) {
+                       if (!data) return end_step(make_unexpected(data.error()));
+                       writer_->append_data(offset_, *data, std::nullopt);
+                       offset_ += data->size();
+                       commit_data(data->size());
+                     });
+}
+
+// Only once another copy has shown that it matches the Seal.
+void RepairAttempt::drop_mismatched_copy() {
+  if (std::exchange(needs_verified_source_, true)) {
+    return end_step(make_error(ErrorCause::kContentMismatch,
+                               "the bytes fetched for {} do not match its SHA-256",
+                               storage::describe_upload(key_)));
+  }
+  writer_.reset();
+  auto handle_drop = [this](const Expected<UploadRecord>& record) {
+    writer_failure_.reset();
+    end_step(record.map([](const UploadRecord&) { return Step{}; }));
+  };
+  read_from_replicas(context_, {key_, 0, record_.state.seal}, ReadPurpose::kRepair, record_.state,
+                     [this, handle_drop](const Expected<SharedBytes>& data) {
+                       if (!data && record_.state.get_known_size() > 0) {
+                         return end_step(make_unexpected(data.error()));
+                       }
+                       context_.store.drop_copy(record_, storage::DropReason::kMismatched,
+                                                context_.defer_callback(handle_drop));
+                     });
+}
+
+void RepairAttempt::commit_data(std::uint64_t fetched_bytes) {
+  auto handle_record = [this, fetched_bytes](Expected<UploadRecord> record) {
+    if (!record) return end_step(make_unexpected(record.error()));
+    const bool has_advanced = fetched_bytes > 0 || record->copy != record_.copy;
+    record_ = std::move(*record);
+    if (is_finished() || has_advanced) return end_step(Step{is_finished(), fetched_bytes});
+    end_step(make_unexpected(writer_failure_.value_or(
+        Error{ErrorCause::kUnavailable, "the store has discarded the fetched bytes"})));
+  };
+  context_.store.merge_state(key_, {}, context_.defer_callback(handle_record));
+}
+
+// The callback may destroy this object.
+void RepairAttempt::end_step(Expected<Step> result) {
+  std::exchange(callback_, nullptr)(std::move(result));
+}
+
+}  // namespace haul::cluster

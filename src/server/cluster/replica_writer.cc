@@ -1,0 +1,313 @@
+#include "server/cluster/replica_writer.h"
+
+#include "server/cluster/sync_operation.h"
+
+namespace haul::cluster {
+namespace {
+
+using storage::UploadRecord;
+
+// Smaller releases are reported with the next commit.
+constexpr std::uint64_t kMinReportedRelease = 256 * kKibibyte;
+
+// The object counts only if a read that follows the commit of `attempt_state` shows that its own
+// attempt is uncovered. Otherwise a `remove` that missed the new attempt may yet delete it.
+void check_object_for_attempt(Context& context, const VersionKey& key,
+                              const UploadState& attempt_state, const Callback<>& callback) {
+  auto check = [&context, key, callback](const Expected<CommittedVersion, SyncFailure>& version) {
+    if (!version) return callback(make_unexpected(version.error().error));
+    const storage::ExportRecord* object = version->state.find_object();
+    if (object == nullptr || object->is_partial) {
+      return callback(make_error(ErrorCause::kNotFound, "the version has no complete object"));
+    }
+    context.archive->check_object(key, *object, callback);
+  };
+  commit_state(context, key, attempt_state, [&context, key, callback, check](Expected<> result) {
+    if (!result) return callback(std::move(result));
+    read_version(context, key, SyncGoal::kState, check);
+  });
+}
+
+bool would_drop_event(const UploadState& state, const storage::Attempt& attempt) {
+  return state.completions.size() == storage::kMaxCompletionCount &&
+         !state.completions.front().is_notified && state.find_completion(attempt) == nullptr;
+}
+
+}  // namespace
+
+template <typename Handler>
+auto ReplicaWriter::bind_callback(Handler handler) {
+  return context_.defer_callback([self = shared_from_this(), handler = std::move(handler)](
+                                     auto result) { handler(std::move(result)); });
+}
+
+ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, OperationId operation_id,
+                             const WriteOpening& opening)
+    : services_(services),
+      context_(services.context),
+      entry_server_(entry_server),
+      operation_id_(operation_id),
+      partition_(context_.placement->get_partition(opening.key.truck)),
+      attempt_state_{.latest_attempt = {opening.ordinal},
+                     .expected_size = opening.expected_size,
+                     .expected_sha256 = opening.expected_sha256,
+                     .modification_time_ns = opening.modification_time_ns},
+      record_{opening.key} {}
+
+void ReplicaWriter::load_record() {
+  context_.store.find_record(get_key(), bind_callback([this](const Expected<UploadRecord>& record) {
+                               // The observer may have supplied a newer record meanwhile.
+                               if (is_loaded_) return;
+                               if (record) return handle_record(*record);
+                               status_.request_number = early_requests_.back().request_number;
+                               refuse_writes(record.error());
+                             }));
+}
+
+void ReplicaWriter::handle_record(const UploadRecord& record) {
+  record_ = record;
+  if (!std::exchange(is_loaded_, true)) start_attempt();
+  if (sealing_ == Step::kFailed && !status_.refusal) sealing_ = Step::kIdle;
+  advance_attempt();
+  mark_changed();
+}
+
+void ReplicaWriter::start_attempt() {
+  status_.required_size = services_.copies.get_required_size(record_);
+  if (!record_.state.is_covered(attempt_state_.latest_attempt)) {
+    // While it is open, the store evicts nothing.
+    open_copy_writer();
+    // Otherwise the attempt is stored with its first bytes.
+    is_storing_attempt_ =
+        status_.required_size > 0 && record_.state.latest_attempt < attempt_state_.latest_attempt;
+  }
+  if (is_storing_attempt_) {
+    context_.store.merge_state(get_key(), attempt_state_,
+                               bind_callback([this](const Expected<UploadRecord>& record) {
+                                 is_storing_attempt_ = false;
+                                 if (!record) refuse_writes(record.error());
+                                 mark_changed();
+                               }));
+  }
+  for (WriteRequest& request : std::exchange(early_requests_, {})) apply_request(request);
+}
+
+void ReplicaWriter::handle_request(WriteRequest request) {
+  if (!is_loaded_) return early_requests_.push_back(std::move(request));
+  if (request.opening) {
+    status_.refusal.reset();
+    if (sealing_ == Step::kFailed) sealing_ = Step::kIdle;
+    if (!writer_) open_copy_writer();
+    mark_changed();
+  }
+  apply_request(request);
+  advance_attempt();
+}
+
+void ReplicaWriter::apply_request(WriteRequest& request) {
+  status_.request_number = request.request_number;
+  status_.sent_offset = request.sent_offset;
+  needs_hash_state_ = request.needs_hash_state;
+  std::uint64_t offset = request.sent_offset;
+  for (const WriteChunk& chunk : request.chunks) offset -= chunk.data.size();
+  for (WriteChunk& chunk : request.chunks) {
+    const std::uint64_t size = chunk.data.size();
+    append_chunk(offset, std::move(chunk));
+    offset += size;
+  }
+  if (writer_ && request.should_flush) writer_->flush_data();
+  if (request.repair_size > 0) {
+    repair_size_ = request.repair_size;
+    is_repair_urgent_ = request.is_repair_urgent;
+    status_.repair_phase = RepairPhase::kRunning;
+  }
+  if (request.seal && !seal_) seal_ = request.seal;
+}
+
+void ReplicaWriter::append_chunk(std::uint64_t offset, WriteChunk chunk) {
+  const std::uint64_t accepted_size = get_accepted_size();
+  if (offset + chunk.data.size() <= accepted_size) return;
+  const bool is_full = services_.buffered_bytes >= context_.config.max_replica_buffered_bytes;
+  context_.counters.discarded_append_count += is_full ? 1 : 0;
+  if (is_full || offset > accepted_size || status_.refusal ||
+      record_.state.is_covered(attempt_state_.latest_attempt)) {
+    return mark_changed();
+  }
+  if (!writer_) open_copy_writer();
+  appended_size_ = offset + chunk.data.size();
+  unreleased_bytes_ += chunk.data.size();
+  services_.buffered_bytes += chunk.data.size();
+  writer_->append_data(offset, std::move(chunk.data), chunk.base_state);
+}
+
+void ReplicaWriter::open_copy_writer() {
+  is_writer_opening_ = true;
+  auto handle_event = [&services = services_, writer = weak_from_this(),
+                       number = ++writer_number_](storage::WriterEvent event) {
+    if (const auto* released = std::get_if<storage::BytesReleased>(&event)) {
+      HAUL_CHECK(released->byte_count <= services.buffered_bytes);
+      services.buffered_bytes -= released->byte_count;
+    }
+    services.context.post_event([writer, number, event = std::move(event)] {
+      const auto self = writer.lock();
+      if (self && self->writer_ && self->writer_number_ == number) self->handle_writer_event(event);
+    });
+  };
+  writer_ = context_.store.open_writer(get_key(), attempt_state_, std::move(handle_event));
+}
+
+void ReplicaWriter::handle_writer_event(const storage::WriterEvent& event) {
+  if (const auto* released = std::get_if<storage::BytesReleased>(&event)) {
+    unreleased_bytes_ -= released->byte_count;
+    if (appended_size_ < status_.released_size + unreleased_bytes_ + kMinReportedRelease) return;
+    return mark_changed();
+  }
+  is_writer_opening_ = false;
+  if (const auto* opened = std::get_if<storage::WriterOpened>(&event)) {
+    appended_size_ = std::max(appended_size_, opened->append_offset);
+  } else {
+    writer_.reset();
+    appended_size_ = unreleased_bytes_ = 0;
+    // After these two causes, the record tells where to continue.
+    const Error& error = std::get<storage::WriterFailed>(event).error;
+    if (error.cause != ErrorCause::kCancelled && error.cause != ErrorCause::kRemoved) {
+      refuse_writes(error);
+    }
+  }
+  advance_attempt();
+  mark_changed();
+}
+
+void ReplicaWriter::refuse_writes(Error error) {
+  // A fault of this disk says nothing about the file.
+  if (error.cause == ErrorCause::kDamaged) error.cause = ErrorCause::kUnavailable;
+  if (!status_.refusal) status_.refusal = Failure::from_error(error);
+  mark_changed();
+}
+
+void ReplicaWriter::advance_attempt() {
+  if (record_.state.is_covered(attempt_state_.latest_attempt)) return;
+  if (object_check_ == Step::kIdle && record_.copy.is_absent()) check_object();
+  if (object_check_ == Step::kRunning) return;
+  if (repair_size_ > 0) start_repair();
+  // The writer's admission is the quota check of an empty file.
+  if (seal_ && sealing_ == Step::kIdle && get_accepted_size() >= seal_->seal.size &&
+      (seal_->seal.size > 0 || (!is_writer_opening_ && !status_.refusal))) {
+    seal_version();
+  }
+}
+
+void ReplicaWriter::check_object() {
+  const storage::ExportRecord* object = services_.copies.find_archived_copy(record_.state);
+  if (object == nullptr || object->is_partial || context_.archive == nullptr) return;
+  object_check_ = Step::kRunning;
+  check_object_for_attempt(context_, get_key(), attempt_state_,
+                           bind_callback([this](const Expected<>& result) {
+                             object_check_ = result ? Step::kSucceeded : Step::kFailed;
+                             // The bytes need no space.
+                             if (result) status_.refusal.reset();
+                             advance_attempt();
+                             mark_changed();
+                           }));
+}
+
+void ReplicaWriter::start_repair() {
+  const std::uint64_t size = std::exchange(repair_size_, 0);
+  auto report_result = [writer = weak_from_this()](const Expected<>& result) {
+    const auto self = writer.lock();
+    if (!self) return;
+    self->status_.repair_phase = result ? RepairPhase::kIdle : RepairPhase::kStalled;
+    self->mark_changed();
+  };
+  if (object_check_ == Step::kSucceeded) return report_result({});
+  const auto priority =
+      is_repair_urgent_ ? RepairQueue::Priority::kUrgent : RepairQueue::Priority::kDelayed;
+  context_.store.merge_state(
+      get_key(), attempt_state_,
+      bind_callback([this, size, priority, report_result](const Expected<UploadRecord>& record) {
+        if (!record) return report_result(make_unexpected(record.error()));
+        services_.repairs.request_repair(get_key(), priority, size, report_result);
+      }));
+}
+
+void ReplicaWriter::seal_version() {
+  const WriteSeal seal = seal_.value_or(WriteSeal{});
+  sealing_ = Step::kFailed;
+  if (record_.state.seal && record_.state.seal != seal.seal) {
+    return refuse_writes(
+        {ErrorCause::kContentMismatch,
+         fmt::format("{} is already sealed with sha256={}", storage::describe_upload(get_key()),
+                     to_hex(record_.state.seal->sha256))});
+  }
+  if (context_.config.has_webhook &&
+      would_drop_event(record_.state, attempt_state_.latest_attempt)) {
+    return refuse_writes(
+        {ErrorCause::kOverloaded,
+         fmt::format("{} completions of {} await the webhook", storage::kMaxCompletionCount,
+                     storage::describe_upload(get_key()))});
+  }
+  sealing_ = Step::kRunning;
+  UploadState state = attempt_state_;
+  state.modification_time_ns = std::max(state.modification_time_ns, seal.modification_time_ns);
+  state.seal = seal.seal;
+  state.completions = {{state.latest_attempt, seal.unix_seconds}};
+  auto handle_result = bind_callback([this](const Expected<UploadRecord>& record) {
+    sealing_ = record ? Step::kSucceeded : Step::kFailed;
+    if (!record && record.error().cause != ErrorCause::kCancelled) refuse_writes(record.error());
+    mark_changed();
+  });
+  if (object_check_ == Step::kSucceeded) {
+    context_.store.merge_state(get_key(), std::move(state), std::move(handle_result));
+  } else {
+    context_.store.seal_copy(get_key(), std::move(state), std::move(handle_result));
+  }
+}
+
+void ReplicaWriter::mark_changed() {
+  if (!std::exchange(is_changed_, true)) services_.changed_writers.push_back(weak_from_this());
+}
+
+std::uint64_t ReplicaWriter::get_accepted_size() const {
+  if (object_check_ == Step::kSucceeded && record_.state.seal) return record_.state.seal->size;
+  return std::max(appended_size_, get_usable_size(record_.copy));
+}
+
+void ReplicaWriter::describe_prefix(WriteStatus& status) const {
+  const UploadState& state = record_.state;
+  if (state.latest_attempt < attempt_state_.latest_attempt || record_.copy.is_mismatched()) return;
+  if (state.seal && (record_.copy.is_verified() || object_check_ == Step::kSucceeded)) {
+    status.held_size = state.seal->size;
+    status.prefix_digest = load_big_endian<std::uint64_t>(state.seal->sha256.data());
+  } else if (const std::optional<Sha256State> hash_state = record_.copy.get_hash_state();
+             hash_state && hash_state->byte_count > 0) {
+    status.held_size = hash_state->byte_count;
+    status.prefix_digest = load_big_endian<std::uint64_t>(hash_state->compute_digest().data());
+    if (needs_hash_state_) status.hash_state = hash_state;
+  }
+}
+
+bool ReplicaWriter::send_status() {
+  is_changed_ = false;
+  // Each of these ends with another change.
+  if (is_writer_opening_ || is_storing_attempt_ ||
+      (sealing_ == Step::kRunning && (record_.copy.is_absent() || record_.copy.is_verified()))) {
+    return false;
+  }
+  status_.accepted_size = get_accepted_size();
+  status_.released_size =
+      status_.accepted_size - std::min(status_.accepted_size, unreleased_bytes_);
+  WriteStatus status = status_;
+  if (is_loaded_) status.standing = services_.copies.get_standing(partition_);
+  if (sealing_ == Step::kSucceeded) status.phase = AttemptPhase::kCompleted;
+  if (record_.state.is_covered(attempt_state_.latest_attempt))
+    status.phase = AttemptPhase::kRemoved;
+  if (status.phase != AttemptPhase::kOpen) status.refusal.reset();
+  if (!seal_ || record_.state.seal != seal_->seal) status.seal = record_.state.seal;
+  status.removal_count = record_.state.removal_count;
+  describe_prefix(status);
+  const bool is_last = status.phase != AttemptPhase::kOpen || !is_loaded_;
+  context_.send_message(entry_server_, operation_id_, std::move(status));
+  return is_last;
+}
+
+}  // namespace haul::cluster

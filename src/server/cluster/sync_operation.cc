@@ -1,0 +1,162 @@
+#include "server/cluster/sync_operation.h"
+
+#include "base/backoff.h"
+
+namespace haul::cluster {
+namespace {
+
+// Between the questions to a server whose answer did not suffice.
+constexpr ExponentialBackoff kPollBackoff{.first_delay = 100ms, .max_delay = 600ms};
+
+class SyncOperation final : public Operation {
+ public:
+  // Without a goal, it only commits `desired_state`.
+  SyncOperation(Context& context, VersionKey key, std::optional<SyncGoal> goal,
+                UploadState desired_state, SyncCallback callback)
+      : Operation(context),
+        key_(std::move(key)),
+        goal_(goal),
+        desired_state_(std::move(desired_state)),
+        callback_(std::move(callback)),
+        progress_time_(context.now) {}
+
+  void send_requests() override {
+    const ReplicaSet& replicas = context_.placement->get_replicas(key_.truck);
+    replica_count_ = replicas.servers.size();
+    sources_.clear();
+    for (const ServerId server : replicas.list_sources()) sources_.push_back({server});
+    if (!goal_) sources_.resize(replica_count_);
+    quorum_ = ReadQuorum(replica_count_, sources_.size());
+    for (Source& source : sources_) send_request(source, {key_, desired_state_});
+    start_timer(kPollBackoff.first_delay);
+  }
+
+  void resend_request(ServerId peer) override {
+    const auto source = std::ranges::find(sources_, peer, &Source::server);
+    if (source != sources_.end() && source->is_awaited) send_request(*source, source->request);
+  }
+
+  void handle_reply(ServerId sender, MessageBody& body) override {
+    auto* reply = std::get_if<SyncReply>(&body);
+    const auto source = std::ranges::find(sources_, sender, &Source::server);
+    if (reply == nullptr || source == sources_.end()) return;
+    const auto index = static_cast<std::size_t>(source - sources_.begin());
+    source->is_awaited = false;
+    source->failure = std::move(reply->failure);
+    if (!reply->copy) return;
+    const std::optional<CopyStatus>& previous = quorum_.get_copy(index);
+    const bool has_grown = previous && reply->copy->stored_size > previous->stored_size &&
+                           previous->stored_size < source->request.repair_size;
+    quorum_.add_reply(index, reply->standing, std::move(*reply->copy));
+    if (std::optional<CommittedVersion> version = find_result()) {
+      finish();
+      return callback_(std::move(*version));
+    }
+    if (has_grown) {
+      progress_time_ = context_.now;
+      source->request = {};
+    }
+    write_back(/*should_poll=*/false);
+  }
+
+  void handle_timeout() override {
+    const std::size_t failure_count = count_failed_replicas();
+    const bool is_refused = poll_count_ >= 2 && failure_count >= get_quorum_size(replica_count_);
+    if (!is_refused && context_.now - progress_time_ < context_.config.operation_timeout) {
+      start_timer(kPollBackoff.get_delay(++poll_count_));
+      return write_back(/*should_poll=*/true);
+    }
+    finish();
+    callback_(make_unexpected(
+        SyncFailure{context_.make_unavailable_error(describe_replicas()),
+                    failure_count > 0 ? quorum_.find_unreplicated_version() : std::nullopt}));
+  }
+
+ private:
+  struct Source {
+    ServerId server = 0;
+    SyncRequest request;  // The latest one.
+    bool is_awaited = false;
+    std::optional<Failure> failure;
+  };
+
+  void send_request(Source& source, SyncRequest request) {
+    source.request = request;
+    source.is_awaited = true;
+    context_.send_message(source.server, get_id(), std::move(request));
+  }
+
+  [[nodiscard]] std::optional<CommittedVersion> find_result() const {
+    if (goal_) return quorum_.find_committed_version(goal_ != SyncGoal::kState);
+    return quorum_.is_committed(desired_state_) ? std::optional(CommittedVersion{}) : std::nullopt;
+  }
+
+  void write_back(bool should_poll) {
+    if (!goal_ && !should_poll) return;
+    const UploadState state = goal_ ? quorum_.get_merged_state() : desired_state_;
+    const std::uint64_t size = goal_ == SyncGoal::kBytes ? quorum_.get_target_size() : 0;
+    for (std::size_t index = 0; index < sources_.size(); ++index) {
+      Source& source = sources_[index];
+      const std::optional<CopyStatus>& copy = quorum_.get_copy(index);
+      const bool lacks_bytes = copy && copy->stored_size < size;
+      const bool is_new =
+          (lacks_bytes && size > source.request.repair_size) ||
+          (copy && !includes_state(copy->state, state) && state != source.request.state);
+      if (!source.is_awaited && (should_poll || (is_new && index < replica_count_))) {
+        send_request(source, {key_, state, lacks_bytes ? size : 0});
+      }
+    }
+  }
+
+  [[nodiscard]] std::size_t count_failed_replicas() const {
+    return static_cast<std::size_t>(
+        std::ranges::count_if(std::span(sources_).first(replica_count_),
+                              [](const Source& source) { return source.failure.has_value(); }));
+  }
+
+  [[nodiscard]] std::string describe_replica(std::size_t rank) const {
+    const std::optional<CopyStatus>& copy = quorum_.get_copy(rank);
+    if (const std::optional<Failure>& failure = sources_[rank].failure) {
+      return "reports: " + failure->message;
+    }
+    if (!copy) return "does not answer";
+    if (!quorum_.is_current(rank)) return "is catching up";
+    return copy->stored_size < quorum_.get_target_size() ? "is repairing its copy" : "answers";
+  }
+
+  [[nodiscard]] std::string describe_replicas() const {
+    std::string text = fmt::format("no two replicas of truck {:?} agree", key_.truck);
+    for (std::size_t rank = 0; rank < replica_count_; ++rank) {
+      text += fmt::format("; {} {}", context_.get_server_name(sources_[rank].server),
+                          describe_replica(rank));
+    }
+    return text;
+  }
+
+  const VersionKey key_;
+  const std::optional<SyncGoal> goal_;
+  const UploadState desired_state_;
+  SyncCallback callback_;
+  std::size_t replica_count_ = 0;
+  std::vector<Source> sources_;
+  ReadQuorum quorum_{0, 0};
+  TimePoint progress_time_;
+  std::uint32_t poll_count_ = 0;
+};
+
+}  // namespace
+
+void read_version(Context& context, VersionKey key, SyncGoal goal, SyncCallback callback) {
+  context.start_operation(std::make_unique<SyncOperation>(context, std::move(key), goal,
+                                                          UploadState{}, std::move(callback)));
+}
+
+void commit_state(Context& context, VersionKey key, UploadState state, Callback<> callback) {
+  context.start_operation(std::make_unique<SyncOperation>(
+      context, std::move(key), std::nullopt, std::move(state),
+      [callback = std::move(callback)](const Expected<CommittedVersion, SyncFailure>& result) {
+        callback(result ? Expected<>() : make_unexpected(result.error().error));
+      }));
+}
+
+}  // namespace haul::cluster

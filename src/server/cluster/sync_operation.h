@@ -1,0 +1,27 @@
+// Reads or changes one version on a quorum, and writes back what only one replica has.
+#pragma once
+
+#include "server/cluster/context.h"
+#include "server/cluster/read_quorum.h"
+
+namespace haul::cluster {
+
+enum class SyncGoal : std::uint8_t {
+  kState,
+  kBytes,
+  kBytesWithoutRepair,  // Succeeds only if a quorum already has them.
+};
+
+struct SyncFailure {
+  Error error;
+  // Set if no second replica can take what one has. See ReadQuorum::find_unreplicated_version().
+  std::optional<CommittedVersion> unreplicated;
+};
+
+using SyncCallback = std::function<void(Expected<CommittedVersion, SyncFailure>)>;
+
+void read_version(Context& context, VersionKey key, SyncGoal goal, SyncCallback callback);
+// Needs no current replica.
+void commit_state(Context& context, VersionKey key, UploadState state, Callback<> callback);
+
+}  // namespace haul::cluster
