@@ -15,6 +15,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import wait_until, write_random_file  # noqa: E402
+from harness.export_checks import Target  # noqa: E402
 from harness.export_targets import DirectoryTarget, S3Target  # noqa: E402
 from harness.ingest_tier import IngestTier  # noqa: E402
 from harness.processes import Event  # noqa: E402
@@ -25,8 +26,6 @@ TRUCK_COUNT = 10
 REFUSED_TRUCK = "refused"
 FAILURE_PROBABILITY = 0.05
 TIMEOUT_S = 900
-
-Target = S3Stub | S3Target | DirectoryTarget
 
 
 def inject_fault(request: Request) -> Response | None:

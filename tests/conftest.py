@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import Testbed
+from harness.export_targets import DirectoryTarget, S3Target
 from harness.namespaces import find_missing_kernel_mptcp, find_missing_namespace_support
 
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:", "internal invariant failed")
@@ -42,3 +43,14 @@ def testbed(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Testbed]
 def network(request: pytest.FixtureRequest) -> str:
     """Runs the test once on each network."""
     return str(request.param)
+
+
+@pytest.fixture
+def s3(testbed: Testbed) -> S3Target:
+    return S3Target(testbed)
+
+
+@pytest.fixture(params=["directory", "s3"])
+def target(request: pytest.FixtureRequest, testbed: Testbed) -> S3Target | DirectoryTarget:
+    """Runs the test once with each kind of export target."""
+    return S3Target(testbed) if request.param == "s3" else DirectoryTarget(testbed)

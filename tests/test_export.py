@@ -8,8 +8,10 @@ import subprocess
 
 import pytest
 
-from harness import wait_until, write_random_file
-from harness.export_targets import DirectoryTarget, S3Target, WebhookReceiver, find_minio
+from harness import wait_until
+from harness.export_checks import (check_downloads, check_target, make_config, wait_for_eviction,
+                                   write_files)
+from harness.export_targets import DirectoryTarget, S3Target, WebhookReceiver
 from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.namespaces import run_checked
 
@@ -21,58 +23,9 @@ MIXED_SIZES = {
     "front.mp4": MULTIPART_SIZE}
 
 
-def start_s3(testbed, **options):
-    if not find_minio():
-        pytest.skip("minio is not on PATH; conda-forge has it as minio-server")
-    return S3Target(testbed, **options)
-
-
-@pytest.fixture
-def s3(testbed):
-    return start_s3(testbed)
-
-
-@pytest.fixture(params=["directory", "s3"])
-def target(request, testbed):
-    return request.getfixturevalue("s3") if request.param == "s3" else DirectoryTarget(testbed)
-
-
-def make_config(target, settings="", webhook=None, export_delay="120s"):
-    return (f'[cluster]\nexport_delay = "{export_delay}"\n'
-            f'[export]\npart_size = "5MiB"\n{settings}\n{target.get_config()}'
-            + (webhook.get_config() if webhook else ""))
-
-
-def write_files(testbed, sizes, seed=0):
-    """Returns the SHA-256 by path."""
-    directory = testbed.make_path("source")
-    return {directory / name: write_random_file(directory / name, size, seed + index)
-            for index, (name, size) in enumerate(sizes.items())}
-
-
-def wait_for_eviction(tier):
-    tier.wait_for_metric("stored_bytes", 0)
-    wait_until(lambda: all(upload["export_key"] for upload in list_uploads(tier.servers[0])),
-               "an export key for every upload")
-
-
-def check_target(target, server, files):
-    """The target holds each file once, under the key that `haul list` shows."""
-    uploads = list_uploads(server)
-    assert sorted(upload["sha256"] for upload in uploads) == sorted(files.values())
-    assert target.list_keys() == sorted(upload["export_key"] for upload in uploads)
-    for upload in uploads:
-        assert target.fetch_sha256(upload["export_key"]) == upload["sha256"]
-
-
 def collect_completions(items):
     """From uploads or events."""
     return {(item["sha256"], item["completion_sequence"]) for item in list(items)}
-
-
-def check_downloads(server, files):
-    for path, sha256 in files.items():
-        assert server.fetch_sha256(path.name) == sha256
 
 
 @pytest.mark.threaded
@@ -139,7 +92,7 @@ def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, 
 
 
 def test_verifies_the_certificate_of_the_s3_server(testbed):
-    s3 = start_s3(testbed, uses_tls=True)
+    s3 = S3Target(testbed, uses_tls=True)
     tier = IngestTier(testbed, s3.get_config())
     files = write_files(testbed, {"log": 1000})
     tier.send_files(files)

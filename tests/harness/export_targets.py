@@ -59,6 +59,7 @@ class S3Target:
                                           VersioningConfiguration={"Status": "Enabled"})
 
     def start(self) -> None:
+        assert find_minio(), "minio is not on PATH; conda-forge has it as minio-server"
         self.process = self.testbed.start_process(
             "minio", [find_minio(), "server", "--quiet", "--address", self.address,
                       "--certs-dir", self.certificate_path.parent, self.data_directory],
@@ -66,11 +67,12 @@ class S3Target:
                               "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY, "MINIO_BROWSER": "off"})
         self.process.wait_while_running(self._is_ready, "the S3 API")
 
-    def get_config(self, secret_access_key: str = SECRET_ACCESS_KEY, bucket: str = BUCKET) -> str:
-        """Continues an [export] table."""
+    def get_config(self, secret_access_key: str = SECRET_ACCESS_KEY, bucket: str = BUCKET,
+                   credentials: str = "") -> str:
+        """Continues an [export] table. `credentials` replaces the lines with the two keys."""
+        keys = f'access_key_id = "{ACCESS_KEY_ID}"\nsecret_access_key = "{secret_access_key}"'
         return (f'[export.s3]\nendpoint = "{self.url}"\nbucket = "{bucket}"\n'
-                f'prefix = "{PREFIX}"\naccess_key_id = "{ACCESS_KEY_ID}"\n'
-                f'secret_access_key = "{secret_access_key}"\n')
+                f'prefix = "{PREFIX}"\n{credentials or keys}\n')
 
     def list_keys(self) -> list[str]:
         """Sorted, with one entry per write of an object, and without the manifests."""
@@ -89,6 +91,9 @@ class S3Target:
 
     def replace_object(self, key: str, content: bytes) -> None:
         self.client.put_object(Bucket=BUCKET, Key=PREFIX + key, Body=content)
+
+    def delete_object(self, key: str) -> None:
+        self.client.delete_object(Bucket=BUCKET, Key=PREFIX + key)
 
     def _is_ready(self) -> bool:
         try:
@@ -120,6 +125,9 @@ class DirectoryTarget:
 
     def replace_object(self, key: str, content: bytes) -> None:
         (self.directory / key).write_bytes(content)
+
+    def delete_object(self, key: str) -> None:
+        (self.directory / key).unlink()
 
 
 class WebhookReceiver:
