@@ -5,8 +5,9 @@ namespace haul::server {
 UploadService::UploadService(runtime::EventLoop& loop, const StartupSettings& startup,
                              ingest::IngestRequestSink request_sink)
     : loop_(loop),
-      pools_({.max_reassembly_bytes = startup.get_reassembly_memory()}, random_,
-             std::move(request_sink),
+      pools_({.max_reassembly_bytes = startup.get_reassembly_memory(),
+              .crowded_session_count = startup.max_connection_count * 7 / 8},
+             random_, std::move(request_sink),
              [this](upload::SessionOutput output) {
                const std::size_t shard_index = output.session_id >> upload::kSessionShardShift;
                outputs_.at(shard_index)->send(std::move(output));

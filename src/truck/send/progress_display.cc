@@ -20,6 +20,12 @@ std::string format_eta(std::uint64_t remaining_bytes, double rate) {
   return fmt::format("{}:{:02}", seconds / 60, seconds % 60);
 }
 
+std::string describe_link(const upload::LinkStatus& link) {
+  if (link.kind == upload::LinkKind::kUnusable) return link.cause;
+  return fmt::format("limit: {}{}{}", upload::to_string(link.limit), link.cause.empty() ? "" : "; ",
+                     link.cause);
+}
+
 }  // namespace
 
 void ProgressDisplay::record_completion(std::uint64_t size) {
@@ -35,22 +41,23 @@ std::vector<std::string> ProgressDisplay::format_lines(
     TimePoint now, const upload::ClientStatus& status,
     const std::vector<NetworkInterface>& interfaces) {
   Sample& sample = samples_.emplace_back(Sample{now});
-  for (const mptcp::PathStatus& path : status.paths) {
+  for (const upload::LinkStatus& path : status.paths) {
     sample.delivered_bytes[path.interface_id] = path.delivered_bytes;
   }
   while (samples_.size() > 2 && samples_.front().time < now - kRateWindow) samples_.pop_front();
 
   std::vector<std::string> lines(1);
   double total_rate = 0;
-  for (const mptcp::PathStatus& path : status.paths) {
+  for (const upload::LinkStatus& path : status.paths) {
     const auto interface = std::ranges::find(interfaces, path.interface_id, &NetworkInterface::id);
     if (interface == interfaces.end()) continue;
     const double rate = compute_rate(path.interface_id);
     total_rate += rate;
-    lines.push_back(fmt::format("  {:<12} {:<15} {:>14} {:>6.0f} ms {:>9}",
-                                escape_unprintable(interface->name), mptcp::to_string(path.state),
+    lines.push_back(fmt::format("  {:<12} {:<8} {:>14} {:>6.0f} ms {:>9}  {}",
+                                escape_unprintable(interface->name), upload::to_string(path.kind),
                                 format_rate(rate), 1000 * to_seconds(path.smoothed_rtt),
-                                format_byte_count(static_cast<double>(path.delivered_bytes))));
+                                format_byte_count(static_cast<double>(path.delivered_bytes)),
+                                escape_unprintable(describe_link(path))));
   }
   lines.front() = format_total(status, total_rate);
   if (!status.last_error.empty()) {

@@ -65,8 +65,11 @@ class PoolTable::Implementation {
 
     // The oldest is the most likely to be dead, and refusing the newest could lock the truck out.
     const std::size_t limit = context_.config.max_truck_connection_count;
-    if (truck.sessions.size() <= limit) return;
-    const SessionId oldest_id = truck.sessions.begin()->second;
+    const bool is_pool_full = pool->get_session_count() > limit;
+    const bool is_crowded = memberships_.size() >= context_.config.crowded_session_count;
+    if (!is_pool_full && (!is_crowded || truck.sessions.size() <= limit)) return;
+    const SessionId oldest_id =
+        is_pool_full ? pool->get_oldest_session() : truck.sessions.begin()->second;
     context_.output_sink(
         {.session_id = oldest_id,
          .error = Error{
@@ -81,7 +84,7 @@ class PoolTable::Implementation {
     const Membership& membership = entry.mapped();
     Truck& truck = membership.truck->second;
     membership.pool->remove_session(id);
-    if (!membership.pool->has_sessions()) truck.pools.erase(membership.pool_id);
+    if (membership.pool->get_session_count() == 0) truck.pools.erase(membership.pool_id);
     truck.sessions.erase(membership.sequence);
     if (truck.sessions.empty()) trucks_.erase(membership.truck);
   }

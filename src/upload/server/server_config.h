@@ -32,8 +32,10 @@ struct ServerConfig {
   std::size_t max_reassembly_bytes = 256 * kMebibyte;
   // The trucks that have open uploads get equal shares of this as their OpenCredit.
   std::size_t open_credit_budget = 4096;
-  // A further connection of the same truck ends its oldest.
-  std::size_t max_truck_connection_count = 1024;
+  // A further connection ends the oldest of its pool. It ends the oldest of its truck only while
+  // there are `crowded_session_count` in all, since a load generator may use a single identity.
+  std::size_t max_truck_connection_count = 64;
+  std::size_t crowded_session_count = 200'000;
   // An upload that neither grows nor waits for storage for this long is closed.
   Duration idle_upload_timeout = 70s;
 };

@@ -56,7 +56,8 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   void add_session(SessionId id);
   // The last session takes every handle with it.
   void remove_session(SessionId id);
-  [[nodiscard]] bool has_sessions() const { return !sessions_.empty(); }
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+  [[nodiscard]] SessionId get_oldest_session() const { return sessions_.front().id; }
 
   // Precondition: the session was added.
   void handle_message(TimePoint now, SessionId id, const Payload& payload);

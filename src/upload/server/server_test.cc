@@ -212,11 +212,14 @@ TEST_F(ServerTest, ClosesAnIdleUploadAndFreesItsCredit) {
 
 TEST_F(ServerTest, EndsTheOldestOfTooManyConnectionsOfOneTruck) {
   server_config_.max_truck_connection_count = 2;
+  server_config_.crowded_session_count = 5;
   start_one_path();
   for (int count = 0; count < 3; ++count) EXPECT_EQ(send_messages({}), "");
   EXPECT_THAT(sessions_[0]->get_failure().value_or(ConnectionFailure{}).error.message,
               HasSubstr("more than 2 connections"));
   EXPECT_EQ(get_counters().session_count, 2U);
+  for (pool_id_ = 2; pool_id_ < 10; ++pool_id_) EXPECT_EQ(send_messages({}), "");
+  EXPECT_EQ(get_counters().session_count, 4U);
 }
 
 TEST_F(ServerTest, ThrottlesAFloodOfOpensAndCloses) {
