@@ -74,6 +74,65 @@ def test_quota_stops_a_link_and_survives_a_kill(testbed):
     assert agent.fetch_stored_hashes() == agent.hashes
 
 
+def test_only_priority_9_uses_the_reserve_of_a_quota(testbed):
+    agent = open_agent(testbed, [MODEM], '[link.modem]\nmonthly_quota = "10MB"\n'
+                                         '[[rule]]\npattern = "clip"\npriority = 9\n')
+    agent.add_file("video", 12_000_000)
+    agent.start()
+    agent.wait_for_log("apart from the reserve")
+    agent.add_file("clip", 200_000)
+    agent.wait_for_log('saved "clip"')
+    modem = agent.run_control()["links"][0]
+    assert (modem["state"], modem["limit"]) == ("reserve_only", "quota")
+    assert 9_200_000 < modem["month_bytes"] < 10_000_000
+
+
+@pytest.mark.privileged
+def test_quota_follows_a_link_that_changes_its_name(testbed):
+    agent = Agent(open_route(testbed, "packet"), '[link.eth0]\nmonthly_quota = "0B"\n')
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    namespace = agent.route.client_namespace
+    for old_name, new_name in (("eth0", "spare"), ("eth1", "eth0"), ("spare", "eth1"),
+                               ("eth2", "wwan0")):
+        namespace.run_ip(f"link set {old_name} down")
+        namespace.run_ip(f"link set {old_name} name {new_name} up")
+    for index in range(3):
+        namespace.run_ip(f"route add default via 10.1.{index}.1 metric {index + 1}")
+    agent.add_file("video", 5_000_000)
+    agent.start()
+    agent.wait_until_empty()
+    assert int(namespace.run_command("cat", "/sys/class/net/eth1/statistics/tx_bytes")) < 10_000
+    assert {link["name"]: link["metered"] for link in agent.run_control()["links"]} == {
+        "eth0": True, "eth1": False, "wwan0": True}
+
+
+def test_status_explains_each_link(testbed):
+    agent = open_agent(testbed, [MODEM | STRIP | {"loss": 0.02}, WIFI])
+    agent.add_file("video", 100_000_000)
+    agent.start()
+    wait_until(lambda: min(agent.get_link_bytes().values()) > 3_000_000, "traffic on both links")
+    modem, wifi = agent.run_control()["links"]
+    assert (modem["kind"], wifi["kind"]) == ("plain", "subflow")
+    assert modem["rtt_ms"] >= MODEM["rtt_ms"] and modem["loss"] > 0.005
+    assert modem["repeated_bytes"] > 15_000
+    wait_until(lambda: all(link["limit"] == "network" and link["bytes_per_second"] > 100_000
+                           for link in agent.run_control()["links"]), "the limits")
+
+
+def test_deadline_of_a_file_with_a_wrong_date_survives_restarts(testbed):
+    agent = open_agent(testbed, [MODEM], make_policy("unmetered_only", 'deadline = "5s"'))
+    agent.add_file("unset clock", 1000, age_s=time.time() - 120)
+    agent.add_file("future", 1000, age_s=-1e7)
+    agent.start()
+    agent.wait_for_log("scanned the spool")
+    agent.process.stop()
+    assert agent.list_files() == set(agent.hashes)
+    time.sleep(7)
+    agent.start()
+    agent.wait_until_empty()
+    assert [entry["links"] for entry in agent.run_control()["classes"]] == ["any"]
+
+
 def test_unmetered_only_waits_for_wifi_and_does_not_block_other_files(testbed):
     config = ('[link.modem]\nmetered = true\n'
               '[[rule]]\npattern = "*.mp4"\npriority = 5\nlinks = "unmetered_only"\n')
@@ -112,8 +171,10 @@ def test_traffic_leaves_the_metered_link_when_wifi_returns(testbed, wifi_options
 
 
 @pytest.mark.parametrize("wifi_options", [{}, STRIP], ids=["one_strips", "both_strip"])
-def test_link_that_cannot_join_carries_other_files(testbed, wifi_options):
-    agent = open_agent(testbed, [MODEM | STRIP, WIFI | wifi_options])
+@pytest.mark.parametrize("links", ["any", "prefer_unmetered"])
+def test_link_that_cannot_join_carries_its_share(testbed, wifi_options, links):
+    agent = open_agent(testbed, [MODEM | STRIP, WIFI | wifi_options],
+                       "[link.wifi]\nmetered = true\n" + make_policy(links))
     for index in range(20):
         agent.add_file(str(index), 1_000_000)
     agent.start()
@@ -123,7 +184,7 @@ def test_link_that_cannot_join_carries_other_files(testbed, wifi_options):
     assert agent.fetch_stored_hashes() == agent.hashes
 
 
-def test_files_return_from_a_side_link_that_fails(testbed):
+def test_survives_the_loss_of_a_link_that_cannot_join(testbed):
     agent = open_agent(testbed, [WIFI, MODEM | STRIP | {"outages": [{"at_s": 2, "for_s": None}]}])
     for index in range(4):
         agent.add_file(str(index), 4_000_000)
@@ -202,7 +263,9 @@ def test_paused_agent_reports_its_backlog_and_uses_no_metered_link_beside_wifi(t
     assert agent.start("--once").wait() == 0, agent.process.describe()
     agent.start()
     assert agent.run_control("pause")["links"][0] == {
-        "name": "modem", "state": "idle", "metered": True, "month_bytes": 0, "monthly_quota": None}
+        "name": "modem", "state": "idle", "metered": True, "month_bytes": 0, "monthly_quota": None,
+        "kind": "", "cause": "", "limit": "idle", "bytes_per_second": 0, "rtt_ms": 0, "loss": 0,
+        "repeated_bytes": 0}
     agent.process.stop()
     agent.add_file("second", 1234)
     agent.start()

@@ -1,10 +1,10 @@
 """`haul agent` and the files of its spool: what is uploaded, and what is removed when."""
 
 import hashlib
-import json
 import os
 import random
 import signal
+import struct
 import time
 
 import pytest
@@ -16,11 +16,10 @@ SLOW_WORKLOAD = {"paths": [{"name": "a", "rate_mbit": 12}, {"name": "b", "rate_m
 SHORT_SETTLE_TIME = '[spool]\nsettle_time = "200ms"\n'
 
 
-def list_complete_hashes(route):
-    result = route.server.run_admin("list", "--json")
-    assert result.returncode == 0, result.stderr
-    entries = [json.loads(line) for line in result.stdout.splitlines()]
-    return sorted(entry["sha256"] for entry in entries if entry["complete"])
+def inject_fault(system_calls, action):
+    """Returns a wrapper. LeakSanitizer does not work under strace."""
+    return ["strace", "-f", "-o", os.devnull, "-E", "ASAN_OPTIONS=detect_leaks=0",
+            "-e", f"inject={system_calls}:{action}"]
 
 
 def test_saves_and_deletes_files_with_unusual_names(testbed, network):
@@ -45,7 +44,7 @@ def test_leaves_links_special_files_and_ignored_names(testbed):
     (agent.spool / "download.part").write_text("unfinished")
     agent.add_file("real", 1000)
     assert agent.start("--once").wait() == 0, agent.process.describe()
-    assert list_complete_hashes(agent.route) == [agent.hashes["real"]]
+    assert agent.list_complete_hashes() == [agent.hashes["real"]]
     assert set(os.listdir(agent.spool)) == {"file_link", "directory_link", "fifo", "download.part"}
     assert (outside / "secret").read_text() == "secret"
 
@@ -77,7 +76,7 @@ def test_waits_for_a_silent_writer_to_close_its_file(testbed):
         assert agent.list_files() == {"log"}
         writer.write(b"second half")
     agent.wait_until_empty()
-    assert list_complete_hashes(agent.route) == sorted(
+    assert agent.list_complete_hashes() == sorted(
         [agent.hashes["other"], hashlib.sha256(b"first half, second half").hexdigest()])
 
 
@@ -113,16 +112,18 @@ def test_stores_only_the_new_version_of_a_file_that_changes_mid_upload(testbed, 
     agent.process.send_signal(signal.SIGCONT)
     assert agent.process.wait() == 0, agent.process.describe()
     assert agent.list_files() == set()
-    assert list_complete_hashes(agent.route) == sorted(expected)
+    assert agent.list_complete_hashes() == sorted(expected)
 
 
-def test_loses_and_duplicates_nothing_when_killed_repeatedly(testbed):
+@pytest.mark.parametrize("damaged_files", ["journal.0", "journal.1", "journal.*"])
+def test_loses_and_duplicates_nothing_when_killed_repeatedly(testbed, damaged_files):
+    """Only the loss of both copies of the state lets a file be saved as a second version."""
     agent = Agent(open_route(testbed, "udp", {"paths": [{"name": "a", "rate_mbit": 100}]}))
     generator = random.Random(1)
     for index in range(300):
         agent.add_file(f"{index % 7}/{index}", generator.choice([10, 5000, 400_000]))
     for state_content in (None, b"", b"corrupt", None, None):
-        for path in agent.state_directory.glob("state.*") if state_content is not None else []:
+        for path in agent.state_directory.glob(damaged_files) if state_content is not None else []:
             path.write_bytes(state_content)
         agent.start()
         agent.process.wait_while_running(
@@ -131,7 +132,73 @@ def test_loses_and_duplicates_nothing_when_killed_repeatedly(testbed):
         agent.process.kill()
     assert agent.start("--once").wait() == 0, agent.process.describe()
     assert agent.list_files() == set()
-    assert list_complete_hashes(agent.route) == sorted(agent.hashes.values())
+    hashes = agent.list_complete_hashes()
+    assert set(hashes) == set(agent.hashes.values())
+    assert len(hashes) == len(agent.hashes) or damaged_files == "journal.*"
+
+
+def test_file_keeps_its_completion_when_the_agent_dies_during_its_removal(testbed):
+    agent = Agent(open_route(testbed))
+    for system_call in ("renameat,renameat2", "unlinkat"):
+        agent.add_file(system_call, 1000)
+        agent.start(wrapper=inject_fault(system_call, "signal=KILL")).wait()
+        versions = agent.list_versions()
+        assert versions[-1]["name"] == system_call and agent.list_files()
+        assert agent.start("--once").wait() == 0, agent.process.describe()
+        assert agent.list_versions() == versions and not agent.list_files()
+
+
+def test_works_without_rename_noreplace(testbed):
+    agent = Agent(open_route(testbed), '[spool]\nsaved_dir = "saved"\n')
+    for suffix in ("", ".1"):
+        agent.add_file("engine", 1000)
+        agent.start("--once", wrapper=inject_fault("renameat2", "error=EINVAL"))
+        assert agent.process.wait() == 0, agent.process.describe()
+        assert compute_sha256(testbed.directory / f"saved/engine{suffix}") == agent.hashes["engine"]
+
+
+def test_names_the_minimum_kernel(testbed):
+    agent = Agent(open_route(testbed))
+    assert agent.start(wrapper=inject_fault("openat2", "error=ENOSYS")).wait() == 2
+    assert "Linux 5.6" in agent.process.read_stderr()
+
+
+@pytest.mark.parametrize("pattern, exit_code", [
+    ("keep/", 0), ("/keep", 0), ("./keep/*", 0), ("SPOOL/keep/*", 2), ("*.{db,cfg}", 2)])
+def test_ignore_pattern_protects_its_file_or_is_refused(testbed, pattern, exit_code):
+    agent = Agent(open_route(testbed))
+    pattern = pattern.replace("SPOOL", str(agent.spool))
+    agent.config_path.write_text(f'[spool]\nignore = ["{pattern}"]\n')
+    agent.add_file("keep/recorder.db", 100)
+    assert agent.start("--once").wait() == exit_code, agent.process.describe()
+    assert agent.list_files() == {"keep/recorder.db"}
+
+
+@pytest.mark.parametrize("config, remaining_files", [
+    ("", {"new.tmp"}), ('[spool]\nignore = ["*.tmp"]\n', {"new.tmp", "old.tmp"})])
+def test_saves_an_abandoned_temporary_file_unless_it_is_listed(testbed, config, remaining_files):
+    agent = Agent(open_route(testbed), config)
+    agent.add_file("new.tmp", 100)
+    agent.add_file("old.tmp", 100, age_s=3700)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert agent.list_files() == remaining_files
+
+
+def test_resumes_a_partial_upload_of_format_1(testbed):
+    """Release 0.1 keyed an upload by its content, as `haul send` still does."""
+    agent = Agent(open_route(testbed, "udp", SLOW_WORKLOAD))
+    sender = agent.route.start_send(agent.add_file("video", 6_000_000))
+    sender.wait_for_event("committed", lambda event: event["committed_offset"] > 3_000_000)
+    sender.kill()
+    agent.state_directory.mkdir()
+    envelope = struct.pack(">IQI?qI", 1, 1, 13, False, 0, 0)
+    (agent.state_directory / "state.0").write_bytes(
+        envelope + hashlib.sha256(envelope + bytes(32)).digest())
+    agent.start()
+    agent.wait_until_empty()
+    assert sum(agent.get_link_bytes().values()) < 4_000_000
+    assert [version["sha256"] for version in agent.list_versions()] == [agent.hashes["video"]]
+    assert "damaged" not in agent.process.read_stderr()
 
 
 def test_recovers_a_file_whose_removal_was_interrupted(testbed):
@@ -231,7 +298,7 @@ def test_once_saves_a_spool_of_many_times_the_file_limit(testbed):
         agent.add_file(f"{index}.log", 100)
     assert agent.start("--once").wait() == 0, agent.process.describe()
     assert agent.list_files() == set()
-    assert list_complete_hashes(agent.route) == sorted(agent.hashes.values())
+    assert agent.list_complete_hashes() == sorted(agent.hashes.values())
     assert agent.process.read_stderr().count("more than max_files=3 files") == 1
 
 
@@ -241,7 +308,7 @@ def test_scans_again_as_soon_as_the_file_limit_allows(testbed):
         agent.add_file(f"{index}.log", 100)
     agent.start()
     agent.wait_until_empty()
-    assert list_complete_hashes(agent.route) == sorted(agent.hashes.values())
+    assert agent.list_complete_hashes() == sorted(agent.hashes.values())
 
 
 def test_once_fails_when_open_files_fill_the_file_limit(testbed):

@@ -2,12 +2,14 @@
 
 import json
 import os
+import shutil
 import time
 from pathlib import Path
 from typing import Any
 
 from harness.files import write_random_file
 from harness.processes import Process
+from harness.testbed import DEFAULT_TRUCK
 from harness.uploads import Route
 
 
@@ -32,12 +34,12 @@ class Agent:
         os.utime(staged_path, (time.time() - age_s,) * 2)
         path = self.spool / name
         path.parent.mkdir(parents=True, exist_ok=True)
-        return staged_path.rename(path)
+        return Path(shutil.move(staged_path, path))
 
-    def start(self, *arguments: object) -> Process:
+    def start(self, *arguments: object, **options: Any) -> Process:
         self.process = self.route.start_client(
             "agent", "--spool-dir", self.spool, "--state-dir", self.state_directory,
-            "--config", self.config_path, *arguments, credentials=self.credentials)
+            "--config", self.config_path, *arguments, credentials=self.credentials, **options)
         return self.process
 
     def wait_for_log(self, text: str, timeout_s: float = 60) -> None:
@@ -67,6 +69,25 @@ class Agent:
         self.process.wait_while_running(
             lambda: any(entry["committed_bytes"] for entry in self.run_control()["classes"]),
             "a commit")
+
+    def list_versions(self) -> list[dict[str, Any]]:
+        """The server's complete and partial versions, the complete ones in their order."""
+        result = self.route.server.run_admin("list", "--json")
+        if result.returncode != 0:
+            raise RuntimeError(result.stderr)
+        return sorted(map(json.loads, result.stdout.splitlines()),
+                      key=lambda version: version["completion_sequence"] or 0)
+
+    def list_complete_hashes(self) -> list[str]:
+        return sorted(version["sha256"] for version in self.list_versions() if version["complete"])
+
+    def fetch_text(self, name: str, *arguments: object) -> str:
+        return self.route.server.run_admin("get", "--truck", DEFAULT_TRUCK, *arguments, name).stdout
+
+    def fetch_joined_versions(self, name: str) -> str:
+        return "".join(self.fetch_text(name, "--upload-id", version["upload_id"])
+                       for version in self.list_versions()
+                       if version["complete"] and version["name"] == name)
 
     def fetch_stored_hashes(self) -> dict[str, str]:
         """The server's latest content for each name of add_file()."""

@@ -54,8 +54,9 @@ class Testbed(contextlib.ExitStack):
         return process
 
     def start_haul(self, *arguments: object, namespace: Namespace | None = None,
-                   **options: Any) -> Process:
-        return self.start_process(str(arguments[0]), [self.binary, *arguments], namespace,
+                   wrapper: Sequence[object] = (), **options: Any) -> Process:
+        """`wrapper` is a command, such as strace, that runs haul."""
+        return self.start_process(str(arguments[0]), [*wrapper, self.binary, *arguments], namespace,
                                   **options)
 
     def run_haul(self, *arguments: object, namespace: Namespace | None = None,

@@ -87,10 +87,11 @@ void FollowedTransfer::identify_file() {
   if (has_record()) {
     file_.rule = &context_.config.spool.rules.find_rule(get_record().name);
   } else if (file_.rule->follows) {
-    create_record(first_path_, /*is_followed=*/true);
+    create_record(first_path_);
   } else {
-    finish({FileState::kSettling, file_.modification_time + file_.settle_time});
+    return finish({FileState::kSettling, file_.modification_time + file_.settle_time});
   }
+  context_.instances.mark_followed(get_record().number);
 }
 
 bool FollowedTransfer::identify_copy() {

@@ -43,15 +43,11 @@ InstanceTable::InstanceTable(StateStore& store) : store_(store) {
   }
 }
 
-std::uint64_t InstanceTable::create_record(const std::string& path, const FileStat& persistent_stat,
-                                           bool is_followed) {
+std::uint64_t InstanceTable::create_record(const std::string& path,
+                                           const FileStat& persistent_stat) {
   const std::uint64_t number = next_number_++;
   FileRecord& record = store_.edit_record(number);
-  record = {.number = number,
-            .name = path,
-            .path = path,
-            .stat = persistent_stat,
-            .is_followed = is_followed};
+  record = {.number = number, .name = path, .path = path, .stat = persistent_stat};
   add_to_indexes(record);
   return number;
 }
@@ -72,6 +68,11 @@ void InstanceTable::set_path(std::uint64_t number, const std::string& path) {
   if (get_record(number).path == path) return;
   numbers_by_path_.erase({std::exchange(store_.edit_record(number).path, path), number});
   numbers_by_path_.emplace(path, number);
+}
+
+void InstanceTable::mark_followed(std::uint64_t number) {
+  store_.edit_record(number).is_followed = true;
+  followed_numbers_.insert(number);
 }
 
 void InstanceTable::reset_record(std::uint64_t number) {

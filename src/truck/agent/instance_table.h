@@ -22,11 +22,11 @@ class InstanceTable {
   [[nodiscard]] const FileRecord& get_record(std::uint64_t number) const {
     return store_.get_state().records.at(number);
   }
-  std::uint64_t create_record(const std::string& path, const FileStat& persistent_stat,
-                              bool is_followed);
+  std::uint64_t create_record(const std::string& path, const FileStat& persistent_stat);
   // Precondition: the file has durably left the spool.
   void erase_record(std::uint64_t number);
   void set_path(std::uint64_t number, const std::string& path);
+  void mark_followed(std::uint64_t number);
   // Starts another version of the instance: forgets its id, its content and its ordinal.
   void reset_record(std::uint64_t number);
 

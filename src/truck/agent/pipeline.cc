@@ -132,9 +132,9 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
   const std::optional<std::uint64_t> number = instances.find_record(path, stat);
   if (number) instances.set_path(*number, path);
   // A possible copy is opened at once, since a rotation may compress and delete it.
-  const bool follows =
-      number ? instances.get_record(*number).is_followed
-             : !is_temporary && (rule.follows || !instances.list_copy_sources(path).empty());
+  const bool continues_log = number ? instances.get_record(*number).is_followed
+                                    : !instances.list_copy_sources(path).empty();
+  const bool follows = continues_log || (rule.follows && !is_temporary);
   if (get_file_count() >= policy.max_file_count && rule.upload_class.priority == 0 && !number &&
       !follows) {
     has_skipped_file_ = true;

@@ -100,15 +100,17 @@ upload::Rank Transfer::get_rank() const {
 }
 
 bool Transfer::admit_file() {
-  if (!monitor_.get_inspection().path) {
-    abandon_file();
+  if (was_removed_) {
+    schedule_inspection(context_.now + kWriterPollInterval);
+  } else if (!monitor_.get_inspection().path) {
+    forget_file();
   } else if (!monitor_.get_inspection().is_closed) {
     finish({FileState::kSettling, context_.now + kWriterPollInterval});
   } else if (!has_record() && !is_finished()) {
     finish({FileState::kSettling, get_finish_time()});
   } else if (!has_record()) {
     const std::optional<std::uint64_t> number = find_record();
-    number ? claim_record(*number) : create_record(get_path(), /*is_followed=*/false);
+    number ? claim_record(*number) : create_record(get_path());
   }
   return !outcome_ && (source_ || is_finished());
 }
@@ -116,9 +118,14 @@ bool Transfer::admit_file() {
 void Transfer::handle_inspection(const Expected<>& result) {
   request_update();
   if (!result) {
-    return result.error().cause == ErrorCause::kNotFound ? abandon_file() : fail(result.error());
+    const bool is_gone = was_removed_ || result.error().cause == ErrorCause::kNotFound;
+    return is_gone ? forget_file() : fail(result.error());
   }
   const Inspection& inspection = monitor_.get_inspection();
+  if (was_removed_ && phase_ == Phase::kSaved && inspection.is_closed &&
+      is_unmodified(inspection.version.stat, file_.stat)) {
+    return forget_file();
+  }
   if (source_ && committed_offset_ >= file_.stat.size &&
       !is_unmodified(inspection.version.stat, file_.stat)) {
     ++late_change_count_;
@@ -158,10 +165,10 @@ std::optional<std::uint64_t> Transfer::find_record() const {
   return context_.instances.find_record(get_path(), file_.stat);
 }
 
-void Transfer::create_record(const std::string& name, bool is_followed) {
+void Transfer::create_record(const std::string& name) {
   InstanceTable& instances = context_.instances;
   claim_record(instances.create_record(
-      name, make_persistent_stat(file_.stat, monitor_.get_file()->get_traits()), is_followed));
+      name, make_persistent_stat(file_.stat, monitor_.get_file()->get_traits())));
   for (const std::uint64_t number : instances.list_unclaimed_predecessors(get_record().number)) {
     // The file has replaced that one. Only a scan can tell whether a followed file has moved.
     const FileRecord& record = instances.get_record(number);
@@ -282,7 +289,7 @@ void Transfer::handle_foreign_version(const Error& error) {
 
 void Transfer::start_removal() {
   const Inspection& inspection = monitor_.get_inspection();
-  if (!inspection.path) return abandon_file();
+  if (!inspection.path) return forget_file();
   phase_ = Phase::kRemoving;
   removal_request_ =
       context_.remover.remove_file({*inspection.path, inspection.version, monitor_.get_file()},
@@ -291,14 +298,12 @@ void Transfer::start_removal() {
 
 void Transfer::handle_removal(const Expected<bool>& result) {
   if (!result) return retain_file(result.error());
-  if (!*result) {
-    phase_ = Phase::kSaved;
-    source_->invalidate_condition();
-    return schedule_inspection({});
-  }
-  const std::uint64_t number = get_record().number;
-  finish({});
-  context_.instances.erase_record(number);
+  // Even a removed file is inspected again: a writer that had resolved its name before the rename
+  // may have opened it since. Its content then becomes a new version.
+  was_removed_ = *result;
+  phase_ = Phase::kSaved;
+  source_->invalidate_condition();
+  schedule_inspection({});
 }
 
 void Transfer::retain_file(const Error& error) {
@@ -310,10 +315,11 @@ void Transfer::retain_file(const Error& error) {
   finish({FileState::kRetained, draw_retry_time()});
 }
 
-void Transfer::abandon_file() {
+void Transfer::forget_file() {
   const std::optional<std::uint64_t> number = record_number_;
   finish({});
-  if (number) context_.remover.retire_record(*number);
+  if (!number) return;
+  was_removed_ ? context_.instances.erase_record(*number) : context_.remover.retire_record(*number);
 }
 
 void Transfer::fail(const Error& error) { finish({FileState::kFailed, report_failure(error)}); }

@@ -72,7 +72,7 @@ class Transfer {
   [[nodiscard]] bool has_record() const { return record_number_.has_value(); }
   [[nodiscard]] bool has_confirmed_content() const { return source_ && source_->is_ready(); }
   [[nodiscard]] std::optional<std::uint64_t> find_record() const;
-  void create_record(const std::string& name, bool is_followed);
+  void create_record(const std::string& name);
   void claim_record(std::uint64_t number);
   void release_record();
   // Continues under a new id.
@@ -103,13 +103,15 @@ class Transfer {
   void start_removal();
   void handle_removal(const Expected<bool>& result);
   void retain_file(const Error& error);
-  void abandon_file();
+  // It is no longer in the spool.
+  void forget_file();
   TimePoint draw_retry_time();
 
   std::optional<std::uint64_t> record_number_;
   std::shared_ptr<SpoolSource> source_;
   Phase phase_ = Phase::kUploading;
-  Lane* lane_ = nullptr;  // That carries the upload.
+  bool was_removed_ = false;  // The descriptor is the only way to the file.
+  Lane* lane_ = nullptr;      // That carries the upload.
   std::optional<upload::UploadEvent> final_event_;
   std::uint64_t committed_offset_ = 0;
   unsigned late_change_count_ = 0;  // Changes of a file that had counted as finished.

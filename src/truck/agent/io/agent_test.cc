@@ -1,6 +1,9 @@
 // Closed files: their ids, their reads and their removal.
+#include <fcntl.h>
+
 #include <fstream>
 
+#include "truck/agent/io/descriptor_path.h"
 #include "truck/agent/io/testing/agent_fixture.h"
 
 namespace haul::agent {
@@ -123,6 +126,17 @@ TEST_F(AgentTest, CompletionKeepsItsIdAndOrdinalThroughAPowerLossAtAnyTime) {
     ASSERT_THAT(ordinals, SizeIs(1)) << name;
     ASSERT_THAT(list_complete_versions(name), SizeIs(1)) << name;
   }
+}
+
+TEST_F(AgentTest, WriterThatOpensTheFileDuringItsRemovalLosesNothing) {
+  spool_.write_file("log", "one");
+  // A path descriptor is a resolved name that does not count as a writer.
+  const FileDescriptor resolved_name(::open((spool_.directory / "log").c_str(), O_PATH));
+  start_agent();
+  run_until_removed("log");
+  std::ofstream(get_descriptor_path(resolved_name.get()), std::ios::app) << " two";
+  run_agent(10s);
+  EXPECT_THAT(list_complete_versions("log"), ElementsAre("one", "one two"));
 }
 
 TEST_F(AgentTest, OldStateCannotJoinTwoContents) {

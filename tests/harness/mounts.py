@@ -1,0 +1,28 @@
+"""File systems for tests, which need root."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.namespaces import SEARCH_PATH, run_checked
+from harness.testbed import Testbed
+
+
+def mount_file_system(testbed: Testbed, directory: Path, *arguments: object) -> Path:
+    """Runs `mount ARGUMENTS... directory`, or skips the test if the kernel refuses."""
+    directory.mkdir(exist_ok=True)
+    try:
+        run_checked(["mount", *arguments, directory])
+    except RuntimeError as error:
+        pytest.skip(str(error))
+    testbed.callback(subprocess.run, ["umount", "--lazy", "--quiet", directory])
+    return directory
+
+
+def mount_ext4(testbed: Testbed, directory: Path, *mkfs_arguments: object) -> Path:
+    """Mounts a new file system of 32 MiB."""
+    image = testbed.make_path("disk.img")
+    run_checked([shutil.which("mkfs.ext4", path=SEARCH_PATH), "-q", *mkfs_arguments, image, "32M"])
+    return mount_file_system(testbed, directory, "-o", "loop", image)
