@@ -83,8 +83,8 @@ class SinkHandler(http.server.BaseHTTPRequestHandler):
         if "uploadId" in query:
             parts = [part for _, part in sorted(self.server.parts.pop(query["uploadId"]).items())]
             self.server.store_object(key, b"".join(parts))
-            digests = b"".join(hashlib.sha256(part).digest() for part in parts)
-            result = b'<ETag>"0"</ETag><ChecksumSHA256>%s</ChecksumSHA256>' % encode_checksum(digests)
+            checksum = encode_checksum(b"".join(hashlib.sha256(part).digest() for part in parts))
+            result = b'<ETag>"0"</ETag><ChecksumSHA256>%s</ChecksumSHA256>' % checksum
         else:
             result = b"<UploadId>%d</UploadId>" % next(self.server.upload_ids)
         self._send_response(200, b"<Result>%s</Result>" % result)
@@ -98,7 +98,7 @@ class SinkHandler(http.server.BaseHTTPRequestHandler):
         size = self.server.sizes.get(key)
         if size is None and (peer_object := self._query_peers(key)):
             size = peer_object[0]
-        self._send_response(404 if size is None else 200, headers={"Content-Length": str(size or 0)})
+        self._send_response(404 if size is None else 200, b"", {"Content-Length": str(size or 0)})
 
     def do_GET(self) -> None:
         key, query, _ = self._read_request()

@@ -199,8 +199,8 @@ class S3Stub:
         stored = self.objects[request.key] = StoredObject(
             b"".join(part.content for part in parts),
             hashlib.sha256(b"".join(part.digest for part in parts)).digest())
-        return Response(body=(f"<Result><ETag>{stored.get_etag()}</ETag><ChecksumSHA256>"
-                              f"{self._format_checksum(stored)}</ChecksumSHA256></Result>").encode())
+        checksum = f"<ChecksumSHA256>{self._format_checksum(stored)}</ChecksumSHA256>"
+        return Response(200, f"<R><ETag>{stored.get_etag()}</ETag>{checksum}</R>".encode())
 
     def _format_checksum(self, stored: StoredObject) -> str:
         return base64.b64encode(stored.digest).decode() if self._echoes_checksums else ""

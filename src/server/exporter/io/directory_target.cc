@@ -14,6 +14,7 @@ namespace haul::exporter {
 namespace {
 
 constexpr std::size_t kMaxMountTableSize = 64 * kMebibyte;
+constexpr Duration kCleanupInterval = 1h;
 constexpr std::uint64_t kMinDirectoryBytesPerSecond = 256 * kKibibyte;
 
 // Blocking. An error's message continues "the directory ...".
@@ -42,7 +43,11 @@ class DirectoryTarget final : public Target, private Task {
  public:
   DirectoryTarget(runtime::EventLoop& loop, DirectoryConfig config)
       : loop_(loop), config_(std::move(config)) {
-    workers_.submit([this] { objects_.remove_abandoned_files(); });
+    const auto clean_up = [this](TimePoint) {
+      workers_.submit([this] { objects_.remove_abandoned_files(); });
+    };
+    clean_up({});
+    cleanup_timer_ = loop.add_timer(kCleanupInterval, clean_up);
   }
 
   void put_object(ObjectHeader header, Payload payload, Callback<WriteResult> callback) override {
@@ -167,6 +172,7 @@ class DirectoryTarget final : public Target, private Task {
   std::uint64_t request_count_ = 0;
   std::map<RequestId, std::function<void()>> timeout_handlers_;
   runtime::EventLoop::Registration task_ = loop_.add_task(*this);
+  runtime::EventLoop::Registration cleanup_timer_;
   runtime::WorkerPool workers_{config_.thread_count, "haul-export"};
 };
 

@@ -1,0 +1,60 @@
+# The archive as a replica that can fail
+
+This replaces the verification, manifest and rebuild decisions of `export.md`. Its rule for directories and its checksum
+lists stand.
+
+## Problem
+
+Release 0.1 trusted an export record for ever, and each server acted on its own record. Reproduced on 0.1.1:
+
+- The archive lost an object, the agent offered the file again, was told "saved" and deleted the last copy.
+- A returning replica evicted the last intact copy after reading one byte of an altered object.
+- An object in an unmounted mount point counted as a copy, so replacing three hosts in turn lost the file.
+- A returning replica exported a file that had been removed meanwhile.
+- A server with an empty disk denied exported files, and a later rebuild made old versions the latest.
+- Two clusters in one bucket imported each other's records and tombstones.
+
+## What the models dictate
+
+`models/archive.m` and `models/evict.m` were written first. Each of these rules has a counterexample there:
+
+| Rule | Where |
+|---|---|
+| Select a key only from what two current replicas report, tombstones included | `plan_complete_object` |
+| The suffix has the ordinal, or a late DELETE hits the object of a file that was sent again | `make_attempt_key` |
+| Take the eviction's ticket before the read and the check | `VersionExport::start` |
+| A PUT only creates, or replaces the tag that was found damaged | `ObjectWrite` |
+| Delete derived keys too, and let the scrub repeat it; an exporter never deletes its own late object | `plan_deletion` |
+
+The models leave out prefixes, kept objects and the merge of "lost". Those were settled by argument:
+
+- **Lost** keeps the record's revision and wins over "verified"; a rewrite, or a check that finds the object again, raises
+  the revision. A stale loss then cannot undo a repair. A loss is recorded only on an external target, since an empty mount
+  point proves nothing, and a HEAD that fails is followed by a GET, since only a body tells NoSuchKey from NoSuchBucket.
+- **A prefix's key** cannot be derived, so the purge lists it. A listed key may belong to an attempt that began after the
+  read, so it reads again. Format 1 named a checksum list by its content, so equal prefixes of two files shared one, and
+  deleting it would have destroyed the other. The list now ends with a hash of the version and attempt. That makes both keys
+  unique without changing their documented form; a new field in the key would have broken its parsers.
+- **The documented key is kept** if its version has any keeping tombstone, or, when nobody has recorded it, if any version
+  with that hash has: format 1 tombstones have no export record.
+
+## Options
+
+| Decision | Rejected | Reason |
+|---|---|---|
+| A second cluster exports below `.clusters/ID/`, with a warning | Refusing to export | Release 0.1 let independent servers share a prefix. After the upgrade all but one would fill their disks, and could not change the prefix without losing their evicted objects. Separate keys give the same isolation |
+| | Separate manifests only | `remove` in one cluster would delete the documented key of the other |
+| Manifest keys ascend with time, and a single server lists those after its last one at each start | Keys by hash, as in format 1 | A single server that is restored from a backup has no peer to tell it. It would reuse ordinals, and a later rebuild would let an old tombstone cover a new upload. Comparing completion times in the rebuild could save that file, but not the order of versions |
+| That start waits at most 5 s | Waiting until the archive answers | Every restart during an outage of S3 would stop uploads. The price: a restored backup and an outage together are not covered |
+| An empty disk waits for the archive without limit | The same 5 s | It cannot tell a new installation from an unmounted disk |
+| `archived_attempt` and `purged_attempt` are replicated | A local flag | All three replicas would write every manifest, and a backlog that waits for the webhook could not be told from one that needs a manifest |
+| The delivery of an event is added to a manifest, without waiting for it | Marking every restored completion as delivered, as format 1 must | That drops the undelivered events with the disk. Losing this entry only repeats an event |
+| A verified write is the check for the writer's own eviction for 5 s | A HEAD after every PUT | It would double the requests. The model allows any delay between a check and the eviction; the limit is for a manifest that hangs |
+| The scrub compares only the size of a migrated S3 object | Reading it once to learn its ETag | A year of this fleet is over 10 PB. An eviction or a completion still reads it |
+| An event of a removed file is sent, with `removed` | Dropping it | The truck was told "saved" |
+| Callbacks | C++20 coroutines | The store and the coordinator take callbacks and may drop them, which would need a scheme to destroy suspended frames |
+
+## Not covered
+
+The scrub does not check manifests. One that the archive loses shows only if all replicas of its uploads are lost too, and a
+damaged one is reported by the rebuild. Corruption inside S3 that keeps the ETag passes a check; `get` still detects it.
