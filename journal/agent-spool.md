@@ -41,6 +41,8 @@ would help, so that case checks and unlinks in place.
 
 ## What is stored?
 
+Superseded by [agent-records.md](agent-records.md).
+
 A database of queued files was the obvious design. It can be corrupt, can disagree with the spool, and
 costs a sync per file. The spool is the queue instead: after a power loss the agent offers everything
 again, and the server completes a known identity at once. The cost is hashing the files that were in
