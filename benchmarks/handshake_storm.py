@@ -16,7 +16,7 @@ def measure_handshake_storm(bench: server_capacity.Bench) -> Event:
         "--connections", 100, "--busy-connections", 100, "--file-size", "60MB", "--duration", 3600,
         "--truck-mbit", bench.options.truck_mbit or 10, "--truck-prefix", "busy-",
         prefix="10.65.0.0/16", thread_count=2)
-    quiet_rate, _, quiet_cpu = bench.measure_interval(uploads, "committed_bytes")
+    quiet_rate, _, quiet_cpu = bench.measure_interval([uploads], "committed_bytes")
     first = uploads.read_events("progress")[-1]
     storm = bench.start_load("--connections", bench.options.connections, "--trucks", 100)
     last = uploads.read_events("progress")[-1]
