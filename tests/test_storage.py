@@ -1,6 +1,8 @@
-"""Admission control, quotas and damaged files, with real servers."""
+"""Admission control, quotas, full disks and damaged files, with real servers."""
 
+import os
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -9,6 +11,7 @@ from harness import wait_until, write_random_file
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier
 from harness.namespaces import run_checked
+from harness.testbed import Server
 
 
 def write_file(testbed, name, size):
@@ -34,7 +37,8 @@ def check_refusal(client, exit_code, cause):
 def test_an_admitted_upload_finishes_while_a_later_one_is_refused(testbed):
     tier = IngestTier(testbed, "", is_slow=True, data_directory=mount_small_disk(testbed))
     first_path, first_sha256 = write_file(testbed, "first", 14_000_000)
-    second_path, _ = write_file(testbed, "second", 12_000_000)
+    # It fits beside the first commit, but not beside that upload's next increment too.
+    second_path, _ = write_file(testbed, "second", 22_000_000)
     first = tier.start_send([first_path])
     first.wait_for_event("committed")
     check_refusal(tier.start_send([second_path], "truck-2"), 75, "disk is full")
@@ -152,3 +156,93 @@ def test_a_replica_replaces_a_segment_that_it_cannot_read_and_still_frees_space(
     assert server.run_admin("remove", "--truck", "truck-1", "--sha256", sha256,
                             "file").returncode == 0
     wait_until(lambda: get_segment_bytes() == 0, "free space")
+
+
+def test_replicas_that_are_damaged_in_different_extents_repair_each_other(testbed):
+    tier = IngestTier(testbed, '[storage]\nscrub_bytes_per_second = "1GiB"\n', 3)
+    path, sha256 = write_file(testbed, "file", 9_000_000)
+    tier.send_files([path])
+    tier.wait_for_metric("stored_bytes", 3 * 9_000_000)
+    tier.kill()
+    for index, server in enumerate(tier.servers):
+        pattern = path.read_bytes()[500_000 + index * 3_000_000:][:16]
+        [(segment, offset)] = [(segment, offset) for segment in server.data_directory.glob("data-*")
+                               if (offset := segment.read_bytes().find(pattern)) >= 0]
+        flip_bit(segment, offset)
+    tier.start()
+    assert [server.fetch_sha256("file") for server in tier.servers] == [sha256] * 3
+    wait_until(lambda: all("is damaged" in server.process.read_stderr() for server in tier.servers),
+               "each server to find its damage")
+    wait_until(lambda: tier.sum_metric("cluster_repaired_bytes_total"), "a repair")
+    tier.wait_for_metric("damaged_uploads", 0)
+    assert tier.sum_metric("stored_bytes") == 3 * 9_000_000
+
+
+def test_nothing_is_saved_or_denied_after_the_data_directory_is_deleted(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    tier.send_files([write_file(testbed, "first", 1000)[0]])
+    shutil.rmtree(server.data_directory)
+    check_refusal(tier.start_send([write_file(testbed, "second", 1000)[0]]), 75, "was deleted")
+    assert server.run_admin("get", "--truck", "truck-1", "first").returncode == 75
+    tier.wait_for_warning("was deleted")
+
+
+def test_a_truncated_journal_gives_no_answer_until_the_loss_is_accepted(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    first_path, first_sha256 = write_file(testbed, "first", 1000)
+    tier.send_files([first_path])
+    journal_path = max(server.data_directory.glob("index-journal-*"))
+    used_size = len(journal_path.read_bytes().rstrip(b"\0"))
+    tier.send_files([write_file(testbed, "second", 1000)[0]])
+    tier.kill()
+    os.truncate(journal_path, used_size + -used_size % 4096)
+    server.start()
+    result = server.run_admin("get", "--truck", "truck-1", "second")
+    assert result.returncode == 75
+    assert "was truncated" in result.stderr
+
+    tier.kill()
+    size, name = re.search(r"`truncate -s (\d+) (\S+)`", server.process.read_stderr()).groups()
+    os.truncate(server.data_directory / name, int(size))
+    tier.start()
+    assert server.fetch_sha256("first") == first_sha256
+
+
+@pytest.mark.privileged
+def test_a_server_does_not_start_under_a_disk_that_is_not_mounted(testbed):
+    disk = testbed.make_path("disk")
+    disk.mkdir()
+    fstab_path = testbed.make_path("fstab")
+    fstab_path.write_text(f"haul-test {disk} tmpfs defaults 0 0\n")
+    server = Server(testbed, data_directory=disk / "data")
+
+    def start_after(command):
+        return testbed.start_process("serve", [
+            "unshare", "--mount", "sh", "-c",
+            f'mount --bind {fstab_path} /etc/fstab && {command} && exec "$@"', "sh",
+            testbed.binary, "serve", *server.arguments])
+
+    process = start_after("true")
+    assert process.wait() == 75
+    assert "is not mounted" in process.read_stderr()
+    assert not server.data_directory.exists()
+    process = start_after(f"mount {disk}")
+    process.wait_while_running(lambda: process.is_listening(server.admin_port), "the listener")
+
+
+@pytest.mark.privileged
+def test_a_disk_without_a_free_block_is_logged_and_still_evicts(testbed):
+    data_directory = mount_small_disk(testbed)
+    tier = IngestTier(testbed, "", data_directory=data_directory)
+    path, sha256 = write_file(testbed, "file", 9_000_000)
+    tier.send_files([path])
+    tier.kill()
+    with pytest.raises(OSError, match="No space left"):
+        data_directory.with_name("filler").write_bytes(bytes(24 << 20))
+    tier.config_path.write_text("[export]\n" + DirectoryTarget(testbed).get_config())
+    tier.start()
+    tier.wait_for_metric("stored_bytes", 0)
+    assert tier.servers[0].fetch_sha256("file") == sha256
+    assert "No space left" in tier.servers[0].process.read_stderr()

@@ -1,31 +1,120 @@
-"""Writes the data directories of a release, which test_released_data.py opens.
+"""Writes the stored data of a release, which test_released_data.py opens.
 
-    cd tests && python3 -m harness.released_data RELEASED_BINARY released_data/VERSION.tar.xz
+    cd tests && HAUL_BINARY=RELEASE python3 -m harness.released_data released_data/VERSION.tar.xz
 
-It takes about three minutes. For 1 and for 3 servers the archive has a directory with `data-INDEX`
-for each server, the `export` target, and the release's own answers in `expected.json`.
+It takes about five minutes. For each deployment the archive has a directory with `data-INDEX` for
+each server, the `export` target, the map or etcd's keys, an agent's `spool` and `state`, and the
+release's own answers in `expected.json`.
 """
 
 import argparse
+import fcntl
 import json
+import os
 import shutil
 import tarfile
 import tempfile
 import time
 from pathlib import Path
+from typing import Any
 
-from harness.export_targets import DirectoryTarget
+from harness.agents import Agent
+from harness.etcd import Etcd
+from harness.export_targets import DirectoryTarget, WebhookReceiver
 from harness.files import compute_sha256
-from harness.ingest_tier import IngestTier, list_uploads, read_status
+from harness.ingest_tier import SLOW_WORKLOAD, IngestTier, list_uploads, read_status
 from harness.processes import wait_until
-from harness.testbed import DEFAULT_TRUCK, Testbed
+from harness.testbed import DEFAULT_TRUCK, Server, Testbed
+from harness.uploads import Route
 
-SERVER_COUNTS = (1, 3)
+DEPLOYMENTS = ("servers-1", "servers-3", "etcd")
 PARTIAL_FILE_SIZE = 8_000_000
 REMOVED_FILE_SIZE = 700
 REMOVED_NAMES = ("removed", "removed-after-eviction")
+SPOOLED_SIZES = {"agent-prefix": PARTIAL_FILE_SIZE, "agent-saved": 300, "agent-waiting": 400}
 # The scrub replaces the journals by a table one minute after a start.
 TABLE_DELAY_S = 65
+# Servers store their map, so a sample needs the same addresses each time. These ports are outside
+# ports.PORT_RANGE.
+FIRST_LISTEN_PORT = 11900
+FIRST_PEER_PORT = 11910
+
+
+class SampleTier(IngestTier):
+    """Servers on the files in `directory`, not yet started. Only one exists at a time."""
+
+    def __init__(self, testbed: Testbed, directory: Path, is_slow: bool = False) -> None:
+        fcntl.flock(testbed.enter_context(
+            open(Path(tempfile.gettempdir(), "haul-sample-ports.lock"), "a")), fcntl.LOCK_EX)
+        self.testbed = testbed
+        self.directory = directory
+        self.config_path = testbed.make_path("server.toml")
+        self.config_path.touch()
+        self.webhook = WebhookReceiver(testbed)
+        self.target = DirectoryTarget(testbed)
+        shutil.copytree(directory / "export", self.target.directory, dirs_exist_ok=True)
+        indexes = range(1 if directory.name == "servers-1" else 3)
+        self.servers = [Server(testbed, ["--config", self.config_path], thread_count=1,
+                               port=None if is_slow else FIRST_LISTEN_PORT + index,
+                               data_directory=directory / f"data-{index}") for index in indexes]
+        self._addresses = [f"127.0.0.1:{FIRST_LISTEN_PORT + index}" for index in indexes]
+        self._interface_arguments = ["--interface", "modem=127.0.0.2"]
+        if is_slow:
+            testbed.start_udp_emulator(SLOW_WORKLOAD, [server.address for server in self.servers],
+                                       "--listen", ",".join(self._addresses))
+        if len(self.servers) > 1:
+            self._join_cluster()
+
+    def restart(self, export_settings: str | None = None) -> None:
+        """Without `export_settings`, the servers have no export target and no webhook."""
+        self.kill()
+        self.write_config(export_settings)
+        self.start()
+
+    def write_config(self, export_settings: str | None) -> None:
+        self.config_path.write_text("" if export_settings is None else (
+            f'[cluster]\nexport_delay = "1s"\n[export]\n{export_settings}\n'
+            + self.target.get_config() + self.webhook.get_config()))
+
+    def wait_for_export(self, includes_prefixes: bool = False) -> None:
+        wait_until(lambda: all(upload["export_key"] for upload in list_uploads(self.servers[0])
+                               if upload["complete"] or includes_prefixes), "the export keys")
+
+    def rebuild_index(self) -> None:
+        for server in self.servers:
+            shutil.rmtree(server.data_directory)
+        self.write_config("rebuild_index = true")
+        self.start()
+        wait_until(lambda: self.servers[0].run_admin("list").returncode == 0, "the rebuilt index")
+
+    def create_agent(self) -> Agent:
+        agent = Agent(Route(self.testbed, self.servers[0], [
+            "--network", "udp", "--server", ",".join(self._addresses), *self._interface_arguments]))
+        agent.spool, agent.state_directory = self.directory / "spool", self.directory / "state"
+        agent.spool.mkdir(exist_ok=True)
+        return agent
+
+    def _join_cluster(self) -> None:
+        entries = [{"name": f"server-{index}", "listen": address,
+                    "peer": f"127.0.0.1:{FIRST_PEER_PORT + index}"}
+                   for index, address in enumerate(self._addresses)]
+        map_path, snapshot_path = self.directory / "map.json", self.directory / "etcd.snapshot"
+        if not map_path.exists():
+            # The servers of the sample of 0.1.0 have stored version 1, with random ports.
+            map_path.write_text(json.dumps({"version": 2, "servers": entries}))
+        map_arguments: list[object] = ["--cluster-map", map_path]
+        if self.directory.name == "etcd":
+            self.etcd = Etcd(self.testbed)
+            map_arguments = ["--etcd", self.etcd.url]
+            if snapshot_path.exists():
+                self.etcd.replace_data(snapshot_path)
+            else:
+                self.testbed.run_haul("cluster", "init", "--map", map_path,
+                                      *map_arguments).check_returncode()
+        for server, entry in zip(self.servers, entries):
+            server.arguments[server.arguments.index("--credentials") + 1] = (
+                self.testbed.get_credentials("server", entry["name"]))
+            server.arguments += ["--peer-listen", entry["peer"], *map_arguments]
 
 
 def write_source_file(testbed: Testbed, name: str, size: int) -> Path:
@@ -35,12 +124,6 @@ def write_source_file(testbed: Testbed, name: str, size: int) -> Path:
     blocks = (f"{name} {size} {offset}".encode().ljust(1000) for offset in range(0, size, 1000))
     path.write_bytes(b"".join(blocks)[:size])
     return path
-
-
-def restart_tier(tier: IngestTier, config: str) -> None:
-    tier.kill()
-    tier.config_path.write_text(config)
-    tier.start()
 
 
 def _save_file(tier: IngestTier, name: str, size: int) -> None:
@@ -60,61 +143,94 @@ def _remove_file(tier: IngestTier, name: str) -> None:
     assert result.returncode == 0, result.stderr
 
 
-def _export_uploads(tier: IngestTier, target: DirectoryTarget, settings: str) -> None:
-    restart_tier(tier, '[cluster]\nexport_delay = "1s"\n[export]\npartial_idle_time = "1s"\n'
-                 f"{settings}\n{target.get_config()}")
-    wait_until(lambda: all(upload["export_key"] for upload in list_uploads(tier.servers[0])),
-               "an export key for every upload")
-
-
-def _fill_tier(tier: IngestTier, target: DirectoryTarget) -> None:
+def _fill_tier(tier: SampleTier) -> None:
     _save_file(tier, "evicted", 70_000)
     _save_file(tier, "removed-after-eviction", REMOVED_FILE_SIZE)
     _save_prefix(tier, "evicted-prefix")
-    _export_uploads(tier, target, "evict = true")
+    tier.restart('partial_idle_time = "1s"\nevict = true')
     tier.wait_for_metric("stored_bytes", 0)
     _remove_file(tier, "removed-after-eviction")
 
-    restart_tier(tier, "")
+    tier.restart()
     _save_file(tier, "exported", 5000)
     _save_prefix(tier, "exported-prefix")
-    _export_uploads(tier, target, "evict = false")
+    tier.restart('partial_idle_time = "1s"\nevict = false')
+    tier.wait_for_export(includes_prefixes=True)
     time.sleep(TABLE_DELAY_S)
 
-    restart_tier(tier, "")
-    for name, size in (("complete", 4097), ("complete", 100), ("empty", 0),
-                       ("removed", REMOVED_FILE_SIZE)):
+    tier.restart()
+    for name, size in (("complete", 100), ("complete", 4097), ("complete", 100), ("empty", 0),
+                       ("naïve 100%.txt", 50)):
         _save_file(tier, name, size)
-    _remove_file(tier, "removed")
+    for name in ("removed", "sent-after-removal"):
+        _save_file(tier, name, REMOVED_FILE_SIZE)
+        _remove_file(tier, name)
+    _save_file(tier, "sent-after-removal", REMOVED_FILE_SIZE)
     _save_prefix(tier, "prefix")
 
 
-def _write_sample(testbed: Testbed, server_count: int, output_directory: Path) -> None:
-    target = DirectoryTarget(testbed)
-    tier = IngestTier(testbed, "", server_count, is_slow=True)
-    _fill_tier(tier, target)
-    expected = {"uploads": list_uploads(tier.servers[0]),
-                "stored_bytes": [read_status(server)["metrics"]["stored_bytes"]
-                                 for server in tier.servers]}
-    tier.kill()
-    for index, server in enumerate(tier.servers):
-        shutil.copytree(server.data_directory, output_directory / f"data-{index}")
-    shutil.copytree(target.directory, output_directory / "export")
-    (output_directory / "expected.json").write_text(json.dumps(expected, indent=1))
+def _fill_spool(tier: SampleTier) -> None:
+    """Leaves a paused agent with a saved, a partly committed and an unsent file."""
+    agent = tier.create_agent()
+
+    def spool_file(name: str) -> None:
+        path = write_source_file(tier.testbed, name, SPOOLED_SIZES[name])
+        os.utime(path, (time.time() - 60,) * 2)
+        path.rename(agent.spool / name)
+
+    spool_file("agent-saved")
+    agent.start()
+    agent.wait_until_empty()
+    spool_file("agent-prefix")
+    agent.wait_for_commit()
+    agent.run_control("pause")
+    spool_file("agent-saved")
+    spool_file("agent-waiting")
+    time.sleep(3)
+    assert agent.process.stop() == 0
+    (agent.state_directory / "control.sock").unlink(missing_ok=True)
+
+
+def _write_sample(scratch_directory: Path, sample: Path) -> None:
+    (sample / "export").mkdir(parents=True)
+    expected: dict[str, Any] = {}
+    with Testbed(scratch_directory / "fill") as testbed:
+        tier = SampleTier(testbed, sample, is_slow=True)
+        tier.start()
+        _fill_tier(tier)
+        _fill_spool(tier)
+        expected["uploads"] = list_uploads(tier.servers[0])
+        expected["stored_bytes"] = [read_status(server)["metrics"]["stored_bytes"]
+                                    for server in tier.servers]
+        tier.kill()
+        shutil.copytree(tier.target.directory, sample / "export", dirs_exist_ok=True)
+        if sample.name == "etcd":
+            tier.etcd.save_snapshot().rename(sample / "etcd.snapshot")
+    # What the release itself does next, on copies.
+    with Testbed(scratch_directory / "export") as testbed:
+        tier = SampleTier(testbed, shutil.copytree(sample, testbed.directory / sample.name))
+        tier.write_config("")
+        tier.start()
+        tier.wait_for_export()
+        time.sleep(5)
+        expected["exported_uploads"] = list_uploads(tier.servers[0])
+        expected["events"] = {event["id"]: event for event in tier.webhook.accepted_events}
+    with Testbed(scratch_directory / "rebuild") as testbed:
+        tier = SampleTier(testbed, shutil.copytree(sample, testbed.directory / sample.name))
+        tier.rebuild_index()
+        expected["rebuilt_uploads"] = list_uploads(tier.servers[0])
+    (sample / "expected.json").write_text(json.dumps(expected, indent=1))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary", type=Path)
     parser.add_argument("archive", type=Path)
-    options = parser.parse_args()
     with (tempfile.TemporaryDirectory() as directory,
-          tarfile.open(options.archive, "w:xz") as archive):
-        for server_count in SERVER_COUNTS:
-            with Testbed(Path(directory) / str(server_count), options.binary.resolve()) as testbed:
-                output_directory = testbed.make_path("sample")
-                _write_sample(testbed, server_count, output_directory)
-                archive.add(output_directory, f"servers-{server_count}")
+          tarfile.open(parser.parse_args().archive, "w:xz") as archive):
+        for deployment in DEPLOYMENTS:
+            sample = Path(directory, "samples", deployment)
+            _write_sample(Path(directory, deployment), sample)
+            archive.add(sample, deployment)
 
 
 if __name__ == "__main__":
