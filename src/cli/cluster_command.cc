@@ -1,6 +1,7 @@
 // haul cluster: starts a local cluster, and shows or changes the map in etcd.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "cli/command.h"
