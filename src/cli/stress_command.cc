@@ -1,5 +1,6 @@
 // haul stress: random fault scenarios in virtual time.
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <memory>
 
@@ -54,6 +55,7 @@ Expected<> stress_transport(const StressOptions& options) {
 }
 
 Expected<> stress_cluster(const simulation::SeedRange& range) {
+  if (range.seed_count > 1) spdlog::set_level(spdlog::level::off);
   if (range.seed_count > 1) {
     return check_seed_range(range, "haul stress cluster", [](std::uint64_t seed) {
       return simulation::run_random_cluster(seed).violations;

@@ -41,14 +41,16 @@ bool precedes(const Interval& first, const Interval& second) {
 // so it is concurrent with `send` until it commits.
 bool is_ordered_before(const Upload& first, const Upload& second) {
   if (first.instance_number && second.instance_number) {
-    return *first.instance_number < *second.instance_number;
+    return *first.instance_number != 0 && *first.instance_number < *second.instance_number;
   }
   return precedes(first.interval, second.interval) &&
          (!first.instance_number || first.outcome == Outcome::kSucceeded);
 }
 
 struct VersionHistory {
-  std::uint64_t size = 0;
+  std::uint64_t size = 0;  // The largest of any attempt.
+  // An agent whose state was restored can send a second Seal, although only one is stored.
+  std::set<std::uint64_t> sealed_sizes;
   std::string sha256;
   bool is_hash_declared = false;  // By `send`, so that the hash also selects a prefix.
   std::vector<const Upload*> attempts;
@@ -144,18 +146,19 @@ class Checker {
       return;
     }
     record.observations.push_back(
-        {interval, offset, upload || offset == record.size ? kComplete : offset, source, upload});
+        {interval, offset, upload || record.sealed_sizes.contains(offset) ? kComplete : offset,
+         source, upload});
   }
 
   void add_attempt(const Upload& upload) {
     VersionHistory& record = versions_[upload.version];
     record.attempts.push_back(&upload);
-    if (!upload.sha256.empty()) {
-      record.size = upload.size;
+    record.size = std::max(record.size, upload.size);
+    if (upload.sha256.empty()) return;
+    record.sealed_sizes.insert(upload.size);
+    record.is_hash_declared = !upload.instance_number;
+    if (record.sha256.empty() || upload.outcome == Outcome::kSucceeded) {
       record.sha256 = upload.sha256;
-      record.is_hash_declared = !upload.instance_number;
-    } else if (record.sha256.empty()) {
-      record.size = std::max(record.size, upload.size);
     }
   }
 
@@ -207,7 +210,7 @@ class Checker {
     std::vector<Version> candidates;
     visit_versions(selector, [&](const Version& version, VersionHistory& record) {
       if (std::ranges::count(get.matching_upload_ids, version.upload_id) > 0 &&
-          (get.allows_partial || (get.returned_size == record.size && !record.sha256.empty()))) {
+          (get.allows_partial || record.sealed_sizes.contains(get.returned_size))) {
         candidates.push_back(version);
       }
     });
@@ -254,10 +257,11 @@ class Checker {
       return;
     }
     const std::uint64_t size = found->second.size;
-    const bool is_offset_valid =
-        entry.is_complete ? entry.committed_offset == size && !found->second.sha256.empty()
-                          : entry.committed_offset <= size;
-    if (!is_unique || !is_offset_valid || entry.size.value_or(size) != size ||
+    const bool is_size_valid = !entry.size || found->second.sealed_sizes.contains(*entry.size);
+    const bool is_offset_valid = entry.is_complete
+                                     ? entry.committed_offset == entry.size
+                                     : entry.committed_offset <= entry.size.value_or(size);
+    if (!is_unique || !is_offset_valid || !is_size_valid ||
         list.truck.value_or(entry.version.truck) != entry.version.truck) {
       report(
           Rule::kInvalidAnswer, entry.version,
@@ -268,7 +272,8 @@ class Checker {
       return;
     }
     const Progress progress = entry.is_complete ? kComplete : entry.committed_offset;
-    found->second.observations.push_back({list.interval, progress, progress, "list"});
+    found->second.observations.push_back(
+        {list.interval, entry.is_replicated ? progress : 0, progress, "list"});
   }
 
   // The reports of one upload are sequential, although their intervals begin together.

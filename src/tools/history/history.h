@@ -54,7 +54,7 @@ struct Upload {
   std::string sha256;      // Empty if the sender never knew it.
   Outcome outcome = Outcome::kUnknown;
   std::vector<OffsetReport> reports;  // In the order received.
-  // Only for an agent's upload: it rises with each file that appears in the spool.
+  // Only for an agent's upload: it rises with each file that appears in the spool. 0 if unknown.
   std::optional<std::uint64_t> instance_number;
 };
 
@@ -81,6 +81,7 @@ struct ListEntry {
   std::optional<std::uint64_t> size;  // An unsealed version has none.
   std::uint64_t committed_offset = 0;
   bool is_complete = false;
+  bool is_replicated = true;  // Otherwise the entry states that its offset is only an upper bound.
 };
 
 // Only answered lists are recorded.

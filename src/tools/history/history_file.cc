@@ -81,7 +81,8 @@ List read_list(const json& record) {
   List list{read_interval(record), read_optional_text(record, "truck")};
   for (const json& entry : record.at("entries")) {
     list.entries.push_back({read_version(entry), read_optional_count(entry, "size"),
-                            read_count(entry, "committed_offset"), entry.at("is_complete")});
+                            read_count(entry, "committed_offset"), entry.at("is_complete"),
+                            entry.value("is_replicated", true)});
   }
   return list;
 }

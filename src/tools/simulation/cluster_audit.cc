@@ -31,7 +31,9 @@ class Auditor {
     std::string deficit;
     if (!wait_until(kRepairTimeout, [&] {
           replace_failed_disk();
-          return (deficit = find_missing_copy()).empty();
+          deficit = find_missing_copy();
+          if (deficit.empty() && cluster_.get_shape().has_archive) deficit = find_export_deficit();
+          return deficit.empty();
         })) {
       report_timeout(deficit);
     }
@@ -54,14 +56,17 @@ class Auditor {
   }
 
   // Repeats `query` while it is unavailable.
-  bool require_answer(const std::string& description, const Query& query) {
+  bool require_answer(const std::string& description, const Query& query,
+                      bool may_be_damaged = false) {
+    const Error& error = cluster_.get_operator().get_last_error();
     const bool is_answered = wait_until(kQueryTimeout, [&] {
       auto outcome = std::make_shared<std::optional<history::Outcome>>();
       query([outcome](history::Outcome value) { *outcome = value; });
       return cluster_.run_until(kQueryTimeout, [&] { return outcome->has_value(); }) &&
-             *outcome != history::Outcome::kUnknown;
+             (*outcome != history::Outcome::kUnknown ||
+              (may_be_damaged && error.cause == ErrorCause::kDamaged));
     });
-    if (!is_answered) report_timeout(description + " is unavailable");
+    if (!is_answered) report_timeout(description + " fails: " + error.message);
     return is_answered;
   }
 
@@ -75,15 +80,19 @@ class Auditor {
       return false;
     }
     std::size_t position = server_index;
-    for (const SeededFile* file : world_.get_files().list_files()) {
+    const std::vector<upload::VersionKey> keys = world_.get_files().list_keys();
+    for (const upload::VersionKey& key : keys) {
       const std::size_t turn = position++ % cluster_.get_server_count();
       if (turn > 1) continue;
-      const storage::UploadIdentity& identity = file->get_identity();
-      storage::VersionQuery query{identity.truck, identity.name};
-      if (turn == 0) query = {identity.truck, identity.name, identity.sha256, true};
-      if (!require_answer(fmt::format("get of truck={} name={} on {}", identity.truck,
-                                      identity.name, server_name),
-                          [&](auto done) { reader.get_file(server, query, done); })) {
+      catalog::VersionQuery query{{key.truck, key.name}, turn == 0};
+      if (turn == 0) query.filter.upload_id = key.upload_id;
+      const bool may_be_damaged = std::ranges::any_of(keys, [&](const upload::VersionKey& other) {
+        return (turn == 0 ? other == key : other.truck == key.truck && other.name == key.name) &&
+               checker_.may_be_lost(other);
+      });
+      if (!require_answer(
+              fmt::format("get of {} on {}", describe_key(key), server_name),
+              [&](auto done) { reader.get_file(server, query, done); }, may_be_damaged)) {
         return false;
       }
     }
@@ -93,8 +102,8 @@ class Auditor {
   // What an operator does when the server whose bits were flipped reports an unusable index.
   void replace_failed_disk() {
     const std::optional<std::size_t> index = cluster_.get_damaged_server();
-    const cluster::Node* node = index ? cluster_.get_node(*index) : nullptr;
-    if (!node || node->get_statistics().disk_failure.empty()) return;
+    const storage::Store* store = index ? cluster_.get_server(*index).get_store() : nullptr;
+    if (!store || store->get_statistics().disk_failure.empty()) return;
     cluster_.crash_server(*index, CrashKind::kWipe);
     HAUL_CHECK(cluster_.start_server(*index).has_value());
   }
@@ -104,31 +113,60 @@ class Auditor {
     while (disks.size() < cluster_.get_server_count()) {
       disks.emplace_back(cluster_.get_server(disks.size()).get_disk());
     }
-    for (const history::ListEntry& entry : world_.get_history().lists.back().entries) {
-      if (entry.committed_offset == 0 || replicated_versions_.contains(entry.version)) continue;
-      const SeededFile* file =
-          world_.get_files().find_file({entry.version.truck, entry.version.name, entry.size,
-                                        parse_sha256(entry.version.sha256).value()});
-      if (!file) continue;  // The history checker reports it.
+    for (const upload::VersionKey& key : world_.get_files().list_keys()) {
+      const history::ListEntry* entry = find_list_entry(key);
+      if (!entry || entry->committed_offset == 0 || replicated_versions_.contains(key)) continue;
       std::size_t count = 0;
       std::string copies;
       for (SyncedState& disk : disks) {
-        const SyncedPrefix prefix = disk.find_prefix(*file);
-        if (prefix.covers({entry.committed_offset, entry.is_complete})) ++count;
+        const SyncedPrefix prefix = disk.find_prefix(world_.get_files(), key);
+        if (prefix.covers({entry->committed_offset, entry->is_complete})) ++count;
         copies += " " + prefix.to_string();
       }
-      if (count < cluster::kReplicaCount) {
-        return fmt::format("truck={} name={} offset={} lacks a copy: the disks have synced{}",
-                           entry.version.truck, entry.version.name, entry.committed_offset, copies);
+      const ClusterShape& shape = cluster_.get_shape();
+      const bool is_exported = has_object(key, entry->committed_offset);
+      const bool is_replicated = count >= std::min(shape.member_count, cluster::kReplicaCount);
+      const bool is_safe = is_exported
+                               ? is_replicated || shape.evicts
+                               : is_replicated && !(shape.has_archive && entry->is_complete);
+      if (!is_safe && !(count == 0 && checker_.may_be_lost(key))) {
+        return fmt::format("{} offset={} lacks a copy: is_exported={} and the disks have synced{}",
+                           describe_key(key), entry->committed_offset, is_exported, copies);
       }
-      replicated_versions_.insert(entry.version);
+      replicated_versions_.insert(key);
     }
     return {};
   }
 
+  std::string find_export_deficit() {
+    for (const auto& [key, version] : checker_.get_reported_versions()) {
+      for (const upload::Ordinal ordinal : version.completed_ordinals) {
+        if (cluster_.get_webhook().has_event(key, ordinal)) continue;
+        return fmt::format("ordinal={} of {} has no event", ordinal.value, describe_key(key));
+      }
+      if (world_.get_files().find_file(key) && !find_list_entry(key) && has_object(key, 1) &&
+          !cluster_.get_operator().has_kept_objects(key)) {
+        return describe_key(key) + " is not listed, but has an object";
+      }
+    }
+    return {};
+  }
+
+  bool has_object(const upload::VersionKey& key, std::uint64_t size) {
+    return std::ranges::any_of(cluster_.get_archive().find_objects(key, size),
+                               &ArchivedObject::is_present);
+  }
+
+  const history::ListEntry* find_list_entry(const upload::VersionKey& key) {
+    const auto& entries = world_.get_history().lists.back().entries;
+    const auto found = std::ranges::find(entries, to_version(key), &history::ListEntry::version);
+    return found == entries.end() ? nullptr : &*found;
+  }
+
   SimulatedCluster& cluster_;
   World& world_;
-  std::set<history::Version> replicated_versions_;
+  const DurabilityChecker& checker_ = cluster_.get_durability_checker();
+  std::set<upload::VersionKey> replicated_versions_;
 };
 
 }  // namespace

@@ -6,8 +6,9 @@
 namespace haul::simulation {
 
 // Reports a violation unless, each within a time limit, the trucks finish, the cluster becomes
-// healthy, every running server answers a list and a get of every version, and each listed upload
-// has three synced copies. Then checks the history, and returns its observation count.
+// healthy, every running server answers a list and a get of every version, each listed upload has
+// three synced copies or its object, each completion has its event, and no removed version has an
+// object. Then checks the history, and returns its observation count.
 std::size_t audit_cluster(SimulatedCluster& cluster);
 
 }  // namespace haul::simulation

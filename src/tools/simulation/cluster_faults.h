@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/simulation/fault_timeline.h"
 #include "tools/simulation/simulated_cluster.h"
 
 namespace haul::simulation {
@@ -13,20 +14,16 @@ namespace haul::simulation {
 class ClusterFaults {
  public:
   // Starts injecting faults, and starts none after `end`.
-  ClusterFaults(SimulatedCluster& cluster, const ClusterShape& shape, TimePoint end);
+  ClusterFaults(SimulatedCluster& cluster, FaultTimeline& timeline, TimePoint end);
 
   // Ends every fault, and starts every server that was not destroyed.
   void heal_everything();
-  // One line per fault, with its time.
-  [[nodiscard]] const std::string& get_log() const { return log_; }
 
  private:
   using Injector = void (ClusterFaults::*)(std::size_t server_index);
 
+  std::vector<FaultInjector> list_faults();
   void inject_next_fault();
-  void log_event(const std::string& description);
-  // Logs `description` with a random duration, after which `undo` runs.
-  void begin_fault(const std::string& description, std::function<void()> undo);
   void restart_server(std::size_t index);
   void set_link_for_a_period(std::size_t from, std::size_t to, LinkState state);
   // Selects the only server that may lose data now: `candidate`, unless another one already has.
@@ -51,21 +48,24 @@ class ClusterFaults {
   void cut_map_service(std::size_t index);
   void change_membership(std::size_t index);
   void destroy_server(std::size_t index);
+  void restore_map_service(std::size_t index);
+  void rebuild_index(std::size_t index);
   void kill_truck(std::size_t index);
 
   SimulatedCluster& cluster_;
   std::size_t truck_count_;
   std::size_t started_server_count_;
   TimePoint end_;
-  SeededRandom random_;
+  FaultTimeline& timeline_;
+  SeededRandom& random_;
   Duration mean_interval_;
-  std::vector<Injector> injectors_;
+  std::vector<FaultInjector> injectors_;
+  std::vector<cluster::ClusterMap> map_backups_;
   std::map<std::size_t, std::vector<std::shared_ptr<const storage::DiskImage>>> snapshots_;
   std::set<std::size_t> destroyed_servers_;
-  bool has_latent_damage_ =
-      false;  // A flipped bit may stay undetected while the cluster is healthy.
+  // A flipped bit may stay undetected while the cluster is healthy.
+  bool has_latent_damage_ = false;
   bool is_healed_ = false;
-  std::string log_;
 };
 
 }  // namespace haul::simulation

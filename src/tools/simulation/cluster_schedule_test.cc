@@ -1,82 +1,10 @@
 // Scripted schedules that break simpler replication protocols (P7).
-#include <gmock/gmock.h>
-
-#include "tools/simulation/cluster_audit.h"
+#include "tools/simulation/testing/cluster_fixture.h"
 
 namespace haul::simulation {
 namespace {
 
-using history::Outcome;
-
-// One truck, whose replicas are first_, second_ and third_ in its order of preference. Every test
-// ends with audit_cluster(), which also checks each answer that the test received.
-class ClusterScheduleTest : public testing::Test {
- protected:
-  explicit ClusterScheduleTest(std::size_t member_count = 3)
-      : cluster_({.member_count = member_count}) {}
-
-  void SetUp() override { ASSERT_TRUE(wait_until_healthy()); }
-  void TearDown() override {
-    cluster_.get_peer_network().heal_links();
-    EXPECT_GT(audit_cluster(cluster_), 0U);
-    EXPECT_THAT(cluster_.get_world().get_violations(), testing::IsEmpty());
-  }
-
-  bool wait_until_healthy() {
-    return cluster_.run_until(60s, [&] { return cluster_.is_healthy(); });
-  }
-  bool wait_for_uploads(Duration timeout = 30s) {
-    return cluster_.run_until(timeout, [&] { return cluster_.are_trucks_idle(); });
-  }
-  bool upload_file(const SeededFile& file) {
-    cluster_.get_truck(0).enqueue_file(file);
-    return wait_for_uploads();
-  }
-  void restart_server(std::size_t index, CrashKind kind) {
-    cluster_.crash_server(index, kind);
-    ASSERT_TRUE(cluster_.start_server(index));
-  }
-  void set_links_between(std::size_t left, std::size_t right, LinkState state) {
-    cluster_.get_peer_network().set_link_state(left, right, state);
-    cluster_.get_peer_network().set_link_state(right, left, state);
-  }
-  void isolate_server(std::size_t index, bool is_isolated) {
-    cluster_.set_peer_links(index, is_isolated ? LinkState::kDropping : LinkState::kUp);
-    cluster_.set_reachable_by_trucks(index, !is_isolated);
-  }
-
-  // `start` receives the completion handler of one operation.
-  template <typename Start>
-  Outcome await_outcome(Start start) {
-    auto outcome = std::make_shared<std::optional<Outcome>>();
-    start([outcome](Outcome value) { *outcome = value; });
-    cluster_.run_until(20s, [&] { return outcome->has_value(); });
-    return outcome->value_or(Outcome::kUnknown);
-  }
-  Outcome get_latest(std::size_t server_index) {
-    return await_outcome([&](auto done) {
-      cluster_.get_operator().get_file(cluster_.get_server(server_index), {"truck-0", "clip"},
-                                       done);
-    });
-  }
-  Outcome remove_file(std::size_t server_index, const SeededFile& file) {
-    return await_outcome([&](auto done) {
-      cluster_.get_operator().remove_file(cluster_.get_server(server_index), file, done);
-    });
-  }
-  void expect_latest(std::size_t server_index, const SeededFile& file) {
-    ASSERT_EQ(get_latest(server_index), Outcome::kSucceeded);
-    EXPECT_THAT(cluster_.get_world().get_history().gets.back().matching_sha256s,
-                testing::ElementsAre(file.get_version().sha256));
-  }
-
-  SimulatedCluster cluster_;
-  const std::size_t first_ = cluster_.find_replicas(0)[0];
-  const std::size_t second_ = cluster_.find_replicas(0)[1];
-  const std::size_t third_ = cluster_.find_replicas(0)[2];
-  const SeededFile& file_x_ = cluster_.create_file(0, "clip", 400'000, 1);
-  const SeededFile& file_y_ = cluster_.create_file(0, "clip", 300'000, 2);
-};
+using ClusterScheduleTest = ClusterFixture;
 
 TEST_F(ClusterScheduleTest, TwoReplicasCommitAndOneIsWipedWhileTheThirdLags) {
   isolate_server(third_, true);
@@ -102,7 +30,7 @@ TEST_F(ClusterScheduleTest, ReplicaAcknowledgesAndIsWipedBeforeTheSecondSync) {
     return cluster_.get_server(index).get_disk().get_conditions();
   };
   const auto get_stored_bytes = [&](std::size_t index) {
-    return cluster_.get_node(index)->get_statistics().stored_bytes;
+    return cluster_.get_server(index).get_store()->get_statistics().stored_bytes;
   };
   cluster_.set_reachable_by_trucks(first_, false);
   cluster_.set_reachable_by_trucks(second_, false);
@@ -192,9 +120,9 @@ TEST_F(ClusterScheduleTest, OneSyncedCopyIsNeverCommitted) {
 }
 
 // The fourth server becomes a replica when first_ is drained.
-class HandoffScheduleTest : public ClusterScheduleTest {
+class HandoffScheduleTest : public ClusterFixture {
  protected:
-  HandoffScheduleTest() : ClusterScheduleTest(4) {}
+  HandoffScheduleTest() : ClusterFixture({.member_count = 4}) {}
 
   const std::size_t fourth_ = (0 + 1 + 2 + 3) - first_ - second_ - third_;
 };

@@ -43,7 +43,7 @@ TEST_F(FailoverTest, LongPathThatJoinsCostsOneHandshakeAndNoTakeover) {
   scenario_.workload.upload_bytes = 4'000'000;
   run_without_pause();
   EXPECT_EQ(result_.client_counters.opened_connection_count, 2U) << summary_;
-  EXPECT_EQ(result_.client_counters.takeover_count, 0U) << summary_;
+  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
   EXPECT_EQ(result_.client_counters.payload_bytes, 4'000'000U) << summary_;
 }
 
@@ -107,7 +107,7 @@ TEST_F(FailoverTest, StandbyOnAPathThatHasJoinedDoesNotTakeOver) {
   set_link(1, 4, 700ms, 100ms);
   get_path(0).mtu = 1400;
   EXPECT_LT(measure_longest_gap(1'000'000), 2) << summary_;
-  EXPECT_EQ(result_.client_counters.takeover_count, 0U) << summary_;
+  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
 }
 
 TEST_F(FailoverTest, DataThatAProxyOnACollapsedLinkAcknowledgedIsCopied) {
@@ -133,7 +133,7 @@ TEST_F(FailoverTest, CopyWhoseMappingIsLostIsRepeatedWhileItsFirstPathIsSilent) 
     get_path(0).outages = {{time}};
     scenario_.workload.upload_bytes = 400'000;
     run_without_pause();
-    EXPECT_EQ(result_.client_counters.takeover_count, 0U) << summary_;
+    EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
   }
 }
 

@@ -12,9 +12,9 @@ MapService::MapService(cluster::ClusterMap map, Duration replacement_timeout)
   for (const cluster::ServerEntry& server : map_.servers) leases_[server.name] = {};
 }
 
-bool MapService::add_server(cluster::ServerEntry server) {
+bool MapService::add_server(const cluster::ServerEntry& server) {
   leases_.try_emplace(server.name, Lease{now_});
-  return apply_change(cluster::add_server(map_, std::move(server)));
+  return apply_change(cluster::plan_addition(map_, collect_reports(), server));
 }
 
 bool MapService::drain_server(const std::string& name, bool is_lost) {
@@ -24,8 +24,12 @@ bool MapService::drain_server(const std::string& name, bool is_lost) {
 Expected<> MapService::synchronize(TimePoint now, const std::string& name, cluster::Node& node) {
   HAUL_TRY(node.update_map(map_));
   now_ = now;
-  leases_[name] = {now, node.get_finished_epoch()};
-  if (auto next_map = cluster::plan_automatic_change(map_, collect_reports(), true)) {
+  const cluster::ServerReport report = node.get_report();
+  if (!report.is_alive) return {};
+  leases_[name] = {now, report};
+  if (node.get_placement()->get_map().version > map_.version) {
+    map_ = node.get_placement()->get_map();
+  } else if (auto next_map = cluster::plan_automatic_change(map_, collect_reports(), true)) {
     map_ = std::move(*next_map);
   }
   return {};
@@ -35,7 +39,9 @@ cluster::ServerReports MapService::collect_reports() const {
   cluster::ServerReports reports;
   for (const auto& [name, lease] : leases_) {
     const Duration age = now_ - lease.renewal_time;
-    if (age < replacement_timeout_) reports[name] = {age < kLeaseTimeout, lease.finished_epoch};
+    if (age >= replacement_timeout_) continue;
+    reports[name] = lease.report;
+    reports[name].is_alive = age < kLeaseTimeout;
   }
   return reports;
 }

@@ -17,17 +17,18 @@ class MapService {
   [[nodiscard]] const cluster::ClusterMap& get_map() const { return map_; }
   [[nodiscard]] bool is_in_handoff() const { return map_.find_handoff_server() != nullptr; }
   // Each returns false if the change is refused.
-  bool add_server(cluster::ServerEntry server);
+  bool add_server(const cluster::ServerEntry& server);
   bool drain_server(const std::string& name, bool is_lost);
+  void restore_backup(cluster::ClusterMap map) { map_ = std::move(map); }
 
-  // One exchange with a server: it reads the map, renews its lease, reports its finished epoch, and
-  // applies the automatic change that is due, if any.
+  // One exchange with a server: it reads the map or writes a newer one back, renews its lease,
+  // reports its finished epoch, and applies the automatic change that is due, if any.
   Expected<> synchronize(TimePoint now, const std::string& name, cluster::Node& node);
 
  private:
   struct Lease {
     TimePoint renewal_time;
-    std::uint64_t finished_epoch = 0;
+    cluster::ServerReport report;
   };
 
   [[nodiscard]] cluster::ServerReports collect_reports() const;

@@ -42,7 +42,7 @@ TEST_F(PathFaultTest, EitherPathFailsInEitherDirection) {
       get_path(index).outages = {{.begin = 1s, .directions = directions}};
       get_path(1 - index).outages.clear();
       run_without_pause();
-      EXPECT_EQ(result_.client_counters.takeover_count, 0U) << summary_;
+      EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
     }
   }
 }
@@ -103,7 +103,7 @@ TEST_F(PathFaultTest, IdleStandbyPathBehindA30SecondNatTimeoutTakesOver) {
   scenario_.checks_every_commit = false;
   run_without_pause();
   EXPECT_GT(result_.elapsed_time, 70s);
-  EXPECT_GE(result_.client_counters.takeover_count, 1U) << summary_;
+  EXPECT_GE(result_.client_counters.server_change_count, 1U) << summary_;
 }
 
 TEST_F(PathFaultTest, ThreeSecondQueueClosesNoWorkingPath) {
@@ -113,14 +113,14 @@ TEST_F(PathFaultTest, ThreeSecondQueueClosesNoWorkingPath) {
   scenario_.workload.upload_bytes = 4'000'000;
   run_to_completion();
   EXPECT_EQ(result_.server_transport_counters[Counter::kJoinsAccepted], 1U) << summary_;
-  EXPECT_EQ(result_.client_counters.takeover_count, 0U) << summary_;
+  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
 }
 
 TEST_F(PathFaultTest, RttSpikeOnTheOnlyPathKeepsItsConnection) {
   scenario_.workload.paths.pop_back();
   get_path(0).rtt_steps = {{1s, 8s}, {3s, 50ms}};
   run_to_completion();
-  EXPECT_EQ(result_.client_counters.takeover_count, 0U) << summary_;
+  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
 }
 
 TEST_F(PathFaultTest, FirstThreeSynsAreLostAndTheUploadStillBecomesMultipath) {
@@ -145,7 +145,7 @@ TEST_F(PathFaultTest, TakeoverOvertakesTheDelayedSegmentsOfAPlainTcpConnection) 
   add_middlebox_to_every_path(StripOptionsConfig{});
   get_path(0).rtt_steps = {{1s, 6s}};
   run_without_pause();
-  EXPECT_GE(result_.client_counters.takeover_count, 1U) << summary_;
+  EXPECT_GE(result_.client_counters.server_change_count, 1U) << summary_;
 }
 
 TEST_F(PathFaultTest, TotalOutageOf59SecondsIsSurvived) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "tools/simulation/agent_faults.h"
 #include "tools/simulation/cluster_audit.h"
 #include "tools/simulation/cluster_faults.h"
 #include "tools/simulation/cluster_load.h"
@@ -11,17 +12,41 @@ namespace haul::simulation {
 namespace {
 
 constexpr Duration kFaultPhaseDuration = 20s;
+// Long enough for every prefix and tombstone to reach the archive.
+constexpr Duration kExportPhaseDuration = 90s;
+constexpr Duration kRebuildPhaseDuration = 8s;
+
+std::vector<AgentShape> draw_agents(RandomSource& random) {
+  std::vector<AgentShape> agents(1 + random.draw_below(3));
+  for (AgentShape& agent : agents) {
+    agent = {.is_fat = random.draw_bool(0.3),
+             .settle_time = draw_log_uniform(random, 10ms, 2s),
+             .log_settle_time = draw_log_uniform(random, 500ms, 10s),
+             .max_job_delay = draw_log_uniform(random, 1ms, 300ms),
+             .lost_notification_probability = draw_choice(random, {0.0, 0.0, 0.2})};
+  }
+  return agents;
+}
 
 ClusterShape draw_shape(std::uint64_t seed) {
   SeededRandom random(SeededRandom(seed).draw_u64());
+  const std::size_t member_count = draw_choice(random, {1U, 3U, 3U, 4U, 4U, 5U});
+  const bool has_archive = random.draw_bool(0.6);
   return {.seed = seed,
-          .member_count = draw_choice(random, {3U, 3U, 4U, 4U, 5U}),
-          .spare_count = 2,
-          .truck_count = 3 + random.draw_below(6),
+          .member_count = member_count,
+          .spare_count = member_count == 1 ? 0U : 2U,
+          .truck_count = 2 + random.draw_below(4),
           .has_second_writers = random.draw_bool(0.5),
+          .agents = draw_agents(random),
+          .shares_first_truck = random.draw_bool(0.5),
           .truck_rate_mbit = draw_log_uniform(random, 0.5, 3.0),
           .truck_rtt = draw_log_uniform(random, 5ms, 100ms),
           .replacement_timeout = draw_log_uniform(random, 4s, 60s),
+          .has_archive = has_archive,
+          .evicts = has_archive && random.draw_bool(0.8),
+          .archive_features = {random.draw_bool(0.5), random.draw_bool(0.5)},
+          .partial_idle_time = draw_log_uniform(random, 1s, 20s),
+          .scrub_interval = draw_log_uniform(random, 3s, 40s),
           .commit_check_probability = 0.03};
 }
 
@@ -30,18 +55,35 @@ ClusterShape draw_shape(std::uint64_t seed) {
 ClusterRunResult run_random_cluster(std::uint64_t seed) {
   const ClusterShape shape = draw_shape(seed);
   SimulatedCluster cluster(shape);
-  const ClusterLoad load(cluster, shape, TimePoint(kFaultPhaseDuration));
-  ClusterFaults faults(cluster, shape, TimePoint(kFaultPhaseDuration));
+  const ClusterLoad load(cluster, TimePoint(kFaultPhaseDuration));
+  FaultTimeline timeline(cluster.get_world());
+  ClusterFaults faults(cluster, timeline, TimePoint(kFaultPhaseDuration));
   cluster.run_for(kFaultPhaseDuration);
   faults.heal_everything();
-  const std::size_t observation_count = audit_cluster(cluster);
+  std::size_t observation_count = audit_cluster(cluster);
+
+  std::optional<ClusterLoad> second_load;
+  if (shape.evicts && timeline.get_random().draw_bool(0.3) &&
+      cluster.run_for(kExportPhaseDuration)) {
+    timeline.log_event("every disk is lost");
+    cluster.lose_all_disks();
+    for (SimulatedAgent& agent : cluster.get_agents()) {
+      if (timeline.get_random().draw_bool(0.5)) wipe_state(agent, timeline);
+    }
+    second_load.emplace(cluster, cluster.get_world().get_time() + kRebuildPhaseDuration);
+    cluster.run_for(kRebuildPhaseDuration);
+    timeline.end_faults();
+    observation_count = audit_cluster(cluster);
+  }
 
   const history::History& history = cluster.get_world().get_history();
-  return {fmt::format("{} servers, {} trucks\n{}{}{} uploads, {} removes, {} gets, {} lists: {} "
+  return {fmt::format("{} servers, {} trucks, has_archive={} evicts={}\n{}{}{} uploads, {} "
+                      "removes, {} gets, {} lists: {} "
                       "observations\n",
-                      shape.member_count, shape.truck_count, faults.get_log(),
-                      cluster.describe_state(), history.uploads.size(), history.removes.size(),
-                      history.gets.size(), history.lists.size(), observation_count),
+                      shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
+                      timeline.get_log(), cluster.describe_state(), history.uploads.size(),
+                      history.removes.size(), history.gets.size(), history.lists.size(),
+                      observation_count),
           observation_count, cluster.get_world().get_violations()};
 }
 

@@ -13,7 +13,8 @@ struct ClusterRunResult {
   std::vector<std::string> violations;
 };
 
-// Runs ClusterLoad and ClusterFaults for 20 s of virtual time, then audit_cluster().
+// Runs ClusterLoad and ClusterFaults for 20 s of virtual time, then audit_cluster(). Some runs then
+// lose every disk, and repeat the load and the audit on the index that the archive restores.
 ClusterRunResult run_random_cluster(std::uint64_t seed);
 
 }  // namespace haul::simulation

@@ -1,10 +1,10 @@
 #include "tools/simulation/simulated_cluster.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
-#include "tools/simulation/synced_state.h"
+#include "tools/simulation/random_draw.h"
 #include "transport/wire/layout.h"
 
 namespace haul::simulation {
@@ -13,44 +13,13 @@ namespace {
 constexpr Duration kMapPollInterval = 500ms;
 constexpr Duration kUploadRetryDelay = 1s;
 constexpr std::uint32_t kPartitionCount = 64;
-
-class NodeBackend final : public IngestBackend {
- public:
-  explicit NodeBackend(std::unique_ptr<cluster::Node> node) : node_(std::move(node)) {}
-
-  cluster::Node& get_node() { return *node_; }
-  void handle_request(storage::IngestRequest request) override {
-    node_->handle_request(std::move(request));
-  }
-  storage::Catalog& get_catalog() override { return *node_; }
-  upload::ServerHooks create_hooks() override {
-    return {.find_preferred_servers = [this](const std::string& truck) {
-      upload::PreferredServers preferred;
-      if (const auto placement = node_->get_placement()) {
-        preferred.map_version = placement->get_map().version;
-        for (const cluster::ServerId server : placement->get_replicas(truck).servers) {
-          preferred.addresses.push_back(placement->find_server(server)->listen_address);
-        }
-      }
-      return preferred;
-    }};
-  }
-  void process(TimePoint now) override { node_->process(now); }
-  [[nodiscard]] TimePoint get_next_deadline() const override { return node_->get_next_deadline(); }
-
- private:
-  std::unique_ptr<cluster::Node> node_;
-};
-
-cluster::Node& to_node(IngestBackend& backend) {
-  return static_cast<NodeBackend&>(backend).get_node();
-}
+constexpr std::uint64_t kExportPartSize = 128 * kKibibyte;
 
 // Each truck has one path, with the truck's index.
 emulator::Workload make_workload(const ClusterShape& shape) {
   return {.seed = shape.seed,
           .paths = std::vector<emulator::PathConfig>(
-              shape.get_process_count(),
+              shape.get_process_count() + shape.agents.size(),
               {.name = "modem", .uplink = {shape.truck_rate_mbit}, .rtt = shape.truck_rtt})};
 }
 
@@ -71,9 +40,13 @@ cluster::ClusterMap make_map(const ClusterShape& shape) {
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
-    : world_(make_workload(shape)),
+    : shape_(shape),
+      world_(make_workload(shape)),
       random_(world_.draw_seed()),
-      commit_check_probability_(shape.commit_check_probability),
+      durability_checker_(*this, shape.commit_check_probability),
+      archive_(world_, shape.archive_features,
+               std::bind_front(&DurabilityChecker::check_deleted_object, &durability_checker_)),
+      webhook_(world_),
       peer_network_(world_, std::bind_front(&SimulatedCluster::deliver_peer_message, this)),
       map_service_(make_map(shape), shape.replacement_timeout),
       operator_(world_) {
@@ -84,7 +57,8 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
   for (std::size_t index = 0; index < shape.member_count; ++index) {
     HAUL_CHECK(start_server(index).has_value());
   }
-  while (trucks_.size() < shape.get_process_count()) add_truck(shape);
+  while (trucks_.size() < shape.get_process_count()) add_truck();
+  for (const AgentShape& agent : shape.agents) add_agent(agent);
   world_.set_interceptor([this](Bytes packet) {
     if (unreachable_addresses_.empty()) return false;
     const wire::IpAddressPair addresses = wire::read_ip_addresses(packet).value();
@@ -96,29 +70,50 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
 
 SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
   SimulatedServerConfig config{.index = index};
-  config.handle_commit = std::bind_front(&SimulatedCluster::check_commit, this);
-  config.create_backend = [this, index](storage::Store& store, storage::IngestReplySink reply_sink)
-      -> Expected<std::unique_ptr<IngestBackend>> {
-    auto node = cluster::Node::create(
-        {.name = get_server_name(index)}, store, random_, world_.get_time(),
-        [this, index](cluster::ServerId recipient, const cluster::PeerMessage& message) {
-          peer_network_.send_message(index, server_indexes_.at(recipient),
-                                     SharedBytes::take(cluster::encode_peer_message(message)));
-        });
-    HAUL_TRY(node);
-    (*node)->set_reply_sink(std::move(reply_sink));
-    return std::make_unique<NodeBackend>(std::move(*node));
-  };
+  config.handle_commit = std::bind_front(&DurabilityChecker::check_commit, &durability_checker_);
+  config.handle_drop =
+      std::bind_front(&DurabilityChecker::check_dropped_copy, &durability_checker_, index);
+  if (!is_single_server()) {
+    config.peer_sink = [this, index](cluster::ServerId recipient, const cluster::PeerFrame& frame) {
+      peer_network_.send_message(index, server_indexes_.at(recipient),
+                                 SharedBytes::take(cluster::encode_peer_frame(frame)));
+    };
+  }
+  if (shape_.has_archive) {
+    config.archive = &archive_;
+    config.webhook = &webhook_;
+    config.exporter = {.evict = shape_.evicts,
+                       .partial_idle_time = shape_.partial_idle_time,
+                       .part_bytes = kExportPartSize,
+                       .scrub_interval = shape_.scrub_interval};
+  }
   return config;
 }
 
-void SimulatedCluster::add_truck(const ClusterShape& shape) {
-  const std::size_t index = trucks_.size();
-  TruckConfig config{.name = fmt::format("truck-{}", index % shape.truck_count),
-                     .links = {{"modem", index, emulator::get_client_address(index)}}};
-  for (std::size_t offset = 0; offset < shape.member_count; ++offset) {
-    config.client.servers.push_back(get_listen_address((index + offset) % shape.member_count));
+TruckConfig SimulatedCluster::make_truck_config(std::string name, std::size_t path_index) const {
+  TruckConfig config{.name = std::move(name),
+                     .links = {{"modem", path_index, emulator::get_client_address(path_index)}}};
+  for (std::size_t offset = 0; offset < shape_.member_count; ++offset) {
+    config.client.servers.push_back(
+        get_listen_address((path_index + offset) % shape_.member_count));
   }
+  return config;
+}
+
+void SimulatedCluster::add_agent(const AgentShape& shape) {
+  const std::string name = shape_.shares_first_truck && agents_.empty()
+                               ? "truck-0"
+                               : fmt::format("agent-{}", agents_.size());
+  SimulatedAgent& agent =
+      agents_.emplace_back(world_, make_truck_config(name, trucks_.size() + agents_.size()), shape);
+  for (Host& host : hosts_) host.server.get_config().stream_observers[name] = &agent.get_checker();
+  agent.start_process();
+}
+
+void SimulatedCluster::add_truck() {
+  const std::size_t index = trucks_.size();
+  TruckConfig config =
+      make_truck_config(fmt::format("truck-{}", index % shape_.truck_count), index);
   const auto handle_event = [this, index](const SeededFile& file,
                                           const upload::UploadEvent& event) {
     if (event.kind == upload::EventKind::kCompleted && completion_handler_) {
@@ -138,17 +133,29 @@ void SimulatedCluster::add_truck(const ClusterShape& shape) {
 }
 
 cluster::Node* SimulatedCluster::get_node(std::size_t index) const {
-  IngestBackend* backend = hosts_[index].server.get_backend();
-  return backend ? &to_node(*backend) : nullptr;
+  return hosts_[index].server.get_node();
 }
 
-std::array<std::size_t, cluster::kReplicaCount> SimulatedCluster::find_replicas(
-    std::size_t truck_index) const {
+std::vector<std::size_t> SimulatedCluster::list_servers_by_preference(
+    const std::string& truck) const {
+  if (is_single_server()) return {0};
   const cluster::Placement placement(map_service_.get_map());
-  std::array<std::size_t, cluster::kReplicaCount> indexes{};
-  std::ranges::transform(placement.get_replicas(trucks_[truck_index].get_config().name).servers,
-                         indexes.begin(), [&](auto server) { return server_indexes_.at(server); });
+  std::vector<std::size_t> indexes;
+  for (const cluster::ServerId server : placement.get_replicas(truck).servers) {
+    indexes.push_back(server_indexes_.at(server));
+  }
+  for (std::size_t index = 0; index < hosts_.size(); ++index) {
+    if (std::ranges::count(indexes, index) == 0) indexes.push_back(index);
+  }
   return indexes;
+}
+
+void SimulatedCluster::cancel_uploads(std::size_t truck_index) {
+  SimulatedTruck& truck = trucks_[truck_index];
+  const bool was_busy = truck.get_queued_file_count() > 0;
+  truck.kill_process();
+  truck.clear_queue();
+  if (was_busy && completion_handler_) completion_handler_(truck_index);
 }
 
 const SeededFile& SimulatedCluster::create_file(std::size_t truck_index, const std::string& name,
@@ -171,6 +178,17 @@ void SimulatedCluster::crash_server(std::size_t index, CrashKind kind) {
     server.get_disk().wipe();
     damaged_server_ = index;
   }
+}
+
+void SimulatedCluster::lose_all_disks() {
+  for (std::size_t index = 0; index < hosts_.size(); ++index) {
+    if (!get_server(index).is_running()) continue;
+    crash_server(index, CrashKind::kWipe);
+    world_.get_scheduler().call_after(draw_log_uniform(random_, 100ms, 3s), [this, index] {
+      HAUL_CHECK(start_server(index).has_value());
+    });
+  }
+  damaged_server_.reset();
 }
 
 void SimulatedCluster::set_peer_links(std::size_t index, LinkState state) {
@@ -208,7 +226,9 @@ bool SimulatedCluster::run_until(Duration timeout, const std::function<bool()>& 
 }
 
 bool SimulatedCluster::are_trucks_idle() const {
-  return pending_retry_count_ == 0 && std::ranges::all_of(trucks_, [](const SimulatedTruck& truck) {
+  return pending_retry_count_ == 0 &&
+         std::ranges::all_of(agents_, &SimulatedAgent::is_spool_empty) &&
+         std::ranges::all_of(trucks_, [](const SimulatedTruck& truck) {
            return truck.get_queued_file_count() == 0;
          });
 }
@@ -220,7 +240,7 @@ bool SimulatedCluster::is_healthy() const {
            if (!server.is_member()) return true;
            const auto* node = get_node(server_indexes_.at(cluster::compute_server_id(server.name)));
            if (!node) return false;
-           const cluster::NodeStatus status = node->get_status();
+           const cluster::NodeStatus status = node->get_status(world_.get_time());
            return status.map_version == map.version && status.is_caught_up() &&
                   status.pending_repair_count == 0 && !status.is_auditing;
          });
@@ -233,12 +253,16 @@ std::string SimulatedCluster::describe_state() const {
   for (const cluster::ServerEntry& server : map.servers) {
     text += fmt::format("  {}: {}", server.name, to_string(server.state));
     if (const auto* node = get_node(server_indexes_.at(cluster::compute_server_id(server.name)))) {
-      const cluster::NodeStatus status = node->get_status();
+      const cluster::NodeStatus status = node->get_status(world_.get_time());
       text += fmt::format(
           ", map_version={} finished_epoch={} stale_partitions={} pending_repairs={} "
           "is_auditing={} {}",
-          status.map_version, node->get_finished_epoch(), status.stale_partition_count,
-          status.pending_repair_count, status.is_auditing, node->get_statistics().disk_failure);
+          status.map_version, node->get_report().finished_epoch, status.stale_partition_count,
+          status.pending_repair_count, status.is_auditing,
+          hosts_[server_indexes_.at(cluster::compute_server_id(server.name))]
+              .server.get_store()
+              ->get_statistics()
+              .disk_failure);
     }
     text += "\n";
   }
@@ -246,28 +270,30 @@ std::string SimulatedCluster::describe_state() const {
     const upload::Client* client = trucks_[index].get_client();
     if (!client || trucks_[index].get_queued_file_count() == 0) continue;
     const upload::ClientStatus status = client->get_status();
-    const auto replicas = find_replicas(index);
+    const auto replicas = list_servers_by_preference(trucks_[index].get_config().name);
     text += fmt::format(
-        "  truck-{}: replicas {} {} {}, server {}, sent {} and committed {} of {} bytes\n", index,
-        replicas[0], replicas[1], replicas[2], status.server ? status.server->to_string() : "none",
+        "  send process {}: preferred servers {}, server {}, sent {} and committed {} of {} "
+        "bytes\n",
+        index, fmt::join(replicas, " "), status.server ? status.server->to_string() : "none",
         status.sent_bytes, status.committed_bytes, status.queued_bytes);
   }
+  for (const SimulatedAgent& agent : agents_) text += "  " + agent.describe_state() + "\n";
   return text;
 }
 
 void SimulatedCluster::deliver_peer_message(std::size_t from, std::size_t to,
                                             const SharedBytes& bytes) {
-  get_server(to).post_action([from, bytes](IngestBackend& backend) {
-    to_node(backend).handle_peer_message(cluster::compute_server_id(get_server_name(from)),
-                                         cluster::decode_peer_message(bytes).value());
+  get_server(to).post_action([from, bytes](cluster::Node& node) {
+    node.handle_peer_frame(cluster::compute_server_id(get_server_name(from)),
+                           cluster::decode_peer_frame(bytes).value());
   });
 }
 
 void SimulatedCluster::synchronize_map(std::size_t index) {
-  if (!hosts_[index].reaches_map_service || get_server(index).is_paused()) return;
-  get_server(index).post_action([this, index](IngestBackend& backend) {
-    const auto result =
-        map_service_.synchronize(world_.get_time(), get_server_name(index), to_node(backend));
+  if (is_single_server() || !hosts_[index].reaches_map_service || get_server(index).is_paused())
+    return;
+  get_server(index).post_action([this, index](cluster::Node& node) {
+    const auto result = map_service_.synchronize(world_.get_time(), get_server_name(index), node);
     if (!result) world_.report_violation("a server refused the map: " + result.error().message);
   });
 }
@@ -278,31 +304,6 @@ void SimulatedCluster::poll_map_service() {
     world_.get_scheduler().call_after(phase, [this, index] { synchronize_map(index); });
   }
   world_.get_scheduler().call_after(kMapPollInterval, [this] { poll_map_service(); });
-}
-
-// A damaged server may have lost its copy after acknowledging it, and a removal may have freed
-// both.
-void SimulatedCluster::check_commit(const SeededFile& file, std::uint64_t offset,
-                                    bool is_complete) {
-  if ((offset == 0 && !is_complete) || !random_.draw_bool(commit_check_probability_) ||
-      std::ranges::count(world_.get_history().removes, file.get_version(),
-                         &history::Remove::version) > 0) {
-    return;
-  }
-  const std::size_t required_count = damaged_server_ ? 1 : 2;
-  std::size_t copy_count = 0;
-  std::size_t completion_count = is_complete ? 0 : required_count;
-  std::string copies;
-  for (const Host& host : hosts_) {
-    const SyncedPrefix prefix = SyncedState(host.server.get_disk()).find_prefix(file);
-    if (prefix.size >= offset) ++copy_count;
-    if (prefix.is_complete) ++completion_count;
-    if (std::min(copy_count, completion_count) >= required_count) return;
-    copies += " " + prefix.to_string();
-  }
-  world_.report_violation(fmt::format(
-      "P7: offset={} is_complete={} of truck={} name={} was reported, but the disks have synced{}",
-      offset, is_complete, file.get_identity().truck, file.get_identity().name, copies));
 }
 
 }  // namespace haul::simulation

@@ -6,8 +6,10 @@
 #include <optional>
 #include <set>
 
+#include "tools/simulation/durability_checker.h"
 #include "tools/simulation/map_service.h"
 #include "tools/simulation/peer_network.h"
+#include "tools/simulation/simulated_agent.h"
 #include "tools/simulation/simulated_operator.h"
 #include "tools/simulation/simulated_server.h"
 #include "tools/simulation/simulated_truck.h"
@@ -16,14 +18,21 @@ namespace haul::simulation {
 
 struct ClusterShape {
   std::uint64_t seed = 1;
-  std::size_t member_count = 3;
-  std::size_t spare_count = 0;  // Further servers, which are neither running nor in the map.
+  std::size_t member_count = 3;  // 1 is a single server, without a map.
+  std::size_t spare_count = 0;   // Further servers, which are neither running nor in the map.
   std::size_t truck_count = 1;
   // Whether truck `truck_count + N` exists, as a second process with the name of truck N.
   bool has_second_writers = false;
+  std::vector<AgentShape> agents;   // Further trucks, named agent-N.
+  bool shares_first_truck = false;  // The first agent is truck-0, which also runs `send`.
   double truck_rate_mbit = 2;
   Duration truck_rtt = 20ms;
   Duration replacement_timeout = 10min;
+  bool has_archive = false;  // And a webhook.
+  bool evicts = false;
+  ArchiveFeatures archive_features;
+  Duration partial_idle_time = 1h;
+  Duration scrub_interval = 10s;
   // The share of commits after which the disks are searched for two synced copies.
   double commit_check_probability = 1;
 
@@ -40,18 +49,24 @@ class SimulatedCluster {
  public:
   explicit SimulatedCluster(const ClusterShape& shape);
 
+  [[nodiscard]] const ClusterShape& get_shape() const { return shape_; }
+  [[nodiscard]] bool is_single_server() const { return shape_.member_count == 1; }
   World& get_world() { return world_; }
+  SimulatedArchive& get_archive() { return archive_; }
+  SimulatedWebhook& get_webhook() { return webhook_; }
+  DurabilityChecker& get_durability_checker() { return durability_checker_; }
   PeerNetwork& get_peer_network() { return peer_network_; }
   MapService& get_map_service() { return map_service_; }
   SimulatedOperator& get_operator() { return operator_; }
   SimulatedTruck& get_truck(std::size_t index) { return trucks_[index]; }
+  std::deque<SimulatedAgent>& get_agents() { return agents_; }
   SimulatedServer& get_server(std::size_t index) { return hosts_[index].server; }
   [[nodiscard]] std::size_t get_server_count() const { return hosts_.size(); }
   // Null while the server is not running.
   [[nodiscard]] cluster::Node* get_node(std::size_t index) const;
-  // Server indexes under the current map, in order of preference.
-  [[nodiscard]] std::array<std::size_t, cluster::kReplicaCount> find_replicas(
-      std::size_t truck_index) const;
+  // The truck's replicas under the current map in their order, and then the other servers.
+  [[nodiscard]] std::vector<std::size_t> list_servers_by_preference(const std::string& truck) const;
+  // Called when an upload is complete or cancelled.
   void set_completion_handler(std::function<void(std::size_t truck_index)> handler) {
     completion_handler_ = std::move(handler);
   }
@@ -60,9 +75,14 @@ class SimulatedCluster {
   const SeededFile& create_file(std::size_t truck_index, const std::string& name,
                                 std::uint64_t size, std::uint64_t content_seed);
 
+  // Kills the process, which does not repeat its uploads when it starts again.
+  void cancel_uploads(std::size_t truck_index);
+
   // Fails if the store cannot be opened.
   Expected<> start_server(std::size_t index);
   void crash_server(std::size_t index, CrashKind kind);
+  // Wipes and restarts every running server, so that only the archive remains.
+  void lose_all_disks();
   // Declares that this disk may have lost synced data, which P7 allows of one server at a time.
   void set_damaged_server(std::optional<std::size_t> index) { damaged_server_ = index; }
   [[nodiscard]] std::optional<std::size_t> get_damaged_server() const { return damaged_server_; }
@@ -92,21 +112,26 @@ class SimulatedCluster {
   };
 
   SimulatedServerConfig make_server_config(std::size_t index);
-  void add_truck(const ClusterShape& shape);
+  [[nodiscard]] TruckConfig make_truck_config(std::string name, std::size_t path_index) const;
+  void add_truck();
+  void add_agent(const AgentShape& shape);
   void deliver_peer_message(std::size_t from, std::size_t to, const SharedBytes& bytes);
   void synchronize_map(std::size_t index);
   void poll_map_service();
-  void check_commit(const SeededFile& file, std::uint64_t offset, bool is_complete);
 
+  ClusterShape shape_;
   World world_;
   SeededRandom random_;
-  double commit_check_probability_;
+  DurabilityChecker durability_checker_;
+  SimulatedArchive archive_;
+  SimulatedWebhook webhook_;
   PeerNetwork peer_network_;
   MapService map_service_;
   SimulatedOperator operator_;
   std::map<cluster::ServerId, std::size_t> server_indexes_;
   std::deque<Host> hosts_;
   std::deque<SimulatedTruck> trucks_;
+  std::deque<SimulatedAgent> agents_;
   std::set<IpAddress> unreachable_addresses_;
   std::optional<std::size_t> damaged_server_;
   std::size_t pending_retry_count_ = 0;

@@ -5,83 +5,97 @@ namespace {
 
 using history::Outcome;
 
-Outcome to_outcome(const Error& error) {
-  return error.cause == ErrorCause::kNotFound ? Outcome::kNotFound : Outcome::kUnknown;
+history::Selector make_selector(const catalog::VersionFilter& filter) {
+  history::Selector selector{filter.truck, filter.name};
+  if (filter.sha256) selector.sha256 = to_hex(*filter.sha256);
+  if (filter.upload_id) selector.upload_id = to_hex(*filter.upload_id);
+  return selector;
 }
 
 }  // namespace
 
+catalog::VersionFilter make_filter(const SeededFile& file) {
+  return {file.get_key().truck, file.get_key().name, file.get_seal().sha256};
+}
+
+Outcome SimulatedOperator::record_error(const Error& error) {
+  if (error.cause == ErrorCause::kNotFound) return Outcome::kNotFound;
+  last_error_ = error;
+  return Outcome::kUnknown;
+}
+
 struct SimulatedOperator::GetState {
   TimePoint invoked_at;
-  storage::VersionQuery query;
+  catalog::VersionQuery query;
   Completion done;
-  storage::CatalogEntry entry;
-  std::vector<const SeededFile*> matching_files;
+  catalog::CatalogEntry entry;
+  bool has_right_bytes = true;
+  Sha256State hash_state;
 };
 
 struct SimulatedOperator::ListState {
   history::List record;
-  storage::ListQuery query;
+  catalog::ListQuery query;
   Completion done;
 };
 
-void SimulatedOperator::get_file(SimulatedServer& server, storage::VersionQuery query,
+void SimulatedOperator::get_file(SimulatedServer& server, catalog::VersionQuery query,
                                  Completion done) {
   auto state =
       std::make_shared<GetState>(GetState{world_.get_time(), std::move(query), std::move(done)});
-  server.post_action([this, state](IngestBackend& backend) {
-    storage::Catalog& catalog = backend.get_catalog();
+  server.post_action([this, state](cluster::Node& node) {
+    catalog::Catalog& catalog = node.get_catalog();
     catalog.find_version(state->query, [this, state, &catalog](auto entry) {
-      if (!entry) return finish_get(*state, to_outcome(entry.error()));
+      if (!entry) return finish_get(*state, record_error(entry.error()));
       state->entry = std::move(*entry);
-      state->matching_files =
-          world_.get_files().find_versions(state->query.truck, state->query.name);
       read_from(catalog, state, 0);
     });
   });
 }
 
-void SimulatedOperator::read_from(storage::Catalog& catalog, const std::shared_ptr<GetState>& state,
+void SimulatedOperator::read_from(catalog::Catalog& catalog, const std::shared_ptr<GetState>& state,
                                   std::uint64_t offset) {
   if (offset >= state->entry.committed_offset) return finish_get(*state, Outcome::kSucceeded);
   catalog.read_data(state->entry, offset, [this, state, offset, &catalog](auto data) {
     if (!data) return finish_get(*state, Outcome::kUnknown);
-    std::erase_if(state->matching_files,
-                  [&](const SeededFile* file) { return !file->has_bytes(offset, data->view); });
+    const FileLibrary& files = world_.get_files();
+    if (!files.has_bytes(state->entry.key, offset, data->view)) state->has_right_bytes = false;
+    if (files.has_stream(state->entry.key)) state->hash_state.update(data->view);
     read_from(catalog, state, offset + data->size());
   });
 }
 
 void SimulatedOperator::finish_get(const GetState& state, Outcome outcome) {
   history::Get record{.interval = {state.invoked_at, world_.get_time()},
-                      .truck = state.query.truck,
-                      .name = state.query.name,
+                      .selector = make_selector(state.query.filter),
                       .allows_partial = state.query.allow_partial,
                       .outcome = outcome,
                       .returned_size = state.entry.committed_offset};
-  if (state.query.sha256) record.sha256 = to_hex(*state.query.sha256);
-  for (const SeededFile* file : state.matching_files) {
-    record.matching_sha256s.push_back(file->get_version().sha256);
+  // A recorded stream may have several contents, of which the Seal selects one.
+  const bool matches_seal = !state.entry.is_complete() || state.hash_state.byte_count == 0 ||
+                            state.entry.sha256 == state.hash_state.compute_digest();
+  if (state.has_right_bytes && matches_seal) {
+    record.matching_upload_ids = {to_hex(state.entry.key.upload_id)};
   }
   world_.get_history().gets.push_back(std::move(record));
   if (state.done) state.done(outcome);
 }
 
-void SimulatedOperator::list_files(SimulatedServer& server, storage::ListQuery query,
+void SimulatedOperator::list_files(SimulatedServer& server, catalog::ListQuery query,
                                    Completion done) {
   auto state = std::make_shared<ListState>(
       ListState{{{world_.get_time()}, query.truck}, std::move(query), std::move(done)});
-  server.post_action(
-      [this, state](IngestBackend& backend) { list_page(backend.get_catalog(), state); });
+  server.post_action([this, state](cluster::Node& node) { list_page(node.get_catalog(), state); });
 }
 
-void SimulatedOperator::list_page(storage::Catalog& catalog,
+void SimulatedOperator::list_page(catalog::Catalog& catalog,
                                   const std::shared_ptr<ListState>& state) {
-  catalog.list_uploads(state->query, [this, state, &catalog](Expected<storage::ListPage> page) {
+  catalog.list_uploads(state->query, [this, state, &catalog](Expected<catalog::ListPage> page) {
     if (page) {
-      for (const storage::CatalogEntry& entry : page->entries) {
-        state->record.entries.push_back({to_version(entry.identity), entry.identity.size,
-                                         entry.committed_offset, entry.is_complete()});
+      for (const catalog::CatalogEntry& entry : page->entries) {
+        state->record.entries.push_back(
+            {to_version(entry.key), entry.sha256 ? std::optional(entry.size) : std::nullopt,
+             entry.committed_offset, entry.is_complete(), entry.is_replicated});
       }
       state->query.after = page->next;
       if (page->next) return list_page(catalog, state);
@@ -92,21 +106,22 @@ void SimulatedOperator::list_page(storage::Catalog& catalog,
   });
 }
 
-void SimulatedOperator::remove_file(SimulatedServer& server, const SeededFile& file,
-                                    Completion done) {
+void SimulatedOperator::remove_files(SimulatedServer& server, catalog::RemoveQuery query,
+                                     Completion done) {
   if (!server.is_running()) return;
   const std::size_t index = world_.get_history().removes.size();
-  world_.get_history().removes.push_back({{world_.get_time()}, file.get_version()});
-  server.post_action([this, index, &file, done = std::move(done)](IngestBackend& backend) {
-    const storage::UploadIdentity& identity = file.get_identity();
-    backend.get_catalog().remove_upload(
-        identity.truck, identity.name, identity.sha256, [this, index, done](Expected<> result) {
+  world_.get_history().removes.push_back({{world_.get_time()}, make_selector(query.filter)});
+  if (query.keep_exported) names_with_kept_objects_.emplace(query.filter.truck, query.filter.name);
+  server.post_action(
+      [this, index, query = std::move(query), done = std::move(done)](cluster::Node& node) {
+        node.get_catalog().remove_versions(query, [this, index, done](const auto& result) {
           history::Remove& record = world_.get_history().removes[index];
           record.interval.answered_at = world_.get_time();
-          record.outcome = result ? Outcome::kSucceeded : to_outcome(result.error());
+          record.outcome = result ? Outcome::kSucceeded : record_error(result.error());
+          record.is_refused = !result;
           if (done) done(record.outcome);
         });
-  });
+      });
 }
 
 }  // namespace haul::simulation

@@ -3,10 +3,14 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "tools/simulation/simulated_server.h"
 
 namespace haul::simulation {
+
+// Selects `file` by its hash.
+catalog::VersionFilter make_filter(const SeededFile& file);
 
 // Each call starts one operation. `done`, which may be null, runs when the server has answered, and
 // so never if the server dies first.
@@ -16,20 +20,30 @@ class SimulatedOperator {
 
   explicit SimulatedOperator(World& world) : world_(world) {}
 
-  void get_file(SimulatedServer& server, storage::VersionQuery query, Completion done = {});
-  void list_files(SimulatedServer& server, storage::ListQuery query, Completion done = {});
-  void remove_file(SimulatedServer& server, const SeededFile& file, Completion done = {});
+  void get_file(SimulatedServer& server, catalog::VersionQuery query, Completion done = {});
+  void list_files(SimulatedServer& server, catalog::ListQuery query, Completion done = {});
+  void remove_files(SimulatedServer& server, catalog::RemoveQuery query, Completion done = {});
+
+  // Of the last operation whose outcome was unknown.
+  [[nodiscard]] const Error& get_last_error() const { return last_error_; }
+  // Whether a removal of that name has asked to keep its objects.
+  [[nodiscard]] bool has_kept_objects(const upload::VersionKey& key) const {
+    return names_with_kept_objects_.contains({key.truck, key.name});
+  }
 
  private:
   struct GetState;
   struct ListState;
 
-  void read_from(storage::Catalog& catalog, const std::shared_ptr<GetState>& state,
+  history::Outcome record_error(const Error& error);
+  void read_from(catalog::Catalog& catalog, const std::shared_ptr<GetState>& state,
                  std::uint64_t offset);
   void finish_get(const GetState& state, history::Outcome outcome);
-  void list_page(storage::Catalog& catalog, const std::shared_ptr<ListState>& state);
+  void list_page(catalog::Catalog& catalog, const std::shared_ptr<ListState>& state);
 
   World& world_;
+  Error last_error_;
+  std::set<std::pair<std::string, std::string>> names_with_kept_objects_;
 };
 
 }  // namespace haul::simulation

@@ -13,22 +13,6 @@ namespace {
 constexpr std::uint16_t kListenPort = 4433;
 constexpr std::size_t kMaxPausedPacketCount = 4096;
 
-class StoreBackend final : public IngestBackend {
- public:
-  StoreBackend(storage::Store& store, storage::IngestReplySink reply_sink) : store_(store) {
-    store.set_reply_sink(std::move(reply_sink));
-  }
-  void handle_request(storage::IngestRequest request) override {
-    store_.handle_request(std::move(request));
-  }
-  storage::Catalog& get_catalog() override { return store_; }
-  void process(TimePoint /*now*/) override {}
-  [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
-
- private:
-  storage::Store& store_;
-};
-
 }  // namespace
 
 SocketAddress get_listen_address(std::size_t server_index, emulator::IpVersion version) {
@@ -43,11 +27,14 @@ struct SimulatedServer::Process {
   explicit Process(RandomSource& random) : endpoint({}, random) {}
 
   std::unique_ptr<storage::Store> store;
-  std::unique_ptr<IngestBackend> backend;
+  std::unique_ptr<cluster::Node> node;
+  std::unique_ptr<exporter::Target> target;
+  std::unique_ptr<exporter::EventSender> event_sender;
+  std::unique_ptr<exporter::Exporter> exporter;
   mptcp::Endpoint endpoint;
   std::optional<upload::Server> server;
-  std::deque<std::function<void(IngestBackend&)>> actions;
-  std::map<storage::WriterId, const SeededFile*> writer_files;
+  std::deque<std::function<void(cluster::Node&)>> actions;
+  std::map<ingest::WriterId, CommitReport> writers;
 };
 
 SimulatedServer::SimulatedServer(World& world, SimulatedServerConfig config)
@@ -60,6 +47,9 @@ SimulatedServer::SimulatedServer(World& world, SimulatedServerConfig config)
       }),
       disk_(world.draw_seed()),
       task_(world.get_scheduler(), *this) {
+  config_.node.name = get_server_name(config_.index);
+  config_.node.is_single = !config_.peer_sink;
+  config_.node.has_webhook = config_.webhook != nullptr;
   config_.listen.addresses = {get_listen_address(config_.index)};
   if (config_.has_ipv6_address) {
     config_.listen.addresses.push_back(get_listen_address(config_.index, emulator::IpVersion::kV6));
@@ -68,11 +58,6 @@ SimulatedServer::SimulatedServer(World& world, SimulatedServerConfig config)
     world_.attach_server(address.ip, [this](std::size_t path_index, Bytes packet) {
       handle_packet(path_index, packet);
     });
-  }
-  if (!config_.create_backend) {
-    config_.create_backend = [](storage::Store& store, storage::IngestReplySink reply_sink) {
-      return std::make_unique<StoreBackend>(store, std::move(reply_sink));
-    };
   }
 }
 
@@ -85,28 +70,49 @@ Expected<> SimulatedServer::start_process() {
       tls::kSimulatedWallTime.seconds + (now.time_since_epoch() + wall_clock_offset_) / 1s;
   auto store = storage::Store::open(config_.store, disk_, random_, now, unix_seconds);
   HAUL_TRY(store);
-  auto backend = config_.create_backend(**store, [this](storage::IngestReply reply) {
+  auto node = cluster::Node::create(config_.node, **store, random_, now, config_.peer_sink);
+  HAUL_TRY(node);
+  process_id_ = random_.draw_u64();
+  process_ = std::make_unique<Process>(random_);
+  process_->store = std::move(*store);
+  process_->node = std::move(*node);
+  process_->node->set_reply_sink([this](ingest::IngestReply reply) {
     inspect_reply(reply);
     process_->server->handle_reply(std::move(reply));
   });
-  HAUL_TRY(backend);
-  process_ = std::make_unique<Process>(random_);
-  process_->store = std::move(*store);
-  process_->backend = std::move(*backend);
+  if (config_.handle_drop) process_->store->add_drop_observer(config_.handle_drop);
+  start_exporter();
   process_->server.emplace(
       upload::ServerConfig{.tls_context =
                                std::make_shared<tls::Context>(tls::create_simulated_context(
                                    tls::Role::kServer, get_server_name(config_.index), random_))},
-      [this](storage::IngestRequest request) {
+      [this](ingest::IngestRequest request) {
         inspect_request(request);
-        process_->backend->handle_request(std::move(request));
+        process_->node->handle_request(std::move(request));
       },
-      process_->backend->create_hooks());
+      upload::ServerHooks{.find_route = [this](const std::string& truck) {
+        return process_->node->find_route(truck);
+      }});
   process_->endpoint.listen(config_.listen, [this](TimePoint time, mptcp::StreamPtr stream) {
     process_->server->accept_stream(time, std::move(stream));
   });
   task_.wake();
   return {};
+}
+
+void SimulatedServer::start_exporter() {
+  if (!config_.archive && !config_.webhook) return;
+  const ProcessExecutor executor = [this, process_id = process_id_](std::function<void()> action) {
+    if (process_id == process_id_) post_action([action = std::move(action)](auto&) { action(); });
+  };
+  if (config_.archive) process_->target = config_.archive->create_target(process_id_, executor);
+  if (config_.webhook) process_->event_sender = config_.webhook->create_sender(executor);
+  process_->exporter = exporter::Exporter::create(
+      config_.exporter,
+      {*process_->store, *process_->node, disk_, random_, process_->target.get(),
+       process_->event_sender.get(), config_.node.export_delay, config_.node.is_single},
+      world_.get_time());
+  process_->node->set_archive(process_->exporter.get());
 }
 
 void SimulatedServer::kill_process() {
@@ -120,7 +126,7 @@ void SimulatedServer::set_paused(bool is_paused) {
   task_.wake();
 }
 
-void SimulatedServer::post_action(std::function<void(IngestBackend&)> action) {
+void SimulatedServer::post_action(std::function<void(cluster::Node&)> action) {
   if (!process_) return;
   process_->actions.push_back(std::move(action));
   task_.wake();
@@ -139,17 +145,26 @@ const upload::Server* SimulatedServer::get_upload_server() const {
   return process_ ? &*process_->server : nullptr;
 }
 
-IngestBackend* SimulatedServer::get_backend() const {
-  return process_ ? process_->backend.get() : nullptr;
+cluster::Node* SimulatedServer::get_node() const {
+  return process_ ? process_->node.get() : nullptr;
+}
+
+const storage::Store* SimulatedServer::get_store() const {
+  return process_ ? process_->store.get() : nullptr;
+}
+
+const exporter::Exporter* SimulatedServer::get_exporter() const {
+  return process_ ? process_->exporter.get() : nullptr;
 }
 
 void SimulatedServer::process(TimePoint now) {
   if (!process_ || is_paused_) return;
-  for (const auto& action : std::exchange(process_->actions, {})) action(*process_->backend);
+  for (const auto& action : std::exchange(process_->actions, {})) action(*process_->node);
   process_->endpoint.dispatch_events(now);
   disk_.process(now);
   process_->store->process(now);
-  process_->backend->process(now);
+  process_->node->process(now);
+  if (process_->exporter) process_->exporter->process(now);
   process_->server->process(now);
   process_->endpoint.transmit(now, sink_);
 }
@@ -157,7 +172,8 @@ void SimulatedServer::process(TimePoint now) {
 TimePoint SimulatedServer::get_next_deadline() const {
   if (!process_ || is_paused_) return kNever;
   return std::min({process_->endpoint.get_next_deadline(), disk_.get_next_deadline(),
-                   process_->store->get_next_deadline(), process_->backend->get_next_deadline(),
+                   process_->store->get_next_deadline(), process_->node->get_next_deadline(),
+                   process_->exporter ? process_->exporter->get_next_deadline() : kNever,
                    process_->server->get_next_deadline()});
 }
 
@@ -169,41 +185,63 @@ void SimulatedServer::handle_packet(std::size_t path_index, Bytes packet) {
     process_->endpoint.handle_packet(world_.get_time(), route, packet);
     task_.wake();
   } else if (process_->actions.size() < kMaxPausedPacketCount) {
-    post_action([this, route, copy = Buffer(packet.begin(), packet.end())](IngestBackend&) {
+    post_action([this, route, copy = Buffer(packet.begin(), packet.end())](cluster::Node&) {
       process_->endpoint.handle_packet(world_.get_time(), route, copy);
     });
   }
 }
 
-void SimulatedServer::inspect_request(const storage::IngestRequest& request) {
-  const SeededFile*& file = process_->writer_files[request.writer_id];
-  if (const auto* open = std::get_if<storage::OpenRequest>(&request.body)) {
-    file = world_.get_files().find_file(open->identity);
-    if (!file) {
+StreamObserver* SimulatedServer::find_observer(const upload::VersionKey& key) const {
+  const auto found = config_.stream_observers.find(key.truck);
+  if (found == config_.stream_observers.end() || world_.get_files().find_file(key)) return nullptr;
+  return found->second;
+}
+
+void SimulatedServer::inspect_request(const ingest::IngestRequest& request) {
+  if (const auto* open = std::get_if<ingest::OpenRequest>(&request.body)) {
+    process_->writers[request.writer_id] = {open->key, open->ordinal, world_.get_time()};
+    if (StreamObserver* observer = find_observer(open->key)) return observer->handle_open(*open);
+    if (!world_.get_files().find_file(open->key)) {
       world_.report_violation(
-          fmt::format("P1: the server opened name={} size={}, which no truck sent",
-                      open->identity.name, open->identity.size));
+          fmt::format("P1: the server opened {}, which no truck sent", describe_key(open->key)));
     }
-  } else if (const auto* append = std::get_if<storage::AppendRequest>(&request.body)) {
-    if (!file || !file->has_bytes(append->offset, append->data.view)) {
-      world_.report_violation(fmt::format("P1: the server read wrong bytes at offset={} size={}",
-                                          append->offset, append->data.size()));
-    } else if (config_.handle_delivery) {
-      config_.handle_delivery(*file, append->offset + append->data.size());
-    }
+  } else if (const auto* append = std::get_if<ingest::AppendRequest>(&request.body)) {
+    inspect_append(process_->writers.at(request.writer_id).key, *append);
+  } else if (const auto* seal = std::get_if<ingest::SealRequest>(&request.body)) {
+    const CommitReport& attempt = process_->writers.at(request.writer_id);
+    if (auto* observer = find_observer(attempt.key)) observer->handle_seal(attempt, seal->seal);
   }
 }
 
-void SimulatedServer::inspect_reply(const storage::IngestReply& reply) {
-  const SeededFile* file = process_->writer_files[reply.writer_id];
-  if (!file || !config_.handle_commit) return;
-  if (const auto* opened = std::get_if<storage::OpenedReply>(&reply.body)) {
-    config_.handle_commit(*file, opened->committed_offset, false);
-  } else if (const auto* committed = std::get_if<storage::CommittedReply>(&reply.body)) {
-    config_.handle_commit(*file, committed->committed_offset, false);
-  } else if (std::holds_alternative<storage::CompletedReply>(reply.body)) {
-    config_.handle_commit(*file, file->get_identity().size, true);
+void SimulatedServer::inspect_append(const upload::VersionKey& key,
+                                     const ingest::AppendRequest& append) {
+  FileLibrary& files = world_.get_files();
+  if (StreamObserver* observer = find_observer(key)) {
+    if (!files.extend_stream(key, append.offset, append.data.view)) observer->handle_fork(key);
+  } else if (!files.has_bytes(key, append.offset, append.data.view)) {
+    world_.report_violation(fmt::format("P1: the server read wrong bytes at offset={} size={}",
+                                        append.offset, append.data.size()));
+  } else if (config_.handle_delivery) {
+    config_.handle_delivery(*files.find_file(key), append.offset + append.data.size());
   }
+}
+
+void SimulatedServer::inspect_reply(const ingest::IngestReply& reply) {
+  const auto writer = process_->writers.find(reply.writer_id);
+  if (writer == process_->writers.end() || !config_.handle_commit) return;
+  CommitReport& report = writer->second;
+  if (const auto* opened = std::get_if<ingest::OpenedReply>(&reply.body)) {
+    report.offset = opened->committed_offset;
+  } else if (const auto* committed = std::get_if<ingest::CommittedReply>(&reply.body)) {
+    report.offset = committed->committed_offset;
+  } else if (const auto* completed = std::get_if<ingest::CompletedReply>(&reply.body)) {
+    report.offset = completed->seal.size;
+    report.seal = completed->seal;
+    if (StreamObserver* observer = find_observer(report.key)) observer->handle_completion(report);
+  } else {
+    return;
+  }
+  config_.handle_commit(report);
 }
 
 }  // namespace haul::simulation

@@ -1,4 +1,4 @@
-// One ingest server: the production endpoint, TLS, upload server and store on a simulated disk.
+// One ingest server: the production endpoint, TLS, upload server, coordinator, exporter and store.
 #pragma once
 
 #include <deque>
@@ -7,35 +7,51 @@
 #include <memory>
 #include <string>
 
-#include "server/storage/store.h"
+#include "server/cluster/node.h"
+#include "server/exporter/exporter.h"
 #include "tools/simulated_disk/simulated_disk.h"
-#include "tools/simulation/world.h"
+#include "tools/simulation/simulated_webhook.h"
 #include "transport/mptcp/endpoint.h"
 #include "upload/server/server.h"
 
 namespace haul::simulation {
 
-// What commits the uploads of one server process: its store, or a replication layer above it.
-class IngestBackend : public Task {
- public:
-  virtual void handle_request(storage::IngestRequest request) = 0;
-  virtual storage::Catalog& get_catalog() = 0;
-  virtual upload::ServerHooks create_hooks() { return {}; }
+// An offset or a completion that a truck is about to be told.
+struct CommitReport {
+  upload::VersionKey key;
+  upload::Ordinal ordinal;
+  TimePoint opened_at;
+  std::uint64_t offset = 0;
+  std::optional<upload::Seal> seal;  // Only for a completion.
 };
 
-using BackendFactory = std::function<Expected<std::unique_ptr<IngestBackend>>(
-    storage::Store& store, storage::IngestReplySink reply_sink)>;
+// Follows the attempts of a truck whose content is not known in advance.
+class StreamObserver {
+ public:
+  virtual ~StreamObserver() = default;
+  virtual void handle_open(const ingest::OpenRequest& open) = 0;
+  virtual void handle_seal(const CommitReport& attempt, const upload::Seal& seal) = 0;
+  virtual void handle_completion(const CommitReport& report) = 0;
+  // The version has received other bytes than before.
+  virtual void handle_fork(const upload::VersionKey& key) = 0;
+};
 
 struct SimulatedServerConfig {
   std::size_t index = 0;  // Selects the name and the addresses.
   bool has_ipv6_address = false;
   mptcp::ListenOptions listen;  // Without its addresses.
   storage::StoreConfig store;
-  BackendFactory create_backend;  // Null selects the store itself.
+  cluster::NodeConfig node;     // Without what the other fields imply.
+  cluster::PeerSink peer_sink;  // Null for a single server.
+  exporter::ExportConfig exporter;
+  SimulatedArchive* archive = nullptr;
+  SimulatedWebhook* webhook = nullptr;
+  std::map<std::string, StreamObserver*> stream_observers;  // By truck.
   // Called with each range that the upload server reads, after its bytes were verified.
   std::function<void(const SeededFile& file, std::uint64_t end_offset)> handle_delivery;
   // Called with each offset and completion just before the upload server learns of it.
-  std::function<void(const SeededFile& file, std::uint64_t offset, bool is_complete)> handle_commit;
+  std::function<void(const CommitReport& report)> handle_commit;
+  std::function<void(const storage::UploadRecord& record, storage::DropReason reason)> handle_drop;
 };
 
 SocketAddress get_listen_address(std::size_t server_index,
@@ -57,9 +73,13 @@ class SimulatedServer final : private Task {
   // The wall clock of the next process differs from the true time by `offset`.
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   // Runs `action` in the next turn of the current process, and never if there is none.
-  void post_action(std::function<void(IngestBackend& backend)> action);
+  void post_action(std::function<void(cluster::Node& node)> action);
 
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
+  // Random for each process.
+  [[nodiscard]] std::uint64_t get_process_id() const { return process_id_; }
+  // Changes apply to the next process.
+  SimulatedServerConfig& get_config() { return config_; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // Schedules a turn, because the caller may change the disk's conditions.
   storage::SimulatedDisk& get_disk();
@@ -67,16 +87,21 @@ class SimulatedServer final : private Task {
   // Each is null while no process runs.
   [[nodiscard]] const mptcp::Endpoint* get_endpoint() const;
   [[nodiscard]] const upload::Server* get_upload_server() const;
-  [[nodiscard]] IngestBackend* get_backend() const;
+  [[nodiscard]] cluster::Node* get_node() const;
+  [[nodiscard]] const storage::Store* get_store() const;
+  [[nodiscard]] const exporter::Exporter* get_exporter() const;
 
  private:
   struct Process;
 
+  void start_exporter();
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   void handle_packet(std::size_t path_index, Bytes packet);
-  void inspect_request(const storage::IngestRequest& request);
-  void inspect_reply(const storage::IngestReply& reply);
+  [[nodiscard]] StreamObserver* find_observer(const upload::VersionKey& key) const;
+  void inspect_request(const ingest::IngestRequest& request);
+  void inspect_append(const upload::VersionKey& key, const ingest::AppendRequest& append);
+  void inspect_reply(const ingest::IngestReply& reply);
 
   World& world_;
   SimulatedServerConfig config_;
@@ -84,6 +109,7 @@ class SimulatedServer final : private Task {
   ForwardingSink sink_;
   storage::SimulatedDisk disk_;
   Duration wall_clock_offset_{};
+  std::uint64_t process_id_ = 0;
   bool is_paused_ = false;
   std::unique_ptr<Process> process_;
   ScheduledTask task_;

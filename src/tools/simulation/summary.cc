@@ -88,7 +88,7 @@ Json summarize(const Scenario& scenario, const UploadResult& result) {
                {"reinjected_share", reinjected_bytes / std::max<double>(1, workload.upload_bytes)},
                {"is_multipath", result.is_multipath},
                {"connection_count", result.client_counters.opened_connection_count},
-               {"takeover_count", result.client_counters.takeover_count},
+               {"server_change_count", result.client_counters.server_change_count},
                {"record_failure_count", result.client_counters.record_failure_count},
                {"payload_bytes", result.client_counters.payload_bytes}};
   for (std::size_t index = 0; index < result.paths.size(); ++index) {

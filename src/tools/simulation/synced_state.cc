@@ -24,22 +24,21 @@ Expected<Value> SyncedState::await_result(Start start) {
   return std::move(*result);
 }
 
-SyncedPrefix SyncedState::find_prefix(const SeededFile& file, std::uint64_t first_offset) {
+SyncedPrefix SyncedState::find_prefix(const FileLibrary& files, const upload::VersionKey& key,
+                                      std::uint64_t first_offset) {
   if (!store_) return {};
-  const storage::UploadIdentity& identity = file.get_identity();
-  const auto entry = await_result<storage::CatalogEntry>([&](auto callback) {
-    store_->find_version({identity.truck, identity.name, identity.sha256, true}, callback);
-  });
-  if (!entry) return {};
-  std::uint64_t offset = std::min(first_offset, entry->committed_offset);
-  while (offset < entry->committed_offset) {
-    const auto data = await_result<SharedBytes>(
-        [&](auto callback) { store_->read_data(*entry, offset, callback); });
-    if (!data) break;
-    if (!file.has_bytes(offset, data->view)) return {offset, entry->is_complete(), true};
+  const auto record = await_result<storage::UploadRecord>(
+      [&](auto callback) { store_->find_record(key, callback); });
+  if (!record) return {};
+  const std::uint64_t stored_size = record->copy.get_stored_size();
+  std::uint64_t offset = std::min(first_offset, stored_size);
+  while (offset < stored_size) {
+    const auto data =
+        await_result<SharedBytes>([&](auto callback) { store_->read_copy(key, offset, callback); });
+    if (!data || !files.has_bytes(key, offset, data->view)) break;
     offset += data->size();
   }
-  return {offset, entry->is_complete()};
+  return {offset, record->state.is_complete()};
 }
 
 }  // namespace haul::simulation

@@ -6,15 +6,13 @@
 #include "base/random.h"
 #include "server/storage/store.h"
 #include "tools/simulated_disk/simulated_disk.h"
-#include "tools/simulation/seeded_file.h"
+#include "tools/simulation/file_library.h"
 
 namespace haul::simulation {
 
 struct SyncedPrefix {
-  std::uint64_t size = 0;  // Of the leading bytes that can be read and are right.
-  bool is_complete = false;
-  bool ends_at_wrong_bytes = false;  // Not at the end of the copy or at a read error.  // The
-                                     // completion is recorded, whether or not all bytes are there.
+  std::uint64_t size = 0;    // Of the leading bytes that can be read and are right.
+  bool is_complete = false;  // A completion is recorded, whether or not all bytes are there.
 
   [[nodiscard]] std::string to_string() const {
     return std::to_string(size) + (is_complete ? " (complete)" : "");
@@ -29,8 +27,9 @@ class SyncedState {
  public:
   explicit SyncedState(const storage::SimulatedDisk& disk);
 
-  // Reads `file` back from `first_offset` on. Earlier bytes are taken as right.
-  SyncedPrefix find_prefix(const SeededFile& file, std::uint64_t first_offset = 0);
+  // Reads the version back from `first_offset` on. Earlier bytes are taken as right.
+  SyncedPrefix find_prefix(const FileLibrary& files, const upload::VersionKey& key,
+                           std::uint64_t first_offset = 0);
 
  private:
   template <typename Value, typename Start>

@@ -74,7 +74,10 @@ SimulatedServerConfig UploadSimulation::make_server_config() {
   config.listen.join_policy = scenario_.join_policy;
   config.handle_delivery = std::bind_front(&ProgressMonitor::handle_delivery, &monitor_);
   if (scenario_.checks_every_commit) {
-    config.handle_commit = std::bind_front(&UploadSimulation::check_commit, this);
+    config.handle_commit = [this](const CommitReport& report) {
+      check_commit(*world_.get_files().find_file(report.key), report.offset,
+                   report.seal.has_value());
+    };
   }
   return config;
 }
@@ -128,13 +131,14 @@ void UploadSimulation::check_commit(const SeededFile& file, std::uint64_t offset
                                     bool is_complete) {
   if (offset == 0 && !is_complete) return;
   std::uint64_t& verified_offset = verified_offsets_[&file];
-  const SyncedPrefix synced = SyncedState(server_.get_disk()).find_prefix(file, verified_offset);
+  const SyncedPrefix synced = SyncedState(server_.get_disk())
+                                  .find_prefix(world_.get_files(), file.get_key(), verified_offset);
   verified_offset = synced.size;
   if (synced.covers({offset, is_complete})) return;
   world_.report_violation(fmt::format(
       "P4: the server reported offset={} is_complete={} of {}, but has synced offset={} "
       "is_complete={}",
-      offset, is_complete, file.get_identity().name, synced.size, synced.is_complete));
+      offset, is_complete, file.get_key().name, synced.size, synced.is_complete));
 }
 
 void UploadSimulation::set_fault_active(const Fault& fault, bool is_active) {
@@ -233,8 +237,7 @@ void UploadSimulation::read_back_files() {
   };
   reader.list_files(server_, {}, count_answer);
   for (const SeededFile* file : files_) {
-    const storage::UploadIdentity& identity = file->get_identity();
-    reader.get_file(server_, {identity.truck, identity.name, identity.sha256, true}, count_answer);
+    reader.get_file(server_, {make_filter(*file), true}, count_answer);
   }
   if (!world_.get_scheduler().run_until(world_.get_time() + kReadBackTimeout,
                                         [&] { return answer_count == files_.size() + 1; })) {

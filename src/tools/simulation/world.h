@@ -10,8 +10,8 @@
 #include "base/random.h"
 #include "tools/emulator/network.h"
 #include "tools/history/history.h"
+#include "tools/simulation/file_library.h"
 #include "tools/simulation/scheduler.h"
-#include "tools/simulation/seeded_file.h"
 
 namespace haul::simulation {
 

@@ -1,0 +1,117 @@
+#include "tools/simulation/agent_checker.h"
+
+#include <algorithm>
+
+namespace haul::simulation {
+namespace {
+
+constexpr std::uint64_t kUnsealedSizeBound = kGibibyte;
+
+bool has_started_with(const FileInstance& instance, const upload::Seal& seal) {
+  return std::ranges::any_of(instance.contents, [&](const Buffer& content) {
+    return content.size() >= seal.size &&
+           compute_sha256(Bytes(content).first(seal.size)) == seal.sha256;
+  });
+}
+
+}  // namespace
+
+void AgentChecker::handle_open(const ingest::OpenRequest& open) {
+  auto& uploads = world_.get_history().uploads;
+  const auto [entry, is_new] =
+      attempts_.try_emplace({open.ordinal, open.key}, Attempt{uploads.size()});
+  if (!is_new) return;
+  if (!world_.get_files().has_stream(open.key)) keys_.push_back(open.key);
+  world_.get_files().add_stream(open.key);
+  auto& instances = entry->second.instances;
+  for (const FileInstance& instance : spool_.get_instances()) {
+    if (instance.names.contains(open.key.name) &&
+        instance.modification_times_ns.contains(open.modification_time_ns)) {
+      instances.push_back(&instance);
+    }
+  }
+  if (instances.empty()) {
+    world_.report_violation(fmt::format("no file had the name and modification_time_ns={} of {}",
+                                        open.modification_time_ns, describe_key(open.key)));
+  }
+  uploads.push_back({.interval = {instances.empty() ? TimePoint() : instances.front()->appeared_at},
+                     .version = to_version(open.key),
+                     .size = open.expected_sha256 ? open.expected_size : kUnsealedSizeBound,
+                     .sha256 = open.expected_sha256 ? to_hex(*open.expected_sha256) : "",
+                     .instance_number = 0});
+}
+
+void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& seal) {
+  for (const auto& [other_key, other] : attempts_) {
+    if (other_key.second == attempt.key && other.seal.value_or(seal) != seal && !may_fork_) {
+      world_.report_violation(describe_key(attempt.key) + " has two Seals");
+    }
+  }
+  Attempt& record = attempts_.at({attempt.ordinal, attempt.key});
+  record.seal = seal;
+  std::erase_if(record.instances,
+                [&](const FileInstance* instance) { return !has_started_with(*instance, seal); });
+  if (record.instances.empty()) {
+    world_.report_violation(
+        fmt::format("{} is sealed with {} bytes that its file never had at once",
+                    describe_key(attempt.key), seal.size));
+  }
+  history::Upload& upload = world_.get_history().uploads[record.history_index];
+  upload.size = seal.size;
+  upload.sha256 = to_hex(seal.sha256);
+  if (record.instances.size() == 1) upload.instance_number = record.instances.front()->number;
+}
+
+void AgentChecker::handle_completion(const CommitReport& report) {
+  Attempt& attempt = attempts_.at({report.ordinal, report.key});
+  attempt.is_complete = attempt.seal == report.seal;
+  if (may_repeat_completions_ || attempt.instances.size() != 1 ||
+      attempt.instances.front()->change_count > 1 ||
+      std::ranges::any_of(world_.get_history().removes, [&](const history::Remove& remove) {
+        return remove.selector.truck == truck_ && remove.selector.name == report.key.name;
+      })) {
+    return;
+  }
+  for (const auto& [other_key, other] : attempts_) {
+    if (&other == &attempt || !other.is_complete || other.instances != attempt.instances) continue;
+    world_.report_violation(
+        fmt::format("an unchanged file has two completions: {} with ordinal={}, and ordinal={}",
+                    describe_key(report.key), report.ordinal.value, other_key.first.value));
+  }
+}
+
+void AgentChecker::handle_fork(const upload::VersionKey& key) {
+  if (!may_fork_) world_.report_violation(describe_key(key) + " was sent with two contents");
+}
+
+void AgentChecker::handle_event(const upload::UploadEvent& event) {
+  if (event.kind == upload::EventKind::kFailed) return;
+  const Attempt& attempt =
+      attempts_.at({event.ordinal, {truck_, event.description.name, event.description.upload_id}});
+  history::Upload& upload = world_.get_history().uploads[attempt.history_index];
+  if (upload.outcome == history::Outcome::kSucceeded) return;
+  if (event.kind == upload::EventKind::kCompleted) {
+    upload.outcome = history::Outcome::kSucceeded;
+    upload.interval.answered_at = world_.get_time();
+  } else {
+    // An attempt outlives the process, which forgets its highest offset.
+    upload.reports.push_back({world_.get_time(), event.committed_offset, true});
+  }
+}
+
+void AgentChecker::check_deletion(const std::string& path, const SpoolInode& inode) {
+  const upload::Seal seal{inode.content.size(), compute_sha256(inode.content)};
+  bool is_saved = false;
+  bool is_latest = true;
+  for (const auto& [key, attempt] : attempts_) {
+    if (!attempt.seal || std::ranges::count(attempt.instances, inode.instance) == 0) continue;
+    if (attempt.seal == seal || attempt.instances.size() == 1) is_latest = attempt.seal == seal;
+    if (attempt.seal == seal && attempt.is_complete) is_saved = true;
+  }
+  if (is_saved && is_latest && inode.writer_count == 0) return;
+  world_.report_violation(fmt::format(
+      "P8: {} deleted {} with size={}, although is_saved={} is_latest={} writer_count={}", truck_,
+      path, seal.size, is_saved, is_latest, inode.writer_count));
+}
+
+}  // namespace haul::simulation

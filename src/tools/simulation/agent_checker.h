@@ -1,0 +1,48 @@
+// Checks what one agent seals and deletes against what its spool has held.
+#pragma once
+
+#include "tools/simulation/simulated_server.h"
+#include "tools/simulation/simulated_spool.h"
+#include "upload/client/client.h"
+
+namespace haul::simulation {
+
+// Learns of attempts from the requests that reach a server, and records them in the history.
+class AgentChecker final : public StreamObserver {
+ public:
+  AgentChecker(World& world, const SimulatedSpool& spool, std::string truck)
+      : world_(world), spool_(spool), truck_(std::move(truck)) {}
+
+  void handle_open(const ingest::OpenRequest& open) override;
+  void handle_seal(const CommitReport& attempt, const upload::Seal& seal) override;
+  void handle_completion(const CommitReport& report) override;
+  void handle_fork(const upload::VersionKey& key) override;
+  void handle_event(const upload::UploadEvent& event);
+  void check_deletion(const std::string& path, const SpoolInode& inode);
+
+  // Without its state, an agent may save a file twice.
+  void allow_repeated_completions() { may_repeat_completions_ = true; }
+  // With an old state, it may also send two contents under one upload id.
+  void allow_forks() { may_fork_ = may_repeat_completions_ = true; }
+  // In the order in which they were first opened.
+  [[nodiscard]] const std::vector<upload::VersionKey>& get_keys() const { return keys_; }
+
+ private:
+  struct Attempt {
+    std::size_t history_index = 0;
+    std::vector<const FileInstance*> instances;  // Each that it can belong to.
+    std::optional<upload::Seal> seal;
+    bool is_complete = false;
+  };
+  using AttemptKey = std::pair<upload::Ordinal, upload::VersionKey>;
+
+  World& world_;
+  const SimulatedSpool& spool_;
+  std::string truck_;
+  std::map<AttemptKey, Attempt> attempts_;
+  std::vector<upload::VersionKey> keys_;
+  bool may_repeat_completions_ = false;
+  bool may_fork_ = false;
+};
+
+}  // namespace haul::simulation

@@ -1,0 +1,70 @@
+#include "tools/simulation/agent_faults.h"
+
+#include "tools/simulation/random_draw.h"
+
+namespace haul::simulation {
+namespace {
+
+void stop_agent(SimulatedAgent& agent, FaultTimeline& timeline, const std::string& description) {
+  agent.kill_process();
+  timeline.begin_fault(agent.get_name() + " " + description, [&agent] { agent.start_process(); });
+}
+
+void kill_agent(SimulatedAgent& agent, FaultTimeline& timeline) {
+  stop_agent(agent, timeline, "is killed");
+}
+
+void cut_power(SimulatedAgent& agent, FaultTimeline& timeline) {
+  agent.lose_power();
+  stop_agent(agent, timeline, "loses power");
+}
+
+void restore_state(SimulatedAgent& agent, FaultTimeline& timeline) {
+  timeline.begin_fault("a backup of the state of " + agent.get_name() + " waits",
+                       [&, snapshot = agent.get_state_disk().take_snapshot()] {
+                         stop_agent(agent, timeline, "gets its old state");
+                         agent.get_state_disk().restore_snapshot(*snapshot);
+                         agent.get_checker().allow_forks();
+                       });
+}
+
+void degrade_state_disk(SimulatedAgent& agent, FaultTimeline& timeline) {
+  using Condition = std::pair<const char*, storage::DiskConditions>;
+  const auto [description, conditions] = draw_choice<Condition>(
+      timeline.get_random(), {{"fails writes", {.write_failure_probability = 1}},
+                              {"fails syncs", {.sync_failure_probability = 0.5}},
+                              {"syncs slowly", {.sync_latency = 500ms}}});
+  agent.get_state_disk().get_conditions() = conditions;
+  if (conditions.write_failure_probability + conditions.sync_failure_probability > 0) {
+    agent.get_checker().allow_repeated_completions();
+  }
+  timeline.begin_fault(fmt::format("the state disk of {} {}", agent.get_name(), description),
+                       [&agent] { agent.get_state_disk().get_conditions() = {}; });
+}
+
+void cut_modem(SimulatedAgent& agent, FaultTimeline& timeline) {
+  agent.set_link_up(false);
+  timeline.begin_fault("the modem of " + agent.get_name() + " is down",
+                       [&agent] { agent.set_link_up(true); });
+}
+
+}  // namespace
+
+void wipe_state(SimulatedAgent& agent, FaultTimeline& timeline) {
+  stop_agent(agent, timeline, "loses its state");
+  agent.get_state_disk().wipe();
+  agent.get_checker().allow_repeated_completions();
+}
+
+std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline) {
+  std::vector<FaultInjector> faults;
+  for (SimulatedAgent& agent : cluster.get_agents()) {
+    for (const auto inject : {kill_agent, kill_agent, cut_power, cut_power, cut_power, wipe_state,
+                              restore_state, degrade_state_disk, cut_modem}) {
+      faults.emplace_back([inject, &agent, &timeline] { inject(agent, timeline); });
+    }
+  }
+  return faults;
+}
+
+}  // namespace haul::simulation

@@ -1,0 +1,12 @@
+// Faults of the trucks that run an agent.
+#pragma once
+
+#include "tools/simulation/fault_timeline.h"
+#include "tools/simulation/simulated_cluster.h"
+
+namespace haul::simulation {
+
+void wipe_state(SimulatedAgent& agent, FaultTimeline& timeline);
+std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline);
+
+}  // namespace haul::simulation

@@ -1,0 +1,111 @@
+// The counterexamples of models/archive.m and models/evict.m, against the production code. The
+// numbers are those of journal/model-checking.md.
+#include "tools/simulation/testing/cluster_fixture.h"
+
+namespace haul::simulation {
+namespace {
+
+class ArchiveScheduleTest : public ClusterFixture {
+ protected:
+  ArchiveScheduleTest()
+      : ClusterFixture(
+            {.agents = {{}}, .shares_first_truck = true, .has_archive = true, .evicts = true}) {}
+
+  bool wait_for_held_requests(std::size_t count) {
+    return cluster_.run_until(30s, [&] { return archive_.get_held_request_count() >= count; });
+  }
+
+  SimulatedArchive& archive_ = cluster_.get_archive();
+};
+
+// C1: the object that a delayed DELETE will hit counts neither for the completion nor for eviction.
+TEST_F(ArchiveScheduleTest, FileIsSentAgainWhileTheDeleteOfItsObjectIsDelayed) {
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+  archive_.get_conditions().holds_deletes = true;
+  cluster_.get_operator().remove_files(cluster_.get_server(first_), {make_filter(file_x_)});
+  ASSERT_TRUE(wait_for_held_requests(1));
+  restart_server(first_, CrashKind::kKill);
+  archive_.get_conditions().holds_deletes = false;
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+  archive_.release_requests();
+  expect_latest(second_, file_x_);
+}
+
+// C2
+TEST_F(ArchiveScheduleTest, CompletionVoidsTheChecksOfAnObjectThatWasLostSince) {
+  archive_.get_conditions().holds_head_replies = true;
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_held_requests(3));
+  archive_.get_conditions().holds_head_replies = false;
+  archive_.lose_object(archive_.list_data_keys().at(0));
+  ASSERT_TRUE(upload_file(file_x_));
+  archive_.release_requests();
+  cluster_.run_for(5s);
+  expect_latest(second_, file_x_);
+}
+
+// C5
+TEST_F(ArchiveScheduleTest, PutOfADeadExporterLandsAfterTheRemoval) {
+  archive_.get_conditions().holds_writes = true;
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_held_requests(1));
+  cluster_.crash_server(first_, CrashKind::kKill);
+  ASSERT_EQ(remove_file(second_, file_x_), Outcome::kSucceeded);
+  ASSERT_TRUE(cluster_.start_server(first_));
+  cluster_.run_for(5min);
+  archive_.release_requests();
+  ASSERT_THAT(archive_.list_data_keys(), testing::SizeIs(1));
+  EXPECT_TRUE(cluster_.run_until(60s, [&] { return archive_.list_data_keys().empty(); }));
+}
+
+// C6: the second choice of a key sees another version with that name and hash.
+TEST_F(ArchiveScheduleTest, RemovalDeletesBothKeysOfOneVersion) {
+  archive_.get_conditions().holds_writes = true;
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_held_requests(1));
+  spool_file(read_content(file_x_));
+  ASSERT_TRUE(wait_for_uploads());
+  archive_.get_conditions().holds_writes = false;
+  restart_server(first_, CrashKind::kKill);
+  ASSERT_TRUE(wait_for_eviction());
+  archive_.release_requests();
+  ASSERT_THAT(archive_.list_data_keys(), testing::SizeIs(3));
+  ASSERT_EQ(remove_file(second_, file_x_), Outcome::kSucceeded);
+  EXPECT_THAT(archive_.list_data_keys(), testing::IsEmpty());
+}
+
+// C10: the rebuilt index does not know the running agent's epoch.
+TEST_F(ArchiveScheduleTest, AgentLosesItsStateAfterARebuild) {
+  ASSERT_TRUE(upload_file(cluster_.create_file(0, "other", 1000, 3)) && wait_for_eviction());
+  cluster_.lose_all_disks();
+  spool_file(read_content(file_x_));
+  ASSERT_TRUE(wait_for_uploads(60s));
+  get_agent().kill_process();
+  get_agent().get_state_disk().wipe();
+  get_agent().start_process();
+  spool_file(read_content(file_y_));
+  ASSERT_TRUE(wait_for_uploads());
+  expect_latest_size(first_, file_y_.get_seal().size);
+}
+
+TEST_F(ArchiveScheduleTest, TruckSendsTheBytesAgainAfterTheArchiveLostOrAlteredThem) {
+  for (const auto damage : {&SimulatedArchive::lose_object, &SimulatedArchive::alter_object}) {
+    ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+    (archive_.*damage)(archive_.list_data_keys().at(0));
+    ASSERT_TRUE(upload_file(file_x_));
+    expect_latest(third_, file_x_);
+  }
+}
+
+TEST_F(ArchiveScheduleTest, RebuildKeepsTheOrderAndTheRemovals) {
+  const SeededFile& file_z = cluster_.create_file(0, "clip", 1000, 3);
+  for (const SeededFile* file : {&file_x_, &file_y_, &file_x_, &file_z}) {
+    ASSERT_TRUE(upload_file(*file) && wait_for_eviction());
+  }
+  ASSERT_EQ(remove_file(first_, file_z), Outcome::kSucceeded);
+  cluster_.lose_all_disks();
+  ASSERT_TRUE(wait_until_healthy());
+  expect_latest(first_, file_x_);
+  ASSERT_TRUE(upload_file(file_y_));
+  expect_latest(second_, file_y_);
+}
+
+}  // namespace
+}  // namespace haul::simulation

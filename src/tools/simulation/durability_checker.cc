@@ -1,0 +1,140 @@
+#include "tools/simulation/durability_checker.h"
+
+#include <algorithm>
+
+#include "tools/simulation/simulated_cluster.h"
+#include "tools/simulation/synced_state.h"
+
+namespace haul::simulation {
+
+DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, double check_probability)
+    : cluster_(cluster),
+      world_(cluster.get_world()),
+      check_probability_(check_probability),
+      random_(world_.draw_seed()) {}
+
+void DurabilityChecker::check_commit(const CommitReport& report) {
+  ReportedVersion& version = reported_versions_[report.key];
+  version.offset = std::max(version.offset, report.offset);
+  if (report.seal) {
+    if (version.seal.value_or(*report.seal) != *report.seal) {
+      world_.report_violation(describe_key(report.key) + " was completed with two Seals");
+    }
+    version.seal = report.seal;
+    version.completed_ordinals.insert(report.ordinal);
+    version.completion_opened_at = std::max(version.completion_opened_at, report.opened_at);
+  } else if (report.offset == 0 || !random_.draw_bool(check_probability_)) {
+    return;
+  }
+  if (may_be_removed(report.key)) return;
+  // Only a completion, after which the truck deletes its file, needs a new check of the object.
+  const std::string deficit = find_deficit(report.key, report.offset, report.seal.has_value(),
+                                           report.seal ? report.opened_at : TimePoint(), {});
+  if (deficit.empty()) return;
+  world_.report_violation(fmt::format("P7: offset={} is_complete={} of {} was reported, but {}",
+                                      report.offset, report.seal.has_value(),
+                                      describe_key(report.key), deficit));
+}
+
+void DurabilityChecker::check_dropped_copy(std::size_t server_index,
+                                           const storage::UploadRecord& record,
+                                           storage::DropReason reason) {
+  const upload::VersionKey& key = record.key;
+  if (record.copy.get_stored_size() == 0) return;
+  const auto report = [&](const std::string& cause) {
+    world_.report_violation(fmt::format("P8: {} freed {} bytes of {} {}",
+                                        get_server_name(server_index),
+                                        record.copy.get_stored_size(), describe_key(key), cause));
+  };
+  switch (reason) {
+    case storage::DropReason::kEvicted: {
+      const std::uint64_t reader_id = cluster_.get_server(server_index).get_process_id();
+      if (world_.get_files().is_forked(key) ||
+          std::ranges::any_of(
+              cluster_.get_archive().find_objects(key, record.copy.get_intact_size()),
+              [&](const ArchivedObject* object) {
+                return object->reader_ids.contains(reader_id);
+              })) {
+        return;
+      }
+      return report("without having seen an intact object");
+    }
+    case storage::DropReason::kMismatched:
+      if (!world_.get_files().is_forked(key)) report("as mismatched, but they are the truck's");
+      return;
+    case storage::DropReason::kRemoved:
+      if (!may_be_removed(key)) report("as removed, but no operator ordered that");
+      return;
+    case storage::DropReason::kHandedOff: {
+      const std::uint64_t offset =
+          std::min(reported_versions_[key].offset, record.copy.get_intact_size());
+      if (offset == 0 || may_be_removed(key)) return;
+      const std::string deficit = find_deficit(key, offset, false, {}, server_index);
+      if (!deficit.empty()) report("after a handoff, but " + deficit);
+    }
+  }
+}
+
+void DurabilityChecker::check_deleted_object(const ArchivedObject& object) {
+  for (const upload::VersionKey& key : world_.get_files().list_keys()) {
+    if (may_be_removed(key) &&
+        std::ranges::count(cluster_.get_archive().find_objects(key, 0), &object) > 0) {
+      return;
+    }
+  }
+  for (const upload::VersionKey& key : world_.get_files().list_keys()) {
+    if (std::ranges::count(cluster_.get_archive().find_objects(key, 0), &object) > 0) {
+      return world_.report_violation(fmt::format(
+          "P8: object {} was deleted, but no operator removed {}", object.key, describe_key(key)));
+    }
+  }
+}
+
+bool DurabilityChecker::may_be_removed(const upload::VersionKey& key) const {
+  const SeededFile* file = world_.get_files().find_file(key);
+  return std::ranges::any_of(world_.get_history().removes, [&](const history::Remove& remove) {
+    const history::Selector& selector = remove.selector;
+    return remove.outcome != history::Outcome::kNotFound && selector.truck == key.truck &&
+           selector.name == key.name &&
+           (!selector.upload_id || *selector.upload_id == to_hex(key.upload_id)) &&
+           (!selector.sha256 || !file || *selector.sha256 == to_hex(file->get_seal().sha256));
+  });
+}
+
+bool DurabilityChecker::may_be_lost(const upload::VersionKey& key) const {
+  if (cluster_.is_single_server() && cluster_.get_damaged_server()) return true;
+  const auto version = reported_versions_.find(key);
+  const TimePoint since =
+      version == reported_versions_.end() ? TimePoint() : version->second.completion_opened_at;
+  return std::ranges::any_of(cluster_.get_archive().find_objects(key, 0), [&](const auto* object) {
+    return object->is_damaged && object->ended_at >= since;
+  });
+}
+
+// A damaged server may have lost its copy after acknowledging it.
+std::string DurabilityChecker::find_deficit(const upload::VersionKey& key, std::uint64_t offset,
+                                            bool is_complete, TimePoint since,
+                                            std::optional<std::size_t> excluded_index) {
+  const int required_count =
+      (cluster_.is_single_server() ? 1 : 2) - (cluster_.get_damaged_server() ? 1 : 0);
+  const bool has_object =
+      cluster_.get_shape().evicts &&
+      std::ranges::any_of(cluster_.get_archive().find_objects(key, offset),
+                          [&](const ArchivedObject* object) { return object->ended_at >= since; });
+  int copy_count = has_object ? required_count : 0;
+  int completion_count = is_complete ? 0 : required_count;
+  std::string copies;
+  for (const std::size_t index : cluster_.list_servers_by_preference(key.truck)) {
+    if (std::min(copy_count, completion_count) >= required_count) return {};
+    if (index == excluded_index) continue;
+    const SyncedPrefix prefix = SyncedState(std::as_const(cluster_.get_server(index)).get_disk())
+                                    .find_prefix(world_.get_files(), key);
+    if (prefix.size >= offset) ++copy_count;
+    if (prefix.is_complete) ++completion_count;
+    copies += fmt::format(" {}={}", get_server_name(index), prefix.to_string());
+  }
+  if (std::min(copy_count, completion_count) >= required_count) return {};
+  return fmt::format("has_object={} and the disks have synced{}", has_object, copies);
+}
+
+}  // namespace haul::simulation

@@ -1,0 +1,54 @@
+// Compares each commit (P4, P7) and each deletion (P8) with what the disks and the archive hold.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "tools/simulation/simulated_server.h"
+
+namespace haul::simulation {
+
+class SimulatedCluster;
+
+// Everything that trucks were told about one version.
+struct ReportedVersion {
+  std::uint64_t offset = 0;
+  std::optional<upload::Seal> seal;
+  std::set<upload::Ordinal> completed_ordinals;
+  TimePoint completion_opened_at;  // The latest Open that led to a completion.
+};
+
+// It reads synced blocks and objects, and trusts no server's record of them.
+class DurabilityChecker {
+ public:
+  // Checks every completion, and the share `check_probability` of the other commits.
+  DurabilityChecker(SimulatedCluster& cluster, double check_probability);
+
+  void check_commit(const CommitReport& report);
+  void check_dropped_copy(std::size_t server_index, const storage::UploadRecord& record,
+                          storage::DropReason reason);
+  void check_deleted_object(const ArchivedObject& object);
+
+  [[nodiscard]] const std::map<upload::VersionKey, ReportedVersion>& get_reported_versions() const {
+    return reported_versions_;
+  }
+  // Whether an operator has begun a removal that can select the version.
+  [[nodiscard]] bool may_be_removed(const upload::VersionKey& key) const;
+  // Whether the promises' assumption has failed, because a fault hit what may be the only copy: an
+  // object after the version's last upload, or the disk of a single server.
+  [[nodiscard]] bool may_be_lost(const upload::VersionKey& key) const;
+
+ private:
+  // Empty if enough disks other than `excluded_index` have synced the prefix, or an object has had
+  // it since `since`. Otherwise it describes what the disks have.
+  std::string find_deficit(const upload::VersionKey& key, std::uint64_t offset, bool is_complete,
+                           TimePoint since, std::optional<std::size_t> excluded_index);
+
+  SimulatedCluster& cluster_;
+  World& world_;
+  double check_probability_;
+  SeededRandom random_;
+  std::map<upload::VersionKey, ReportedVersion> reported_versions_;
+};
+
+}  // namespace haul::simulation

@@ -1,0 +1,37 @@
+// The beginnings and ends of the random faults of one run.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "tools/simulation/world.h"
+
+namespace haul::simulation {
+
+using FaultInjector = std::function<void()>;
+
+class FaultTimeline {
+ public:
+  explicit FaultTimeline(World& world) : world_(world), random_(world.draw_seed()) {}
+
+  SeededRandom& get_random() { return random_; }
+  void log_event(const std::string& description);
+  // Logs `description` with a random duration, after which `undo` runs.
+  void begin_fault(const std::string& description, std::function<void()> undo);
+  // Runs every pending `undo` now.
+  void end_faults();
+  // One line per event, with its time.
+  [[nodiscard]] const std::string& get_log() const { return log_; }
+
+ private:
+  void end_fault(std::uint64_t number);
+
+  World& world_;
+  SeededRandom random_;
+  std::uint64_t fault_count_ = 0;
+  std::map<std::uint64_t, std::function<void()>> pending_undos_;
+  std::string log_;
+};
+
+}  // namespace haul::simulation

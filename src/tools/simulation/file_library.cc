@@ -1,0 +1,71 @@
+#include "tools/simulation/file_library.h"
+
+#include <algorithm>
+
+namespace haul::simulation {
+namespace {
+
+// Whether `data` can continue `content` at `offset`.
+bool is_compatible(const Buffer& content, std::uint64_t offset, Bytes data) {
+  if (offset > content.size()) return false;
+  const std::size_t size = std::min<std::uint64_t>(data.size(), content.size() - offset);
+  return to_string_view(Bytes(content).subspan(offset, size)) == to_string_view(data.first(size));
+}
+
+}  // namespace
+
+const SeededFile& FileLibrary::add_file(const SeededFile& file) {
+  return files_.try_emplace(file.get_key(), file).first->second;
+}
+
+const SeededFile* FileLibrary::find_file(const upload::VersionKey& key) const {
+  const auto found = files_.find(key);
+  return found == files_.end() ? nullptr : &found->second;
+}
+
+bool FileLibrary::extend_stream(const upload::VersionKey& key, std::uint64_t offset, Bytes data) {
+  std::vector<Buffer>& contents = streams_.at(key);
+  bool is_consistent = false;
+  for (Buffer& content : contents) {
+    if (!is_compatible(content, offset, data)) continue;
+    is_consistent = true;
+    content.resize(std::max<std::uint64_t>(content.size(), offset + data.size()));
+    std::ranges::copy(data, MutableBytes(content).subspan(offset).begin());
+  }
+  if (is_consistent) return true;
+  for (Buffer content : std::vector(contents)) {
+    content.resize(offset);
+    content.insert(content.end(), data.begin(), data.end());
+    contents.push_back(std::move(content));
+  }
+  return false;
+}
+
+bool FileLibrary::is_forked(const upload::VersionKey& key) const {
+  return has_stream(key) && streams_.at(key).size() > 1;
+}
+
+std::vector<upload::VersionKey> FileLibrary::list_keys() const {
+  std::vector<upload::VersionKey> keys;
+  keys.reserve(files_.size() + streams_.size());
+  for (const auto& [key, file] : files_) keys.push_back(key);
+  for (const auto& [key, contents] : streams_) keys.push_back(key);
+  return keys;
+}
+
+bool FileLibrary::has_bytes(const upload::VersionKey& key, std::uint64_t offset, Bytes data) const {
+  if (const SeededFile* file = find_file(key)) return file->has_bytes(offset, data);
+  return has_stream(key) && std::ranges::any_of(streams_.at(key), [&](const Buffer& content) {
+           return offset + data.size() <= content.size() && is_compatible(content, offset, data);
+         });
+}
+
+history::Version to_version(const upload::VersionKey& key) {
+  return {key.truck, key.name, to_hex(key.upload_id)};
+}
+
+std::string describe_key(const upload::VersionKey& key) {
+  return fmt::format("truck={} name={} upload_id={}", key.truck, key.name, to_hex(key.upload_id));
+}
+
+}  // namespace haul::simulation

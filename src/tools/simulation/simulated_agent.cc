@@ -1,0 +1,121 @@
+#include "tools/simulation/simulated_agent.h"
+
+#include "tools/simulation/random_draw.h"
+#include "transport/tls/authority/authority.h"
+
+namespace haul::simulation {
+namespace {
+
+constexpr tls::UnixTime kCertificateMarginSeconds = 86'400;
+
+}  // namespace
+
+SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShape& shape)
+    : world_(world),
+      shape_(shape),
+      random_(world.draw_seed()),
+      spool_(std::make_shared<SimulatedSpool>(world, shape.is_fat)),
+      checker_(world, *spool_, config.name),
+      state_disk_(world.draw_seed()),
+      host_(world, std::move(config)) {
+  spool_->get_observer() = {
+      .handle_access = [](const InodePtr&) {},
+      .handle_change =
+          [this](const std::string& path) {
+            if (!agent_ || random_.draw_bool(shape_.lost_notification_probability)) return;
+            schedule_action([this, path] { agent_->handle_change(path, false); });
+          },
+      .handle_agent_deletion = std::bind_front(&AgentChecker::check_deletion, &checker_)};
+}
+
+void SimulatedAgent::start_process() {
+  if (agent_) return;
+  agent::AgentConfig config{
+      .file_system = spool_,
+      .client = host_.start_process(),
+      .identity = {.name = get_name(),
+                   .not_before = tls::kSimulatedWallTime.seconds - kCertificateMarginSeconds,
+                   .not_after = tls::kSimulatedWallTime.seconds + kCertificateMarginSeconds}};
+  config.spool.rules = {
+      .rules = {{.pattern = "*.log", .settle_time = shape_.log_settle_time, .follows = true}},
+      .default_rule = {.settle_time = shape_.settle_time}};
+  auto agent = agent::Agent::open(
+      world_.get_time(),
+      {host_.get_driver(), *this, state_disk_, [this] { return spool_->get_system_time(); },
+       [this](TimePoint, const upload::UploadEvent& event) { checker_.handle_event(event); }},
+      std::move(config));
+  if (!agent) return world_.report_violation("an agent cannot start: " + agent.error().message);
+  agent_ = std::move(*agent);
+  report_link_devices();
+  host_.set_application(*this);
+}
+
+void SimulatedAgent::set_link_up(bool is_up) {
+  TruckLink link = host_.get_config().links.front();
+  link.is_up = is_up;
+  host_.set_link(0, std::move(link));
+  if (agent_) report_link_devices();
+}
+
+void SimulatedAgent::report_link_devices() {
+  std::vector<agent::LinkDevice> devices;
+  for (const TruckLink& link : host_.get_config().links) {
+    if (link.is_up) devices.push_back({link.name});
+  }
+  agent_->set_link_devices(std::move(devices));
+}
+
+void SimulatedAgent::kill_process() {
+  agent_.reset();
+  actions_.clear();
+  state_disk_.kill_process();
+  host_.kill_process();
+}
+
+void SimulatedAgent::lose_power() {
+  kill_process();
+  state_disk_.lose_power();
+  spool_->lose_power();
+}
+
+storage::SimulatedDisk& SimulatedAgent::get_state_disk() {
+  host_.wake();
+  return state_disk_;
+}
+
+std::string SimulatedAgent::describe_state() const {
+  std::string text = fmt::format("{}: is_fat={} last_error='{}' files:", get_name(), shape_.is_fat,
+                                 agent_ ? agent_->get_status().last_error : "not running");
+  for (const auto& [path, inode] : spool_->get_files()) {
+    text += fmt::format(" {} ({} bytes)", path, inode->content.size());
+  }
+  return text;
+}
+
+void SimulatedAgent::process(TimePoint now) {
+  while (!actions_.empty() && actions_.begin()->first <= now) {
+    actions_.extract(actions_.begin()).mapped()();
+  }
+  state_disk_.process(now);
+  agent_->process(now);
+}
+
+TimePoint SimulatedAgent::get_next_deadline() const {
+  return std::min({actions_.empty() ? kNever : actions_.begin()->first,
+                   state_disk_.get_next_deadline(), agent_->get_next_deadline()});
+}
+
+void SimulatedAgent::submit(std::function<void()> job, std::function<void()> completion) {
+  schedule_action([this, job = std::move(job), completion = std::move(completion)]() mutable {
+    job();
+    schedule_action(std::move(completion));
+  });
+}
+
+void SimulatedAgent::schedule_action(std::function<void()> action) {
+  actions_.emplace(world_.get_time() + draw_log_uniform(random_, 20us, shape_.max_job_delay),
+                   std::move(action));
+  host_.wake();
+}
+
+}  // namespace haul::simulation

@@ -1,0 +1,256 @@
+#include "tools/simulation/simulated_spool.h"
+
+#include <algorithm>
+
+#include "transport/tls/authority/authority.h"
+
+namespace haul::simulation {
+namespace {
+
+constexpr std::uint64_t kDevice = 1;
+
+bool is_prefix(const Buffer& prefix, const Buffer& content) {
+  return to_string_view(content).starts_with(to_string_view(prefix));
+}
+
+}  // namespace
+
+class SimulatedSpool::Descriptor final : public agent::SpoolFile {
+ public:
+  Descriptor(SimulatedSpool& spool, InodePtr inode) : spool_(spool), inode_(std::move(inode)) {}
+  ~Descriptor() override { release_lease(); }
+
+  Expected<upload::FileStat> read_stat() override {
+    spool_.observer_.handle_access(inode_);
+    return inode_->stat;
+  }
+  Expected<std::size_t> read(std::uint64_t offset, MutableBytes output) override {
+    spool_.observer_.handle_access(inode_);
+    const Bytes content = inode_->content;
+    if (offset >= content.size()) return 0;
+    const std::size_t size = std::min(output.size(), content.size() - offset);
+    std::ranges::copy(content.subspan(offset, size), output.begin());
+    return size;
+  }
+  [[nodiscard]] agent::FileTraits get_traits() const override {
+    return {.has_persistent_inode = !spool_.is_fat_};
+  }
+  Expected<bool> acquire_lease() override {
+    spool_.observer_.handle_access(inode_);
+    release_lease();
+    if (inode_->writer_count > 0) return false;
+    ++inode_->lease_count;
+    leased_open_count_ = inode_->write_open_count;
+    return true;
+  }
+  bool release_lease() override {
+    if (!leased_open_count_) return true;
+    --inode_->lease_count;
+    return std::exchange(leased_open_count_, std::nullopt) == inode_->write_open_count;
+  }
+  Expected<> sync() override {
+    inode_->synced_content = inode_->content;
+    return {};
+  }
+
+ private:
+  SimulatedSpool& spool_;
+  InodePtr inode_;
+  std::optional<std::uint64_t> leased_open_count_;
+};
+
+Duration SimulatedSpool::get_system_time() const {
+  return std::chrono::seconds(tls::kSimulatedWallTime.seconds) +
+         world_.get_time().time_since_epoch();
+}
+
+// Linux takes timestamps from a clock that advances with the timer tick, at an arbitrary phase.
+std::int64_t SimulatedSpool::get_timestamp() const {
+  const Duration now = get_system_time();
+  return (is_fat_ ? now - now % 2s : now - now % 4ms - 123ns).count();
+}
+
+InodePtr SimulatedSpool::create_file(const std::string& path, Buffer content) {
+  const bool replaces_file = files_.contains(path);
+  auto inode = std::make_shared<SpoolInode>();
+  inode->stat = {
+      .device = kDevice, .inode = ++last_inode_number_, .birth_time_ns = get_timestamp()};
+  start_instance(*inode, path);
+  write_file(*inode, std::move(content));
+  change_entry({}, path, inode);
+  if (replaces_file) states_before_unsynced_changes_.clear();
+  return inode;
+}
+
+void SimulatedSpool::start_instance(SpoolInode& inode, const std::string& path) {
+  inode.instance =
+      &instances_.emplace_back(FileInstance{instances_.size() + 1, world_.get_time(), {path}});
+}
+
+void SimulatedSpool::write_file(SpoolInode& inode, Buffer content) {
+  inode.content = std::move(content);
+  inode.stat.size = inode.content.size();
+  inode.stat.modification_time_ns = inode.stat.change_time_ns = get_timestamp();
+  FileInstance& instance = *inode.instance;
+  ++instance.change_count;
+  instance.modification_times_ns.insert(inode.stat.modification_time_ns);
+  if (!instance.contents.empty() && is_prefix(instance.contents.back(), inode.content)) {
+    instance.contents.pop_back();
+  }
+  instance.contents.push_back(inode.content);
+}
+
+// FAT has no change time of its own.
+void SimulatedSpool::change_attributes(SpoolInode& inode) {
+  ++inode.instance->change_count;
+  if (!is_fat_) inode.stat.change_time_ns = get_timestamp();
+}
+
+void SimulatedSpool::copy_and_truncate(const std::string& path, const std::string& copy_path) {
+  SpoolInode& original = *files_.at(path);
+  auto copy = std::make_shared<SpoolInode>();
+  copy->stat = {.device = kDevice, .inode = ++last_inode_number_, .birth_time_ns = get_timestamp()};
+  copy->instance = original.instance;
+  copy->instance->names.insert(copy_path);
+  write_file(*copy, original.content);
+  change_entry({}, copy_path, copy);
+  start_instance(original, path);
+  write_file(original, {});
+  sync_everything();
+}
+
+void SimulatedSpool::move_file(const std::string& old_path, const std::string& new_path) {
+  const InodePtr inode = files_.at(old_path);
+  inode->instance->names.insert(new_path);
+  change_attributes(*inode);
+  change_entry(old_path, new_path, inode);
+}
+
+void SimulatedSpool::delete_file(const std::string& path) {
+  change_attributes(*files_.at(path));
+  change_entry(path, {}, nullptr);
+  states_before_unsynced_changes_.clear();
+}
+
+void SimulatedSpool::close_writer(const InodePtr& inode) {
+  --inode->writer_count;
+  for (const auto& [path, file] : files_) {
+    if (file == inode) observer_.handle_change(path);
+  }
+}
+
+void SimulatedSpool::sync_everything() {
+  states_before_unsynced_changes_.clear();
+  for (const auto& [path, inode] : files_) inode->synced_content = inode->content;
+}
+
+void SimulatedSpool::lose_power() {
+  ++boot_count_;
+  states_before_unsynced_changes_.push_back(files_);
+  files_ =
+      states_before_unsynced_changes_[random_.draw_below(states_before_unsynced_changes_.size())];
+  for (const auto& [path, inode] : files_) {
+    inode->writer_count = 0;
+    if (is_fat_) inode->stat.inode = ++last_inode_number_;
+    if (inode->content == inode->synced_content || random_.draw_bool(0.3)) continue;
+    Buffer content = inode->synced_content;
+    if (is_prefix(content, inode->content)) {
+      const std::size_t tail_size = random_.draw_below(inode->content.size() - content.size());
+      const Bytes prefix = Bytes(inode->content).first(content.size() + tail_size);
+      content.assign(prefix.begin(), prefix.end());
+      // The new size can reach the disk before the data does.
+      if (random_.draw_bool(0.2)) content.resize(inode->content.size());
+    }
+    write_file(*inode, std::move(content));
+  }
+  sync_everything();
+}
+
+void SimulatedSpool::change_entry(const std::string& old_path, const std::string& new_path,
+                                  const InodePtr& inode) {
+  states_before_unsynced_changes_.push_back(files_);
+  files_.erase(old_path);
+  if (inode) files_[new_path] = inode;
+  if (!old_path.empty()) observer_.handle_change(old_path);
+  if (inode) observer_.handle_change(new_path);
+}
+
+Expected<InodePtr> SimulatedSpool::access_file(const std::string& path) {
+  if (files_.contains(path)) observer_.handle_access(InodePtr(files_.at(path)));
+  if (!files_.contains(path)) return make_error(ErrorCause::kNotFound, "no file {}", path);
+  return files_.at(path);
+}
+
+Expected<std::vector<agent::DirectoryEntry>> SimulatedSpool::list_directory(
+    const std::string& directory) {
+  if (!directory.empty() && !directories_.contains(directory)) {
+    return make_error(ErrorCause::kNotFound, "no directory {}", directory);
+  }
+  std::vector<agent::DirectoryEntry> entries;
+  const auto add_entry = [&](const std::string& path, bool is_directory) {
+    if (path.starts_with(directory) && path.find('/', directory.size()) == std::string::npos) {
+      entries.push_back({path.substr(directory.size()), is_directory});
+    }
+  };
+  for (const std::string& path : directories_) add_entry(path.substr(0, path.size() - 1), true);
+  for (const auto& [path, inode] : files_) add_entry(path, false);
+  if (random_.draw_bool(0.5)) std::ranges::reverse(entries);
+  return entries;
+}
+
+Expected<upload::FileStat> SimulatedSpool::read_stat(const std::string& path) {
+  return access_file(path).map([](const InodePtr& inode) { return inode->stat; });
+}
+
+Expected<std::shared_ptr<agent::SpoolFile>> SimulatedSpool::open_file(const std::string& path) {
+  const auto inode = access_file(path);
+  HAUL_TRY(inode);
+  return std::make_shared<Descriptor>(*this, *inode);
+}
+
+Expected<bool> SimulatedSpool::create_directory(const std::string& directory) {
+  return directories_.insert(directory).second;
+}
+
+Expected<> SimulatedSpool::remove_directory(const std::string& directory) {
+  const auto entries = list_directory(directory);
+  HAUL_TRY(entries);
+  if (!entries->empty()) return make_error(ErrorCause::kFailed, "{} is not empty", directory);
+  directories_.erase(directory);
+  states_before_unsynced_changes_.clear();
+  return {};
+}
+
+Expected<> SimulatedSpool::sync_directory(const std::string& /*directory*/) {
+  states_before_unsynced_changes_.clear();
+  return {};
+}
+
+Expected<bool> SimulatedSpool::rename_file(const std::string& old_path, const std::string& new_path,
+                                           bool may_replace) {
+  const auto inode = access_file(old_path);
+  HAUL_TRY(inode);
+  if (files_.contains(new_path)) {
+    if (!may_replace) return false;
+    observer_.handle_agent_deletion(new_path, *files_.at(new_path));
+  }
+  if (!is_fat_) (*inode)->stat.change_time_ns = get_timestamp();
+  (*inode)->instance->names.insert(new_path);
+  change_entry(old_path, new_path, *inode);
+  return true;
+}
+
+Expected<> SimulatedSpool::remove_file(const std::string& path) {
+  const auto inode = access_file(path);
+  HAUL_TRY(inode);
+  observer_.handle_agent_deletion(path, **inode);
+  change_entry(path, {}, nullptr);
+  return {};
+}
+
+Expected<agent::SpoolSpace> SimulatedSpool::read_space() {
+  return agent::SpoolSpace{
+      .capacity_bytes = 64 * kGibibyte, .free_bytes = 32 * kGibibyte, .device = kDevice};
+}
+
+}  // namespace haul::simulation

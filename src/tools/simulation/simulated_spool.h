@@ -1,0 +1,107 @@
+// A truck's spool in memory: coarse timestamps, leases, and a power loss that undoes unsynced
+// changes.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "tools/simulation/world.h"
+#include "truck/agent/spool_file_system.h"
+
+namespace haul::simulation {
+
+// Everything that one file has been since it appeared.
+struct FileInstance {
+  std::uint64_t number = 0;  // From 1, in order of appearance.
+  TimePoint appeared_at;
+  std::set<std::string> names;
+  std::set<std::int64_t> modification_times_ns;
+  std::vector<Buffer> contents;    // Without those that only grew into the next one.
+  std::uint64_t change_count = 0;  // By programs other than the agent.
+};
+
+struct SpoolInode {
+  upload::FileStat stat;
+  Buffer content;
+  Buffer synced_content;
+  FileInstance* instance = nullptr;
+  std::size_t writer_count = 0;
+  std::size_t lease_count = 0;
+  std::uint64_t write_open_count = 0;  // Each one breaks the leases.
+};
+
+using InodePtr = std::shared_ptr<SpoolInode>;
+
+struct SpoolObserver {
+  // Before each system call of the agent on that file, so that a writer can act between any two.
+  std::function<void(const InodePtr& inode)> handle_access;
+  std::function<void(const std::string& path)> handle_change;
+  std::function<void(const std::string& path, const SpoolInode& inode)> handle_agent_deletion;
+};
+
+// Directory changes become durable in order, as in a journaling file system.
+class SimulatedSpool final : public agent::SpoolFileSystem {
+ public:
+  // On FAT, timestamps count in 2 s, and inode numbers change with each power loss.
+  SimulatedSpool(World& world, bool is_fat)
+      : world_(world), is_fat_(is_fat), random_(world.draw_seed()) {}
+
+  SpoolObserver& get_observer() { return observer_; }
+  [[nodiscard]] Duration get_system_time() const;
+  [[nodiscard]] const std::map<std::string, InodePtr>& get_files() const { return files_; }
+  [[nodiscard]] const std::deque<FileInstance>& get_instances() const { return instances_; }
+  // Rises with each power loss, which also closes every file.
+  [[nodiscard]] std::uint64_t get_boot_count() const { return boot_count_; }
+
+  // What other programs do. create_file() replaces an existing file atomically.
+  InodePtr create_file(const std::string& path, Buffer content);
+  void write_file(SpoolInode& inode, Buffer content);
+  void change_attributes(SpoolInode& inode);
+  // Copies the file and truncates it, as logrotate does. The copy continues its instance.
+  void copy_and_truncate(const std::string& path, const std::string& copy_path);
+  void move_file(const std::string& old_path, const std::string& new_path);
+  void delete_file(const std::string& path);
+  void close_writer(const InodePtr& inode);
+  void sync_everything();
+  void lose_power();
+
+  Expected<std::vector<agent::DirectoryEntry>> list_directory(
+      const std::string& directory) override;
+  Expected<upload::FileStat> read_stat(const std::string& path) override;
+  Expected<std::shared_ptr<agent::SpoolFile>> open_file(const std::string& path) override;
+  Expected<bool> create_directory(const std::string& directory) override;
+  Expected<> remove_directory(const std::string& directory) override;
+  Expected<> sync_directory(const std::string& directory) override;
+  Expected<bool> rename_file(const std::string& old_path, const std::string& new_path,
+                             bool may_replace) override;
+  Expected<> remove_file(const std::string& path) override;
+  Expected<> discard_saved_file(const std::string& path,
+                                const std::string& /*saved_path*/) override {
+    return remove_file(path);
+  }
+  Expected<> prepare_discard(const std::string& /*directory*/) override { return {}; }
+  Expected<agent::SpoolSpace> read_space() override;
+
+ private:
+  class Descriptor;
+
+  [[nodiscard]] std::int64_t get_timestamp() const;
+  Expected<InodePtr> access_file(const std::string& path);
+  void start_instance(SpoolInode& inode, const std::string& path);
+  void change_entry(const std::string& old_path, const std::string& new_path,
+                    const InodePtr& inode);
+
+  World& world_;
+  bool is_fat_;
+  SeededRandom random_;
+  SpoolObserver observer_;
+  std::deque<FileInstance> instances_;
+  std::map<std::string, InodePtr> files_;
+  std::vector<std::map<std::string, InodePtr>> states_before_unsynced_changes_;
+  std::set<std::string> directories_;
+  std::uint64_t last_inode_number_ = 0;
+  std::uint64_t boot_count_ = 0;
+};
+
+}  // namespace haul::simulation

@@ -1,0 +1,152 @@
+// The counterexamples of models/order.m, tombstone.m and growing.m, against the production code.
+// The numbers are those of journal/model-checking.md.
+#include "tools/simulation/testing/cluster_fixture.h"
+
+namespace haul::simulation {
+namespace {
+
+class VersionScheduleTest : public ClusterFixture {
+ protected:
+  VersionScheduleTest()
+      : ClusterFixture({.agents = {{}}, .shares_first_truck = true, .has_archive = true}) {}
+
+  // The next upload's data and Seal reach only first_, until end_delay().
+  void begin_delay() {
+    cluster_.set_peer_links(first_, LinkState::kHolding);
+    cluster_.run_for(200ms);
+    cluster_.set_reachable_by_trucks(first_, false);
+  }
+  void end_delay() {
+    isolate_server(first_, false);
+    cluster_.run_for(10s);
+  }
+  void send_and_cancel(const SeededFile& file) {
+    bool has_arrived = false;
+    auto& handler = cluster_.get_server(first_).get_config().handle_delivery;
+    handler = [&](const SeededFile&, std::uint64_t) { has_arrived = true; };
+    for (const std::size_t index : {second_, third_})
+      cluster_.set_reachable_by_trucks(index, false);
+    cluster_.get_truck(0).enqueue_file(file);
+    EXPECT_TRUE(cluster_.run_until(30s, [&] { return has_arrived; }));
+    handler = nullptr;
+    begin_delay();
+    ASSERT_FALSE(cluster_.are_trucks_idle());
+    cluster_.cancel_uploads(0);
+    cluster_.run_for(1ms);
+    for (const std::size_t index : {second_, third_}) cluster_.set_reachable_by_trucks(index, true);
+    cluster_.get_truck(0).start_process();
+  }
+  InodePtr spool_and_kill(const Buffer& content) {
+    cluster_.run_for(5s);
+    InodePtr inode = spool_file(content);
+    EXPECT_TRUE(
+        cluster_.run_until(30s, [&] { return !get_agent().get_checker().get_keys().empty(); }));
+    begin_delay();
+    get_agent().kill_process();
+    EXPECT_FALSE(get_agent().is_spool_empty());
+    return inode;
+  }
+  void restart_agent_and_drain() {
+    get_agent().start_process();
+    EXPECT_TRUE(wait_for_uploads());
+    end_delay();
+  }
+
+  const SeededFile& small_file_ = cluster_.create_file(0, "clip", 2000, 3);
+};
+
+// C3a
+TEST_F(VersionScheduleTest, AgentWritesToReplicasThatDoNotKnowTheLastSend) {
+  cluster_.run_for(5s);
+  isolate_server(second_, true);
+  ASSERT_TRUE(upload_file(file_x_));
+  isolate_server(third_, true);
+  restart_server(first_, CrashKind::kWipe);
+  set_links_between(first_, second_, LinkState::kUp);
+  spool_file(Buffer(1000, 'y'));
+  ASSERT_TRUE(wait_for_uploads());
+  for (const std::size_t index : {second_, third_}) isolate_server(index, false);
+  ASSERT_TRUE(wait_until_healthy());
+  expect_latest_size(third_, 1000);
+}
+
+// C3b
+TEST_F(VersionScheduleTest, SealOfAKilledSendArrivesAfterTheAgentsFile) {
+  send_and_cancel(small_file_);
+  spool_file(Buffer(1000, 'y'));
+  ASSERT_TRUE(wait_for_uploads());
+  end_delay();
+  expect_latest_size(first_, 1000);
+}
+
+TEST_F(VersionScheduleTest, SealOfAKilledSendArrivesAfterTheNextSend) {
+  send_and_cancel(small_file_);
+  ASSERT_TRUE(upload_file(file_y_));
+  end_delay();
+  expect_latest(first_, file_y_);
+}
+
+// C3c
+TEST_F(VersionScheduleTest, AgentSavesAfterASendWithOneReplicaDownAndOneRestarted) {
+  cluster_.run_for(5s);
+  ASSERT_TRUE(upload_file(file_x_));
+  cluster_.crash_server(third_, CrashKind::kKill);
+  restart_server(first_, CrashKind::kKill);
+  spool_file(Buffer(1000, 'y'));
+  EXPECT_TRUE(wait_for_uploads(3s));
+  ASSERT_TRUE(cluster_.start_server(third_) && wait_until_healthy());
+  expect_latest_size(third_, 1000);
+}
+
+// C4
+TEST_F(VersionScheduleTest, AttemptThatTheRemovalDidNotReadStaysRemoved) {
+  send_and_cancel(small_file_);
+  ASSERT_TRUE(upload_file(small_file_));
+  ASSERT_EQ(remove_file(second_, small_file_), Outcome::kSucceeded);
+  end_delay();
+  EXPECT_EQ(get_latest(first_), Outcome::kNotFound);
+}
+
+// C7. The agent's checker reports an id with two contents.
+TEST_F(VersionScheduleTest, FileIsRewrittenWhileItsAppendIsDelayed) {
+  const InodePtr inode = spool_and_kill(Buffer(400'000, 'a'));
+  get_agent().get_spool().write_file(*inode, Buffer(400'000, 'b'));
+  restart_agent_and_drain();
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(2));
+}
+
+// C8
+TEST_F(VersionScheduleTest, FileGrowsWhileItsSealIsDelayed) {
+  const InodePtr inode = spool_and_kill(Buffer(1000, 'a'));
+  get_agent().get_spool().write_file(*inode, Buffer(2000, 'a'));
+  restart_agent_and_drain();
+  expect_latest_size(first_, 2000);
+}
+
+TEST_F(VersionScheduleTest, RestartAfterTheSealCausesNoSecondEvent) {
+  spool_and_kill(Buffer(1000, 'a'));
+  restart_agent_and_drain();
+  cluster_.run_for(5min);
+  EXPECT_EQ(cluster_.get_webhook().get_event_count(), 1U);
+}
+
+// C9. The checker reports a Seal of mixed content, and the deletion of unsaved bytes.
+TEST_F(VersionScheduleTest, FileIsRewrittenBeforeEachSystemCallOfTheAgent) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  int remaining_call_count = -1;
+  spool.get_observer().handle_access = [&](const InodePtr& inode) {
+    if (inode->lease_count > 0 || !spool.get_files().contains("clip")) return;
+    if (remaining_call_count-- == 0) spool.write_file(*inode, Buffer(inode->content.size(), 'b'));
+  };
+  int call_index = 0;
+  for (; remaining_call_count < 0; ++call_index) {
+    remaining_call_count = call_index;
+    spool_file(Buffer(600'000 + static_cast<std::size_t>(call_index), 'a'));
+    ASSERT_TRUE(wait_for_uploads(60s)) << "call_index=" << call_index;
+  }
+  EXPECT_GT(call_index, 5);
+  spool.get_observer().handle_access = [](const InodePtr&) {};
+}
+
+}  // namespace
+}  // namespace haul::simulation
