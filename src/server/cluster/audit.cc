@@ -77,8 +77,10 @@ void Audit::release_copy(const storage::UploadRecord& record) {
   ++scan_->pending_count;
   auto erase_if_replicated = [this,
                               record](const Expected<CommittedVersion, SyncFailure>& version) {
-    const bool is_replicated = version && (version->state.is_covered(record.state.latest_attempt) ||
-                                           version->intact_size >= record.copy.get_stored_size());
+    const bool is_replicated =
+        version && (version->state.is_covered(record.state.latest_attempt) ||
+                    version->intact_size >= std::max(record.copy.get_stored_size(),
+                                                     copies_.describe_copy(record).intact_size));
     if (!version || (!is_replicated && version->intact_size < version->size)) schedule_rescan();
     if (!is_replicated || scan_->map_version != context_.get_map_version())
       return finish_page_item();

@@ -35,7 +35,7 @@ TEST_F(CatchUpTest, WipedReplicaAndLaggingReplicaDoNotReportAbsence) {
   EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
   cluster_.run_for(5s);
   for (std::size_t index = 0; index < 3; ++index) {
-    EXPECT_TRUE(cluster_.find_record(index, file_).is_verified) << index;
+    EXPECT_TRUE(cluster_.find_record(index, file_).copy.is_verified()) << index;
   }
 }
 
@@ -57,35 +57,56 @@ TEST_F(CatchUpTest, AcknowledgementOfAWipedIncarnationDoesNotCount) {
   // Server 0 is the entry server and the second to sync. Server 2 never receives the bytes.
   bool is_wiped = false;
   cluster_.set_filter([&](std::size_t from, std::size_t to, const PeerMessage& message) {
-    const auto* request = std::get_if<UploadRequest>(&message.body);
+    const auto* request = std::get_if<WriteRequest>(&message.body);
     const auto* changes = std::get_if<ChangesReply>(&message.body);
     if (std::holds_alternative<ReadReply>(message.body)) return false;
     if (changes != nullptr) return changes->changes.empty();
-    return request == nullptr || (to == 1 ? !is_wiped : !request->data && from == 0);
+    return request == nullptr || (to == 1 ? !is_wiped : request->chunks.empty() && from == 0);
   });
-  const storage::WriterId writer = cluster_.open_writer(0, {file_.identity});
+  const ingest::WriterId writer = cluster_.open_writer(0, file_);
   ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer).opened.has_value(); }));
   cluster_.get_disk(0).get_conditions().sync_latency = 1s;
   cluster_.append_range(writer, file_, 0, 100'000);
   cluster_.run_for(200ms);
-  ASSERT_EQ(cluster_.find_record(1, file_).stored_size, 100'000U);
+  ASSERT_EQ(cluster_.find_record(1, file_).copy.get_stored_size(), 100'000U);
   is_wiped = true;
   cluster_.wipe_server(1);
   ASSERT_TRUE(cluster_.wait_for_catch_up(1, 500ms));
   cluster_.run_for(4s);
-  ASSERT_EQ(cluster_.find_record(0, file_).stored_size, 100'000U);
+  ASSERT_EQ(cluster_.find_record(0, file_).copy.get_stored_size(), 100'000U);
   EXPECT_EQ(cluster_.get_log(writer).committed_offset, 0U);
 }
 
-TEST_F(CatchUpTest, ResumesFromTheTrucksOffsetWhileCatchUpIsImpossible) {
+TEST_F(CatchUpTest, RunningAgentSavesWithOneReplicaDownAndASecondRestarted) {
   ASSERT_EQ(cluster_.upload_prefix(0, file_, 200'000).committed_offset, 200'000U);
   cluster_.cut_power(2);
-  cluster_.wipe_server(1);
-  const storage::WriterId writer = cluster_.open_writer(1, {file_.identity, 1, 200'000});
-  cluster_.append_range(writer, file_, 200'000, 400'000);
-  EXPECT_TRUE(
-      cluster_.run_until([&] { return cluster_.get_log(writer).committed_offset == 400'000; }, 3s));
+  cluster_.cut_power(1);
+  cluster_.start_server(1);
+  const TimePoint start = cluster_.get_time();
+  const TestFile next_file = make_test_file("next", 1000);
+  EXPECT_TRUE(cluster_.upload_file(1, file_).is_completed);
+  EXPECT_TRUE(cluster_.upload_file(0, next_file).is_completed);
+  EXPECT_LT(cluster_.get_time() - start, 1s);
   EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kUnavailable));
+  EXPECT_TRUE(has_error(cluster_.reserve_ordinal(0, {"truck"}), ErrorCause::kUnavailable));
+  cluster_.start_server(2);
+  EXPECT_TRUE(is_content(cluster_.read_file(2, next_file), next_file));
+}
+
+TEST_F(CatchUpTest, ReplicaNeverReportsItsCopiesCompleteWhileFilesAreMissing) {
+  const auto is_reported_complete = [&] {
+    const NodeStatus status = cluster_.get_node(2).get_status();
+    return status.unready_cause.empty() && !status.is_auditing && status.pending_repair_count == 0;
+  };
+  cluster_.run_for(5s);
+  ASSERT_TRUE(is_reported_complete());
+  EXPECT_TRUE(cluster_.get_node(2).get_status(cluster_.get_time() + 2s).is_auditing);
+  upload_without(2, file_);
+  cluster_.run_for(1s);
+  cluster_.isolate_servers({});
+  for (int count = 0; count < 1000 && !is_reported_complete(); ++count) cluster_.run_for(10ms);
+  ASSERT_TRUE(is_reported_complete());
+  EXPECT_TRUE(cluster_.find_record(2, file_).copy.is_verified());
 }
 
 TEST_F(CatchUpTest, SurvivesPowerLossOfAllServers) {
@@ -141,8 +162,8 @@ TEST_F(CatchUpTest, RepairNeitherRevivesARemovedFileNorDeletesItsSuccessor) {
   cluster_.isolate_servers({});
   cluster_.run_for(5s);
   EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
-  EXPECT_EQ(cluster_.find_record(2, file_).state.generation, 2U);
-  EXPECT_TRUE(cluster_.find_record(2, file_).is_verified);
+  EXPECT_EQ(cluster_.find_record(2, file_).state.get_generation(), 2U);
+  EXPECT_TRUE(cluster_.find_record(2, file_).copy.is_verified());
 }
 
 TEST_F(CatchUpTest, DamagedCopyIsBypassedAndRepaired) {
@@ -151,7 +172,7 @@ TEST_F(CatchUpTest, DamagedCopyIsBypassedAndRepaired) {
   ASSERT_TRUE(cluster_.get_disk(0).flip_bit("data-"));
   EXPECT_TRUE(is_content(cluster_.read_file(0, file_), file_));
   cluster_.run_for(5s);
-  EXPECT_EQ(cluster_.get_node(0).get_status().counters.repaired_byte_count, file_.identity.size);
+  EXPECT_EQ(cluster_.get_node(0).get_status().counters.repaired_byte_count, file_.seal.size);
   cluster_.isolate_servers({1});
   EXPECT_TRUE(is_content(cluster_.read_file(0, file_), file_));
 }
@@ -162,9 +183,8 @@ TEST_F(CatchUpTest, LossOfEveryCopyIsAnExplicitErrorAndTheTruckCanSendAgain) {
   for (std::size_t index = 0; index < 3; ++index) {
     ASSERT_TRUE(cluster_.get_disk(index).flip_bit("data-"));
   }
-  EXPECT_FALSE(cluster_.read_file(0, file_));
-  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kFailed));
-  EXPECT_TRUE(cluster_.upload_file(1, file_).failure.value().should_reopen);
+  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kDamaged));
+  EXPECT_EQ(cluster_.list_uploads(0).value().at(0).committed_offset, file_.seal.size);
   EXPECT_TRUE(cluster_.upload_file(1, file_).is_completed);
   EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
 }
@@ -185,6 +205,34 @@ TEST(RepairTest, DoesNotRepeatAReadWhoseSourceIsBusyButAnswers) {
   EXPECT_EQ(read_count, 1U);
   cluster.run_for(1s);
   EXPECT_GT(read_count, 1U);
+}
+
+class FullReplicaTest : public CatchUpTest {
+ protected:
+  FullReplicaTest() {
+    cluster_.get_disk(2).get_conditions().capacity_bytes = kMebibyte;
+    cluster_.run_for(5s);
+    EXPECT_TRUE(cluster_.upload_file(0, large_file_).is_completed);
+    cluster_.run_for(30s);
+    EXPECT_EQ(cluster_.get_node(2).get_status().pending_repair_count, 1U);
+  }
+
+  const TestFile large_file_ = make_test_file("large", 3'000'000);
+};
+
+TEST_F(FullReplicaTest, FetchesNothingUntilItHasSpace) {
+  EXPECT_EQ(cluster_.get_node(2).get_status().counters.repaired_byte_count, 0U);
+  cluster_.get_disk(2).get_conditions() = {};
+  cluster_.run_for(15s);
+  EXPECT_TRUE(cluster_.find_record(2, large_file_).copy.is_verified());
+}
+
+TEST_F(FullReplicaTest, RemovalThatItCannotStoreIsNoLoss) {
+  cluster_.get_disk(2).get_conditions().write_failure_probability = 1;
+  ASSERT_TRUE(cluster_.remove_file(0, large_file_));
+  cluster_.get_disk(2).get_conditions().capacity_bytes = kGibibyte;
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.get_node(2).get_status().counters.unrepairable_count, 0U);
 }
 
 TEST(RepairTest, KeepsToItsRate) {

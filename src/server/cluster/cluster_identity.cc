@@ -53,7 +53,12 @@ std::optional<ClusterId> ClusterIdentity::find_peer_id() const {
   std::set<ClusterId> seen_ids;
   for (const ServerId peer : context_.links.list_peers()) {
     const ServerCondition& condition = context_.links.find_link(peer)->get_condition();
-    if (!condition.cluster_id) continue;
+    // The founder waits only for members.
+    const ServerEntry* server =
+        context_.placement ? context_.placement->find_server(peer) : nullptr;
+    if (!condition.cluster_id ||
+        (context_.placement && (server == nullptr || !server->is_member())))
+      continue;
     const bool is_repeated = !seen_ids.insert(*condition.cluster_id).second;
     if ((context_.placement && condition.map_fingerprint == context_.condition.map_fingerprint) ||
         (is_repeated && metadata_.is_blank())) {
@@ -92,10 +97,13 @@ void ClusterIdentity::read_archive_id() {
 
 void ClusterIdentity::create_id(const std::optional<ClusterId>& archive_id) {
   needs_archive_id_ = false;
+  const bool has_rebuilding_peer = std::ranges::any_of(
+      context_.links.list_peers(),
+      [&](ServerId peer) { return context_.links.find_link(peer)->get_condition().is_rebuilding; });
   ClusterId id;
   context_.random.fill_bytes(id);
   std::copy_n(hash_members(context_.placement->get_map()).begin(), kOriginSize, id.begin());
-  if (archive_id && (context_.config.is_single || prefers_archive_id_ ||
+  if (archive_id && (context_.config.is_single || prefers_archive_id_ || has_rebuilding_peer ||
                      std::equal(id.begin(), id.begin() + kOriginSize, archive_id->begin()))) {
     metadata_.set_cluster_id(*archive_id);
   } else if (!metadata_.get_cluster_id()) {

@@ -19,28 +19,28 @@ class HandoffTest : public ::testing::Test {
   void expect_placed_files(std::initializer_list<std::size_t> running) {
     cluster_.run_for(10s);
     for (const TestFile& file : files_) {
-      const std::vector<std::size_t> replicas = cluster_.get_replicas(file.identity.truck);
+      const std::vector<std::size_t> replicas = cluster_.get_replicas(file.key.truck);
       for (const std::size_t index : running) {
-        EXPECT_EQ(cluster_.find_record(index, file).is_verified,
+        EXPECT_EQ(cluster_.find_record(index, file).copy.is_verified(),
                   std::ranges::count(replicas, index) == 1)
-            << file.identity.truck << " on server " << index;
+            << file.key.truck << " on server " << index;
       }
       EXPECT_TRUE(is_content(cluster_.read_file(*running.begin(), file), file));
     }
   }
 
-  ClusterMap plan_addition() {
-    return add_server(cluster_.get_map(), cluster_.make_entry(4)).value();
-  }
+  ClusterMap add_spare() { return add_server(cluster_.get_map(), cluster_.make_entry(4)).value(); }
 
-  TestCluster cluster_{{.server_count = 4, .spare_count = 1}};
+  TestCluster cluster_{
+      {.server_count = 4, .spare_count = 1, .archive = std::make_shared<TestArchiveContent>()}};
   std::vector<TestFile> files_;
 };
 
 TEST_F(HandoffTest, AddsAndDrainsAServer) {
-  cluster_.publish_map(plan_addition());
+  cluster_.publish_map(add_spare());
   EXPECT_TRUE(
-      has_error(drain_server(cluster_.get_map(), "server-0", false), ErrorCause::kUnavailable));
+      has_error(plan_drain(cluster_.get_map(), cluster_.collect_reports(), "server-0", false),
+                ErrorCause::kUnavailable));
   ASSERT_TRUE(cluster_.run_handoff());
   expect_placed_files({0, 1, 2, 3, 4});
   cluster_.publish_map(drain_server(cluster_.get_map(), "server-0", false).value());
@@ -58,14 +58,14 @@ TEST_F(HandoffTest, ReplacesAServerThatStaysLost) {
 
 TEST_F(HandoffTest, AddsAServerWhileAnotherIsDown) {
   cluster_.cut_power(1);
-  cluster_.publish_map(plan_addition());
+  cluster_.publish_map(add_spare());
   ASSERT_TRUE(cluster_.run_handoff());
   cluster_.start_server(1);
   expect_placed_files({0, 1, 2, 3, 4});
 }
 
 TEST_F(HandoffTest, AbandonsAJoiningServerThatDies) {
-  cluster_.publish_map(plan_addition());
+  cluster_.publish_map(add_spare());
   cluster_.cut_power(4);
   ASSERT_FALSE(cluster_.run_handoff(5s));
   cluster_.publish_map(
@@ -83,13 +83,69 @@ TEST_F(HandoffTest, InterruptedHandoffStillReadsFromTheFirstDepartingReplica) {
   }
   ASSERT_GT(files_.size(), 24U);
   cluster_.cut_power(4);
-  cluster_.publish_map(plan_addition());
-  cluster_.publish_map(interrupt_handoff(cluster_.get_map(), "server-4", false).value());
+  cluster_.publish_map(add_spare());
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-4", false).value());
   cluster_.wipe_server(1);
   cluster_.start_server(4);
   cluster_.isolate_servers({});
   ASSERT_TRUE(cluster_.run_handoff());
   expect_placed_files({0, 1, 2, 3});
+}
+
+TEST_F(HandoffTest, CancelledDrainKeepsWhatWasCommittedMeanwhile) {
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-0", false).value());
+  cluster_.run_for(2s);
+  cluster_.isolate_servers({0});
+  for (std::size_t index = 0; index < 24; ++index) {
+    files_.push_back(make_test_file("late", 20'000, index, fmt::format("truck-{}", index)));
+    ASSERT_TRUE(cluster_.upload_file(1, files_.back()).is_completed);
+  }
+  cluster_.isolate_servers({});
+  cluster_.publish_map(
+      plan_addition(cluster_.get_map(), cluster_.collect_reports(), cluster_.make_entry(0))
+          .value());
+  for (const TestFile& file : files_) EXPECT_TRUE(is_content(cluster_.read_file(0, file), file));
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 1, 2, 3});
+}
+
+TEST_F(HandoffTest, AdditionInterruptsTheDrainOfADeadServer) {
+  cluster_.cut_power(0);
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ReadReply>(message.body);
+  });
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-0", false).value());
+  ASSERT_FALSE(cluster_.run_handoff(5s));
+  cluster_.publish_map(
+      plan_addition(cluster_.get_map(), cluster_.collect_reports(), cluster_.make_entry(4))
+          .value());
+  cluster_.set_filter(nullptr);
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({1, 2, 3, 4});
+}
+
+TEST_F(HandoffTest, OldMapFromARestoredEtcdDoesNotMakeAWipedServerCurrent) {
+  const ClusterMap old_map = cluster_.get_map();
+  cluster_.publish_map(add_spare());
+  cluster_.run_for(2s);
+  const auto moved_file = std::ranges::find_if(files_, [&](const TestFile& file) {
+    return std::ranges::count(cluster_.get_replicas(file.key.truck), 4U) > 0;
+  });
+  const TestFile file = make_test_file("late", 20'000, 1, moved_file->key.truck);
+  std::vector<std::size_t> staying = cluster_.get_replicas(file.key.truck);
+  std::erase(staying, 4U);
+  cluster_.isolate_servers({staying[0], 4});
+  ASSERT_TRUE(cluster_.upload_file(4, file).is_completed);
+
+  cluster_.cut_power(staying[0]);
+  cluster_.wipe_server(4, /*knows_map=*/false);
+  ASSERT_TRUE(cluster_.get_node(4).update_map(old_map));
+  cluster_.isolate_servers({});
+  cluster_.run_for(5s);
+  ASSERT_EQ(cluster_.get_node(4).get_status().map_version, cluster_.get_map().version);
+  EXPECT_TRUE(has_error(cluster_.read_file(staying[1], file), ErrorCause::kUnavailable));
+  cluster_.start_server(staying[0]);
+  EXPECT_TRUE(is_content(cluster_.read_file(staying[1], file), file));
 }
 
 TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
@@ -104,32 +160,28 @@ TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
 
 TEST_F(HandoffTest, FormerReplicaKeepsTheOnlyRecordOfAnEvictedUpload) {
   const TestFile& file = files_.front();
-  const std::size_t former = cluster_.get_replicas(file.identity.truck)[0];
-  ASSERT_TRUE(cluster_.wait_for_result<void>([&](auto callback) {
-    cluster_.get_node(former).replicate_state(
-        file.identity,
-        {.generation = 1, .export_record = storage::ExportRecord{file.identity.size, "key"}},
-        callback);
-  }));
-  ASSERT_TRUE(cluster_.wait_for_result<storage::UploadRecord>([&](auto callback) {
-    cluster_.get_store(former).drop_data(file.identity, 1, /*only_if_exported=*/false, callback);
-  }));
+  const std::size_t former = cluster_.get_replicas(file.key.truck)[0];
+  cluster_.export_prefix(file, file.seal.size, /*should_evict=*/true);
+  ClusterMap map = cluster_.get_map();
+  map.cluster_id = cluster_.get_node(former).get_cluster_id();
+  cluster_.publish_map(map);
   cluster_.cut_power(former);
   for (std::size_t index = 0; index < 4; ++index) {
     if (index != former) cluster_.wipe_server(index);
   }
   cluster_.publish_map(
       drain_server(cluster_.get_map(), cluster_.make_entry(former).name, true).value());
-  ASSERT_TRUE(cluster_.run_handoff());
+  ASSERT_TRUE(cluster_.run_handoff())
+      << cluster_.get_node((former + 1) % 4).get_status().unready_cause;
   cluster_.start_server(former);
   cluster_.run_for(10s);
-  EXPECT_TRUE(cluster_.find_record(former, file).is_fully_exported());
+  EXPECT_NE(cluster_.find_record(former, file).state.find_object(), nullptr);
 }
 
 TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {
   const TestFile file = make_test_file("large", 2'000'000);
   const std::size_t entry = cluster_.get_replicas("truck")[0];
-  const storage::WriterId writer = cluster_.open_writer(entry, {file.identity});
+  const ingest::WriterId writer = cluster_.open_writer(entry, file);
   cluster_.append_range(writer, file, 0, 1'000'000);
   cluster_.run_for(20ms);
   cluster_.publish_map(
@@ -144,7 +196,7 @@ TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {
 TEST_F(HandoffTest, AppendsThatAMapChangeDroppedAreSentAgainAtOnce) {
   const TestFile file = make_test_file("large", 8'000'000);
   const std::size_t entry = cluster_.get_replicas("truck")[0];
-  const storage::WriterId writer = cluster_.open_writer(entry, {file.identity});
+  const ingest::WriterId writer = cluster_.open_writer(entry, file);
   cluster_.append_range(writer, file, 0, 6'000'000);
   cluster_.run_for(1s);
   ClusterMap map = cluster_.get_map();
@@ -173,7 +225,7 @@ TEST_F(HandoffTest, OldMapCannotCommitEvenWithAReplicaThatForgotTheNewOne) {
   cluster_.cut_power(restored);
   cluster_.get_disk(restored).restore_snapshot(*image);
   cluster_.start_server(restored, /*knows_map=*/false);
-  const storage::WriterId writer = cluster_.open_writer(stale, {file.identity, 1, 100'000});
+  const ingest::WriterId writer = cluster_.open_writer(stale, file);
   cluster_.append_range(writer, file, 100'000, 150'000);
   cluster_.run_for(10s);
   EXPECT_LE(cluster_.get_log(writer).committed_offset, 100'000U);

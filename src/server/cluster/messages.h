@@ -285,7 +285,8 @@ struct ServerHealth {
   bool is_failing = false;     // Its store cannot commit, or its peers cannot reach it.
   std::uint32_t delay_us = 0;  // What it adds to each commit of the trucks that enter through it.
   std::uint64_t entry_bytes_per_second = 0;
-  HAUL_FIELDS(is_failing, delay_us, entry_bytes_per_second)
+  std::uint32_t peak_delay_us = 0;  // Includes a rise that has not lasted yet.
+  HAUL_FIELDS(is_failing, delay_us, entry_bytes_per_second, peak_delay_us)
 };
 
 // What every frame says about its sender.

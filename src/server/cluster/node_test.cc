@@ -19,9 +19,9 @@ TEST(NodeTest, EveryServerAcceptsAndReturnsEveryTruck) {
     EXPECT_EQ(cluster.list_uploads(entry).value().size(), files.size());
   }
   for (const TestFile& file : files) {
-    const std::vector<std::size_t> replicas = cluster.get_replicas(file.identity.truck);
+    const std::vector<std::size_t> replicas = cluster.get_replicas(file.key.truck);
     for (std::size_t index = 0; index < 5; ++index) {
-      EXPECT_EQ(cluster.find_record(index, file).is_verified,
+      EXPECT_EQ(cluster.find_record(index, file).copy.is_verified(),
                 std::ranges::count(replicas, index) == 1);
     }
   }
@@ -30,14 +30,14 @@ TEST(NodeTest, EveryServerAcceptsAndReturnsEveryTruck) {
 
 TEST(NodeTest, ListsInPagesWithoutGapsOrRepeats) {
   TestCluster cluster({.server_count = 6});
-  std::set<storage::UploadIdentity> expected;
+  std::set<VersionKey> expected;
   for (std::size_t index = 0; index < 150; ++index) {
     const TestFile file = make_test_file(std::to_string(index), 10, 1, std::to_string(index % 11));
     ASSERT_TRUE(cluster.upload_file(index % 6, file).is_completed);
-    expected.insert(file.identity);
+    expected.insert(file.key);
   }
   const auto entries = cluster.list_uploads(0, {.limit = 7}).value();
-  EXPECT_TRUE(std::ranges::equal(entries, expected, {}, &storage::CatalogEntry::identity));
+  EXPECT_TRUE(std::ranges::equal(entries, expected, {}, &catalog::CatalogEntry::key));
   EXPECT_EQ(cluster.list_uploads(1, {.truck = "3", .limit = 5}).value().size(), 14U);
 }
 
@@ -50,7 +50,7 @@ TEST(NodeTest, OneSyncCommitsNothing) {
   EXPECT_EQ(log.committed_offset, 0U);
   EXPECT_TRUE(log.failure.value().should_reopen);
   EXPECT_EQ(log.unreleased_bytes, 0U);
-  EXPECT_TRUE(cluster.find_record(0, file).is_verified);
+  EXPECT_TRUE(cluster.find_record(0, file).copy.is_verified());
 }
 
 TEST(NodeTest, ResumesOnAnotherServerAfterTheEntryServerDies) {
@@ -60,9 +60,8 @@ TEST(NodeTest, ResumesOnAnotherServerAfterTheEntryServerDies) {
   cluster.cut_power(0);
   EXPECT_TRUE(is_prefix(cluster.read_file(2, file), file, 400'000));
   const TimePoint start = cluster.get_time();
-  const WriterLog log = cluster.upload_file(1, file);
-  EXPECT_EQ(log.opened.value().committed_offset, 400'000U);
-  EXPECT_TRUE(log.is_completed);
+  EXPECT_EQ(cluster.upload_prefix(1, file, 0).opened.value().committed_offset, 400'000U);
+  EXPECT_TRUE(cluster.upload_file(1, file).is_completed);
   EXPECT_LT(cluster.get_time() - start, 100ms);
 }
 
@@ -71,8 +70,8 @@ TEST(NodeTest, BlockedReplicaCostsNoLatencyAndBoundedMemory) {
                                 .max_replica_buffered_bytes = 2 * kMebibyte}});
   const auto time_upload = [&](const TestFile& file) {
     const TimePoint start = cluster.get_time();
-    const storage::WriterId writer = cluster.open_writer(0, {file.identity});
-    for (std::uint64_t offset = 0; offset < file.identity.size; offset += 500'000) {
+    const ingest::WriterId writer = cluster.open_writer(0, file);
+    for (std::uint64_t offset = 0; offset < file.seal.size; offset += 500'000) {
       cluster.append_range(writer, file, offset, offset + 500'000);
       EXPECT_TRUE(cluster.run_until([&] { return cluster.get_log(writer).unreleased_bytes == 0; }));
     }
@@ -87,14 +86,14 @@ TEST(NodeTest, BlockedReplicaCostsNoLatencyAndBoundedMemory) {
 
   cluster.get_disk(2).get_conditions().is_blocked = false;
   cluster.run_for(5s);
-  EXPECT_TRUE(cluster.find_record(2, file).is_verified);
+  EXPECT_TRUE(cluster.find_record(2, file).copy.is_verified());
 }
 
 TEST(NodeTest, LaggingReplicaTakesOverWhenAnotherDies) {
   TestCluster cluster;
   const TestFile file = make_test_file("file", 3'000'000);
   cluster.isolate_servers({2});
-  const storage::WriterId writer = cluster.open_writer(0, {file.identity});
+  const ingest::WriterId writer = cluster.open_writer(0, file);
   cluster.append_range(writer, file, 0, 2'000'000);
   ASSERT_TRUE(
       cluster.run_until([&] { return cluster.get_log(writer).committed_offset == 2'000'000; }));
@@ -105,11 +104,7 @@ TEST(NodeTest, LaggingReplicaTakesOverWhenAnotherDies) {
 
 TEST(NodeTest, CompletesThroughLossAndDuplication) {
   TestCluster cluster({.server_count = 4});
-  SeededRandom random(7);
-  cluster.set_filter([&](std::size_t from, std::size_t to, const PeerMessage& message) {
-    if (random.draw_bool(0.1)) cluster.deliver_message(from, to, message);
-    return random.draw_bool(0.9);
-  });
+  cluster.set_loss_probability(0.1);
   for (std::size_t index = 0; index < 20; ++index) {
     const TestFile file = make_test_file("file", 700'000, index, std::to_string(index));
     ASSERT_TRUE(cluster.upload_file(index % 4, file).is_completed) << index;
@@ -117,30 +112,64 @@ TEST(NodeTest, CompletesThroughLossAndDuplication) {
   }
 }
 
-TEST(NodeTest, OrdersVersionsByTheirLastCompletion) {
-  TestCluster cluster;
-  const TestFile first = make_test_file("name", 1000, 1);
-  const TestFile second = make_test_file("name", 1000, 2);
-  std::size_t isolated = 0;
-  for (const TestFile* file : {&first, &second, &first}) {
-    cluster.isolate_servers({isolated});
-    ASSERT_TRUE(cluster.upload_file((isolated + 1) % 3, *file).is_completed);
-    isolated = (isolated + 1) % 3;
-    cluster.isolate_servers({isolated});
-    EXPECT_TRUE(is_content(cluster.read_version((isolated + 1) % 3, {"truck", "name"}), *file));
-  }
+TEST(NodeTest, SmallFileTakesOneMessageToEachReplicaAndOneBack) {
+  TestCluster cluster({.spare_count = 1});
+  std::size_t request_count = 0;
+  std::size_t status_count = 0;
+  cluster.set_filter([&](std::size_t, std::size_t, const PeerMessage& message) {
+    const auto* request = std::get_if<WriteRequest>(&message.body);
+    request_count += request != nullptr && !request->is_last ? 1 : 0;
+    status_count += std::holds_alternative<WriteStatus>(message.body) ? 1 : 0;
+    return true;
+  });
+  const WriterLog log = cluster.upload_file(3, make_test_file("file", 2000));
+  EXPECT_EQ(log.opened.value().committed_offset, 0U);
+  EXPECT_TRUE(log.is_completed);
+  cluster.run_for(1s);
+  EXPECT_EQ(request_count, 3U);
+  EXPECT_EQ(status_count, 3U);
 }
 
-TEST(NodeTest, HashMismatchEndsTheGeneration) {
+TEST(NodeTest, RepeatsNoRequestToSlowReplicas) {
   TestCluster cluster;
-  const TestFile file = make_test_file("file", 300'000, 1);
-  const TestFile altered{file.identity, make_test_file("file", 300'000, 2).content};
-  const WriterLog failed = cluster.upload_file(0, altered);
-  EXPECT_EQ(failed.failure.value().error.cause, ErrorCause::kFailed);
-  EXPECT_TRUE(has_error(cluster.read_file(1, file), ErrorCause::kNotFound));
-  const WriterLog log = cluster.upload_file(1, file);
-  EXPECT_EQ(log.opened.value().generation, 2U);
-  EXPECT_TRUE(log.is_completed);
+  for (std::size_t index = 0; index < 3; ++index)
+    cluster.get_disk(index).get_conditions().sync_latency = 3s;
+  std::size_t request_count = 0;
+  cluster.set_filter([&](std::size_t, std::size_t, const PeerMessage& message) {
+    const auto* request = std::get_if<WriteRequest>(&message.body);
+    request_count += request != nullptr && !request->is_last ? 1 : 0;
+    return true;
+  });
+  EXPECT_TRUE(cluster.upload_file(0, make_test_file("file", 2000)).is_completed);
+  EXPECT_EQ(request_count, 2U);
+}
+
+TEST(NodeTest, ReplicaThatLagsBrieflyNeedsNoRepair) {
+  TestCluster cluster({.node = {.max_peer_unacknowledged_bytes = 512 * kKibibyte}});
+  cluster.set_send_delay(2, 50ms);
+  const TestFile file = make_test_file("file", 6'000'000);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  EXPECT_FALSE(cluster.find_record(2, file).copy.is_verified());
+  cluster.run_for(5s);
+  EXPECT_TRUE(cluster.find_record(2, file).copy.is_verified());
+  EXPECT_EQ(cluster.get_node(2).get_status().counters.repaired_byte_count, 0U);
+}
+
+TEST(NodeTest, SingleServerIsAReplicaSetOfOne) {
+  TestCluster cluster({.server_count = 1});
+  const TestFile file = make_test_file("file", 500'000);
+  const upload::Ordinal ordinal = cluster.reserve_ordinal(0, {"truck", "file"}).value();
+  ASSERT_EQ(cluster.upload_prefix(0, file, 200'000, ordinal).committed_offset, 200'000U);
+  cluster.cut_power(0);
+  cluster.start_server(0);
+  EXPECT_TRUE(is_prefix(cluster.read_file(0, file), file, 200'000));
+  EXPECT_GT(cluster.reserve_ordinal(0, {"truck", "file"}).value(), ordinal);
+  EXPECT_EQ(cluster.upload_prefix(0, file, 0).opened.value().committed_offset, 200'000U);
+  EXPECT_TRUE(cluster.upload_file(0, file).is_completed);
+  EXPECT_TRUE(is_content(cluster.read_file(0, file), file));
+  EXPECT_TRUE(cluster.remove_file(0, file));
+  EXPECT_TRUE(cluster.list_uploads(0).value().empty());
+  EXPECT_EQ(cluster.get_frame_count(), 0U);
 }
 
 TEST(NodeTest, OneFullDiskIsToleratedAndTwoRefuse) {
@@ -150,16 +179,16 @@ TEST(NodeTest, OneFullDiskIsToleratedAndTwoRefuse) {
   EXPECT_TRUE(cluster.upload_file(1, make_test_file("first", 3'000'000)).is_completed);
   cluster.get_disk(2).get_conditions().capacity_bytes = 4 * kMebibyte;
   cluster.run_for(5s);
-  const storage::FailedReply failure =
+  const ingest::FailedReply failure =
       cluster.upload_file(0, make_test_file("second", 3'000'000)).failure.value();
-  EXPECT_EQ(failure.error.cause, ErrorCause::kUnavailable);
+  EXPECT_EQ(failure.error.cause, ErrorCause::kNoSpace);
   EXPECT_FALSE(failure.should_reopen);
 }
 
 TEST(NodeTest, OversizedUploadIsRefusedPermanently) {
   TestCluster cluster({.store = {.max_upload_bytes = 1000}});
   const WriterLog log = cluster.upload_file(0, make_test_file("file", 1001));
-  EXPECT_EQ(log.failure.value().error.cause, ErrorCause::kFailed);
+  EXPECT_EQ(log.failure.value().error.cause, ErrorCause::kLimitExceeded);
 }
 
 TEST(NodeTest, ExportRecordNeedsTwoReplicas) {
@@ -168,9 +197,9 @@ TEST(NodeTest, ExportRecordNeedsTwoReplicas) {
   ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
   const auto replicate = [&] {
     return cluster.wait_for_result<void>([&](auto callback) {
-      cluster.get_node(0).replicate_state(
-          file.identity, {.generation = 1, .export_record = storage::ExportRecord{1000, "key"}},
-          callback);
+      const storage::ExportRecord object{
+          .key = "key", .attempt = {cluster.take_ordinal()}, .size = 1000};
+      cluster.get_node(0).commit_state(file.key, {.exports = {object}}, callback);
     });
   };
   cluster.isolate_servers({0});
@@ -178,19 +207,19 @@ TEST(NodeTest, ExportRecordNeedsTwoReplicas) {
   cluster.isolate_servers({1});
   EXPECT_TRUE(replicate());
   EXPECT_EQ(cluster.list_uploads(2).value().at(0).export_key, "key");
-  EXPECT_EQ(cluster.get_node(cluster.get_replicas("truck")[0]).get_export_delay(file.identity), 0s);
+  EXPECT_EQ(cluster.get_node(cluster.get_replicas("truck")[0]).get_replica_rank("truck"), 0U);
 }
 
 TEST(NodeTest, IdleTrafficIsLinearInTheServerCount) {
-  const auto count_messages_per_server = [](std::size_t server_count) {
+  const auto count_frames_per_server = [](std::size_t server_count) {
     TestCluster cluster({.server_count = server_count, .partition_count = 512});
     cluster.run_for(1s);
-    const std::uint64_t initial_count = cluster.get_message_count();
+    const std::uint64_t initial_count = cluster.get_frame_count();
     cluster.run_for(20s);
-    return static_cast<double>(cluster.get_message_count() - initial_count) /
+    return static_cast<double>(cluster.get_frame_count() - initial_count) /
            static_cast<double>(server_count);
   };
-  EXPECT_LE(count_messages_per_server(24), count_messages_per_server(6) * 1.1);
+  EXPECT_LE(count_frames_per_server(24), count_frames_per_server(6) * 1.1);
 }
 
 }  // namespace

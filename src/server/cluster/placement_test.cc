@@ -48,12 +48,11 @@ TEST(PlacementTest, OneChangeMovesAtMostOneReplicaOfAPartition) {
           drain_server(map, "server-2", false).value()}) {
       const Placement after(next);
       for (PartitionIndex index = 0; index < map.partition_count; ++index) {
-        ReplicaSet replicas = after.get_partitions()[index];
-        if (replicas.gaining) {
-          std::ranges::replace(replicas.servers, *replicas.gaining, replicas.departing.at(0));
-        }
-        ASSERT_TRUE(
-            std::ranges::is_permutation(replicas.servers, before.get_partitions()[index].servers));
+        const ReplicaSet& replicas = after.get_partitions()[index];
+        ASSERT_EQ(replicas.departing.size(), replicas.is_moving() ? 1U : 0U);
+        ASSERT_TRUE(std::ranges::is_permutation(
+            replicas.is_moving() ? replicas.earlier_sets.at(0).servers : replicas.servers,
+            before.get_partitions()[index].servers));
       }
     }
   }
@@ -61,8 +60,8 @@ TEST(PlacementTest, OneChangeMovesAtMostOneReplicaOfAPartition) {
 
 TEST(PlacementTest, LostServerIsNoSourceThroughAnyInterruptedHandoff) {
   ClusterMap map = add_server(make_map(4, 1), make_server(4, 0)).value();
-  map = interrupt_handoff(map, "server-4", /*is_lost=*/false).value();
-  const Placement placement(interrupt_handoff(map, "server-3", /*is_lost=*/true).value());
+  map = drain_server(map, "server-4", /*is_lost=*/false).value();
+  const Placement placement(drain_server(map, "server-3", /*is_lost=*/true).value());
   std::set<ServerId> departing;
   for (const ReplicaSet& replicas : placement.get_partitions())
     departing.insert(replicas.departing.begin(), replicas.departing.end());
@@ -95,9 +94,33 @@ TEST(SupervisionTest, ReplacementStopsWhenManyServersAreMissing) {
   EXPECT_FALSE(is_replaced(40, 5));
 }
 
-TEST(PlacementTest, ListsEachSourceOnce) {
-  const ReplicaSet replicas{.servers = {1, 2, 3}, .gaining = 1, .departing = {4, 5, 4, 2}};
-  EXPECT_EQ(replicas.list_sources(1), (std::vector<ServerId>{2, 3, 4, 5}));
+TEST(SupervisionTest, StartsNoHandoffThatWouldFillADisk) {
+  const ClusterMap map = make_map(4, 1);
+  const auto make_reports = [](std::uint64_t free_bytes, std::uint64_t spare_free_bytes) {
+    ServerReports reports{
+        {"server-4", {.is_alive = true, .space = DiskSpace{0, spare_free_bytes}}}};
+    for (const char* name : {"server-1", "server-2", "server-3"}) {
+      reports[name] = {.is_alive = true, .space = DiskSpace{900, free_bytes}};
+    }
+    return reports;
+  };
+  EXPECT_TRUE(plan_automatic_change(map, make_reports(450, 0), true));
+  EXPECT_FALSE(plan_automatic_change(map, make_reports(300, 0), true));
+  EXPECT_EQ(plan_drain(map, make_reports(300, 0), "server-0", false).error().cause,
+            ErrorCause::kNoSpace);
+  EXPECT_TRUE(plan_addition(map, make_reports(0, 1000), make_server(4, 0)));
+  EXPECT_EQ(plan_addition(map, make_reports(0, 700), make_server(4, 0)).error().cause,
+            ErrorCause::kNoSpace);
+}
+
+TEST(SupervisionTest, ChangesAnAddressWithoutALeaseOrAHandoff) {
+  const ClusterMap map = make_map(3, 1);
+  ServerEntry server = map.servers[1];
+  server.peer_address.port = 9;
+  const ClusterMap next = plan_addition(map, {}, server).value();
+  EXPECT_EQ(next.servers[1], server);
+  EXPECT_EQ(next.epoch, map.epoch);
+  EXPECT_TRUE(check_succession(map, next));
 }
 
 }  // namespace

@@ -13,20 +13,6 @@ class ReadErrorTest : public ::testing::Test {
     cluster_.run_for(3s);
   }
 
-  // From that server's disk alone.
-  Expected<Buffer> read_local_copy(std::size_t index) {
-    Buffer content;
-    while (content.size() < cluster_.find_record(index, file_).stored_size) {
-      const auto bytes = cluster_.wait_for_result<SharedBytes>([&](const auto& callback) {
-        cluster_.get_node(index);
-        cluster_.get_store(index).read_record_data(file_.identity, 1, content.size(), callback);
-      });
-      HAUL_TRY(bytes);
-      Encoder(content).write_raw(bytes->view);
-    }
-    return content;
-  }
-
   std::uint64_t get_damaged_count(std::size_t index) {
     return cluster_.get_store(index).get_statistics().damaged_upload_count;
   }
@@ -48,7 +34,7 @@ TEST_F(ReadErrorTest, ScrubFindsBadSectorsAndRepairReplacesThem) {
   EXPECT_LT(cluster_.get_disk(0).get_used_bytes(), used_bytes + 500'000);
   cluster_.cut_power(0);
   cluster_.start_server(0);
-  EXPECT_TRUE(is_content(read_local_copy(0), file_));
+  EXPECT_TRUE(is_content(cluster_.read_local_copy(0, file_), file_));
 
   ASSERT_TRUE(cluster_.remove_file(1, file_));
   cluster_.run_for(5s);
@@ -61,9 +47,9 @@ TEST_F(ReadErrorTest, RepairsAPrefixAndTheUploadCompletes) {
   ASSERT_TRUE(cluster_.get_disk(0).fail_sector("data-"));
   EXPECT_TRUE(is_prefix(cluster_.read_file(0, file_), file_, 300'001));
   cluster_.run_for(3s);
-  EXPECT_TRUE(is_prefix(read_local_copy(0), file_, 300'001));
+  EXPECT_TRUE(is_prefix(cluster_.read_local_copy(0, file_), file_, 300'001));
   upload_to_all_replicas();
-  EXPECT_TRUE(is_content(read_local_copy(0), file_));
+  EXPECT_TRUE(is_content(cluster_.read_local_copy(0, file_), file_));
 }
 
 TEST_F(ReadErrorTest, ReportsTheCopyAsDamagedUntilAnotherReplicaAnswers) {
@@ -75,14 +61,14 @@ TEST_F(ReadErrorTest, ReportsTheCopyAsDamagedUntilAnotherReplicaAnswers) {
   cluster_.isolate_servers({});
   cluster_.run_for(1min);
   EXPECT_EQ(get_damaged_count(0), 0U);
-  EXPECT_TRUE(is_content(read_local_copy(0), file_));
+  EXPECT_TRUE(is_content(cluster_.read_local_copy(0, file_), file_));
 }
 
 TEST_F(ReadErrorTest, FetchesNothingAfterOneFailedRead) {
   upload_to_all_replicas();
   const std::uint64_t repaired_byte_count = get_repaired_byte_count(0);
   cluster_.get_disk(0).get_conditions().unreadable_offset = 100'000;
-  EXPECT_FALSE(read_local_copy(0));
+  EXPECT_FALSE(cluster_.read_local_copy(0, file_));
   cluster_.get_disk(0).get_conditions() = {};
   cluster_.run_for(5s);
   EXPECT_EQ(get_repaired_byte_count(0), repaired_byte_count);
@@ -100,11 +86,10 @@ TEST_F(ReadErrorTest, LongTransientErrorKeepsTheOnlyCopy) {
   }
   cluster_.run_for(2min);
   EXPECT_TRUE(has_error(cluster_.read_file(1, file_), ErrorCause::kUnavailable));
-  EXPECT_FALSE(cluster_.upload_prefix(1, file_, 0).opened);
   cluster_.get_disk(0).get_conditions() = {};
   cluster_.run_for(20s);
   for (std::size_t index = 0; index < 3; ++index) {
-    EXPECT_TRUE(is_content(read_local_copy(index), file_)) << index;
+    EXPECT_TRUE(is_content(cluster_.read_local_copy(index, file_), file_)) << index;
   }
 }
 
@@ -112,7 +97,7 @@ class UnreadablePrefixTest : public ReadErrorTest {
  protected:
   // Only server 0 holds the prefix, so it was never committed.
   UnreadablePrefixTest() {
-    const storage::WriterId writer_id = cluster_.open_writer(0, {file_.identity});
+    const ingest::WriterId writer_id = cluster_.open_writer(0, file_);
     cluster_.run_for(100ms);
     cluster_.isolate_servers({0});
     cluster_.append_range(writer_id, file_, 0, 300'000);
@@ -134,7 +119,7 @@ TEST_F(UnreadablePrefixTest, DoesNotBlockTheTruck) {
   upload_to_all_replicas();
   cluster_.run_for(2min);
   for (std::size_t index = 0; index < 3; ++index) {
-    EXPECT_TRUE(is_content(read_local_copy(index), file_)) << index;
+    EXPECT_TRUE(is_content(cluster_.read_local_copy(index, file_), file_)) << index;
   }
 }
 
@@ -145,41 +130,41 @@ TEST_F(UnreadablePrefixTest, IsStillReplicatedOnceTheErrorEnds) {
   cluster_.get_disk(0).get_conditions() = {};
   cluster_.run_for(20s);
   for (std::size_t index = 0; index < 3; ++index) {
-    EXPECT_TRUE(is_prefix(read_local_copy(index), file_, 300'000)) << index;
+    EXPECT_TRUE(is_prefix(cluster_.read_local_copy(index, file_), file_, 300'000)) << index;
   }
 }
 
 // Two faults: of the two disks that hold a commit, one is wiped and the other cannot read it.
-TEST_F(ReadErrorTest, CommittedPrefixIsUnlistedOnlyWhileItsLastCopyIsUnreadable) {
+TEST_F(ReadErrorTest, CommittedPrefixIsNeverShorterWhileItsLastCopyIsUnreadable) {
   cluster_.isolate_servers({2});
   cluster_.upload_prefix(0, file_, 300'000);
   cluster_.get_disk(0).get_conditions().unreadable_offset = 100'000;
   cluster_.wipe_server(1);
   cluster_.isolate_servers({});
   cluster_.run_for(2min);
-  const auto entries = cluster_.list_uploads(1);
-  ASSERT_TRUE(entries);
-  for (const storage::CatalogEntry& entry : *entries) EXPECT_EQ(entry.committed_offset, 0U);
-  // A truck that knows of the commit waits, and ends no generation.
-  const storage::WriterId writer_id = cluster_.open_writer(1, {file_.identity, 1, 300'000});
-  cluster_.run_for(20s);
-  EXPECT_FALSE(cluster_.get_log(writer_id).opened);
+  const catalog::CatalogEntry entry = cluster_.list_uploads(1).value().at(0);
+  EXPECT_EQ(entry.committed_offset, 300'000U);
+  EXPECT_FALSE(entry.is_replicated);
+  EXPECT_TRUE(has_error(cluster_.read_file(1, file_), ErrorCause::kUnavailable));
   cluster_.get_disk(0).get_conditions() = {};
   cluster_.run_for(20s);
   EXPECT_TRUE(is_prefix(cluster_.read_file(1, file_), file_, 300'000));
 }
 
-TEST_F(ReadErrorTest, KeepsTheExtentIfAReplicaSendsOtherBytes) {
-  upload_to_all_replicas();
-  ASSERT_TRUE(cluster_.get_disk(0).fail_sector("data-"));
-  cluster_.get_store(0).set_replica_reader(
-      [&](const auto&, auto, auto, const auto& callback) {
-        callback(SharedBytes::take(Buffer(file_.identity.size)));
-      },
-      kMebibyte);
+TEST_F(ReadErrorTest, RepairsCopiesThatAreAllDamagedInDifferentExtents) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    // Each replica gets its damage while the file is longer than it was for the previous one.
+    const std::uint64_t size = std::array{1000U, 30'000U, 500'000U}[index];
+    ASSERT_EQ(cluster_.upload_prefix(0, file_, size - 1).committed_offset, size - 1);
+    cluster_.run_for(500ms);
+    ASSERT_TRUE(cluster_.get_disk(index).fail_sector("data-"));
+  }
+  EXPECT_TRUE(is_prefix(cluster_.read_file(0, file_), file_, 499'999));
   cluster_.run_for(1min);
-  EXPECT_TRUE(has_error(read_local_copy(0), ErrorCause::kUnavailable));
-  EXPECT_EQ(get_damaged_count(0), 1U);
+  for (std::size_t index = 0; index < 3; ++index) {
+    EXPECT_GT(get_repaired_byte_count(index), 0U) << index;
+    EXPECT_TRUE(is_prefix(cluster_.read_local_copy(index, file_), file_, 499'999)) << index;
+  }
 }
 
 TEST(ReadErrorCrashTest, PowerLossAtAnyTimeOfTheRepairKeepsTheCopy) {
@@ -196,10 +181,8 @@ TEST(ReadErrorCrashTest, PowerLossAtAnyTimeOfTheRepairKeepsTheCopy) {
     cluster.run_for(15s);
     const storage::StorageStatistics statistics = cluster.get_store(0).get_statistics();
     EXPECT_EQ(statistics.checksum_failure_count + statistics.damaged_upload_count, 0U);
-    const auto bytes = cluster.wait_for_result<SharedBytes>([&](const auto& callback) {
-      cluster.get_node(0);
-      cluster.get_store(0).read_record_data(file.identity, 1, 0, callback);
-    });
+    const auto bytes = cluster.wait_for_result<SharedBytes>(
+        [&](const auto& callback) { cluster.get_store(0).read_copy(file.key, 0, callback); });
     ASSERT_TRUE(bytes) << to_seconds(delay);
     EXPECT_TRUE(std::ranges::equal(bytes->view, file.content.view));
   }

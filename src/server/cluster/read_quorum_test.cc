@@ -1,53 +1,45 @@
-#include "server/cluster/quorum.h"
+#include "server/cluster/read_quorum.h"
 
 #include <gtest/gtest.h>
+
+#include "server/storage/testing/test_upload.h"
 
 namespace haul::cluster {
 namespace {
 
-constexpr std::uint64_t kSize = 100;
+constexpr ReplicaStanding kCurrent{true, true, 1, 2, 3};
 
-class QuorumTest : public ::testing::Test {
- protected:
-  void add_reply(std::size_t rank, CopyStatus copy) {
-    quorum_.add_reply(rank, {.copy = std::move(copy),
-                             .reply_number = ++reply_count_,
-                             .is_current = true,
-                             .may_commit = true,
-                             .incarnations = {1, 2, 3}});
-  }
-
-  static CopyStatus make_completed_copy(std::uint64_t held_size, bool is_unrepairable = false) {
-    return {.state = {.generation = 1, .completion_sequence = 1},
-            .held_size = held_size,
-            .required_size = is_unrepairable ? held_size : kSize,
-            .is_verified = held_size == kSize,
-            .is_unrepairable = is_unrepairable};
-  }
-
-  Quorum quorum_;
-  std::uint64_t reply_count_ = 0;
-};
-
-TEST_F(QuorumTest, CompletionThatOvertakesItsBytesIsNotSettled) {
-  for (std::size_t rank = 0; rank < kReplicaCount; ++rank) add_reply(rank, {});
-  add_reply(0, make_completed_copy(kSize));
-  add_reply(1, make_completed_copy(0));
-  EXPECT_FALSE(quorum_.is_settled());
-  add_reply(1, make_completed_copy(kSize));
-  EXPECT_TRUE(quorum_.is_settled());
-  EXPECT_TRUE(quorum_.get_committed().is_verified);
+CopyStatus make_copy(std::uint64_t stored_size) {
+  return {storage::testing::make_test_file("file", 100).make_complete_state(), stored_size, 100};
 }
 
-TEST_F(QuorumTest, LossIsSettledOnlyAfterAllThreeReplicasReportIt) {
-  add_reply(0, make_completed_copy(0, /*is_unrepairable=*/true));
-  add_reply(1, make_completed_copy(0, /*is_unrepairable=*/true));
-  EXPECT_FALSE(quorum_.is_settled());
-  add_reply(2, make_completed_copy(0));
-  EXPECT_FALSE(quorum_.is_settled());
-  add_reply(2, make_completed_copy(0, /*is_unrepairable=*/true));
-  EXPECT_TRUE(quorum_.is_settled());
-  EXPECT_FALSE(quorum_.get_committed().is_verified);
+TEST(ReadQuorumTest, CompletionThatOvertakesItsBytesIsNotCommitted) {
+  ReadQuorum quorum(3, 3);
+  quorum.add_reply(0, kCurrent, make_copy(100));
+  quorum.add_reply(1, kCurrent, make_copy(40));
+  EXPECT_FALSE(quorum.find_committed_version(/*needs_bytes=*/true));
+  EXPECT_EQ(quorum.get_target_size(), 100U);
+  quorum.add_reply(1, kCurrent, make_copy(100));
+  EXPECT_TRUE(quorum.find_committed_version(true).value().state.is_complete());
+}
+
+TEST(ReadQuorumTest, OnlyEverySourceProvesThatASizeWasNeverCommitted) {
+  ReadQuorum quorum(3, 4);
+  for (std::size_t rank = 0; rank < 3; ++rank) {
+    quorum.add_reply(rank, kCurrent, make_copy(40));
+    EXPECT_FALSE(quorum.find_committed_version(/*needs_bytes=*/true));
+  }
+  quorum.add_reply(3, {}, make_copy(0));
+  const CommittedVersion version = quorum.find_committed_version(true).value();
+  EXPECT_EQ(version.size, 40U);
+  EXPECT_FALSE(version.state.is_complete());
+}
+
+TEST(ReadQuorumTest, RepliesThatNameDifferentIncarnationsDoNotCountTogether) {
+  ReadQuorum quorum(3, 3);
+  quorum.add_reply(0, kCurrent, make_copy(100));
+  quorum.add_reply(1, {true, true, 9, 2, 3}, make_copy(100));
+  EXPECT_FALSE(quorum.is_committed(make_copy(100).state));
 }
 
 }  // namespace

@@ -76,19 +76,17 @@ class ScaleBenchmark {
 
   // Each enters at a random server other than server 0.
   void upload_files(std::size_t count, Duration duration) {
-    std::vector<storage::WriterId> writers;
+    std::vector<ingest::WriterId> writers;
     while (writers.size() < count) {
       const TestFile file = make_test_file(fmt::format("file-{}", file_count_), kFileSize,
                                            file_count_, get_truck_name(file_count_ % truck_count_));
       ++file_count_;
-      writers.push_back(
-          cluster_.open_writer(1 + random_.draw_below(server_count_ - 1), {file.identity}));
+      writers.push_back(cluster_.open_writer(1 + random_.draw_below(server_count_ - 1), file));
       cluster_.append_range(writers.back(), file, 0, kFileSize);
       cluster_.run_for(duration / count);
     }
     cluster_.run_for(100ms);
-    for (const storage::WriterId writer : writers)
-      HAUL_CHECK(cluster_.get_log(writer).is_completed);
+    for (const ingest::WriterId writer : writers) HAUL_CHECK(cluster_.get_log(writer).is_completed);
   }
 
   void recover_server(const std::string& name) {
@@ -118,9 +116,9 @@ class ScaleBenchmark {
       return static_cast<double>(total - std::exchange(previous, total)) /
              static_cast<double>(server_count_);
     };
-    fmt::print("{:<42} {:8.3f} s {:9.1f} messages and {:8.1f} kB per server\n", name, seconds,
-               take_increase(message_count_, cluster_.get_message_count()),
-               take_increase(byte_count_, cluster_.get_message_byte_count()) / 1000);
+    fmt::print("{:<42} {:8.3f} s {:9.1f} frames and {:8.1f} kB per server\n", name, seconds,
+               take_increase(frame_count_, cluster_.get_frame_count()),
+               take_increase(byte_count_, cluster_.get_frame_byte_count()) / 1000);
   }
 
   const std::size_t server_count_;
@@ -129,7 +127,7 @@ class ScaleBenchmark {
   SeededRandom random_{1};
   std::size_t file_count_ = 0;
   TimePoint phase_time_ = TestCluster::kStartTime;
-  std::uint64_t message_count_ = 0;
+  std::uint64_t frame_count_ = 0;
   std::uint64_t byte_count_ = 0;
 };
 

@@ -9,6 +9,30 @@ constexpr std::int64_t kUnixSeconds = 1'900'000'000;
 
 }  // namespace
 
+void WriterLog::record_reply(const ingest::IngestReply& reply) {
+  if (const auto* released = std::get_if<ingest::ReleasedReply>(&reply.body)) {
+    HAUL_CHECK(released->byte_count <= unreleased_bytes);
+    unreleased_bytes -= released->byte_count;
+    return;
+  }
+  HAUL_CHECK(!is_ended());
+  if (const auto* reservation = std::get_if<ingest::ReservedReply>(&reply.body)) {
+    reserved = reservation->ordinal;
+  } else if (const auto* opening = std::get_if<ingest::OpenedReply>(&reply.body)) {
+    HAUL_CHECK(!opened && (opening->resume_state || opening->seal));
+    opened = *opening;
+    committed_offset = opening->committed_offset;
+  } else if (const auto* commit = std::get_if<ingest::CommittedReply>(&reply.body)) {
+    HAUL_CHECK(opened && commit->committed_offset > committed_offset);
+    committed_offset = commit->committed_offset;
+  } else if (const auto* failed = std::get_if<ingest::FailedReply>(&reply.body)) {
+    failure = *failed;
+  } else {
+    HAUL_CHECK(opened);
+    is_completed = true;
+  }
+}
+
 TestCluster::TestCluster(TestClusterConfig config)
     : config_(std::move(config)),
       random_(config_.seed),
@@ -24,6 +48,7 @@ TestCluster::TestCluster(TestClusterConfig config)
   for (std::size_t index = 0; index < servers_.size(); ++index) {
     HAUL_CHECK(wait_for_catch_up(index));
   }
+  run_for(50ms);
 }
 
 ServerEntry TestCluster::make_entry(std::size_t index) const {
@@ -38,18 +63,23 @@ void TestCluster::start_server(std::size_t index, bool knows_map) {
       storage::Store::open(config_.store, *server.disk, random_, now_, kUnixSeconds).value();
   NodeConfig node_config = config_.node;
   node_config.name = make_entry(index).name;
+  node_config.is_single = config_.server_count == 1;
   server.node = Node::create(node_config, *server.store, random_, now_,
-                             [this, index](ServerId recipient, const PeerMessage& message) {
-                               send_message(index, recipient, message);
-                             })
+                             std::bind_front(&TestCluster::send_frame, this, index))
                     .value();
-  server.node->set_reply_sink([this](const storage::IngestReply& reply) { record_reply(reply); });
-  if (knows_map) HAUL_CHECK(server.node->update_map(map_));
+  server.node->set_reply_sink(
+      [this](const ingest::IngestReply& reply) { logs_[reply.writer_id].record_reply(reply); });
+  if (config_.archive) {
+    server.archive = std::make_unique<TestArchive>(*config_.archive, *server.node);
+    server.node->set_archive(server.archive.get());
+  }
+  if (knows_map && !node_config.is_single) HAUL_CHECK(server.node->update_map(map_));
   set_deadline(index, now_);
 }
 
 void TestCluster::cut_power(std::size_t index) {
   servers_[index].node.reset();
+  servers_[index].archive.reset();
   servers_[index].store.reset();
   servers_[index].disk->lose_power();
   set_deadline(index, kNever);
@@ -61,22 +91,33 @@ void TestCluster::wipe_server(std::size_t index, bool knows_map) {
   start_server(index, knows_map);
 }
 
+void TestCluster::set_filter(MessageFilter filter) {
+  filter_ = std::move(filter);
+  isolated_servers_.clear();
+  links_to_reset_.merge(std::exchange(filtered_links_, {}));
+}
+
 void TestCluster::isolate_servers(std::set<std::size_t> indexes) {
-  set_filter([indexes = std::move(indexes)](std::size_t from, std::size_t to, const PeerMessage&) {
-    return indexes.contains(from) == indexes.contains(to);
-  });
+  set_filter(nullptr);
+  isolated_servers_ = std::move(indexes);
 }
 
-void TestCluster::send_message(std::size_t from, ServerId recipient, const PeerMessage& message) {
+void TestCluster::send_frame(std::size_t from, ServerId recipient, PeerFrame frame) {
   const std::size_t to = indexes_.at(recipient);
-  if (!filter_ || filter_(from, to, message)) deliver_message(from, to, message);
-}
-
-void TestCluster::deliver_message(std::size_t from, std::size_t to, const PeerMessage& message) {
-  SharedBytes encoded = SharedBytes::take(encode_peer_message(message));
-  ++message_count_;
-  message_byte_count_ += encoded.size();
-  deliveries_.emplace(now_ + config_.latency, Delivery{from, to, std::move(encoded)});
+  if (isolated_servers_.contains(from) != isolated_servers_.contains(to) ||
+      (frame.frame_number != 0 && links_to_reset_.erase({from, to}) > 0)) {
+    return;
+  }
+  const auto is_withheld = [&](const PeerMessage& message) { return !filter_(from, to, message); };
+  if (filter_ && std::erase_if(frame.messages, is_withheld) > 0) filtered_links_.emplace(from, to);
+  const SharedBytes encoded = SharedBytes::take(encode_peer_frame(frame));
+  ++frame_count_;
+  frame_byte_count_ += encoded.size();
+  for (const double probability : {1 - loss_probability_, loss_probability_}) {
+    if (!random_.draw_bool(probability)) continue;
+    deliveries_.emplace(now_ + config_.latency + servers_[from].send_delay,
+                        Delivery{from, to, encoded});
+  }
 }
 
 void TestCluster::publish_map(ClusterMap map, const std::set<std::size_t>& excluded) {
@@ -91,7 +132,7 @@ ServerReports TestCluster::collect_reports() const {
   ServerReports reports;
   for (std::size_t index = 0; index < servers_.size(); ++index) {
     if (!servers_[index].node) continue;
-    reports[make_entry(index).name] = {true, servers_[index].node->get_finished_epoch()};
+    reports[make_entry(index).name] = servers_[index].node->get_report();
   }
   return reports;
 }
@@ -120,6 +161,11 @@ Node& TestCluster::get_node(std::size_t index) {
   return *servers_[index].node;
 }
 
+storage::Store& TestCluster::get_store(std::size_t index) {
+  set_deadline(index, now_);
+  return *servers_[index].store;
+}
+
 storage::SimulatedDisk& TestCluster::get_disk(std::size_t index) {
   if (servers_[index].node) set_deadline(index, now_);
   return *servers_[index].disk;
@@ -139,7 +185,7 @@ bool TestCluster::run_step(TimePoint limit) {
     const Delivery delivery = std::move(deliveries_.extract(deliveries_.begin()).mapped());
     if (servers_[delivery.to].node) {
       get_node(delivery.to)
-          .handle_peer_message(ids_[delivery.from], decode_peer_message(delivery.encoded).value());
+          .handle_peer_frame(ids_[delivery.from], decode_peer_frame(delivery.encoded).value());
     }
     return true;
   }
@@ -168,54 +214,92 @@ bool TestCluster::run_until(const std::function<bool()>& is_done, Duration timeo
 
 bool TestCluster::wait_for_catch_up(std::size_t index, Duration timeout) {
   for (const TimePoint end = now_ + timeout; now_ < end; run_for(1ms)) {
-    if (servers_[index].node->get_status().is_caught_up()) return true;
+    if (servers_[index].node->get_status().unready_cause.empty()) return true;
   }
   return false;
 }
 
-void TestCluster::record_reply(const storage::IngestReply& reply) {
-  WriterLog& log = logs_[reply.writer_id];
-  const auto* committed = std::get_if<storage::CommittedReply>(&reply.body);
-  HAUL_CHECK(committed == nullptr || committed->committed_offset > log.committed_offset);
-  log.record_reply(reply);
-}
-
-storage::WriterId TestCluster::open_writer(std::size_t entry, const storage::OpenRequest& request) {
-  const storage::WriterId writer_id = entry << kEntryShift | ++writer_count_;
-  get_node(entry).handle_request({writer_id, request});
+ingest::WriterId TestCluster::send_request(std::size_t entry,
+                                           decltype(ingest::IngestRequest::body) body) {
+  const ingest::WriterId writer_id = entry << kEntryShift | ++writer_count_;
+  get_node(entry).handle_request({writer_id, std::move(body)});
   return writer_id;
 }
 
-void TestCluster::append_range(storage::WriterId writer_id, const TestFile& file,
+Expected<upload::Ordinal> TestCluster::reserve_ordinal(std::size_t entry,
+                                                       const ingest::ReserveRequest& request) {
+  const WriterLog& log = get_log(send_request(entry, request));
+  HAUL_CHECK(run_until([&] { return log.is_ended(); }));
+  if (log.failure) return make_unexpected(log.failure->error);
+  return log.reserved.value_or(upload::Ordinal{});
+}
+
+ingest::WriterId TestCluster::open_writer(std::size_t entry, const TestFile& file,
+                                          upload::Ordinal ordinal) {
+  return send_request(
+      entry, ingest::OpenRequest{.key = file.key,
+                                 .ordinal = ordinal.is_assigned() ? ordinal : take_ordinal(),
+                                 .expected_size = file.seal.size,
+                                 .expected_sha256 = file.seal.sha256});
+}
+
+void TestCluster::append_range(ingest::WriterId writer_id, const TestFile& file,
                                std::uint64_t begin, std::uint64_t end) {
   for (std::uint64_t offset = begin; offset < end; offset += kAppendSize) {
     SharedBytes data = file.content.slice(offset, std::min(kAppendSize, end - offset));
     logs_[writer_id].unreleased_bytes += data.size();
     get_node(writer_id >> kEntryShift)
-        .handle_request({writer_id, storage::AppendRequest{offset, std::move(data)}});
+        .handle_request({writer_id, ingest::AppendRequest{offset, std::move(data)}});
+  }
+  if (end == file.seal.size) {
+    get_node(writer_id >> kEntryShift).handle_request({writer_id, ingest::SealRequest{file.seal}});
   }
 }
 
-WriterLog TestCluster::upload_prefix(std::size_t entry, const TestFile& file, std::uint64_t size) {
-  const storage::WriterId writer_id = open_writer(entry, {file.identity});
+WriterLog TestCluster::upload_prefix(std::size_t entry, const TestFile& file, std::uint64_t size,
+                                     upload::Ordinal ordinal) {
+  const ingest::WriterId writer_id = open_writer(entry, file, ordinal);
   append_range(writer_id, file, 0, size);
   const WriterLog& log = get_log(writer_id);
   run_until([&] {
-    return log.is_ended() ||
-           (size < file.identity.size && log.opened && log.committed_offset >= size);
+    return log.is_ended() || (size < file.seal.size && log.opened && log.committed_offset >= size);
   });
-  get_node(entry).handle_request({writer_id, storage::CloseRequest{}});
+  get_node(entry).handle_request({writer_id, ingest::CloseRequest{}});
   return log;
 }
 
-Expected<Buffer> TestCluster::read_version(std::size_t entry, const storage::VersionQuery& query) {
-  const auto version = wait_for_result<storage::CatalogEntry>(
-      [&](auto callback) { get_node(entry).find_version(query, callback); });
+void TestCluster::export_prefix(const TestFile& file, std::uint64_t size, bool should_evict) {
+  const std::vector<std::size_t> replicas = get_replicas(file.key.truck);
+  const storage::ExportRecord object{.key = fmt::format("{}@{}", file.key.name, size),
+                                     .is_copy = should_evict,
+                                     .attempt = find_record(replicas[0], file).state.latest_attempt,
+                                     .size = size,
+                                     .is_partial = size < file.seal.size};
+  config_.archive->objects[object.key] = file.content.slice(0, size);
+  HAUL_CHECK(wait_for_result<void>([&](auto callback) {
+    get_node(replicas[0]).commit_state(file.key, {.exports = {object}}, callback);
+  }));
+  run_for(1s);
+  for (const std::size_t index : should_evict ? replicas : std::vector<std::size_t>()) {
+    get_store(index).begin_eviction(file.key);
+    const storage::UploadRecord record = find_record(index, file);
+    HAUL_CHECK(wait_for_result<storage::UploadRecord>([&](auto callback) {
+                 get_store(index).drop_copy(record, storage::DropReason::kEvicted, callback);
+               })
+                   .value()
+                   .copy.is_absent());
+  }
+}
+
+Expected<Buffer> TestCluster::read_version(std::size_t entry, const catalog::VersionQuery& query) {
+  const auto version = wait_for_result<catalog::CatalogEntry>(
+      [&](auto callback) { get_node(entry).get_catalog().find_version(query, callback); });
   HAUL_TRY(version);
   Buffer content;
   while (content.size() < version->committed_offset) {
-    const auto data = wait_for_result<SharedBytes>(
-        [&](auto callback) { get_node(entry).read_data(*version, content.size(), callback); });
+    const auto data = wait_for_result<SharedBytes>([&](auto callback) {
+      get_node(entry).get_catalog().read_data(*version, content.size(), callback);
+    });
     HAUL_TRY(data);
     content.insert(content.end(), data->view.begin(), data->view.end());
   }
@@ -223,15 +307,16 @@ Expected<Buffer> TestCluster::read_version(std::size_t entry, const storage::Ver
 }
 
 Expected<Buffer> TestCluster::read_file(std::size_t entry, const TestFile& file) {
-  return read_version(entry, {file.identity.truck, file.identity.name, file.identity.sha256, true});
+  return read_version(entry,
+                      {{file.key.truck, file.key.name, std::nullopt, file.key.upload_id}, true});
 }
 
-Expected<std::vector<storage::CatalogEntry>> TestCluster::list_uploads(std::size_t entry,
-                                                                       storage::ListQuery query) {
-  std::vector<storage::CatalogEntry> entries;
+Expected<std::vector<catalog::CatalogEntry>> TestCluster::list_uploads(std::size_t entry,
+                                                                       catalog::ListQuery query) {
+  std::vector<catalog::CatalogEntry> entries;
   do {
-    const auto page = wait_for_result<storage::ListPage>(
-        [&](auto callback) { get_node(entry).list_uploads(query, callback); });
+    const auto page = wait_for_result<catalog::ListPage>(
+        [&](auto callback) { get_node(entry).get_catalog().list_uploads(query, callback); });
     HAUL_TRY(page);
     entries.insert(entries.end(), page->entries.begin(), page->entries.end());
     query.after = page->next;
@@ -240,17 +325,28 @@ Expected<std::vector<storage::CatalogEntry>> TestCluster::list_uploads(std::size
 }
 
 Expected<> TestCluster::remove_file(std::size_t entry, const TestFile& file) {
-  return wait_for_result<void>([&](auto callback) {
-    get_node(entry).remove_upload(file.identity.truck, file.identity.name, file.identity.sha256,
-                                  callback);
-  });
+  return wait_for_result<catalog::RemoveResult>([&](auto callback) {
+           get_node(entry).get_catalog().remove_versions(
+               {{file.key.truck, file.key.name, file.seal.sha256}}, callback);
+         })
+      .map([](const catalog::RemoveResult&) {});
 }
 
 storage::UploadRecord TestCluster::find_record(std::size_t index, const TestFile& file) {
-  set_deadline(index, now_);
   return wait_for_result<storage::UploadRecord>(
-             [&](auto callback) { servers_[index].store->find_record(file.identity, callback); })
+             [&](auto callback) { get_store(index).find_record(file.key, callback); })
       .value();
+}
+
+Expected<Buffer> TestCluster::read_local_copy(std::size_t index, const TestFile& file) {
+  Buffer content;
+  while (content.size() < find_record(index, file).copy.get_stored_size()) {
+    const auto bytes = wait_for_result<SharedBytes>(
+        [&](auto callback) { get_store(index).read_copy(file.key, content.size(), callback); });
+    HAUL_TRY(bytes);
+    Encoder(content).write_raw(bytes->view);
+  }
+  return content;
 }
 
 }  // namespace haul::cluster::testing

@@ -1,0 +1,125 @@
+// The archive as a replica that can fail, on a single server and in a cluster.
+#include <gtest/gtest.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+class ArchiveTest : public ::testing::TestWithParam<std::size_t> {
+ protected:
+  void save_and_export(bool should_evict) {
+    ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
+    cluster_.run_for(1s);
+    cluster_.export_prefix(file_, file_.seal.size, should_evict);
+  }
+
+  void evict_prefix() {
+    ASSERT_EQ(cluster_.upload_prefix(0, file_, 200'000).committed_offset, 200'000U);
+    cluster_.run_for(1s);
+    cluster_.export_prefix(file_, 200'000, /*should_evict=*/true);
+  }
+
+  // Sends only what the server asks for.
+  WriterLog resume_upload() {
+    const ingest::WriterId writer = cluster_.open_writer(0, file_);
+    const WriterLog& log = cluster_.get_log(writer);
+    EXPECT_TRUE(cluster_.run_until([&] { return log.opened.has_value(); }));
+    cluster_.append_range(writer, file_, log.opened.value().resume_offset, file_.seal.size);
+    EXPECT_TRUE(cluster_.run_until([&] { return log.is_completed; }));
+    return log;
+  }
+
+  void expect_local_copies() {
+    cluster_.run_for(20s);
+    for (std::size_t index = 0; index < GetParam(); ++index) {
+      EXPECT_TRUE(is_content(cluster_.read_local_copy(index, file_), file_)) << index;
+    }
+  }
+
+  const std::shared_ptr<TestArchiveContent> archive_ = std::make_shared<TestArchiveContent>();
+  TestCluster cluster_{{.server_count = GetParam(), .archive = archive_}};
+  const TestFile file_ = make_test_file("file", 500'000);
+};
+
+INSTANTIATE_TEST_SUITE_P(ServerCount, ArchiveTest, ::testing::Values(1, 3));
+
+TEST_P(ArchiveTest, CompletesAnEvictedVersionAgainWithoutItsBytes) {
+  save_and_export(/*should_evict=*/true);
+  EXPECT_TRUE(is_content(cluster_.read_file(0, file_), file_));
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, file_.seal.size);
+  cluster_.run_for(10s);
+  EXPECT_TRUE(cluster_.find_record(0, file_).copy.is_absent());
+}
+
+TEST_P(ArchiveTest, TakesTheBytesAgainIfTheObjectIsLost) {
+  save_and_export(/*should_evict=*/true);
+  archive_->objects.clear();
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, 0U);
+  expect_local_copies();
+}
+
+TEST_P(ArchiveTest, TakesTheBytesAgainIfTheObjectCannotBeChecked) {
+  save_and_export(/*should_evict=*/true);
+  archive_->is_down = true;
+  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kUnavailable));
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, 0U);
+  expect_local_copies();
+}
+
+TEST_P(ArchiveTest, ObjectOfARemovedAttemptIsNoCopy) {
+  save_and_export(/*should_evict=*/true);
+  archive_->is_down = true;
+  EXPECT_TRUE(has_error(cluster_.remove_file(0, file_), ErrorCause::kUnavailable));
+  archive_->is_down = false;
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, 0U);
+  expect_local_copies();
+}
+
+TEST_P(ArchiveTest, RepeatedRemovalFinishesTheDeletion) {
+  save_and_export(/*should_evict=*/true);
+  archive_->is_down = true;
+  EXPECT_FALSE(cluster_.remove_file(0, file_));
+  archive_->is_down = false;
+  EXPECT_TRUE(cluster_.remove_file(0, file_));
+  EXPECT_TRUE(archive_->objects.empty());
+}
+
+TEST_P(ArchiveTest, ResumesAfterAnEvictedPrefix) {
+  evict_prefix();
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, 200'000U);
+  expect_local_copies();
+}
+
+TEST_P(ArchiveTest, LostPrefixIsDamagedUntilTheTruckSendsItAgain) {
+  evict_prefix();
+  archive_->objects.clear();
+  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kDamaged));
+  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kDamaged));
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, 0U);
+  expect_local_copies();
+}
+
+TEST_P(ArchiveTest, RepairsAfterAnExportWithoutEviction) {
+  save_and_export(/*should_evict=*/false);
+  ASSERT_TRUE(cluster_.get_disk(0).flip_bit("data-"));
+  if (GetParam() > 1) cluster_.wipe_server(1);
+  expect_local_copies();
+}
+
+TEST_P(ArchiveTest, EmptyDisksReadTheArchiveBeforeTheyAnswer) {
+  save_and_export(/*should_evict=*/true);
+  archive_->cluster_id = cluster_.get_node(0).get_cluster_id();
+  archive_->manifest = {file_.key, cluster_.find_record(0, file_).state};
+  archive_->is_down = true;
+  for (std::size_t index = 0; index < GetParam(); ++index) cluster_.wipe_server(index);
+  EXPECT_TRUE(has_error(cluster_.read_file(0, file_), ErrorCause::kUnavailable));
+  EXPECT_TRUE(has_error(cluster_.reserve_ordinal(0, {"truck"}), ErrorCause::kUnavailable));
+  archive_->is_down = false;
+  cluster_.run_for(5s);
+  EXPECT_TRUE(is_content(cluster_.read_file(0, file_), file_));
+  EXPECT_EQ(cluster_.reserve_ordinal(0, {"truck"}).value().get_epoch(), 2U);
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing

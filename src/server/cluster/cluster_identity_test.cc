@@ -1,0 +1,79 @@
+#include <gmock/gmock.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+TEST(ClusterIdentityTest, EmptyDiskTakesTheIdAndTheMapFromItsPeers) {
+  TestCluster cluster;
+  const std::optional<ClusterId> id = cluster.get_node(1).get_cluster_id();
+  ASSERT_TRUE(id);
+  for (const bool knows_map : {true, false}) {
+    cluster.wipe_server(0, knows_map);
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.get_node(0).get_status().unready_cause, "");
+    EXPECT_EQ(cluster.get_node(0).get_cluster_id(), id);
+  }
+}
+
+TEST(ClusterIdentityTest, DiskOfAnotherClusterChangesNothingAndAnswersNothing) {
+  TestCluster other({.seed = 2});
+  ASSERT_TRUE(other.upload_file(0, make_test_file("foreign", 10)).is_completed);
+  ClusterMap later_map = other.get_map();
+  ++later_map.version;
+  other.publish_map(later_map);
+  other.run_for(1s);
+
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 10);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  cluster.cut_power(0);
+  cluster.get_disk(0).restore_snapshot(*other.get_disk(0).take_snapshot());
+  cluster.start_server(0);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.list_uploads(1).value().size(), 1U);
+  EXPECT_EQ(cluster.get_node(1).get_status().map_version, 1U);
+  EXPECT_TRUE(has_error(cluster.read_file(0, file), ErrorCause::kUnavailable));
+  EXPECT_THAT(cluster.get_node(0).get_status().unready_cause, HasSubstr("cluster_id"));
+  EXPECT_FALSE(cluster.get_node(0).get_report().is_alive);
+
+  ClusterMap map = cluster.get_map();
+  map.cluster_id = cluster.get_node(1).get_cluster_id();
+  EXPECT_TRUE(has_error(cluster.get_node(0).update_map(map), ErrorCause::kWrongCluster));
+  EXPECT_TRUE(cluster.get_node(1).update_map(map));
+}
+
+TEST(ClusterIdentityTest, NewClusterTakesAnotherArchivesIdOnlyForARebuild) {
+  const auto archive = std::make_shared<TestArchiveContent>();
+  archive->cluster_id = ClusterId{1, 2, 3};
+  TestCluster cluster({.archive = archive});
+  EXPECT_NE(cluster.get_node(2).get_cluster_id().value(), archive->cluster_id);
+  for (std::size_t index = 0; index < 3; ++index) cluster.wipe_server(index);
+  cluster.get_node(1).set_rebuilding(true);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_node(2).get_cluster_id(), archive->cluster_id);
+}
+
+TEST(RebuildTest, SuspendsEveryServerUntilItHasFinished) {
+  TestCluster cluster({.server_count = 5});
+  const TestFile file = make_test_file("file", 10);
+  cluster.get_node(4).set_rebuilding(true);
+  cluster.run_for(10ms);
+  cluster.isolate_servers({4});
+  cluster.run_for(1min);
+  for (std::size_t index = 0; index < 5; ++index) {
+    EXPECT_TRUE(has_error(cluster.read_file(index, file), ErrorCause::kUnavailable));
+    EXPECT_FALSE(cluster.reserve_ordinal(index, {"truck"}));
+    EXPECT_FALSE(cluster.upload_file(index, file).opened);
+  }
+  cluster.get_node(4).set_rebuilding(false);
+  cluster.isolate_servers({});
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.upload_file(0, file).is_completed);
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing

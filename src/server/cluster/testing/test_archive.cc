@@ -1,0 +1,51 @@
+#include "server/cluster/testing/test_archive.h"
+
+namespace haul::cluster::testing {
+
+using storage::Callback;
+
+Expected<> TestArchive::check_availability() const {
+  if (content_.is_down) return make_error(ErrorCause::kUnavailable, "the archive is down");
+  return {};
+}
+
+void TestArchive::check_object(upload::VersionKey key, storage::ExportRecord object,
+                               Callback<> callback) {
+  read_object(std::move(key), std::move(object), 0, [&](const Expected<SharedBytes>& data) {
+    callback(data.map([](const SharedBytes&) {}));
+  });
+}
+
+void TestArchive::read_object(upload::VersionKey key, storage::ExportRecord object,
+                              std::uint64_t offset, Callback<SharedBytes> callback) {
+  callback(check_availability().and_then([&]() -> Expected<SharedBytes> {
+    const auto stored = content_.objects.find(object.key);
+    if (stored != content_.objects.end()) return stored->second.slice(offset);
+    object.status = storage::ObjectStatus::kLost;
+    coordinator_.commit_state(key, {.exports = {object}}, [](const Expected<>&) {});
+    return make_error(ErrorCause::kDamaged, "object {} is missing", object.key);
+  }));
+}
+
+void TestArchive::delete_objects(upload::VersionKey key,
+                                 Callback<std::vector<std::string>> callback) {
+  callback(check_availability().map([&] {
+    std::erase_if(content_.objects,
+                  [&](const auto& object) { return object.first.starts_with(key.name + "@"); });
+    return std::vector<std::string>();
+  }));
+}
+
+void TestArchive::read_cluster_id(Callback<std::optional<catalog::ClusterId>> callback) {
+  callback(check_availability().map([&] { return content_.cluster_id; }));
+}
+
+void TestArchive::restore_index(Callback<> callback) {
+  if (content_.is_down || !content_.manifest ||
+      content_.cluster_id != coordinator_.get_cluster_id()) {
+    return callback(check_availability());
+  }
+  coordinator_.commit_state(content_.manifest->key, content_.manifest->state, std::move(callback));
+}
+
+}  // namespace haul::cluster::testing

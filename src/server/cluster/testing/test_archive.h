@@ -1,0 +1,40 @@
+// An archive in memory, in place of the exporter.
+#pragma once
+
+#include <map>
+
+#include "server/catalog/coordinator.h"
+
+namespace haul::cluster::testing {
+
+struct TestArchiveContent {
+  bool is_down = false;
+  std::optional<catalog::ClusterId> cluster_id;
+  std::map<std::string, SharedBytes> objects;
+  std::optional<catalog::Version> manifest;
+};
+
+// One server's access to the content. It answers inside each call, which the node tolerates.
+class TestArchive final : public catalog::Archive {
+ public:
+  TestArchive(TestArchiveContent& content, catalog::Coordinator& coordinator)
+      : content_(content), coordinator_(coordinator) {}
+
+  [[nodiscard]] bool is_eviction_enabled() const override { return true; }
+  void check_object(upload::VersionKey key, storage::ExportRecord object,
+                    storage::Callback<> callback) override;
+  void read_object(upload::VersionKey key, storage::ExportRecord object, std::uint64_t offset,
+                   storage::Callback<SharedBytes> callback) override;
+  void delete_objects(upload::VersionKey key,
+                      storage::Callback<std::vector<std::string>> callback) override;
+  void read_cluster_id(storage::Callback<std::optional<catalog::ClusterId>> callback) override;
+  void restore_index(storage::Callback<> callback) override;
+
+ private:
+  [[nodiscard]] Expected<> check_availability() const;
+
+  TestArchiveContent& content_;
+  catalog::Coordinator& coordinator_;
+};
+
+}  // namespace haul::cluster::testing

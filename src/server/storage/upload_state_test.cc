@@ -1,0 +1,83 @@
+#include "server/storage/upload_state.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "base/tagged_codec.h"
+#include "server/storage/format1_state.h"
+
+namespace haul::storage {
+namespace {
+
+UploadState draw_state(RandomSource& random) {
+  const auto draw_attempt = [&] { return Attempt{{random.draw_below(4)}, random.draw_below(3)}; };
+  UploadState state{.latest_attempt = draw_attempt(), .expected_size = random.draw_below(3)};
+  state.add_synced_size(random.draw_below(4));
+  if (random.draw_bool(0.5)) {
+    state.seal = upload::Seal{random.draw_below(2)};
+    state.completions = {{state.latest_attempt, random.draw_u32() % 3, random.draw_bool(0.5)}};
+  }
+  if (random.draw_bool(0.5)) {
+    state.exports = {{.key = random.draw_bool(0.5) ? "first" : "second",
+                      .revision = random.draw_u32() % 2,
+                      .status = static_cast<ObjectStatus>(random.draw_below(3)),
+                      .attempt = draw_attempt()}};
+  }
+  const UploadState removed{.latest_attempt = random.draw_bool(0.3) ? draw_attempt() : Attempt{}};
+  return merge_states(state, removed.make_tombstone(random.draw_bool(0.5)));
+}
+
+UploadState migrate(const format1::UploadState& state) {
+  return format1::migrate_state({"truck", "name", 100}, state);
+}
+
+TEST(UploadStateTest, MergeIsCommutativeAssociativeAndIdempotent) {
+  SeededRandom random(1);
+  for (int count = 0; count < 20'000; ++count) {
+    const std::array states{draw_state(random), draw_state(random), draw_state(random)};
+    const UploadState pair = merge_states(states[0], states[1]);
+    ASSERT_EQ(pair, merge_states(states[1], states[0]));
+    ASSERT_EQ(pair, merge_states(pair, states[0]));
+    ASSERT_EQ(merge_states(pair, states[2]),
+              merge_states(states[0], merge_states(states[1], states[2])));
+    ASSERT_EQ(decode_tagged<UploadState>(Bytes(encode_tagged(pair))), pair);
+  }
+}
+
+TEST(UploadStateTest, TombstoneForgetsOnlyTheSizesOfCoveredAttempts) {
+  UploadState first{.latest_attempt = {{1}}};
+  UploadState second{.latest_attempt = {{2}}};
+  first.add_synced_size(100);
+  second.add_synced_size(10);
+  const UploadState merged = merge_states(first, second);
+  EXPECT_EQ(merged.get_known_size(), 100U);
+  EXPECT_EQ(merge_states(merged, first.make_tombstone(false)).get_known_size(), 10U);
+  EXPECT_TRUE(merge_states(merged, second.make_tombstone(false)).is_removed());
+}
+
+TEST(MigratedStateTest, LaterGenerationCoversTheCompletionOfAStaleReplica) {
+  const UploadState merged =
+      merge_states(migrate({.generation = 1, .known_size = 100, .completion_sequence = 7}),
+                   migrate({.generation = 2, .known_size = 30}));
+  EXPECT_TRUE(merged.is_live());
+  EXPECT_FALSE(merged.is_complete());
+  EXPECT_EQ(merged.get_known_size(), 30U);
+  EXPECT_EQ(merged.get_generation(), 2U);
+}
+
+TEST(MigratedStateTest, OldTombstoneKeepsItsObjectAndCoversNoNewAttempt) {
+  const UploadState tombstone = migrate({.generation = 3, .ended_generation = 3});
+  EXPECT_TRUE(
+      merge_states(tombstone, migrate({.generation = 3, .completion_sequence = 9})).is_removed());
+  EXPECT_EQ(tombstone.kept_attempt, tombstone.removed_attempt);
+  EXPECT_TRUE(merge_states(tombstone, {.latest_attempt = {{1}}}).is_live());
+}
+
+TEST(MigratedStateTest, NewTombstoneCoversEverySequenceNumberOfItsGeneration) {
+  const UploadState tombstone = migrate({.generation = 1, .known_size = 30}).make_tombstone(false);
+  EXPECT_TRUE(
+      merge_states(tombstone, migrate({.generation = 1, .completion_sequence = 9})).is_removed());
+}
+
+}  // namespace
+}  // namespace haul::storage
