@@ -1,8 +1,12 @@
 """One upload continues while its interfaces and addresses appear, change and vanish."""
 
+import time
+
 import pytest
 
-from harness import open_route, write_random_file
+from harness import write_random_file
+from harness.prefix_monitor import get_gap_limit_s
+from harness.uploads import open_monitored_route
 
 pytestmark = pytest.mark.privileged
 
@@ -28,7 +32,8 @@ def wait_for_traffic(emulator, client, path_name):
 def test_upload_follows_its_interfaces(testbed, names_interfaces):
     path = testbed.directory / "video.bin"
     sha256 = write_random_file(path, 25_000_000)
-    route = open_route(testbed, "packet", WORKLOAD, emulator_arguments=["--report-interval", 0.05])
+    route = open_monitored_route(testbed, "packet", WORKLOAD,
+                                 emulator_arguments=["--report-interval", 0.05])
     if not names_interfaces:
         route.client_arguments = ["--server", route.server.address]
     run_ip = route.client_namespace.run_ip
@@ -56,5 +61,5 @@ def test_upload_follows_its_interfaces(testbed, names_interfaces):
     assert client.wait() == 0
     assert route.server.fetch_sha256(path.name) == sha256
     assert len(client.read_events("opened")) == 1
-    statistics = route.emulator.stop()
-    assert statistics["longest_gap_s"] < 2 + 10 * statistics["max_lateness_s"]
+    longest_gap_s = route.prefix_monitor.get_longest_gap_s(path.stat().st_size, time.monotonic())
+    assert longest_gap_s < get_gap_limit_s(route.emulator.stop())

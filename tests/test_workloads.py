@@ -6,8 +6,7 @@ import pytest
 
 from harness import REPOSITORY_ROOT, run_workload, write_random_file
 from harness.kernel import CompetingFlows, open_kernel_network
-
-MAX_DELIVERY_GAP_S = 2
+from harness.prefix_monitor import get_gap_limit_s
 
 
 @pytest.mark.privileged
@@ -21,8 +20,7 @@ def test_upload_continues_through_faults(testbed, name):
     result = run_workload(testbed, REPOSITORY_ROOT / f"workloads/{name}.json", "packet")
     statistics = result.statistics
     assert result.is_intact
-    # The emulator's lateness shows for how long an overloaded machine suspended processes.
-    assert statistics["longest_gap_s"] < MAX_DELIVERY_GAP_S + 10 * statistics["max_lateness_s"]
+    assert result.longest_gap_s < get_gap_limit_s(statistics)
     fault_count = sum(
         path["downlink"]["outage_drops"] + path["uplink"]["outage_drops"]
         + path["uplink"]["mtu_drops"] + sum(box["actions"] for box in path["middleboxes"])
@@ -34,7 +32,7 @@ def test_upload_continues_through_faults(testbed, name):
 def test_upload_survives_a_total_outage_of_50_seconds(testbed):
     result = run_workload(testbed, REPOSITORY_ROOT / "workloads/long_outage.json", "packet")
     assert result.is_intact
-    assert result.statistics["longest_gap_s"] >= 49
+    assert min(result.longest_gap_s, result.statistics["longest_gap_s"]) >= 49
 
 
 @pytest.mark.privileged
@@ -42,6 +40,7 @@ def test_permanent_outage_is_a_temporary_failure_with_the_committed_offset(testb
     result = run_workload(testbed, REPOSITORY_ROOT / "workloads/no_coverage.json", "packet")
     assert result.exit_code == 75
     assert result.seconds > 60
+    assert result.longest_gap_s > 59
     committed_offset = result.client.read_events("committed")[-1]["committed_offset"]
     assert result.client.read_events("failed")[0]["committed_offset"] == committed_offset > 0
 

@@ -7,6 +7,8 @@ from pathlib import Path
 
 from harness.files import write_random_file
 from harness.namespaces import Namespace
+from harness.ports import reserve_port
+from harness.prefix_monitor import PrefixMonitor
 from harness.processes import Event, Process
 from harness.testbed import Emulator, Server, Testbed, WorkloadSource
 
@@ -24,6 +26,7 @@ class Route:
     client_arguments: list[object]
     client_namespace: Namespace | None = None
     emulator: Emulator | None = None
+    prefix_monitor: PrefixMonitor | None = None
 
     def start_client(self, command: str, *arguments: object,
                      credentials: Path | None = None) -> Process:
@@ -70,6 +73,17 @@ def open_route(testbed: Testbed, network: str = "udp", workload: WorkloadSource 
                  tun_emulator)
 
 
+def open_monitored_route(testbed: Testbed, network: str, workload: WorkloadSource,
+                         server_arguments: Sequence[object] = (),
+                         emulator_arguments: Sequence[object] = ()) -> Route:
+    """As open_route(), with a prefix monitor."""
+    address = f"127.0.0.1:{reserve_port()}"
+    route = open_route(testbed, network, workload, [*server_arguments, "--metrics-listen", address],
+                       emulator_arguments)
+    route.prefix_monitor = PrefixMonitor(testbed, address, route.server.namespace)
+    return route
+
+
 def connect_through_router(testbed: Testbed, client: Namespace, server: Namespace,
                            link_count: int = 3) -> str:
     """Gives the client eth0, eth1, ... with 10.1.INDEX.2, and returns the server's address."""
@@ -93,6 +107,7 @@ class UploadResult:
     workload: Event  # See Emulator.workload.
     statistics: Event  # The emulator's `finished` event.
     client: Process
+    longest_gap_s: float | None  # None without a prefix monitor.
 
     def get_path_bytes(self) -> dict[str, int]:
         return {path["name"]: path["uplink"]["delivered_bytes"]
@@ -119,13 +134,15 @@ def run_upload(route: Route, path: Path, sha256: str, *arguments: object) -> Upl
     if not route.emulator.process.read_events("started"):
         raise RuntimeError(f"no packet from {client.describe()}")
     is_intact = exit_code == 0 and route.server.fetch_sha256(path.name) == sha256
+    longest_gap_s = (route.prefix_monitor.get_longest_gap_s(path.stat().st_size, exit_time)
+                     if route.prefix_monitor else None)
     return UploadResult(exit_code, exit_time - route.emulator.get_start_time(), is_intact,
-                        workload, statistics, client)
+                        workload, statistics, client, longest_gap_s)
 
 
 def run_workload(testbed: Testbed, workload: WorkloadSource, network: str = "udp") -> UploadResult:
     """Uploads the workload's file. Does not start its competing flows."""
-    route = open_route(testbed, network, workload)
+    route = open_monitored_route(testbed, network, workload)
     assert route.emulator is not None
     path = testbed.make_path("upload.bin")
     fields = route.emulator.workload

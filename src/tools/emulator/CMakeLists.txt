@@ -1,4 +1,4 @@
-add_layer(DEPENDS haul_transport_wire nlohmann_json::nlohmann_json)
+add_layer(DEPENDS haul_transport_wire nlohmann_json::nlohmann_json OpenSSL::SSL)
 
 file(GLOB middlebox_sources CONFIGURE_DEPENDS middlebox/*.cc)
 file(GLOB middlebox_test_sources CONFIGURE_DEPENDS middlebox/*_test.cc)

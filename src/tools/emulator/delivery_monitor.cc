@@ -5,6 +5,9 @@
 namespace haul::emulator {
 namespace {
 
+// Smaller payloads may be control messages or a close.
+constexpr std::size_t kMinDataSegmentSize = 400;
+
 // RFC 8684 section 3.1.
 std::uint32_t compute_token(std::uint64_t key) {
   std::array<std::uint8_t, sizeof(key)> bytes{};
@@ -63,11 +66,22 @@ void DeliveryMonitor::count_delivery(Duration now, std::uint32_t byte_count) {
   statistics_.byte_count += byte_count;
   if (statistics_.byte_count < byte_count_at_last_delivery_ + kMinDeliverySize) return;
   byte_count_at_last_delivery_ = statistics_.byte_count;
-  if (now - statistics_.last_delivery_time > statistics_.longest_gap) {
-    statistics_.longest_gap = now - statistics_.last_delivery_time;
-    statistics_.longest_gap_end = now;
-  }
+  extend_gap(now);
   statistics_.last_delivery_time = now;
+}
+
+void DeliveryMonitor::record_client_packet(Duration now, Bytes packet) {
+  wire::PacketLayout layout;
+  if (wire::locate_headers(packet, layout) != wire::ParseStatus::kOk) return;
+  if (server_port_ && read_flow(Direction::kUplink, packet, layout).server.port != server_port_)
+    return;
+  if (packet.size() >= layout.payload_offset + kMinDataSegmentSize) extend_gap(now);
+}
+
+void DeliveryMonitor::extend_gap(Duration now) {
+  if (now - statistics_.last_delivery_time <= statistics_.longest_gap) return;
+  statistics_.longest_gap = now - statistics_.last_delivery_time;
+  statistics_.longest_gap_end = now;
 }
 
 }  // namespace haul::emulator

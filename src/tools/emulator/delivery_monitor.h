@@ -16,7 +16,7 @@ struct DeliveryStatistics {
 };
 
 // Follows the DATA_ACK of each Multipath TCP connection, and the ACK of each plain or fallen-back
-// flow, so it measures every implementation alike.
+// flow, and adds them up. That is the file's prefix only if one connection carries the file.
 class DeliveryMonitor {
  public:
   // A gap ends when this many further bytes are acknowledged; keepalives alone do not end it.
@@ -27,6 +27,8 @@ class DeliveryMonitor {
 
   // `packet` is as the server receives or sends it.
   void record_packet(Duration now, Direction direction, Bytes packet);
+  // `packet` is as the client sends it. Data that is never delivered keeps the last gap growing.
+  void record_client_packet(Duration now, Bytes packet);
   [[nodiscard]] const DeliveryStatistics& get_statistics() const { return statistics_; }
 
  private:
@@ -37,6 +39,7 @@ class DeliveryMonitor {
   };
 
   void record_server_segment(Duration now, Flow& flow, const wire::Segment& segment);
+  void extend_gap(Duration now);
   void count_delivery(Duration now, std::uint32_t byte_count);
 
   std::optional<std::uint16_t> server_port_;

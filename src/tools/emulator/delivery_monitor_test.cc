@@ -56,5 +56,16 @@ TEST_F(DeliveryMonitorTest, FollowsPlainTcpOnTheMeasuredPortOnly) {
   EXPECT_EQ(monitor_.get_statistics().byte_count, 0x1100U);
 }
 
+TEST_F(DeliveryMonitorTest, CountsAGapThatNoDeliveryEnds) {
+  record_segment(0s, Direction::kDownlink, 1, wire::kSyn | wire::kAck, 0);
+  record_segment(1s, Direction::kDownlink, 1, wire::kAck, 5000);
+  wire::Segment segment =
+      make_segment({{IpAddress::from_v4(1), 1}, {IpAddress::from_v4(2), 443}}, Direction::kUplink);
+  const Buffer payload(1000);
+  segment.payload = payload;
+  monitor_.record_client_packet(8s, wire::build_packet(segment));
+  EXPECT_EQ(monitor_.get_statistics().longest_gap, 7s);
+}
+
 }  // namespace
 }  // namespace haul::emulator

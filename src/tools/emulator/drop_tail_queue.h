@@ -17,6 +17,10 @@ class DropTailQueue {
   // Returns the time at which the packet's last byte leaves, or nullopt if the packet is dropped.
   // A packet occupies the queue until that time.
   std::optional<Duration> enqueue_packet(Duration now, std::size_t packet_size);
+  // How long a packet that arrives at `now` waits for those before it.
+  [[nodiscard]] Duration get_delay(Duration now) const {
+    return std::max(last_departure_time_, now) - now;
+  }
 
  private:
   struct QueuedPacket {

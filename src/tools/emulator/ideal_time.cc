@@ -8,7 +8,9 @@
 namespace haul::emulator {
 namespace {
 
-constexpr double kHeaderSize = 72;  // IPv4, TCP, timestamps and DSS.
+constexpr double kBaseHeaderSize = 40;       // IPv4 and TCP.
+constexpr double kPlainHeaderSize = 52;      // With timestamps.
+constexpr double kMultipathHeaderSize = 72;  // With timestamps and DSS.
 constexpr Duration kMaxIdealTime = std::chrono::days(30);
 
 struct UsablePath {
@@ -26,6 +28,19 @@ struct QueueGroup {
   std::size_t flow_count = 1;
 };
 
+// The smallest header that the path's middleboxes can leave a connection with.
+double get_header_size(const PathConfig& path) {
+  double header_size = kMultipathHeaderSize;
+  for (const MiddleboxConfig& middlebox : path.middleboxes) {
+    if (middlebox.has_any_type<TerminatingProxyConfig>()) return kBaseHeaderSize;
+    if (!middlebox.has_any_type<NatConfig, RewriteSequenceConfig, ClampWindowConfig, ClampMssConfig,
+                                PolicerConfig, ReorderConfig, DuplicateConfig>()) {
+      header_size = kPlainHeaderSize;
+    }
+  }
+  return header_size;
+}
+
 std::vector<QueueGroup> group_paths(const Workload& workload) {
   // One group for each bottleneck, followed by one for each path.
   std::vector<QueueGroup> groups(workload.bottlenecks.size() + workload.paths.size());
@@ -39,11 +54,10 @@ std::vector<QueueGroup> group_paths(const Workload& workload) {
     QueueGroup& group = get_group(index);
     group.queue =
         path.bottleneck_index ? &workload.bottlenecks[*path.bottleneck_index].queue : &path.uplink;
-    group.paths.push_back(
-        {.config = &path,
-         .begin = workload.upload_delay + workload.paths[0].rtt + (index == 0 ? 0s : 2 * path.rtt),
-         .completion_delay = (path.rtt + min_rtt) / 2,
-         .efficiency = (1 - path.loss) * (1 - kHeaderSize / path.mtu)});
+    group.paths.push_back({.config = &path,
+                           .begin = workload.upload_delay + path.rtt,
+                           .completion_delay = (path.rtt + min_rtt) / 2,
+                           .efficiency = (1 - path.loss) * (1 - get_header_size(path) / path.mtu)});
     for (const Outage& outage : path.outages) {
       group.paths.back().outages.add_outage(outage.begin, outage.end);
     }

@@ -8,7 +8,7 @@
 namespace haul::emulator {
 
 // Measured from the upload's first packet; nullopt if the paths cannot deliver it within 30 days.
-// Ignores middleboxes and slow start. docs/emulator.md has the formula.
+// Ignores slow start and what middleboxes drop. docs/emulator.md has the formula.
 std::optional<Duration> compute_ideal_time(const Workload& workload);
 
 }  // namespace haul::emulator

@@ -17,11 +17,20 @@ TEST(IdealTimeTest, AddsTheHandshakeAndTheConfirmation) {
   EXPECT_NEAR(compute_seconds({.upload_bytes = 0, .paths = {kPath}}), 0.2, 1e-5);
 }
 
-TEST(IdealTimeTest, StartsASecondPathAfterItsJoin) {
-  PathConfig second = kPath;
-  second.rtt = 300ms;
-  // (T - 0.1 - 0.1) + (T - 0.2 - 0.7) = 10.
-  EXPECT_NEAR(compute_seconds({.upload_bytes = 90'000'000, .paths = {kPath, second}}), 5.55, 1e-5);
+TEST(IdealTimeTest, StartsEachPathAfterItsOwnHandshakeInAnyOrder) {
+  PathConfig slow = kPath;
+  slow.rtt = 300ms;
+  // (T - 0.1 - 0.1) + (T - 0.2 - 0.3) = 10.
+  EXPECT_NEAR(compute_seconds({.upload_bytes = 90'000'000, .paths = {kPath, slow}}), 5.35, 1e-5);
+  EXPECT_NEAR(compute_seconds({.upload_bytes = 90'000'000, .paths = {slow, kPath}}), 5.35, 1e-5);
+}
+
+TEST(IdealTimeTest, ChargesOnlyTheOptionsThatTheMiddleboxesLeave) {
+  PathConfig path = kPath;
+  path.middleboxes = {{StripOptionsConfig{}}};
+  EXPECT_NEAR(compute_seconds({.upload_bytes = 66'800'000, .paths = {path}}), 7.4, 1e-5);
+  path.middleboxes = {{TerminatingProxyConfig{}}};
+  EXPECT_NEAR(compute_seconds({.upload_bytes = 68'000'000, .paths = {path}}), 7.4, 1e-5);
 }
 
 TEST(IdealTimeTest, AccountsForLossRateStepsAndOverlappingOutages) {

@@ -127,6 +127,14 @@ struct ClampMssConfig {
 struct TerminatingProxyConfig {
   static constexpr std::string_view kType = "terminating_proxy";
   std::uint32_t buffer_size = 1'000'000;  // Per flow and direction.
+  bool offers_sack = false;               // To the client.
+  std::optional<double> rate_mbit;        // Of the link from the proxy to the server.
+};
+
+struct CaptivePortalConfig {
+  static constexpr std::string_view kType = "captive_portal";
+  enum class Mode : std::uint8_t { kSilent, kClose, kHttp, kTls };
+  Mode mode = Mode::kSilent;
 };
 
 // A token bucket on the uplink.
@@ -154,8 +162,8 @@ using MiddleboxBehavior =
                  DropUnseenAckConfig, ProactiveAckConfig, RewritePayloadConfig, InjectResetConfig,
                  DropSynConfig, MirrorOptionsConfig, ResizePayloadConfig, RewriteDataAckConfig,
                  ForgeDataAckConfig, ReplayCacheConfig, BlockAfterHoleConfig, ClampWindowConfig,
-                 ClampMssConfig, TerminatingProxyConfig, PolicerConfig, ReorderConfig,
-                 DuplicateConfig>;
+                 ClampMssConfig, TerminatingProxyConfig, CaptivePortalConfig, PolicerConfig,
+                 ReorderConfig, DuplicateConfig>;
 
 struct MiddleboxConfig {
   MiddleboxBehavior behavior;
@@ -165,6 +173,10 @@ struct MiddleboxConfig {
   Duration until = Duration::max();
   std::uint32_t skipped_packet_count = 0;
 
+  template <typename... Configs>
+  [[nodiscard]] bool has_any_type() const {
+    return (std::holds_alternative<Configs>(behavior) || ...);
+  }
   [[nodiscard]] std::string_view get_type() const {
     return std::visit([](const auto& config) { return config.kType; }, behavior);
   }

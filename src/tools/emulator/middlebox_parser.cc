@@ -81,6 +81,14 @@ void read_fields(ObjectReader& reader, ClampMssConfig& config) {
 
 void read_fields(ObjectReader& reader, TerminatingProxyConfig& config) {
   reader.read_integer("buffer_bytes", {4096, 8e6}, config.buffer_size);
+  reader.read_bool("sack", config.offers_sack);
+  if (reader.has_field("rate_mbit")) {
+    reader.read_number("rate_mbit", kRateRange, config.rate_mbit.emplace());
+  }
+}
+
+void read_fields(ObjectReader& reader, CaptivePortalConfig& config) {
+  reader.read_choice("mode", {"silent", "close", "http", "tls"}, config.mode);
 }
 
 void read_fields(ObjectReader& reader, ReorderConfig& config) {

@@ -119,4 +119,8 @@ PathStatistics Network::get_statistics(std::size_t path_index) const {
   return state_->paths.at(path_index)->get_statistics();
 }
 
+Duration Network::get_rtt(std::size_t path_index, Duration time) const {
+  return state_->paths.at(path_index)->get_rtt(time);
+}
+
 }  // namespace haul::emulator

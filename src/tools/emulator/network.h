@@ -50,6 +50,8 @@ class Network final : public Task {
   void add_outage(std::size_t path_index, const Outage& outage);
 
   [[nodiscard]] PathStatistics get_statistics(std::size_t path_index) const;
+  // With the uplink's queue at `time` after the start, which must be the present.
+  [[nodiscard]] Duration get_rtt(std::size_t path_index, Duration time) const;
 
  private:
   struct State;

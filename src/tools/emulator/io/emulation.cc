@@ -73,7 +73,10 @@ class Emulation final : public Task, emulator::PacketReceiver {
   void receive_packet(Direction direction, std::optional<std::size_t> path_index, Bytes packet) {
     if (!network_.get_start_time()) start_clock();
     const TimePoint now = loop_.get_time();
-    if (direction == Direction::kUplink) return network_.send_from_client(now, *path_index, packet);
+    if (direction == Direction::kUplink) {
+      monitor_.record_client_packet(get_elapsed_time(), packet);
+      return network_.send_from_client(now, *path_index, packet);
+    }
     record_server_packet(direction, packet);
     if (path_index) return network_.send_from_server(now, *path_index, packet);
     network_.send_from_server(now, packet);

@@ -69,6 +69,8 @@ std::unique_ptr<Middlebox> make_middlebox(const ReorderConfig& config);
 std::unique_ptr<Middlebox> make_middlebox(const DuplicateConfig& config);
 // proactive_ack.cc
 std::unique_ptr<Middlebox> make_middlebox(const ProactiveAckConfig& config);
+// captive_portal.cc
+std::unique_ptr<Middlebox> make_middlebox(const CaptivePortalConfig& config);
 // terminating_proxy.cc
 std::unique_ptr<Middlebox> make_middlebox(const TerminatingProxyConfig& config);
 

@@ -432,6 +432,45 @@ TEST_P(MiddleboxTest, ProactiveAckRetransmitsUntilTheServerAcknowledges) {
   EXPECT_THAT(to_server_, IsEmpty());
 }
 
+TEST_P(MiddleboxTest, TerminatingProxyReportsHolesWithSackAndForwardsAtItsRate) {
+  start_middlebox(TerminatingProxyConfig{.offers_sack = true, .rate_mbit = 0.008});
+  Segment syn = make_syn();
+  syn.options.is_sack_permitted = true;
+  send_up(syn);
+  EXPECT_TRUE(to_client_.at(0).options.is_sack_permitted);
+  Segment data = make_data(3, "def");
+  data.ack = to_client_.at(0).sequence + 1;
+  Segment syn_ack = make_syn_ack();
+  syn_ack.ack = to_server_.at(0).sequence + 1;
+  send_down(syn_ack);
+  send_up(data);
+  EXPECT_EQ(to_client_.at(0).options.sack_blocks[0],
+            (wire::SackBlock{kClientStart + 3, kClientStart + 6}));
+  data.sequence = kClientStart;
+  send_up(data);
+  advance_to(40ms);  // The SYN takes one millisecond per byte.
+  EXPECT_THAT(to_server_, IsEmpty());
+  advance_to(80ms);
+  EXPECT_EQ(get_text(to_server_.at(0)), "defdef");
+}
+
+TEST_P(MiddleboxTest, CaptivePortalAnswersInEachModeAndForwardsNothing) {
+  using enum CaptivePortalConfig::Mode;
+  const std::string_view empty_client_hello("\x16\x03\x01\x00\x04\x01\x00\x00\x00", 9);
+  for (const auto& [mode, expected_prefix] :
+       {std::pair{kSilent, ""}, {kClose, ""}, {kHttp, "HT"}, {kTls, "\x15\x03"}}) {
+    start_middlebox(CaptivePortalConfig{mode});
+    send_up(make_syn());
+    EXPECT_THAT(to_server_, IsEmpty());
+    Segment request = make_data(0, empty_client_hello);
+    request.ack = to_client_.at(0).sequence + 1;
+    send_up(request);
+    EXPECT_THAT(to_server_, IsEmpty());
+    EXPECT_EQ(get_text(to_client_.at(0)).substr(0, 2), expected_prefix);
+    EXPECT_EQ(to_client_.at(0).has_flag(kFin), mode != kSilent);
+  }
+}
+
 TEST_P(MiddleboxTest, TerminatingProxyAcceptsAloneAndRelaysTheStreamLater) {
   start_middlebox(TerminatingProxyConfig{});
   send_up(make_syn());

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tools/emulator/rate.h"
+
 namespace haul::emulator {
 namespace {
 
@@ -12,17 +14,23 @@ constexpr std::size_t kMaxEarlyPacketCount = 8192;
 }  // namespace
 
 ProxySocket::ProxySocket(const FlowKey& flow, Direction direction, std::uint32_t initial_sequence,
-                         std::size_t buffer_size)
+                         const Config& config)
     : flow_(flow),
       direction_(direction),
-      buffer_size_(buffer_size),
+      config_(config),
       unacknowledged_sequence_(initial_sequence) {}
 
-void ProxySocket::receive_packet(const TcpPacket& packet, ProxySocket& other) {
+ProxySocket::StreamData ProxySocket::receive_packet(const TcpPacket& packet,
+                                                    std::size_t free_size) {
   if (packet.has_any_flag(wire::kSyn)) receive_syn(packet);
-  if (!peer_initial_sequence_) return;
+  if (!peer_initial_sequence_) return {};
   if (packet.has_any_flag(wire::kAck)) receive_ack(packet);
-  if (!packet.has_any_flag(wire::kSyn)) receive_data(packet, other);
+  return packet.has_any_flag(wire::kSyn) ? StreamData{} : receive_data(packet, free_size);
+}
+
+void ProxySocket::write_stream(const StreamData& data) {
+  send_buffer_.insert(send_buffer_.end(), data.bytes.begin(), data.bytes.end());
+  is_fin_queued_ |= data.is_end;
 }
 
 void ProxySocket::receive_syn(const TcpPacket& packet) {
@@ -34,6 +42,7 @@ void ProxySocket::receive_syn(const TcpPacket& packet) {
   const wire::Options options = packet.parse_options();
   peer_mss_ = std::clamp<std::size_t>(options.mss.value_or(peer_mss_), 1,
                                       kMtu - wire::get_base_header_size(flow_.client.ip.is_v4()));
+  config_.offers_sack &= options.is_sack_permitted;
   if (options.window_scale) peer_window_shift_ = std::min<std::uint8_t>(*options.window_scale, 14);
 }
 
@@ -57,32 +66,51 @@ void ProxySocket::receive_ack(const TcpPacket& packet) {
   deadline_ = Duration::max();
 }
 
-void ProxySocket::receive_data(const TcpPacket& packet, ProxySocket& other) {
+ProxySocket::StreamData ProxySocket::receive_data(const TcpPacket& packet, std::size_t free_size) {
   const std::uint32_t next_sequence = *peer_initial_sequence_ + received_size_;
   const auto distance = static_cast<std::int32_t>(packet.get_sequence() - next_sequence);
   const bool is_empty = packet.get_end_sequence() == packet.get_sequence();
   is_ack_due_ |= !is_empty || distance < 0;
   const std::int64_t end_distance = distance + std::ssize(packet.get_payload());
   if (is_empty || end_distance < 0 || distance <= -static_cast<std::int64_t>(received_size_) ||
-      static_cast<std::size_t>(end_distance) > other.get_free_size() ||
+      static_cast<std::size_t>(end_distance) > free_size ||
       (distance > 0 && early_packets_.size() >= kMaxEarlyPacketCount)) {
-    return;
+    return {};
   }
-  early_packets_.insert_or_assign(received_size_ + distance, packet);
+  latest_packet_offset_ = received_size_ + distance;
+  TcpPacket& held_packet = early_packets_.try_emplace(latest_packet_offset_, packet).first->second;
+  if (is_before(held_packet.get_end_sequence(), packet.get_end_sequence())) held_packet = packet;
+  StreamData data;
   while (!early_packets_.empty() && early_packets_.begin()->first <= received_size_) {
     const auto node = early_packets_.extract(early_packets_.begin());
     const Bytes payload = node.mapped().get_payload();
     const std::size_t known_size = received_size_ - node.key();
     if (is_fin_received_ || known_size > payload.size()) continue;
-    other.send_buffer_.insert(other.send_buffer_.end(), payload.begin() + known_size,
-                              payload.end());
-    is_fin_received_ = other.is_fin_queued_ = node.mapped().has_any_flag(wire::kFin);
+    data.bytes.insert(data.bytes.end(), payload.begin() + known_size, payload.end());
+    is_fin_received_ = data.is_end = node.mapped().has_any_flag(wire::kFin);
     received_size_ += payload.size() - known_size + (is_fin_received_ ? 1 : 0);
   }
+  return data;
 }
 
-void ProxySocket::send_packets(MiddleboxContext& context, const ProxySocket& other) {
-  receive_window_ = other.get_free_size();
+// RFC 2018 section 4: the block of the latest segment comes first. Those just below it follow.
+void ProxySocket::add_sack_blocks(wire::Options& options) const {
+  std::vector<wire::SackBlock> blocks;
+  for (const auto& [offset, packet] : early_packets_) {
+    if (!blocks.empty() && !is_before(blocks.back().end, packet.get_sequence())) {
+      blocks.back().end = get_later_sequence(blocks.back().end, packet.get_end_sequence());
+    } else if (offset <= latest_packet_offset_ || blocks.empty()) {
+      blocks.push_back({packet.get_sequence(), packet.get_end_sequence()});
+    } else {
+      break;
+    }
+  }
+  options.sack_block_count = std::min(blocks.size(), options.sack_blocks.size());
+  std::copy_n(blocks.rbegin(), options.sack_block_count, options.sack_blocks.begin());
+}
+
+void ProxySocket::send_packets(MiddleboxContext& context, std::size_t free_size) {
+  receive_window_ = free_size;
   if (deadline_ <= context.now) {
     ++timeout_count_;
     deadline_ = Duration::max();
@@ -93,11 +121,15 @@ void ProxySocket::send_packets(MiddleboxContext& context, const ProxySocket& oth
   }
   const std::size_t sendable_size =
       is_syn_acknowledged_ ? std::min(get_unacknowledged_size(), peer_window_) : 1;
-  while (sent_size_ < sendable_size) {
+  if (pacing_deadline_ <= context.now) pacing_deadline_ = Duration::max();
+  while (sent_size_ < sendable_size && pacing_deadline_ == Duration::max()) {
     sent_size_ +=
         send_segment(context, sent_size_, std::min(peer_mss_, sendable_size - sent_size_));
+    if (!config_.rate_mbit) continue;
+    pacing_deadline_ = context.now + from_seconds(context.output.back().get_size() /
+                                                  to_bytes_per_second(*config_.rate_mbit));
   }
-  const bool has_window_opened = receive_window_ >= advertised_window_ + buffer_size_ / 4;
+  const bool has_window_opened = receive_window_ >= advertised_window_ + config_.buffer_size / 4;
   if (is_syn_acknowledged_ && (is_ack_due_ || has_window_opened)) {
     send_segment(context, sent_size_, 0);
   }
@@ -129,12 +161,15 @@ std::size_t ProxySocket::send_segment(MiddleboxContext& context, std::size_t off
   Buffer payload;
   if (!is_syn_acknowledged_) {
     segment.flags |= wire::kSyn;
+    segment.options.is_sack_permitted = config_.offers_sack;
     segment.options.mss = kMtu - wire::get_base_header_size(flow_.client.ip.is_v4());
     if (!peer_initial_sequence_ || peer_window_shift_) segment.options.window_scale = kWindowShift;
   } else if (length > 0) {
     const std::size_t end = std::min(offset + length, send_buffer_.size());
     payload.assign(send_buffer_.begin() + offset, send_buffer_.begin() + end);
     if (payload.size() < length) segment.flags |= wire::kFin;
+  } else if (config_.offers_sack) {
+    add_sack_blocks(segment.options);
   }
   segment.payload = payload;
   const int shift = is_syn_acknowledged_ && peer_window_shift_ ? kWindowShift : 0;

@@ -1,4 +1,4 @@
-// The minimal TCP endpoint of a terminating proxy.
+// The minimal TCP endpoint of a terminating proxy or a captive portal.
 #pragma once
 
 #include <deque>
@@ -8,21 +8,35 @@
 
 namespace haul::emulator {
 
-// Offers MSS and window scaling, and no other option. It has no congestion control, and repairs a
-// loss after three duplicate ACKs or a fixed timeout.
+// Offers MSS, window scaling and optionally SACK. It has no congestion control, and repairs a loss
+// after three duplicate ACKs or a fixed timeout.
 class ProxySocket {
  public:
+  struct Config {
+    std::size_t buffer_size = 0;
+    bool offers_sack = false;
+    std::optional<double> rate_mbit;  // Paces new segments.
+  };
+  struct StreamData {
+    Buffer bytes;
+    bool is_end = false;
+  };
+
   // Sends in `direction`.
   ProxySocket(const FlowKey& flow, Direction direction, std::uint32_t initial_sequence,
-              std::size_t buffer_size);
+              const Config& config);
 
-  // Appends the received stream to the send buffer of `other`, the socket of the opposite side.
-  void receive_packet(const TcpPacket& packet, ProxySocket& other);
+  // Returns the stream's next bytes, at most `free_size`.
+  StreamData receive_packet(const TcpPacket& packet, std::size_t free_size);
+  void write_stream(const StreamData& data);
+  [[nodiscard]] std::size_t get_free_size() const {
+    return config_.buffer_size - send_buffer_.size();
+  }
   // Sends what is due: a SYN, data, a FIN, a retransmission, an ACK or a window update.
-  void send_packets(MiddleboxContext& context, const ProxySocket& other);
+  void send_packets(MiddleboxContext& context, std::size_t free_size);
   void send_reset(MiddleboxContext& context) const;
 
-  [[nodiscard]] Duration get_next_deadline() const { return deadline_; }
+  [[nodiscard]] Duration get_next_deadline() const { return std::min(deadline_, pacing_deadline_); }
   [[nodiscard]] bool has_failed() const { return timeout_count_ > kMaxTimeoutCount; }
 
  private:
@@ -31,8 +45,8 @@ class ProxySocket {
 
   void receive_syn(const TcpPacket& packet);
   void receive_ack(const TcpPacket& packet);
-  void receive_data(const TcpPacket& packet, ProxySocket& other);
-  [[nodiscard]] std::size_t get_free_size() const { return buffer_size_ - send_buffer_.size(); }
+  StreamData receive_data(const TcpPacket& packet, std::size_t free_size);
+  void add_sack_blocks(wire::Options& options) const;
   // Includes a SYN and a FIN.
   [[nodiscard]] std::size_t get_unacknowledged_size() const;
   // Sends from `offset` after the first unacknowledged sequence number, and returns the length.
@@ -40,7 +54,7 @@ class ProxySocket {
 
   FlowKey flow_;
   Direction direction_;
-  std::size_t buffer_size_;
+  Config config_;
 
   std::uint32_t unacknowledged_sequence_;
   std::size_t sent_size_ = 0;
@@ -53,10 +67,12 @@ class ProxySocket {
   int duplicate_ack_count_ = 0;
   int timeout_count_ = 0;
   Duration deadline_ = Duration::max();
+  Duration pacing_deadline_ = Duration::max();  // Finite while the pacer holds segments back.
 
   std::optional<std::uint32_t> peer_initial_sequence_;
   std::uint64_t received_size_ = 0;                   // Includes a SYN and a FIN.
   std::map<std::uint64_t, TcpPacket> early_packets_;  // By offset, in the units of received_size_.
+  std::uint64_t latest_packet_offset_ = 0;
   bool is_fin_received_ = false;
   bool is_ack_due_ = false;
   std::size_t receive_window_ = 0;

@@ -16,10 +16,14 @@ class TerminatingProxy final : public Middlebox {
     Flow& flow = flows_.track_flow(packet);
     if (!flow.initial_sequence) return context.send_packet(std::move(packet));
     if (packet.is_opening() && flow.sockets.empty()) {
-      for (const Direction direction : {Direction::kUplink, Direction::kDownlink}) {
-        flow.sockets.emplace_back(packet.get_flow(), direction, context.random.draw_u32(),
-                                  config_.buffer_size);
-      }
+      flow.sockets = {{packet.get_flow(),
+                       Direction::kUplink,
+                       context.random.draw_u32(),
+                       {.buffer_size = config_.buffer_size, .rate_mbit = config_.rate_mbit}},
+                      {packet.get_flow(),
+                       Direction::kDownlink,
+                       context.random.draw_u32(),
+                       {.buffer_size = config_.buffer_size, .offers_sack = config_.offers_sack}}};
     }
     const bool is_reset = packet.has_any_flag(wire::kRst);
     if (flow.sockets.empty()) {
@@ -32,7 +36,8 @@ class TerminatingProxy final : public Middlebox {
       forwarding_socket.send_reset(context);
       return flow.sockets.clear();
     }
-    receiving_socket.receive_packet(packet, forwarding_socket);
+    forwarding_socket.write_stream(
+        receiving_socket.receive_packet(packet, forwarding_socket.get_free_size()));
     send_packets(context, flow);
   }
 
@@ -57,7 +62,7 @@ class TerminatingProxy final : public Middlebox {
 
   void send_packets(MiddleboxContext& context, Flow& flow) {
     for (std::size_t index = 0; index < flow.sockets.size(); ++index) {
-      flow.sockets[index].send_packets(context, flow.sockets[1 - index]);
+      flow.sockets[index].send_packets(context, flow.sockets[1 - index].get_free_size());
       deadline_ = std::min(deadline_, flow.sockets[index].get_next_deadline());
     }
   }
