@@ -54,7 +54,8 @@ def test_busy_trucks_resume_after_a_reset_and_keep_their_rate_limit(testbed):
 
 
 def test_interval_starts_at_the_given_time_and_records_each_file(testbed):
-    cluster_path = write_cluster_file(testbed, testbed.start_server())
+    server = testbed.start_server()
+    cluster_path = write_cluster_file(testbed, server)
     record_path = testbed.make_path("records.jsonl")
     start_time = time.time() + 2
     summary = run_load(testbed, "--cluster", cluster_path, "--connections", 4, "--duration", 1,
@@ -66,6 +67,31 @@ def test_interval_starts_at_the_given_time_and_records_each_file(testbed):
     assert len(files) == summary["small_file_count"] > 0
     assert all(0 <= file["arrival_s"] <= 1 and file["saved_s"] > 0 and file["ideal_s"] >= 0.0099
                for file in files)
+    assert all(file["committed_offset"] == file["size"] for file in files)
+    hashes = {record["name"]: record["sha256"] for record in records if record["event"] == "saved"}
+    assert server.fetch_sha256(files[0]["name"]) == hashes[files[0]["name"]]
+
+
+def test_server_that_dies_before_the_interval_fails_the_run(testbed):
+    server = testbed.start_server()
+    load = testbed.start_haul("load", "--json", "--cluster", write_cluster_file(testbed, server),
+                              "--connections", 5, "--duration", 1, "--file-rate", 0,
+                              "--start-at", time.time() + 5)
+    load.wait_for_event("connected")
+    server.process.kill()
+    assert load.wait() == 1
+    assert f"server {server.address} never answered" in load.read_stderr()
+    assert load.wait_for_event("summary")["live_connection_count"] == 0
+
+
+def test_each_truck_gets_the_links_of_a_workload(testbed):
+    workload_path = testbed.write_workload({"paths": [
+        {"name": "modem", "rate_mbit": 2, "middleboxes": [{"type": "nat"}]},
+        {"name": "wifi", "rate_mbit": 100, "outages": [{"at_s": 0}]}]})
+    summary = run_load(testbed, "--cluster", write_cluster_file(testbed, testbed.start_server()),
+                       "--connections", 4, "--busy-connections", 4, "--file-size", "100kB",
+                       "--duration", 3, "--workload", workload_path, "--stripped-fraction", 1)
+    assert 0.002 < summary["committed_gbit_per_s"] <= 4 * 0.002
 
 
 @pytest.mark.privileged

@@ -5,7 +5,9 @@
 #include "base/file_descriptor.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
+#include "tools/emulator/workload_parser.h"
 #include "tools/load/cluster_file.h"
+#include "tools/load/fleet_network.h"
 #include "tools/load/generator.h"
 #include "tools/load/report.h"
 #include "tools/load/verification.h"
@@ -22,6 +24,7 @@ struct LoadArguments {
   load::VerificationOptions verification;
   NetworkOptions network;
   std::string cluster_path;
+  std::string workload_path;
   std::string source_prefix;
   std::string record_path;
   double start_unix_seconds = 0;
@@ -47,6 +50,28 @@ Expected<> apply_cluster_file(LoadArguments& arguments) {
   return {};
 }
 
+Expected<> apply_workload(LoadArguments& arguments) {
+  auto workload = emulator::load_workload(arguments.workload_path);
+  HAUL_TRY(workload);
+  if (workload->paths.size() > load::kMaxPathCount) {
+    return make_error(ErrorCause::kInvalidArgument, "{} has {} paths; the limit is {}",
+                      arguments.workload_path, workload->paths.size(), load::kMaxPathCount);
+  }
+  if (arguments.truck_megabits > 0 || arguments.round_trip_milliseconds > 0 ||
+      arguments.load.loss_fraction > 0) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "--workload excludes --truck-mbit, --rtt-ms and --loss");
+  }
+  // The trucks already share public addresses, and packets must keep the source prefix.
+  for (emulator::PathConfig& path : workload->paths) {
+    std::erase_if(path.middleboxes,
+                  std::mem_fn(&emulator::MiddleboxConfig::has_any_type<emulator::NatConfig>));
+  }
+  arguments.load.path_count = workload->paths.size();
+  arguments.load.links = std::move(*workload);
+  return {};
+}
+
 Expected<> resolve_options(LoadArguments& arguments) {
   load::Options& options = arguments.load;
   if (arguments.cluster_path.empty() == options.servers.empty()) {
@@ -54,6 +79,7 @@ Expected<> resolve_options(LoadArguments& arguments) {
                       "exactly one of --cluster and --server is required");
   }
   if (!arguments.cluster_path.empty()) HAUL_TRY(apply_cluster_file(arguments));
+  if (!arguments.workload_path.empty()) HAUL_TRY(apply_workload(arguments));
   if (options.servers.empty())
     return make_error(ErrorCause::kInvalidArgument, "the cluster has no server");
   if (options.credentials_directory.empty() && options.authority_directory.empty()) {
@@ -126,6 +152,11 @@ Expected<> run_load(LoadArguments& arguments) {
   }
   print_line(
       load::format_summary(format, options.duration, *statistics, verified_count.value_or(0)));
+  if (!statistics->silent_servers.empty()) {
+    return make_error(ErrorCause::kFailed,
+                      "server {} never answered after the start of the interval",
+                      statistics->silent_servers[0].to_string());
+  }
   HAUL_TRY(verified_count);
   if (statistics->counts.attached_forged_join_count == 0) return {};
   return make_error(ErrorCause::kFailed, "the server attached {} forged joins",
@@ -172,12 +203,19 @@ void add_fleet_options(Command& command, LoadArguments& arguments) {
   command.add_option("--paths", &options.path_count, "Subflows per connection").set_range(1, 4);
   command.add_option("--rtt-ms", &arguments.round_trip_milliseconds, "Added round-trip time")
       .set_range(0, 10'000);
-  command.add_option("--loss", &options.loss_fraction, "Fraction of data packets that are lost")
+  command.add_option("--loss", &options.loss_fraction, "Fraction of packets that are lost")
       .set_range(0, 0.5);
   command
       .add_option("--truck-mbit", &arguments.truck_megabits,
                   "Each connection's rate in Mbit/s (default: unlimited)")
       .set_range(0.01, 1e6);
+  command
+      .add_option("--workload", &arguments.workload_path, "Give each truck this workload's links")
+      .set_value_name("FILE");
+  command
+      .add_option("--stripped-fraction", &options.stripped_link_fraction,
+                  "Fraction of the links that strip options and so cannot join")
+      .set_range(0, 1);
 }
 
 void add_schedule_options(Command& command, LoadArguments& arguments) {

@@ -2,13 +2,13 @@
 
 #include <cmath>
 
-#include "tools/load/rate_limit.h"
-
 namespace haul::load {
 namespace {
 
 constexpr Duration kTickInterval = 500us;
 constexpr Duration kJoinTimeout = 3s;
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kServerTimeout = 2s;
 // Per server and 10 ms of round-trip time: enough to keep its handshake threads busy.
 constexpr std::size_t kMaxConnectingCount = 64;
 
@@ -42,7 +42,7 @@ Expected<> Fleet::open(const CredentialsFactory& create_credentials) {
     HAUL_TRY(credentials);
     tls_contexts_.push_back(std::make_shared<tls::Context>(std::move(*credentials)));
   }
-  HAUL_TRY(network_.open_depots(thread_index_, connection_count));
+  HAUL_TRY(network_.open(thread_index_, connection_count));
   registration_ = loop_.add_task(*this);
   return {};
 }
@@ -56,7 +56,10 @@ std::uint64_t Fleet::get_due_count(double rate, TimePoint now) const {
 }
 
 bool Fleet::is_idle() {
-  return !start_time_ && truck_context_.scheduled_file_count == 0 &&
+  const bool awaits_server = truck_context_.end_time != kNever &&
+                             loop_.get_time() < truck_context_.start_time + kServerTimeout &&
+                             !network_.list_silent_servers(truck_context_.start_time).empty();
+  return !start_time_ && !awaits_server && truck_context_.scheduled_file_count == 0 &&
          network_.get_join_monitor().get_pending_count() == 0;
 }
 
@@ -68,7 +71,8 @@ void Fleet::process(TimePoint now) {
   if (start_time_ && now >= truck_context_.end_time) end_interval(now);
   if (now >= next_expiry_time_) {
     network_.get_join_monitor().expire_joins(now - kJoinTimeout - 2 * options_.round_trip_time);
-    next_expiry_time_ = now + 100ms;
+    network_.probe_silent_servers(std::max(now - 2 * kProbeInterval, truck_context_.start_time));
+    next_expiry_time_ = now + kProbeInterval;
   }
 }
 
@@ -91,23 +95,20 @@ void Fleet::open_connections() {
         .idle_timeout = std::nullopt};
     std::ranges::rotate(config.servers,
                         config.servers.begin() + random_.draw_below(config.servers.size()));
-    if (options_.truck_bytes_per_second > 0) {
-      config.congestion_group = limit_subflow_rate(
-          config.congestion_group, options_.truck_bytes_per_second / options_.path_count);
-    }
     trucks_.push_back(
-        std::make_unique<Truck>(truck_context_, network_.get_driver(index), std::move(config)));
+        std::make_unique<Truck>(truck_context_, network_.add_host(), std::move(config)));
     connecting_trucks_.push_back(trucks_.back().get());
   }
 }
 
 void Fleet::start_interval(TimePoint start_time) {
-  start_time_ = next_file_time_ = truck_context_.start_time = start_time;
+  start_time_ = next_file_time_ = next_expiry_time_ = truck_context_.start_time = start_time;
   truck_context_.end_time = start_time + options_.duration;
   network_.get_join_monitor().set_interval(start_time, truck_context_.end_time + kTickInterval);
   initial_connection_count_ = network_.count_opened_connections();
   for (std::uint64_t index = 0; index < get_share(options_.busy_connection_count); ++index) {
     trucks_[index]->start_busy_files(start_time);
+    network_.wake_host(index);
   }
 }
 
@@ -118,7 +119,10 @@ void Fleet::run_schedule(TimePoint now) {
                       elapsed < *outage_time + options_.outage_duration);
   if (options_.reconnect_time && elapsed >= *options_.reconnect_time &&
       !std::exchange(has_reset_connections_, true)) {
-    for (const auto& truck : trucks_) truck->reset_connection(now);
+    for (std::size_t index = 0; index < trucks_.size(); ++index) {
+      trucks_[index]->reset_connection(now);
+      network_.wake_host(index);
+    }
   }
   for (; issued_join_count_ < get_due_count(options_.join_rate, now); ++issued_join_count_) {
     start_next_join();
@@ -140,6 +144,7 @@ void Fleet::enqueue_due_files(TimePoint now) {
       const double position = std::pow(random_.draw_fraction(), 2);
       const auto rank = static_cast<std::size_t>(position * (trucks_.size() - busy_count));
       trucks_[busy_count + rank]->enqueue_scheduled_file(next_file_time_);
+      network_.wake_host(busy_count + rank);
     }
     next_file_time_ += 1ns + from_seconds(-std::log1p(-random_.draw_fraction()) * mean_gap_seconds);
   }
@@ -151,7 +156,9 @@ void Fleet::start_next_join() {
   std::uint64_t first_index = get_share(options_.busy_connection_count);
   if (first_index == trucks_.size()) first_index = 0;
   const std::uint64_t truck_count = trucks_.size() - first_index;
-  Truck& truck = *trucks_[first_index + issued_join_count_ % truck_count];
+  const std::size_t index = first_index + issued_join_count_ % truck_count;
+  Truck& truck = *trucks_[index];
+  network_.wake_host(index);
   const std::uint64_t round = issued_join_count_ / truck_count;
   if (options_.adds_paths_late && round + 1 < options_.path_count) {
     truck.set_interface_policy(enable_first_paths(round + 2));
@@ -165,18 +172,21 @@ void Fleet::end_interval(TimePoint now) {
   network_.set_outage(false);
   statistics_.counts.opened_connection_count =
       network_.count_opened_connections() - initial_connection_count_;
-  for (const auto& truck : trucks_) {
-    const mptcp::Stream* stream = truck->get_stream();
-    if (stream != nullptr && stream->get_state() == mptcp::StreamState::kEstablished) {
+  const std::vector<SocketAddress> silent_servers =
+      network_.list_silent_servers(std::max(truck_context_.start_time, now - kServerTimeout));
+  for (std::size_t index = 0; index < trucks_.size(); ++index) {
+    const std::optional<SocketAddress> server = trucks_[index]->get_status().server;
+    if (server && std::ranges::count(silent_servers, *server) == 0)
       ++statistics_.live_connection_count;
-    }
-    truck->stop_busy_files(now);
+    trucks_[index]->stop_busy_files(now);
+    if (index < get_share(options_.busy_connection_count)) network_.wake_host(index);
   }
 }
 
 Statistics Fleet::finish_measurement() {
   network_.get_join_monitor().expire_joins(kNever);
   for (const auto& truck : trucks_) truck->finish_measurement(loop_.get_time());
+  statistics_.silent_servers = network_.list_silent_servers(truck_context_.start_time);
   registration_.reset();
   return std::exchange(statistics_, {});
 }

@@ -2,74 +2,30 @@
 
 #include <numeric>
 
+#include "tools/emulator/middlebox/tcp_packet.h"
 #include "tools/load/prefix_network.h"
 
 namespace haul::load {
 namespace {
 
-constexpr std::uint16_t kFirstRealPort = 1024;
+constexpr std::uint16_t kProbePort = 1023;
+constexpr std::uint16_t kFirstHostPort = 1024;
+constexpr std::size_t kHostPortCount = kFirstForgedPort - kFirstHostPort;
+constexpr std::size_t kMaxPortsPerHost = 128;
+// The first addresses of the prefix, with the network address, stay unused.
+constexpr std::size_t kMaxDepotCount = (1 << kThreadPrefixHostBitCount) / kMaxPathCount - 1;
 constexpr std::size_t kOutageDivisor = 3;
+constexpr double kHeaderSize = 72;  // IPv4, TCP, timestamps and DSS.
+constexpr double kUnlimitedRateMbit = 100'000;
+constexpr Duration kModemQueueDelay = 500ms;
 
-mptcp::EndpointConfig make_endpoint_config() {
-  mptcp::EndpointConfig config;
-  config.local_ports.resize(kFirstForgedPort - kFirstRealPort);
-  std::iota(config.local_ports.begin(), config.local_ports.end(), kFirstRealPort);
-  return config;
-}
-
-// Offset 0 is the network address.
-std::uint32_t get_address_offset(std::size_t depot_index, std::size_t path_index) {
-  return (depot_index + 1) * kMaxPathCount + path_index;
+std::optional<emulator::FlowKey> read_flow(emulator::Direction direction, Bytes packet) {
+  wire::PacketLayout layout;
+  if (wire::locate_headers(packet, layout) != wire::ParseStatus::kOk) return std::nullopt;
+  return emulator::read_flow(direction, packet, layout);
 }
 
 }  // namespace
-
-class FleetNetwork::Depot final : private runtime::Network {
- public:
-  Depot(FleetNetwork& fleet, std::size_t index, std::uint16_t mtu)
-      : fleet_(fleet),
-        index_(index),
-        endpoint_(make_endpoint_config(), fleet.random_),
-        endpoint_driver_(fleet.loop_, endpoint_, *this),
-        client_driver_(endpoint_, fleet.random_),
-        registration_(fleet.loop_.add_task(client_driver_)) {
-    std::vector<NetworkInterface> interfaces;
-    for (InterfaceId id = 0; id < fleet.options_.path_count; ++id) {
-      interfaces.push_back({id, fmt::format("path{}", id),
-                            add_offset(fleet.base_address_, get_address_offset(index, id)), mtu});
-    }
-    endpoint_.set_interfaces(std::move(interfaces));
-  }
-
-  mptcp::Endpoint& get_endpoint() { return endpoint_; }
-  upload::ClientDriver& get_client_driver() { return client_driver_; }
-
- private:
-  MutableBytes reserve_packet(const Route&, std::size_t size) override {
-    return reserved_packet_ = fleet_.network_->reserve_packet({}, size);
-  }
-  // A packet that is not committed is overwritten by the next one.
-  void commit_packet() override {
-    // A server may name replicas that the user did not list.
-    const SocketAddress destination = runtime::get_packet_destination(reserved_packet_);
-    if (fleet_.is_cut_off(index_) || !fleet_.servers_.contains(destination)) return;
-    const double loss_fraction = fleet_.options_.loss_fraction;
-    if (loss_fraction > 0 && reserved_packet_.size() > kMaxHandshakePacketSize &&
-        fleet_.random_.draw_fraction() < loss_fraction)
-      return;
-    fleet_.monitor_.observe_sent_packet(fleet_.loop_.get_time(), reserved_packet_);
-    fleet_.network_->commit_packet();
-  }
-  void flush() override { fleet_.network_->flush(); }
-
-  FleetNetwork& fleet_;
-  std::size_t index_;
-  MutableBytes reserved_packet_;
-  mptcp::Endpoint endpoint_;
-  runtime::EndpointDriver endpoint_driver_;
-  upload::ClientDriver client_driver_;
-  runtime::EventLoop::Registration registration_;
-};
 
 FleetNetwork::FleetNetwork(runtime::EventLoop& loop, const Options& options, RandomSource& random,
                            Statistics& statistics)
@@ -77,13 +33,17 @@ FleetNetwork::FleetNetwork(runtime::EventLoop& loop, const Options& options, Ran
       options_(options),
       random_(random),
       statistics_(statistics),
-      servers_(options.servers.begin(), options.servers.end()),
       monitor_(statistics, options.round_trip_time),
-      registration_(loop.add_task(*this, runtime::TaskPhase::kInput)) {}
+      registration_(loop.add_task(*this, runtime::TaskPhase::kOutput)) {
+  for (const SocketAddress& server : options.servers) last_answer_times_[server] = {};
+}
 
-FleetNetwork::~FleetNetwork() = default;
+FleetNetwork::~FleetNetwork() {
+  for (ScheduledHost& scheduled : hosts_) scheduled.host.reset();
+  if (network_) network_->flush();
+}
 
-Expected<> FleetNetwork::open_depots(std::size_t thread_index, std::size_t connection_count) {
+Expected<> FleetNetwork::open(std::size_t thread_index, std::size_t host_count) {
   base_address_ = add_offset(options_.source_prefix.ip, thread_index << kThreadPrefixHostBitCount);
   const auto bit_count =
       static_cast<std::uint8_t>(base_address_.get_bytes().size() * 8 - kThreadPrefixHostBitCount);
@@ -92,69 +52,151 @@ Expected<> FleetNetwork::open_depots(std::size_t thread_index, std::size_t conne
                           [this](const Route&, Bytes packet, auto) { receive_packet(packet); });
   HAUL_TRY(opened);
   network_ = std::move(opened->network);
+  mtu_ = opened->mtu;
   forger_.emplace(monitor_, random_, *network_, statistics_.counts);
-  const std::size_t depot_count =
-      kOutageDivisor * (connection_count / (kOutageDivisor * kMaxDepotConnectionCount) + 1);
-  for (std::size_t index = 0; index < depot_count; ++index) {
-    depots_.push_back(std::make_unique<Depot>(*this, index, opened->mtu));
-  }
+  hosts_per_depot_ = std::max(kHostPortCount / kMaxPortsPerHost, host_count / kMaxDepotCount + 1);
+  ports_per_host_ = kHostPortCount / hosts_per_depot_;
   return {};
 }
 
-upload::ClientDriver& FleetNetwork::get_driver(std::size_t connection_index) {
-  return depots_[connection_index % depots_.size()]->get_client_driver();
+IpAddress FleetNetwork::get_address(std::size_t host_index, std::size_t path_index) const {
+  return add_offset(base_address_,
+                    (host_index / hosts_per_depot_ + 1) * kMaxPathCount + path_index);
+}
+
+std::optional<std::size_t> FleetNetwork::find_host_index(const SocketAddress& address) const {
+  const std::size_t depot_index = get_offset(base_address_, address.ip) / kMaxPathCount - 1;
+  const std::size_t index_in_depot = (std::size_t{address.port} - kFirstHostPort) / ports_per_host_;
+  if (depot_index >= kMaxDepotCount || index_in_depot >= hosts_per_depot_) return std::nullopt;
+  const std::size_t index = depot_index * hosts_per_depot_ + index_in_depot;
+  if (index >= hosts_.size() || (has_outage_ && index % kOutageDivisor == 0)) return std::nullopt;
+  return index;
+}
+
+emulator::Workload FleetNetwork::create_links() {
+  emulator::Workload links = options_.links;
+  links.seed = random_.draw_u64();
+  if (links.paths.empty() &&
+      (options_.truck_bytes_per_second > 0 || options_.round_trip_time > 0s ||
+       options_.loss_fraction > 0 || options_.stripped_link_fraction > 0)) {
+    const double payload_mbit = options_.truck_bytes_per_second * 8e-6 / options_.path_count;
+    links.paths.assign(
+        options_.path_count,
+        {.uplink = {.rate_mbit = payload_mbit > 0 ? payload_mbit / (1 - kHeaderSize / mtu_)
+                                                  : kUnlimitedRateMbit,
+                    .max_delay = kModemQueueDelay},
+         .down_rate_mbit = kUnlimitedRateMbit,
+         .rtt = options_.round_trip_time,
+         .loss = options_.loss_fraction,
+         .mtu = mtu_});
+  }
+  for (emulator::PathConfig& path : links.paths) {
+    if (random_.draw_bool(options_.stripped_link_fraction)) {
+      path.middleboxes.push_back({emulator::StripOptionsConfig{}});
+    }
+  }
+  return links;
+}
+
+upload::ClientDriver& FleetNetwork::add_host() {
+  const std::size_t index = hosts_.size();
+  mptcp::EndpointConfig config;
+  config.local_ports.resize(ports_per_host_);
+  std::iota(config.local_ports.begin(), config.local_ports.end(),
+            kFirstHostPort + index % hosts_per_depot_ * ports_per_host_);
+  std::vector<NetworkInterface> interfaces;
+  for (InterfaceId id = 0; id < options_.path_count; ++id) {
+    interfaces.push_back({id, fmt::format("path{}", id), get_address(index, id), mtu_});
+  }
+  hosts_.push_back(
+      {std::make_unique<TruckHost>(std::move(config), std::move(interfaces), create_links(),
+                                   random_, static_cast<PacketSink&>(*this))});
+  wake_host(index);
+  return hosts_.back().host->get_driver();
 }
 
 std::uint64_t FleetNetwork::count_opened_connections() const {
   std::uint64_t count = 0;
-  for (const auto& depot : depots_)
-    count += depot->get_endpoint().get_counters()[mptcp::Counter::kConnectionsOpened];
+  for (const ScheduledHost& scheduled : hosts_) {
+    count += scheduled.host->get_endpoint().get_counters()[mptcp::Counter::kConnectionsOpened];
+  }
   return count;
 }
 
 void FleetNetwork::send_forged_join() {
-  const std::uint32_t offset = get_address_offset(random_.draw_below(depots_.size()),
-                                                  random_.draw_below(options_.path_count));
-  forger_->send_join(add_offset(base_address_, offset),
-                     options_.servers[random_.draw_below(options_.servers.size())]);
+  forger_->send_join(
+      get_address(random_.draw_below(hosts_.size()), random_.draw_below(options_.path_count)),
+      options_.servers[random_.draw_below(options_.servers.size())]);
+}
+
+void FleetNetwork::probe_silent_servers(TimePoint time) {
+  for (const SocketAddress& server : list_silent_servers(time)) {
+    const Buffer packet = wire::build_packet({.source = {get_address(0, 0), kProbePort},
+                                              .destination = server,
+                                              .sequence = random_.draw_u32(),
+                                              .flags = wire::kSyn});
+    std::ranges::copy(packet, network_->reserve_packet({}, packet.size()).begin());
+    network_->commit_packet();
+  }
+}
+
+std::vector<SocketAddress> FleetNetwork::list_silent_servers(TimePoint time) const {
+  std::vector<SocketAddress> servers;
+  std::ranges::copy_if(
+      options_.servers, std::back_inserter(servers),
+      [&](const SocketAddress& server) { return last_answer_times_.at(server) < time; });
+  return servers;
+}
+
+MutableBytes FleetNetwork::reserve_packet(const Route& /*route*/, std::size_t size) {
+  return reserved_packet_ = network_->reserve_packet({}, size);
+}
+
+// A packet that is not committed is overwritten by the next one.
+void FleetNetwork::commit_packet() {
+  const auto flow = read_flow(emulator::Direction::kUplink, reserved_packet_);
+  // A server may name replicas that the user did not list.
+  if (!flow || !find_host_index(flow->client) || !last_answer_times_.contains(flow->server)) return;
+  monitor_.observe_sent_packet(loop_.get_time(), reserved_packet_);
+  network_->commit_packet();
 }
 
 void FleetNetwork::receive_packet(Bytes packet) {
-  // The server writes no IP options.
-  if (packet.empty() || packet.size() < wire::get_base_header_size(runtime::is_v4_packet(packet)) ||
-      (runtime::is_v4_packet(packet) && packet[0] != 0x45)) {
-    return;
+  const auto flow = read_flow(emulator::Direction::kDownlink, packet);
+  const auto server = flow ? last_answer_times_.find(flow->server) : last_answer_times_.end();
+  if (server == last_answer_times_.end()) return;
+  const TimePoint now = server->second = loop_.get_time();
+  if (flow->client.port >= kFirstForgedPort) return forger_->handle_packet(packet);
+  monitor_.observe_received_packet(now, packet);
+  if (const auto index = find_host_index(flow->client)) {
+    const std::size_t path_index = get_offset(base_address_, flow->client.ip) % kMaxPathCount;
+    if (path_index >= options_.path_count) return;
+    hosts_[*index].host->receive_packet(now, path_index, packet);
+    schedule_host(*index, std::max(now, hosts_[*index].host->get_next_deadline()));
   }
-  if (runtime::get_packet_destination(packet).port >= kFirstForgedPort) {
-    return forger_->handle_packet(packet);
-  }
-  monitor_.observe_received_packet(loop_.get_time(), packet);
-  if (options_.round_trip_time == 0s) return deliver_packet(packet);
-  delayed_packets_.push_back(
-      {loop_.get_time() + options_.round_trip_time, {packet.begin(), packet.end()}});
 }
 
-void FleetNetwork::deliver_packet(Bytes packet) {
-  const std::uint32_t offset =
-      get_offset(base_address_, runtime::get_packet_destination(packet).ip);
-  const std::size_t depot_index = offset / kMaxPathCount - 1;
-  if (depot_index >= depots_.size() || is_cut_off(depot_index)) return;
-  const Route route{.interface_id = static_cast<InterfaceId>(offset % kMaxPathCount)};
-  depots_[depot_index]->get_endpoint().handle_packet(loop_.get_time(), route, packet);
-}
-
-bool FleetNetwork::is_cut_off(std::size_t depot_index) const {
-  return has_outage_ && depot_index % kOutageDivisor == 0;
+void FleetNetwork::schedule_host(std::size_t host_index, TimePoint deadline) {
+  if (deadline >= hosts_[host_index].deadline) return;
+  hosts_[host_index].deadline = deadline;
+  timers_.emplace(deadline, host_index);
 }
 
 void FleetNetwork::process(TimePoint now) {
-  for (; get_next_deadline() <= now; delayed_packets_.pop_front()) {
-    deliver_packet(delayed_packets_.front().data);
+  while (get_next_deadline() <= now) {
+    const auto [deadline, index] = timers_.top();
+    timers_.pop();
+    ScheduledHost& scheduled = hosts_[index];
+    if (deadline != scheduled.deadline) continue;
+    scheduled.deadline = kNever;
+    scheduled.host->process(now);
+    schedule_host(index, std::max(now + 1ns, scheduled.host->get_next_deadline()));
   }
+  if (network_) network_->flush();
 }
 
 TimePoint FleetNetwork::get_next_deadline() const {
-  return delayed_packets_.empty() ? kNever : delayed_packets_.front().delivery_time;
+  return timers_.empty() ? kNever : timers_.top().first;
 }
 
 }  // namespace haul::load

@@ -1,46 +1,57 @@
-// One thread's depots: endpoints whose trucks share one public address per path.
+// One thread's truck hosts. The trucks of a depot share one public address per path.
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <queue>
 
 #include "tools/load/join_forger.h"
 #include "tools/load/options.h"
-#include "transport/io/endpoint_driver.h"
-#include "upload/client/client_driver.h"
+#include "tools/load/truck_host.h"
+#include "transport/io/network.h"
 
 namespace haul::load {
 
 inline constexpr int kThreadPrefixHostBitCount = 10;
 inline constexpr std::size_t kMaxPathCount = 4;
-// Leaves most of an address's source ports free.
-inline constexpr std::size_t kMaxDepotConnectionCount = 16'384;
 
-class FleetNetwork final : private Task {
+class FleetNetwork final : private Task, private PacketSink {
  public:
   // `loop`, `options`, `random` and `statistics` must outlive the network.
   FleetNetwork(runtime::EventLoop& loop, const Options& options, RandomSource& random,
                Statistics& statistics);
   ~FleetNetwork() override;
-  Expected<> open_depots(std::size_t thread_index, std::size_t connection_count);
+  Expected<> open(std::size_t thread_index, std::size_t host_count);
 
-  [[nodiscard]] upload::ClientDriver& get_driver(std::size_t connection_index);
+  // Hosts have consecutive indexes from 0.
+  upload::ClientDriver& add_host();
+  // Call it after changing the host's client from outside its turn.
+  void wake_host(std::size_t host_index) { schedule_host(host_index, loop_.get_time()); }
   [[nodiscard]] JoinMonitor& get_join_monitor() { return monitor_; }
   [[nodiscard]] std::uint64_t count_opened_connections() const;
   void send_forged_join();
-  // While set, every third depot sends and receives nothing.
+  // While set, every third host sends and receives nothing.
   void set_outage(bool has_outage) { has_outage_ = has_outage; }
 
- private:
-  class Depot;
-  struct DelayedPacket {
-    TimePoint delivery_time;
-    Buffer data;
-  };
+  // Sends a SYN to each server that has sent nothing since `time`.
+  void probe_silent_servers(TimePoint time);
+  [[nodiscard]] std::vector<SocketAddress> list_silent_servers(TimePoint time) const;
 
+ private:
+  struct ScheduledHost {
+    std::unique_ptr<TruckHost> host;
+    TimePoint deadline = kNever;
+  };
+  using Timer = std::pair<TimePoint, std::size_t>;  // Stale unless it has its host's deadline.
+
+  [[nodiscard]] IpAddress get_address(std::size_t host_index, std::size_t path_index) const;
+  // Returns nullopt if no host has this address, or the host is cut off.
+  [[nodiscard]] std::optional<std::size_t> find_host_index(const SocketAddress& address) const;
+  [[nodiscard]] emulator::Workload create_links();
   void receive_packet(Bytes packet);
-  void deliver_packet(Bytes packet);
-  [[nodiscard]] bool is_cut_off(std::size_t depot_index) const;
+  void schedule_host(std::size_t host_index, TimePoint deadline);
+
+  MutableBytes reserve_packet(const Route& route, std::size_t size) override;
+  void commit_packet() override;
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
@@ -49,15 +60,18 @@ class FleetNetwork final : private Task {
   RandomSource& random_;
   Statistics& statistics_;
   IpAddress base_address_;
-  absl::flat_hash_set<SocketAddress> servers_;
+  std::uint16_t mtu_ = 0;
+  std::size_t ports_per_host_ = 0;
+  std::size_t hosts_per_depot_ = 0;
+  absl::flat_hash_map<SocketAddress, TimePoint> last_answer_times_;  // Of each listed server.
   JoinMonitor monitor_;
   std::unique_ptr<runtime::Network> network_;
+  MutableBytes reserved_packet_;
   std::optional<JoinForger> forger_;
-  // The whole round-trip time is added on the downlink, whose packets are few and small.
-  std::deque<DelayedPacket> delayed_packets_;
   bool has_outage_ = false;
+  std::vector<ScheduledHost> hosts_;
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
   runtime::EventLoop::Registration registration_;
-  std::vector<std::unique_ptr<Depot>> depots_;
 };
 
 }  // namespace haul::load

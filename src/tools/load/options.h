@@ -7,6 +7,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "tools/emulator/workload.h"
 #include "transport/io/network_kind.h"
 
 namespace haul::load {
@@ -29,8 +30,10 @@ struct Options {
   std::uint64_t connection_count = 100;
   std::uint64_t path_count = 3;
   Duration round_trip_time{};
-  double loss_fraction = 0;           // Of the packets with payload that the trucks send.
-  double truck_bytes_per_second = 0;  // Shared evenly by a connection's paths; 0 is unlimited.
+  double loss_fraction = 0;
+  double truck_bytes_per_second = 0;  // Payload, shared evenly by a truck's links; 0 is unlimited.
+  emulator::Workload links;           // If it has paths, each truck has these links instead.
+  double stripped_link_fraction = 0;  // Of all links; they cannot join.
 
   // The interval waits for this time, so that generators on several hosts start together.
   std::chrono::system_clock::time_point earliest_start_time;

@@ -60,10 +60,21 @@ std::string format_records(const Statistics& statistics) {
     text += format_object(Format::kJson,
                           {{"event", "file"},
                            {"truck", file.truck},
+                           {"name", file.name},
                            {"size", file.size},
+                           {"committed_offset", file.committed_offset},
                            {"arrival_s", file.arrival_seconds},
                            {"saved_s", file.saved_seconds},
                            {"ideal_s", file.ideal_seconds}},
+                          "");
+  }
+  for (const SavedFile& file : statistics.saved_files) {
+    text += format_object(Format::kJson,
+                          {{"event", "saved"},
+                           {"truck", file.truck},
+                           {"name", file.name},
+                           {"size", file.size},
+                           {"sha256", to_hex(file.sha256)}},
                           "");
   }
   for (const GapRecord& gap : statistics.gap_records) {

@@ -42,6 +42,7 @@ void Statistics::merge(Statistics other) {
   std::ranges::move(other.saved_files, std::back_inserter(saved_files));
   std::ranges::move(other.file_records, std::back_inserter(file_records));
   std::ranges::move(other.gap_records, std::back_inserter(gap_records));
+  if (silent_servers.empty()) silent_servers = std::move(other.silent_servers);
   if (first_error.empty()) first_error = std::move(other.first_error);
 }
 

@@ -35,7 +35,9 @@ struct SavedFile {
 // Times are seconds from the start of the interval.
 struct FileRecord {
   std::string truck;
+  std::string name;
   std::uint64_t size = 0;
+  std::uint64_t committed_offset = 0;
   double arrival_seconds = 0;
   double saved_seconds = 0;  // From the arrival; infinite if the file was not saved.
   double ideal_seconds = 0;  // 0 for trucks without a rate limit.
@@ -85,6 +87,7 @@ struct Statistics {
   std::vector<SavedFile> saved_files;
   std::vector<FileRecord> file_records;  // Of the scheduled files.
   std::vector<GapRecord> gap_records;
+  std::vector<SocketAddress> silent_servers;  // That sent a thread nothing since the start.
   std::string first_error;
 
   void merge(Statistics other);

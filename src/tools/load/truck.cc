@@ -121,7 +121,8 @@ void Truck::record_time_to_saved(const File& file, double seconds) {
   if (!file.is_scheduled) return;
   --context_.scheduled_file_count;
   const std::uint64_t size = file.source->get_description().size;
-  context_.statistics.file_records.push_back({name_, size,
+  context_.statistics.file_records.push_back({name_, file.source->get_description().name, size,
+                                              file.committed_offset,
                                               to_seconds(file.arrival_time - context_.start_time),
                                               seconds, to_seconds(file.ideal_duration)});
   const std::size_t size_class = get_size_class(size);

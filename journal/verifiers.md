@@ -1,0 +1,56 @@
+# Checks that could not fail
+
+A review of release 0.1.1 planted faults under each measuring tool. Five of them passed anyway.
+
+## P2 in the simulation
+
+`is_reliable_path()` was a list of harmless configurations. A rate step, an MTU under 1,500 or a proxy
+excluded a path for the whole run, so 0 of 480 road paths counted. Seeds with a rewriting middlebox
+turned the check off, the time before the first byte was not checked, and `haul simulate` never
+enabled it.
+
+| Option | Verdict |
+|---|---|
+| A longer list | Still per run, while a road path works for a few seconds at a time |
+| A probe flow of 4 KiB on each path | Measures the definition exactly, but changes the queue and the random draws of the run that it observes |
+| Sample the emulated link every 20 ms | Chosen: `PathCondition` takes the real queue delay, the capacity ahead and the active middleboxes |
+
+Random loss and rewriting have no state to sample, so they are charged as the retries after which a
+delivery fails with a probability under 1 in 10,000. The handshake exception starts at a SYN seen on
+the wire, once per gap, so a client cannot extend it by reconnecting. A path that returns during a gap
+gets 1 s to be found, where it had 3 s.
+
+A first draft allowed 6 s between the last byte and the completion, for the seal. That was looser than
+the old check, and was dropped.
+
+The connection code of 0.1.1 fails 32 of seeds 1 to 2,000 under the new check and the wider generator
+(22 on P2, the rest permanent failures behind a TLS portal). It failed 4 of 300,000 under the old one.
+
+## P2 on real packets
+
+The emulator's gap adds up the ACKs of all connections: 0.1 s while one of two stalled for 16 s. A gap
+per connection would fail every upload that rightly abandons a dead link, and the emulator cannot see
+file offsets inside TLS. The tests therefore poll the server's `haul_received_bytes_total` every 25 ms.
+The emulator's figure stays for the kernel's single connection, and now includes a final gap, up to the
+client's last data segment. The allowance for an overloaded machine was unbounded, and is capped at 1 s.
+
+## The ideal time
+
+The first path started after one RTT and the others after that plus two of their own, so the same links
+gave 1.80 or 1.11 s. Taking the best order would keep the old figures, but parallel connections beat it:
+each is ready after two RTTs of its own. Every path now starts after its own RTT. The header is 72 bytes
+only where Multipath TCP must survive, 52 where a middlebox can force plain TCP, and 40 behind a proxy.
+Ratios are therefore stricter than those of 0.1.1: by 1.4% behind a stripper and 2.2% behind a proxy.
+
+## The load generator
+
+`--truck-mbit` capped each subflow's pacer, so there was no queue, and every further connection got a new
+allowance. All trucks of a depot shared one endpoint, whose packets do not name their truck.
+
+| Option | Verdict |
+|---|---|
+| Tag each route with its truck | Adds a field for a test tool to the transport and the client |
+| One endpoint, port range and `emulator::Network` per truck | Chosen. An endpoint's timer wheel costs 8 kB; one heap of deadlines keeps idle trucks free |
+
+With a server killed before the interval, nothing was sent that needed an answer, and all connections
+counted as live. The generator now sends a SYN to any server that has been silent for 200 ms.
