@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Uploads each workload's file with haul and the kernel, through the same emulated links.
+"""Uploads each workload's file with haul and its peers, through the same emulated links.
 
 Needs root. Every run has its own network namespaces and verifies the stored hash. Writes
 results.jsonl, results.md and results.png, and exits with 1 if a run of haul ends unexpectedly.
@@ -17,7 +17,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from comparison.contenders import (  # noqa: E402
-    KERNEL_CONTENDERS, Contender, HaulContender, SimulatedContender)
+    KERNEL_CONTENDERS, Contender, HaulContender, QuicContender, SimulatedContender)
 from comparison.measurement import Measurement, Run, measure_run  # noqa: E402
 from comparison.report import Report  # noqa: E402
 from harness import REPOSITORY_ROOT, find_missing_namespace_support  # noqa: E402
@@ -34,6 +34,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--kernel", default="mptcp-bbr,mptcp-bbr-timers,mptcp-bbr-buffers,tcp-bbr",
         help=f"'none', or some of {', '.join(KERNEL_CONTENDERS)} (default: %(default)s)")
+    parser.add_argument("--agent", action="store_true",
+                        help="also run each build's agent, on the same bytes as mixed files")
+    parser.add_argument("--quic", type=Path, metavar="DIRECTORY",
+                        help="also run a multipath QUIC uploader; see QuicContender")
     parser.add_argument("--simulate", action="store_true", help="also run `haul simulate`")
     parser.add_argument("--patch", type=json.loads, default={}, metavar="JSON",
                         help="fields to merge into every workload")
@@ -61,6 +65,12 @@ def select_contenders(arguments: argparse.Namespace) -> dict[str, Contender]:
             name, _, binary = program.rpartition("=")
             contenders[name or specification] = HaulContender(Path(binary).resolve(),
                                                               tuple(send_arguments))
+    if arguments.agent:
+        contenders |= {f"{name} agent": dataclasses.replace(contender, is_agent=True)
+                       for name, contender in contenders.items()
+                       if isinstance(contender, HaulContender)}
+    if arguments.quic:
+        contenders["quic"] = QuicContender(arguments.quic.resolve())
     if arguments.simulate:
         contenders["simulated"] = SimulatedContender()
     for name in arguments.kernel.split(","):
@@ -84,8 +94,7 @@ def measure_runs(runs: list[Run], job_count: int, results_path: Path) -> list[Me
             measurements.append(item)
             print(json.dumps(dataclasses.asdict(item)), file=file, flush=True)
             print(f"[{len(measurements)}/{len(runs)}] {item.workload} {item.contender} seed "
-                  f"{item.seed}: {item.outcome}, {item.seconds:.2f} s, gap "
-                  f"{item.longest_gap_s:.2f} s", file=sys.stderr)
+                  f"{item.seed}: {item.outcome}, {item.seconds:.2f} s", file=sys.stderr)
     return measurements
 
 
@@ -111,7 +120,8 @@ def main() -> int:
     print(report.format_tables())
     report.write_plot(output_directory / "results.png")
     return int(len(measurements) < len(runs) or any(
-        not item.is_expected and item.contender not in KERNEL_CONTENDERS for item in measurements))
+        not item.is_expected and item.contender not in [*KERNEL_CONTENDERS, "quic"]
+        for item in measurements))
 
 
 if __name__ == "__main__":

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import road_workloads
+
 Fields = dict[str, Any]
 
 MIN_UPLOAD_BYTES = 10_000_000
@@ -157,11 +159,22 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--scenario", choices=SCENARIOS, help="default: each in turn")
+    parser.add_argument(
+        "--scenario", choices=[*SCENARIOS, "road", "varied_road"],
+        help="`road` combines varying rates, handovers, small MTUs and carrier middleboxes, and "
+             "`varied_road` adds one more condition (default: each of the others in turn)")
+    parser.add_argument("--trace", type=Path, action="append", default=[],
+                        help="a recorded uplink for `varied_road`; repeatable")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.count):
-        workload = generate_workload(seed, arguments.scenario)
+        if arguments.scenario in ("road", "varied_road"):
+            workload = road_workloads.generate_workload(seed)
+        else:
+            workload = generate_workload(seed, arguments.scenario)
+        if arguments.scenario == "varied_road":
+            workload = road_workloads.vary_workload(
+                workload, seed, [str(path.resolve()) for path in arguments.trace])
         path = arguments.output_directory / f"{workload['name']}.json"
         path.write_text(json.dumps(workload, indent=2) + "\n")
 

@@ -6,15 +6,17 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from harness import Process, Testbed, open_route
+from harness import Process, Testbed, compute_sha256
 from harness.kernel import KernelNetwork, open_kernel_network
+from harness.prefix_monitor import PrefixMonitor
+from harness.uploads import open_monitored_route
 
 
 @dataclasses.dataclass
 class Setup:
     testbed: Testbed
     workload: dict[str, Any]  # With absolute trace paths.
-    upload_paths: list[Path]  # The kernel uploads only one file.
+    upload_paths: list[Path]  # Alone in their directory. The peers upload only one file.
     receive_buffer_bytes: int | None
 
 
@@ -24,25 +26,38 @@ class ReadyUpload:
     start_client: Callable[[], Process]
     # Of what the server holds for each upload path, given the finished client.
     fetch_hashes: Callable[[Process], list[str]]
+    prefix_monitor: PrefixMonitor | None = None
 
 
 @dataclasses.dataclass(frozen=True)
 class HaulContender:
+    """`send`, or the agent, which drains the same bytes as a queue of mixed files."""
+
     binary: Path
-    send_arguments: tuple[str, ...] = ()
+    arguments: tuple[str, ...] = ()
+    is_agent: bool = False
 
     def prepare_upload(self, setup: Setup) -> ReadyUpload:
         setup.testbed.binary = self.binary
         size = setup.receive_buffer_bytes
-        route = open_route(setup.testbed, "packet", setup.workload,
-                           ["--receive-buffer", size] if size else [])
+        route = open_monitored_route(setup.testbed, "packet", setup.workload,
+                                     ["--receive-buffer", size] if size else [])
         assert route.client_namespace and route.server.namespace and route.emulator
         setup.testbed.get_credentials("truck")
+
+        def start_client() -> Process:
+            if not self.is_agent:
+                return route.start_send(*setup.upload_paths, *self.arguments)
+            return route.start_client(
+                "agent", "--once", "--spool-dir", setup.upload_paths[0].parent,
+                "--state-dir", setup.testbed.make_path("state"), *self.arguments)
+
         return ReadyUpload(
             KernelNetwork(setup.testbed, route.client_namespace, route.server.namespace,
                           route.emulator),
-            lambda: route.start_send(*setup.upload_paths, *self.send_arguments),
-            lambda _: [route.server.fetch_sha256(path.name) for path in setup.upload_paths])
+            start_client,
+            lambda _: [route.server.fetch_sha256(path.name) for path in setup.upload_paths],
+            route.prefix_monitor)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -76,6 +91,40 @@ class KernelContender:
             network,
             lambda: network.start_upload(upload_path, self.is_multipath, self.algorithm, interface),
             lambda client: [client.wait_for_event("completed")["sha256"]])
+
+
+@dataclasses.dataclass(frozen=True)
+class QuicContender:
+    """A multipath QUIC uploader, without fsync, and without middleboxes since they drop UDP.
+
+    `directory` has certificate.pem, key.pem and the program `uploader`, with the commands
+    `receive ADDRESS OUTPUT CERTIFICATE KEY` and `send ADDRESS FILE SOURCE_ADDRESS,...`.
+    """
+
+    directory: Path
+
+    def prepare_upload(self, setup: Setup) -> ReadyUpload:
+        testbed = setup.testbed
+        paths = [path | {"middleboxes": []} for path in setup.workload["paths"]]
+        network = open_kernel_network(testbed, setup.workload | {"paths": paths})
+        addresses = network.emulator.client_addresses
+        for table, (name, address) in enumerate(addresses.items(), 100):
+            network.client.run_ip(f"rule add from {address} table {table}")
+            network.client.run_ip(f"route add default dev {name} table {table}")
+        program, server = self.directory / "uploader", network.emulator.servers[0]
+        output_path = testbed.make_path("received.bin")
+        receiver = testbed.start_process("quic-receive", [
+            program, "receive", server, output_path, self.directory / "certificate.pem",
+            self.directory / "key.pem"], network.server)
+        receiver.wait_while_running(lambda: server in network.server.run_command("ss", "-uln"),
+                                    "the QUIC socket")
+        (upload_path,) = setup.upload_paths
+        return ReadyUpload(
+            network,
+            lambda: testbed.start_process("quic-send", [
+                program, "send", server, upload_path, ",".join(addresses.values())],
+                network.client),
+            lambda _: [compute_sha256(output_path)])
 
 
 def select_best_path(setup: Setup) -> str:
@@ -112,4 +161,4 @@ KERNEL_CONTENDERS = {
     "tcp-reno": KernelContender(False, "reno"),
 }
 
-Contender = HaulContender | SimulatedContender | KernelContender
+Contender = HaulContender | SimulatedContender | KernelContender | QuicContender

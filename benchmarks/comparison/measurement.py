@@ -2,16 +2,20 @@
 
 import dataclasses
 import json
+import os
+import random
 import shutil
 import statistics
 import time
 from pathlib import Path
 from typing import Any
 
-from comparison.contenders import Contender, ReadyUpload, Setup, SimulatedContender
+from comparison.contenders import Contender, HaulContender, ReadyUpload, Setup, SimulatedContender
 from harness import Testbed, write_random_file
 from harness.kernel import CompetingFlows
 from harness.uploads import wait_for_exit
+
+TEMPORARY_FAILURE_EXIT_CODE = 75
 
 
 @dataclasses.dataclass
@@ -36,11 +40,12 @@ class Measurement:
     seconds: float
     ideal_seconds: float | None
     delivered_seconds: float | None  # Until the server acknowledged the last bytes.
-    longest_gap_s: float
+    longest_gap_s: float | None  # None if the emulator cannot see the deliveries.
     share: float | None  # The upload's bytes over the mean competing flow's, in the same interval.
     uplink_ratio: float | None  # IP bytes sent per uploaded byte, without competing flows only.
     max_lateness_s: float  # Of the emulator; large values mean that the machine was overloaded.
     path_bytes: dict[str, int]
+    median_rtt_s: float | None = None  # With its queue, on the path where it is longest.
 
 
 def load_workload(path: Path) -> dict[str, Any]:
@@ -64,13 +69,16 @@ def measure_run(run: Run) -> Measurement:
     shutil.rmtree(run.directory, ignore_errors=True)
     with Testbed(run.directory) as testbed:
         workload = merge_fields(load_workload(run.workload_path), run.workload_patch)
+        sizes = select_file_sizes(run, json.loads(testbed.run_haul(
+            "emulate", testbed.write_workload(workload), "--check", "--json").stdout))
+        spool_directory = testbed.make_path("spool")
         setup = Setup(testbed, workload | {"seed": run.seed},
-                      [testbed.make_path("upload.bin") for _ in range(run.file_count)],
+                      [spool_directory / f"upload-{index}.bin" for index in range(len(sizes))],
                       run.receive_buffer_bytes)
         if isinstance(run.contender, SimulatedContender):
             measurement = simulate_upload(run, setup)
         else:
-            measurement = time_upload(run, setup, run.contender.prepare_upload(setup))
+            measurement = time_upload(run, setup, run.contender.prepare_upload(setup), sizes)
     for path in [run.directory] if measurement.is_expected else run.directory.glob("*-data"):
         shutil.rmtree(path)
     return measurement
@@ -89,19 +97,34 @@ def simulate_upload(run: Run, setup: Setup) -> Measurement:
         {path["name"]: path["delivered_bytes"] for path in result["paths"]})
 
 
-def write_upload_files(setup: Setup, total_size: int, seed: int) -> list[str]:
-    """Divides `total_size` among the upload paths, and returns the files' hashes."""
-    count = len(setup.upload_paths)
-    for path in setup.upload_paths:
+def select_file_sizes(run: Run, workload_fields: dict[str, Any]) -> list[int]:
+    """For the agent, a quarter of the bytes are in files under 1 MB, and the rest in three."""
+    total_size = int(workload_fields["upload_bytes"])
+    is_mixed = isinstance(run.contender, HaulContender) and run.contender.is_agent
+    generator = random.Random(run.seed)
+    sizes: list[int] = []
+    while is_mixed and (small_size := total_size // 4 - sum(sizes)) > 0:
+        sizes.append(min(small_size, round(1e4 * 100 ** generator.random())))
+    count = 3 if is_mixed else run.file_count
+    sizes += [(total_size - sum(sizes) + index) // count for index in range(count)]
+    generator.shuffle(sizes)
+    return sizes
+
+
+def write_upload_files(setup: Setup, sizes: list[int], seed: int) -> list[str]:
+    """Returns the files' hashes. The files are a backlog: their settle time has passed."""
+    hashes = []
+    for index, (path, size) in enumerate(zip(setup.upload_paths, sizes)):
         setup.testbed.callback(path.unlink, missing_ok=True)
-    return [write_random_file(path, (total_size + index) // count, seed * count + index)
-            for index, path in enumerate(setup.upload_paths)]
+        hashes.append(write_random_file(path, size, seed * len(sizes) + index))
+        os.utime(path, (time.time() - 60,) * 2)
+    return hashes
 
 
-def time_upload(run: Run, setup: Setup, upload: ReadyUpload) -> Measurement:
+def time_upload(run: Run, setup: Setup, upload: ReadyUpload, sizes: list[int]) -> Measurement:
     emulator = upload.network.emulator
     fields = emulator.workload
-    hashes = write_upload_files(setup, fields["upload_bytes"], run.seed)
+    hashes = write_upload_files(setup, sizes, run.seed)
     delay_s = fields["upload_delay_s"]
     flows = setup.workload.get("competing_flows")
     competitors = CompetingFlows(upload.network, flows, delay_s > 0) if flows else None
@@ -113,7 +136,10 @@ def time_upload(run: Run, setup: Setup, upload: ReadyUpload) -> Measurement:
     launch_time = time.monotonic()
     client = upload.start_client()
     exit_code = wait_for_exit(client, fields["timeout_s"])
-    seconds = time.monotonic() - max(launch_time, emulator.get_start_time())
+    seconds = time.monotonic() - launch_time
+    is_haul = isinstance(run.contender, HaulContender)
+    if not is_haul:  # A peer is not charged for starting its interpreter.
+        seconds -= max(0, emulator.get_start_time() - launch_time)
 
     final_bytes = competitors.get_acknowledged_bytes() if competitors else None
     result = emulator.stop()
@@ -126,12 +152,17 @@ def time_upload(run: Run, setup: Setup, upload: ReadyUpload) -> Measurement:
         outcome = "complete" if upload.fetch_hashes(client) == hashes else "wrong bytes"
     else:
         outcome = "timeout" if exit_code is None else f"exit {exit_code}"
-    is_expected = outcome == "complete" if fields["expect"] == "complete" else (exit_code or 0) > 0
+    has_failed = exit_code == TEMPORARY_FAILURE_EXIT_CODE if is_haul else (exit_code or 0) > 0
+    is_expected = outcome == "complete" if fields["expect"] == "complete" else has_failed
+    longest_gap_s = result["longest_gap_s"] if result["delivered_bytes"] else None
+    if monitor := upload.prefix_monitor:
+        longest_gap_s = monitor.get_longest_gap_s(fields["upload_bytes"], launch_time + seconds)
     uplinks = {path["name"]: path["uplink"] for path in result["paths"]}
     sent_bytes = sum(uplink["sent_bytes"] for uplink in uplinks.values())
     return Measurement(
         fields["name"], run.contender_name, run.seed, outcome, is_expected, seconds,
-        fields["ideal_seconds"], result["last_delivery_s"] - delay_s, result["longest_gap_s"],
+        fields["ideal_seconds"], result["last_delivery_s"] - delay_s, longest_gap_s,
         share, None if competitors else sent_bytes / max(fields["upload_bytes"], 1),
         result["max_lateness_s"],
-        {name: uplink["delivered_bytes"] for name, uplink in uplinks.items()})
+        {name: uplink["delivered_bytes"] for name, uplink in uplinks.items()},
+        max(path["median_rtt_s"] for path in result["paths"]))

@@ -1,6 +1,7 @@
 """The table and the plot of a comparison."""
 
 import collections
+import math
 import statistics
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -21,10 +22,23 @@ class Report:
 
     def format_tables(self) -> str:
         return "\n".join([
-            self.format_table("Seconds from the first packet to the client's exit", format_time),
+            self.format_table("Seconds from the client's start to its exit", format_time),
+            self.format_table("Median RTT of other traffic on the worst path, seconds", format_rtt),
             self.format_table("Longest delivery gap, seconds, worst run", format_gap),
             self.format_table("Upload rate over one competing flow's rate", format_share),
-            self.format_table("Uplink IP bytes per file byte, median", format_uplink_ratio)])
+            self.format_table("Uplink IP bytes per file byte, median", format_uplink_ratio),
+            self.format_ratios()])
+
+    def format_ratios(self) -> str:
+        """Over the workloads' medians. A run that did not complete takes infinitely long."""
+        lines = ["Time over the ideal, median and range of the workloads:\n\n"]
+        for contender in self.contenders:
+            ratios = [statistics.median(item.seconds if item.outcome == "complete" else math.inf
+                                        for item in cell) / ideal_seconds
+                      for workload, ideal_seconds in self.ideal_seconds.items()
+                      if ideal_seconds and (cell := self.cells[workload, contender])]
+            lines.append(f"- {contender}: {format_distribution(ratios, 3)}\n")
+        return "".join(lines)
 
     def format_table(self, title: str, format_cell: Callable[[Cell], str]) -> str:
         rows = [["Workload", "Ideal", *self.contenders]]
@@ -65,12 +79,17 @@ class Report:
         figure.savefig(path, dpi=100)
 
 
-def format_distribution(values: Sequence[float]) -> str:
+def format_distribution(values: Sequence[float], digit_count: int = 2) -> str:
     """The median, and the range if there are several values."""
     if not values:
         return ""
-    extent = f" ({min(values):.2f}-{max(values):.2f})" if len(values) > 1 else ""
-    return f"{statistics.median(values):.2f}{extent}"
+    median, minimum, maximum = (f"{value:.{digit_count}f}"
+                                for value in (statistics.median(values), min(values), max(values)))
+    return f"{median} ({minimum}-{maximum})" if len(values) > 1 else median
+
+
+def format_rtt(cell: Cell) -> str:
+    return format_distribution([item.median_rtt_s for item in cell if item.median_rtt_s])
 
 
 def format_time(cell: Cell) -> str:
@@ -81,7 +100,8 @@ def format_time(cell: Cell) -> str:
 
 
 def format_gap(cell: Cell) -> str:
-    gaps = [item.longest_gap_s for item in cell if item.outcome == "complete"]
+    gaps = [item.longest_gap_s for item in cell
+            if item.longest_gap_s is not None and item.outcome == "complete"]
     return f"{max(gaps):.2f}" if gaps else ""
 
 

@@ -1,6 +1,7 @@
 #include "tools/emulator/io/emulation.h"
 
 #include <csignal>
+#include <map>
 
 #include "tools/emulator/network.h"
 #include "tools/emulator/pcap_writer.h"
@@ -12,6 +13,28 @@ using emulator::Direction;
 
 // Packets that are due within this interval share one wake-up, and so are this late at most.
 constexpr Duration kBatchInterval = 50us;
+
+constexpr Duration kRttSampleInterval = 50ms;
+
+class RttHistogram {
+ public:
+  void add_sample(Duration rtt) {
+    ++counts_[std::chrono::round<std::chrono::milliseconds>(std::min<Duration>(rtt, 60s))];
+    ++total_count_;
+  }
+  [[nodiscard]] Duration get_median() const {
+    std::uint64_t sum = 0;
+    for (const auto& [rtt, count] : counts_) {
+      sum += count;
+      if (2 * sum >= total_count_) return rtt;
+    }
+    return {};
+  }
+
+ private:
+  std::map<Duration, std::uint64_t> counts_;
+  std::uint64_t total_count_ = 0;
+};
 
 class Emulation final : public Task, emulator::PacketReceiver {
  public:
@@ -63,6 +86,11 @@ class Emulation final : public Task, emulator::PacketReceiver {
   void start_clock() {
     network_.set_start_time(loop_.get_time());
     reporter_.report_start(loop_.get_time());
+    rtt_timer_ = loop_.add_timer(kRttSampleInterval, [this](TimePoint) {
+      for (std::size_t index = 0; index < rtts_.size(); ++index) {
+        rtts_[index].add_sample(network_.get_rtt(index, get_elapsed_time()));
+      }
+    });
     if (config_.duration) end_time_ = loop_.get_time() + *config_.duration;
     if (!config_.report_interval) return;
     report_timer_ = loop_.add_timer(*config_.report_interval, [this](TimePoint) {
@@ -109,6 +137,7 @@ class Emulation final : public Task, emulator::PacketReceiver {
     Snapshot snapshot{get_elapsed_time(), {}, monitor_.get_statistics(), max_lateness_};
     for (std::size_t index = 0; index < workload_.paths.size(); ++index) {
       snapshot.paths.push_back(network_.get_statistics(index));
+      snapshot.median_rtts.push_back(rtts_[index].get_median());
     }
     return snapshot;
   }
@@ -119,6 +148,8 @@ class Emulation final : public Task, emulator::PacketReceiver {
   runtime::EventLoop loop_;
   emulator::Network network_;
   emulator::DeliveryMonitor monitor_;
+  std::vector<RttHistogram> rtts_{workload_.paths.size()};
+  runtime::EventLoop::Registration rtt_timer_;
   std::unique_ptr<Attachment> attachment_;
   std::optional<emulator::PcapWriter> pcap_writer_;
   runtime::EventLoop::Registration report_timer_;

@@ -92,6 +92,7 @@ void Reporter::report_snapshot(std::string_view event, const Snapshot& snapshot)
   Json paths = Json::array();
   for (std::size_t index = 0; index < workload_.paths.size(); ++index) {
     paths.push_back(describe_path(workload_.paths[index], snapshot.paths[index]));
+    paths.back()["median_rtt_s"] = to_seconds(snapshot.median_rtts[index]);
     text += format_path(workload_.paths[index], snapshot.paths[index].uplink);
   }
   print_event({{"event", event},

@@ -15,6 +15,7 @@ struct Snapshot {
   emulator::DeliveryStatistics delivery;
   // How long after its emulated arrival time a packet was passed on, at most.
   Duration max_lateness{};
+  std::vector<Duration> median_rtts;  // By path, with the uplink's queue.
 };
 
 class Reporter {
