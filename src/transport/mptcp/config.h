@@ -22,8 +22,9 @@ struct StreamConfig {
   std::size_t history_size = 0;
   // The opener probes an idle subflow at least this often, to keep its NAT mapping.
   Duration keepalive_interval = 15s;
-  // Exceeds the upload deadline, so that a join after a long outage still finds its connection.
-  Duration idle_timeout = 90s;
+  // Counts from the time at which the next segment was due. Exceeds the upload deadline, so that a
+  // join after a long outage still finds its connection.
+  Duration idle_timeout = 75s;
 };
 
 struct ConnectOptions {

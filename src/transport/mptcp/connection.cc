@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "transport/mptcp/path_manager.h"
+#include "transport/mptcp/segment_processor.h"
+#include "transport/mptcp/steering.h"
+#include "transport/mptcp/transmitter.h"
 
 namespace haul::mptcp {
 namespace {
@@ -12,6 +15,13 @@ constexpr std::string_view kListenerAlgorithm = "lia";
 // An opener that is alive sends at least two keepalives in this time.
 constexpr Duration kStaleSubflowAge = 35s;
 constexpr Duration kIdleAge = 2s;
+// Exceeds the upload deadline: a subflow that survives an outage resumes faster than a new one.
+constexpr Duration kMaxSilence = 75s;
+constexpr Duration kReleaseLinger = 5s;
+constexpr Duration kCloseLinger = 1s;
+constexpr int kMaxThirdAckCount = 5;
+// Keeps the shard bits of the peer's acknowledgment numbers intact; see steering.h.
+constexpr std::uint64_t kMaxShardedSubflowOffset = (1U << (31 - kShardBitCount)) - UINT16_MAX;
 
 FlowKey get_flow_key(const Subflow& subflow) {
   const tcp::Offer& offer = subflow.flow.get_parameters().offer;
@@ -21,23 +31,22 @@ FlowKey get_flow_key(const Subflow& subflow) {
 }  // namespace
 
 Connection::Connection(TimePoint now, Context& context, const StreamConfig& config,
-                       const Key& local_key)
+                       const Key& local_key, bool is_opener)
     : context_(context),
-      mode_(SendMode::kContiguous),
       last_receive_time_(now),
-      local_key_(local_key),
-      config_(config),
-      receive_buffer_(config.receive_buffer_size, context.memory),
-      sender_(config_, local_key.first_data_sequence),
+      protocol_(context, config, local_key, is_opener),
       serial_(context.next_connection_serial++) {}
 
+Connection::Connection(TimePoint now, Context& context, const StreamConfig& config,
+                       const Key& local_key)
+    : Connection(now, context, config, local_key, false) {}
+
 Connection::Connection(TimePoint now, Context& context, ConnectOptions options)
-    : Connection(now, context, options.stream, derive_key(context.random.draw_u64())) {
-  mode_ = SendMode::kFirstMapping;
+    : Connection(now, context, options.stream, derive_key(context.random.draw_u64()), true) {
   congestion_group_ = std::move(options.congestion_group);
   // Spreads the keepalives of trucks that connected together.
-  config_.keepalive_interval = from_seconds(to_seconds(config_.keepalive_interval) *
-                                            (1 - context.random.draw_fraction() / 5));
+  protocol_.config.keepalive_interval = from_seconds(
+      to_seconds(protocol_.config.keepalive_interval) * (1 - context.random.draw_fraction() / 5));
   path_manager_ = std::make_unique<PathManager>(now, context, *this, std::move(options));
 }
 
@@ -51,10 +60,10 @@ Subflow& Connection::establish(TimePoint now, const tcp::Parameters& parameters,
         is_opener() ? congestion::kDefaultAlgorithm : kListenerAlgorithm, context_.random);
   }
   if (remote_key) {
-    remote_key_ = derive_key(*remote_key);
-    if (!is_opener()) context_.tokens.emplace(local_key_.token, this);
+    protocol_.remote_key = derive_key(*remote_key);
+    if (!is_opener()) context_.tokens.emplace(protocol_.local_key.token, this);
   } else {
-    mode_ = SendMode::kFallback;
+    protocol_.fallback.handle_plain_handshake();
   }
   first_local_address_ = parameters.offer.local;
   Subflow& subflow = add_subflow(now, parameters, identity);
@@ -64,17 +73,20 @@ Subflow& Connection::establish(TimePoint now, const tcp::Parameters& parameters,
 
 Subflow& Connection::add_subflow(TimePoint now, const tcp::Parameters& parameters,
                                  const SubflowIdentity& identity) {
-  if (state_ == StreamState::kEstablished) {
-    has_joined_ = true;
-    mode_ = SendMode::kMultipath;
-  }
-  Subflow& subflow = *subflows_.emplace_back(
-      std::make_unique<Subflow>(now, parameters, identity, !has_fallen_back(), *congestion_group_));
+  const bool is_join = state_ == StreamState::kEstablished;
+  HAUL_CHECK(is_open() && !(is_join && protocol_.fallback.has_fallen_back()));
+  Subflow& subflow = *protocol_.subflows.emplace_back(std::make_unique<Subflow>(
+      now, parameters, identity, !protocol_.fallback.has_fallen_back(), *congestion_group_));
   context_.flows[get_flow_key(subflow)] = {this, &subflow};
   ++context_.subflow_count;
+  if (is_join) {
+    protocol_.fallback.confirm();
+    // The listener can still fall back until it has the third ACK.
+    if (!is_opener()) record_join();
+  }
   // On an idle connection, a join needs none of the early keepalives that follow data.
-  if (has_joined_ && now - last_write_time_ > kIdleAge) {
-    subflow.liveness.record_data(now - config_.keepalive_interval);
+  if (is_join && now - last_write_time_ > kIdleAge) {
+    subflow.liveness.record_data(now - protocol_.config.keepalive_interval);
   }
   last_receive_time_ = now;
   request_turn();
@@ -82,11 +94,36 @@ Subflow& Connection::add_subflow(TimePoint now, const tcp::Parameters& parameter
   return subflow;
 }
 
+bool Connection::accepts_joins() const {
+  const Subflows& subflows = protocol_.subflows;
+  return !protocol_.fallback.has_fallen_back() &&
+         (!protocol_.fallback.can_start() || subflows.empty() ||
+          subflows.front()->options_missing_time == kNever);
+}
+
+void Connection::record_join() {
+  protocol_.fallback.handle_join();
+  for (const auto& subflow : protocol_.subflows) subflow->multipath_ack_offset = UINT64_MAX;
+}
+
+void Connection::complete_join(TimePoint now, Subflow& subflow) {
+  record_join();
+  subflow.state = SubflowState::kOpen;
+  subflow.join.reset();
+  subflow.liveness.record_answer(now);
+  ++context_.counters[Counter::kJoinsCompleted];
+  path_manager_->handle_join_completed(subflow);
+  protocol_.sender.get_reinjector().handle_subflow_joined(
+      now, protocol_.sender.get_unacked_range(), protocol_.subflows,
+      select_usable_subflows(protocol_.subflows, is_opener()));
+  raise_event();
+}
+
 bool Connection::reserve_subflow_slot(TimePoint now, std::size_t max_count) {
   std::size_t open_count = 0;
   Subflow* dead_subflow = nullptr;
-  for (const auto& subflow : subflows_) {
-    if (subflow->state == SubflowState::kClosed) continue;
+  for (const auto& subflow : protocol_.subflows) {
+    if (subflow->has_ended()) continue;
     ++open_count;
     if (subflow->liveness.is_silent() ||
         now - subflow->liveness.get_last_receive_time() > kStaleSubflowAge) {
@@ -95,89 +132,282 @@ bool Connection::reserve_subflow_slot(TimePoint now, std::size_t max_count) {
   }
   if (open_count < max_count) return true;
   if (dead_subflow != nullptr) {
-    reset_subflow(*dead_subflow, CloseCause::kLocal, Counter::kResetReplaced,
-                  wire::ResetReason::kNoResources);
+    reset_subflow(*dead_subflow,
+                  {CloseCause::kLocal, Counter::kResetReplaced, wire::ResetReason::kNoResources});
     return open_count == max_count;
   }
   // A subflow that fails this probe makes room for the opener's next attempt.
-  for (const auto& subflow : subflows_) subflow->liveness.request_probe();
+  for (const auto& subflow : protocol_.subflows) subflow->liveness.request_probe();
   request_turn();
   return false;
 }
 
-void Connection::detach_subflow(Subflow& subflow) {
+void Connection::close_subflow(Subflow& subflow, CloseCause cause) {
+  const SubflowState prior_state = std::exchange(subflow.state, SubflowState::kClosed);
+  if (prior_state == SubflowState::kClosed) return;
   context_.flows.erase(get_flow_key(subflow));
   --context_.subflow_count;
-  subflow.state = SubflowState::kClosed;
+  request_turn();
+  if (prior_state != SubflowState::kLastAck) handle_subflow_loss(subflow, cause);
+}
+
+void Connection::finish_subflow(Subflow& subflow) {
+  if (subflow.has_ended()) return;
+  ++context_.counters[Counter::kSubflowFinsReceived];
+  subflow.state = SubflowState::kLastAck;
+  handle_subflow_loss(subflow, CloseCause::kFailed);
+  subflow.get_sender().enqueue_fin();
   request_turn();
 }
 
-void Connection::close_subflow(Subflow& subflow, CloseCause cause) {
-  if (subflow.state == SubflowState::kClosed) return;
-  detach_subflow(subflow);
+void Connection::handle_subflow_loss(const Subflow& subflow, CloseCause cause) {
   if (is_opener()) path_manager_->handle_subflow_closed(subflow, cause);
   if (state_ != StreamState::kEstablished) return;
   raise_event();
   // Only a multipath connection outlives its last subflow, and an opener needs a DATA_ACK to join.
-  if (has_fallen_back() || mode_ == SendMode::kFirstMapping) {
+  if (protocol_.fallback.has_fallen_back() || protocol_.fallback.must_send_keys()) {
     fail(cause == CloseCause::kRewrites ? StreamFailure::kChecksumFailure : StreamFailure::kReset);
     return;
   }
-  sender_.get_reinjector().handle_subflow_closed(
+  protocol_.sender.get_reinjector().handle_subflow_closed(
       subflow, cause == CloseCause::kStripsOptions || cause == CloseCause::kRewrites);
   // The RST may not reach the peer, which would count the subflow against its limit.
-  if (is_opener()) address_signals_.enqueue_remove_address(subflow.identity.local_address_id);
+  if (is_opener())
+    protocol_.address_signals.enqueue_remove_address(subflow.identity.local_address_id);
 }
 
-void Connection::reset_subflow(Subflow& subflow, CloseCause cause, Counter counter,
-                               wire::ResetReason reason,
-                               std::optional<std::uint64_t> failed_data_sequence) {
+void Connection::reset_subflow(Subflow& subflow, const SubflowReset& reset) {
   if (subflow.state == SubflowState::kClosed) return;
-  ++context_.counters[counter];
-  wire::Segment reset = subflow.flow.make_reset();
-  if (!has_fallen_back()) {
-    reset.options.mp_tcp_reset = {.is_transient = cause == CloseCause::kLocal, .reason = reason};
-    reset.options.mp_fail_data_sequence = failed_data_sequence;
+  ++context_.counters[reset.counter];
+  wire::Segment segment = subflow.flow.make_reset();
+  if (!protocol_.fallback.is_plain()) {
+    segment.options.mp_tcp_reset = {.is_transient = reset.cause == CloseCause::kLocal,
+                                    .reason = reset.reason};
+    segment.options.mp_fail_data_sequence = reset.failed_data_sequence;
   }
-  context_.enqueue_control_segment(subflow.identity.route, reset);
-  close_subflow(subflow, cause);
+  context_.enqueue_control_segment(subflow.identity.route, segment);
+  close_subflow(subflow, reset.cause);
+}
+
+void Connection::fall_back(TimePoint now, Subflow& subflow, Counter cause) {
+  HAUL_CHECK(&subflow == protocol_.subflows.front().get() && subflow.totals.reinjected_bytes == 0);
+  ++context_.counters[cause];
+  if (is_opener()) path_manager_->cancel_joins();
+  for (const auto& other : protocol_.subflows) {
+    if (other->join) reset_subflow(*other, {CloseCause::kLocal, Counter::kResetReplaced});
+  }
+  if (cause == Counter::kFallbackInfiniteMapping) {
+    protocol_.fallback.handle_infinite_mapping();
+  } else {
+    protocol_.fallback.start(now, protocol_.sender.get_sent_offset());
+    subflow.flow.get_receiver().request_ack();
+  }
+  subflow.options_missing_time = kNever;
+  protocol_.sender.handle_plain_ack(protocol_.subflows);
+  if (!protocol_.receiver.deliver_unmapped_data(subflow)) fail(StreamFailure::kProtocolError);
+  request_turn();
+  raise_event();
 }
 
 void Connection::announce_address(std::uint8_t address_id, const IpAddress& ip,
                                   std::optional<std::uint16_t> port) {
   wire::AddAddress option{.address_id = address_id, .address = ip, .port = port};
-  option.truncated_hmac = compute_add_address_hmac(local_key_.value, remote_key_.value, option);
-  address_signals_.enqueue_add_address(option);
+  option.truncated_hmac =
+      compute_add_address_hmac(protocol_.local_key.value, protocol_.remote_key.value, option);
+  protocol_.address_signals.enqueue_add_address(option);
 }
 
-void Connection::terminate(StreamFailure failure, bool sends_reset) {
+void Connection::fail(StreamFailure failure) {
   if (is_open()) {
     state_ = StreamState::kFailed;
     failure_ = failure;
     raise_event();
   }
-  unregister_token();
-  if (is_opener()) path_manager_->cancel_attempts();
-  for (const auto& subflow : subflows_) {
+  stop_joins();
+  for (const auto& subflow : protocol_.subflows) {
     if (subflow->state == SubflowState::kClosed) continue;
     wire::Segment reset = subflow->flow.make_reset();
-    if (!has_fallen_back() && state_ == StreamState::kFailed)
-      reset.options.mp_fastclose_key = remote_key_.value;
-    if (sends_reset) context_.enqueue_control_segment(subflow->identity.route, reset);
+    if (!protocol_.fallback.is_plain() && state_ == StreamState::kFailed)
+      reset.options.mp_fastclose_key = protocol_.remote_key.value;
+    context_.enqueue_control_segment(subflow->identity.route, reset);
     close_subflow(*subflow, CloseCause::kLocal);
   }
   request_turn();
 }
 
-void Connection::fail(StreamFailure failure) { terminate(failure, true); }
-
-void Connection::unregister_token() {
-  const auto entry = context_.tokens.find(local_key_.token);
+void Connection::stop_joins() {
+  if (is_opener()) path_manager_->cancel_attempts();
+  const auto entry = context_.tokens.find(protocol_.local_key.token);
   if (entry != context_.tokens.end() && entry->second == this) context_.tokens.erase(entry);
 }
 
-bool Connection::has_working_subflow() const {
-  return std::ranges::any_of(subflows_, [](const auto& subflow) { return subflow->is_working(); });
+void Connection::handle_segment(TimePoint now, Subflow* subflow, const Route& route,
+                                const wire::Segment& segment) {
+  if (subflow == nullptr) {
+    request_turn();
+    path_manager_->handle_handshake_reply(now, route, segment);
+    return;
+  }
+  if (!affects_only_receiver(*subflow, segment)) request_turn();
+  if (SegmentProcessor(now, *this, protocol_, *subflow, segment).process_segment()) {
+    last_receive_time_ = now;
+    if (!segment.payload.empty()) last_payload_time_ = now;
+    // The next hop of a listener's replies can change, as when a router fails over.
+    if (!is_opener()) subflow->identity.route = route;
+  }
+  if (subflow->options_missing_time != kNever) request_turn();
+  if (is_turn_requested_) return;
+  const TimePoint ack_deadline = subflow->flow.get_receiver().get_ack_deadline();
+  ack_deadline <= now ? request_ack_turn() : context_.timers.arm(*this, now, ack_deadline);
+}
+
+// True for nearly every segment on a server, where a full turn would touch all subflows and miss
+// the cache on each. Such a segment can only postpone the deadlines other than its ACK's.
+bool Connection::affects_only_receiver(const Subflow& subflow, const wire::Segment& segment) const {
+  const wire::Options& options = segment.options;
+  const bool has_data_fin =
+      options.dss && options.dss->mapping && options.dss->mapping->has_data_fin;
+  return !is_opener() && !protocol_.sender.is_write_closed() && !is_released_ &&
+         (protocol_.fallback.is_confirmed() || protocol_.fallback.has_fallen_back()) &&
+         (segment.flags & ~wire::kPsh) == wire::kAck && !options.has_signal() && !has_data_fin &&
+         subflow.is_working() && !has_unsent_data_ && subflow.get_sender().get_scoreboard().empty();
+}
+
+void Connection::run_turn(TimePoint now, PacketSink& sink) {
+  Transmitter transmitter(now, protocol_, sink);
+  if (full_turn_deadline_ <= now) {
+    run_full_turn(now, transmitter);
+  } else {
+    is_turn_requested_ = false;
+  }
+  context_.timers.arm(*this, now, std::min(full_turn_deadline_, transmitter.transmit_acks()));
+}
+
+void Connection::run_full_turn(TimePoint now, Transmitter& transmitter) {
+  expire_timers(now);
+  TimePoint deadline = is_opener() && is_open() ? path_manager_->manage_paths(now) : kNever;
+  advance_close(now);
+  close_finished_subflows(transmitter);
+  std::erase_if(protocol_.subflows,
+                [](const auto& subflow) { return subflow->state == SubflowState::kClosed; });
+  HAUL_CHECK(!protocol_.fallback.has_fallen_back() || protocol_.subflows.size() <= 1);
+  is_turn_requested_ = false;
+
+  const bool is_established = state_ == StreamState::kEstablished;
+  const SubflowSelection usable = select_usable_subflows(protocol_.subflows, is_opener());
+  const TimePoint transmit_deadline = transmitter.transmit_all(usable, is_established);
+  if (transmit_deadline == TimePoint::min()) request_turn();
+  deadline = std::min({deadline, transmit_deadline, linger_deadline_,
+                       is_established ? get_idle_deadline() : kNever});
+  full_turn_deadline_ = is_turn_requested_ ? now : deadline;
+
+  DataSender& sender = protocol_.sender;
+  if (sender.poll_writable(usable)) raise_event();
+  if (sender.get_acked_offset() < sender.get_written_offset()) last_write_time_ = now;
+  has_unsent_data_ = sender.get_sent_offset() < sender.get_written_offset();
+}
+
+// The peer is not expected to send before the next keepalive, whose interval grows after data.
+TimePoint Connection::get_idle_deadline() const {
+  const Duration idle_time = last_receive_time_ - std::max(last_payload_time_, last_write_time_);
+  return last_receive_time_ + protocol_.config.idle_timeout +
+         std::min(std::max(idle_time, kMinKeepaliveInterval), protocol_.config.keepalive_interval);
+}
+
+void Connection::expire_timers(TimePoint now) {
+  if (state_ == StreamState::kEstablished && get_idle_deadline() <= now) {
+    ++context_.counters[Counter::kIdleTimeouts];
+    fail(StreamFailure::kIdleTimeout);
+  }
+  if (linger_deadline_ <= now) {
+    linger_deadline_ = kNever;
+    fail(StreamFailure::kReset);
+  }
+  for (const auto& subflow : protocol_.subflows) {
+    if (subflow->state != SubflowState::kClosed) expire_subflow_timers(now, *subflow);
+  }
+}
+
+void Connection::expire_subflow_timers(TimePoint now, Subflow& subflow) {
+  if (subflow.join) {
+    if (subflow.join->send_count >= kMaxThirdAckCount && subflow.join->next_send_time <= now) {
+      reset_subflow(subflow, {CloseCause::kFailed, Counter::kResetSilent});
+    }
+    return;
+  }
+  subflow.get_sender().handle_timeout(now);
+  if (subflow.liveness.get_silence_deadline(subflow.get_sender()) <= now) mark_silent(now, subflow);
+
+  if (subflow.get_missing_options_deadline() <= now) {
+    handle_missing_options(now, subflow);
+  } else if (subflow.liveness.is_silent() &&
+             now - subflow.liveness.get_silence_start_time() >
+                 (subflow.has_ended() ? kCloseLinger : kMaxSilence)) {
+    reset_subflow(subflow, {CloseCause::kFailed, Counter::kResetSilent});
+  } else if (!is_opener() && context_.config.shard_count > 1 &&
+             subflow.get_sender().get_enqueued_offset() > kMaxShardedSubflowOffset) {
+    reset_subflow(subflow, {CloseCause::kLocal, Counter::kResetSequenceLimit,
+                            wire::ResetReason::kTooMuchOutstandingData});
+  }
+}
+
+void Connection::handle_missing_options(TimePoint now, Subflow& subflow) {
+  // The bytes of an incomplete mapping were acknowledged without a DATA_ACK for them, so the peer
+  // may repeat them.
+  if (protocol_.fallback.can_start() &&
+      subflow.highest_mapped_offset <= subflow.flow.get_receiver().get_next_offset()) {
+    fall_back(now, subflow, Counter::kFallbackAckWithoutDataAck);
+    if (subflow.liveness.is_silent()) subflow.liveness.record_answer(now);
+  } else if (!subflow.liveness.is_silent()) {
+    mark_silent(now, subflow);
+    subflow.is_option_probe_sent = true;
+    subflow.options_missing_time = kNever;  // Restarts if the probe's answer lacks options too.
+  } else {
+    reset_subflow(subflow, {CloseCause::kStripsOptions, Counter::kResetMissingDataAck,
+                            wire::ResetReason::kMiddleboxInterference});
+  }
+}
+
+void Connection::mark_silent(TimePoint now, Subflow& subflow) {
+  subflow.liveness.mark_silent(now);
+  if (!protocol_.fallback.has_fallen_back())
+    protocol_.sender.get_reinjector().handle_subflow_silent(subflow);
+  raise_event();
+}
+
+void Connection::advance_close(TimePoint now) {
+  if (is_released_ && is_open()) {
+    consume(get_readable_size());
+    linger_deadline_ = std::min(linger_deadline_, now + kReleaseLinger);
+  }
+  DataSender& sender = protocol_.sender;
+  if (state_ != StreamState::kEstablished || !sender.is_write_closed()) return;
+  if (protocol_.fallback.is_confirmed()) {
+    sender.schedule_fin(now);
+  } else if (protocol_.fallback.has_fallen_back() &&
+             sender.get_sent_offset() == sender.get_written_offset()) {
+    protocol_.subflows.front()->get_sender().enqueue_fin();
+  }
+  if (!sender.is_fin_acked() || !has_peer_finished()) return;
+  state_ = StreamState::kClosed;
+  linger_deadline_ = now + kCloseLinger;
+  stop_joins();
+  raise_event();
+  for (const auto& subflow : protocol_.subflows) {
+    if (subflow->join) {
+      reset_subflow(*subflow, {CloseCause::kLocal, Counter::kResetReplaced});
+    } else {
+      subflow->get_sender().enqueue_fin();
+    }
+  }
+}
+
+void Connection::close_finished_subflows(Transmitter& transmitter) {
+  for (const auto& subflow : protocol_.subflows) {
+    if (!subflow->get_sender().is_fin_acked() || !subflow->flow.get_receiver().has_fin()) continue;
+    transmitter.transmit_acks();
+    close_subflow(*subflow, CloseCause::kLocal);
+  }
 }
 
 void Connection::handle_interface_change() {
@@ -206,7 +436,7 @@ void Connection::dispatch_event(TimePoint now) {
 }
 
 bool Connection::can_be_destroyed() const {
-  return is_released_ && !is_open() && subflows_.empty() && !is_event_raised_ &&
+  return is_released_ && !is_open() && protocol_.subflows.empty() && !is_event_raised_ &&
          !is_turn_requested_;
 }
 
@@ -238,15 +468,16 @@ void add_subflow_status(const Subflow& subflow, PathStatus& status) {
 }
 
 StreamStatus Connection::get_status() const {
-  StreamStatus status{.is_multipath = remote_key_.value != 0 && !has_fallen_back(),
-                      .remote_token = remote_key_.token,
-                      .written_offset = sender_.get_written_offset(),
-                      .sent_offset = sender_.get_sent_offset(),
-                      .acked_offset = sender_.get_acked_offset(),
-                      .received_offset = receive_buffer_.get_received_offset(),
-                      .read_offset = receive_buffer_.get_read_offset()};
+  StreamStatus status{
+      .is_multipath = protocol_.remote_key.value != 0 && !protocol_.fallback.has_fallen_back(),
+      .remote_token = protocol_.remote_key.token,
+      .written_offset = protocol_.sender.get_written_offset().value,
+      .sent_offset = protocol_.sender.get_sent_offset().value,
+      .acked_offset = protocol_.sender.get_acked_offset().value,
+      .received_offset = protocol_.receiver.get_buffer().get_received_offset(),
+      .read_offset = protocol_.receiver.get_buffer().get_read_offset()};
   if (is_opener()) status.paths = path_manager_->get_path_statuses();
-  for (const auto& subflow : subflows_) {
+  for (const auto& subflow : protocol_.subflows) {
     if (subflow->state != SubflowState::kOpen) continue;
     ++status.subflow_count;
     if (is_opener()) continue;
@@ -258,28 +489,25 @@ StreamStatus Connection::get_status() const {
 }
 
 std::size_t Connection::get_write_capacity() const {
-  return is_open() && !is_write_closed_ ? sender_.get_write_capacity() : 0;
+  return is_open() && !protocol_.sender.is_write_closed() ? protocol_.sender.get_write_capacity()
+                                                          : 0;
 }
 
 void Connection::write(Bytes data) {
-  if (!is_open() || is_write_closed_) return;
-  sender_.write(data);
+  if (!is_open() || protocol_.sender.is_write_closed()) return;
+  protocol_.sender.write(data);
   request_turn();
 }
 
 void Connection::close_write() {
-  is_write_closed_ = true;
+  protocol_.sender.close_write();
   request_turn();
 }
 
 void Connection::consume(std::size_t size) {
-  receive_buffer_.consume(size);
-  if (config_.history_size > 0) {
-    const std::uint64_t offset = receive_buffer_.get_read_offset();
-    receive_history_.discard_below(offset - std::min<std::uint64_t>(offset, config_.history_size));
-  }
-  if (!receive_buffer_.is_window_update_due()) return;
-  for (const auto& subflow : subflows_) {
+  protocol_.receiver.consume(size);
+  if (!protocol_.receiver.get_buffer().is_window_update_due()) return;
+  for (const auto& subflow : protocol_.subflows) {
     if (subflow->is_working()) subflow->flow.get_receiver().request_ack();
   }
   request_ack_turn();
@@ -293,11 +521,10 @@ void Connection::set_interface_policy(InterfacePolicy policy) {
 }
 
 void Connection::replace_subflow(InterfaceId interface_id) {
-  if (!is_opener() || !is_confirmed()) return;
-  for (const auto& subflow : subflows_) {
+  if (!is_opener() || !protocol_.fallback.is_confirmed()) return;
+  for (const auto& subflow : protocol_.subflows) {
     if (subflow->identity.route.interface_id != interface_id) continue;
-    reset_subflow(*subflow, CloseCause::kLocal, Counter::kResetReplaced,
-                  wire::ResetReason::kUnspecified);
+    reset_subflow(*subflow, {CloseCause::kLocal, Counter::kResetReplaced});
   }
 }
 
@@ -307,23 +534,25 @@ void Connection::set_probe_interval(Duration interval) {
 }
 
 bool Connection::copy_sent_bytes(std::uint64_t offset, MutableBytes output) const {
-  return sender_.copy_bytes(offset, output);
+  return protocol_.sender.copy_bytes(DataOffset(offset), output);
 }
 
 std::vector<InterfaceId> Connection::find_sending_interfaces(std::uint64_t offset,
                                                              std::size_t size) const {
-  return sender_.get_history().find_interfaces({offset, offset + size});
+  return protocol_.sender.get_history().find_interfaces(
+      {DataOffset(offset), DataOffset(offset + size)});
 }
 
 std::vector<InterfaceId> Connection::find_receiving_interfaces(std::uint64_t offset,
                                                                std::size_t size) const {
-  return receive_history_.find_interfaces({offset, offset + size});
+  return protocol_.receiver.get_history().find_interfaces(
+      {DataOffset(offset), DataOffset(offset + size)});
 }
 
 void Connection::release() {
   observer_ = nullptr;
   is_released_ = true;
-  if (is_open() && !is_write_closed_) abort();
+  if (is_open() && !protocol_.sender.is_write_closed()) abort();
   request_turn();
 }
 

@@ -33,7 +33,9 @@ std::optional<SocketAddress> Context::select_local_address(const IpAddress& ip,
     const std::size_t index = port_cursor++ % port_count;
     const SocketAddress local{
         ip, ports.empty() ? static_cast<std::uint16_t>(kFirstEphemeralPort + index) : ports[index]};
-    if (!flows.contains(FlowKey{local, remote})) return local;
+    if (flows.contains(FlowKey{local, remote})) continue;
+    opened_flows.insert({local, remote});
+    return local;
   }
   return std::nullopt;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <optional>
@@ -39,6 +40,24 @@ struct FlowKey {
 };
 static_assert(std::has_unique_object_representations_v<FlowKey>);
 
+// Remembers at least the latest kGenerationSize flows, and at most twice as many.
+class RecentFlows {
+ public:
+  void insert(const FlowKey& flow) {
+    if (current_.size() == kGenerationSize) previous_ = std::exchange(current_, {});
+    current_.insert(flow);
+  }
+  [[nodiscard]] bool contains(const FlowKey& flow) const {
+    return current_.contains(flow) || previous_.contains(flow);
+  }
+
+ private:
+  static constexpr std::size_t kGenerationSize = 16'384;
+
+  absl::flat_hash_set<FlowKey> current_;
+  absl::flat_hash_set<FlowKey> previous_;
+};
+
 struct FlowOwner {
   Connection* connection = nullptr;
   Subflow* subflow = nullptr;  // Null while the opener awaits the SYN/ACK.
@@ -72,6 +91,7 @@ struct Context {
   std::size_t port_cursor;
 
   absl::flat_hash_map<FlowKey, FlowOwner> flows;
+  RecentFlows opened_flows;                                // The results of select_local_address().
   absl::flat_hash_map<std::uint32_t, Connection*> tokens;  // Of accepted connections.
   std::size_t subflow_count = 0;
   std::uint64_t next_connection_serial = 0;

@@ -50,6 +50,7 @@ namespace haul::mptcp {
   X(kResetAddressRemoved, "reset_address_removed")                                  \
   X(kResetSequenceLimit, "reset_sequence_limit")                                    \
   X(kResetsReceived, "resets_received")                                             \
+  X(kSubflowFinsReceived, "subflow_fins_received")                                  \
   X(kFastClosesReceived, "fast_closes_received")                                    \
   X(kIdleTimeouts, "idle_timeouts")                                                 \
   X(kChallengeAcksSent, "challenge_acks_sent")                                      \

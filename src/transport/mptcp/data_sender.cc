@@ -12,24 +12,22 @@ constexpr std::size_t kFirstMappingExtraSize = 4;
 constexpr std::size_t kWritableThreshold = 32 * kKibibyte;
 
 // Silly window avoidance (RFC 9293 section 3.8.6.2.1).
-tl::expected<tcp::Range, FillResult> fit_window(const tcp::Sender& sender, tcp::Range range,
-                                                std::uint64_t window_space) {
+tl::expected<DataRange, FillResult> fit_window(const tcp::Sender& sender, DataRange range,
+                                               std::uint64_t window_space) {
   if (window_space < std::min<std::uint64_t>(range.size(), sender.get_mss()) &&
       (window_space == 0 || !sender.get_scoreboard().empty())) {
     return tl::unexpected(FillResult::kWindowBlocked);
   }
-  return tcp::Range{range.begin, std::min(range.end, range.begin + window_space)};
+  return DataRange{range.begin, std::min(range.end, range.begin + window_space)};
 }
 
 }  // namespace
 
-DataSender::DataSender(const StreamConfig& config, std::uint64_t first_data_sequence)
-    : config_(config),
-      first_data_sequence_(first_data_sequence),
-      backlog_target_(get_backlog_target({})) {}
+DataSender::DataSender(const StreamConfig& config, const Key& local_key)
+    : config_(config), local_key_(local_key), backlog_target_(get_backlog_target({})) {}
 
 std::size_t DataSender::compute_write_capacity() const {
-  const std::uint64_t end_offset =
+  const DataOffset end_offset =
       std::min(sent_offset_ + std::min<std::size_t>(backlog_target_, backlog_limit_),
                acked_offset_ + config_.send_buffer_size);
   return end_offset - std::min(end_offset, get_written_offset());
@@ -53,29 +51,62 @@ bool DataSender::poll_writable(const SubflowSelection& usable) {
   return true;
 }
 
-void DataSender::handle_data_ack(std::uint64_t offset, std::uint64_t window,
+void DataSender::schedule_fin(TimePoint now) {
+  if (acked_offset_ == get_written_offset() && !is_fin_acked_ && fin_deadline_ == kNever) {
+    fin_deadline_ = now;
+  }
+}
+
+bool DataSender::handle_data_ack(const wire::WireDataSequence& data_ack, std::uint64_t window,
                                  const Subflows& subflows) {
-  window_end_ = std::max(std::exchange(has_window_, true) ? window_end_ : 0, offset + window);
+  DataOffset offset = local_key_.decode_offset(data_ack, acked_offset_);
+  const bool is_fin_sent = fin_deadline_ != kNever || is_fin_acked_;
+  if (offset > sent_offset_ + (is_fin_sent ? 1 : 0)) return false;
+  if (offset == acked_offset_ && has_window_) peer_repeats_data_acks_ = true;
+  if (offset > sent_offset_) {
+    is_fin_acked_ = true;
+    fin_deadline_ = kNever;
+    offset = sent_offset_;
+  }
+  window_end_ =
+      std::max(std::exchange(has_window_, true) ? window_end_ : DataOffset(0), offset + window);
+  release_data(offset, subflows);
+  return true;
+}
+
+void DataSender::handle_plain_ack(const Subflows& subflows) {
+  const tcp::Sender& sender = subflows.front()->get_sender();
+  release_data(std::min(to_fallback_offset(sender.get_acked_offset()), sent_offset_), subflows);
+  is_fin_acked_ = sender.is_fin_acked();
+}
+
+void DataSender::release_data(DataOffset offset, const Subflows& subflows) {
   if (offset <= acked_offset_) return;
+  HAUL_CHECK(offset <= sent_offset_);
   acked_offset_ = offset;
   for (const auto& subflow : subflows) subflow->carried.remove_below(offset);
-  const std::uint64_t history_offset =
-      offset - std::min<std::uint64_t>(offset, config_.history_size);
-  buffer_.discard_below(history_offset);
-  history_.discard_below(history_offset);
+  buffer_.discard_below(offset.value - std::min<std::uint64_t>(offset.value, config_.history_size));
+  history_.discard_old_entries(offset, config_.history_size);
+}
+
+// Another peer must send one only when the oldest data has reached it (RFC 8684 section 3.3.2).
+bool DataSender::expects_data_ack(const Subflow& subflow) const {
+  if (fin_deadline_ != kNever) return true;
+  if (peer_repeats_data_acks_) return sent_offset_ > acked_offset_;
+  return subflow.carried.find(acked_offset_) && !subflow.holds_offset(acked_offset_);
 }
 
 DataSender::Selection DataSender::select_new_data(const Subflow& subflow,
                                                   const SubflowSelection& usable,
-                                                  SendMode mode) const {
-  tcp::Range range{sent_offset_, get_written_offset()};
+                                                  const Fallback& fallback) const {
+  DataRange range{sent_offset_, get_written_offset()};
   if (range.size() == 0) return tl::unexpected(FillResult::kNoData);
   const tcp::Sender& sender = subflow.get_sender();
   std::uint64_t window_space = sender.get_window_space();
-  if (mode == SendMode::kFirstMapping) {
-    if (sent_offset_ > 0) return tl::unexpected(FillResult::kDeclined);
-    range.end = std::min<std::uint64_t>(range.end, sender.get_mss() - kFirstMappingExtraSize);
-  } else if (mode != SendMode::kFallback) {
+  if (fallback.must_send_keys()) {
+    if (first_mapping_size_ > 0) return tl::unexpected(FillResult::kDeclined);
+    range.end = std::min(range.end, DataOffset(sender.get_mss() - kFirstMappingExtraSize));
+  } else if (!fallback.has_fallen_back()) {
     const Backlog backlog{
         .unsent_bytes = range.size(),
         .has_more = is_write_blocked_,
@@ -89,10 +120,10 @@ DataSender::Selection DataSender::select_new_data(const Subflow& subflow,
 }
 
 FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
-                                    SendMode mode) {
-  Selection selection = select_new_data(subflow, usable, mode);
+                                    const Fallback& fallback) {
+  Selection selection = select_new_data(subflow, usable, fallback);
   const auto reinjection =
-      mode == SendMode::kMultipath
+      fallback.is_confirmed()
           ? reinjector_.select_range(subflow, usable, acked_offset_, selection.has_value())
           : std::nullopt;
   if (reinjection) {
@@ -101,33 +132,36 @@ FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const Subfl
   }
   if (!selection) return selection.error();
 
-  const tcp::Range range = enqueue_mapping(now, subflow, *selection);
+  const DataRange range = enqueue_mapping(now, subflow, *selection);
   if (reinjection) {
     reinjector_.handle_range_sent(range);
     subflow.totals.reinjected_bytes += range.size();
   } else {
     reinjector_.handle_new_data_sent(range.size());
+    HAUL_CHECK(range.begin == sent_offset_);
     sent_offset_ = range.end;
+    if (fallback.must_send_keys()) first_mapping_size_ = range.size();
   }
   subflow.carried.add(range);
   if (config_.history_size > 0) history_.record_range(range, subflow.identity.route.interface_id);
   return FillResult::kFilled;
 }
 
-tcp::Range DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, tcp::Range range) {
+DataRange DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, DataRange range) {
   tcp::Sender& sender = subflow.get_sender();
   const std::size_t segment_count = subflow.segments_per_mapping;
   const std::size_t max_size = std::min<std::size_t>(
       UINT16_MAX - 1, sender.get_next_segment_size(now) + (segment_count - 1) * sender.get_mss());
-  SharedBytes data = buffer_.get_slice(range.begin, std::min(range.size(), max_size));
+  SharedBytes data = buffer_.get_slice(range.begin.value, std::min(range.size(), max_size));
+  HAUL_CHECK(data.size() > 0);
   range.end = range.begin + data.size();
 
   const std::uint16_t sum = wire::compute_sum(data.view);
   tcp::MappingLabel label{.data_offset = range.begin,
                           .size = static_cast<std::uint16_t>(data.size())};
   label.checksum = wire::compute_dss_checksum(
-      first_data_sequence_ + range.begin, static_cast<std::uint32_t>(sender.get_enqueued_offset()),
-      label.size, sum);
+      local_key_.get_data_sequence(range.begin),
+      static_cast<std::uint32_t>(sender.get_enqueued_offset()), label.size, sum);
   if (segment_count == 1) {
     sender.enqueue_segment(std::move(data), sum, label);
     return range;
@@ -144,12 +178,12 @@ tcp::Range DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, tcp::Ran
   return range;
 }
 
-bool DataSender::copy_bytes(std::uint64_t offset, MutableBytes output) const {
+bool DataSender::copy_bytes(DataOffset offset, MutableBytes output) const {
   while (!output.empty()) {
-    const SharedBytes slice = buffer_.get_slice(offset, output.size());
+    const SharedBytes slice = buffer_.get_slice(offset.value, output.size());
     if (slice.size() == 0) return false;
     std::copy(slice.view.begin(), slice.view.end(), output.begin());
-    offset += slice.size();
+    offset = offset + slice.size();
     output = output.subspan(slice.size());
   }
   return true;

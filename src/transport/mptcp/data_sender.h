@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "transport/mptcp/config.h"
+#include "transport/mptcp/fallback.h"
 #include "transport/mptcp/interface_history.h"
 #include "transport/mptcp/reinjector.h"
 #include "transport/mptcp/scheduler.h"
@@ -12,57 +13,74 @@
 
 namespace haul::mptcp {
 
-// How far the connection has come in learning that options cross its first path.
-enum class SendMode : std::uint8_t {
-  kFirstMapping,  // An opener before its first DATA_ACK sends only the MP_CAPABLE mapping.
-  kContiguous,    // A listener before its first DATA_ACK reinjects nothing: the peer may fall back.
-  kMultipath,
-  kFallback,
-};
-
 enum class FillResult : std::uint8_t { kFilled, kNoData, kDeclined, kWindowBlocked };
 
 class DataSender {
  public:
-  DataSender(const StreamConfig& config, std::uint64_t first_data_sequence);
+  // The arguments must outlive the sender.
+  DataSender(const StreamConfig& config, const Key& local_key);
 
-  [[nodiscard]] std::uint64_t get_written_offset() const { return buffer_.get_end_offset(); }
-  [[nodiscard]] std::uint64_t get_sent_offset() const { return sent_offset_; }
-  [[nodiscard]] std::uint64_t get_acked_offset() const { return acked_offset_; }
+  [[nodiscard]] DataOffset get_written_offset() const {
+    return DataOffset(buffer_.get_end_offset());
+  }
+  [[nodiscard]] DataOffset get_sent_offset() const { return sent_offset_; }
+  [[nodiscard]] DataOffset get_acked_offset() const { return acked_offset_; }
+  [[nodiscard]] DataRange get_unacked_range() const { return {acked_offset_, sent_offset_}; }
+  // The end of the data that MP_CAPABLE has mapped.
+  [[nodiscard]] DataOffset get_first_mapping_end() const { return DataOffset(first_mapping_size_); }
   [[nodiscard]] std::size_t get_write_capacity() const;
   void set_backlog_limit(std::uint32_t size) { backlog_limit_ = size; }
   void write(Bytes data) { buffer_.append(data); }
   // True once after the application saw no capacity and a useful amount has returned.
   bool poll_writable(const SubflowSelection& usable);
 
-  // Precondition: `offset` is at most get_sent_offset().
-  void handle_data_ack(std::uint64_t offset, std::uint64_t window, const Subflows& subflows);
+  void close_write() { is_write_closed_ = true; }
+  [[nodiscard]] bool is_write_closed() const { return is_write_closed_; }
+  // Makes the DATA_FIN due once all data is acknowledged, because Linux refuses joins after it.
+  void schedule_fin(TimePoint now);
+  // The time of the DATA_FIN's next transmission.
+  [[nodiscard]] TimePoint get_fin_deadline() const { return fin_deadline_; }
+  void set_fin_deadline(TimePoint deadline) { fin_deadline_ = deadline; }
+  [[nodiscard]] bool is_fin_acked() const { return is_fin_acked_; }
+
+  // Returns false, and ignores `data_ack`, if it covers unsent data.
+  bool handle_data_ack(const wire::WireDataSequence& data_ack, std::uint64_t window,
+                       const Subflows& subflows);
+  // After fallback, the first subflow's ACK replaces the DATA_ACK.
+  void handle_plain_ack(const Subflows& subflows);
+  // True if the peer would put a DATA_ACK on an ACK of `subflow`.
+  [[nodiscard]] bool expects_data_ack(const Subflow& subflow) const;
   // Enqueues one mapping on `subflow`, whose sender can accept data.
   FillResult fill_subflow(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
-                          SendMode mode);
+                          const Fallback& fallback);
 
   Reinjector& get_reinjector() { return reinjector_; }
-  bool copy_bytes(std::uint64_t offset, MutableBytes output) const;
+  bool copy_bytes(DataOffset offset, MutableBytes output) const;
   [[nodiscard]] const InterfaceHistory& get_history() const { return history_; }
 
  private:
-  using Selection = tl::expected<tcp::Range, FillResult>;
+  using Selection = tl::expected<DataRange, FillResult>;
 
   [[nodiscard]] Selection select_new_data(const Subflow& subflow, const SubflowSelection& usable,
-                                          SendMode mode) const;
+                                          const Fallback& fallback) const;
   [[nodiscard]] std::size_t compute_write_capacity() const;
+  void release_data(DataOffset offset, const Subflows& subflows);
   // Returns the part of `range` that was enqueued.
-  tcp::Range enqueue_mapping(TimePoint now, Subflow& subflow, tcp::Range range);
+  DataRange enqueue_mapping(TimePoint now, Subflow& subflow, DataRange range);
 
   const StreamConfig& config_;
-  std::uint64_t first_data_sequence_;
+  const Key& local_key_;
   SendBuffer buffer_;
   Reinjector reinjector_;
   InterfaceHistory history_;
-  std::uint64_t acked_offset_ = 0;
-  std::uint64_t sent_offset_ = 0;
-  std::uint64_t window_end_ =
-      UINT16_MAX;  // Until the first DATA_ACK, the subflow's window governs.
+  DataOffset acked_offset_;
+  DataOffset sent_offset_;
+  DataOffset window_end_{UINT16_MAX};  // Until the first DATA_ACK, the subflow's window governs.
+  TimePoint fin_deadline_ = kNever;
+  std::uint16_t first_mapping_size_ = 0;
+  bool is_write_closed_ = false;
+  bool is_fin_acked_ = false;
+  bool peer_repeats_data_acks_ = false;
   bool has_window_ = false;
   mutable bool is_write_blocked_ = false;
   std::uint32_t backlog_limit_ = UINT32_MAX;

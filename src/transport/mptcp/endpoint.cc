@@ -47,10 +47,8 @@ class Endpoint::Implementation {
       return;
     }
     ++context.counters[Counter::kPacketsWithoutFlow];
-    const std::vector<std::uint16_t>& ports = context.config.local_ports;
-    // Another program on this host may own any other port.
-    if (!segment.has_flag(wire::kRst) &&
-        (ports.empty() || std::ranges::count(ports, flow.local.port) > 0)) {
+    // Any other flow may belong to another program, or to a device that this host forwards for.
+    if (!segment.has_flag(wire::kRst) && context.opened_flows.contains(flow)) {
       context.enqueue_control_segment(route, tcp::make_reset_reply(segment));
     }
   }

@@ -141,7 +141,7 @@ TEST(FallbackTest, UnmappedFirstData) {
     strip_options(segment);
     return true;
   };
-  expect_fallback(transfer, Counter::kFallbackAckWithoutDataAck, Counter::kFallbackUnmappedData);
+  expect_fallback(transfer, Counter::kFallbackInfiniteMapping, Counter::kFallbackUnmappedData);
 }
 
 // The stream may fail or stall, since nothing here reconnects, but it never delivers a wrong byte.
@@ -218,7 +218,7 @@ INSTANTIATE_TEST_SUITE_P(
                   },
                   Counter::kResetMpFailReceived},
         ResetCase{"fin", [](Segment& segment) { segment.flags |= wire::kFin; },
-                  Counter::kResetAddressRemoved}),
+                  Counter::kSubflowFinsReceived}),
     [](const auto& parameter) { return parameter.param.name; });
 
 TEST(ResetTest, ChecksumFailureOnTheOnlySubflowNeverDeliversTheBytes) {

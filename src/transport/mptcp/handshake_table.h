@@ -22,7 +22,7 @@ struct PendingHandshake {
   std::uint64_t connection_serial = 0;
 };
 
-// Bounded in size and in age. The opener retransmits, so entries need no timers of their own.
+// Bounded in size and in age.
 class HandshakeTable {
  public:
   static constexpr Duration kLifetime = 10s;

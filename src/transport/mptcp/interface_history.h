@@ -5,14 +5,14 @@
 #include <vector>
 
 #include "base/network.h"
-#include "base/range_set.h"
 #include "base/ring_queue.h"
+#include "transport/tcp/data_offset.h"
 
 namespace haul::mptcp {
 
 class InterfaceHistory {
  public:
-  void record_range(tcp::Range range, InterfaceId interface_id) {
+  void record_range(tcp::DataRange range, InterfaceId interface_id) {
     if (!entries_.empty() && entries_.back().interface_id == interface_id &&
         entries_.back().range.end == range.begin) {
       entries_.back().range.end = range.end;
@@ -22,11 +22,13 @@ class InterfaceHistory {
     entries_.push_back({range, interface_id});
   }
 
-  void discard_below(std::uint64_t offset) {
-    while (!entries_.empty() && entries_.front().range.end <= offset) entries_.pop_front();
+  // Keeps the `history_size` bytes before `offset`, and all later ones.
+  void discard_old_entries(tcp::DataOffset offset, std::size_t history_size) {
+    while (!entries_.empty() && entries_.front().range.end + history_size <= offset)
+      entries_.pop_front();
   }
 
-  [[nodiscard]] std::vector<InterfaceId> find_interfaces(tcp::Range range) const {
+  [[nodiscard]] std::vector<InterfaceId> find_interfaces(tcp::DataRange range) const {
     std::vector<InterfaceId> result;
     for (std::size_t index = 0; index < entries_.size(); ++index) {
       const Entry& entry = entries_[index];
@@ -41,7 +43,7 @@ class InterfaceHistory {
   static constexpr std::size_t kMaxEntryCount = 65536;
 
   struct Entry {
-    tcp::Range range;
+    tcp::DataRange range;
     InterfaceId interface_id = 0;
   };
 

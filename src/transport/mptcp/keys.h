@@ -4,11 +4,30 @@
 #include <cstdint>
 
 #include "base/sha256.h"
+#include "transport/tcp/data_offset.h"
 #include "transport/wire/options.h"
 
 namespace haul::mptcp {
 
+using tcp::DataOffset;
+using tcp::DataRange;
+using tcp::DataRangeSet;
+
+// Also converts between the offsets and the data sequence numbers of its owner's stream.
 struct Key {
+  [[nodiscard]] std::uint64_t get_data_sequence(DataOffset offset) const {
+    return first_data_sequence + offset.value;
+  }
+  [[nodiscard]] wire::WireDataSequence encode_offset(DataOffset offset, bool is_64_bit) const {
+    return {get_data_sequence(offset) & (is_64_bit ? UINT64_MAX : UINT32_MAX), is_64_bit};
+  }
+  // A 32-bit `sequence` means the offset nearest to `reference` (RFC 8684 section 3.3.1).
+  [[nodiscard]] DataOffset decode_offset(wire::WireDataSequence sequence,
+                                         DataOffset reference) const {
+    if (sequence.is_64_bit) return DataOffset(sequence.value - first_data_sequence);
+    return reference + tcp::get_wrapped_distance(get_data_sequence(reference), sequence.value);
+  }
+
   std::uint64_t value = 0;
   std::uint64_t first_data_sequence = 0;  // IDSN + 1: the DSN of stream offset 0.
   std::uint32_t token = 0;

@@ -45,10 +45,11 @@ void Listener::handle_first_syn(const Request& request) {
   }
   PendingHandshake handshake{.peer = tcp::read_peer_offer(request.segment),
                              .start_time = request.now};
-  const PendingHandshake* previous = pending_connections_.find(request.flow);
+  PendingHandshake* previous = pending_connections_.find(request.flow);
   if (previous != nullptr && previous->peer.initial_sequence == request.segment.sequence) {
     handshake.initial_sequence = previous->initial_sequence;
     handshake.local_key = previous->local_key;
+    previous->peer = handshake.peer;
   } else {
     const bool uses_cookie = pending_connections_.is_full();
     handshake.initial_sequence = add_shard_bits(
@@ -65,13 +66,35 @@ void Listener::handle_first_syn(const Request& request) {
       ++context_.counters[Counter::kSynCookiesSent];
     } else {
       pending_connections_.insert(request.flow, handshake);
+      syn_ack_timers_.front().push_back({request.flow, request.route, request.now});
     }
   }
-  wire::Segment syn_ack =
-      tcp::make_syn_ack(request.now, make_offer(request.flow, handshake), handshake.peer);
+  send_syn_ack(request.now, request.route, request.flow, handshake);
+}
+
+void Listener::send_syn_ack(TimePoint now, const Route& route, const FlowKey& flow,
+                            const PendingHandshake& handshake) {
+  wire::Segment syn_ack = tcp::make_syn_ack(now, make_offer(flow, handshake), handshake.peer);
   if (handshake.local_key)
     syn_ack.options.mp_capable.emplace(make_mp_capable()).sender_key = handshake.local_key;
-  context_.enqueue_control_segment(request.route, syn_ack);
+  context_.enqueue_control_segment(route, syn_ack);
+}
+
+// RFC 9293 section 3.8.1. An opener with nothing to send does not notice a lost third ACK, except
+// that of a join.
+void Listener::retransmit_syn_acks(TimePoint now) {
+  for (std::size_t index = 0; index < syn_ack_timers_.size(); ++index) {
+    RingQueue<SynAckTimer>& timers = syn_ack_timers_[index];
+    while (!timers.empty() && timers.front().start_time + kSynAckDelays[index] <= now) {
+      const SynAckTimer timer = timers.front();
+      timers.pop_front();
+      if (timers.empty()) timers.clear();
+      const PendingHandshake* handshake = pending_connections_.find(timer.flow);
+      if (handshake == nullptr || handshake->start_time != timer.start_time) continue;
+      send_syn_ack(now, timer.route, timer.flow, *handshake);
+      if (index + 1 < syn_ack_timers_.size()) syn_ack_timers_[index + 1].push_back(timer);
+    }
+  }
 }
 
 void Listener::handle_join_syn(const Request& request) {
@@ -232,7 +255,7 @@ Connection* Listener::find_join_target(const Request& request, std::uint32_t tok
   const auto entry = context_.tokens.find(token);
   if (entry == context_.tokens.end()) {
     refuse(request, Counter::kJoinRefusedUnknownToken, ResetReason::kMptcpError);
-  } else if (entry->second->has_fallen_back()) {
+  } else if (!entry->second->accepts_joins()) {
     refuse(request, Counter::kJoinRefusedAfterFallback, ResetReason::kProhibited);
   } else if (!is_source_allowed(request.flow.remote.ip)) {
     refuse(request, Counter::kJoinRefusedSourcePrefix, ResetReason::kProhibited);
@@ -268,12 +291,12 @@ std::uint32_t Listener::add_shard_bits(std::uint32_t value) const {
 
 std::optional<std::uint64_t> Listener::select_key(const FlowKey& flow,
                                                   std::uint32_t initial_sequence) const {
-  const std::uint64_t prefix = cookies_.create_key_prefix(flow, initial_sequence);
+  const std::uint64_t base_key = cookies_.create_key(flow, initial_sequence);
   for (std::uint64_t index = 0; index <= UINT16_MAX; ++index) {
-    const std::uint32_t token = derive_key(prefix | index).token;
+    const std::uint32_t token = derive_key(base_key ^ index).token;
     if (token % context_.config.shard_count == context_.config.shard_index &&
         !context_.tokens.contains(token)) {
-      return prefix | index;
+      return base_key ^ index;
     }
   }
   return std::nullopt;
@@ -302,6 +325,7 @@ void Listener::refuse(const Request& request, Counter counter, std::optional<Res
 }
 
 void Listener::dispatch_events(TimePoint now) {
+  retransmit_syn_acks(now);
   if (pending_connections_.get_next_deadline() <= now)
     pending_connections_.remove_old_entries(now, false);
   if (pending_joins_.get_next_deadline() <= now) {
@@ -313,7 +337,13 @@ void Listener::dispatch_events(TimePoint now) {
 
 TimePoint Listener::get_next_deadline() const {
   if (!accepted_.empty()) return TimePoint{};
-  return std::min(pending_connections_.get_next_deadline(), pending_joins_.get_next_deadline());
+  TimePoint deadline =
+      std::min(pending_connections_.get_next_deadline(), pending_joins_.get_next_deadline());
+  for (std::size_t index = 0; index < syn_ack_timers_.size(); ++index) {
+    if (syn_ack_timers_[index].empty()) continue;
+    deadline = std::min(deadline, syn_ack_timers_[index].front().start_time + kSynAckDelays[index]);
+  }
+  return deadline;
 }
 
 }  // namespace haul::mptcp

@@ -1,6 +1,7 @@
 // Answers SYNs, and turns third ACKs into connections and joined subflows.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "transport/mptcp/context.h"
@@ -34,7 +35,18 @@ class Listener {
     const wire::Segment& segment;
   };
 
+  struct SynAckTimer {
+    FlowKey flow;
+    Route route;
+    TimePoint start_time;  // Of the handshake, which may have ended since.
+  };
+  // From the first SYN to each retransmission of its SYN/ACK.
+  static constexpr std::array<Duration, 3> kSynAckDelays{1s, 3s, 7s};
+
   void handle_first_syn(const Request& request);
+  void send_syn_ack(TimePoint now, const Route& route, const FlowKey& flow,
+                    const PendingHandshake& handshake);
+  void retransmit_syn_acks(TimePoint now);
   void handle_join_syn(const Request& request);
   void handle_reset(const Request& request);
   void handle_ack(const Request& request);
@@ -61,6 +73,8 @@ class Listener {
   AcceptHandler handler_;
   HandshakeTable pending_connections_;
   HandshakeTable pending_joins_;
+  // One queue for each delay, by age. None is longer than `pending_connections_` allows.
+  std::array<RingQueue<SynAckTimer>, kSynAckDelays.size()> syn_ack_timers_;
   SynCookies cookies_;
   TimePoint cookie_expiry_time_ = TimePoint::min();
   std::vector<Connection*> accepted_;

@@ -10,10 +10,10 @@ constexpr std::ptrdiff_t kNodeSize = 128;
 
 }  // namespace
 
-bool Mapping::matches_checksum(std::uint16_t payload_sum) const {
-  const std::uint16_t expected =
-      wire::compute_dss_checksum(data_sequence, static_cast<std::uint32_t>(subflow_range.begin),
-                                 subflow_range.size() + (has_data_fin ? 1 : 0), payload_sum);
+bool Mapping::matches_checksum(const Key& sender_key, std::uint16_t payload_sum) const {
+  const std::uint16_t expected = wire::compute_dss_checksum(
+      sender_key.get_data_sequence(data_offset), static_cast<std::uint32_t>(subflow_range.begin),
+      subflow_range.size() + (has_data_fin ? 1 : 0), payload_sum);
   // 0x0000 and 0xffff are the same one's-complement value.
   return expected % 0xffff == checksum % 0xffff;
 }
@@ -28,7 +28,7 @@ bool MappingAssembler::add_mapping(const Mapping& mapping) {
   if (next != mappings_.end() && next->second.subflow_range.overlaps(mapping.subflow_range)) {
     // Linux repeats its last mapping with a DATA_FIN added, so that flag is not compared.
     return next->second.subflow_range == mapping.subflow_range &&
-           next->second.data_sequence == mapping.data_sequence;
+           next->second.data_offset == mapping.data_offset;
   }
   mappings_.emplace_hint(next, mapping.subflow_range.end, mapping);
   add_charge(kNodeSize);

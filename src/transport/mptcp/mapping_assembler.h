@@ -7,17 +7,18 @@
 
 #include "base/bytes.h"
 #include "base/range_set.h"
+#include "transport/mptcp/keys.h"
 #include "transport/mptcp/receive_buffer.h"
 
 namespace haul::mptcp {
 
 struct Mapping {
   tcp::Range subflow_range;
-  std::uint64_t data_sequence = 0;
+  DataOffset data_offset;
   std::uint16_t checksum = 0;
   bool has_data_fin = false;
 
-  [[nodiscard]] bool matches_checksum(std::uint16_t payload_sum) const;
+  [[nodiscard]] bool matches_checksum(const Key& sender_key, std::uint16_t payload_sum) const;
 };
 
 struct AssembledMapping {
@@ -37,6 +38,9 @@ class MappingAssembler {
   [[nodiscard]] bool empty() const { return pieces_.empty() && mappings_.empty(); }
   [[nodiscard]] std::size_t get_charged_size() const { return charged_size_; }
   [[nodiscard]] const std::map<std::uint64_t, Buffer>& get_pieces() const { return pieces_; }
+  [[nodiscard]] bool holds_byte(std::uint64_t subflow_offset) const {
+    return held_.find(subflow_offset).has_value();
+  }
 
   // Returns false if `mapping` overlaps a different one. A repeated mapping is ignored.
   [[nodiscard]] bool add_mapping(const Mapping& mapping);

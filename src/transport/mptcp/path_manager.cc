@@ -20,8 +20,7 @@ constexpr Duration kStableLifetime = 10s;
 constexpr int kMaxFailureCount = 10;
 
 bool is_on_interface(const Subflow& subflow, InterfaceId interface_id) {
-  return subflow.state != SubflowState::kClosed &&
-         subflow.identity.route.interface_id == interface_id;
+  return !subflow.has_ended() && subflow.identity.route.interface_id == interface_id;
 }
 
 }  // namespace
@@ -53,7 +52,7 @@ TimePoint PathManager::manage_paths(TimePoint now) {
     if (connection_.get_state() == StreamState::kConnecting) {
       deadline = std::min(deadline, race_first_subflow(now, path));
     } else if (connection_.get_state() == StreamState::kEstablished &&
-               !connection_.has_fallen_back()) {
+               !connection_.get_fallback().has_fallen_back()) {
       deadline = std::min(deadline, maintain_subflow(now, path));
     }
   }
@@ -79,11 +78,13 @@ TimePoint PathManager::race_first_subflow(TimePoint now, Path& path) {
 
 TimePoint PathManager::maintain_subflow(TimePoint now, Path& path) {
   // RFC 8684 section 3.1 allows no join before a DATA_ACK, but none arrives on a dead first path.
-  bool needs_subflow = connection_.is_confirmed() || !connection_.has_working_subflow();
+  bool needs_subflow =
+      connection_.get_fallback().is_confirmed() || !connection_.has_working_subflow();
   TimePoint start_time = TimePoint::min();
   for (const auto& subflow : connection_.get_subflows()) {
     if (!is_on_interface(*subflow, path.interface.id)) continue;
-    if (subflow->liveness.is_silent()) {
+    // One that answers without options is about to be reset, which delays the next join.
+    if (subflow->liveness.is_silent() && subflow->options_missing_time == kNever) {
       start_time = subflow->liveness.get_silence_start_time() + kReplacementDelay;
     } else {
       needs_subflow = false;
@@ -125,8 +126,7 @@ void PathManager::handle_join_completed(const Subflow& subflow) {
   for (const auto& other : connection_.get_subflows()) {
     if (other.get() == &subflow || !is_on_interface(*other, subflow.identity.route.interface_id))
       continue;
-    connection_.reset_subflow(*other, CloseCause::kLocal, Counter::kResetReplaced,
-                              wire::ResetReason::kUnspecified);
+    connection_.reset_subflow(*other, {CloseCause::kLocal, Counter::kResetReplaced});
   }
 }
 
@@ -218,11 +218,11 @@ void PathManager::close_path(Path& path, bool is_address_usable) {
   }
   for (const auto& subflow : connection_.get_subflows()) {
     if (!is_on_interface(*subflow, path.interface.id)) continue;
-    if (!connection_.is_confirmed()) {
+    if (!connection_.get_fallback().is_confirmed()) {
       connection_.fail(StreamFailure::kInterfaceLost);
     } else if (is_address_usable) {
-      connection_.reset_subflow(*subflow, CloseCause::kLocal, Counter::kResetAddressRemoved,
-                                wire::ResetReason::kProhibited);
+      connection_.reset_subflow(*subflow, {CloseCause::kLocal, Counter::kResetAddressRemoved,
+                                           wire::ResetReason::kProhibited});
     } else {
       connection_.close_subflow(*subflow, CloseCause::kLocal);
     }
@@ -242,7 +242,7 @@ PathState PathManager::get_path_state(const Path& path) const {
     return PathState::kUnused;
   if (path.failure_count > 0 && path.last_cause == CloseCause::kRewrites)
     return PathState::kRewrites;
-  if (connection_.has_fallen_back()) return PathState::kUnused;
+  if (connection_.get_fallback().has_fallen_back()) return PathState::kUnused;
   if (path.failure_count > 0) {
     return path.last_cause == CloseCause::kStripsOptions ? PathState::kStripsOptions
                                                          : PathState::kDown;

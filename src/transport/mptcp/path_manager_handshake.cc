@@ -23,6 +23,22 @@ constexpr Duration kMinSpareRtt = 350ms;
 constexpr Duration kLateAttemptLifetime = 1s;
 constexpr Duration kSpareLifetime = 500ms;
 
+// A listener that has lacked the third ACK for this long is not expected to get it.
+constexpr Duration kMaxUnconfirmedSilence = 750ms;
+
+// Whether a join that was refused with reason 1 shows that the peer has no such connection. RFC
+// 8684 section 3.2 allows that reason for any refusal, and a token is unknown until the third ACK.
+bool is_unknown_to_peer(TimePoint now, const Connection& connection) {
+  if (connection.has_working_subflow()) return false;
+  const Fallback& fallback = connection.get_fallback();
+  return fallback.has_joined() ||
+         std::ranges::all_of(connection.get_subflows(), [&](const auto& subflow) {
+           return subflow->state != SubflowState::kOpen ||
+                  (!fallback.is_confirmed() &&
+                   now - subflow->liveness.get_silence_start_time() >= kMaxUnconfirmedSilence);
+         });
+}
+
 FlowKey get_flow_key(const tcp::Offer& offer) { return {offer.local, offer.remote}; }
 
 tcp::Parameters negotiate_parameters(TimePoint now, const tcp::Offer& offer,
@@ -178,7 +194,7 @@ void PathManager::handle_refusal(TimePoint now, Path& path, AttemptKind kind,
   record_failure(
       now, path,
       reason == wire::ResetReason::kProhibited ? CloseCause::kRefused : CloseCause::kFailed);
-  if (reason == wire::ResetReason::kMptcpError && !connection_.has_working_subflow()) {
+  if (reason == wire::ResetReason::kMptcpError && is_unknown_to_peer(now, connection_)) {
     connection_.fail(StreamFailure::kUnknownToPeer);
   }
 }
@@ -259,9 +275,9 @@ void PathManager::keep_spare_handshake(TimePoint now, Candidate candidate) {
   discard_candidate(path.spare);
   const Duration rtt = candidate.parameters.handshake_rtt;
   // An overloaded server delays every path alike, and must not get a second handshake for that.
-  const bool is_needed =
-      rtt >= kMinSpareRtt &&
-      (!candidate.remote_key || connection_.has_fallen_back() || rtt >= 2 * first_handshake_rtt_);
+  const bool is_needed = rtt >= kMinSpareRtt &&
+                         (!candidate.remote_key || connection_.get_fallback().has_fallen_back() ||
+                          rtt >= 2 * first_handshake_rtt_);
   candidate.deadline = is_needed ? now + kSpareLifetime : now;
   context_.flows[get_flow_key(candidate.parameters.offer)] = {.connection = &connection_};
   path.spare = std::make_unique<Candidate>(candidate);

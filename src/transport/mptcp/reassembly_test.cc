@@ -92,9 +92,9 @@ TEST(MappingAssemblerProperty, YieldsEachMappingOnceWhateverTheSegmentation) {
     std::size_t assembled_size = 0;
     for (const auto& [range, is_mapping] : events) {
       if (is_mapping) {
-        ASSERT_TRUE(assembler.add_mapping({range, range.begin + 5}));
-        ASSERT_TRUE(assembler.add_mapping({range, range.begin + 5}));
-        ASSERT_FALSE(assembler.add_mapping({range, range.begin + 6}));
+        ASSERT_TRUE(assembler.add_mapping({range, DataOffset(range.begin + 5)}));
+        ASSERT_TRUE(assembler.add_mapping({range, DataOffset(range.begin + 5)}));
+        ASSERT_FALSE(assembler.add_mapping({range, DataOffset(range.begin + 6)}));
       } else {
         assembler.add_data(range.begin, Bytes(stream).subspan(range.begin, range.size()));
       }

@@ -26,38 +26,24 @@ constexpr std::uint64_t kDeferredBurstSize = 20 * kKibibyte;
 constexpr std::uint8_t kLongMappingSegmentCount = 4;
 constexpr std::uint64_t kLostMappingBurstSize = 64 * kKibibyte;
 
-tcp::Range get_mapping_range(const tcp::SentSegment& segment) {
-  return {segment.label.data_offset, segment.label.data_offset + segment.label.size};
-}
-
-// True if the delivery of `offset` depends on an unacknowledged segment of `subflow`.
-bool holds_offset(const Subflow& subflow, std::uint64_t offset) {
-  if (!subflow.carried.find(offset)) return false;
-  const tcp::Scoreboard& scoreboard = subflow.get_sender().get_scoreboard();
-  for (std::size_t index = 0; index < scoreboard.size(); ++index) {
-    if (get_mapping_range(scoreboard[index]).contains(offset)) return true;
-  }
-  return false;
-}
-
 bool is_volatile(const Subflow& subflow) {
   return subflow.get_sender().get_controller().is_link_volatile();
 }
 
-void add_subflow_data(const Subflow& subflow, bool is_untrusted, tcp::RangeSet& queue) {
+void add_subflow_data(const Subflow& subflow, bool is_untrusted, DataRangeSet& queue) {
   if (is_untrusted || subflow.has_plain_acks) {
-    for (const tcp::Range range : subflow.carried.get_ranges()) queue.add(range);
+    queue.add(subflow.carried);
     return;
   }
   // SACKed data is included: Linux delivers none of it until the gap before it is filled.
   const tcp::Scoreboard& scoreboard = subflow.get_sender().get_scoreboard();
   for (std::size_t index = 0; index < scoreboard.size(); ++index) {
-    queue.add(get_mapping_range(scoreboard[index]));
+    queue.add(scoreboard[index].label.get_range());
   }
 }
 
 // The RTT of the fastest subflow that does not carry `offset`.
-Duration get_copy_rtt(const SubflowSelection& usable, std::uint64_t offset) {
+Duration get_copy_rtt(const SubflowSelection& usable, DataOffset offset) {
   for (const Subflow* subflow : usable) {
     if (!subflow->carried.find(offset)) return subflow->get_smoothed_rtt();
   }
@@ -68,7 +54,7 @@ Duration get_copy_rtt(const SubflowSelection& usable, std::uint64_t offset) {
 // A stalled stream does not wait for its congestion window either, since its rate may have
 // collapsed.
 bool has_faster_alternative(const Subflow& subflow, const SubflowSelection& usable,
-                            std::uint64_t offset, bool is_stalled) {
+                            DataOffset offset, bool is_stalled) {
   return std::ranges::any_of(usable, [&](const Subflow* other) {
     const tcp::Sender& sender = other->get_sender();
     return subflow.get_smoothed_rtt() > 2 * other->get_smoothed_rtt() + kMinCheckInterval &&
@@ -77,10 +63,10 @@ bool has_faster_alternative(const Subflow& subflow, const SubflowSelection& usab
   });
 }
 
-std::optional<tcp::Range> select_from_queue(tcp::RangeSet& queue, const Subflow& subflow,
-                                            const SubflowSelection& usable, bool is_stalled) {
+std::optional<DataRange> select_from_queue(DataRangeSet& queue, const Subflow& subflow,
+                                           const SubflowSelection& usable, bool is_stalled) {
   while (!queue.empty()) {
-    tcp::Range range = queue.front();
+    DataRange range = queue[0];
     if (get_copy_rtt(usable, range.begin) != Duration::max()) {
       if (has_faster_alternative(subflow, usable, range.begin, is_stalled) ||
           subflow.carried.find(range.begin))
@@ -109,10 +95,10 @@ void Reinjector::handle_subflow_silent(const Subflow& subflow) {
 }
 
 void Reinjector::handle_subflow_resumed(const Subflow& subflow) {
-  for (const tcp::Range range : subflow.carried.get_ranges()) deferred_.remove(range);
+  deferred_.remove(subflow.carried);
 }
 
-void Reinjector::handle_subflow_joined(TimePoint now, tcp::Range unacked, const Subflows& subflows,
+void Reinjector::handle_subflow_joined(TimePoint now, DataRange unacked, const Subflows& subflows,
                                        const SubflowSelection& usable) {
   if (unacked.size() == 0) return;
   detect_stall(now, unacked.begin);
@@ -122,7 +108,7 @@ void Reinjector::handle_subflow_joined(TimePoint now, tcp::Range unacked, const 
   }
 }
 
-bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflows& subflows,
+bool Reinjector::check_progress(TimePoint now, DataRange unacked, const Subflows& subflows,
                                 const SubflowSelection& usable, const Subflow* idle_subflow) {
   if (unacked.size() == 0) {
     urgent_.clear();
@@ -157,7 +143,7 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
     }
     // A silent subflow does not repair a copy of its data that has lost its mapping.
     is_held = is_held || ((subflow->is_working() || !has_usable_carrier) &&
-                          holds_offset(*subflow, unacked.begin));
+                          subflow->holds_offset(unacked.begin));
     copy_late_data(now, *subflow, usable);
     if (idle_subflow != nullptr) copy_to_idle_subflow(now, *subflow, *idle_subflow);
   }
@@ -171,14 +157,17 @@ bool Reinjector::check_progress(TimePoint now, tcp::Range unacked, const Subflow
 
 // The oldest data was acknowledged on its subflow, but no DATA_ACK covers it (RFC 8684
 // section 3.3.6).
-void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked,
+void Reinjector::recover_lost_mapping(TimePoint now, DataRange unacked,
                                       const SubflowSelection& usable) {
   if (unheld_time_ == kNever || unheld_offset_ != unacked.begin) {
     unheld_time_ = now;
     unheld_offset_ = unacked.begin;
+    unheld_subflow_offset_ = usable.front()->get_sender().get_acked_offset();
     return;
   }
-  tcp::Range lost{unacked.begin, std::min(unacked.end, unacked.begin + kLostMappingBurstSize)};
+  // A peer that has fallen back on the data would deliver its copy too.
+  if (usable.front()->multipath_ack_offset < unheld_subflow_offset_) return;
+  DataRange lost{unacked.begin, std::min(unacked.end, unacked.begin + kLostMappingBurstSize)};
   // A subflow that keeps losing mappings gets the data again only if every other has lost it too.
   const bool has_alternative = get_copy_rtt(usable, unacked.begin) != Duration::max();
   for (Subflow* subflow : usable) {
@@ -192,7 +181,8 @@ void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked,
     }
     // A proxy that has fallen behind holds the subflow's later data too.
     if (subflow->has_plain_acks && has_alternative) {
-      for (const tcp::Range range : subflow->carried.get_ranges()) {
+      for (std::size_t index = 0; index < subflow->carried.size(); ++index) {
+        const DataRange range = subflow->carried[index];
         (range.begin < unacked.begin + kLostMappingBurstSize ? urgent_ : deferred_).add(range);
       }
     }
@@ -203,7 +193,7 @@ void Reinjector::recover_lost_mapping(TimePoint now, tcp::Range unacked,
   unheld_time_ = kNever;
 }
 
-bool Reinjector::detect_stall(TimePoint now, std::uint64_t acked_offset) {
+bool Reinjector::detect_stall(TimePoint now, DataOffset acked_offset) {
   const bool has_progress =
       progress_time_ == kNever || acked_offset >= progress_offset_ + kProgressSize;
   if (!has_progress && now - progress_time_ < kStallTime) return false;
@@ -215,8 +205,8 @@ bool Reinjector::detect_stall(TimePoint now, std::uint64_t acked_offset) {
 
 bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, const SubflowSelection& usable,
                                     bool may_repeat) {
-  const std::uint64_t acked_offset = progress_offset_;
-  const tcp::Range blocking{acked_offset, acked_offset + kBlockingSize};
+  const DataOffset acked_offset = progress_offset_;
+  const DataRange blocking{acked_offset, acked_offset + kBlockingSize};
   tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
   // A slow link stalls for lack of capacity, and a second copy would only add to that.
   const bool can_repeat =
@@ -226,7 +216,7 @@ bool Reinjector::copy_blocking_data(TimePoint now, Subflow& holder, const Subflo
   bool is_sack_trusted = true;
   for (std::size_t index = 0; index < scoreboard.size(); ++index) {
     tcp::SentSegment& segment = scoreboard[index];
-    const tcp::Range range = get_mapping_range(segment);
+    const DataRange range = segment.label.get_range();
     const bool is_sacked = segment.state == tcp::SegmentState::kSacked;
     // A SACKed segment can block the stream too, if a middlebox has removed its mapping.
     is_sack_trusted = is_sack_trusted && !(is_sacked && range.contains(acked_offset));
@@ -255,7 +245,7 @@ void Reinjector::copy_late_data(TimePoint now, const Subflow& holder,
     const tcp::SentSegment& segment = scoreboard[index];
     const Duration age = now - segment.first_send_time;
     if (age < late_age) break;
-    const tcp::Range range = get_mapping_range(segment);
+    const DataRange range = segment.label.get_range();
     const bool has_copy = std::ranges::any_of(usable, [&](const Subflow* other) {
       return other != &holder && other->carried.find(range.begin);
     });
@@ -275,7 +265,7 @@ void Reinjector::copy_to_idle_subflow(TimePoint now, const Subflow& holder,
   const tcp::Scoreboard& scoreboard = holder.get_sender().get_scoreboard();
   for (std::size_t index = 0; index < scoreboard.get_sent_count(); ++index) {
     const tcp::SentSegment& segment = scoreboard[index];
-    const tcp::Range range = get_mapping_range(segment);
+    const DataRange range = segment.label.get_range();
     if (segment.state == tcp::SegmentState::kSacked || idle_subflow.carried.find(range.begin)) {
       continue;
     }
@@ -286,9 +276,9 @@ void Reinjector::copy_to_idle_subflow(TimePoint now, const Subflow& holder,
   }
 }
 
-std::optional<tcp::Range> Reinjector::select_range(const Subflow& subflow,
-                                                   const SubflowSelection& usable,
-                                                   std::uint64_t acked_offset, bool has_new_data) {
+std::optional<DataRange> Reinjector::select_range(const Subflow& subflow,
+                                                  const SubflowSelection& usable,
+                                                  DataOffset acked_offset, bool has_new_data) {
   urgent_.remove_below(acked_offset);
   deferred_.remove_below(acked_offset);
   if (const auto range = select_from_queue(urgent_, subflow, usable, is_stalled_)) return range;
@@ -298,7 +288,7 @@ std::optional<tcp::Range> Reinjector::select_range(const Subflow& subflow,
   return select_from_queue(deferred_, subflow, usable, false);
 }
 
-void Reinjector::handle_range_sent(tcp::Range range) {
+void Reinjector::handle_range_sent(DataRange range) {
   urgent_.remove(range);
   deferred_.remove(range);
   if (deferred_debt_ < deferral_ratio_ * kDeferredBurstSize) {

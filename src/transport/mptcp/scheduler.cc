@@ -30,16 +30,19 @@ double get_forward_delay(const Subflow& subflow) {
 }  // namespace
 
 SubflowSelection select_usable_subflows(const Subflows& subflows, bool is_opener) {
-  TimePoint oldest_receive_time = TimePoint::min();
-  for (const auto& subflow : subflows) {
-    if (is_opener || !subflow->is_working()) continue;
-    oldest_receive_time = std::max(oldest_receive_time,
-                                   subflow->liveness.get_last_receive_time() - kListenerFreshness);
-  }
   SubflowSelection usable;
   for (const bool is_backup : {false, true}) {
+    const auto is_eligible = [&](const Subflow& subflow) {
+      return subflow.is_working() && subflow.is_backup() == is_backup;
+    };
+    TimePoint oldest_receive_time = TimePoint::min();
     for (const auto& subflow : subflows) {
-      if (subflow->is_working() && subflow->is_backup() == is_backup &&
+      if (is_opener || !is_eligible(*subflow)) continue;
+      oldest_receive_time = std::max(
+          oldest_receive_time, subflow->liveness.get_last_receive_time() - kListenerFreshness);
+    }
+    for (const auto& subflow : subflows) {
+      if (is_eligible(*subflow) &&
           subflow->liveness.get_last_receive_time() >= oldest_receive_time) {
         usable.insert(std::ranges::upper_bound(usable, subflow->get_smoothed_rtt(), {},
                                                &Subflow::get_smoothed_rtt),

@@ -135,6 +135,9 @@ class Stream {
   virtual void consume(std::size_t size) = 0;
   // While fewer than `size` bytes are readable, only the first of them causes an event.
   virtual void set_read_threshold(std::uint32_t /*size*/) {}
+  // Declares that the application verifies every byte, as TLS does. A connection that falls back
+  // then stops sending the options that keep its peer from repeating data.
+  virtual void set_authenticated() {}
   // The peer ended its direction, and all of its data is readable or was read.
   [[nodiscard]] virtual bool has_peer_finished() const = 0;
 

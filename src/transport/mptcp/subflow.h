@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/network.h"
+#include "transport/mptcp/counters.h"
 #include "transport/mptcp/liveness.h"
 #include "transport/mptcp/mapping_assembler.h"
 #include "transport/tcp/flow.h"
@@ -19,7 +20,8 @@ inline constexpr std::size_t kDataOptionSize = 20;
 enum class SubflowState : std::uint8_t {
   kJoining,  // The opener awaits the fourth ACK.
   kOpen,
-  kClosed,  // Removed at the connection's next turn.
+  kLastAck,  // Answers the peer's FIN, and carries no new data.
+  kClosed,   // Removed at the connection's next turn.
 };
 
 // Decides how soon the path is joined again, and how much of the subflow's data is reinjected.
@@ -29,6 +31,14 @@ enum class CloseCause : std::uint8_t {
   kRefused,
   kStripsOptions,
   kRewrites,
+};
+
+// Why this host resets a subflow.
+struct SubflowReset {
+  CloseCause cause = CloseCause::kFailed;
+  Counter counter{};
+  wire::ResetReason reason = wire::ResetReason::kUnspecified;
+  std::optional<std::uint64_t> failed_data_sequence;  // For MP_FAIL.
 };
 
 struct SubflowIdentity {
@@ -66,6 +76,7 @@ struct Subflow {
   [[nodiscard]] bool is_working() const {
     return state == SubflowState::kOpen && !liveness.is_silent();
   }
+  [[nodiscard]] bool has_ended() const { return state >= SubflowState::kLastAck; }
   [[nodiscard]] bool is_backup() const { return identity.is_backup || identity.is_peer_backup; }
   tcp::Sender& get_sender() { return flow.get_sender(); }
   [[nodiscard]] const tcp::Sender& get_sender() const { return flow.get_sender(); }
@@ -76,6 +87,26 @@ struct Subflow {
     return std::min<Duration>(std::max(get_smoothed_rtt(), flow.get_parameters().handshake_rtt),
                               1s);
   }
+  // A proxy's ACK precedes the peer's by less than one RTT, so only a longer lack of options
+  // counts.
+  [[nodiscard]] TimePoint get_missing_options_deadline() const {
+    if (options_missing_time == kNever) return kNever;
+    return options_missing_time + get_end_to_end_rtt() + 100ms;
+  }
+  // The sequence numbers that were received in order after the last mapping.
+  [[nodiscard]] std::uint64_t get_unmapped_size() const {
+    const std::uint64_t next_offset = flow.get_receiver().get_next_offset();
+    return next_offset - std::min(next_offset, highest_mapped_offset);
+  }
+  // True if the delivery of `offset` depends on an unacknowledged segment of this subflow.
+  [[nodiscard]] bool holds_offset(DataOffset offset) const {
+    if (!carried.find(offset)) return false;
+    const tcp::Scoreboard& scoreboard = get_sender().get_scoreboard();
+    for (std::size_t index = 0; index < scoreboard.size(); ++index) {
+      if (scoreboard[index].label.get_range().contains(offset)) return true;
+    }
+    return false;
+  }
 
   SubflowIdentity identity;
   SubflowState state = SubflowState::kOpen;
@@ -84,7 +115,8 @@ struct Subflow {
   std::uint8_t segments_per_mapping = 1;
   // An ACK without a DATA_ACK arrived, so acknowledged data may not have reached the peer.
   bool has_plain_acks = false;
-  std::uint32_t unpushed_bytes = 0;  // Sent since the last segment with PSH.
+  bool is_option_probe_sent = false;  // It is silent because its segments lacked options.
+  std::uint32_t unpushed_bytes = 0;   // Sent since the last segment with PSH.
   // The arrival of the first segment without options since the last one with them.
   TimePoint options_missing_time = kNever;
   Liveness liveness;
@@ -92,7 +124,10 @@ struct Subflow {
   TrafficTotals totals;
 
   // The data offsets above the DATA_ACK that were assigned to this subflow.
-  tcp::RangeSet carried;
+  DataRangeSet carried;
+  // The peer still used Multipath TCP after it had received the bytes below this subflow offset.
+  // UINT64_MAX after a join, which rules out fallback.
+  std::uint64_t multipath_ack_offset = 0;
   std::uint64_t highest_mapped_offset = 1;      // The end of the highest received mapping.
   std::unique_ptr<MappingAssembler> assembler;  // Null while it would be empty.
   std::unique_ptr<JoinRetransmission> join;     // Set in kJoining.

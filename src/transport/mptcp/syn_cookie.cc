@@ -53,14 +53,13 @@ std::optional<tcp::PeerOffer> SynCookies::verify_cookie(TimePoint now, const Flo
   return peer;
 }
 
-std::uint64_t SynCookies::create_key_prefix(const FlowKey& flow,
-                                            std::uint32_t initial_sequence) const {
-  return compute_mac(std::uint64_t{initial_sequence} << 32, flow) & ~kKeyIndexMask;
+std::uint64_t SynCookies::create_key(const FlowKey& flow, std::uint32_t initial_sequence) const {
+  return compute_mac(std::uint64_t{initial_sequence} << 32, flow);
 }
 
 bool SynCookies::verify_key(const FlowKey& flow, std::uint32_t initial_sequence,
                             std::uint64_t key) const {
-  return (key & ~kKeyIndexMask) == create_key_prefix(flow, initial_sequence);
+  return (key ^ create_key(flow, initial_sequence)) <= kKeyIndexMask;
 }
 
 }  // namespace haul::mptcp

@@ -25,9 +25,8 @@ class SynCookies {
   [[nodiscard]] std::optional<tcp::PeerOffer> verify_cookie(TimePoint now, const FlowKey& flow,
                                                             const wire::Segment& ack) const;
 
-  // A key is this 48-bit MAC plus any 16-bit number, which lets the listener choose its token.
-  [[nodiscard]] std::uint64_t create_key_prefix(const FlowKey& flow,
-                                                std::uint32_t initial_sequence) const;
+  // A MAC. The listener may change its low 16 bits, to choose the token.
+  [[nodiscard]] std::uint64_t create_key(const FlowKey& flow, std::uint32_t initial_sequence) const;
   [[nodiscard]] bool verify_key(const FlowKey& flow, std::uint32_t initial_sequence,
                                 std::uint64_t key) const;
 

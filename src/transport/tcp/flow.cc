@@ -18,6 +18,7 @@ Flow::Flow(TimePoint now, const Parameters& parameters, std::size_t data_option_
            InterfaceId interface_id, congestion::Group& congestion_group)
     : parameters_(parameters),
       recent_timestamp_(parameters.peer.timestamp),
+      echo_timestamp_(parameters.peer.timestamp),
       window_scale_(parameters.get_local_window_scale()),
       sender_(now, parameters, get_max_payload_size(parameters, data_option_size),
               congestion_group.create_controller(
@@ -53,12 +54,16 @@ Arrival Flow::handle_segment(TimePoint now, const wire::Segment& segment) {
   }
 
   const Range range{next_offset + distance, next_offset + distance + segment.payload.size()};
+  const bool is_in_window = distance >= 0 || range.end > next_offset;
   if (const auto& timestamps = segment.options.timestamps) {
     const std::int64_t age = -get_wrapped_distance(recent_timestamp_, timestamps->value);
     // PAWS (RFC 7323 section 5), with a margin for reordering. A wrap takes far longer.
     constexpr std::int64_t kMaxAgeMilliseconds = 1000;
     if (age > kMaxAgeMilliseconds && range.size() > 0) return challenge(now);
-    if (age <= 0 && range.begin <= last_sent_ack_offset_) recent_timestamp_ = timestamps->value;
+    if (age <= 0 && range.begin <= last_sent_ack_offset_) {
+      echo_timestamp_ = timestamps->value;
+      if (is_in_window) recent_timestamp_ = timestamps->value;
+    }
   }
   const bool is_empty = range.size() == 0 && !segment.has_flag(wire::kFin);
   if (is_empty && distance < 0) receiver_.request_ack();
@@ -68,8 +73,10 @@ Arrival Flow::handle_segment(TimePoint now, const wire::Segment& segment) {
       .window = std::uint64_t{segment.window} << parameters_.peer.window_scale.value_or(0),
       .sack_blocks = std::span(segment.options.sack_blocks).first(segment.options.sack_block_count),
       .echo_time = get_echo_time(now, parameters_.offer, segment),
-      .is_pure = is_empty && distance >= 0};
-  return {Verdict::kAccept, range, ack.window, sender_.handle_ack(now, ack)};
+      .is_pure = is_empty && distance >= 0,
+      .has_signal = segment.options.has_signal() || segment.options.mp_capable};
+  return {Verdict::kAccept, range,        ack.offset,
+          ack.window,       is_in_window, sender_.handle_ack(now, ack)};
 }
 
 Arrival Flow::challenge(TimePoint now) {
@@ -93,7 +100,7 @@ wire::Segment Flow::make_ack(TimePoint now, std::uint64_t window) const {
   wire::Segment segment = make_header();
   segment.window = std::min<std::uint64_t>(window >> window_scale_, UINT16_MAX);
   if (parameters_.peer.has_timestamps) {
-    segment.options.timestamps = {get_timestamp(now, parameters_.offer), recent_timestamp_};
+    segment.options.timestamps = {get_timestamp(now, parameters_.offer), echo_timestamp_};
   }
   return segment;
 }

@@ -15,7 +15,10 @@ struct Arrival {
   Verdict verdict = Verdict::kDiscard;
   // The rest is set for kAccept.
   Range payload_range;
+  std::uint64_t ack_offset = 0;
   std::uint64_t window = 0;
+  // False for a keepalive or a duplicate, of which only the acknowledgement counts.
+  bool is_in_window = false;
   bool is_answer = false;  // See Sender::handle_ack().
 };
 
@@ -52,7 +55,8 @@ class Flow {
   Parameters parameters_;
   Receiver receiver_;
   std::uint64_t last_sent_ack_offset_ = 1;
-  std::uint32_t recent_timestamp_;
+  std::uint32_t recent_timestamp_;  // For PAWS; only a segment within the window changes it.
+  std::uint32_t echo_timestamp_;    // Also follows keepalives, whose sender needs their echo.
   std::uint8_t window_scale_;
   TimePoint next_challenge_time_ = TimePoint::min();
   Sender sender_;

@@ -1,5 +1,6 @@
 #include "transport/tcp/scoreboard.h"
 
+#include "base/error.h"
 #include "transport/wire/checksum.h"
 
 namespace haul::tcp {
@@ -10,6 +11,7 @@ std::size_t Scoreboard::find_index(std::uint64_t offset) const {
 }
 
 void Scoreboard::append(SentSegment segment) {
+  HAUL_CHECK(segments_.empty() || segments_.back().get_range().end == segment.offset);
   segments_.push_back(std::move(segment));
   ++unsent_count_;
 }
@@ -20,6 +22,7 @@ void Scoreboard::pop_front() {
   if (lost_search_index_ > 0) --lost_search_index_;
   if (original_search_index_ > 0) --original_search_index_;
   if (segments_.empty()) {
+    HAUL_CHECK(bytes_in_flight_ == 0 && !has_sendable());
     segments_.clear();
     retransmissions_.clear();
   }
@@ -68,6 +71,7 @@ void Scoreboard::mark_sent(SentSegment& segment, TimePoint now) {
 }
 
 void Scoreboard::set_state(SentSegment& segment, SegmentState state) {
+  HAUL_CHECK(segment.state != SegmentState::kUnsent && state != SegmentState::kUnsent);
   if (segment.state == SegmentState::kInFlight) bytes_in_flight_ -= segment.get_size();
   if (segment.state == SegmentState::kLost) --lost_count_;
   segment.state = state;

@@ -7,16 +7,19 @@
 #include "base/range_set.h"
 #include "base/ring_queue.h"
 #include "base/time.h"
+#include "transport/tcp/data_offset.h"
 
 namespace haul::tcp {
 
 // The data mapping that a segment belongs to. TCP only keeps `offset_in_mapping` right when it
 // splits a segment.
 struct MappingLabel {
-  std::uint64_t data_offset = 0;  // Of the mapping's first byte.
+  DataOffset data_offset;  // Of the mapping's first byte.
   std::uint16_t size = 0;
   std::uint16_t offset_in_mapping = 0;
   std::uint16_t checksum = 0;
+
+  [[nodiscard]] DataRange get_range() const { return {data_offset, data_offset + size}; }
 };
 
 enum class SegmentState : std::uint8_t { kUnsent, kInFlight, kLost, kSacked };
@@ -43,8 +46,8 @@ struct SentSegment {
 
   [[nodiscard]] std::uint32_t get_size() const { return std::max<std::size_t>(payload.size(), 1); }
   [[nodiscard]] Range get_range() const { return {offset, offset + get_size()}; }
-  [[nodiscard]] Range get_data_range() const {
-    const std::uint64_t begin = label.data_offset + label.offset_in_mapping;
+  [[nodiscard]] DataRange get_data_range() const {
+    const DataOffset begin = label.data_offset + label.offset_in_mapping;
     return {begin, begin + payload.size()};
   }
 };

@@ -20,8 +20,10 @@ struct Ack {
   std::uint64_t window = 0;
   std::span<const wire::SackBlock> sack_blocks;  // As on the wire.
   std::optional<TimePoint> echo_time;
-  bool is_pure =
-      false;  // Has no payload or FIN and is not a keepalive, so it replies to something.
+  // Has no payload or FIN and is not a keepalive, so it replies to something.
+  bool is_pure = false;
+  // Was sent for an option, so it is no duplicate ACK (RFC 8684 section 3.4.1).
+  bool has_signal = false;
 };
 
 class Sender {

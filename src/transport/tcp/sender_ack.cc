@@ -39,6 +39,7 @@ void Sender::finish_sample(congestion::AckSample& sample) {
 }
 
 bool Sender::handle_ack(TimePoint now, const Ack& ack) {
+  HAUL_CHECK(ack.offset <= sent_offset_);
   bool is_answer = ack.is_pure;
   if (ack.echo_time > last_echo_time_) {
     last_echo_time_ = *ack.echo_time;
@@ -244,7 +245,7 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
   if (result.has_advanced) {
     if (is_in_recovery) loss_count = partial_ack_loss_count_;
     partial_ack_loss_count_ = std::min(2 * partial_ack_loss_count_, 64);
-  } else if (ack.is_pure && get_bytes_in_flight() > get_mss()) {
+  } else if (ack.is_pure && !ack.has_signal && get_bytes_in_flight() > get_mss()) {
     duplicate_ack_bytes_ += get_mss();
     result.sample.acked_bytes += get_mss();
     result.sample.is_application_limited = true;  // No new data is sent, so no window may grow.

@@ -134,6 +134,11 @@ struct Options {
   std::optional<std::uint64_t> mp_fastclose_key;
   std::optional<MpTcpReset> mp_tcp_reset;
 
+  // A Multipath TCP option for which a host sends an ACK that acknowledges nothing new.
+  [[nodiscard]] bool has_signal() const {
+    return mp_join_ack || add_address || remove_address || mp_prio_is_backup ||
+           mp_fail_data_sequence || mp_fastclose_key;
+  }
   bool operator==(const Options&) const = default;
 };
 

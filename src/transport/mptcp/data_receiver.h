@@ -1,0 +1,81 @@
+// The receiving direction of a connection: turns the payload of its subflows into the stream.
+#pragma once
+
+#include <optional>
+
+#include "transport/mptcp/context.h"
+#include "transport/mptcp/interface_history.h"
+#include "transport/mptcp/subflow.h"
+
+namespace haul::mptcp {
+
+// Neither a byte nor a DATA_FIN takes effect before the checksum of its whole mapping is verified.
+class DataReceiver {
+ public:
+  using Result = Expected<void, SubflowReset>;
+
+  // The arguments must outlive the receiver.
+  DataReceiver(Context& context, const StreamConfig& config, const Key& remote_key);
+
+  // `range` is the segment's payload on `subflow`, and `option` its finite mapping.
+  Result receive_mapped(TimePoint now, Subflow& subflow, const wire::Segment& segment,
+                        tcp::Range range, const std::optional<wire::DssMapping>& option);
+  // After fallback. An `option` comes from a peer that has not fallen back, and must agree.
+  Result receive_plain(TimePoint now, Subflow& subflow, const wire::Segment& segment,
+                       tcp::Range range, const std::optional<wire::DssMapping>& option);
+  // True if `option` maps the subflow to the stream as plain TCP does.
+  [[nodiscard]] bool is_contiguous(const wire::DssMapping& option) const;
+  // At fallback: delivers the bytes that await a mapping. Returns false if the stream then lacks a
+  // byte that `subflow` has acknowledged, which the peer would never send again.
+  [[nodiscard]] bool deliver_unmapped_data(Subflow& subflow);
+  // After fallback, the subflow's FIN ends the stream.
+  void handle_plain_fin();
+  // True once after the application has something new to read.
+  bool take_event() { return std::exchange(has_event_, false); }
+
+  [[nodiscard]] wire::WireDataSequence get_data_ack() const;
+  std::uint64_t advertise_window() { return buffer_.advertise_window(); }
+
+  [[nodiscard]] const ReceiveBuffer& get_buffer() const { return buffer_; }
+  [[nodiscard]] const InterfaceHistory& get_history() const { return history_; }
+  [[nodiscard]] bool has_peer_finished() const { return fin_offset_ == get_received_offset(); }
+  void set_read_threshold(std::uint32_t size) { read_threshold_ = size; }
+  void consume(std::size_t size);
+
+ private:
+  // False if the payload was dropped, so that it must not be acknowledged.
+  using Acceptance = Expected<bool, SubflowReset>;
+
+  [[nodiscard]] DataOffset get_received_offset() const {
+    return DataOffset(buffer_.get_received_offset());
+  }
+  // Acts on a DATA_FIN without data, and returns a mapping that overlaps `range`.
+  Expected<std::optional<Mapping>, SubflowReset> read_mapping(
+      Subflow& subflow, tcp::Range range, const std::optional<wire::DssMapping>& option);
+  // A DATA_FIN of the mapping takes effect if it succeeds.
+  Result verify_mapping(Subflow& subflow, const Mapping& mapping, std::uint16_t payload_sum,
+                        bool may_end_stream = true);
+  Acceptance accept_payload(Subflow& subflow, const wire::Segment& segment, tcp::Range range,
+                            const std::optional<Mapping>& mapping);
+  Result assemble_payload(Subflow& subflow, Bytes payload, tcp::Range range,
+                          const std::optional<Mapping>& mapping);
+  void acknowledge_payload(TimePoint now, Subflow& subflow, const wire::Segment& segment,
+                           tcp::Range range, bool is_accepted) const;
+  bool store_data(const Subflow& subflow, DataOffset offset, Bytes data);
+  void insert_data(const Subflow& subflow, DataOffset offset, Bytes data);
+  [[nodiscard]] bool is_in_window(DataOffset offset, std::size_t size) const {
+    return buffer_.is_in_window({offset.value, offset.value + size});
+  }
+
+  Context& context_;
+  const StreamConfig& config_;
+  const Key& remote_key_;
+  ReceiveBuffer buffer_;
+  std::optional<DataOffset> fin_offset_;
+  std::uint32_t read_threshold_ = 0;
+  bool peer_uses_64_bit_sequence_ = false;
+  bool has_event_ = false;
+  InterfaceHistory history_;
+};
+
+}  // namespace haul::mptcp

@@ -1,0 +1,146 @@
+// The transitions and the three rules of fallback.h, against a scripted peer.
+#include "transport/mptcp/testing/script.h"
+
+namespace haul::mptcp {
+namespace {
+
+using wire::kAck;
+using wire::kFin;
+using wire::kRst;
+
+class FallbackScriptTest : public testing::ScriptTest {
+ protected:
+  // The opener sends "request", and neither it nor the probe gets a DATA_ACK.
+  void fall_back_opener() {
+    establish_opener();
+    write_text("request");
+    advance_time(30ms);
+    inject_segment(0, {});
+    inject_segment(0, {});
+    advance_time(200ms);
+    ASSERT_EQ(get_count(Counter::kFallbackAckWithoutDataAck), 1U);
+  }
+};
+
+// RFC 8684 section 3.7.
+TEST_F(FallbackScriptTest, ListenerFallsBackWhenItsDataIsAcknowledgedWithoutADataAck) {
+  establish_listener();
+  write_text("reply");
+  EXPECT_TRUE(take_last_output(0).options.dss.value().data_ack);
+  inject_segment(0, {});
+  advance_time(200ms);
+  EXPECT_FALSE(stream_->get_status().is_multipath);
+  inject_segment(0, {.payload = "plain"});
+  EXPECT_EQ(read_text(), "plain");
+}
+
+// RFC 8684 section 3.7, except that Linux sends no infinite mapping.
+TEST_F(FallbackScriptTest, ListenerFollowsAnOpenerThatFallsBackAfterItsFirstFlight) {
+  establish_listener();
+  Input data = make_data(0, 1, "mapped ");
+  data.echoes_syn = true;
+  inject_segment(0, data);
+  inject_segment(0, {.payload = "plain"});
+  EXPECT_EQ(read_text(), "mapped plain");
+}
+
+TEST_F(FallbackScriptTest, OneAckWithoutOptionsCausesNoFallback) {
+  establish_opener();
+  write_text("request");
+  inject_segment(0, {});
+  EXPECT_EQ(take_last_output(0).sequence, 7U);  // A probe.
+  inject_segment(0, {.options = make_data_ack(7)});
+  advance_time(500ms);
+  EXPECT_TRUE(stream_->get_status().is_multipath);
+}
+
+// RFC 8684 section 3.3.1: unmapped data is acknowledged only on its subflow.
+TEST_F(FallbackScriptTest, UnmappedDataCausesNoFallbackAfterADssOption) {
+  establish_listener();
+  inject_segment(0, make_data(0, 1, "mapped"));
+  inject_segment(0, {.payload = "mapped"});
+  EXPECT_EQ(take_last_output(0).ack, 13U);
+  EXPECT_EQ(read_text(), "mapped");
+}
+
+// RFC 8684 section 3.3.6: without a DATA_ACK, the peer would send the reply again.
+TEST_F(FallbackScriptTest, KeepsSendingDataAcksUntilThePeerSendsAnInfiniteMapping) {
+  fall_back_opener();
+  inject_segment(0, {.payload = "reply"});
+  const wire::Dss dss = take_last_output(0).options.dss.value();
+  EXPECT_EQ(dss.data_ack, peer_key_.encode_offset(DataOffset(5), false));
+  EXPECT_EQ(dss.mapping,
+            (wire::DssMapping{endpoint_key_.encode_offset(DataOffset(7), false), 8, 0, 0}));
+
+  const wire::DssMapping infinite_mapping{peer_key_.encode_offset(DataOffset(5), true), 6, 0, 0};
+  inject_segment(0, {.payload = "!", .options = {.dss = wire::Dss{.mapping = infinite_mapping}}});
+  EXPECT_FALSE(take_last_output(0).options.dss);
+  EXPECT_EQ(read_text(), "reply!");
+}
+
+// RFC 8684 section 3.7: no further options after the infinite mapping.
+TEST_F(FallbackScriptTest, AnAuthenticatedStreamStopsSendingOptions) {
+  establish_listener();
+  stream_->set_authenticated();
+  inject_segment(0, {.payload = "plain"});
+  EXPECT_TRUE(take_last_output(0).options.dss);
+  advance_time(1s);
+  inject_segment(0, {.payload = "plain"});
+  EXPECT_FALSE(take_last_output(0).options.dss);
+  write_text("one");
+  EXPECT_EQ(take_last_output(0).options.dss.value().mapping.value().data_level_length, 0);
+  write_text("two");
+  EXPECT_FALSE(take_last_output(0).options.dss);
+}
+
+TEST_F(FallbackScriptTest, ARepeatedMappingAfterFallbackFailsTheStream) {
+  fall_back_opener();
+  inject_segment(0, make_data(0, 1, "reply"));
+  inject_segment(0, make_data(0, 6, "reply"));
+  EXPECT_EQ(read_text(), "reply");
+  EXPECT_EQ(stream_->get_state(), StreamState::kFailed);
+}
+
+TEST_F(FallbackScriptTest, AChecksumFailureAfterFallbackFailsTheStream) {
+  fall_back_opener();
+  Input data = make_data(0, 1, "reply");
+  data.payload = "Reply";
+  inject_segment(0, data);
+  EXPECT_EQ(read_text(), "");
+  EXPECT_EQ(stream_->get_failure(), StreamFailure::kChecksumFailure);
+}
+
+// RFC 8684 section 3.7: a peer that has fallen back takes every subflow byte as the next one.
+TEST_F(FallbackScriptTest, RepeatsDataOnTheFirstSubflowOnlyAfterALaterDataAck) {
+  establish_opener();
+  confirm_opener();
+  write_text("second");
+  write_text("third");
+  advance_time(30ms);
+  inject_segment(0, {});
+  inject_segment(0, {.ack = 12, .options = make_data_ack(11)});  // Reordered.
+  advance_time(500ms);
+  EXPECT_EQ(get_count(Counter::kReinjectedBytes), 0U);
+  inject_segment(0, {.options = make_data_ack(11)});
+  advance_time(50ms);
+  EXPECT_EQ(get_count(Counter::kReinjectedBytes), 5U);
+}
+
+// RFC 8684 section 3.7.
+TEST_F(FallbackScriptTest, AFinWithoutOptionsEndsAnUnconfirmedStream) {
+  establish_opener();
+  inject_segment(0, {.flags = kFin | kAck});
+  EXPECT_TRUE(stream_->has_peer_finished());
+  EXPECT_EQ(stream_->get_state(), StreamState::kEstablished);
+}
+
+TEST_F(FallbackScriptTest, AFinBeforeAnyJoinIsNeitherTheEndNorAnsweredWithAFin) {
+  establish_opener();
+  confirm_opener();
+  inject_segment(0, {.flags = kFin | kAck});
+  EXPECT_FALSE(stream_->has_peer_finished());
+  EXPECT_EQ(take_output(0).at(0).flags, kRst | kAck);
+}
+
+}  // namespace
+}  // namespace haul::mptcp
