@@ -45,8 +45,8 @@ class Stream {
   void write(std::span<const std::byte> data);
   // Ends this direction after the queued data, without waiting.
   void close_write();
-  // Calls close_write(), discards unread data, and waits until the peer has acknowledged everything
-  // and has ended its direction.
+  // Calls close_write(), discards unread data, and waits until the peer has received every byte
+  // and has ended its direction. Without TLS, a TCP proxy can answer in the peer's place.
   void close();
   // Resets the connection, and makes calls that wait in other threads throw.
   void abort();

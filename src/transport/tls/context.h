@@ -2,10 +2,10 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/address.h"
 #include "base/random.h"
@@ -25,6 +25,10 @@ struct HandshakeJob {
 // Runs `work` on another thread, then `completion` on the calling thread, never re-entrantly.
 using Executor = std::function<void(HandshakeJob job)>;
 
+// What runs inside the sessions; a handshake fails if the peers differ. A stream names itself (RFC
+// 7301). An upload has no name, as in release 0.1, whose trucks must be able to read their refusal.
+enum class Protocol : std::uint8_t { kUpload, kStream };
+
 struct ContextOptions {
   std::function<WallTime()> wall_clock = read_system_clock;
   // Runs the handshake computation; if empty, it runs inside Session::process().
@@ -34,6 +38,7 @@ struct ContextOptions {
   RandomSource* simulated_random = nullptr;
   // Records under one key, below the 2^24.5 of RFC 8446 section 5.5.
   std::uint64_t key_update_record_count = std::uint64_t{1} << 23;
+  Protocol protocol = Protocol::kUpload;
 };
 
 // Not thread-safe. Must outlive its sessions.
@@ -68,7 +73,9 @@ class Context {
   CredentialsPtr credentials_;
   ContextOptions options_;
   std::set<std::string> revoked_trucks_;
-  std::map<SocketAddress, std::shared_ptr<ssl_session_st>> tickets_;  // One for each server.
+  // Each session takes the newest ticket of its server and returns another, so concurrent
+  // connections each have one. Oldest first.
+  std::vector<std::pair<SocketAddress, std::shared_ptr<ssl_session_st>>> tickets_;
 
   std::size_t queued_work_count_ = 0;
   Counters counters_;

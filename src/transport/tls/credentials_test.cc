@@ -79,6 +79,16 @@ TEST_F(CredentialsTest, ChecksBothEndsOfTheValidityPeriod) {
   EXPECT_EQ(connect(unsynchronized_truck, future_server).first, "");
 }
 
+TEST_F(CredentialsTest, RefusesACurrentCertificateOfAnExpiredAuthority) {
+  authority_ = Authority::generate(random_, {0, 3000});
+  Context server = create_context(issue(Role::kServer));
+  Context truck = create_context(issue(Role::kTruck), {3000});
+  EXPECT_EQ(connect(truck, server).first, "");
+  Context later_truck = create_context(issue(Role::kTruck), {3001});
+  EXPECT_THAT(connect(later_truck, server).first,
+              HasSubstr("chain is invalid: certificate has expired"));
+}
+
 TEST_F(CredentialsTest, RevocationAppliesToResumedSessions) {
   EXPECT_EQ(connect(truck_, server_).first, "");
   EXPECT_EQ(connect(truck_, server_).first, "");

@@ -10,6 +10,16 @@ namespace {
 
 constexpr long kTicketLifetimeSeconds = 86'400;
 
+// A list of one name, as in RFC 7301 section 3.1.
+constexpr std::string_view kStreamProtocolList = "\x0bhaul-stream";
+
+Failure describe_protocol_mismatch(Protocol protocol) {
+  return {FailureKind::kHandshake,
+          fmt::format("the peer does not speak the {} protocol: `haul pipe` connects only to `haul "
+                      "pipe` of release 0.2 or later, and uploads only to `haul serve`",
+                      protocol == Protocol::kStream ? "stream" : "upload")};
+}
+
 std::string_view explain_certificate_alert(std::uint8_t description) {
   switch (description) {
     case SSL_AD_UNKNOWN_CA:
@@ -45,6 +55,7 @@ Failure describe_alert(std::uint8_t description, FailureKind default_kind) {
 void Handshake::configure_context(SSL_CTX& context) {
   require_peer_certificate(context, nullptr);
   SSL_CTX_set_keylog_callback(&context, capture_secret);
+  SSL_CTX_set_alpn_select_cb(&context, select_protocol, nullptr);
   SSL_CTX_clear_options(&context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // The cache belongs to the context, so a reload invalidates the tickets.
   attach_ticket_cache(context);
@@ -64,7 +75,8 @@ void Handshake::capture_secret(const SSL* connection, const char* line) {
   const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
   if (!is_client_secret && !text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
   Handshake& handshake = get_handshake(connection);
-  TrafficSecret& secret = is_client_secret ? handshake.client_secret_ : handshake.server_secret_;
+  TrafficSecret& secret =
+      (is_client_secret ? handshake.client_secret_ : handshake.server_secret_).emplace();
   HAUL_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), nullptr,
                                    line + text.rfind(' ') + 1, '\0') == 1);
 }
@@ -78,6 +90,17 @@ int Handshake::capture_ticket(SSL* connection, SSL_SESSION* ticket) {
   return 1;
 }
 
+int Handshake::select_protocol(SSL* connection, const unsigned char** name,
+                               unsigned char* name_size, const unsigned char* offer,
+                               unsigned offer_size, void* /*argument*/) {
+  if (get_handshake(connection).options_.protocol != Protocol::kStream)
+    return SSL_TLSEXT_ERR_ALERT_FATAL;
+  const Bytes list = to_bytes(kStreamProtocolList);
+  const int result = SSL_select_next_proto(const_cast<unsigned char**>(name), name_size,
+                                           list.data(), list.size(), offer, offer_size);
+  return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
 void Handshake::create_connection() {
   connection_.reset(SSL_new(&options_.credentials->get_session_context()));
   SSL* connection = connection_.get();
@@ -88,6 +111,10 @@ void Handshake::create_connection() {
   set_verification_time(*connection, &options_.time);
   if (!options_.is_server) {
     SSL_set_connect_state(connection);
+    if (options_.protocol == Protocol::kStream) {
+      const Bytes list = to_bytes(kStreamProtocolList);
+      HAUL_CHECK(SSL_set_alpn_protos(connection, list.data(), list.size()) == 0);
+    }
     if (options_.ticket) SSL_set_session(connection, options_.ticket.get());
     return;
   }
@@ -131,6 +158,18 @@ Handshake::Step Handshake::run_step(Bytes input) {
 }
 
 void Handshake::establish(Step& step) const {
+  if (!client_secret_ || !server_secret_) {
+    step.failure = {FailureKind::kHandshake,
+                    "OpenSSL did not pass the traffic secrets to the key log callback"};
+    return;
+  }
+  const unsigned char* protocol_name = nullptr;
+  unsigned protocol_name_size = 0;
+  SSL_get0_alpn_selected(connection_.get(), &protocol_name, &protocol_name_size);
+  if (protocol_name_size == 0 && options_.protocol != Protocol::kUpload) {
+    step.failure = describe_protocol_mismatch(options_.protocol);
+    return;
+  }
   auto peer = get_session_peer(*connection_);
   if (!peer) {
     step.failure = {FailureKind::kCertificate,
@@ -141,9 +180,9 @@ void Handshake::establish(Step& step) const {
   SSL_set_shutdown(connection_.get(), SSL_SENT_SHUTDOWN);
   step.established = {
       .peer = std::move(*peer),
-      .read_cipher = RecordCipher(options_.is_server ? client_secret_ : server_secret_, 0),
+      .read_cipher = RecordCipher(options_.is_server ? *client_secret_ : *server_secret_, 0),
       .write_cipher =
-          RecordCipher(options_.is_server ? server_secret_ : client_secret_, sent_ticket_count_),
+          RecordCipher(options_.is_server ? *server_secret_ : *client_secret_, sent_ticket_count_),
       .is_resumed = SSL_session_reused(connection_.get()) == 1};
 }
 
@@ -159,6 +198,10 @@ Failure Handshake::describe_failure() const {
   if (verification != X509_V_OK) {
     return {FailureKind::kCertificate, fmt::format("the peer's certificate chain is invalid: {}",
                                                    X509_verify_cert_error_string(verification))};
+  }
+  if (reason == SSL_R_NO_APPLICATION_PROTOCOL ||
+      reason == SSL_AD_REASON_OFFSET + SSL_AD_NO_APPLICATION_PROTOCOL) {
+    return describe_protocol_mismatch(options_.protocol);
   }
   if (reason == SSL_R_PEER_DID_NOT_RETURN_A_CERTIFICATE) {
     return {FailureKind::kCertificate, "the peer has no certificate"};

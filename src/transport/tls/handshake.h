@@ -21,6 +21,7 @@ class Handshake {
   struct Options {
     CredentialsPtr credentials;
     bool is_server = false;
+    Protocol protocol = Protocol::kUpload;
     WallTime time;
     std::optional<std::uint64_t> simulated_seed;
     TicketPtr ticket;  // A client offers to resume with it.
@@ -53,6 +54,8 @@ class Handshake {
   static Handshake& get_handshake(const SSL* connection);
   static void capture_secret(const SSL* connection, const char* line);
   static int capture_ticket(SSL* connection, SSL_SESSION* ticket);
+  static int select_protocol(SSL* connection, const unsigned char** name, unsigned char* name_size,
+                             const unsigned char* offer, unsigned offer_size, void* argument);
 
   void create_connection();
   [[nodiscard]] Failure describe_failure() const;
@@ -60,8 +63,8 @@ class Handshake {
 
   Options options_;
   SslPtr connection_;
-  TrafficSecret client_secret_{};
-  TrafficSecret server_secret_{};
+  std::optional<TrafficSecret> client_secret_;
+  std::optional<TrafficSecret> server_secret_;
   TicketPtr received_ticket_;
   // Records that OpenSSL protected with the application key: the server's ticket.
   std::uint64_t sent_ticket_count_ = 0;

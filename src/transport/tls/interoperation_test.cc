@@ -73,6 +73,28 @@ TEST_P(InteroperationTest, ExchangesDataAcrossKeyUpdatesAndCloses) {
   EXPECT_TRUE(session_->has_peer_finished());
 }
 
+// RFC 8446 section 4.6.3.
+TEST_P(InteroperationTest, AnswersARequestedKeyUpdateBeforeItsNextData) {
+  int update_count = 0;
+  SSL_set_msg_callback_arg(peer_.get(), &update_count);
+  SSL_set_msg_callback(peer_.get(), [](int is_sent, int /*version*/, int type, const void* message,
+                                       std::size_t /*size*/, SSL* /*connection*/, void* count) {
+    if (is_sent == 0 && type == SSL3_RT_HANDSHAKE &&
+        *static_cast<const std::uint8_t*>(message) == SSL3_MT_KEY_UPDATE) {
+      ++*static_cast<int*>(count);
+    }
+  });
+  for (const int update : {SSL_KEY_UPDATE_NOT_REQUESTED, SSL_KEY_UPDATE_REQUESTED}) {
+    ASSERT_EQ(SSL_key_update(peer_.get(), update), 1);
+    ASSERT_EQ(SSL_write(peer_.get(), "a", 1), 1);
+    exchange_bytes();
+    EXPECT_EQ(to_string_view(read_all(*session_)), "a");
+    session_->write(to_bytes("b"));
+    EXPECT_EQ(to_string_view(exchange_bytes()), "b");
+    EXPECT_EQ(update_count, update == SSL_KEY_UPDATE_REQUESTED ? 1 : 0);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(BothRoles, InteroperationTest, testing::Bool());
 
 }  // namespace

@@ -1,4 +1,5 @@
 // The part of Session that drives the handshake.
+#include <algorithm>
 #include <atomic>
 #include <utility>
 
@@ -52,14 +53,22 @@ Session::~Session() {
 void Session::create_handshake(const std::optional<SocketAddress>& server, Role peer_role) {
   Handshake::Options options{.credentials = context_.credentials_,
                              .is_server = !server,
+                             .protocol = context_.options_.protocol,
                              .time = context_.options_.wall_clock()};
   if (RandomSource* random = context_.options_.simulated_random) {
     options.simulated_seed = random->draw_u64();
   }
   if (server) {
     // A ticket is used once (RFC 8446 appendix C.4).
-    if (auto entry = context_.tickets_.extract(*server)) options.ticket = std::move(entry.mapped());
+    auto& tickets = context_.tickets_;
+    const auto entry = std::find_if(tickets.rbegin(), tickets.rend(),
+                                    [&](const auto& ticket) { return ticket.first == *server; });
+    if (entry != tickets.rend()) {
+      options.ticket = std::move(entry->second);
+      tickets.erase(std::next(entry).base());
+    }
   }
+  stream_.set_authenticated();
   handshake_ = std::make_shared<HandshakeState>(std::move(options));
   handshake_->session = this;
   handshake_->credentials = context_.credentials_;
@@ -154,7 +163,7 @@ void Session::store_ticket(std::size_t record_size) {
   if (!ticket) return;
   if (context_.tickets_.size() >= kMaxTicketCount)
     context_.tickets_.erase(context_.tickets_.begin());
-  context_.tickets_[handshake_->server] = std::move(ticket);
+  context_.tickets_.emplace_back(handshake_->server, std::move(ticket));
 }
 
 }  // namespace haul::tls

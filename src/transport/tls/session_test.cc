@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <list>
+
 #include "transport/tls/aes_gcm.h"
 #include "transport/tls/authority/authority.h"
+#include "transport/tls/openssl.h"
 #include "transport/tls/testing/session_pair.h"
 
 namespace haul::tls {
@@ -39,6 +42,56 @@ TEST_F(SessionTest, ReadsAnyBlockSizeIntoAnyBufferSize) {
       EXPECT_GT(pair.server.get_readable_size_bound(), data.size());
       EXPECT_EQ(read_all(pair.server, buffer_size), data);
       EXPECT_EQ(pair.server.get_readable_size_bound(), 0U);
+    }
+  }
+}
+
+TEST_F(SessionTest, RefusesAHandshakeWhoseSecretsWereNotCaptured) {
+  Context context(create_test_credentials(Role::kTruck, "no key log"));
+  SSL_CTX_set_keylog_callback(&context.get_credentials()->get_session_context(), nullptr);
+  SessionPair pair(context, server_context_);
+  pair.client.write(to_bytes("secret"));
+  pair.run_handshake();
+  EXPECT_FALSE(pair.client.is_established());
+  ASSERT_NE(pair.client.get_failure(), nullptr);
+  EXPECT_THAT(pair.client.get_failure()->message, testing::HasSubstr("traffic secrets"));
+  EXPECT_EQ(pair.server_stream.get_readable_size(), 0U);
+}
+
+// RFC 7301 section 3.2.
+TEST_F(SessionTest, RefusesAnotherProtocol) {
+  Context stream_client(client_context_.get_credentials(), {.protocol = Protocol::kStream});
+  Context stream_server(server_context_.get_credentials(), {.protocol = Protocol::kStream});
+  for (const auto& [client, server] :
+       {std::pair(&stream_client, &server_context_), std::pair(&client_context_, &stream_server)}) {
+    SessionPair pair(*client, *server);
+    pair.run_handshake();
+    EXPECT_FALSE(pair.server.is_established());
+    const Session& stream = client == &stream_client ? pair.client : pair.server;
+    ASSERT_NE(stream.get_failure(), nullptr);
+    EXPECT_THAT(stream.get_failure()->message, testing::HasSubstr("not speak the stream protocol"));
+  }
+}
+
+TEST_F(SessionTest, RefusesAHandshakeAboveItsSizeLimit) {
+  // The first 48 KiB of a ClientHello of 64 KiB, which OpenSSL would wait for.
+  SessionPair pair(client_context_, server_context_);
+  Buffer record{22, 3, 1, 0x40, 0, SSL3_MT_CLIENT_HELLO, 1, 0, 0};
+  record.resize(kRecordHeaderSize + kMaxRecordPlaintextSize);
+  for (int count = 0; count < 3; ++count) pair.server_stream.receive(record);
+  pair.server.process();
+  ASSERT_NE(pair.server.get_failure(), nullptr);
+  EXPECT_THAT(pair.server.get_failure()->message, testing::HasSubstr("exceeds 32768 bytes"));
+}
+
+TEST_F(SessionTest, ResumesEachOfSeveralConcurrentSessions) {
+  for (const bool is_resumed : {false, true}) {
+    std::list<SessionPair> pairs;
+    for (int count = 0; count < 3; ++count) pairs.emplace_back(client_context_, server_context_);
+    for (SessionPair& pair : pairs) {
+      pair.run_handshake();
+      read_all(pair.client);
+      EXPECT_EQ(pair.server.is_resumed(), is_resumed);
     }
   }
 }

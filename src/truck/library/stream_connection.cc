@@ -9,6 +9,14 @@ namespace {
 constexpr Duration kRapidProbePeriod = 5s;
 constexpr Duration kRapidProbeInterval = 200ms;
 constexpr Duration kNormalProbeInterval = 1s;
+constexpr std::size_t kChunkHeaderSize = sizeof(std::uint32_t);
+
+void write_chunk(tls::Session& session, Bytes data) {
+  HAUL_CHECK(data.size() <= UINT32_MAX);
+  std::array<std::uint8_t, kChunkHeaderSize> header{};
+  store_big_endian<std::uint32_t>(header.data(), data.size());
+  session.write({header, data});
+}
 
 }  // namespace
 
@@ -29,11 +37,17 @@ StreamConnection::StreamConnection(TimePoint now, mptcp::StreamPtr stream,
   }
 }
 
+StreamConnection::~StreamConnection() {
+  if (is_established() && !is_finished()) stream_->abort();
+}
+
 void StreamConnection::process(TimePoint now) {
   if (error_) return;
   if (session_) session_->process();
   const mptcp::StreamStatus status = stream_->get_status();
-  if (is_close_requested_ && !is_write_closed_ && status.acked_offset >= status.written_offset) {
+  // Without TLS, only after all data is acknowledged, because Linux refuses joins afterwards.
+  if (is_close_requested_ && !is_write_closed_ &&
+      (session_ ? has_read_last_chunk_ : status.acked_offset >= status.written_offset)) {
     session_ ? session_->close_write() : stream_->close_write();
     is_write_closed_ = true;
   }
@@ -41,9 +55,11 @@ void StreamConnection::process(TimePoint now) {
   if (is_finished()) return;
   if (const auto result = check_failure(); !result) {
     error_ = result.error();
+    // Delivers the alert of a failed handshake.
+    if (session_ && !session_->is_established()) session_->close_write();
   } else if (wait_start_time_ && now >= *wait_start_time_ + progress_timeout_) {
     error_ = Error{
-        ErrorCause::kUnavailable,
+        ErrorCause::kTimeout,
         fmt::format("{} for {} s; acknowledged_offset={}",
                     is_established() ? "the stream made no progress" : "no path reached the peer",
                     to_seconds(progress_timeout_), status.acked_offset)};
@@ -53,7 +69,7 @@ void StreamConnection::process(TimePoint now) {
 void StreamConnection::track_progress(TimePoint now, const mptcp::StreamStatus& status) {
   const std::uint64_t progress_bytes = status.acked_offset + status.received_offset;
   const bool is_waiting = !is_established() || status.acked_offset < status.written_offset ||
-                          (is_write_closed_ && !has_unread_data_);
+                          (is_close_requested_ && !has_unread_data_);
   if (!is_waiting) {
     wait_start_time_.reset();
   } else if (!wait_start_time_ || (is_established() && progress_bytes != progress_bytes_)) {
@@ -73,6 +89,9 @@ Expected<> StreamConnection::check_failure() const {
   const bool has_stream_failed = stream_->get_state() == mptcp::StreamState::kFailed;
   if (failure != nullptr && !(has_stream_failed && failure->kind == tls::FailureKind::kTruncated)) {
     return make_error(ErrorCause::kFailed, "TLS failed: {}", failure->message);
+  }
+  if (session_ && session_->has_peer_finished() && !has_read_last_chunk_) {
+    return make_error(ErrorCause::kProtocolViolation, "the peer closed TLS before its last chunk");
   }
   if (!has_stream_failed || has_unread_data_) return {};
   return make_error(ErrorCause::kUnavailable, "the connection{} failed: {}",
@@ -95,22 +114,45 @@ void StreamConnection::read(Buffer& output, std::size_t max_size) {
   const std::size_t end_size = output.size() + max_size;
   has_unread_data_ = true;
   while (has_unread_data_ && output.size() < end_size) {
-    const std::size_t start_size = output.size();
-    if (session_) {
-      output.resize(start_size + std::clamp<std::size_t>(session_->get_readable_size_bound(), 1,
-                                                         max_size + tls::kMaxRecordSize));
-      output.resize(start_size + session_->read(MutableBytes(output).subspan(start_size)));
-    } else if (stream_->get_readable_size() > 0) {
-      const Bytes data = stream_->peek(0);
-      output.insert(output.end(), data.begin(), data.end());
-      stream_->consume(data.size());
-    }
-    has_unread_data_ = output.size() > start_size;
+    has_unread_data_ = session_ ? read_chunk(output, max_size) : read_plaintext(output);
   }
 }
 
+bool StreamConnection::read_plaintext(Buffer& output) {
+  const Bytes data = stream_->peek(0);
+  if (data.empty()) return false;
+  output.insert(output.end(), data.begin(), data.end());
+  stream_->consume(data.size());
+  return true;
+}
+
+bool StreamConnection::read_chunk_header() {
+  const std::size_t start_size = chunk_header_.size();
+  chunk_header_.resize(kChunkHeaderSize);
+  const std::size_t size = session_->read(MutableBytes(chunk_header_).subspan(start_size));
+  chunk_header_.resize(start_size + size);
+  if (chunk_header_.size() < kChunkHeaderSize) return size > 0;
+  if (!has_read_last_chunk_)
+    unread_chunk_size_ = load_big_endian<std::uint32_t>(chunk_header_.data());
+  has_read_last_chunk_ = unread_chunk_size_ == 0;
+  chunk_header_.clear();
+  return true;
+}
+
+bool StreamConnection::read_chunk(Buffer& output, std::size_t max_size) {
+  if (unread_chunk_size_ == 0) return read_chunk_header();
+  const std::size_t start_size = output.size();
+  output.resize(start_size +
+                std::clamp<std::size_t>(session_->get_readable_size_bound(), 1,
+                                        std::min<std::size_t>(unread_chunk_size_, max_size)));
+  const std::size_t size = session_->read(MutableBytes(output).subspan(start_size));
+  output.resize(start_size + size);
+  unread_chunk_size_ -= size;
+  return size > 0;
+}
+
 bool StreamConnection::has_peer_finished() const {
-  return session_ ? session_->has_peer_finished()
+  return session_ ? has_read_last_chunk_
                   : stream_->has_peer_finished() && stream_->get_readable_size() == 0;
 }
 
@@ -119,7 +161,16 @@ std::size_t StreamConnection::get_write_capacity() const {
 }
 
 void StreamConnection::write(Bytes data) {
-  session_ ? session_->write(data) : stream_->write(data);
+  if (!session_) return stream_->write(data);
+  if (!data.empty()) write_chunk(*session_, data);
+}
+
+void StreamConnection::close_write() {
+  if (!std::exchange(is_close_requested_, true) && session_) write_chunk(*session_, {});
+}
+
+bool StreamConnection::is_finished() const {
+  return is_write_closed_ && (session_ ? session_->has_peer_finished() : has_peer_finished());
 }
 
 }  // namespace haul::library

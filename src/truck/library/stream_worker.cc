@@ -31,7 +31,9 @@ Expected<std::unique_ptr<StreamWorker>> StreamWorker::connect(const std::string&
   mptcp::Endpoint& endpoint = worker->client_host_->get_endpoint();
   const TimePoint now = runtime::read_clock();
   worker->add_connection(
-      now, endpoint.connect(now, {.server = *address, .stream = worker->make_stream_config()}),
+      now,
+      endpoint.connect(now,
+                       {.server = *address, .stream = {.idle_timeout = options.progress_timeout}}),
       *address);
   worker->start_thread(worker->client_loop_, endpoint);
   return worker;
@@ -45,9 +47,10 @@ Expected<std::unique_ptr<StreamWorker>> StreamWorker::listen(const std::string& 
   const auto network = runtime::parse_network_kind(options.network);
   HAUL_TRY(network);
   HAUL_TRY(worker->load_credentials(options, tls::Role::kServer));
-  auto host = runtime::ServerHost::open(
-      {.network = *network,
-       .listen = {.addresses = {*local_address}, .stream = worker->make_stream_config()}});
+  auto host =
+      runtime::ServerHost::open({.network = *network,
+                                 .listen = {.addresses = {*local_address},
+                                            .stream = {.idle_timeout = options.progress_timeout}}});
   HAUL_TRY(host);
   worker->server_host_ = std::move(*host);
 
@@ -73,15 +76,9 @@ Expected<> StreamWorker::load_credentials(const StreamOptions& options, tls::Rol
   if (options.is_plaintext) return {};
   auto credentials = tls::Credentials::load(options.credentials_directory, role);
   HAUL_TRY(credentials);
-  tls_context_.emplace(std::move(*credentials));
+  tls_context_.emplace(std::move(*credentials),
+                       tls::ContextOptions{.protocol = tls::Protocol::kStream});
   return {};
-}
-
-// An idle stream hears from its peer only once per keepalive interval.
-mptcp::StreamConfig StreamWorker::make_stream_config() const {
-  mptcp::StreamConfig config;
-  config.idle_timeout = progress_timeout_ + config.keepalive_interval;
-  return config;
 }
 
 void StreamWorker::add_connection(TimePoint now, mptcp::StreamPtr stream,

@@ -44,7 +44,6 @@ class StreamWorker final : private Task {
 
   explicit StreamWorker(Duration progress_timeout) : progress_timeout_(progress_timeout) {}
   Expected<> load_credentials(const StreamOptions& options, tls::Role role);
-  [[nodiscard]] mptcp::StreamConfig make_stream_config() const;
   void add_connection(TimePoint now, mptcp::StreamPtr stream,
                       const std::optional<SocketAddress>& server);
   void start_thread(runtime::EventLoop& loop, mptcp::Endpoint& endpoint);
