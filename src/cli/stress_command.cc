@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "tools/simulation/random_cluster.h"
 #include "tools/simulation/random_scenario.h"
+#include "tools/simulation/random_stream.h"
 #include "tools/simulation/scenario_runner.h"
 #include "tools/simulation/seed_runner.h"
 #include "tools/simulation/summary.h"
@@ -16,6 +17,7 @@ namespace {
 struct StressOptions {
   simulation::SeedRange range;
   simulation::OutputPaths output_paths;
+  bool uses_tls = false;
 };
 
 Expected<> check_seed_range(const simulation::SeedRange& range, const std::string& command,
@@ -53,6 +55,20 @@ Expected<> stress_transport(const StressOptions& options) {
   return check_violations(result->violations);
 }
 
+Expected<> stress_stream(const StressOptions& options) {
+  if (options.range.seed_count > 1) {
+    return check_seed_range(
+        options.range, options.uses_tls ? "haul stress stream --tls" : "haul stress stream",
+        [&](std::uint64_t seed) {
+          return simulation::run_random_stream(seed, options.uses_tls).violations;
+        });
+  }
+  const auto result = simulation::run_random_stream(options.range.first_seed, options.uses_tls);
+  fmt::print("{}", result.log);
+  std::fflush(stdout);
+  return check_violations(result.violations);
+}
+
 Expected<> stress_cluster(const simulation::SeedRange& range) {
   if (range.seed_count > 1) {
     return check_seed_range(range, "haul stress cluster", [](std::uint64_t seed) {
@@ -86,6 +102,13 @@ const CommandRegistration kRegistration([](Command& root) {
   transport.add_option("--pcap", &options->output_paths.pcap, "Write the truck's packets")
       .set_value_name("FILE");
   transport.set_action([options] { return stress_transport(*options); });
+
+  Command stream = stress.add_subcommand(
+      "stream", "A stream in both directions, under middleboxes that strip and alter options",
+      "haul stress stream --count 10000 --jobs 8");
+  add_seed_options(stream, options->range);
+  stream.add_option("--tls", &options->uses_tls, "Use TLS, and rewrites that only TLS can detect");
+  stream.set_action([options] { return stress_stream(*options); });
 
   Command cluster = stress.add_subcommand(
       "cluster", "Replicated servers: crashes, partitions, disk faults and membership changes",

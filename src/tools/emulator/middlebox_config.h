@@ -29,11 +29,38 @@ struct NatConfig {
   std::vector<Duration> rebind_times;  // Ascending.
 };
 
+// After kAny, in the order of the subtypes of RFC 8684 section 3.
+enum class OptionFilter : std::uint8_t {
+  kAny,
+  kCapable,
+  kJoin,
+  kDss,
+  kAddAddress,
+  kRemoveAddress,
+  kPriority,
+  kFail,
+  kFastClose,
+  kReset
+};
+inline const std::initializer_list<std::string_view> kOptionFilterNames{
+    "any",         "mp_capable", "mp_join", "dss",          "add_addr",
+    "remove_addr", "mp_prio",    "mp_fail", "mp_fastclose", "mp_tcprst"};
+
 struct StripOptionsConfig {
   static constexpr std::string_view kType = "strip_options";
   enum class Scope : std::uint8_t { kSyn, kSynAck, kData, kAll };
   Scope scope = Scope::kAll;
   Directions directions = Directions::kBoth;
+  OptionFilter option = OptionFilter::kAny;
+  double probability = 1;
+};
+
+// Flips one bit after the kind and the length of a Multipath TCP option.
+struct AlterOptionConfig {
+  static constexpr std::string_view kType = "alter_option";
+  double probability = 0.001;
+  Directions directions = Directions::kBoth;
+  OptionFilter option = OptionFilter::kAny;
 };
 
 struct RewriteSequenceConfig {
@@ -158,12 +185,12 @@ struct DuplicateConfig {
 };
 
 using MiddleboxBehavior =
-    std::variant<NatConfig, StripOptionsConfig, RewriteSequenceConfig, SplitConfig, MergeConfig,
-                 DropUnseenAckConfig, ProactiveAckConfig, RewritePayloadConfig, InjectResetConfig,
-                 DropSynConfig, MirrorOptionsConfig, ResizePayloadConfig, RewriteDataAckConfig,
-                 ForgeDataAckConfig, ReplayCacheConfig, BlockAfterHoleConfig, ClampWindowConfig,
-                 ClampMssConfig, TerminatingProxyConfig, CaptivePortalConfig, PolicerConfig,
-                 ReorderConfig, DuplicateConfig>;
+    std::variant<NatConfig, StripOptionsConfig, AlterOptionConfig, RewriteSequenceConfig,
+                 SplitConfig, MergeConfig, DropUnseenAckConfig, ProactiveAckConfig,
+                 RewritePayloadConfig, InjectResetConfig, DropSynConfig, MirrorOptionsConfig,
+                 ResizePayloadConfig, RewriteDataAckConfig, ForgeDataAckConfig, ReplayCacheConfig,
+                 BlockAfterHoleConfig, ClampWindowConfig, ClampMssConfig, TerminatingProxyConfig,
+                 CaptivePortalConfig, PolicerConfig, ReorderConfig, DuplicateConfig>;
 
 struct MiddleboxConfig {
   MiddleboxBehavior behavior;

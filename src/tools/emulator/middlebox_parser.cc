@@ -24,6 +24,14 @@ void read_fields(ObjectReader& reader, NatConfig& config) {
 void read_fields(ObjectReader& reader, StripOptionsConfig& config) {
   reader.read_choice("scope", {"syn", "synack", "data", "all"}, config.scope);
   read_directions(reader, config.directions);
+  reader.read_choice("option", kOptionFilterNames, config.option);
+  reader.read_number("probability", kProbabilityRange, config.probability);
+}
+
+void read_fields(ObjectReader& reader, AlterOptionConfig& config) {
+  reader.read_number("probability", kProbabilityRange, config.probability);
+  read_directions(reader, config.directions);
+  reader.read_choice("option", kOptionFilterNames, config.option);
 }
 
 void read_fields(ObjectReader& reader, RewriteSequenceConfig& config) {

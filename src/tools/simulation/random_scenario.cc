@@ -117,6 +117,7 @@ class ScenarioGenerator {
         {draw_nat(),
          draw_nat(),
          StripOptionsConfig{},
+         StripOptionsConfig{.option = OptionFilter::kDss},
          StripOptionsConfig{draw_choice(random_, {Scope::kSyn, Scope::kSynAck, Scope::kData}),
                             draw_directions()},
          RewriteSequenceConfig{random_.draw_bool(0.5)},
@@ -145,11 +146,12 @@ class ScenarioGenerator {
     using Mode = RewritePayloadConfig::Mode;
     const double probability = draw_log_uniform(random_, 0.001, 0.2);
     return draw_choice<MiddleboxBehavior>(
-        random_, {RewritePayloadConfig{probability, Mode::kFlip, draw_directions()},
-                  RewritePayloadConfig{probability, Mode::kSwapWords, draw_directions()},
-                  ResizePayloadConfig{probability, draw_choice(random_, {-5, 3})},
-                  RewriteDataAckConfig{probability, draw_choice(random_, {-3000, 1000, 10'000})},
-                  ForgeDataAckConfig{probability}, TerminatingProxyConfig{}});
+        random_,
+        {RewritePayloadConfig{probability, Mode::kFlip, draw_directions()},
+         RewritePayloadConfig{probability, Mode::kSwapWords, draw_directions()},
+         ResizePayloadConfig{probability, draw_choice(random_, {-5, 3})},
+         RewriteDataAckConfig{probability, draw_choice(random_, {-3000, 1000, 10'000})},
+         draw_option_behavior(random_), ForgeDataAckConfig{probability}, TerminatingProxyConfig{}});
   }
 
   void add_fault() {
@@ -175,5 +177,17 @@ class ScenarioGenerator {
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed) { return ScenarioGenerator(seed).generate(); }
+
+MiddleboxBehavior draw_option_behavior(RandomSource& random) {
+  using enum OptionFilter;
+  const auto any_subtype = static_cast<OptionFilter>(random.draw_below(kOptionFilterNames.size()));
+  const OptionFilter option = draw_choice(random, {kAny, kDss, kDss, any_subtype});
+  const Directions directions =
+      draw_choice(random, {Directions::kBoth, Directions::kUplink, Directions::kDownlink});
+  const double probability = draw_log_uniform(random, 0.002, 0.5);
+  if (random.draw_bool(0.3)) return AlterOptionConfig{probability, directions, option};
+  return StripOptionsConfig{StripOptionsConfig::Scope::kData, directions, option,
+                            random.draw_bool(0.5) ? 1 : probability};
+}
 
 }  // namespace haul::simulation

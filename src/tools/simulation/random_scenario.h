@@ -9,4 +9,7 @@ namespace haul::simulation {
 // rewrites payload or forges acknowledgments. Failing explicitly may be its right outcome.
 Scenario draw_scenario(std::uint64_t seed);
 
+// A middlebox that strips or alters one kind of Multipath TCP option, or single ones of any kind.
+emulator::MiddleboxBehavior draw_option_behavior(RandomSource& random);
+
 }  // namespace haul::simulation

@@ -51,6 +51,8 @@ std::string describe_behavior(const Config& config) {
   };
   if constexpr (requires { config.probability; }) add("probability", float(config.probability));
   if constexpr (requires { config.directions; }) add("directions", to_string(config.directions));
+  if constexpr (requires { config.option; })
+    add("option", emulator::kOptionFilterNames.begin()[static_cast<int>(config.option)]);
   if constexpr (requires { config.size; }) add("size", config.size);
   if constexpr (requires { config.offset; }) add("offset", config.offset);
   if constexpr (requires { config.fixes_sack; }) add("fix_sack", config.fixes_sack);

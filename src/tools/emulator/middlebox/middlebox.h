@@ -38,12 +38,18 @@ class Middlebox {
   virtual void handle_timeout(MiddleboxContext& /*context*/) {}
 };
 
+inline void flip_bit(MutableBytes bytes, RandomSource& random) {
+  const std::uint64_t bit_index = random.draw_below(bytes.size() * 8);
+  bytes[bit_index / 8] ^= 1 << bit_index % 8;
+}
+
 // One overload for each alternative of MiddleboxBehavior, grouped by the file that defines it.
 
 // nat.cc
 std::unique_ptr<Middlebox> make_middlebox(const NatConfig& config);
 // option_rewriters.cc
 std::unique_ptr<Middlebox> make_middlebox(const StripOptionsConfig& config);
+std::unique_ptr<Middlebox> make_middlebox(const AlterOptionConfig& config);
 std::unique_ptr<Middlebox> make_middlebox(const MirrorOptionsConfig& config);
 std::unique_ptr<Middlebox> make_middlebox(const ClampMssConfig& config);
 std::unique_ptr<Middlebox> make_middlebox(const ClampWindowConfig& config);

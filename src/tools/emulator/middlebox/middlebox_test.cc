@@ -176,6 +176,33 @@ TEST_P(MiddleboxTest, StripOptionsRemovesOnlyMptcpOptionsInItsScope) {
   }
 }
 
+TEST_P(MiddleboxTest, StripOptionsSelectsOneSubtypeAndAFractionOfThePackets) {
+  start_middlebox(StripOptionsConfig{.option = OptionFilter::kDss, .probability = 0.25});
+  int stripped_count = 0;
+  for (int count = 0; count < 400; ++count) {
+    send_up(make_syn());
+    EXPECT_TRUE(to_server_.at(0).options.mp_capable);
+    send_down(make_ack(0));
+    stripped_count += to_client_.at(0).options.dss ? 0 : 1;
+  }
+  EXPECT_NEAR(stripped_count, 100, 30);
+}
+
+TEST_P(MiddleboxTest, AlterOptionFlipsOneBitOfTheSelectedSubtype) {
+  start_middlebox(AlterOptionConfig{.probability = 1, .option = OptionFilter::kDss});
+  std::uint64_t flipped_bits = 0;
+  for (int count = 0; count < 1000; ++count) {
+    send_up(make_syn());
+    EXPECT_EQ(to_server_.at(0).options, make_syn().options);
+    send_down(make_ack(0));
+    const auto& dss = to_client_.at(0).options.dss;
+    const std::uint64_t difference = dss && dss->data_ack ? dss->data_ack->value ^ 1000 : 0;
+    EXPECT_LE(std::popcount(difference), 1);
+    flipped_bits |= difference;
+  }
+  EXPECT_EQ(flipped_bits, UINT64_MAX);
+}
+
 TEST_P(MiddleboxTest, MirrorOptionsReflectsTheOfferAndHidesItFromTheServer) {
   start_middlebox(MirrorOptionsConfig{});
   send_up(make_syn());

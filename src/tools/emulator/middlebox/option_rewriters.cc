@@ -12,7 +12,10 @@ class StripOptions final : public Middlebox {
   explicit StripOptions(const StripOptionsConfig& config) : config_(config) {}
 
   void handle_packet(MiddleboxContext& context, TcpPacket packet) override {
-    if (is_in_scope(packet) && packet.strip_mptcp_options()) context.count_action();
+    if (is_in_scope(packet) && context.random.draw_bool(config_.probability) &&
+        packet.strip_mptcp_options(config_.option)) {
+      context.count_action();
+    }
     context.send_packet(std::move(packet));
   }
 
@@ -26,6 +29,25 @@ class StripOptions final : public Middlebox {
   }
 
   StripOptionsConfig config_;
+};
+
+class AlterOption final : public Middlebox {
+ public:
+  explicit AlterOption(const AlterOptionConfig& config) : config_(config) {}
+
+  void handle_packet(MiddleboxContext& context, TcpPacket packet) override {
+    if (includes_direction(config_.directions, packet.get_direction()) &&
+        context.random.draw_bool(config_.probability)) {
+      packet.edit_mptcp_options(config_.option, [&](MutableBytes option) {
+        flip_bit(option.subspan(2), context.random);
+        context.count_action();
+      });
+    }
+    context.send_packet(std::move(packet));
+  }
+
+ private:
+  AlterOptionConfig config_;
 };
 
 // Makes the server look like a plain TCP stack that copies unknown options into its SYN/ACK.
@@ -162,6 +184,10 @@ class ForgeDataAck final : public Middlebox {
 
 std::unique_ptr<Middlebox> make_middlebox(const StripOptionsConfig& config) {
   return std::make_unique<StripOptions>(config);
+}
+
+std::unique_ptr<Middlebox> make_middlebox(const AlterOptionConfig& config) {
+  return std::make_unique<AlterOption>(config);
 }
 
 std::unique_ptr<Middlebox> make_middlebox(const MirrorOptionsConfig& /*config*/) {

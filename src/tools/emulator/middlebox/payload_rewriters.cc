@@ -7,11 +7,6 @@
 namespace haul::emulator {
 namespace {
 
-void flip_bit(MutableBytes payload, RandomSource& random) {
-  const std::uint64_t bit_index = random.draw_below(payload.size() * 8);
-  payload[bit_index / 8] ^= 1 << bit_index % 8;
-}
-
 // Returns false if all of the payload's 16-bit words are equal.
 bool swap_words(MutableBytes payload, RandomSource& random) {
   const std::size_t word_count = payload.size() / 2;

@@ -54,9 +54,9 @@ wire::Options TcpPacket::parse_options() const {
   return options;
 }
 
-bool TcpPacket::strip_mptcp_options() {
+bool TcpPacket::strip_mptcp_options(OptionFilter filter) {
   bool has_stripped = false;
-  edit_options(wire::OptionKind::kMptcp, [&has_stripped](MutableBytes option) {
+  edit_mptcp_options(filter, [&has_stripped](MutableBytes option) {
     std::ranges::fill(option, static_cast<std::uint8_t>(wire::OptionKind::kNoOperation));
     has_stripped = true;
   });

@@ -91,8 +91,18 @@ class TcpPacket {
       }
     });
   }
+  // Calls `edit(MutableBytes)` for each Multipath TCP option that passes `filter`.
+  template <typename Editor>
+  void edit_mptcp_options(OptionFilter filter, Editor edit) {
+    edit_options(wire::OptionKind::kMptcp, [&](MutableBytes option) {
+      if (option.size() > 2 &&
+          (filter == OptionFilter::kAny || static_cast<int>(filter) == (option[2] >> 4) + 1)) {
+        edit(option);
+      }
+    });
+  }
   // Overwrites them with NOPs. Returns whether there were any.
-  bool strip_mptcp_options();
+  bool strip_mptcp_options(OptionFilter filter = OptionFilter::kAny);
 
   [[nodiscard]] Bytes get_payload() const { return Bytes(bytes_).subspan(layout_.payload_offset); }
   MutableBytes edit_payload();

@@ -1,0 +1,155 @@
+#include "tools/simulation/random_stream.h"
+
+#include <algorithm>
+
+#include "tools/simulation/random_draw.h"
+#include "tools/simulation/random_scenario.h"
+#include "tools/simulation/stream_host.h"
+#include "transport/wire/checksum.h"
+
+namespace haul::simulation {
+namespace {
+
+using namespace emulator;
+
+constexpr Duration kStreamTimeLimit = 1h;
+
+template <typename... Configs>
+bool has_type(const MiddleboxConfig& middlebox) {
+  return (std::holds_alternative<Configs>(middlebox.behavior) || ...);
+}
+
+template <typename... Configs>
+bool has_middlebox(const Workload& workload) {
+  return std::ranges::any_of(workload.paths, [](const PathConfig& path) {
+    return std::ranges::any_of(path.middleboxes, has_type<Configs...>);
+  });
+}
+
+// Half of the streams fit a few segments, since fallback happens in the first ones.
+Buffer draw_content(RandomSource& random) {
+  const double max_size = draw_choice(random, {1.0, 4e3, 4e3, 1e6, 1e6});
+  Buffer content(static_cast<std::size_t>(draw_log_uniform(random, max_size / 100, max_size)));
+  random.fill_bytes(content);
+  // Zeros add nothing to a checksum, so it cannot show where a mapping of them ends.
+  if (random.draw_bool(0.3)) {
+    std::ranges::replace_if(
+        content, [](std::uint8_t byte) { return byte % 2 == 0; }, 0);
+  }
+  return content;
+}
+
+// Every path works, and treats each option the same way throughout.
+void keep_only_stripping(Workload& workload, RandomSource& random) {
+  using Scope = StripOptionsConfig::Scope;
+  for (PathConfig& path : workload.paths) {
+    path = {.name = path.name, .rtt = path.rtt, .jitter = path.jitter};
+    path.middleboxes.push_back({StripOptionsConfig{
+        draw_choice(random, {Scope::kSyn, Scope::kSynAck, Scope::kData, Scope::kData, Scope::kAll}),
+        draw_choice(random, {Directions::kBoth, Directions::kUplink, Directions::kDownlink}),
+        draw_choice(random, {OptionFilter::kAny, OptionFilter::kDss, OptionFilter::kCapable})}});
+  }
+}
+
+void add_option_faults(Workload& workload, RandomSource& random) {
+  for (PathConfig& path : workload.paths) {
+    while (random.draw_bool(0.55)) {
+      MiddleboxConfig middlebox{draw_option_behavior(random)};
+      if (random.draw_bool(0.4)) middlebox.skipped_packet_count = random.draw_below(16);
+      if (random.draw_bool(0.2))
+        middlebox.until = draw_log_uniform(random, path.rtt, 10 * path.rtt);
+      path.middleboxes.insert(
+          path.middleboxes.begin() + random.draw_below(path.middleboxes.size() + 1), middlebox);
+    }
+  }
+}
+
+// Two changes of one mapping can cancel in its checksum, and a portal is a peer like any other.
+void remove_undetectable_faults(Workload& workload) {
+  for (PathConfig& path : workload.paths) {
+    bool has_rewriter = false;
+    std::erase_if(path.middleboxes, [&](const MiddleboxConfig& middlebox) {
+      return has_type<CaptivePortalConfig>(middlebox) ||
+             (has_type<AlterOptionConfig, RewritePayloadConfig, ResizePayloadConfig>(middlebox) &&
+              std::exchange(has_rewriter, true));
+    });
+  }
+}
+
+// The first rewritten mapping lies within one read, since a mapping becomes readable at once.
+bool is_undetectable_rewrite(const StreamHost& reader, Bytes sent, std::size_t offset) {
+  const StreamHost::Read& read = reader.find_read(offset);
+  if (!read.is_multipath) return true;
+  if (read.range.end > sent.size()) return false;
+  const auto compute_sum = [&](Bytes bytes) {
+    return wire::compute_sum(bytes.subspan(read.range.begin, read.range.size())) % 0xffff;
+  };
+  return compute_sum(reader.get_input()) == compute_sum(sent);
+}
+
+void check_direction(World& world, const Workload& workload, bool uses_tls,
+                     const StreamHost& writer, const StreamHost& reader) {
+  const Bytes sent = writer.get_output();
+  const Bytes received = reader.get_input();
+  const std::size_t equal_size = std::ranges::mismatch(sent, received).in1 - sent.begin();
+  const auto report = [&](std::string_view problem) {
+    world.report_violation(fmt::format("P1: the {} {}: sent_size={} read_size={} equal_size={}",
+                                       reader.get_name(), problem, sent.size(), received.size(),
+                                       equal_size));
+  };
+  const bool may_be_rewritten =
+      !uses_tls && has_middlebox<RewritePayloadConfig, ResizePayloadConfig>(workload);
+  // The checksum covers no acknowledgement.
+  const bool may_forge_acks =
+      !uses_tls &&
+      (has_middlebox<AlterOptionConfig, RewriteDataAckConfig, ForgeDataAckConfig>(workload) ||
+       (!writer.is_multipath() &&
+        has_middlebox<ProactiveAckConfig, TerminatingProxyConfig, ResizePayloadConfig>(workload)));
+  if (equal_size < received.size()) {
+    if (!may_be_rewritten || !is_undetectable_rewrite(reader, sent, equal_size)) {
+      report("read a wrong byte");
+    }
+  } else if (equal_size < sent.size()) {
+    if (reader.has_read_end() && (!may_be_rewritten || reader.is_multipath())) {
+      report("read the end of the stream too early");
+    } else if (writer.is_closed() && !may_forge_acks) {
+      report("lacks bytes although its peer closed without an error");
+    }
+  }
+}
+
+}  // namespace
+
+StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls) {
+  Scenario scenario{.workload = draw_scenario(seed).workload};
+  Workload& workload = scenario.workload;
+  SeededRandom random(SeededRandom(~seed).draw_u64());
+  if (random.draw_bool(0.4)) workload.paths.resize(1);
+  const bool must_complete = random.draw_bool(0.15);
+  must_complete ? keep_only_stripping(workload, random) : add_option_faults(workload, random);
+  if (!uses_tls) remove_undetectable_faults(workload);
+
+  World world(workload);
+  StreamHost listener(world, draw_content(random), uses_tls);
+  StreamHost opener(world, draw_content(random), uses_tls);
+  for (StreamHost* host : {&listener, &opener}) {
+    if (random.draw_bool(0.3)) host->set_write_interval(draw_log_uniform(random, 10ms, 2s));
+  }
+  listener.listen();
+  opener.connect(workload);
+  const bool has_ended = world.get_scheduler().run_until(
+      TimePoint(kStreamTimeLimit), [&] { return !opener.is_running() && !listener.is_running(); });
+
+  check_direction(world, workload, uses_tls, opener, listener);
+  check_direction(world, workload, uses_tls, listener, opener);
+  const bool is_complete = opener.is_closed() && listener.is_closed();
+  if (!has_ended) world.report_violation("P5: the stream neither closed nor failed");
+  if (must_complete && !is_complete) {
+    world.report_violation("the stream failed on paths that only strip options");
+  }
+  workload.upload_bytes = opener.get_output().size();
+  return {world.get_violations(), is_complete,
+          describe_scenario(scenario) + opener.describe_result() + listener.describe_result()};
+}
+
+}  // namespace haul::simulation
