@@ -6,7 +6,7 @@
 #include "base/range_set.h"
 #include "tools/simulation/world.h"
 #include "transport/mptcp/endpoint.h"
-#include "truck/library/stream_connection.h"
+#include "truck/stream/stream_connection.h"
 
 namespace haul::simulation {
 

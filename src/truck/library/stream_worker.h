@@ -9,7 +9,7 @@
 #include "haul/stream.h"
 #include "transport/io/client_host.h"
 #include "transport/io/server_host.h"
-#include "truck/library/stream_connection.h"
+#include "truck/stream/stream_connection.h"
 
 namespace haul {
 

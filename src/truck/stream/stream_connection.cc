@@ -1,4 +1,4 @@
-#include "truck/library/stream_connection.h"
+#include "truck/stream/stream_connection.h"
 
 #include <algorithm>
 

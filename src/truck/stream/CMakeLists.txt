@@ -1,0 +1,1 @@
+add_layer(DEPENDS haul_transport_mptcp haul_transport_tls)
