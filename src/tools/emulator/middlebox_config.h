@@ -29,11 +29,38 @@ struct NatConfig {
   std::vector<Duration> rebind_times;  // Ascending.
 };
 
+// After kAny, in the order of the subtypes of RFC 8684 section 3.
+enum class OptionFilter : std::uint8_t {
+  kAny,
+  kCapable,
+  kJoin,
+  kDss,
+  kAddAddress,
+  kRemoveAddress,
+  kPriority,
+  kFail,
+  kFastClose,
+  kReset
+};
+inline const std::initializer_list<std::string_view> kOptionFilterNames{
+    "any",         "mp_capable", "mp_join", "dss",          "add_addr",
+    "remove_addr", "mp_prio",    "mp_fail", "mp_fastclose", "mp_tcprst"};
+
 struct StripOptionsConfig {
   static constexpr std::string_view kType = "strip_options";
   enum class Scope : std::uint8_t { kSyn, kSynAck, kData, kAll };
   Scope scope = Scope::kAll;
   Directions directions = Directions::kBoth;
+  OptionFilter option = OptionFilter::kAny;
+  double probability = 1;
+};
+
+// Flips one bit after the kind and the length of a Multipath TCP option.
+struct AlterOptionConfig {
+  static constexpr std::string_view kType = "alter_option";
+  double probability = 0.001;
+  Directions directions = Directions::kBoth;
+  OptionFilter option = OptionFilter::kAny;
 };
 
 struct RewriteSequenceConfig {
@@ -127,6 +154,14 @@ struct ClampMssConfig {
 struct TerminatingProxyConfig {
   static constexpr std::string_view kType = "terminating_proxy";
   std::uint32_t buffer_size = 1'000'000;  // Per flow and direction.
+  bool offers_sack = false;               // To the client.
+  std::optional<double> rate_mbit;        // Of the link from the proxy to the server.
+};
+
+struct CaptivePortalConfig {
+  static constexpr std::string_view kType = "captive_portal";
+  enum class Mode : std::uint8_t { kSilent, kClose, kHttp, kTls };
+  Mode mode = Mode::kSilent;
 };
 
 // A token bucket on the uplink.
@@ -150,12 +185,12 @@ struct DuplicateConfig {
 };
 
 using MiddleboxBehavior =
-    std::variant<NatConfig, StripOptionsConfig, RewriteSequenceConfig, SplitConfig, MergeConfig,
-                 DropUnseenAckConfig, ProactiveAckConfig, RewritePayloadConfig, InjectResetConfig,
-                 DropSynConfig, MirrorOptionsConfig, ResizePayloadConfig, RewriteDataAckConfig,
-                 ForgeDataAckConfig, ReplayCacheConfig, BlockAfterHoleConfig, ClampWindowConfig,
-                 ClampMssConfig, TerminatingProxyConfig, PolicerConfig, ReorderConfig,
-                 DuplicateConfig>;
+    std::variant<NatConfig, StripOptionsConfig, AlterOptionConfig, RewriteSequenceConfig,
+                 SplitConfig, MergeConfig, DropUnseenAckConfig, ProactiveAckConfig,
+                 RewritePayloadConfig, InjectResetConfig, DropSynConfig, MirrorOptionsConfig,
+                 ResizePayloadConfig, RewriteDataAckConfig, ForgeDataAckConfig, ReplayCacheConfig,
+                 BlockAfterHoleConfig, ClampWindowConfig, ClampMssConfig, TerminatingProxyConfig,
+                 CaptivePortalConfig, PolicerConfig, ReorderConfig, DuplicateConfig>;
 
 struct MiddleboxConfig {
   MiddleboxBehavior behavior;
@@ -165,6 +200,10 @@ struct MiddleboxConfig {
   Duration until = Duration::max();
   std::uint32_t skipped_packet_count = 0;
 
+  template <typename... Configs>
+  [[nodiscard]] bool has_any_type() const {
+    return (std::holds_alternative<Configs>(behavior) || ...);
+  }
   [[nodiscard]] std::string_view get_type() const {
     return std::visit([](const auto& config) { return config.kType; }, behavior);
   }

@@ -24,6 +24,14 @@ void read_fields(ObjectReader& reader, NatConfig& config) {
 void read_fields(ObjectReader& reader, StripOptionsConfig& config) {
   reader.read_choice("scope", {"syn", "synack", "data", "all"}, config.scope);
   read_directions(reader, config.directions);
+  reader.read_choice("option", kOptionFilterNames, config.option);
+  reader.read_number("probability", kProbabilityRange, config.probability);
+}
+
+void read_fields(ObjectReader& reader, AlterOptionConfig& config) {
+  reader.read_number("probability", kProbabilityRange, config.probability);
+  read_directions(reader, config.directions);
+  reader.read_choice("option", kOptionFilterNames, config.option);
 }
 
 void read_fields(ObjectReader& reader, RewriteSequenceConfig& config) {
@@ -81,6 +89,14 @@ void read_fields(ObjectReader& reader, ClampMssConfig& config) {
 
 void read_fields(ObjectReader& reader, TerminatingProxyConfig& config) {
   reader.read_integer("buffer_bytes", {4096, 8e6}, config.buffer_size);
+  reader.read_bool("sack", config.offers_sack);
+  if (reader.has_field("rate_mbit")) {
+    reader.read_number("rate_mbit", kRateRange, config.rate_mbit.emplace());
+  }
+}
+
+void read_fields(ObjectReader& reader, CaptivePortalConfig& config) {
+  reader.read_choice("mode", {"silent", "close", "http", "tls"}, config.mode);
 }
 
 void read_fields(ObjectReader& reader, ReorderConfig& config) {

@@ -176,6 +176,33 @@ TEST_P(MiddleboxTest, StripOptionsRemovesOnlyMptcpOptionsInItsScope) {
   }
 }
 
+TEST_P(MiddleboxTest, StripOptionsSelectsOneSubtypeAndAFractionOfThePackets) {
+  start_middlebox(StripOptionsConfig{.option = OptionFilter::kDss, .probability = 0.25});
+  int stripped_count = 0;
+  for (int count = 0; count < 400; ++count) {
+    send_up(make_syn());
+    EXPECT_TRUE(to_server_.at(0).options.mp_capable);
+    send_down(make_ack(0));
+    stripped_count += to_client_.at(0).options.dss ? 0 : 1;
+  }
+  EXPECT_NEAR(stripped_count, 100, 30);
+}
+
+TEST_P(MiddleboxTest, AlterOptionFlipsOneBitOfTheSelectedSubtype) {
+  start_middlebox(AlterOptionConfig{.probability = 1, .option = OptionFilter::kDss});
+  std::uint64_t flipped_bits = 0;
+  for (int count = 0; count < 1000; ++count) {
+    send_up(make_syn());
+    EXPECT_EQ(to_server_.at(0).options, make_syn().options);
+    send_down(make_ack(0));
+    const auto& dss = to_client_.at(0).options.dss;
+    const std::uint64_t difference = dss && dss->data_ack ? dss->data_ack->value ^ 1000 : 0;
+    EXPECT_LE(std::popcount(difference), 1);
+    flipped_bits |= difference;
+  }
+  EXPECT_EQ(flipped_bits, UINT64_MAX);
+}
+
 TEST_P(MiddleboxTest, MirrorOptionsReflectsTheOfferAndHidesItFromTheServer) {
   start_middlebox(MirrorOptionsConfig{});
   send_up(make_syn());
@@ -430,6 +457,45 @@ TEST_P(MiddleboxTest, ProactiveAckRetransmitsUntilTheServerAcknowledges) {
   EXPECT_EQ(to_client_.at(0).options, make_ack(3).options);
   advance_to(10s);
   EXPECT_THAT(to_server_, IsEmpty());
+}
+
+TEST_P(MiddleboxTest, TerminatingProxyReportsHolesWithSackAndForwardsAtItsRate) {
+  start_middlebox(TerminatingProxyConfig{.offers_sack = true, .rate_mbit = 0.008});
+  Segment syn = make_syn();
+  syn.options.is_sack_permitted = true;
+  send_up(syn);
+  EXPECT_TRUE(to_client_.at(0).options.is_sack_permitted);
+  Segment data = make_data(3, "def");
+  data.ack = to_client_.at(0).sequence + 1;
+  Segment syn_ack = make_syn_ack();
+  syn_ack.ack = to_server_.at(0).sequence + 1;
+  send_down(syn_ack);
+  send_up(data);
+  EXPECT_EQ(to_client_.at(0).options.sack_blocks[0],
+            (wire::SackBlock{kClientStart + 3, kClientStart + 6}));
+  data.sequence = kClientStart;
+  send_up(data);
+  advance_to(40ms);  // The SYN takes one millisecond per byte.
+  EXPECT_THAT(to_server_, IsEmpty());
+  advance_to(80ms);
+  EXPECT_EQ(get_text(to_server_.at(0)), "defdef");
+}
+
+TEST_P(MiddleboxTest, CaptivePortalAnswersInEachModeAndForwardsNothing) {
+  using enum CaptivePortalConfig::Mode;
+  const std::string_view empty_client_hello("\x16\x03\x01\x00\x04\x01\x00\x00\x00", 9);
+  for (const auto& [mode, expected_prefix] :
+       {std::pair{kSilent, ""}, {kClose, ""}, {kHttp, "HT"}, {kTls, "\x15\x03"}}) {
+    start_middlebox(CaptivePortalConfig{mode});
+    send_up(make_syn());
+    EXPECT_THAT(to_server_, IsEmpty());
+    Segment request = make_data(0, empty_client_hello);
+    request.ack = to_client_.at(0).sequence + 1;
+    send_up(request);
+    EXPECT_THAT(to_server_, IsEmpty());
+    EXPECT_EQ(get_text(to_client_.at(0)).substr(0, 2), expected_prefix);
+    EXPECT_EQ(to_client_.at(0).has_flag(kFin), mode != kSilent);
+  }
 }
 
 TEST_P(MiddleboxTest, TerminatingProxyAcceptsAloneAndRelaysTheStreamLater) {
