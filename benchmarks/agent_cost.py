@@ -5,8 +5,11 @@ Needs root: each run has its own network namespaces and a new server.
 """
 
 import argparse
+import functools
 import json
 import os
+import random
+import statistics
 import sys
 import tempfile
 import threading
@@ -16,9 +19,11 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import Testbed, find_missing_namespace_support, open_route, wait_until  # noqa: E402
+from harness import (REPOSITORY_ROOT, Testbed, find_missing_namespace_support,  # noqa: E402
+                     open_route, run_workload, wait_until)
 from harness.agents import Agent  # noqa: E402
 from harness.processes import Process  # noqa: E402
+from harness.testbed import DEFAULT_TRUCK  # noqa: E402
 
 Figures = dict[str, float]
 
@@ -44,7 +49,7 @@ def sample_peak_memory(process: Process) -> None:
 
 
 def verify_hashes(agent: Agent) -> None:
-    entries = map(json.loads, agent.route.server.run_admin("list", "--json").stdout.splitlines())
+    entries = agent.list_versions()
     if {entry["name"]: entry["sha256"] for entry in entries if entry["complete"]} != agent.hashes:
         sys.exit(f"the stored hashes differ: {agent.process.describe()}")
 
@@ -76,8 +81,10 @@ def measure_cpu(testbed: Testbed, paths: Sequence[object]) -> Figures:
     agent.start()
     agent.wait_until_empty()
     elapsed_s, cpu_s = time.monotonic() - start_time, read_cpu_seconds(agent)
+    read_bytes = int(Path(f"/proc/{agent.process.pid}/io").read_text().split()[1])
     verify_hashes(agent)
     return {"mbit_per_s": file_count * file_size * 8e-6 / elapsed_s,
+            "read_ratio": read_bytes / (file_count * file_size),
             "core_percent": 100 * cpu_s / elapsed_s}
 
 
@@ -130,12 +137,81 @@ def measure_wifi_return(testbed: Testbed) -> Figures:
     return {"leave_s": time.monotonic() - return_time}
 
 
+def measure_freshness(testbed: Testbed) -> Figures:
+    """Appends 100 random bytes every 10 ms, and times each until `get --follow` returns it."""
+    agent = Agent(open_route(testbed, "packet", {"paths": MODEMS}),
+                  '[[rule]]\npattern = "*.log"\nfollow = true\n')
+    server = agent.route.server
+    record_size, record_count, interval_s = 100, 3000, 0.01
+    with (agent.spool / "engine.log").open("wb", buffering=0) as writer:
+        writer.write(b"#")
+        agent.start()
+        agent.wait_for_commit()
+        reader = testbed.start_haul("get", *server.get_admin_arguments(), "--truck", DEFAULT_TRUCK,
+                                    "--follow", "engine.log", namespace=server.namespace)
+        start_bytes = sum(agent.get_link_bytes().values())
+        write_times: list[float] = []
+        delays: list[float] = []
+        start_time = time.monotonic()
+        while len(delays) < record_count and reader.is_running():
+            now = time.monotonic()
+            if len(write_times) < min(record_count, (now - start_time) / interval_s):
+                writer.write(os.urandom(record_size))
+                write_times.append(now)
+            read_count = reader.stdout_path.stat().st_size // record_size
+            delays += [now - write_time for write_time in write_times[len(delays):read_count]]
+            time.sleep(interval_s / 4)
+    if reader.stdout_path.read_bytes() != (agent.spool / "engine.log").read_bytes():
+        sys.exit(f"the followed bytes differ: {reader.describe()}")
+    link_bytes = sum(agent.get_link_bytes().values()) - start_bytes
+    return {"median_s": statistics.median(delays), "p99_s": statistics.quantiles(delays, n=100)[-1],
+            "overhead_percent": 100 * (link_bytes / (record_size * record_count) - 1)}
+
+
+def measure_first_commit(testbed: Testbed) -> Figures:
+    """An 8 GB file. strace delays each read of 256 KiB as a card of 50 MB/s would."""
+    agent = Agent(open_route(testbed, "packet", {"paths": MODEMS}))
+    path = agent.add_file("video.mp4", 20_000_000)
+    os.truncate(path, 8_000_000_000)
+    os.utime(path, (time.time() - 60,) * 2)
+    start_time = time.monotonic()
+    agent.start(wrapper=["strace", "-D", "-f", "--seccomp-bpf", "-o", os.devnull, "-P", path,
+                         "-e", "trace=pread64", "-e", f"inject=pread64:delay_enter={2**18 // 50}"])
+    agent.wait_for_commit()
+    return {"first_commit_s": time.monotonic() - start_time}
+
+
+def measure_mixed_queue(testbed: Testbed, workload_name: str) -> Figures:
+    """The workload's bytes as one file of `haul send`, and as a queue of files of 2 kB to 8 MB."""
+    workload = REPOSITORY_ROOT / "workloads" / f"{workload_name}.json"
+    single_file = run_workload(testbed, workload, "packet")
+    if not single_file.is_intact:
+        sys.exit(f"failed: {single_file.client.describe()}")
+    agent = Agent(open_route(testbed, "packet", workload))
+    generator = random.Random(1)
+    remaining_size = single_file.workload["upload_bytes"]
+    while remaining_size > 0:
+        size = min(remaining_size, int(2000 * 4000**generator.random()))
+        agent.add_file(str(remaining_size), size)
+        remaining_size -= size
+    assert agent.route.emulator is not None
+    agent.start("--once").wait(600)
+    agent_s = time.monotonic() - agent.route.emulator.get_start_time()
+    verify_hashes(agent)
+    return {"file_count": len(agent.hashes), "send_s": single_file.seconds, "agent_s": agent_s,
+            "ratio": agent_s / single_file.seconds}
+
+
 SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
     "backlog-1": lambda testbed: measure_backlog(testbed, 1),
     "backlog-10000": lambda testbed: measure_backlog(testbed, 10_000),
     "backlog-100000": lambda testbed: measure_backlog(testbed, 100_000),
     "cpu": lambda testbed: measure_cpu(testbed, [*MODEMS, WIFI]),
     "cpu-depot": lambda testbed: measure_cpu(testbed, [WIFI | {"rate_mbit": 150, "rtt_ms": 2}]),
+    "first-commit": measure_first_commit,
+    "freshness": measure_freshness,
+    **{f"mixed-{name}": functools.partial(measure_mixed_queue, workload_name=name)
+       for name in ("clean", "driving", "shallow_wifi", "stripped_clean")},
     "idle": measure_idle_traffic,
     "incident": measure_incident,
     "wifi-return": measure_wifi_return,
