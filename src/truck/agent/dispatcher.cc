@@ -54,7 +54,9 @@ TimePoint Dispatcher::update_transfers() {
 bool Dispatcher::update_transfer(Transfer& transfer) {
   if (updates_all_ || transfer.get_next_deadline() <= context_.now) {
     const QueuedFile& file = transfer.get_file();
-    if (!transfer.get_outcome() && context_.jobs.is_stalled(file.stat.device)) {
+    // A file that has left the spool could not be opened again.
+    if (!transfer.get_outcome() && transfer.is_in_spool() &&
+        context_.jobs.is_stalled(file.stat.device)) {
       transfer.fail({ErrorCause::kTimeout, "its file system does not respond"});
     }
     transfer.update(is_paused() ? nullptr : &lanes_.get_lane(file.get_class(context_.now)));
@@ -122,8 +124,8 @@ void Dispatcher::cancel_transfer(const std::string& path) {
   });
 }
 
-std::vector<const Transfer*> Dispatcher::list_transfers() const {
-  std::vector<const Transfer*> transfers;
+std::vector<Transfer*> Dispatcher::list_transfers() const {
+  std::vector<Transfer*> transfers;
   transfers.reserve(get_transfer_count());
   for (const auto& transfer : followed_transfers_) transfers.push_back(transfer.get());
   for (const auto& [path, transfer] : transfers_) transfers.push_back(transfer.get());

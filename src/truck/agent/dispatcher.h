@@ -29,7 +29,7 @@ class Dispatcher {
   void cancel_transfer(const std::string& path);
   void handle_scan_end() { has_scanned_spool_ = true; }
 
-  [[nodiscard]] std::vector<const Transfer*> list_transfers() const;
+  [[nodiscard]] std::vector<Transfer*> list_transfers() const;
   [[nodiscard]] std::size_t get_transfer_count() const {
     return transfers_.size() + followed_transfers_.size();
   }

@@ -78,7 +78,11 @@ bool FollowedTransfer::admit_file() {
 }
 
 void FollowedTransfer::identify_file() {
-  if (const std::optional<std::uint64_t> number = find_record()) {
+  std::optional<std::uint64_t> number = find_record();
+  for (; number && !has_head(context_.instances.get_record(*number)); number = find_record()) {
+    leave_record_to_copy(*number);
+  }
+  if (number) {
     claim_record(*number);
   } else if (!file_.is_original && !identify_copy()) {
     return;
@@ -120,11 +124,8 @@ bool FollowedTransfer::identify_copy() {
 
 void FollowedTransfer::update_head() {
   const Buffer& head = monitor_.get_inspection().head;
-  const Buffer& recorded_head = get_record().head;
-  if (rewrite_ || head == recorded_head) return;
-  if (std::ranges::mismatch(recorded_head, head).in1 != recorded_head.end()) {
-    return handle_rewrite();
-  }
+  if (rewrite_ || head == get_record().head) return;
+  if (!has_head(get_record())) return handle_rewrite();
   context_.store.edit_record(get_record().number).head = head;
 }
 
@@ -135,11 +136,20 @@ void FollowedTransfer::handle_rewrite() {
   // Otherwise a rotated file may merely have reused the inode number or the path of the record.
   const bool is_same_instance = is_copy_ || has_confirmed_content();
   if (is_rotated() && is_same_instance) return restart_version();
-  context_.store.edit_record(get_record().number).is_truncated = true;
+  leave_record_to_copy(get_record().number);
   release_record();
   first_path_ = get_path();
   file_.is_original = false;
   start_time_ = context_.now;
+}
+
+bool FollowedTransfer::has_head(const FileRecord& record) const {
+  return std::ranges::mismatch(record.head, monitor_.get_inspection().head).in1 ==
+         record.head.end();
+}
+
+void FollowedTransfer::leave_record_to_copy(std::uint64_t number) {
+  context_.store.edit_record(number).is_truncated = true;
   observer_.request_scan();
 }
 

@@ -39,6 +39,8 @@ class FollowedTransfer final : public Transfer {
   // undecided.
   bool identify_copy();
   void update_head();
+  [[nodiscard]] bool has_head(const FileRecord& record) const;
+  void leave_record_to_copy(std::uint64_t number);
   [[nodiscard]] bool has_rewrite_ended(const Rewrite& rewrite) const;
   [[nodiscard]] bool is_closed_for(Duration duration) const;
 

@@ -188,6 +188,11 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
       context_.store.get_state().truck.format1_change_time_ns != format1_change_time_ns_) {
     context_.store.edit_truck_state().format1_change_time_ns = format1_change_time_ns_;
   }
+  for (Transfer* transfer : dispatcher_.list_transfers()) {
+    QueuedFile file = transfer->get_file();
+    apply_age(transfer->get_path(), file);
+    transfer->set_policy_deadline(file.deadline);
+  }
   dispatcher_.handle_scan_end();
   space_keeper_.handle_scan_end();
   pruner_.handle_scan_end(result.start_time);

@@ -17,7 +17,7 @@ std::string_view describe_lane(const Lane& lane, const upload::ClientStatus& cli
 }  // namespace
 
 AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
-                            const std::vector<const Transfer*>& transfers, const LaneSet& lanes) {
+                            const std::vector<Transfer*>& transfers, const LaneSet& lanes) {
   const TruckState& truck = context.store.get_state().truck;
   AgentStatus status{.is_paused = truck.is_paused,
                      .backlog_bytes = backlog.get_unsaved_bytes(),

@@ -9,6 +9,6 @@ namespace haul::agent {
 
 // Everything but the truck's name, the links, the saved files and the last error.
 AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
-                            const std::vector<const Transfer*>& transfers, const LaneSet& lanes);
+                            const std::vector<Transfer*>& transfers, const LaneSet& lanes);
 
 }  // namespace haul::agent

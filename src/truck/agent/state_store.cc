@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kWriteInterval = 1s;
 // An unwritable state restarts the running uploads, so a brief failure must not count as one.
 constexpr unsigned kWriteRetryCount = 5;
+constexpr Duration kWriteTimeout = 45s;
 
 }  // namespace
 
@@ -62,12 +63,16 @@ StateStore::SyncRequest StateStore::request_sync(SyncHandler handler) {
 
 void StateStore::process(TimePoint now) {
   if (write_result_) finish_write(now, *std::exchange(write_result_, std::nullopt));
+  if (now >= write_deadline_)
+    mark_unwritable({ErrorCause::kTimeout, "the state directory does not respond"});
   if (write_error_) call_handlers(requests_.size(), make_unexpected(*write_error_));
-  if (now >= get_write_time()) start_write();
+  if (now >= get_write_time()) start_write(now);
 }
 
 TimePoint StateStore::get_next_deadline() const {
-  return write_result_ || (write_error_ && !requests_.empty()) ? TimePoint{} : get_write_time();
+  return write_result_ || (write_error_ && !requests_.empty())
+             ? TimePoint{}
+             : std::min(get_write_time(), write_deadline_);
 }
 
 TimePoint StateStore::get_write_time() const {
@@ -101,9 +106,10 @@ StateUpdate StateStore::take_update(bool is_snapshot) {
   return update;
 }
 
-void StateStore::start_write() {
+void StateStore::start_write(TimePoint now) {
   const bool is_snapshot = journal_->needs_snapshot();
   is_writing_ = true;
+  write_deadline_ = now + kWriteTimeout;
   covered_request_count_ = requests_.size();
   jobs_.submit_job(
       [journal = journal_, update = take_update(is_snapshot), is_snapshot,
@@ -116,6 +122,7 @@ void StateStore::start_write() {
 
 void StateStore::finish_write(TimePoint now, const Expected<>& result) {
   is_writing_ = false;
+  write_deadline_ = kNever;
   last_write_time_ = now;
   if (result) {
     if (std::exchange(write_error_, std::nullopt)) spdlog::info("the state is writable again");
@@ -125,10 +132,16 @@ void StateStore::finish_write(TimePoint now, const Expected<>& result) {
   has_changes_ = true;
   if (remaining_retry_count_ > 0) {
     --remaining_retry_count_;
-  } else if (!std::exchange(write_error_, result.error())) {
-    spdlog::error("uploading without state, so link usage will not survive a restart: {}",
-                  result.error().message);
+  } else {
+    mark_unwritable(result.error());
   }
+}
+
+void StateStore::mark_unwritable(const Error& error) {
+  write_deadline_ = kNever;
+  if (std::exchange(write_error_, error)) return;
+  spdlog::error("uploading without state, so link usage will not survive a restart: {}",
+                error.message);
 }
 
 void StateStore::call_handlers(std::size_t count, const Expected<>& result) {

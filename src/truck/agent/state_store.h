@@ -49,7 +49,8 @@ class StateStore final : public Task {
  private:
   [[nodiscard]] TimePoint get_write_time() const;
   StateUpdate take_update(bool is_snapshot);
-  void start_write();
+  void start_write(TimePoint now);
+  void mark_unwritable(const Error& error);
   void finish_write(TimePoint now, const Expected<>& result);
   void call_handlers(std::size_t count, const Expected<>& result);
 
@@ -65,6 +66,7 @@ class StateStore final : public Task {
   std::vector<std::weak_ptr<SyncHandler>> requests_;
   std::size_t covered_request_count_ = 0;  // By the running write.
   bool is_writing_ = false;
+  TimePoint write_deadline_ = kNever;
   std::optional<Expected<>> write_result_;
   std::optional<TimePoint> last_write_time_;
   unsigned remaining_retry_count_ = 0;

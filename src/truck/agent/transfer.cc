@@ -12,6 +12,7 @@ constexpr Duration kWriterPollInterval = 2s;
 constexpr std::uint8_t kMaxFailureCount = 16;
 constexpr Duration kMaxExtendedSettleTime = 1min;
 constexpr unsigned kMaxForeignVersionCount = 3;
+constexpr unsigned kMaxRemovalAttemptCount = 8;
 
 }  // namespace
 
@@ -130,6 +131,7 @@ void Transfer::handle_inspection(const Expected<>& result) {
       !is_unmodified(inspection.version.stat, file_.stat)) {
     ++late_change_count_;
   }
+  if (file_.stat != inspection.version.stat) removal_attempt_count_ = 0;
   file_.stat = inspection.version.stat;
   file_.observation_time = monitor_.get_version_time();
   file_.modification_time = monitor_.get_modification_time();
@@ -290,6 +292,10 @@ void Transfer::handle_foreign_version(const Error& error) {
 void Transfer::start_removal() {
   const Inspection& inspection = monitor_.get_inspection();
   if (!inspection.path) return forget_file();
+  if (++removal_attempt_count_ > kMaxRemovalAttemptCount) {
+    return retain_file(
+        {ErrorCause::kFailed, fmt::format("it cannot be checked in {}", kQuarantineName)});
+  }
   phase_ = Phase::kRemoving;
   removal_request_ =
       context_.remover.remove_file({*inspection.path, inspection.version, monitor_.get_file()},

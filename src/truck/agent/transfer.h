@@ -39,6 +39,7 @@ class Transfer {
   void request_update();
   // `path` is the file's, or leads to it; `stat` is empty if it leads to no file.
   virtual void handle_observation(const std::string& path, const std::optional<FileStat>& stat);
+  void set_policy_deadline(TimePoint deadline) { file_.deadline = deadline; }
   // Returns the file to the backlog, to be tried again after a backoff.
   void fail(const Error& error);
 
@@ -116,6 +117,7 @@ class Transfer {
   std::uint64_t committed_offset_ = 0;
   unsigned late_change_count_ = 0;  // Changes of a file that had counted as finished.
   unsigned foreign_version_count_ = 0;
+  unsigned removal_attempt_count_ = 0;  // With the present stat.
   TimePoint inspection_time_;
   TimePoint last_inspection_time_;  // Its start.
   TimePoint deadline_;
