@@ -99,6 +99,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No replica has the bytes that {{ $labels.instance }} needs for a repair."
+      - alert: HaulTrucksWithoutQuorum
+        expr: haul_cluster_unavailable_partitions > 0 and haul_ready == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches at most one replica of {{ $value }} partitions, whose trucks wait."
+      - alert: HaulServerUnreachable
+        expr: haul_cluster_unreachable_servers > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from {{ $value }} servers, so new files have two copies."
+      - alert: HaulServerDegraded
+        expr: rate(haul_cluster_redirections_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slower than its peers and keeps redirecting trucks."
       - alert: HaulEtcdUnreachable
         expr: haul_cluster_etcd_reachable == 0
         for: 10m

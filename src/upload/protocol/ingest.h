@@ -26,7 +26,7 @@ struct ReserveRequest {
   std::uint64_t recorded_epoch = 0;  // The reserved epoch is higher.
 };
 
-// Several writers of one version may overlap. The request may wait for admission.
+// Several writers of one version may overlap.
 struct OpenRequest {
   upload::VersionKey key;   // The name is not empty, and the upload id not all zeros.
   upload::Ordinal ordinal;  // Assigned.
@@ -48,8 +48,7 @@ struct AppendRequest {
   std::optional<Sha256State> base_state;
 };
 
-// Follows the last append, and may precede OpenedReply. If appends were discarded, it takes effect
-// once they have been repeated.
+// Follows the last append, and may precede OpenedReply.
 struct SealRequest {
   upload::Seal seal;
   std::int64_t modification_time_ns = 0;  // If later than in OpenRequest.
