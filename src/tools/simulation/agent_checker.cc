@@ -16,14 +16,11 @@ bool has_started_with(const FileInstance& instance, const upload::Seal& seal) {
 
 }  // namespace
 
-void AgentChecker::handle_open(const ingest::OpenRequest& open) {
+void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
   auto& uploads = world_.get_history().uploads;
-  const auto [entry, is_new] =
-      attempts_.try_emplace({open.ordinal, open.key}, Attempt{uploads.size()});
-  if (!is_new) return;
   if (!world_.get_files().has_stream(open.key)) keys_.push_back(open.key);
   world_.get_files().add_stream(open.key);
-  auto& instances = entry->second.instances;
+  auto& instances = (attempts_[{open.ordinal, open.key}] = {uploads.size()}).instances;
   for (const FileInstance& instance : spool_.get_instances()) {
     if (instance.names.contains(open.key.name) &&
         instance.modification_times_ns.contains(open.modification_time_ns)) {
@@ -36,9 +33,15 @@ void AgentChecker::handle_open(const ingest::OpenRequest& open) {
   }
   uploads.push_back({.interval = {instances.empty() ? TimePoint() : instances.front()->appeared_at},
                      .version = to_version(open.key),
-                     .size = open.expected_sha256 ? open.expected_size : kUnsealedSizeBound,
-                     .sha256 = open.expected_sha256 ? to_hex(*open.expected_sha256) : "",
+                     .size = kUnsealedSizeBound,
                      .instance_number = 0});
+}
+
+void AgentChecker::handle_open(const ingest::OpenRequest& open) {
+  if (!attempts_.contains({open.ordinal, open.key})) add_attempt(open);
+  if (!open.expected_sha256) return;
+  const Attempt& attempt = attempts_.at({open.ordinal, open.key});
+  world_.get_history().uploads[attempt.history_index].sha256 = to_hex(*open.expected_sha256);
 }
 
 void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& seal) {

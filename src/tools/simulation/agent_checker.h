@@ -36,6 +36,8 @@ class AgentChecker final : public StreamObserver {
   };
   using AttemptKey = std::pair<upload::Ordinal, upload::VersionKey>;
 
+  void add_attempt(const ingest::OpenRequest& open);
+
   World& world_;
   const SimulatedSpool& spool_;
   std::string truck_;

@@ -93,8 +93,9 @@ void SimulatedOperator::list_page(catalog::Catalog& catalog,
   catalog.list_uploads(state->query, [this, state, &catalog](Expected<catalog::ListPage> page) {
     if (page) {
       for (const catalog::CatalogEntry& entry : page->entries) {
+        const bool has_final_size = entry.is_complete() || world_.get_files().find_file(entry.key);
         state->record.entries.push_back(
-            {to_version(entry.key), entry.sha256 ? std::optional(entry.size) : std::nullopt,
+            {to_version(entry.key), has_final_size ? std::optional(entry.size) : std::nullopt,
              entry.committed_offset, entry.is_complete(), entry.is_replicated});
       }
       state->query.after = page->next;
