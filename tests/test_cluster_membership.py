@@ -1,6 +1,7 @@
 """Map changes through a real etcd, and its loss."""
 
 import json
+import shutil
 import time
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from harness import wait_until
 from harness.etcd import Etcd
 from harness.local_cluster import LocalCluster
+from harness.ports import reserve_port
 
 TRUCK_COUNT = 8
 REPLICATED_BYTES = 3 * TRUCK_COUNT * 50_000
@@ -146,13 +148,13 @@ def test_server_rewrites_an_epoch_that_etcd_reverts_during_a_handoff(testbed, et
     cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
     drained, finished, _, gaining = cluster.servers
     key = f"/haul/servers/{finished['name']}/epoch"
-    old_epoch = wait_until(lambda: etcd.read_value(key).lstrip("0"), "the first epoch")
-    new_epoch = str(int(old_epoch) + 1)
+    wait_until(lambda: etcd.read_value(key).startswith("1 "), "the first epoch")
+    old_report = etcd.read_value(key)
     with cluster.pause_server(gaining):
         assert change_map(etcd, "drain", drained["name"], "--timeout", 1).returncode == 75
-        wait_until(lambda: etcd.read_value(key) == new_epoch, "the new epoch")
-        etcd.replace_value(key, old_epoch)
-        wait_until(lambda: etcd.read_value(key) == new_epoch, "the rewritten epoch", 20)
+        wait_until(lambda: etcd.read_value(key).startswith("2 "), "the new epoch")
+        etcd.replace_value(key, old_report)
+        wait_until(lambda: etcd.read_value(key).startswith("2 "), "the rewritten epoch", 20)
     wait_until(lambda: read_states(etcd)[drained["name"]] == "drained", "the end of the handoff")
 
 
@@ -194,3 +196,58 @@ def test_operator_declares_a_server_lost_after_another_has_restarted(testbed, et
                "the removal")
     cluster.wait_for_stored_bytes([restarted, *others], REPLICATED_BYTES)
     cluster.check_saved_files(restarted)
+
+
+def test_disk_of_another_cluster_is_refused_and_writes_nothing_to_etcd(testbed, etcd):
+    other_etcd = Etcd(testbed)
+    other_cluster = LocalCluster(testbed, 4, "--etcd", other_etcd.url)
+    assert change_map(other_etcd, "drain", other_cluster.servers[3]["name"]).returncode == 0
+    other_cluster.kill_server(other_cluster.servers[0])
+    cluster = LocalCluster(testbed, 3, "--etcd", etcd.url)
+    restored, entry, _ = cluster.servers
+    cluster.save_files(entry, TRUCK_COUNT)
+    wait_until(lambda: "cluster_id" in etcd.read_value("/haul/map"), "the cluster id")
+    stored_map = etcd.read_value("/haul/map")
+
+    cluster.kill_server(restored)
+    shutil.rmtree(restored["data_dir"])
+    shutil.copytree(other_cluster.servers[0]["data_dir"], restored["data_dir"])
+    testbed.start_process(restored["name"], restored["command"])
+    wait_until(lambda: "the cluster map has cluster_id" in json.dumps(cluster.read_status(restored)),
+               "the refusal")
+    assert cluster.run_admin(restored, "list").returncode == 75
+    wait_until(lambda: "missing" in change_map(etcd, "show").stdout, "the end of its lease")
+    assert etcd.read_value("/haul/map") == stored_map
+    cluster.check_saved_files(entry)
+
+
+def restart_at_another_peer_address(cluster, server):
+    cluster.kill_server(server)
+    address = f"127.0.0.1:{reserve_port()}"
+    command = [address if argument == server["peer"] else argument for argument in server["command"]]
+    assert address in command
+    server.update(peer=address, pid=cluster.testbed.start_process(server["name"], command).pid)
+    wait_until(lambda: cluster.read_status(server), "its status")
+
+
+def test_add_changes_the_addresses_of_every_member(testbed, etcd):
+    cluster = LocalCluster(testbed, 3, "--etcd", etcd.url)
+    cluster.save_files(cluster.servers[0], TRUCK_COUNT)
+    for server in cluster.servers:
+        restart_at_another_peer_address(cluster, server)
+    for server in cluster.servers:
+        assert add_server(etcd, server).returncode == 0
+    wait_until(lambda: all(cluster.read_status(server)["ready"] for server in cluster.servers),
+               "readiness")
+    cluster.check_saved_files(cluster.servers[0])
+
+
+def test_running_server_that_its_peers_cannot_reach_is_replaced(testbed, etcd):
+    cluster = LocalCluster(testbed, 4, "--etcd", etcd.url,
+                           config='[cluster]\nreplacement_timeout = "3s"\n')
+    isolated, *others = cluster.servers
+    cluster.save_files(isolated, TRUCK_COUNT)
+    restart_at_another_peer_address(cluster, isolated)
+    wait_until(lambda: read_states(etcd)[isolated["name"]] == "drained", "the replacement")
+    assert not cluster.read_status(isolated)["ready"]
+    cluster.wait_for_stored_bytes(others, REPLICATED_BYTES)

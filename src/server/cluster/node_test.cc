@@ -185,6 +185,13 @@ TEST(NodeTest, OneFullDiskIsToleratedAndTwoRefuse) {
   EXPECT_FALSE(failure.should_reopen);
 }
 
+TEST(NodeTest, EmptyFileCompletesBesideAReplicaThatRefusesIt) {
+  TestCluster cluster;
+  cluster.get_disk(1).get_conditions().sync_latency = 500ms;
+  cluster.get_disk(2).get_conditions().write_failure_probability = 1;
+  EXPECT_TRUE(cluster.upload_file(0, make_test_file("empty", 0)).is_completed);
+}
+
 TEST(NodeTest, OversizedUploadIsRefusedPermanently) {
   TestCluster cluster({.store = {.max_upload_bytes = 1000}});
   const WriterLog log = cluster.upload_file(0, make_test_file("file", 1001));

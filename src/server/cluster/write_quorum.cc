@@ -33,8 +33,8 @@ bool WriteQuorum::is_completed() const {
 bool WriteQuorum::is_forked() const {
   bool has_difference = false;
   visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {
-    has_difference |=
-        left.held_size == right.held_size && left.prefix_digest != right.prefix_digest;
+    has_difference |= left.held_size > 0 && left.held_size == right.held_size &&
+                      left.prefix_digest != right.prefix_digest;
   });
   return has_difference;
 }
