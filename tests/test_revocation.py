@@ -45,7 +45,7 @@ def test_older_or_empty_list_undoes_no_revocation(testbed):
 
 
 def test_revocation_reaches_running_stopped_and_wiped_servers(testbed):
-    informed, running, stopped = start_monitored_cluster(testbed)
+    informed, running, stopped = start_monitored_cluster(testbed, is_routable=False)
     client = running.start_slow_send()
     testbed.get_credentials("operator")
     stopped.process.kill()

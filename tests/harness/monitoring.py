@@ -108,12 +108,17 @@ class MonitoredServer(Server):
                    .wait_for_event("completed")["sha256"])
 
 
-def start_monitored_cluster(testbed: Testbed, config: str = "") -> list[MonitoredServer]:
-    """Returns three ready servers with a fixed map."""
+def start_monitored_cluster(testbed: Testbed, config: str = "",
+                            is_routable: bool = True) -> list[MonitoredServer]:
+    """Returns three ready servers with a fixed map.
+
+    Without `is_routable`, the map has unused ports, so a truck keeps the address that it is given.
+    """
     ports = {f"server-{number}": reserve_port() for number in (1, 2, 3)}
     map_path = testbed.make_path("map.json")
     map_path.write_text(json.dumps({"servers": [
-        {"name": name, "listen": f"127.0.0.1:{port}", "peer": f"127.0.0.1:{reserve_port()}"}
+        {"name": name, "listen": f"127.0.0.1:{port if is_routable else reserve_port()}",
+         "peer": f"127.0.0.1:{reserve_port()}"}
         for name, port in ports.items()]}))
     servers = [MonitoredServer(testbed, config, "--cluster-map", map_path, name=name, port=port)
                for name, port in ports.items()]

@@ -1,5 +1,6 @@
 #include "server/service/metrics.h"
 
+#include <absl/strings/str_replace.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 #include <sys/resource.h>
@@ -51,10 +52,11 @@ prometheus::MetricFamily make_family(const std::string& name, const std::string&
       name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge};
 }
 
-void add_sample(prometheus::MetricFamily& family, Labels labels, std::uint64_t value) {
+void add_sample(prometheus::MetricFamily& family, Labels labels, std::uint64_t value,
+                double scale = 1) {
   prometheus::ClientMetric& sample = family.metric.emplace_back();
   sample.label = std::move(labels);
-  sample.counter.value = sample.gauge.value = static_cast<double>(value);
+  sample.counter.value = sample.gauge.value = static_cast<double>(value) * scale;
 }
 
 // A truck may repeat a label, which Prometheus would refuse as a duplicate series.
@@ -233,11 +235,13 @@ std::string format_prometheus_text(const admin::ServerStatus& status, const Truc
   std::vector<prometheus::MetricFamily> families{make_family("build_info", "Always 1.")};
   add_sample(families.back(), {{"server", status.name}, {"version", status.version}}, 1);
   for (const admin::Metric& metric : status.metrics) {
-    families.push_back(make_family(metric.name, metric.help));
+    // Metrics are integers, but Prometheus expects base units.
+    const std::string name = absl::StrReplaceAll(metric.name, {{"_microseconds", "_seconds"}});
+    families.push_back(make_family(name, metric.help));
     for (const auto& [label_value, value] : metric.samples) {
       add_sample(families.back(),
                  metric.label_name.empty() ? Labels{} : Labels{{metric.label_name, label_value}},
-                 value);
+                 value, name == metric.name ? 1 : 1e-6);
     }
   }
   TruckFamilies truck;
