@@ -5,6 +5,7 @@
 
 #include "admin/client/download.h"
 #include "admin/client/report.h"
+#include "server/api/http_server.h"
 #include "server/service/admin_service.h"
 #include "transport/tls/authority/authority.h"
 
