@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   map->partition_count = 16;
   const cluster::Placement placement(*map);
   for (const cluster::ReplicaSet& replicas : placement.get_partitions()) {
-    for (const cluster::ServerId server : replicas.list_sources(1)) {
+    for (const cluster::ServerId server : replicas.list_sources()) {
       HAUL_CHECK(placement.find_server(server) != nullptr);
     }
   }

@@ -62,10 +62,11 @@ void recover_store(Decoder input) {
     apply_damage(disk.get_file_system(), damage);
   }
   SyncedState state(disk);
-  for (const SeededFile* file : simulation.get_world().get_files().list_files()) {
-    const SyncedPrefix prefix = state.find_prefix(*file);
+  const FileLibrary& files = simulation.get_world().get_files();
+  for (const upload::VersionKey& key : files.list_keys()) {
+    const SyncedPrefix prefix = state.find_prefix(files, key);
     HAUL_CHECK(!prefix.ends_at_wrong_bytes);
-    HAUL_CHECK(damage_count > 0 || prefix.covers({file->get_identity().size, true}));
+    HAUL_CHECK(damage_count > 0 || prefix.covers({files.find_file(key)->get_seal().size, true}));
   }
 }
 

@@ -35,7 +35,9 @@ SyncedPrefix SyncedState::find_prefix(const FileLibrary& files, const upload::Ve
   while (offset < stored_size) {
     const auto data =
         await_result<SharedBytes>([&](auto callback) { store_->read_copy(key, offset, callback); });
-    if (!data || !files.has_bytes(key, offset, data->view)) break;
+    if (!data) break;
+    if (!files.has_bytes(key, offset, data->view))
+      return {offset, record->state.is_complete(), true};
     offset += data->size();
   }
   return {offset, record->state.is_complete()};

@@ -13,6 +13,7 @@ namespace haul::simulation {
 struct SyncedPrefix {
   std::uint64_t size = 0;    // Of the leading bytes that can be read and are right.
   bool is_complete = false;  // A completion is recorded, whether or not all bytes are there.
+  bool ends_at_wrong_bytes = false;
 
   [[nodiscard]] std::string to_string() const {
     return std::to_string(size) + (is_complete ? " (complete)" : "");
