@@ -103,7 +103,7 @@ def test_quota_follows_a_link_that_changes_its_name(testbed):
     agent.wait_until_empty()
     assert int(namespace.run_command("cat", "/sys/class/net/eth1/statistics/tx_bytes")) < 10_000
     assert {link["name"]: link["metered"] for link in agent.run_control()["links"]} == {
-        "eth0": True, "eth1": False, "wwan0": True}
+        "eth0": True, "eth1": False, "eth2": True}
 
 
 def test_status_explains_each_link(testbed):

@@ -141,7 +141,8 @@ def test_file_keeps_its_completion_when_the_agent_dies_during_its_removal(testbe
     agent = Agent(open_route(testbed))
     for system_call in ("renameat,renameat2", "unlinkat"):
         agent.add_file(system_call, 1000)
-        agent.start(wrapper=inject_fault(system_call, "signal=KILL")).wait()
+        agent.start(wrapper=[*inject_fault(system_call, "signal=KILL"),
+                             "--trace-path", agent.spool / ".haul-removing"]).wait()
         versions = agent.list_versions()
         assert versions[-1]["name"] == system_call and agent.list_files()
         assert agent.start("--once").wait() == 0, agent.process.describe()
