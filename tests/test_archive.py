@@ -43,9 +43,7 @@ def test_the_scrub_reports_a_loss_until_the_object_is_restored(testbed, target, 
     [key], [path] = target.list_keys(), files
     target.delete_object(key)
     tier.wait_for_metric("archive_lost_uploads", server_count)
-    tier.kill()
-    tier.config_path.write_text(make_config(target))
-    tier.start()
+    tier.restart_with_config(make_config(target))
     assert tier.sum_metric("archive_lost_uploads") == server_count
     result = run_get(tier.servers[0], "clip")
     assert result.returncode == 1 and key in result.stderr
@@ -166,9 +164,7 @@ def test_uploads_after_the_loss_of_a_disk_survive_a_rebuild(testbed, has_backup)
         backup.rename(server.data_directory)
     tier.start()
     files = export_files(tier, {"resent": 1000, "log": 2000})
-    tier.kill()
-    tier.config_path.write_text(make_config(target, "rebuild_index = true"))
-    tier.start()
+    tier.restart_with_config(make_config(target, "rebuild_index = true"))
     check_downloads(server, files)
 
 

@@ -11,9 +11,10 @@ import pytest
 from harness import wait_until
 from harness.export_checks import (check_downloads, check_target, make_config, wait_for_eviction,
                                    write_files)
-from harness.export_targets import DirectoryTarget, S3Target, WebhookReceiver
+from harness.export_targets import BUCKET, PREFIX, DirectoryTarget, S3Target, WebhookReceiver
 from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.namespaces import run_checked
+from harness.s3_stub import S3Stub, make_error
 
 # Three parts of 5 MiB at most.
 MULTIPART_SIZE = 11_000_000
@@ -49,14 +50,19 @@ def test_exports_each_file_once_and_serves_it_after_eviction(testbed, target, se
     tier.kill()
     tier.start()
     tier.send_files(files)
-    assert tier.sum_metric("stored_bytes") == 0
+    # Only the bytes that the truck sent before the answer to its open were stored again.
+    wait_for_eviction(tier)
+    assert tier.sum_metric("committed_bytes_total") < server_count * MULTIPART_SIZE / 2
+    assert tier.sum_metric("exported_objects_total") == 0
     check_target(target, tier.servers[-1], files)
     check_downloads(tier.servers[-1], files)
 
 
 def test_keeps_the_copy_while_s3_is_down(testbed, s3):
-    s3.process.kill()
     tier = IngestTier(testbed, make_config(s3))
+    s3.process.kill()
+    tier.kill()
+    tier.start()
     server = tier.servers[0]
     files = write_files(testbed, {"front.mp4": MULTIPART_SIZE})
     tier.send_files(files)
@@ -79,7 +85,8 @@ def test_keeps_the_copy_while_s3_is_down(testbed, s3):
 @pytest.mark.parametrize("setting, cause", [({"secret_access_key": "wrong-secret"}, "Signature"),
                                             ({"bucket": "absent"}, "NoSuchBucket")])
 def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, setting, cause):
-    tier = IngestTier(testbed, s3.get_config(**setting))
+    tier = IngestTier(testbed, "")
+    tier.restart_with_config(s3.get_config(**setting))
     tier.wait_for_warning(cause)
     files = write_files(testbed, {"log": 1000})
     tier.send_files(files)
@@ -93,13 +100,12 @@ def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, 
 
 def test_verifies_the_certificate_of_the_s3_server(testbed):
     s3 = S3Target(testbed, uses_tls=True)
-    tier = IngestTier(testbed, s3.get_config())
+    tier = IngestTier(testbed, "")
+    tier.restart_with_config(s3.get_config())
     files = write_files(testbed, {"log": 1000})
     tier.send_files(files)
     tier.wait_for_warning("certificate")
-    tier.kill()
-    tier.config_path.write_text(s3.get_config() + f'ca_file = "{s3.certificate_path}"\n')
-    tier.start()
+    tier.restart_with_config(s3.get_config() + f'ca_file = "{s3.certificate_path}"\n')
     wait_for_eviction(tier)
     check_target(s3, tier.servers[0], files)
 
@@ -204,7 +210,7 @@ def test_get_fails_if_the_exported_object_was_altered(testbed, target):
     tier.send_files(write_files(testbed, {"log": 1000}))
     wait_for_eviction(tier)
     [key] = target.list_keys()
-    for content, cause in ((bytes(1000), "SHA-256"), (bytes(10), "too short")):
+    for content, cause in ((bytes(1000), "SHA-256"), (bytes(10), "has 10 bytes")):
         target.replace_object(key, content)
         result = tier.servers[0].run_admin("get", "--truck", "truck-1", "log")
         assert result.returncode == 1
@@ -308,13 +314,15 @@ def test_rebuilds_the_index_after_every_disk_is_lost(testbed, target, server_cou
     assert {event["sha256"] for event in webhook.accepted_events} == set(versions[1].values())
 
 
-def test_a_cluster_is_unavailable_until_one_server_has_rebuilt_the_index(testbed, s3):
+def test_a_cluster_is_unavailable_until_one_server_has_rebuilt_the_index(testbed):
+    s3 = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(s3), 4)
     files = write_files(testbed, {"log": 1000})
     tier.send_files(files)
     wait_for_eviction(tier)
     tier.kill()
-    s3.process.kill()
+    s3.intercept_request = lambda request: (
+        make_error(503, "SlowDown") if request.key.startswith(".haul/index/") else None)
     for server in tier.servers:
         shutil.rmtree(server.data_directory)
     tier.config_path.write_text(make_config(s3, "rebuild_index = true"))
@@ -328,7 +336,7 @@ def test_a_cluster_is_unavailable_until_one_server_has_rebuilt_the_index(testbed
         assert server.run_admin("list").returncode == 75
     assert tier.start_send(files).wait() == 75
 
-    s3.start()
+    s3.intercept_request = lambda request: None
     for server in tier.servers:
         wait_until(lambda: read_status(server)["ready"], "the end of the rebuild")
         check_downloads(server, files)
@@ -340,6 +348,13 @@ def test_rebuilds_from_more_manifests_than_one_s3_listing_holds(testbed, s3):
     wait_for_eviction(tier)
     tier.kill()
     shutil.rmtree(tier.servers[0].data_directory)
+    # Manifests hold many uploads, so a full page of copies of the first one precedes them.
+    first_key = s3.client.list_objects_v2(
+        Bucket=BUCKET, Prefix=PREFIX + ".haul/index/")["Contents"][0]["Key"]
+    directory, name = first_key.rsplit("/", 1)
+    for index in range(1000):
+        s3.client.copy_object(Bucket=BUCKET, Key=f"{directory}/00{index}-{name}",
+                              CopySource={"Bucket": BUCKET, "Key": first_key})
     tier.config_path.write_text(make_config(s3, "rebuild_index = true"))
     tier.start()
     assert len(list_uploads(tier.servers[0])) == 1050
@@ -362,7 +377,7 @@ def test_another_replica_exports_for_a_dead_one(testbed, s3):
     check_target(s3, dead_server, files)
 
 
-def test_one_replica_alone_does_not_evict(testbed, s3):
+def test_one_replica_alone_neither_exports_nor_evicts(testbed, s3):
     tier = IngestTier(testbed, "", 3)
     files = write_files(testbed, {"log": 50_000})
     tier.send_files(files)
@@ -370,9 +385,8 @@ def test_one_replica_alone_does_not_evict(testbed, s3):
     tier.kill()
     tier.config_path.write_text(make_config(s3, export_delay="1s"))
     tier.servers[0].start()
-    wait_until(s3.list_keys, "the object")
-    tier.wait_for_warning("export: ")
-    assert tier.sum_metric("stored_bytes") == 50_000
+    wait_until(lambda: tier.sum_metric("unexported_age_seconds") >= 4, "twice the export delay")
+    assert (tier.sum_metric("stored_bytes"), s3.list_keys()) == (50_000, [])
     for server in tier.servers[1:]:
         server.start()
     wait_for_eviction(tier)

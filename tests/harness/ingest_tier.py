@@ -57,6 +57,11 @@ class IngestTier:
         for server in self.servers:
             server.process.kill()
 
+    def restart_with_config(self, config: str) -> None:
+        self.kill()
+        self.config_path.write_text(config)
+        self.start()
+
     def start_send(self, paths: Sequence[Path], truck: str = DEFAULT_TRUCK) -> Process:
         return self.testbed.start_haul(
             "send", "--json", "--network", "udp", "--server", ",".join(self._addresses),
