@@ -1,6 +1,8 @@
 // One attempt on this replica, for one write operation of an entry server.
 #pragma once
 
+#include <list>
+
 #include "server/cluster/repair.h"
 
 namespace haul::cluster {
@@ -13,6 +15,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
     RepairQueue& repairs;
     std::uint64_t buffered_bytes = 0;  // Appended by all writers, and still in memory.
     std::vector<std::weak_ptr<ReplicaWriter>> changed_writers;
+    // One entry per pending callback. The store must not own a writer: it outlives the node.
+    std::list<std::shared_ptr<ReplicaWriter>> busy_writers;
   };
 
   ReplicaWriter(Services& services, ServerId entry_server, OperationId operation_id,
