@@ -71,7 +71,7 @@ Expected<> stress_stream(const StressOptions& options) {
 }
 
 Expected<> stress_cluster(const simulation::SeedRange& range) {
-  if (range.seed_count > 1) spdlog::set_level(spdlog::level::off);
+  spdlog::set_level(spdlog::level::off);
   if (range.seed_count > 1) {
     return check_seed_range(range, "haul stress cluster", [](std::uint64_t seed) {
       return simulation::run_random_cluster(seed).violations;

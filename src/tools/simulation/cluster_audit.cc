@@ -58,13 +58,15 @@ class Auditor {
   // Repeats `query` while it is unavailable.
   bool require_answer(const std::string& description, const Query& query,
                       bool may_be_damaged = false) {
-    const Error& error = cluster_.get_operator().get_last_error();
+    Error error;
     const bool is_answered = wait_until(kQueryTimeout, [&] {
       auto outcome = std::make_shared<std::optional<history::Outcome>>();
       query([outcome](history::Outcome value) { *outcome = value; });
-      return cluster_.run_until(kQueryTimeout, [&] { return outcome->has_value(); }) &&
-             (*outcome != history::Outcome::kUnknown ||
-              (may_be_damaged && error.cause == ErrorCause::kDamaged));
+      error = {ErrorCause::kTimeout, "no answer"};
+      if (!cluster_.run_until(kQueryTimeout, [&] { return outcome->has_value(); })) return false;
+      error = cluster_.get_operator().get_last_error();
+      return *outcome != history::Outcome::kUnknown ||
+             (may_be_damaged && error.cause == ErrorCause::kDamaged);
     });
     if (!is_answered) report_timeout(description + " fails: " + error.message);
     return is_answered;

@@ -242,7 +242,8 @@ bool SimulatedCluster::is_healthy() const {
            if (!node) return false;
            const cluster::NodeStatus status = node->get_status(world_.get_time());
            return status.map_version == map.version && status.is_caught_up() &&
-                  status.pending_repair_count == 0 && !status.is_auditing;
+                  status.pending_repair_count == 0 && !status.is_auditing &&
+                  status.unready_cause.empty();
          });
 }
 
@@ -256,9 +257,9 @@ std::string SimulatedCluster::describe_state() const {
       const cluster::NodeStatus status = node->get_status(world_.get_time());
       text += fmt::format(
           ", map_version={} finished_epoch={} stale_partitions={} pending_repairs={} "
-          "is_auditing={} {}",
+          "is_auditing={} {} {}",
           status.map_version, node->get_report().finished_epoch, status.stale_partition_count,
-          status.pending_repair_count, status.is_auditing,
+          status.pending_repair_count, status.is_auditing, status.unready_cause,
           hosts_[server_indexes_.at(cluster::compute_server_id(server.name))]
               .server.get_store()
               ->get_statistics()

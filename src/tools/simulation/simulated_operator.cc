@@ -57,7 +57,10 @@ void SimulatedOperator::read_from(catalog::Catalog& catalog, const std::shared_p
                                   std::uint64_t offset) {
   if (offset >= state->entry.committed_offset) return finish_get(*state, Outcome::kSucceeded);
   catalog.read_data(state->entry, offset, [this, state, offset, &catalog](auto data) {
-    if (!data) return finish_get(*state, Outcome::kUnknown);
+    if (!data) {
+ last_error_ = data.error();
+ return finish_get(*state, Outcome::kUnknown);
+}
     const FileLibrary& files = world_.get_files();
     if (!files.has_bytes(state->entry.key, offset, data->view)) state->has_right_bytes = false;
     if (files.has_stream(state->entry.key)) state->hash_state.update(data->view);
