@@ -146,9 +146,13 @@ class Auditor {
         if (cluster_.get_webhook().has_event(key, ordinal)) continue;
         return fmt::format("ordinal={} of {} has no event", ordinal.value, describe_key(key));
       }
-      if (world_.get_files().find_file(key) && !find_list_entry(key) && has_object(key, 1) &&
-          !cluster_.get_operator().has_kept_objects(key)) {
-        return describe_key(key) + " is not listed, but has an object";
+      if (!world_.get_files().find_file(key) || find_list_entry(key) ||
+          cluster_.get_operator().has_kept_objects(key)) {
+        continue;
+      }
+      for (const ArchivedObject* object : cluster_.get_archive().find_objects(key, 1)) {
+        if (!object->is_present()) continue;
+        return fmt::format("{} is not listed, but has object {}", describe_key(key), object->key);
       }
     }
     return {};
