@@ -55,6 +55,11 @@ class Auditor {
     if (world_.get_violations().empty()) world_.report_violation("without any fault, " + condition);
   }
 
+  // Its read errors may end, so it answers "unavailable".
+  [[nodiscard]] bool has_damaged_only_disk() const {
+    return cluster_.is_single_server() && cluster_.get_damaged_server();
+  }
+
   // Repeats `query` while it is unavailable.
   bool require_answer(const std::string& description, const Query& query,
                       bool may_be_damaged = false) {
@@ -66,7 +71,7 @@ class Auditor {
       if (!cluster_.run_until(kQueryTimeout, [&] { return outcome->has_value(); })) return false;
       error = cluster_.get_operator().get_last_error();
       return *outcome != history::Outcome::kUnknown ||
-             (may_be_damaged && error.cause == ErrorCause::kDamaged);
+             (may_be_damaged && (error.cause == ErrorCause::kDamaged || has_damaged_only_disk()));
     });
     if (!is_answered) report_timeout(description + " fails: " + error.message);
     return is_answered;

@@ -7,6 +7,7 @@
 #include "tools/simulation/cluster_faults.h"
 #include "tools/simulation/cluster_load.h"
 #include "tools/simulation/random_draw.h"
+#include "tools/simulation/synced_state.h"
 
 namespace haul::simulation {
 namespace {
@@ -50,6 +51,24 @@ ClusterShape draw_shape(std::uint64_t seed) {
           .commit_check_probability = 0.03};
 }
 
+// The synced records of each version that the first violation names.
+std::string describe_records(SimulatedCluster& cluster) {
+  std::string text;
+  World& world = cluster.get_world();
+  for (const upload::VersionKey& key : world.get_files().list_keys()) {
+    if (world.get_violations().empty() ||
+        world.get_violations().front().find(to_hex(key.upload_id)) == std::string::npos) {
+      continue;
+    }
+    text += describe_key(key) + "\n";
+    for (std::size_t index = 0; index < cluster.get_server_count(); ++index) {
+      text += fmt::format("  {}: {}\n", get_server_name(index),
+                          SyncedState(cluster.get_server(index).get_disk()).describe_record(key));
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 ClusterRunResult run_random_cluster(std::uint64_t seed) {
@@ -81,9 +100,9 @@ ClusterRunResult run_random_cluster(std::uint64_t seed) {
                       "removes, {} gets, {} lists: {} "
                       "observations\n",
                       shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
-                      timeline.get_log(), cluster.describe_state(), history.uploads.size(),
-                      history.removes.size(), history.gets.size(), history.lists.size(),
-                      observation_count),
+                      timeline.get_log(), cluster.describe_state() + describe_records(cluster),
+                      history.uploads.size(), history.removes.size(), history.gets.size(),
+                      history.lists.size(), observation_count),
           observation_count, cluster.get_world().get_violations()};
 }
 

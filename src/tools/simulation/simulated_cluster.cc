@@ -49,7 +49,10 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
       webhook_(world_),
       peer_network_(world_, std::bind_front(&SimulatedCluster::deliver_peer_message, this)),
       map_service_(make_map(shape), shape.replacement_timeout),
-      operator_(world_) {
+      operator_(world_, [this](const upload::VersionKey& key) {
+        return !shape_.archive_features.has_reliable_tags &&
+               std::ranges::any_of(archive_.find_objects(key, 0), &ArchivedObject::is_damaged);
+      }) {
   for (std::size_t index = 0; index < shape.member_count + shape.spare_count; ++index) {
     server_indexes_[cluster::compute_server_id(get_server_name(index))] = index;
     hosts_.emplace_back(world_, make_server_config(index));

@@ -55,15 +55,25 @@ void SimulatedOperator::get_file(SimulatedServer& server, catalog::VersionQuery 
 
 void SimulatedOperator::read_from(catalog::Catalog& catalog, const std::shared_ptr<GetState>& state,
                                   std::uint64_t offset) {
-  if (offset >= state->entry.committed_offset) return finish_get(*state, Outcome::kSucceeded);
+  if (offset >= state->entry.committed_offset) {
+    // `haul get` verifies a complete version, because a server passes on an object unchecked.
+    if (state->entry.is_complete() && state->entry.sha256 != state->hash_state.compute_digest()) {
+      state->has_right_bytes = false;
+      last_error_ = {ErrorCause::kDamaged, "the returned bytes do not match the Seal"};
+      if (may_be_altered_ && may_be_altered_(state->entry.key)) {
+        return finish_get(*state, Outcome::kUnknown);
+      }
+    }
+    return finish_get(*state, Outcome::kSucceeded);
+  }
   catalog.read_data(state->entry, offset, [this, state, offset, &catalog](auto data) {
     if (!data) {
- last_error_ = data.error();
- return finish_get(*state, Outcome::kUnknown);
-}
+      last_error_ = data.error();
+      return finish_get(*state, Outcome::kUnknown);
+    }
     const FileLibrary& files = world_.get_files();
     if (!files.has_bytes(state->entry.key, offset, data->view)) state->has_right_bytes = false;
-    if (files.has_stream(state->entry.key)) state->hash_state.update(data->view);
+    if (state->entry.is_complete()) state->hash_state.update(data->view);
     read_from(catalog, state, offset + data->size());
   });
 }
@@ -74,10 +84,7 @@ void SimulatedOperator::finish_get(const GetState& state, Outcome outcome) {
                       .allows_partial = state.query.allow_partial,
                       .outcome = outcome,
                       .returned_size = state.entry.committed_offset};
-  // A recorded stream may have several contents, of which the Seal selects one.
-  const bool matches_seal = !state.entry.is_complete() || state.hash_state.byte_count == 0 ||
-                            state.entry.sha256 == state.hash_state.compute_digest();
-  if (state.has_right_bytes && matches_seal) {
+  if (state.has_right_bytes) {
     record.matching_upload_ids = {to_hex(state.entry.key.upload_id)};
   }
   world_.get_history().gets.push_back(std::move(record));

@@ -18,7 +18,11 @@ class SimulatedOperator {
  public:
   using Completion = std::function<void(history::Outcome outcome)>;
 
-  explicit SimulatedOperator(World& world) : world_(world) {}
+  using KeyPredicate = std::function<bool(const upload::VersionKey& key)>;
+
+  // `may_be_altered` tells whether the archive has damaged an object of that version.
+  explicit SimulatedOperator(World& world, KeyPredicate may_be_altered = {})
+      : world_(world), may_be_altered_(std::move(may_be_altered)) {}
 
   void get_file(SimulatedServer& server, catalog::VersionQuery query, Completion done = {});
   void list_files(SimulatedServer& server, catalog::ListQuery query, Completion done = {});
@@ -42,6 +46,7 @@ class SimulatedOperator {
   void list_page(catalog::Catalog& catalog, const std::shared_ptr<ListState>& state);
 
   World& world_;
+  KeyPredicate may_be_altered_;
   Error last_error_;
   std::set<std::pair<std::string, std::string>> names_with_kept_objects_;
 };

@@ -43,4 +43,26 @@ SyncedPrefix SyncedState::find_prefix(const FileLibrary& files, const upload::Ve
   return {offset, record->state.is_complete()};
 }
 
+std::string SyncedState::describe_record(const upload::VersionKey& key) {
+  if (!store_) return "no store";
+  const auto record = await_result<storage::UploadRecord>(
+      [&](auto callback) { store_->find_record(key, callback); });
+  if (!record) return record.error().message;
+  const storage::UploadState& state = record->state;
+  std::string text = fmt::format("stored={} intact={} known={} latest={} removed={}",
+                                 record->copy.get_stored_size(), record->copy.get_intact_size(),
+                                 state.get_known_size(), state.latest_attempt.ordinal.value,
+                                 state.removed_attempt.ordinal.value);
+  for (const storage::Completion& completion : state.completions) {
+    text += fmt::format(" completion({}, is_notified={})", completion.attempt.ordinal.value,
+                        completion.is_notified);
+  }
+  for (const storage::ExportRecord& object : state.exports) {
+    text +=
+        fmt::format(" object({}, size={}, status={}, revision={})", object.attempt.ordinal.value,
+                    object.size, static_cast<int>(object.status), object.revision);
+  }
+  return text;
+}
+
 }  // namespace haul::simulation

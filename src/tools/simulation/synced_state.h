@@ -31,6 +31,8 @@ class SyncedState {
   // Reads the version back from `first_offset` on. Earlier bytes are taken as right.
   SyncedPrefix find_prefix(const FileLibrary& files, const upload::VersionKey& key,
                            std::uint64_t first_offset = 0);
+  // For the diagnosis of a failure.
+  std::string describe_record(const upload::VersionKey& key);
 
  private:
   template <typename Value, typename Start>
