@@ -26,7 +26,21 @@ A record outlives eviction, so charging it to the quota for ever would stop ever
 copy instead counts as at least its record's size, which changes nothing for ordinary files. All of a
 truck's records have a separate limit, a quarter of the disk; a real truck's take 0.4 GB a year.
 
-The last key of each index block stays in memory: with names of 4 kB, a quarter of each 16 KiB block.
-Shortest separators do not help when the names share their first 4,000 bytes, and prefix compression
-does not when they differ early. A block now grows until it is 128 times its last key, which bounds the
-ratio for any names and leaves ordinary blocks as they were.
+## The index's memory
+
+Every table kept its Bloom filter and the last key of each block in memory, outside `limits.memory`:
+12 bytes for an ordinary record, 2.4 GB after a year, and a quarter of each block with names of 4 kB.
+
+| Option | Fault |
+|---|---|
+| Shortest separators in place of last keys | No gain when names share their first 4,000 bytes. |
+| Prefix compression | No gain when they differ early. |
+| Larger blocks for long keys (built first, and kept) | Bounds the ratio, but memory still grows with the records. |
+| **Partitions of 64 blocks, each with its own filter, in a bounded cache** (chosen) | A miss costs one more read for each table. |
+
+Only one key for each MiB of entries stays in memory, and a merge builds one partition at a time. The
+cache discards in insertion order: keys sort by truck, so the partitions in use are few and return at
+the cost of one read.
+
+Replication (640 MiB), export (128 MiB) and the index now take shares of `limits.memory`. Its default
+rose from 2 to 3 GiB, which leaves the receive buffers as they were.

@@ -145,6 +145,8 @@ void Context::visit_operations(const std::function<void(Operation&)>& visitor) c
 
 Error Context::make_unavailable_error(std::string_view cause) {
   ++counters.unavailable_count;
+  const std::string disk_failure = store.get_statistics().disk_failure;
+  if (!disk_failure.empty()) cause = disk_failure;
   return {ErrorCause::kUnavailable,
           fmt::format("unavailable on server {}: {}", config.name,
                       placement ? cause : "it has not received the cluster map")};

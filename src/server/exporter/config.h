@@ -83,9 +83,12 @@ struct ExportConfig {
   bool rebuild_index = false;
   // For a single server with an empty disk, in an archive that several clusters share.
   std::optional<std::array<std::uint8_t, 16>> cluster_id;
+  std::uint64_t max_buffer_bytes = UINT64_MAX;  // The export's share of the server's memory.
 
   [[nodiscard]] bool is_enabled() const { return directory || s3 || webhook; }
-  [[nodiscard]] std::uint64_t get_buffer_bytes() const { return concurrency * part_bytes; }
+  [[nodiscard]] std::uint64_t get_buffer_bytes() const {
+    return std::max(part_bytes, std::min(concurrency * part_bytes, max_buffer_bytes));
+  }
   bool operator==(const ExportConfig&) const = default;
 };
 

@@ -53,6 +53,23 @@ void read_storage(config::Table table, storage::StoreConfig& store) {
   table.read_byte_count("scrub_bytes_per_second", store.scrub_bytes_per_second);
 }
 
+void apply_memory_limit(Settings& settings) {
+  StartupSettings& startup = settings.startup;
+  const auto limit_to_share = [&](std::uint64_t& byte_count, std::uint64_t divisor) {
+    byte_count = std::min(byte_count, startup.get_shared_memory() / divisor);
+  };
+  settings.store.lane_count =
+      std::max<std::uint32_t>(startup.get_batch_memory() / storage::kLaneMemorySize, 1);
+  // The store must start writing before the sessions stop reading.
+  settings.store.max_buffered_bytes =
+      std::min(settings.store.max_buffered_bytes, startup.get_unsynced_memory() / 2);
+  settings.store.index_cache_bytes = startup.get_shared_memory() / 16;
+  limit_to_share(settings.store.journal_bytes, 48);
+  limit_to_share(settings.cluster.node.max_replica_buffered_bytes, 6);
+  limit_to_share(settings.cluster.node.max_retained_bytes, 24);
+  limit_to_share(startup.export_config.max_buffer_bytes, 20);
+}
+
 Expected<Settings> read_settings_file(const std::filesystem::path& path) {
   Settings settings;
   HAUL_TRY(
@@ -160,12 +177,8 @@ Expected<Settings> load_settings(const SettingsSource& source) {
                       "--receive-buffer: {} is outside the range {} to {}",
                       startup.receive_buffer_size, kMinReceiveBufferSize, kMaxReceiveBufferSize);
   }
-  // The store must start writing before the sessions stop reading.
-  settings->store.max_buffered_bytes =
-      std::min(settings->store.max_buffered_bytes, startup.get_unsynced_memory() / 2);
   settings->store.reserve_bytes = storage::kServerReserveSize;
-  settings->store.lane_count =
-      std::max<std::uint32_t>(startup.get_batch_memory() / storage::kLaneMemorySize, 1);
+  apply_memory_limit(*settings);
   return settings;
 }
 

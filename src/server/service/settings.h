@@ -36,19 +36,21 @@ struct StartupSettings {
   std::uint64_t thread_count = get_default_thread_count();
   std::uint64_t handshake_thread_count = get_default_handshake_thread_count();
   std::uint64_t receive_buffer_size = mptcp::StreamConfig{}.receive_buffer_size;
-  std::uint64_t memory_limit = 2 * kGibibyte;
+  std::uint64_t memory_limit = 3 * kGibibyte;
   std::uint64_t max_connection_count = 262'144;
   std::uint64_t max_handshake_count = 16'384;
   exporter::ExportConfig export_config;
 
-  // How `memory_limit` is divided: the store's batch buffers, out-of-order and unread bytes, and
-  // bytes that await the disk. The remainder covers allocator overhead and per-upload state.
+  // How `memory_limit` is divided: first the store's batch buffers, and then shares of the rest.
+  // The remainder covers allocator overhead and per-upload state.
   [[nodiscard]] std::uint64_t get_batch_memory() const {
-    return std::min(memory_limit / 4, storage::StoreConfig{}.lane_count * storage::kLaneMemorySize);
+    return std::clamp(memory_limit / 4, storage::kLaneMemorySize,
+                      storage::StoreConfig{}.lane_count * storage::kLaneMemorySize);
   }
-  [[nodiscard]] std::uint64_t get_receive_memory() const {
-    return (memory_limit - get_batch_memory()) / 2;
+  [[nodiscard]] std::uint64_t get_shared_memory() const {
+    return memory_limit - get_batch_memory();
   }
+  [[nodiscard]] std::uint64_t get_receive_memory() const { return get_shared_memory() / 3; }
   // The part of the receive memory for ranges that arrive ahead of their upload's prefix.
   [[nodiscard]] std::uint64_t get_reassembly_memory() const { return get_receive_memory() / 3; }
   [[nodiscard]] std::uint64_t get_unsynced_memory() const { return get_receive_memory() / 2; }

@@ -26,9 +26,12 @@ TEST(ServerSettingsTest, AllBuffersTogetherStayBelowTheMemoryLimit) {
   for (const std::uint64_t limit_mib : {64, 128, 256, 320, 2048}) {
     const Settings settings = load_with_memory_limit(limit_mib * kMebibyte);
     // An unsynced payload may keep a buffer alive that is a third larger.
-    const std::uint64_t buffer_bytes = settings.store.lane_count * storage::kLaneMemorySize +
-                                       settings.startup.get_receive_memory() +
-                                       settings.startup.get_unsynced_memory() * 4 / 3;
+    const std::uint64_t buffer_bytes =
+        settings.store.lane_count * storage::kLaneMemorySize +
+        settings.startup.get_receive_memory() + settings.startup.get_unsynced_memory() * 4 / 3 +
+        settings.store.index_cache_bytes + 2 * settings.store.journal_bytes +
+        settings.cluster.node.max_replica_buffered_bytes +
+        settings.cluster.node.max_retained_bytes + settings.startup.export_config.max_buffer_bytes;
     EXPECT_LT(buffer_bytes, limit_mib * kMebibyte * 95 / 100) << limit_mib << " MiB";
     EXPECT_GT(buffer_bytes, limit_mib * kMebibyte * 75 / 100) << limit_mib << " MiB";
     EXPECT_LT(settings.store.max_buffered_bytes, settings.startup.get_unsynced_memory());

@@ -151,6 +151,7 @@ void CopyRepair::finish_pass(const Pass& pass) {
                            fmt::format("the stored copy of {} is damaged at offset {}",
                                        describe_upload(upload.get_key()), hash_state.byte_count)});
   }
+  writers_.skip_to_offset(upload, hash_state.byte_count);
   uploads_.resume_upload(upload);
   --running_pass_count_;
   start_waiting_passes();

@@ -48,7 +48,7 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
       reserve_bytes_(config.reserve_bytes),
       max_journal_bytes_(config.journal_bytes),
       max_merge_bytes_(config.max_merge_bytes),
-      store_id_(recovered.format.store_id),
+      table_context_(std::move(recovered.table_context)),
       durable_sequence_(recovered.last_sequence),
       next_table_number_(recovered.next_table_number),
       journal_(std::make_shared<JournalWriter>(file_system, recovered.format,
@@ -99,11 +99,14 @@ void Index::find(const std::string& key, Callback<std::optional<Buffer>> callbac
   }
   TableList candidates;
   for (const auto& table : tables_) {
-    if (table->may_contain(key)) candidates.push_back(table);
+    if (table->may_contain(key, /*may_block=*/false)) candidates.push_back(table);
   }
   if (candidates.empty()) return jobs_.post_result(std::move(callback), std::optional<Buffer>());
   jobs_.submit(
-      [key, candidates = std::move(candidates)]() -> Expected<std::optional<Buffer>> {
+      [key, candidates = std::move(candidates)]() mutable -> Expected<std::optional<Buffer>> {
+        std::erase_if(candidates, [&](const auto& table) {
+          return !table->may_contain(key, /*may_block=*/true);
+        });
         auto page = read_page({}, candidates, {key, key + '\0'}, 1);
         HAUL_TRY(page);
         if (page->entries.empty()) return std::nullopt;
@@ -329,13 +332,12 @@ void Index::flush_frozen_table() {
   const std::uint64_t first_sequence =
       tables_.empty() ? 1 : tables_.back()->get_summary().last_sequence + 1;
   jobs_.submit(
-      [&file_system = file_system_, name = make_file_name(kTablePrefix, next_table_number_++),
-       salt = store_id_, frozen = frozen_, older_tables = tables_,
-       first_sequence]() -> TableResult {
-        TableResult table = write_table(file_system, name, salt, frozen->entries, {}, older_tables,
+      [context = table_context_, name = make_file_name(kTablePrefix, next_table_number_++),
+       frozen = frozen_, older_tables = tables_, first_sequence]() -> TableResult {
+        TableResult table = write_table(context, name, frozen->entries, {}, older_tables,
                                         first_sequence, frozen->last_sequence);
         HAUL_TRY(table);
-        remove_journals(file_system, frozen->journal_numbers);
+        remove_journals(*context.file_system, frozen->journal_numbers);
         return table;
       },
       [this](TableResult table) {
@@ -373,15 +375,16 @@ void Index::merge_tables(std::size_t first_index, std::size_t end_index) {
   const auto end = static_cast<std::ptrdiff_t>(end_index);
   merging_tables_.assign(tables_.begin() + first, tables_.begin() + end);
   jobs_.submit(
-      [&file_system = file_system_, name = make_file_name(kTablePrefix, next_table_number_++),
-       salt = store_id_, inputs = merging_tables_,
+      [context = table_context_, name = make_file_name(kTablePrefix, next_table_number_++),
+       inputs = merging_tables_,
        older_tables = TableList(tables_.begin(), tables_.begin() + first)] {
-        TableResult table = write_table(file_system, name, salt, {}, inputs, older_tables,
+        TableResult table = write_table(context, name, {}, inputs, older_tables,
                                         inputs.front()->get_summary().first_sequence,
                                         inputs.back()->get_summary().last_sequence);
         if (!table) return table;
-        for (const auto& input : inputs) file_system.remove_file(input->get_name());
-        file_system.sync_directory();  // A damaged input that reappeared would prevent a start.
+        for (const auto& input : inputs) context.file_system->remove_file(input->get_name());
+        // A damaged input that reappeared would prevent a start.
+        context.file_system->sync_directory();
         return table;
       },
       [this, first, end](TableResult table) {

@@ -53,7 +53,7 @@ class Index {
   [[nodiscard]] std::uint64_t get_table_bytes() const;
   // The free space that the largest merge needs.
   [[nodiscard]] std::uint64_t get_merge_bytes() const;
-  [[nodiscard]] std::uint64_t get_store_id() const { return store_id_; }
+  [[nodiscard]] std::uint64_t get_store_id() const { return table_context_.salt; }
   [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
   [[nodiscard]] bool is_idle() const {
     return has_lost_records_ || (!unwritten_ && !has_pending_changes());
@@ -97,7 +97,7 @@ class Index {
   std::uint64_t reserve_bytes_;
   std::uint64_t max_journal_bytes_;
   std::uint64_t max_merge_bytes_;
-  std::uint64_t store_id_;
+  TableContext table_context_;
   std::uint64_t durable_sequence_;
   std::uint64_t next_table_number_;
 

@@ -52,6 +52,29 @@ TEST_F(IndexGrowthTest, NoMergeExceedsTheLimitAndEveryRecordStays) {
   EXPECT_EQ(scan_records({}).size(), 750U);
 }
 
+TEST(IndexCacheTest, FindsAndScansRecordsInManyPartitionsWithoutMemory) {
+  StoreHarness harness(1, {.index_cache_bytes = 0});
+  const auto make_version_key = [](int number) {
+    return upload::VersionKey{"truck", fmt::format("{:0300}", number)};
+  };
+  const UploadState tombstone{.removed_attempt = {{1}}};
+  for (int number = 0; number < 20'000; number += 2) {
+    harness.get_store().merge_state(make_version_key(number), tombstone, [](const auto&) {});
+  }
+  harness.run_for(1s);
+  const std::uint64_t cursor = harness.get_store().get_change_sequence();
+  harness.merge_state(make_version_key(12'000), {.removed_attempt = {{2}}});
+  harness.run_for(2min);
+  EXPECT_GT(harness.get_store().get_statistics().index_bytes, 12 * kMebibyte);
+  EXPECT_EQ(harness.get_store().get_statistics().checksum_failure_count, 0U);
+  harness.restart_after_power_loss();
+  for (int number = 0; number < 20'000; number += 7) {
+    ASSERT_EQ(harness.find_record(make_version_key(number)).state.is_removed(), number % 2 == 0);
+  }
+  EXPECT_EQ(harness.scan_records({}).size(), 10'000U);
+  EXPECT_EQ(harness.scan_records({.changed_after = cursor}).size(), 1U);
+}
+
 TEST_F(IndexGrowthTest, AdmissionKeepsTheSpaceOfOneMergeFree) {
   add_tombstones(750);
   const TestFile file = make_test_file("file", 100'000, 1, "other");

@@ -15,12 +15,11 @@ tl::unexpected<Error> make_gap_error(std::uint64_t last_sequence, const std::str
 
 // Adds to `obsolete_names` the tables that a merged table covers, and those of another format: the
 // input of a finished migration, or the output of an interrupted one.
-Expected<> open_tables(FileSystem& file_system, const std::vector<std::uint64_t>& numbers,
-                       RecoveredIndex& index, std::vector<std::string>& obsolete_names) {
+Expected<> open_tables(const std::vector<std::uint64_t>& numbers, RecoveredIndex& index,
+                       std::vector<std::string>& obsolete_names) {
   TableList tables;
   for (const std::uint64_t number : numbers) {
-    auto table =
-        IndexTable::open(file_system, make_file_name(kTablePrefix, number), index.format.store_id);
+    auto table = IndexTable::open(index.table_context, make_file_name(kTablePrefix, number));
     HAUL_TRY(table);
     tables.push_back(std::move(*table));
   }
@@ -30,7 +29,7 @@ Expected<> open_tables(FileSystem& file_system, const std::vector<std::uint64_t>
   });
   for (const auto& table : tables) {
     const TableSummary& summary = table->get_summary();
-    if (summary.format_version != index.format.version ||
+    if (table->get_format_version() != index.format.version ||
         summary.last_sequence <= index.last_sequence) {
       obsolete_names.push_back(table->get_name());
       continue;
@@ -126,19 +125,23 @@ Expected<> check_newest_journal(FileSystem& file_system, RecoveredIndex& index) 
 
 }  // namespace
 
-Expected<RecoveredIndex> read_index(FileSystem& file_system, const DirectoryFormat& format) {
+Expected<RecoveredIndex> read_index(FileSystem& file_system, const StoreConfig& config,
+                                    const DirectoryFormat& format) {
   const auto names = file_system.list_files();
   HAUL_TRY(names);
   const std::vector<std::uint64_t> table_numbers = find_file_numbers(*names, kTablePrefix);
-  RecoveredIndex index{.format = format,
-                       .last_sequence = format.migrated_sequence,
-                       .journal_numbers = find_file_numbers(*names, kJournalPrefix),
-                       .next_table_number = table_numbers.empty() ? 1 : table_numbers.back() + 1};
+  RecoveredIndex index{
+      .format = format,
+      .table_context = {&file_system, format.store_id,
+                        std::make_shared<PartitionCache>(config.index_cache_bytes)},
+      .last_sequence = format.migrated_sequence,
+      .journal_numbers = find_file_numbers(*names, kJournalPrefix),
+      .next_table_number = table_numbers.empty() ? 1 : table_numbers.back() + 1};
   std::vector<std::string> obsolete_names;
   std::ranges::copy_if(*names, std::back_inserter(obsolete_names), [](const std::string& name) {
     return name.starts_with(kTablePrefix) && name.ends_with(kTemporarySuffix);
   });
-  HAUL_TRY(open_tables(file_system, table_numbers, index, obsolete_names));
+  HAUL_TRY(open_tables(table_numbers, index, obsolete_names));
   HAUL_TRY(replay_journals(file_system, index));
   // An index gets a record before any data, and a migration writes at least one table.
   if (index.last_sequence == format.migrated_sequence &&
@@ -153,7 +156,8 @@ Expected<RecoveredIndex> read_index(FileSystem& file_system, const DirectoryForm
   return index;
 }
 
-Expected<RecoveredIndex> recover_index(FileSystem& file_system, RandomSource& random) {
+Expected<RecoveredIndex> recover_index(FileSystem& file_system, const StoreConfig& config,
+                                       RandomSource& random) {
   Expected<DirectoryFormat> format = read_format_file(file_system);
   if (!format && format.error().cause == ErrorCause::kNotFound) {
     const auto names = file_system.list_files();
@@ -166,7 +170,7 @@ Expected<RecoveredIndex> recover_index(FileSystem& file_system, RandomSource& ra
     HAUL_TRY(write_format_file(file_system, *format));
   }
   HAUL_TRY(format);
-  return read_index(file_system, *format);
+  return read_index(file_system, config, *format);
 }
 
 }  // namespace haul::storage

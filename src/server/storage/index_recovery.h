@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "server/storage/format_file.h"
 #include "server/storage/index_table.h"
+#include "server/storage/store_config.h"
 
 namespace haul::storage {
 
@@ -17,6 +18,7 @@ struct JournalRecord {
 
 struct RecoveredIndex {
   DirectoryFormat format;
+  TableContext table_context;
   TableList tables;
   MemoryTable memory_table;  // The journal records after the tables.
   std::uint64_t last_sequence = 0;
@@ -29,8 +31,10 @@ struct RecoveredIndex {
 };
 
 // Both block, and remove the files that others have replaced.
-Expected<RecoveredIndex> read_index(FileSystem& file_system, const DirectoryFormat& format);
+Expected<RecoveredIndex> read_index(FileSystem& file_system, const StoreConfig& config,
+                                    const DirectoryFormat& format);
 // Formats a directory that has no index and no data.
-Expected<RecoveredIndex> recover_index(FileSystem& file_system, RandomSource& random);
+Expected<RecoveredIndex> recover_index(FileSystem& file_system, const StoreConfig& config,
+                                       RandomSource& random);
 
 }  // namespace haul::storage

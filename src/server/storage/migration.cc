@@ -154,8 +154,8 @@ class Migration {
     table_names_.push_back(
         make_file_name(kTablePrefix, old_index_.next_table_number + table_names_.size()));
     const std::uint64_t sequence = old_index_.last_sequence + table_names_.size();
-    HAUL_TRY(write_table(file_system_, table_names_.back(), old_index_.format.store_id,
-                         std::exchange(entries_, {}), {}, {}, sequence, sequence));
+    HAUL_TRY(write_table(old_index_.table_context, table_names_.back(), std::exchange(entries_, {}),
+                         {}, {}, sequence, sequence));
     buffered_bytes_ = 0;
     return {};
   }
@@ -178,7 +178,7 @@ Expected<> migrate_directory(FileSystem& file_system, const StoreConfig& config)
   HAUL_TRY(format);
   if (format->version != 1) return {};
   spdlog::info("migrating the index from format 1 to format {}", kFormatVersion);
-  const Expected<RecoveredIndex> old_index = read_index(file_system, *format);
+  const Expected<RecoveredIndex> old_index = read_index(file_system, config, *format);
   HAUL_TRY(old_index);
   // read_index() has removed the tables of an interrupted migration, which must not reappear.
   HAUL_TRY(file_system.sync_directory());

@@ -244,7 +244,7 @@ Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& di
                                              RandomSource& random, TimePoint now,
                                              std::int64_t unix_seconds) {
   HAUL_TRY(migrate_directory(disk.get_file_system(), config));
-  Expected<RecoveredIndex> recovered = recover_index(disk.get_file_system(), random);
+  Expected<RecoveredIndex> recovered = recover_index(disk.get_file_system(), config, random);
   HAUL_TRY(recovered);
   auto store = std::make_unique<DiskStore>(config, disk, std::move(*recovered), now, unix_seconds);
   HAUL_TRY(store->load());

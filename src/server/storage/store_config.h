@@ -31,6 +31,9 @@ struct StoreConfig {
   std::uint64_t max_buffered_bytes = 192 * kMebibyte;  // Above this, nothing waits.
   std::uint32_t lane_count = 4;                        // Batches written concurrently.
 
+  // For Bloom filters and block directories: about 6 bytes for each record that it covers.
+  std::uint64_t index_cache_bytes = 128 * kMebibyte;
+
   // File sizes.
   std::uint64_t segment_bytes = 256 * kMebibyte;
   std::uint64_t journal_bytes = 16 * kMebibyte;
