@@ -529,7 +529,7 @@ void Connection::replace_subflow(InterfaceId interface_id) {
 }
 
 void Connection::set_probe_interval(Duration interval) {
-  if (is_opener()) path_manager_->set_probe_interval(interval);
+  if (is_opener()) path_manager_->get_path_set().set_probe_interval(interval);
   request_turn();
 }
 

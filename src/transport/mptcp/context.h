@@ -68,6 +68,20 @@ struct ControlSegment {
   wire::Segment segment;
 };
 
+// Shared by the subflows of one interface.
+struct RateLimit {
+  // Counts a packet. Returns the time before which its subflow must send no other.
+  TimePoint add_packet(TimePoint now, std::size_t size) {
+    constexpr Duration kBurstTime = 10ms;  // Covers a late timer.
+    next_time = std::max(next_time, now - kBurstTime) +
+                from_seconds(static_cast<double>(size) / bytes_per_second);
+    return next_time;
+  }
+
+  double bytes_per_second = 0;
+  TimePoint next_time;
+};
+
 struct Context {
   Context(EndpointConfig endpoint_config, RandomSource& random_source);
   ~Context();
@@ -88,6 +102,9 @@ struct Context {
   tcp::AckPolicy ack_policy;
   std::vector<NetworkInterface> interfaces;
   absl::flat_hash_map<InterfaceId, std::size_t> interface_indexes;
+  absl::flat_hash_map<InterfaceId, std::vector<IpPrefix>> nat64_prefixes;
+  absl::flat_hash_map<InterfaceId, RateLimit> rate_limits;
+  absl::flat_hash_map<SocketAddress, std::vector<SocketAddress>> server_aliases;
   std::size_t port_cursor;
 
   absl::flat_hash_map<FlowKey, FlowOwner> flows;

@@ -53,6 +53,18 @@ class Endpoint::Implementation {
     }
   }
 
+  // An empty `values` removes the entry.
+  template <typename Table>
+  void set_path_setting(Table& table, const typename Table::key_type& key,
+                        typename Table::mapped_type values) {
+    const auto entry = table.try_emplace(key).first;
+    if (entry->second != values) {
+      for (const auto& connection : context.connections) connection->handle_interface_change();
+    }
+    entry->second = std::move(values);
+    if (entry->second.empty()) table.erase(entry);
+  }
+
   void update_ack_policy(TimePoint now) {
     if (now < load_interval_end) return;
     const std::uint64_t count = context.counters[Counter::kPacketsReceived];
@@ -102,6 +114,29 @@ void Endpoint::set_interfaces(std::vector<NetworkInterface> interfaces) {
 
 const std::vector<NetworkInterface>& Endpoint::get_interfaces() const {
   return implementation_->context.interfaces;
+}
+
+void Endpoint::set_nat64_prefixes(InterfaceId interface_id, std::vector<IpPrefix> prefixes) {
+  implementation_->set_path_setting(implementation_->context.nat64_prefixes, interface_id,
+                                    std::move(prefixes));
+}
+
+void Endpoint::set_rate_limit(InterfaceId interface_id, std::optional<double> bytes_per_second) {
+  auto& limits = implementation_->context.rate_limits;
+  HAUL_CHECK(bytes_per_second.value_or(1) > 0);
+  if (bytes_per_second) {
+    limits[interface_id].bytes_per_second = *bytes_per_second;
+  } else {
+    limits.erase(interface_id);
+  }
+}
+
+void Endpoint::set_server_aliases(const SocketAddress& server, std::vector<SocketAddress> aliases) {
+  auto& table = implementation_->context.server_aliases;
+  if (table.size() == kMaxAliasedServerCount && !table.contains(server)) return;
+  std::erase(aliases, server);
+  aliases.resize(std::min(aliases.size(), kMaxAliasCount));
+  implementation_->set_path_setting(table, server, std::move(aliases));
 }
 
 StreamPtr Endpoint::connect(TimePoint now, ConnectOptions options) {

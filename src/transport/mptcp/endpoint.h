@@ -35,6 +35,16 @@ class Endpoint {
   // The complete current set; call it again on every change.
   void set_interfaces(std::vector<NetworkInterface> interfaces);
   [[nodiscard]] const std::vector<NetworkInterface>& get_interfaces() const;
+  // Lets an IPv6 interface reach IPv4 servers through gateways with these prefixes (RFC 6052).
+  void set_nat64_prefixes(InterfaceId interface_id, std::vector<IpPrefix> prefixes);
+  // Limits the data segments of all connections on the interface, with their IP headers.
+  // Precondition: a limit is positive.
+  void set_rate_limit(InterfaceId interface_id, std::optional<double> bytes_per_second);
+  // Further addresses of the host at `server`, such as a public one in front of a NAT. Every
+  // handshake tries them beside `server`. Those beyond either limit are ignored.
+  static constexpr std::size_t kMaxAliasCount = 3;
+  static constexpr std::size_t kMaxAliasedServerCount = 1024;
+  void set_server_aliases(const SocketAddress& server, std::vector<SocketAddress> aliases);
 
   // Races the handshake on every active interface, and later joins on all enabled ones.
   StreamPtr connect(TimePoint now, ConnectOptions options);

@@ -125,12 +125,14 @@ void SegmentProcessor::handle_address_signals() {
     } else {
       state_.address_signals.enqueue_add_address(
           {option->address_id, option->address, option->port});
-      if (state_.is_opener) connection_.get_path_manager().add_remote_address(*option);
+      if (state_.is_opener)
+        connection_.get_path_manager().get_path_set().add_remote_address(*option);
     }
   }
   if (const auto& option = options_.remove_address) {
     for (const std::uint8_t address_id : std::span(option->address_ids).first(option->count)) {
-      if (state_.is_opener) connection_.get_path_manager().remove_remote_address(address_id);
+      if (state_.is_opener)
+        connection_.get_path_manager().get_path_set().remove_remote_address(address_id);
       for (const auto& other : state_.subflows) {
         if (other->identity.remote_address_id != address_id || other.get() == &subflow_) continue;
         connection_.reset_subflow(*other, {CloseCause::kLocal, Counter::kResetAddressRemoved});

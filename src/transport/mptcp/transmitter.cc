@@ -99,6 +99,12 @@ void Transmitter::send_data_segment(Subflow& subflow, const tcp::SentSegment& da
     subflow.unpushed_bytes = 0;
   }
   send_segment(subflow, segment);
+  auto& rate_limits = state_.context.rate_limits;
+  if (const auto limit = rate_limits.find(subflow.identity.route.interface_id);
+      limit != rate_limits.end()) {
+    subflow.get_sender().pause_until(
+        limit->second.add_packet(now_, wire::get_header_size(segment) + data.payload.size()));
+  }
   subflow.liveness.record_data(now_);
   subflow.totals.sent_bytes += data.payload.size();
   if (data.is_retransmitted) {

@@ -44,6 +44,7 @@ class Sender {
            !is_in_recovery_without_sack();
   }
   [[nodiscard]] bool is_pacing_ready(TimePoint now) const { return next_send_time_ <= now; }
+  void pause_until(TimePoint time) { next_send_time_ = std::max(next_send_time_, time); }
   // Bytes that may still be enqueued within this subflow's receive window.
   [[nodiscard]] std::uint64_t get_window_space() const {
     return window_end_ - std::min(window_end_, enqueued_offset_);

@@ -1,0 +1,96 @@
+#include "transport/mptcp/path_set.h"
+
+#include <algorithm>
+
+#include "transport/mptcp/connection.h"
+#include "transport/wire/nat64.h"
+
+namespace haul::mptcp {
+namespace {
+
+constexpr std::size_t kMaxAnnouncedAddressCount = 8;
+constexpr int kMaxFailureCount = 10;
+
+}  // namespace
+
+Path* PathSet::find_path(InterfaceId interface_id) {
+  const auto path =
+      std::ranges::find(paths_, interface_id, [](const Path& entry) { return entry.interface.id; });
+  return path == paths_.end() ? nullptr : &*path;
+}
+
+Path& PathSet::add_path(const NetworkInterface& interface) {
+  return paths_.emplace_back(Path{
+      .index = paths_.size(), .interface = interface, .history = {.interface_id = interface.id}});
+}
+
+void PathSet::add_remote_address(const wire::AddAddress& option) {
+  if (option.address_id == 0 && !is_server_address_removed_) return;
+  if (std::ranges::count(announced_addresses_, option.address_id, &AnnouncedAddress::address_id) ==
+          0 &&
+      announced_addresses_.size() < kMaxAnnouncedAddressCount && !option.address.is_unspecified()) {
+    announced_addresses_.push_back(
+        {option.address_id, {option.address, option.port.value_or(server_.port)}});
+    update_destinations();
+  }
+}
+
+void PathSet::remove_remote_address(std::uint8_t address_id) {
+  if (address_id == 0) is_server_address_removed_ = true;
+  std::erase_if(announced_addresses_,
+                [&](const auto& remote) { return remote.address_id == address_id; });
+  update_destinations();
+}
+
+// An announced address may be a private one behind a NAT, so the application's addresses go first.
+void PathSet::update_destinations() {
+  std::vector<SocketAddress> addresses;
+  if (!is_server_address_removed_) addresses.push_back(server_);
+  if (const auto entry = context_.server_aliases.find(server_);
+      entry != context_.server_aliases.end()) {
+    addresses.insert(addresses.end(), entry->second.begin(), entry->second.end());
+  }
+  for (Path& path : paths_) {
+    const auto has_family = [&](const SocketAddress& address) {
+      return address.ip.is_v4() == path.interface.address.is_v4();
+    };
+    path.destinations.clear();
+    std::ranges::copy_if(addresses, std::back_inserter(path.destinations), has_family);
+    if (!path.destinations.empty()) continue;
+    const auto announced =
+        std::ranges::find_if(announced_addresses_, has_family, &AnnouncedAddress::address);
+    if (announced != announced_addresses_.end()) path.destinations.push_back(announced->address);
+    const auto prefixes = context_.nat64_prefixes.find(path.interface.id);
+    if (prefixes == context_.nat64_prefixes.end() || path.interface.address.is_v4()) continue;
+    for (const IpPrefix& prefix : prefixes->second) {
+      for (const SocketAddress& address : addresses) {
+        path.destinations.push_back({wire::embed_ipv4_address(prefix, address.ip), address.port});
+      }
+    }
+  }
+}
+
+void PathSet::record_failure(TimePoint now, Path& path, CloseCause cause) {
+  path.last_cause = cause;
+  path.failure_count = std::min(path.failure_count + 1, kMaxFailureCount);
+  // The jitter spreads the joins of trucks that failed together.
+  path.failure_time =
+      now + from_seconds(0.01 * path.failure_count * context_.random.draw_fraction());
+  connection_.raise_event();
+}
+
+TimePoint PathSet::get_retry_time(const Path& path) const {
+  if (path.failure_count == 0) return TimePoint::min();
+  const int factor = 1 << (path.failure_count - 1);
+  const bool has_alternative = connection_.has_working_subflow();
+  if (path.last_cause == CloseCause::kRewrites) {
+    // TLS catches what the checksum misses, so a rewriting path is better than none.
+    return path.failure_time + (has_alternative ? std::min<Duration>(5s * factor, 5min) : 0s);
+  }
+  const bool is_persistent = path.last_cause != CloseCause::kFailed && has_alternative;
+  return path.failure_time + (is_persistent
+                                  ? std::min<Duration>(500ms * (factor - 1), 30s)
+                                  : std::min<Duration>(50ms * (factor - 1), probe_interval_));
+}
+
+}  // namespace haul::mptcp
