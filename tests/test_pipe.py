@@ -59,6 +59,12 @@ def test_unreachable_listener_is_a_temporary_failure(testbed):
     assert "no path reached the peer" in client.read_stderr()
 
 
+def test_upload_server_is_refused(testbed):
+    client = start_client(testbed, testbed.start_server().address)
+    assert client.wait() == 1
+    assert "does not speak the stream protocol" in client.read_stderr()
+
+
 def test_client_fails_when_the_listener_dies(testbed):
     listener, address = start_listener(testbed)
     client = start_client(testbed, address, arguments=["--timeout", 5], stdin=subprocess.PIPE)

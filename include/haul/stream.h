@@ -31,7 +31,7 @@ class StreamWorker;
 // throws Exception on failure.
 class Stream {
  public:
-  // `server` is "ADDRESS:PORT". Returns once the server is authenticated.
+  // `server` is "HOST:PORT". Returns once the server is authenticated.
   static Stream connect(const std::string& server, const StreamOptions& options);
 
   Stream(Stream&& other) noexcept;

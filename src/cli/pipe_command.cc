@@ -19,7 +19,7 @@ constexpr std::size_t kCopySize = 256 * kKibibyte;
 
 struct PipeOptions {
   std::optional<SocketAddress> listen_address;
-  std::optional<SocketAddress> server;
+  std::optional<std::string> server;
   double timeout_seconds = 61;
   NetworkOptions network;
   StreamOptions stream;
@@ -68,8 +68,8 @@ void run_listener(const PipeOptions& options) {
 // A second thread reads the stream, so that a failure is noticed while the input is idle.
 Expected<> run_client(const PipeOptions& options) {
   std::optional<Stream> stream;
-  HAUL_TRY(library::catch_exception(
-      [&] { stream = Stream::connect(options.server->to_string(), options.stream); }));
+  HAUL_TRY(
+      library::catch_exception([&] { stream = Stream::connect(*options.server, options.stream); }));
   const FileDescriptor cancellation(eventfd(0, EFD_CLOEXEC));
   auto output_result = std::async(std::launch::async, [&] {
     auto result = library::catch_exception([&] { copy_to_output(*stream); });
@@ -109,7 +109,8 @@ void add_pipe_command(Command& root) {
       "pipe", "Copy the client's standard input to the listener's standard output",
       "haul pipe --server 192.0.2.1:7400 --credentials truck-17 < video.mp4");
   command.add_option("--listen", &options->listen_address, "Wait for one client on this address");
-  command.add_option("--server", &options->server, "Connect to the listener at this address");
+  command.add_option("--server", &options->server, "Connect to the listener at this address")
+      .set_value_name("HOST:PORT");
   command
       .add_option("--credentials", &options->stream.credentials_directory,
                   "Credentials directory: role server to listen, role truck to connect")

@@ -2,6 +2,11 @@
 
 #include <netinet/udp.h>
 
+#include <system_error>
+
+#include "os/runtime/event_loop.h"
+#include "os/runtime/log.h"
+
 namespace haul::runtime {
 namespace {
 
@@ -66,6 +71,21 @@ msghdr SendBatch::build_header(Message& message) {
   return header;
 }
 
+void SendBatch::report_errors(SendErrors& errors, std::string_view link_name) {
+  for (const auto& [number, count] : error_counts_) {
+    // A full queue is ordinary congestion.
+    if (!errors.counts.contains(number) && number != EAGAIN && number != ENOBUFS) {
+      get_logger()->warn(
+          "cannot send on {}: {}{}", link_name, std::system_category().message(number),
+          number == EPERM ? "; a rule of this host's firewall drops the packets" : "");
+    }
+    errors.counts[number] += count;
+    errors.last_number = number;
+    errors.last_time = read_clock();
+  }
+  error_counts_.clear();
+}
+
 void SendBatch::flush() {
   if (message_count_ == 0) return;
   std::array<mmsghdr, kMaxMessageCount> headers;
@@ -81,7 +101,9 @@ void SendBatch::flush() {
     // A failed message is a loss, which the transport repairs. EIO means that the device lacks the
     // checksum offload that segmentation needs before Linux 6.11.
     if (errno == EIO) uses_segmentation_ = false;
-    ++index;
+    const Message& message = messages_[index++];
+    error_counts_[errno] +=
+        (message.data.iov_len + message.segment_size - 1) / message.segment_size;
   }
   message_count_ = 0;
   used_size_ = 0;

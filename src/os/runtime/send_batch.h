@@ -4,12 +4,21 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <map>
 #include <memory>
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
+#include "base/time.h"
 
 namespace haul::runtime {
+
+// The packets that the kernel refused to send.
+struct SendErrors {
+  std::map<int, std::uint64_t> counts;  // By errno.
+  int last_number = 0;
+  TimePoint last_time;
+};
 
 class SendBatch {
  public:
@@ -23,6 +32,8 @@ class SendBatch {
   // `destination` is a sockaddr of at most kMaxAddressSize bytes.
   void commit_packet(const void* destination, socklen_t destination_size);
   void flush();
+  // Adds the failures since the last call to `errors`, and logs the first with each errno.
+  void report_errors(SendErrors& errors, std::string_view link_name);
 
  private:
   static constexpr std::size_t kMaxAddressSize = 28;
@@ -46,6 +57,7 @@ class SendBatch {
   std::size_t used_size_ = 0;
   std::size_t reserved_size_ = 0;
   std::array<Message, kMaxMessageCount> messages_{};
+  std::map<int, std::uint64_t> error_counts_;
   std::size_t message_count_ = 0;
 };
 

@@ -6,8 +6,10 @@
 
 #include "transport/io/endpoint_driver.h"
 #include "transport/io/interface_selector.h"
+#include "transport/io/name_resolver.h"
 #include "transport/io/packet_network.h"
 #include "transport/io/udp_network.h"
+#include "transport/wire/nat64.h"
 
 namespace haul::runtime {
 
@@ -71,7 +73,9 @@ class ClientHost::Implementation final : public Network {
   }
 
   void update_interfaces() {
-    const auto interfaces = network_->set_interfaces(selector_.select_interfaces(links_, servers_));
+    const auto interfaces = network_->set_interfaces(
+        selector_.select_interfaces(links_, servers_, find_source_address));
+    update_nat64_prefixes(interfaces);
     if (interfaces == endpoint_->get_interfaces()) return;
     meters_.clear();
     for (const NetworkInterface& interface : interfaces) {
@@ -81,7 +85,40 @@ class ClientHost::Implementation final : public Network {
                           interface.address.to_string(), interface.mtu);
     }
     endpoint_->set_interfaces(interfaces);
+    if (nat64_resolver_) nat64_resolver_->request_refresh();
     if (interface_handler_) interface_handler_(loop_.get_time(), interfaces);
+  }
+
+  // A link without IPv4 tries the well-known prefix, and those that the system's DNS server
+  // reveals.
+  void update_nat64_prefixes(const std::vector<NetworkInterface>& interfaces) {
+    constexpr std::size_t kMaxPrefixCount = 3;
+    const bool has_ipv4_server = std::ranges::any_of(
+        servers_, [](const SocketAddress& server) { return server.ip.is_v4(); });
+    for (const NetworkInterface& interface : interfaces) {
+      std::vector<IpPrefix> prefixes;
+      if (has_ipv4_server && std::ranges::none_of(interfaces, [&](const NetworkInterface& other) {
+            return other.name == interface.name && other.address.is_v4();
+          })) {
+        prefixes.push_back(*parse_ip_prefix("64:ff9b::/96"));
+        for (const SocketAddress& address : get_nat64_resolver().get_addresses()) {
+          const auto prefix =
+              address.ip.is_v4() ? std::nullopt : wire::find_nat64_prefix(address.ip);
+          if (prefix && prefixes.size() < kMaxPrefixCount &&
+              std::ranges::count(prefixes, *prefix) == 0) {
+            prefixes.push_back(*prefix);
+          }
+        }
+      }
+      endpoint_->set_nat64_prefixes(interface.id, std::move(prefixes));
+    }
+  }
+
+  // RFC 7050.
+  NameResolver& get_nat64_resolver() {
+    if (nat64_resolver_) return *nat64_resolver_;
+    return nat64_resolver_.emplace(loop_, std::vector{HostPort{"ipv4only.arpa."}},
+                                   [this](const auto&) { update_interfaces(); });
   }
 
   void warn_about_missing_interfaces(const std::vector<std::string>& specifications) const {
@@ -110,6 +147,7 @@ class ClientHost::Implementation final : public Network {
   std::optional<mptcp::Endpoint> endpoint_;
   std::optional<EndpointDriver> driver_;
   EventLoop::Registration link_watch_;
+  std::optional<NameResolver> nat64_resolver_;  // Once a link has needed NAT64.
 };
 
 Expected<std::unique_ptr<ClientHost>> ClientHost::open(EventLoop& loop, ClientHostOptions options) {
@@ -141,7 +179,10 @@ void ClientHost::set_servers(std::vector<SocketAddress> servers) {
 }
 
 std::map<std::string, WireByteCounts> ClientHost::get_wire_byte_counts() const {
-  return implementation_->wire_byte_counts_;
+  auto counts = implementation_->wire_byte_counts_;
+  for (auto& [name, link] : counts)
+    link.send_errors = implementation_->network_->get_send_errors(name);
+  return counts;
 }
 
 }  // namespace haul::runtime

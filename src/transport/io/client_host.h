@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "os/runtime/event_loop.h"
+#include "os/runtime/send_batch.h"
 #include "transport/io/network_kind.h"
 #include "transport/mptcp/endpoint.h"
 
@@ -27,6 +28,7 @@ struct ClientHostOptions {
 struct WireByteCounts {
   std::uint64_t sent_bytes = 0;
   std::uint64_t received_bytes = 0;
+  SendErrors send_errors;
 };
 
 // Adds the endpoint's packet input, dispatch_events() and transmit() to `loop`, around the tasks of

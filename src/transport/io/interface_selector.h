@@ -17,6 +17,8 @@ inline constexpr std::uint32_t kMaxMtu = 9000;
 class InterfaceSelector {
  public:
   static constexpr std::size_t kMaxInterfaceCount = 32;
+  // As find_source_address().
+  using SourceFinder = std::function<std::optional<IpAddress>(int link_index, const IpAddress&)>;
 
   // `specifications` has the syntax of ClientHostOptions::interfaces.
   static Expected<InterfaceSelector> parse(NetworkKind network,
@@ -25,7 +27,8 @@ class InterfaceSelector {
   // At most one entry per name and address family, in the order of the specifications. An entry
   // keeps its id across calls.
   std::vector<LocalInterface> select_interfaces(const std::vector<Link>& links,
-                                                const std::vector<SocketAddress>& servers);
+                                                const std::vector<SocketAddress>& servers,
+                                                const SourceFinder& find_source);
 
  private:
   struct Specification {
@@ -34,7 +37,7 @@ class InterfaceSelector {
   };
 
   void add_link(const Link& link, const std::vector<SocketAddress>& servers,
-                std::vector<LocalInterface>& output);
+                const SourceFinder& find_source, std::vector<LocalInterface>& output);
   NetworkInterface make_interface(const std::string& name, const IpAddress& address,
                                   std::uint32_t mtu);
 

@@ -86,13 +86,18 @@ void add_route(const nlmsghdr* message, LinkMap& links) {
   const auto& header = get_header<rtmsg>(message);
   if (!is_ip_family(header.rtm_family) || header.rtm_type != RTN_UNICAST) return;
   const AttributeMap attributes = parse_attributes(message, sizeof(header));
-  IpPrefix destination{header.rtm_family == AF_INET ? IpAddress::from_v4(0) : IpAddress(),
-                       header.rtm_dst_len};
-  if (attributes.contains(RTA_DST)) {
-    destination.ip = IpAddress::from_bytes(get_payload(attributes.at(RTA_DST)));
-  }
+  const auto find_address = [&](int type) {
+    return attributes.contains(type)
+               ? std::optional(IpAddress::from_bytes(get_payload(attributes.at(type))))
+               : std::nullopt;
+  };
+  const IpAddress unspecified = header.rtm_family == AF_INET ? IpAddress::from_v4(0) : IpAddress();
+  const LinkRoute route{{find_address(RTA_DST).value_or(unspecified), header.rtm_dst_len},
+                        find_address(RTA_GATEWAY),
+                        find_address(RTA_PREFSRC),
+                        header.rtm_table == RT_TABLE_MAIN};
   for (const int index : get_output_indexes(attributes)) {
-    if (links.contains(index)) links[index].routes.push_back(destination);
+    if (links.contains(index)) links[index].routes.push_back(route);
   }
 }
 
@@ -145,6 +150,16 @@ Expected<std::vector<Link>> read_links(RouteQuery route_query) {
     if (errno != EINTR) break;
   }
   return make_system_error(ErrorCause::kUnavailable, "cannot read the interfaces through netlink");
+}
+
+std::optional<IpAddress> find_source_address(int link_index, const IpAddress& destination) {
+  const auto socket = open_socket(get_address_family(destination), SOCK_DGRAM);
+  const NativeAddress address = to_native_address({destination, 1});
+  if (!socket || !bind_to_link(*socket, link_index) ||
+      ::connect(socket->get(), &address.generic, address.get_size()) != 0) {
+    return std::nullopt;
+  }
+  return get_local_address(*socket).ip;
 }
 
 Expected<EventLoop::Registration> watch_links(EventLoop& loop, RouteQuery route_query,

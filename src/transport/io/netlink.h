@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,13 @@ struct LinkAddress {
   bool is_deprecated = false;
 };
 
+struct LinkRoute {
+  IpPrefix destination;
+  std::optional<IpAddress> gateway;
+  std::optional<IpAddress> source;  // The preferred one.
+  bool is_in_main_table = true;
+};
+
 struct Link {
   int index = 0;
   std::string name;
@@ -23,8 +31,7 @@ struct Link {
   std::uint32_t mtu = 0;
   // Without link-local IPv6 addresses and those whose duplicate detection has not succeeded.
   std::vector<LinkAddress> addresses;
-  // The destinations of its unicast routes, in every routing table.
-  std::vector<IpPrefix> routes;
+  std::vector<LinkRoute> routes;  // Unicast, from every routing table.
 };
 
 enum class RouteQuery : std::uint8_t { kOmit, kInclude };
@@ -34,6 +41,9 @@ LinkType get_link_type(std::uint16_t hardware_type);
 
 // Ordered by index.
 Expected<std::vector<Link>> read_links(RouteQuery route_query);
+
+// The source address that the kernel gives a socket on the link. Sends no packet.
+std::optional<IpAddress> find_source_address(int link_index, const IpAddress& destination);
 
 // Calls `handler` with the result of read_links() after each change.
 Expected<EventLoop::Registration> watch_links(EventLoop& loop, RouteQuery route_query,

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
 #include "base/network.h"
 #include "os/runtime/event_loop.h"
+#include "os/runtime/send_batch.h"
 #include "transport/wire/segment.h"
 
 namespace haul::runtime {
@@ -22,12 +24,24 @@ class Network : public PacketSink {
   virtual void flush() = 0;
 };
 
+struct DropCounts {
+  SendErrors send_errors;
+  std::uint64_t receive_drop_count = 0;  // The receive ring or the socket's buffer was full.
+};
+
+class ServerNetwork : public Network {
+ public:
+  // Totals since the network was opened.
+  virtual DropCounts read_drop_counts() = 0;
+};
+
 enum class LinkType : std::uint8_t { kEthernet, kRawIp, kLoopback };
 
 struct LocalInterface {
   NetworkInterface interface;
   int link_index = 0;  // The kernel's index; 0 if only the address selects the path.
   LinkType link_type = LinkType::kLoopback;
+  bool has_route = true;  // The kernel can route the packets through this link.
 
   bool operator==(const LocalInterface&) const = default;
 };
@@ -44,6 +58,11 @@ class ClientNetwork : public Network {
   [[nodiscard]] virtual std::vector<std::uint16_t> get_local_ports() const = 0;
   // The bytes that this network adds to each IP packet.
   [[nodiscard]] virtual std::size_t get_encapsulation_size(bool is_v4) const = 0;
+  // By interface name, vanished interfaces included.
+  SendErrors& get_send_errors(const std::string& name) { return send_errors_[name]; }
+
+ private:
+  std::map<std::string, SendErrors> send_errors_;
 };
 
 // Where one shard of a server receives its packets.
@@ -52,7 +71,7 @@ struct ShardInput {
   PacketHandler handler;
 };
 
-using ShardNetworks = std::vector<std::unique_ptr<Network>>;
+using ShardNetworks = std::vector<std::unique_ptr<ServerNetwork>>;
 
 // Accessors for a packet that the transport built or that a socket filter accepted. Precondition:
 // `packet` holds a complete IP header without IPv6 extension headers, and the TCP ports.

@@ -40,8 +40,10 @@ class NetworkTest : public testing::TestWithParam<std::tuple<NetworkKind, std::s
     };
     client_ = kind == NetworkKind::kUdp ? open_udp_client_network(loop_, handler)
                                         : open_packet_client_network(loop_, handler).value();
-    interface_ =
-        client_->set_interfaces(InterfaceSelector().select_interfaces(links, addresses_)).at(0);
+    interface_ = client_
+                     ->set_interfaces(InterfaceSelector().select_interfaces(links, addresses_,
+                                                                            find_source_address))
+                     .at(0);
   }
 
   Expected<ShardNetworks> open_servers(std::vector<SocketAddress>& addresses) {
@@ -95,6 +97,18 @@ class NetworkTest : public testing::TestWithParam<std::tuple<NetworkKind, std::s
   std::vector<ReceivedPacket> requests_;
   std::vector<ReceivedPacket> replies_;
 };
+
+TEST_P(NetworkTest, CountsThePacketsThatOverflowAServersBuffer) {
+  const Buffer payload(1300);
+  wire::Segment segment = make_segment(wire::kAck);  // For shard 0.
+  segment.payload = payload;
+  EXPECT_EQ(servers_[0]->read_drop_counts().receive_drop_count, 0U);
+  for (int count = 0; count < 60'000; ++count) {
+    queue_packet(*client_, {.interface_id = interface_.id}, segment);
+  }
+  client_->flush();
+  EXPECT_GT(servers_[0]->read_drop_counts().receive_drop_count, 0U);
+}
 
 TEST_P(NetworkTest, DeliversABatchOfMixedSizesInOrder) {
   const Buffer payload(interface_.mtu - wire::get_base_header_size(interface_.address.is_v4()), 7);

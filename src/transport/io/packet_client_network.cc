@@ -39,7 +39,8 @@ class PacketClientNetwork final : public ClientNetwork {
 
   std::vector<NetworkInterface> set_interfaces(
       const std::vector<LocalInterface>& interfaces) override {
-    auto usable_interfaces = paths_.update_paths(interfaces, open_path);
+    auto usable_interfaces =
+        paths_.update_paths(interfaces, [this](const auto& local) { return open_path(local); });
     std::vector<IpPrefix> addresses;
     addresses.reserve(usable_interfaces.size());
     for (const auto& interface : usable_interfaces) {
@@ -62,24 +63,32 @@ class PacketClientNetwork final : public ClientNetwork {
   }
   void commit_packet() override { reserved_path_->sender->commit_packet(); }
   void flush() override {
-    for (const auto& path : paths_.get_paths()) path->sender->flush();
+    for (const auto& path : paths_.get_paths()) {
+      path->sender->flush();
+      path->sender->report_errors(path->send_errors, path->local.interface.name);
+    }
   }
 
  private:
   struct Path {
     LocalInterface local;
-    std::unique_ptr<Network> sender;
+    std::unique_ptr<PacketSender> sender;
+    SendErrors& send_errors;
   };
   struct Receiver {
     FileDescriptor socket;
     EventLoop::Registration watch;
   };
 
-  static Expected<std::unique_ptr<Path>> open_path(const LocalInterface& local) {
-    const auto make_path = [&](std::unique_ptr<Network> sender) {
-      return std::make_unique<Path>(Path{local, std::move(sender)});
+  Expected<std::unique_ptr<Path>> open_path(const LocalInterface& local) {
+    const auto make_path = [&](std::unique_ptr<PacketSender> sender) {
+      return std::make_unique<Path>(
+          Path{local, std::move(sender), get_send_errors(local.interface.name)});
     };
-    if (local.link_type == LinkType::kRawIp) return LinkSender::open().map(make_path);
+    // A stateful firewall accepts the replies only if it has seen the packets in the IP layer.
+    if (local.link_type == LinkType::kRawIp && !local.has_route) {
+      return LinkSender::open().map(make_path);
+    }
     const int link_index = local.link_type == LinkType::kLoopback ? 0 : local.link_index;
     return RoutedSender::open(local.interface.address, link_index).map(make_path);
   }

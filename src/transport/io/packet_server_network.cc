@@ -56,7 +56,8 @@ std::vector<SocketAddress> select_link_addresses(const Link& link,
   return selected;
 }
 
-// The bypass only saves CPU time, so a failure is no error. See journal/server-packet-io.md.
+// A failure is no error, but connection tracking then sees the requests without their replies. See
+// journal/server-packet-io.md.
 std::vector<FileDescriptor> attach_ip_bypasses(const std::vector<SocketAddress>& addresses,
                                                const std::vector<Link>& links) {
   std::vector<FileDescriptor> attachments;
@@ -67,10 +68,11 @@ std::vector<FileDescriptor> attach_ip_bypasses(const std::vector<SocketAddress>&
     if (attachment) {
       attachments.push_back(std::move(*attachment));
     } else {
-      get_logger()->debug(
-          "packets on {:?} also cross the kernel's IP layer; the bypass needs CAP_BPF, "
-          "CAP_NET_ADMIN and Linux 6.6: {}",
-          link.name, attachment.error().message);
+      get_logger()->info(
+          "packets on {:?} cross this host's firewall, which must not reject them: if it is "
+          "stateful, put `tcp dport {} accept` before its `ct state` rules. The bypass that avoids "
+          "this needs CAP_BPF, CAP_NET_ADMIN and Linux 6.6 ({})",
+          link.name, selected.front().port, attachment.error().message);
     }
   }
   return attachments;
@@ -96,7 +98,7 @@ class FanoutGroup {
   std::optional<int> id_;
 };
 
-class PacketServerNetwork final : public Network {
+class PacketServerNetwork final : public ServerNetwork {
  public:
   PacketServerNetwork(const ShardInput& input, std::vector<SocketAddress> addresses,
                       std::shared_ptr<const std::vector<FileDescriptor>> reservations)
@@ -136,9 +138,21 @@ class PacketServerNetwork final : public Network {
 
   void flush() override {
     link_sender_->flush();
+    link_sender_->report_errors(drop_counts_.send_errors, "a packet socket");
     for (const Family& family : families_) {
-      if (family.loopback_sender) family.loopback_sender->flush();
+      if (family.loopback_sender) {
+        family.loopback_sender->flush();
+        family.loopback_sender->report_errors(drop_counts_.send_errors, "loopback");
+      }
     }
+  }
+
+  DropCounts read_drop_counts() override {
+    for (const Family& family : families_) {
+      if (family.ring)
+        drop_counts_.receive_drop_count += take_packet_drop_count(family.ring->get_socket());
+    }
+    return drop_counts_;
   }
 
  private:
@@ -201,6 +215,7 @@ class PacketServerNetwork final : public Network {
   std::vector<FileDescriptor> ip_bypasses_;
   bool is_reserved_on_loopback_ = false;
   Buffer loopback_packet_;
+  DropCounts drop_counts_;
 };
 
 }  // namespace

@@ -66,6 +66,13 @@ Expected<> start_receiving(const FileDescriptor& socket, bool is_v4) {
   return make_system_error(ErrorCause::kFailed, "cannot bind a packet socket");
 }
 
+std::uint32_t take_packet_drop_count(const FileDescriptor& socket) {
+  tpacket_stats statistics{};
+  socklen_t size = sizeof(statistics);
+  ::getsockopt(socket.get(), SOL_PACKET, PACKET_STATISTICS, &statistics, &size);
+  return statistics.tp_drops;
+}
+
 // The last reference is left in the queue of a Unix socket that only that queue refers to, so the
 // kernel's garbage collector releases it on a worker thread. If a step fails, the close just
 // blocks.
@@ -99,9 +106,6 @@ LinkType get_reply_link_type(const Route& route) {
   return static_cast<LinkType>(route.link_address[kLinkTypeIndex]);
 }
 
-LinkSender::LinkSender(FileDescriptor socket)
-    : socket_(std::move(socket)), batch_(socket_, false) {}
-
 Expected<std::unique_ptr<LinkSender>> LinkSender::open() {
   auto socket = open_packet_socket();
   HAUL_TRY(socket);
@@ -119,9 +123,6 @@ void LinkSender::commit_packet() {
   destination_.sll_protocol = get_ethernet_protocol(is_v4_packet(batch_.get_reserved_packet()));
   batch_.commit_packet(&destination_, sizeof(destination_));
 }
-
-RoutedSender::RoutedSender(FileDescriptor socket)
-    : socket_(std::move(socket)), batch_(socket_, false) {}
 
 Expected<std::unique_ptr<RoutedSender>> RoutedSender::open(const IpAddress& source,
                                                            int link_index) {

@@ -18,6 +18,9 @@ Expected<FileDescriptor> open_packet_socket();
 // Receives one IP family from all interfaces, after bridges, bonds and VLANs have been resolved.
 Expected<> start_receiving(const FileDescriptor& socket, bool is_v4);
 
+// The packets that the socket has dropped since the last call.
+std::uint32_t take_packet_drop_count(const FileDescriptor& socket);
+
 // Closes a packet socket without waiting for the RCU grace period that its release takes.
 void close_in_background(FileDescriptor socket);
 
@@ -32,39 +35,46 @@ inline wire::ChecksumMode get_checksum_mode(std::uint32_t status) {
 Route make_reply_route(const sockaddr_ll& source);
 LinkType get_reply_link_type(const Route& route);
 
-// Sends through AF_PACKET, so it needs no route and skips the kernel's IP layer.
-class LinkSender final : public Network {
+// A socket and the packets that are committed to it.
+class PacketSender : public Network {
  public:
-  explicit LinkSender(FileDescriptor socket);
+  explicit PacketSender(FileDescriptor socket)
+      : socket_(std::move(socket)), batch_(socket_, false) {}
+  void flush() override { batch_.flush(); }
+  void report_errors(SendErrors& errors, std::string_view link_name) {
+    batch_.report_errors(errors, link_name);
+  }
+
+ protected:
+  FileDescriptor socket_;
+  SendBatch batch_;
+};
+
+// Sends through AF_PACKET, so it needs no route and skips the kernel's IP layer.
+class LinkSender final : public PacketSender {
+ public:
+  using PacketSender::PacketSender;
   ~LinkSender() override { close_in_background(std::move(socket_)); }
   static Expected<std::unique_ptr<LinkSender>> open();
 
   // `route` is a reply route, or has only the link index as its interface_id for a raw-IP link.
   MutableBytes reserve_packet(const Route& route, std::size_t size) override;
   void commit_packet() override;
-  void flush() override { batch_.flush(); }
 
  private:
-  FileDescriptor socket_;
-  SendBatch batch_;
   sockaddr_ll destination_{.sll_family = AF_PACKET};
 };
 
 // Sends through a raw IP socket, so the kernel selects the next hop and resolves its link address.
-class RoutedSender final : public Network {
+class RoutedSender final : public PacketSender {
  public:
-  explicit RoutedSender(FileDescriptor socket);
+  using PacketSender::PacketSender;
   // `source` selects the family and, unless it is unspecified, the source for policy routing. A
   // `link_index` other than 0 restricts the routes to that link.
   static Expected<std::unique_ptr<RoutedSender>> open(const IpAddress& source, int link_index);
 
   MutableBytes reserve_packet(const Route& route, std::size_t size) override;
   void commit_packet() override;
-  void flush() override { batch_.flush(); }
-
- private:
-  FileDescriptor socket_;
-  SendBatch batch_;
 };
 
 }  // namespace haul::runtime

@@ -33,8 +33,9 @@ class Shard final : private Task {
   EventLoop& get_loop() { return loop_; }
   mptcp::Endpoint& get_endpoint() { return endpoint_; }
   RandomSource& get_random() { return random_; }
+  ServerNetwork& get_network() { return *network_; }
 
-  void attach_network(std::unique_ptr<Network> network) {
+  void attach_network(std::unique_ptr<ServerNetwork> network) {
     network_ = std::move(network);
     driver_.emplace(loop_, endpoint_, *network_);
   }
@@ -91,7 +92,7 @@ class Shard final : private Task {
   const std::vector<std::unique_ptr<Shard>>& shards_;
   EventLoop loop_;
   SecureRandom random_;
-  std::unique_ptr<Network> network_;
+  std::unique_ptr<ServerNetwork> network_;
   mptcp::Endpoint endpoint_;
   std::optional<EndpointDriver> driver_;
   std::vector<PacketBatch> outgoing_batches_;  // By shard index.
@@ -181,6 +182,10 @@ EventLoop& ServerHost::get_loop(std::size_t shard_index) {
 
 mptcp::Endpoint& ServerHost::get_endpoint(std::size_t shard_index) {
   return implementation_->shards[shard_index]->get_endpoint();
+}
+
+DropCounts ServerHost::get_drop_counts(std::size_t shard_index) {
+  return implementation_->shards[shard_index]->get_network().read_drop_counts();
 }
 
 RandomSource& ServerHost::get_random(std::size_t shard_index) {

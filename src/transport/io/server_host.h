@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "os/runtime/event_loop.h"
+#include "transport/io/network.h"
 #include "transport/io/network_kind.h"
 #include "transport/mptcp/endpoint.h"
 
@@ -34,6 +35,8 @@ class ServerHost {
   [[nodiscard]] EventLoop& get_loop(std::size_t shard_index);
   [[nodiscard]] mptcp::Endpoint& get_endpoint(std::size_t shard_index);
   [[nodiscard]] RandomSource& get_random(std::size_t shard_index);
+  // Call it on the shard's thread.
+  [[nodiscard]] DropCounts get_drop_counts(std::size_t shard_index);
   // Calls Endpoint::listen() on the shard.
   void listen(std::size_t shard_index, mptcp::AcceptHandler handler);
 

@@ -1,6 +1,7 @@
 #include "transport/io/udp_network.h"
 
 #include <absl/hash/hash.h>
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
 #include "os/runtime/receive_batch.h"
@@ -80,13 +81,17 @@ class UdpClientNetwork final : public ClientNetwork {
     reserved_batch_->commit_packet(&destination, destination.get_size());
   }
   void flush() override {
-    for (const auto& path : paths_.get_paths()) path->socket.send_batch.flush();
+    for (const auto& path : paths_.get_paths()) {
+      path->socket.send_batch.flush();
+      path->socket.send_batch.report_errors(path->send_errors, path->local.interface.name);
+    }
   }
 
  private:
   struct Path {
     LocalInterface local;
     UdpSocket socket;
+    SendErrors& send_errors;
   };
 
   Expected<std::unique_ptr<Path>> open_path(const LocalInterface& local) {
@@ -94,7 +99,8 @@ class UdpClientNetwork final : public ClientNetwork {
     HAUL_TRY(socket);
     if (local.link_type != LinkType::kLoopback) HAUL_TRY(bind_to_link(*socket, local.link_index));
     HAUL_TRY(bind_socket(*socket, {local.interface.address, 0}));
-    auto path = std::unique_ptr<Path>(new Path{local, UdpSocket(std::move(*socket))});
+    auto path = std::unique_ptr<Path>(
+        new Path{local, UdpSocket(std::move(*socket)), get_send_errors(local.interface.name)});
     path->socket.watch = loop_.watch_descriptor(
         path->socket.descriptor.get(), EPOLLIN, [this, &path = *path](std::uint32_t) {
           receive_batch_.drain_messages(
@@ -114,7 +120,7 @@ class UdpClientNetwork final : public ClientNetwork {
 
 // A route's interface_id is the index of the listen address, and its link_address is the peer's
 // 16-byte IP address followed by its port.
-class UdpServerNetwork final : public Network {
+class UdpServerNetwork final : public ServerNetwork {
  public:
   explicit UdpServerNetwork(const ShardInput& input) : input_(input) {}
 
@@ -143,7 +149,20 @@ class UdpServerNetwork final : public Network {
     reserved_batch_->commit_packet(&destination_, destination_.get_size());
   }
   void flush() override {
-    for (const auto& socket : sockets_) socket->send_batch.flush();
+    for (const auto& socket : sockets_) {
+      socket->send_batch.flush();
+      socket->send_batch.report_errors(send_errors_, "a UDP socket");
+    }
+  }
+  DropCounts read_drop_counts() override {
+    DropCounts counts{send_errors_};
+    for (const auto& socket : sockets_) {
+      std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+      socklen_t size = sizeof(values);
+      ::getsockopt(socket->descriptor.get(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+      counts.receive_drop_count += values[SK_MEMINFO_DROPS];
+    }
+    return counts;
   }
 
  private:
@@ -160,6 +179,7 @@ class UdpServerNetwork final : public Network {
   std::vector<std::unique_ptr<UdpSocket>> sockets_;
   SendBatch* reserved_batch_ = nullptr;
   NativeAddress destination_{};
+  SendErrors send_errors_;
 };
 
 // The kernel numbers the sockets of a SO_REUSEPORT group in the order of binding. The first one

@@ -4,6 +4,7 @@
 
 #include "os/runtime/log.h"
 #include "os/runtime/thread_attributes.h"
+#include "transport/io/name_resolver.h"
 
 namespace haul {
 namespace {
@@ -18,23 +19,25 @@ constexpr Duration kCloseTimeout = 5s;
 Expected<std::unique_ptr<StreamWorker>> StreamWorker::connect(const std::string& server,
                                                               const StreamOptions& options) {
   std::unique_ptr<StreamWorker> worker(new StreamWorker(options.progress_timeout));
-  const auto address = parse_socket_address(server);
-  HAUL_TRY(address);
+  const auto addresses = runtime::parse_host_port(server).and_then(runtime::resolve_host);
+  HAUL_TRY(addresses);
+  const SocketAddress& address = addresses->front();
   const auto network = runtime::parse_network_kind(options.network);
   HAUL_TRY(network);
   HAUL_TRY(worker->load_credentials(options, tls::Role::kTruck));
   auto host =
-      runtime::ClientHost::open(worker->client_loop_, {*network, options.interfaces, {*address}});
+      runtime::ClientHost::open(worker->client_loop_, {*network, options.interfaces, *addresses});
   HAUL_TRY(host);
   worker->client_host_ = std::move(*host);
 
   mptcp::Endpoint& endpoint = worker->client_host_->get_endpoint();
+  endpoint.set_server_aliases(address, *addresses);
   const TimePoint now = runtime::read_clock();
   worker->add_connection(
       now,
       endpoint.connect(now,
-                       {.server = *address, .stream = {.idle_timeout = options.progress_timeout}}),
-      *address);
+                       {.server = address, .stream = {.idle_timeout = options.progress_timeout}}),
+      address);
   worker->start_thread(worker->client_loop_, endpoint);
   return worker;
 }

@@ -1,0 +1,124 @@
+"""Hosts with firewalls, several addresses, host names, NAT64 and other programs' connections."""
+
+import subprocess
+import sys
+
+import pytest
+
+from harness.streams import PORT, SERVER_V4, SERVER_V6, Topology, Transfer, format_address
+
+pytestmark = pytest.mark.privileged
+
+REJECT_RULES = "ct state established,related accept; meta l4proto tcp reject with tcp reset;"
+
+
+def add_chain(namespace, hook, rules):
+    namespace.run_command("nft", f"table inet filter {{ chain {hook} {{ "
+                                 f"type filter hook {hook} priority 0; {rules} }}; }}")
+
+
+def start_pipe(testbed, namespace, *arguments, wrapper=()):
+    process = testbed.start_process(
+        "pipe", [*wrapper, testbed.binary, "pipe", "--plaintext", *arguments], namespace,
+        stdin=subprocess.PIPE)
+    if "--listen" in arguments:
+        process.wait_while_running(lambda: "listening" in process.read_stderr(), "the listener")
+    return process
+
+
+def make_hosts_wrapper(testbed, hosts):
+    """Returns a command prefix that resolves names only from `hosts`, inside `ip netns exec`."""
+    (testbed.directory / "hosts").write_text(hosts + "\n")
+    (testbed.directory / "nsswitch.conf").write_text("hosts: files\n")
+    return ["sh", "-ec", 'for name in hosts nsswitch.conf; do mount --bind "$0/$name" "/etc/$name"'
+            '; done; exec "$@"', testbed.directory]
+
+
+def transfer_megabyte(client, listener):
+    transfer = Transfer(client, listener)
+    transfer.send_bytes(1_000_000)
+    transfer.finish()
+
+
+def test_raw_ip_modems_work_behind_a_rejecting_firewall_and_strict_rp_filter(testbed):
+    truck, server = testbed.create_namespace("truck"), testbed.create_namespace("server")
+    emulator = testbed.start_tun_emulator({"paths": [{"name": "a"}, {"name": "b"}]}, truck, server)
+    truck.set_sysctls({"net.ipv4.conf.all.rp_filter": 1})
+    add_chain(truck, "input", REJECT_RULES)
+    address = format_address(emulator.servers[0])
+    for interface in ("a", "b"):
+        listener = start_pipe(testbed, server, "--listen", address)
+        transfer_megabyte(start_pipe(testbed, truck, "--server", address, "--interface", interface),
+                          listener)
+
+
+def test_server_without_the_bypass_names_the_firewall_rule_that_it_needs(testbed):
+    topology = Topology(testbed)
+    rule = f"tcp dport {PORT} accept"
+    add_chain(topology.client, "input", REJECT_RULES)
+    add_chain(topology.server, "input", f"{rule}; {REJECT_RULES}")
+    listener = start_pipe(testbed, topology.server, "--listen", format_address(SERVER_V4),
+                          wrapper=["setpriv", "--bounding-set", "-bpf,-sys_admin,-net_admin"])
+    assert rule in listener.read_stderr()
+    transfer_megabyte(topology.start_haul_client(), listener)
+
+
+def test_local_firewall_that_drops_output_is_reported(testbed):
+    topology = Topology(testbed, link_count=1)
+    add_chain(topology.client, "output", "meta l4proto { tcp, udp } drop;")
+    for network in ("packet", "udp"):
+        client = topology.start_haul_client("--timeout", 1, "--network", network)
+        assert client.wait() == 75
+        assert client.read_stderr().count("cannot send on eth0: Operation not permitted") == 1
+
+
+@pytest.mark.parametrize("host", [SERVER_V4, SERVER_V6])
+def test_source_address_is_that_of_the_kernels_route(testbed, host):
+    topology = Topology(testbed, link_count=1, has_ipv6=True)
+    for prefix in ("169.254.7.7/16 scope link", "10.1.0.3/24", "2001:db8:1::3/64", "fd00::2/64"):
+        topology.client.run_ip(f"address add {prefix} dev eth0")
+    topology.client.run_ip("route replace default via 10.1.0.1 src 10.1.0.3 metric 1")
+    words = topology.client.run_ip(f"route get {host}").split()
+    family = "ip6" if ":" in host else "ip"
+    add_chain(topology.router, "forward",
+              f"iifname client0 {family} saddr != {words[words.index('src') + 1]} drop;")
+    listener = topology.start_haul_listener(host)
+    transfer_megabyte(topology.start_haul_client(host=host), listener)
+
+
+def test_host_name_with_a_dead_address_and_a_public_one_behind_nat(testbed):
+    topology = Topology(testbed)
+    topology.router.run_command(
+        "nft", "table ip nat { chain prerouting { type nat hook prerouting priority 0; "
+               f"ip daddr 203.0.113.7 dnat to {SERVER_V4}; }}; }}")
+    listener = topology.start_haul_listener()
+    wrapper = make_hosts_wrapper(testbed, "203.0.113.6 ingest.test\n203.0.113.7 ingest.test")
+    transfer_megabyte(start_pipe(testbed, topology.client, "--server", f"ingest.test:{PORT}",
+                                 wrapper=wrapper), listener)
+
+
+@pytest.mark.parametrize("prefix", ["64:ff9b::", "2001:db8:64::"])
+def test_ipv6_only_client_reaches_an_ipv4_server_through_nat64(testbed, prefix):
+    """The server has the translated address itself, in place of a gateway."""
+    topology = Topology(testbed, link_count=1, has_ipv6=True)
+    topology.client.run_ip("-4 address flush dev eth0")
+    topology.server.run_ip(f"address add {prefix}{SERVER_V4}/128 dev eth0")
+    topology.router.run_ip(f"route add {prefix}/96 via {SERVER_V6}")
+    listener = topology.start_haul_listener(prefix + SERVER_V4)
+    wrapper = make_hosts_wrapper(testbed, "2001:db8:64::192.0.0.170 ipv4only.arpa.")
+    transfer_megabyte(start_pipe(testbed, topology.client, "--server", format_address(SERVER_V4),
+                                 wrapper=wrapper), listener)
+
+
+def test_server_does_not_reset_a_service_on_another_pair_of_its_addresses_and_ports(testbed):
+    namespace = testbed.create_namespace("server")
+    config_path = testbed.directory / "server.toml"
+    config_path.write_text('additional_listen = ["127.0.0.2:443"]')
+    testbed.start_server("--config", config_path, network="packet", namespace=namespace)
+    assert namespace.run_command(sys.executable, "-c", """
+import socket, time
+service = socket.create_server(("127.0.0.1", 443))
+client = socket.create_connection(("127.0.0.1", 443))
+time.sleep(0.3)
+client.send(b"intact")
+print(service.accept()[0].recv(6).decode())""") == "intact\n"
