@@ -1,0 +1,56 @@
+# Fallback as one state machine
+
+## Problem
+
+Against a scripted RFC 8684 peer and Linux, 0.1.1 passed 315 of 349 cases. Four failures gave wrong
+bytes or no upload: a DATA_FIN acted before its checksum; an opener fell back without telling a Linux
+listener, which repeated its reply; an opener reinjected on the subflow of a Linux listener that had
+fallen back; and a listener that had sent a DATA_ACK never fell back, so a path that passes MP_CAPABLE
+and strips DSS carried nothing. The last rule was what protected two haul hosts from the third defect.
+The state was spread over an enum and three flags in four files.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Reconnect with plain TCP above the transport | Helps uploads only; a Linux opener still fails. Not tried |
+| Fall back on any unmapped data, as Linux does | One merged segment would end multipath, and a confirmed Linux sender repeats bytes. Not tried |
+| Never reinject on the only subflow | A merging middlebox then stalls a single path. Not tried |
+| The three rules of `mptcp/fallback.h` | Kept |
+
+The receiver's condition changed from "I have sent no DATA_ACK" to "I have received no DSS". The sender
+gained the matching proof: a DATA_ACK on a segment whose subflow ACK covers the missing data.
+
+## What the first version missed
+
+- **A Linux opener sends DSS before it is confirmed**, then falls back without an infinite mapping: 32,728
+  of 100,000 bytes arrived, and 348 of 349 cases passed. Such segments echo the SYN/ACK's timestamp, which now excuses them.
+- **One infinite mapping needs new data.** With TLS and DSS stripped in the uplink only, 35 of 30,000
+  seeds failed; in the one examined, the listener had nothing to send. ACKs now carry it for 1 s.
+- **A join raced the fallback timer** in 3 of 30,000 plaintext seeds, and a joined connection cannot fall
+  back. A listener whose first subflow lacks options refuses joins.
+- **Accepting a plain fourth ACK** (section 3.2) let a path that strips DSS join 12 times in 3 s, since each
+  replacement cancelled the backoff. A subflow that answers without options is no longer replaced.
+- **A failed reader kept acknowledging.** Its released connection lingered and discarded 267 kB, so the
+  writer's close succeeded (1 of 20,000 seeds). An unfinished stream now resets.
+- **The checksum does not cover flag F** (found by reading). Setting it removes the last byte from the
+  mapping, which is invisible if that byte is zero. A DATA_FIN that more payload follows is ignored, and
+  three in ten seeded streams are half zeros.
+- Naming the upload protocol in the TLS handshake lengthened it, and moved four single-seed timing tests
+  past their limits. Uploads name none, which also lets a 0.1 truck read its refusal.
+
+64-bit sequence numbers start at 1 GiB. A full segment then omits its DATA_ACK, so its size is unchanged;
+reserving room for both would cost 0.6% of every segment.
+
+## Checks
+
+`haul stress stream` passed 20,000 seeds in each mode. Planted faults, 3,000 seeds each: no checksum fails 46, and an
+unverified DATA_FIN 4. Reinjection without the proof fails none, because only Linux falls back that late; a
+segment script catches it.
+
+## Not solved
+
+If DSS is stripped in both directions and a plaintext opener sends no more than its first segment, a Linux
+listener cannot learn of the fallback until the opener closes. It is expected to repeat its reply without
+mappings, which no receiver can tell from new data. Holding back the request's last byte would tell it, at one RTT per
+connection. This case was reasoned, not run.

@@ -1,0 +1,10 @@
+# Addresses and firewalls of real hosts
+
+| Problem in 0.1.1 | Options | Choice |
+|---|---|---|
+| A link-local or static address was preferred to the route's | Reimplement RFC 6724 and the IPv4 rules; ask the kernel through a connected UDP socket | Ask, for routes of the main table. A policy table is usually selected by the source address, so the question has no answer there; its `src`, the scope and the gateway's subnet decide |
+| A firewall that rejects with a RST killed every connection on raw-IP modems, because AF_PACKET hid the SYN from connection tracking | The server's eBPF bypass (needs Linux 6.6 and two capabilities); a raw IP socket, as on Ethernet | The raw IP socket. AF_PACKET remains for IPv6 without a route. The extra CPU time was not measured |
+| The same firewall on a server | Send through the IP layer, which routes each ACK; name the rule | Without the bypass, the server logs the rule |
+| A firewall's refusal showed only as a timeout after 61 s | | Counts by errno, and one warning for each |
+| Several addresses of one server | Rotate after unanswered SYNs; try all at once | At once, at most four. Rotation would try a dead address when a path returns, which costs up to 3 s |
+| NAT64 | Only RFC 7050; only the well-known prefix | Both at once. The system has one resolver, which may belong to another carrier |
