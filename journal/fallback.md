@@ -48,9 +48,12 @@ reserving room for both would cost 0.6% of every segment.
 unverified DATA_FIN 4. Reinjection without the proof fails none, because only Linux falls back that late; a
 segment script catches it.
 
-## Not solved
+## A repetition without mappings
 
-If DSS is stripped in both directions and a plaintext opener sends no more than its first segment, a Linux
-listener cannot learn of the fallback until the opener closes. It is expected to repeat its reply without
-mappings, which no receiver can tell from new data. Holding back the request's last byte would tell it, at one RTT per
-connection. This case was reasoned, not run.
+If DSS is stripped in both directions and a plaintext opener sends only its first segment, a Linux listener
+cannot learn of the fallback. It sent a reply 9 times, and haul exited with 0 (a Linux opener: 8 times).
+Holding back the request's last byte would tell Linux, at one RTT per connection. MP_FAIL would too, but too
+late for a reply that has left. So the opener fails the stream if, after a pause, a segment repeats the start of
+the unmapped data, and the peer has acknowledged nothing that reveals the fallback. A peer that really repeats
+its first bytes then gets an error too, since nothing distinguishes the two. The same can happen to a listener if
+the stripping starts within the first round trip; that case is not detected, and was reasoned, not run.

@@ -1,5 +1,7 @@
 #include "transport/mptcp/fallback.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 
 namespace haul::mptcp {
@@ -38,6 +40,19 @@ void Fallback::handle_unmapped_data(TimePoint now) {
   if (is_announcing() && is_authenticated_ && now - start_time_ >= kMinAnnouncementTime) {
     state_ = State::kPlain;
   }
+}
+
+bool Fallback::detect_repetition(Bytes payload, DataOffset acked_offset) {
+  if (!is_opener_ || is_authenticated_ ||
+      !(can_start() || (is_announcing() && acked_offset <= *infinite_mapping_offset_))) {
+    return false;
+  }
+  if (first_unmapped_bytes_.empty()) {
+    first_unmapped_bytes_.assign(payload.begin(), payload.end());
+    return false;
+  }
+  const std::size_t size = std::min(payload.size(), first_unmapped_bytes_.size());
+  return std::ranges::equal(payload.first(size), Bytes(first_unmapped_bytes_).first(size));
 }
 
 }  // namespace haul::mptcp

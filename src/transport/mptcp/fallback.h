@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/bytes.h"
 #include "base/time.h"
 #include "transport/mptcp/keys.h"
 
@@ -45,6 +46,10 @@ class Fallback {
   // Precondition: !has_joined().
   void handle_infinite_mapping();
   void handle_unmapped_data(TimePoint now);
+  // Rule 3 fails if DSS is stripped both ways: a Linux listener then sends its data again, until
+  // it receives a byte that followed the fallback. Call this with each unmapped, in-order
+  // `payload` and the ACK of its segment. Returns true if it starts as the first one did.
+  bool detect_repetition(Bytes payload, DataOffset acked_offset);
 
   // Missing options may cause fallback.
   [[nodiscard]] bool can_start() const {
@@ -71,6 +76,7 @@ class Fallback {
   bool has_received_dss_ = false;
   TimePoint start_time_;
   std::optional<DataOffset> infinite_mapping_offset_;
+  Buffer first_unmapped_bytes_;
 };
 
 // After fallback, the two sequence spaces differ only by the SYN.

@@ -101,6 +101,25 @@ TEST_F(FallbackScriptTest, ARepeatedMappingAfterFallbackFailsTheStream) {
   EXPECT_EQ(stream_->get_state(), StreamState::kFailed);
 }
 
+TEST_F(FallbackScriptTest, ARepetitionFailsTheStreamWhileThePeerCannotKnowOfTheFallback) {
+  fall_back_opener();
+  for (const std::string_view payload : {"reply", "more", "reply"}) {
+    inject_segment(0, {.payload = payload});
+    advance_time(200ms);
+  }
+  EXPECT_EQ(read_text(), "replymore");
+  EXPECT_EQ(stream_->get_failure(), StreamFailure::kProtocolError);
+}
+
+TEST_F(FallbackScriptTest, ARepetitionIsDataOnceThePeerHasSeenTheFallback) {
+  fall_back_opener();
+  inject_segment(0, {.payload = "reply"});
+  write_text("request");
+  advance_time(30ms);
+  inject_segment(0, {.payload = "reply"});
+  EXPECT_EQ(read_text(), "replyreply");
+}
+
 TEST_F(FallbackScriptTest, AChecksumFailureAfterFallbackFailsTheStream) {
   fall_back_opener();
   Input data = make_data(0, 1, "reply");

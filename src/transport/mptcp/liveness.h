@@ -23,6 +23,7 @@ class Liveness {
 
   [[nodiscard]] bool is_silent() const { return silence_start_time_ != kNever; }
   [[nodiscard]] TimePoint get_silence_start_time() const { return silence_start_time_; }
+  [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
 
   // When the subflow becomes silent unless an answer arrives.

@@ -169,8 +169,22 @@ std::optional<wire::DssMapping> SegmentProcessor::find_mapping_option() const {
                           .checksum = option->checksum};
 }
 
+// Linux repeats data only on an idle subflow.
+bool SegmentProcessor::detect_repetition() {
+  return !segment_.payload.empty() &&
+         arrival_.payload_range.begin == subflow_.flow.get_receiver().get_next_offset() &&
+         state_.fallback.detect_repetition(segment_.payload,
+                                           to_fallback_offset(arrival_.ack_offset)) &&
+         now_ - subflow_.liveness.get_last_data_time() >=
+             subflow_.get_sender().get_rtt().get_minimum() / 2;
+}
+
 void SegmentProcessor::handle_payload() {
   std::optional<wire::DssMapping> option = find_mapping_option();
+  if (!option && detect_repetition()) {
+    ++state_.context.counters[Counter::kResetUnmappedData];
+    return connection_.fail(StreamFailure::kProtocolError);
+  }
   if (option && option->data_level_length == 0) {
     handle_infinite_mapping(*option);
     if (is_closed()) return;

@@ -28,6 +28,7 @@ class SegmentProcessor {
   void handle_address_signals();
   void handle_data_ack(const wire::WireDataSequence& data_ack);
   [[nodiscard]] std::optional<wire::DssMapping> find_mapping_option() const;
+  bool detect_repetition();
   void handle_payload();
   void handle_infinite_mapping(const wire::DssMapping& option);
   void handle_unmapped_data();
