@@ -125,12 +125,14 @@ void SegmentProcessor::handle_address_signals() {
     } else {
       state_.address_signals.enqueue_add_address(
           {option->address_id, option->address, option->port});
-      if (state_.is_opener) connection_.get_path_manager().add_remote_address(*option);
+      if (state_.is_opener)
+        connection_.get_path_manager().get_path_set().add_remote_address(*option);
     }
   }
   if (const auto& option = options_.remove_address) {
     for (const std::uint8_t address_id : std::span(option->address_ids).first(option->count)) {
-      if (state_.is_opener) connection_.get_path_manager().remove_remote_address(address_id);
+      if (state_.is_opener)
+        connection_.get_path_manager().get_path_set().remove_remote_address(address_id);
       for (const auto& other : state_.subflows) {
         if (other->identity.remote_address_id != address_id || other.get() == &subflow_) continue;
         connection_.reset_subflow(*other, {CloseCause::kLocal, Counter::kResetAddressRemoved});
@@ -167,8 +169,22 @@ std::optional<wire::DssMapping> SegmentProcessor::find_mapping_option() const {
                           .checksum = option->checksum};
 }
 
+// Linux repeats data only on an idle subflow.
+bool SegmentProcessor::detect_repetition() {
+  return !segment_.payload.empty() &&
+         arrival_.payload_range.begin == subflow_.flow.get_receiver().get_next_offset() &&
+         state_.fallback.detect_repetition(segment_.payload,
+                                           to_fallback_offset(arrival_.ack_offset)) &&
+         now_ - subflow_.liveness.get_last_data_time() >=
+             subflow_.get_sender().get_rtt().get_minimum() / 2;
+}
+
 void SegmentProcessor::handle_payload() {
   std::optional<wire::DssMapping> option = find_mapping_option();
+  if (!option && detect_repetition()) {
+    ++state_.context.counters[Counter::kResetUnmappedData];
+    return connection_.fail(StreamFailure::kProtocolError);
+  }
   if (option && option->data_level_length == 0) {
     handle_infinite_mapping(*option);
     if (is_closed()) return;
