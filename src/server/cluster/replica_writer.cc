@@ -37,8 +37,12 @@ bool would_drop_event(const UploadState& state, const storage::Attempt& attempt)
 
 template <typename Handler>
 auto ReplicaWriter::bind_callback(Handler handler) {
-  return context_.defer_callback([self = shared_from_this(), handler = std::move(handler)](
-                                     auto result) { handler(std::move(result)); });
+  auto& busy_writers = services_.busy_writers;
+  const auto entry = busy_writers.insert(busy_writers.end(), shared_from_this());
+  return context_.defer_callback([&busy_writers, entry, handler = std::move(handler)](auto result) {
+    handler(std::move(result));
+    busy_writers.erase(entry);
+  });
 }
 
 ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, OperationId operation_id,
