@@ -43,11 +43,12 @@ class CatchUp::MergeOperation final : public Operation {
       return start_next_pass();
     }
     request_.after = std::move(reply->next);
-    pending_count_ = reply->changes.size() + 1;
     change_count_ += reply->changes.size();
-    context_.counters.received_change_count += reply->changes.size();
-    for (Change& change : reply->changes) merge_change(std::move(change));
-    finish_change(true);
+    owner_.merger_.merge_changes(std::move(reply->changes),
+                                 [&context = context_, id = get_id()](const Expected<>& result) {
+                                   if (auto* operation = context.find_operation<MergeOperation>(id))
+                                     operation->finish_page(result.has_value());
+                                 });
   }
 
   void handle_timeout() override { is_at_end_ ? start_next_pass() : request_page(); }
@@ -59,23 +60,10 @@ class CatchUp::MergeOperation final : public Operation {
     context_.send_message(peer_, get_id(), request_);
   }
 
-  void merge_change(Change change) {
-    owner_.copies_.merge_state(
-        change.key, std::move(change.state),
-        [&context = context_, id = get_id()](const Expected<LocalCopies::MergeResult>& result) {
-          context.counters.merged_change_count += result && result->has_changed ? 1 : 0;
-          if (auto* operation = context.find_operation<MergeOperation>(id)) {
-            operation->finish_change(result.has_value());
-          }
-        });
-  }
-
-  void finish_change(bool has_succeeded) {
-    has_failed_ |= !has_succeeded;
-    if (--pending_count_ > 0) return;
-    if (request_.after && !has_failed_) return request_page();
+  void finish_page(bool has_succeeded) {
+    if (request_.after && has_succeeded) return request_page();
     is_at_end_ = true;
-    if (!has_failed_) {
+    if (has_succeeded) {
       owner_.peers_.at(peer_).merge_time = start_time_;
       owner_.metadata_.set_cursor(peer_, {source_.incarnation, source_.change_sequence},
                                   change_count_);
@@ -100,12 +88,10 @@ class CatchUp::MergeOperation final : public Operation {
   ChangesRequest request_;
   SourceStanding source_;
   TimePoint start_time_;
-  std::size_t pending_count_ = 0;
   std::size_t change_count_ = 0;
   std::uint32_t refusal_count_ = 0;
   bool has_started_ = false;
   bool is_awaited_ = false;
-  bool has_failed_ = false;
   bool is_at_end_ = false;
 };
 

@@ -3,15 +3,15 @@
 // repair fetches the bytes.
 #pragma once
 
-#include "server/cluster/local_copies.h"
+#include "server/cluster/change_merger.h"
 #include "server/cluster/node_metadata.h"
 
 namespace haul::cluster {
 
 class CatchUp {
  public:
-  CatchUp(Context& context, CatchUpState& state, NodeMetadata& metadata, LocalCopies& copies)
-      : context_(context), state_(state), metadata_(metadata), copies_(copies) {}
+  CatchUp(Context& context, CatchUpState& state, NodeMetadata& metadata, ChangeMerger& merger)
+      : context_(context), state_(state), metadata_(metadata), merger_(merger) {}
 
   void handle_map_change();
   // Writes may have bypassed this server until now.
@@ -37,7 +37,7 @@ class CatchUp {
   Context& context_;
   CatchUpState& state_;
   NodeMetadata& metadata_;
-  LocalCopies& copies_;
+  ChangeMerger& merger_;
   std::map<ServerId, Peer> peers_;
   std::set<ServerId> merging_peers_;
   TimePoint missed_write_time_;

@@ -129,6 +129,26 @@ TEST_F(CatchUpTest, CostFollowsTheChanges) {
   EXPECT_EQ(cluster_.get_node(2).get_status().counters.received_change_count, 2U);
 }
 
+TEST_F(CatchUpTest, FindsTheFewMissedChangesAmongManyThatItHas) {
+  const auto make_file = [](int index) { return make_test_file(std::to_string(index), 10); };
+  const auto withhold_changes = [](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ChangesReply>(message.body);
+  };
+  cluster_.set_filter(withhold_changes);
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(cluster_.upload_file(0, make_file(index)).is_completed);
+  cluster_.run_for(1s);
+  cluster_.cut_power(2);
+  ASSERT_TRUE(cluster_.remove_file(0, make_file(50)));
+  ASSERT_TRUE(cluster_.upload_file(0, make_file(500)).is_completed);
+  cluster_.set_filter(nullptr);
+  cluster_.start_server(2);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(2));
+  EXPECT_GE(cluster_.get_node(2).get_status().counters.received_change_count, 200U);
+  EXPECT_TRUE(cluster_.find_record(2, make_file(50)).state.is_removed());
+  EXPECT_TRUE(cluster_.find_record(2, make_file(500)).state.is_complete());
+}
+
 TEST_F(CatchUpTest, RestoredDiskDoesNotHideItsLaterChanges) {
   const auto image = cluster_.get_disk(0).take_snapshot();
   for (int index = 0; index < 20; ++index) {

@@ -19,6 +19,7 @@ Expected<> Node::Components::load_metadata() {
   context.store.add_observer([this](const storage::UploadRecord& record) {
     context.post_event([this, record] {
       copies.handle_record(record);
+      merger.handle_record(record);
       writers.handle_record(record);
       repairs.handle_record(record);
     });
@@ -67,6 +68,7 @@ void Node::Components::adopt_map(const ClusterMap& map) {
     metadata.set_cursor(peer, {}, 0);
   }
   copies.forget_stale_partitions();
+  merger.forget_records();
   audit.handle_map_change();
   health.publish_routes();
   restart_exchanges();

@@ -43,7 +43,8 @@ struct Node::Components {
   ReplicaService replica{context, catch_up_state, copies, repairs};
   GrantService grants{context, copies};
   ChangeFeed change_feed{context, catch_up_state, metadata};
-  CatchUp catch_up{context, catch_up_state, metadata, copies};
+  ChangeMerger merger{context, copies};
+  CatchUp catch_up{context, catch_up_state, metadata, merger};
   EntryService entry{context};
   QuorumCatalog catalog{context};
   Router router{context.self};
