@@ -34,8 +34,8 @@ using WriterEvent = std::variant<WriterOpened, WriterFailed, BytesReleased>;
 // Runs inside Store::process(), and may call the store.
 using WriterEventSink = std::function<void(WriterEvent)>;
 
-// One source of a version's bytes; several may be open. Destroy it before the store. Bytes that it
-// has appended are committed after its destruction too.
+// One source of a version's bytes; several may be open. Only its destruction may follow the
+// store's. Bytes that it has appended are committed after its destruction too.
 class CopyWriter {
  public:
   virtual ~CopyWriter() = default;

@@ -36,6 +36,13 @@ class WriterTable::Handle final : public CopyWriter {
   std::shared_ptr<Writer> writer_;
 };
 
+// A callback that the store drops may own a CopyWriter, whose destructor then runs after this one.
+WriterTable::~WriterTable() {
+  for (const ActiveUpload* upload : uploads_.list_uploads()) {
+    for (const auto& writer : upload->writers) writer->phase = Writer::Phase::kEnded;
+  }
+}
+
 std::unique_ptr<CopyWriter> WriterTable::open_writer(upload::VersionKey key, UploadState state,
                                                      WriterEventSink sink) {
   auto writer =

@@ -8,6 +8,9 @@ namespace haul::storage {
 class WriterTable {
  public:
   WriterTable(const StoreParts& parts, UploadTable& uploads) : parts_(parts), uploads_(uploads) {}
+  WriterTable(const WriterTable&) = delete;
+  WriterTable& operator=(const WriterTable&) = delete;
+  ~WriterTable();
 
   // See CopyStore::open_writer().
   std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key, UploadState state,
