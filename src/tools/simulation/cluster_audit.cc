@@ -136,7 +136,7 @@ class Auditor {
       const bool is_safe = is_exported
                                ? is_replicated || shape.evicts
                                : is_replicated && !(shape.has_archive && entry->is_complete);
-      if (!is_safe && !(count == 0 && checker_.may_be_lost(key))) {
+      if (!is_safe && !((count == 0 || has_damaged_only_disk()) && checker_.may_be_lost(key))) {
         return fmt::format("{} offset={} lacks a copy: is_exported={} and the disks have synced{}",
                            describe_key(key), entry->committed_offset, is_exported, copies);
       }
@@ -148,7 +148,11 @@ class Auditor {
   std::string find_export_deficit() {
     for (const auto& [key, version] : checker_.get_reported_versions()) {
       for (const upload::Ordinal ordinal : version.completed_ordinals) {
-        if (cluster_.get_webhook().has_event(key, ordinal)) continue;
+        // An event names the object, so it waits while the version has no intact copy.
+        if (cluster_.get_webhook().has_event(key, ordinal) ||
+            (checker_.may_be_lost(key) && !has_object(key, version.offset))) {
+          continue;
+        }
         return fmt::format("ordinal={} of {} has no event", ordinal.value, describe_key(key));
       }
       if (!world_.get_files().find_file(key) || find_list_entry(key) ||
