@@ -54,3 +54,11 @@ allowance. All trucks of a depot shared one endpoint, whose packets do not name 
 
 With a server killed before the interval, nothing was sent that needed an answer, and all connections
 counted as live. The generator now sends a SYN to any server that has been silent for 200 ms.
+
+## The fleet report
+
+It failed only on a wrong hash at a sink, and so passed on an empty directory. The sink answered the
+read before an eviction for any key, since another sink might have the object, so no run could test P8.
+Keeping every object would need the fleet's bytes on disk. A sink now keeps each object's size and ETag,
+and asks the other sinks about a key that it lacks. The report fails unless every saved file is in the
+archive or was read back; `tests/test_fleet_report.py` plants each of its seven failures.

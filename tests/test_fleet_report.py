@@ -1,10 +1,15 @@
-"""The comparison of benchmarks/fleet/report.py, on synthetic records."""
+"""The fleet benchmark's report and comparison, on synthetic records, and its sink."""
 
 import json
 import re
 import subprocess
 import sys
+import urllib.request
 
+import pytest
+
+from harness import reserve_port
+from harness.monitoring import MonitoredServer, fetch_url
 from harness.testbed import REPOSITORY_ROOT
 
 FAULTS = [(20, 30), (50, 60)]
@@ -45,3 +50,59 @@ def test_shows_a_rise_that_outlasts_the_first_fault(tmp_path):
 def test_the_time_on_the_link_does_not_hide_a_rise(tmp_path):
     total, minus_ideal = compare_records(tmp_path, lambda time_s: 0.01 * is_within_fault(time_s))
     assert (total["faulty"], minus_ideal["faulty"]) == (10, 100)
+
+
+SHA256 = "ab" * 32
+HEALTHY_RUN = {
+    "connected": {},
+    "summary": {f"{name}_count": 0 for name in (
+        "live_connection", "reopened_connection", "failed_file", "accepted_join", "refused_join",
+        "unanswered_join", "forged_join", "attached_forged_join", "verified_file")
+    } | {"saved_file_count": 1, "committed_gbit_per_s": 1},
+    "file": {"truck": "truck", "size": 1, "arrival_s": 0, "saved_s": 1, "ideal_s": 1},
+    "saved": {"truck": "truck", "name": "load/0", "sha256": SHA256},
+    "object": {"key": f"truck/load/0@{SHA256}", "size": 1, "is_intact": True}}
+
+
+@pytest.mark.parametrize("changes, expected_failure", [
+    ({}, None),
+    (dict.fromkeys(HEALTHY_RUN), "no summary"),
+    ({"summary": {"attached_forged_join_count": 1}}, "forged joins attached"),
+    ({"file": {"saved_s": None}}, "were not saved"),
+    ({"saved": None}, "have no record"),
+    ({"saved": {"name": "load/1"}}, "not in the archive"),
+    ({"object": {"is_intact": False}}, "wrong SHA-256"),
+    ({"object": None}, "not read back")])
+def test_report_fails_on_each_planted_fault(tmp_path, changes, expected_failure):
+    (tmp_path / "run.jsonl").write_text("".join(
+        json.dumps({"event": name} | fields | changes.get(name, {})) + "\n"
+        for name, fields in HEALTHY_RUN.items() if changes.get(name, {}) is not None))
+    result = subprocess.run([sys.executable, REPOSITORY_ROOT / "benchmarks/run_fleet.py",
+                             "--output-dir", tmp_path, "report"], capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (1 if expected_failure else 0, "")
+    assert (expected_failure or "1 objects") in result.stdout
+
+
+def fetch_status(url):
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+        return response.status
+
+
+def test_sinks_confirm_only_objects_that_one_of_them_received(testbed):
+    ports = [reserve_port(), reserve_port()]
+    addresses = [f"127.0.0.1:{port}" for port in ports]
+    sinks = [testbed.start_process("sink", [
+        sys.executable, "-c", "from fleet.sink import Sink\n"
+        f"Sink(('127.0.0.1', {port}), 'kept', {addresses}).serve_forever()"],
+        cwd=REPOSITORY_ROOT / "benchmarks") for port in ports]
+    for sink, port in zip(sinks, ports):
+        sink.wait_while_running(lambda: sink.is_listening(port), "the sink's listener")
+    server = MonitoredServer(
+        testbed, f'export.s3 = {{endpoint = "http://{addresses[0]}", bucket = "fleet", '
+                 'access_key_id = "unchecked", secret_access_key = "unchecked"}')
+    sha256 = server.save_file("kept")
+    server.save_file("multipart", 40_000_000)
+    assert sinks[0].wait_for_event("object", lambda event: event["size"] > 1000)["is_intact"]
+    sinks[0].wait_for_event("object", lambda event: event["size"] == 1000)
+    assert fetch_status(f"http://{addresses[1]}/fleet/truck-1/kept@{sha256}") == 200
+    assert fetch_url(f"http://{addresses[1]}/fleet/truck-1/other@{sha256}")[0] == 404

@@ -3,6 +3,7 @@
 import collections
 import json
 import math
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -156,9 +157,38 @@ def print_timeline(samples: list[Event], start_unix_s: float) -> None:
               f"{sum_rate(first, last, 'cluster_unavailable_total'):13.1f}")
 
 
+def count_unexported_files(saved_files: list[Event], objects: list[Event]) -> int:
+    """The generator's names have no extension, so a key starts with TRUCK/NAME@SHA256."""
+    keys = {re.sub(r"(@[0-9a-f]{64}).*", r"\1", event["key"])
+            for event in objects if event["is_intact"]}
+    return sum(f"{file['truck']}/{file['name']}@{file['sha256']}" not in keys
+               for file in saved_files)
+
+
+def list_failures(events: dict[str, list[Event]]) -> list[str]:
+    """Every saved file must be in the archive or, in a run without one, have been read back."""
+    def sum_field(name: str) -> int:
+        return sum(summary[name] for summary in events["summary"])
+
+    saved_files = events["saved"]
+    counts = {
+        "generators printed no summary": max(len(events["connected"]), 1) - len(events["summary"]),
+        "forged joins attached": sum_field("attached_forged_join_count"),
+        "files were not saved": sum(file["saved_s"] is None for file in events["file"]),
+        "saved files have no record": sum_field("saved_file_count") - len(saved_files),
+        "objects have a wrong SHA-256": sum(not event["is_intact"] for event in events["object"])}
+    if events["object"]:
+        counts["saved files are not in the archive"] = count_unexported_files(saved_files,
+                                                                              events["object"])
+    else:
+        counts["saved files were not read back"] = (len(saved_files)
+                                                    - sum_field("verified_file_count"))
+    return [f"{count} {text}" for text, count in counts.items() if count > 0]
+
+
 def print_report(directory: Path, faults: Sequence[Fault],
                  arrival_range: Sequence[float], sample_step: int) -> bool:
-    """Returns False if a sink received wrong bytes."""
+    """Returns False if list_failures() finds any."""
     events = read_events(directory)
     print_totals(events["summary"])
     print_time_to_saved([file for file in events["file"]
@@ -168,9 +198,11 @@ def print_report(directory: Path, faults: Sequence[Fault],
     if events["sample"] and events["connected"]:
         print_timeline(events["sample"][::sample_step],
                        min(event["start_unix_s"] for event in events["connected"]))
-    damaged_count = sum(not event["is_intact"] for event in events["object"])
     if events["object"]:
         sizes = {event["key"]: event["size"] for event in events["object"]}
         print(f"the sinks received {len(sizes)} objects ({sum(sizes.values()) / 1e9:.1f} GB) in "
-              f"{len(events['object'])} exports; {damaged_count} had a wrong SHA-256")
-    return damaged_count == 0
+              f"{len(events['object'])} exports")
+    failures = list_failures(events)
+    for failure in failures:
+        print("FAILED:", failure)
+    return not failures
