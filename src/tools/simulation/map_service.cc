@@ -32,6 +32,7 @@ Expected<> MapService::synchronize(TimePoint now, const std::string& name, clust
   } else if (auto next_map = cluster::plan_automatic_change(map_, collect_reports(), true)) {
     map_ = std::move(*next_map);
   }
+  map_.cluster_id = node.get_cluster_id();
   return {};
 }
 
