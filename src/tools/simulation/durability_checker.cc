@@ -23,10 +23,11 @@ void DurabilityChecker::check_commit(const CommitReport& report) {
     version.seal = report.seal;
     version.completed_ordinals.insert(report.ordinal);
     version.completion_opened_at = std::max(version.completion_opened_at, report.opened_at);
-  } else if (report.offset == 0 || !random_.draw_bool(check_probability_)) {
-    return;
   }
-  if (may_be_removed(report.key)) return;
+  // A repeated completion may rest on an old copy or on an object, so each one is checked.
+  const bool is_selected = random_.draw_bool(check_probability_) ||
+                           (report.seal && version.completed_ordinals.size() > 1);
+  if (!is_selected || (report.offset == 0 && !report.seal) || may_be_removed(report.key)) return;
   // Only a completion, after which the truck deletes its file, needs a new check of the object.
   const std::string deficit = find_deficit(report.key, report.offset, report.seal.has_value(),
                                            report.seal ? report.opened_at : TimePoint(), {});

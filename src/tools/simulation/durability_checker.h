@@ -21,7 +21,7 @@ struct ReportedVersion {
 // It reads synced blocks and objects, and trusts no server's record of them.
 class DurabilityChecker {
  public:
-  // Checks every completion, and the share `check_probability` of the other commits.
+  // Checks every repeated completion, and the share `check_probability` of the other commits.
   DurabilityChecker(SimulatedCluster& cluster, double check_probability);
 
   void check_commit(const CommitReport& report);
