@@ -51,7 +51,10 @@ def test_revocation_reaches_running_stopped_and_wiped_servers(testbed):
     stopped.process.kill()
     revoke_holder(testbed, "operator-1")
     install_list(informed, revoke_holder(testbed, "truck-1"))
-    assert client.wait() == 1 and "revoked" in client.read_stderr()
+    wait_until(lambda: "is revoked" in running.process.read_stderr()
+               and running.fetch_metrics()["connections"] == 0, "the end of the session")
+    client.kill()
+    assert not client.read_events("completed")
     running.wait_for_metric("revoked_certificates", 2)
     assert "revoked" in running.run_admin("list").stderr
     informed.process.kill()

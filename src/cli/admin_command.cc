@@ -7,6 +7,7 @@
 #include "base/file_descriptor.h"
 #include "base/text.h"
 #include "cli/command.h"
+#include "transport/io/name_resolver.h"
 
 namespace haul::cli {
 namespace {
@@ -109,7 +110,7 @@ void add_commands(Command& root) {
         .set_value_name("DIR")
         .require();
     command.set_action([arguments, run]() -> Expected<> {
-      HAUL_TRY(attribute_error("--admin", admin::validate_endpoint(arguments->admin_endpoint)));
+      HAUL_TRY(attribute_error("--admin", runtime::parse_host_port(arguments->admin_endpoint)));
       const auto credentials =
           tls::Credentials::load(arguments->credentials_directory, tls::Role::kOperator);
       HAUL_TRY(credentials);

@@ -1,6 +1,5 @@
 #include "admin/client/client.h"
 
-#include <absl/strings/ascii.h>
 #include <curl/curl.h>
 
 #include <algorithm>
@@ -125,22 +124,6 @@ class Client::Connection {
   std::string response_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
 };
-
-Expected<> validate_endpoint(std::string_view text) {
-  const std::string_view host = text.substr(0, text.rfind(':'));
-  const bool is_host_name =
-      std::ranges::any_of(host, absl::ascii_isalpha) &&
-      std::ranges::all_of(host, [](unsigned char byte) {
-        return absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_';
-      });
-  // Any address in place of the name lets parse_socket_address() check the port.
-  const std::string address =
-      is_host_name ? fmt::format("0.0.0.0{}", text.substr(host.size())) : std::string(text);
-  if (parse_socket_address(address)) return {};
-  return make_error(ErrorCause::kInvalidArgument,
-                    "{:?} is not HOST:PORT, such as ingest-1.example:7401 or [2001:db8::1]:7401",
-                    text);
-}
 
 catalog::VersionQuery make_exact_query(const upload::VersionKey& key) {
   return {.filter = {.truck = key.truck, .name = key.name, .upload_id = key.upload_id},

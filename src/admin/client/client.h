@@ -11,9 +11,6 @@ namespace haul::admin {
 
 using Json = nlohmann::ordered_json;
 
-// Checks that `text` is "HOST:PORT", with a host name or an IP address.
-Expected<> validate_endpoint(std::string_view text);
-
 // Keeps its connection between calls. A server that is unreachable, or silent for 15 s, is
 // kUnavailable; a refused certificate is kPermissionDenied. Not thread-safe.
 class Client {
@@ -21,7 +18,7 @@ class Client {
   // May throw the exceptions of nlohmann::json, which mean that the response is malformed.
   using ResponseReader = std::function<Expected<>(const Json& response)>;
 
-  // Precondition: validate_endpoint(endpoint) succeeds.
+  // `endpoint` is "HOST:PORT", with a host name or an IP address.
   Client(std::string endpoint, tls::CredentialsPtr credentials);
   // The copy has a connection of its own.
   Client(const Client& other) : Client(other.endpoint_, other.credentials_) {}

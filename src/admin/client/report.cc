@@ -1,5 +1,6 @@
 #include "admin/client/report.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <future>
@@ -32,6 +33,9 @@ tls::UnixTime get_time_field(const Json& object, const char* name) {
 }
 
 std::string format_upload_row(const Json& upload) {
+  const std::string name = upload.contains("name_hex")
+                               ? absl::HexStringToBytes(upload.at("name_hex").get<std::string>())
+                               : upload.at("name").get<std::string>();
   const std::string_view complete_state =
       upload.at("export_key").is_null() ? "complete" : "exported";
   return fmt::format(kUploadRow, format_field(upload, "truck"),
@@ -41,7 +45,7 @@ std::string format_upload_row(const Json& upload) {
                      upload.at("modification_time").is_null()
                          ? "-"
                          : tls::format_unix_time(get_time_field(upload, "modification_time")),
-                     format_field(upload, "name"));
+                     escape_unprintable(name));
 }
 
 std::string format_age(tls::UnixTime seconds) {

@@ -125,6 +125,7 @@ TEST_F(AdminTest, DownloadsThePreviousVersionIfTheLatestIsRemovedBeforeItsFirstR
                               .size = 10,
                               .committed_offset = 10,
                               .completion_sequence = 2});
+  catalog_.entries.back().ordinal = {2};
   catalog_.removes_at_read = true;
   admin::Client client = connect();
   ASSERT_TRUE(download(client));
