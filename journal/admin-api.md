@@ -47,7 +47,7 @@ Contact now means a handshake or a report, and the newest report wins.
 
 `benchmarks/admin_cost.py`; the current figures are in `docs/performance.md#operator-commands`.
 
-`get` requested one block of at most 4 MiB at a time, so the server's disk read and the transfer took turns. It now fetches
+The following was measured with the binary API. `get` requested one block of at most 4 MiB at a time, so the server's disk read and the transfer took turns. It now fetches
 ranges of 16 MiB on three connections. For 1 GB, five runs each on an idle machine: 3.05 s (2.56-3.21) with one connection,
 and 2.07 s (2.01-2.22) with three. SHA-256 alone would take about 0.7 s. The rest was not profiled after the change; the
 server encrypts all responses on one thread, with one system call for each record.

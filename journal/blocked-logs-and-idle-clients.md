@@ -25,4 +25,4 @@ never an operator's running request.
 
 Every failure of etcd was "unavailable" with a raw HTTP body. The client now names authentication, a disabled gateway and
 the NOSPACE alarm. It authenticates only after a refusal, so one rule covers an etcd whose authentication is off, is switched
-on later, or has forgotten the token after a restart.
+on later, or has forgotten the token after a restart. `tests/test_etcd.py` runs each case against etcd 3.4.

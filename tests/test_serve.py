@@ -184,9 +184,11 @@ def test_middlebox_is_counted_under_its_cause(testbed, middlebox, series):
     server = MonitoredServer(testbed)
     assert server.fetch_metrics()[series] == 0
     link = {"rate_mbit": 4, "rtt_ms": 10}
-    emulator = testbed.start_udp_emulator(
-        {"paths": [{"name": "bad", "middleboxes": [middlebox], **link}, {"name": "good", **link}]},
-        [server.address])
+    paths = [{"name": "bad", "middleboxes": [middlebox], **link}]
+    # Beside a clean path, a truck does not complete a handshake whose SYN/ACK lost its option.
+    if middlebox.get("scope") != "synack":
+        paths.append({"name": "good", **link})
+    emulator = testbed.start_udp_emulator({"paths": paths}, [server.address])
     path = testbed.make_path("file.bin")
     write_random_file(path, 20_000_000)
     server.start_send(path, "--interface", emulator.get_udp_interfaces(),

@@ -19,8 +19,10 @@ constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>11}  {:>20}  {:>5}  {}
 // A string or a number for a terminal; "-" if it is absent, null or empty.
 std::string format_field(const Json& object, const char* name) {
   const auto field = object.find(name);
-  if (field == object.end() || field->is_null() || *field == "") return "-";
-  return field->is_string() ? escape_unprintable(field->get<std::string>()) : dump_json(*field);
+  if (field == object.end() || field->is_null()) return "-";
+  const std::string text =
+      field->is_string() ? escape_unprintable(field->get<std::string>()) : dump_json(*field);
+  return text.empty() ? "-" : text;
 }
 
 std::string format_size_field(const Json& object, const char* name) {
