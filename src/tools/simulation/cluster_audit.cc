@@ -13,6 +13,8 @@ constexpr Duration kRecoveryTimeout = 120s;
 constexpr Duration kQueryTimeout = 30s;
 // A flipped bit in a file that nobody reads is found by the next pass of the scrub.
 constexpr Duration kRepairTimeout = 15min;
+// Until the manifests of the last objects and tombstones are written.
+constexpr Duration kManifestDelay = 60s;
 
 class Auditor {
  public:
@@ -37,6 +39,20 @@ class Auditor {
         })) {
       report_timeout(deficit);
     }
+  }
+
+  bool wait_for_export() {
+    return wait_until(kRepairTimeout,
+                      [&] {
+                        return std::ranges::all_of(
+                            world_.get_files().list_keys(), [&](const auto& key) {
+                              const history::ListEntry* entry = find_list_entry(key);
+                              return !entry || !cluster_.get_archive()
+                                                    .find_objects(key, entry->committed_offset)
+                                                    .empty();
+                            });
+                      }) &&
+           cluster_.run_for(kManifestDelay);
   }
 
  private:
@@ -185,6 +201,10 @@ class Auditor {
 };
 
 }  // namespace
+
+bool wait_for_export(SimulatedCluster& cluster) {
+  return cluster.get_world().get_violations().empty() && Auditor(cluster).wait_for_export();
+}
 
 std::size_t audit_cluster(SimulatedCluster& cluster) {
   if (cluster.get_world().get_violations().empty()) Auditor(cluster).run();

@@ -11,4 +11,8 @@ namespace haul::simulation {
 // object. Then checks the history, and returns its observation count.
 std::size_t audit_cluster(SimulatedCluster& cluster);
 
+// Waits until the archive has had an object for all that the last audit listed. A prefix on a
+// server with a wrong clock, or a damaged copy, may never get one.
+bool wait_for_export(SimulatedCluster& cluster);
+
 }  // namespace haul::simulation

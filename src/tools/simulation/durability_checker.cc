@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "tools/simulation/simulated_cluster.h"
-#include "tools/simulation/synced_state.h"
 
 namespace haul::simulation {
 
@@ -61,8 +60,11 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
       return report("without having seen an intact object");
     }
     case storage::DropReason::kMismatched:
-      if (!world_.get_files().is_forked(key)) report("as mismatched, but they are the truck's");
-      return;
+      if (world_.get_files().is_forked(key) ||
+          read_prefix(server_index, key).size < record.copy.get_stored_size()) {
+        return;
+      }
+      return report("as mismatched, but they are the truck's");
     case storage::DropReason::kRemoved:
       if (!may_be_removed(key)) report("as removed, but no operator ordered that");
       return;
@@ -112,6 +114,12 @@ bool DurabilityChecker::may_be_lost(const upload::VersionKey& key) const {
   });
 }
 
+SyncedPrefix DurabilityChecker::read_prefix(std::size_t server_index,
+                                            const upload::VersionKey& key) {
+  const SimulatedServer& server = cluster_.get_server(server_index);
+  return SyncedState(server.get_disk()).find_prefix(world_.get_files(), key);
+}
+
 // A damaged server may have lost its copy after acknowledging it.
 std::string DurabilityChecker::find_deficit(const upload::VersionKey& key, std::uint64_t offset,
                                             bool is_complete, TimePoint since,
@@ -128,8 +136,7 @@ std::string DurabilityChecker::find_deficit(const upload::VersionKey& key, std::
   for (const std::size_t index : cluster_.list_servers_by_preference(key.truck)) {
     if (std::min(copy_count, completion_count) >= required_count) return {};
     if (index == excluded_index) continue;
-    const SyncedPrefix prefix = SyncedState(std::as_const(cluster_.get_server(index)).get_disk())
-                                    .find_prefix(world_.get_files(), key);
+    const SyncedPrefix prefix = read_prefix(index, key);
     if (prefix.size >= offset) ++copy_count;
     if (prefix.is_complete) ++completion_count;
     copies += fmt::format(" {}={}", get_server_name(index), prefix.to_string());

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "tools/simulation/simulated_server.h"
+#include "tools/simulation/synced_state.h"
 
 namespace haul::simulation {
 
@@ -39,6 +40,7 @@ class DurabilityChecker {
   [[nodiscard]] bool may_be_lost(const upload::VersionKey& key) const;
 
  private:
+  SyncedPrefix read_prefix(std::size_t server_index, const upload::VersionKey& key);
   // Empty if enough disks other than `excluded_index` have synced the prefix, or an object has had
   // it since `since`. Otherwise it describes what the disks have.
   std::string find_deficit(const upload::VersionKey& key, std::uint64_t offset, bool is_complete,

@@ -13,8 +13,6 @@ namespace haul::simulation {
 namespace {
 
 constexpr Duration kFaultPhaseDuration = 20s;
-// Long enough for every prefix and tombstone to reach the archive.
-constexpr Duration kExportPhaseDuration = 90s;
 constexpr Duration kRebuildPhaseDuration = 8s;
 
 std::vector<AgentShape> draw_agents(RandomSource& random) {
@@ -82,8 +80,7 @@ ClusterRunResult run_random_cluster(std::uint64_t seed) {
   std::size_t observation_count = audit_cluster(cluster);
 
   std::optional<ClusterLoad> second_load;
-  if (shape.evicts && timeline.get_random().draw_bool(0.3) &&
-      cluster.run_for(kExportPhaseDuration)) {
+  if (shape.evicts && timeline.get_random().draw_bool(0.3) && wait_for_export(cluster)) {
     timeline.log_event("every disk is lost");
     cluster.lose_all_disks();
     for (SimulatedAgent& agent : cluster.get_agents()) {

@@ -10,6 +10,10 @@ class VersionScheduleTest : public ClusterFixture {
   VersionScheduleTest()
       : ClusterFixture({.agents = {{}}, .shares_first_truck = true, .has_archive = true}) {}
 
+  void set_others_reachable(bool is_reachable) {
+    cluster_.set_reachable_by_trucks(second_, is_reachable);
+    cluster_.set_reachable_by_trucks(third_, is_reachable);
+  }
   // The next upload's data and Seal reach only first_, until end_delay().
   void begin_delay() {
     cluster_.set_peer_links(first_, LinkState::kHolding);
@@ -24,8 +28,7 @@ class VersionScheduleTest : public ClusterFixture {
     bool has_arrived = false;
     auto& handler = cluster_.get_server(first_).get_config().handle_delivery;
     handler = [&](const SeededFile&, std::uint64_t) { has_arrived = true; };
-    for (const std::size_t index : {second_, third_})
-      cluster_.set_reachable_by_trucks(index, false);
+    set_others_reachable(false);
     cluster_.get_truck(0).enqueue_file(file);
     EXPECT_TRUE(cluster_.run_until(30s, [&] { return has_arrived; }));
     handler = nullptr;
@@ -33,16 +36,18 @@ class VersionScheduleTest : public ClusterFixture {
     ASSERT_FALSE(cluster_.are_trucks_idle());
     cluster_.cancel_uploads(0);
     cluster_.run_for(1ms);
-    for (const std::size_t index : {second_, third_}) cluster_.set_reachable_by_trucks(index, true);
+    set_others_reachable(true);
     cluster_.get_truck(0).start_process();
   }
   InodePtr spool_and_kill(const Buffer& content) {
+    set_others_reachable(false);
     cluster_.run_for(5s);
     InodePtr inode = spool_file(content);
     EXPECT_TRUE(
         cluster_.run_until(30s, [&] { return !get_agent().get_checker().get_keys().empty(); }));
     begin_delay();
     get_agent().kill_process();
+    set_others_reachable(true);
     EXPECT_FALSE(get_agent().is_spool_empty());
     return inode;
   }
@@ -58,10 +63,13 @@ class VersionScheduleTest : public ClusterFixture {
 // C3a
 TEST_F(VersionScheduleTest, AgentWritesToReplicasThatDoNotKnowTheLastSend) {
   cluster_.run_for(5s);
+  const auto old_disk = cluster_.get_server(first_).get_disk().take_snapshot();
   isolate_server(second_, true);
   ASSERT_TRUE(upload_file(file_x_));
   isolate_server(third_, true);
-  restart_server(first_, CrashKind::kWipe);
+  cluster_.crash_server(first_, CrashKind::kKill);
+  cluster_.get_server(first_).get_disk().restore_snapshot(*old_disk);
+  ASSERT_TRUE(cluster_.start_server(first_));
   set_links_between(first_, second_, LinkState::kUp);
   spool_file(Buffer(1000, 'y'));
   ASSERT_TRUE(wait_for_uploads());
