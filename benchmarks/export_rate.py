@@ -24,6 +24,7 @@ from harness.testbed import Testbed  # noqa: E402
 
 TRUCK_COUNT = 10
 REFUSED_TRUCK = "refused"
+REFUSED_FILE_COUNT = 250  # And as many empty ones: together, the files of one day.
 FAILURE_PROBABILITY = 0.05
 TIMEOUT_S = 900
 
@@ -32,8 +33,8 @@ def inject_fault(request: Request) -> Response | None:
     if request.key == WEBHOOK_PATH:
         return Response(400) if json.loads(request.body)["truck"] == REFUSED_TRUCK else None
     if request.key.startswith(REFUSED_TRUCK + "/"):
-        # Half of its keys are accepted, so that it also has events to be rejected.
-        return make_error(403, "AccessDenied") if request.key.endswith(".0") else None
+        # Its empty files are accepted, so that it also has events to be rejected.
+        return make_error(403, "AccessDenied") if request.body else None
     return make_error(503, "SlowDown") if random.random() < FAILURE_PROBABILITY else None
 
 
@@ -54,7 +55,7 @@ def start_target(testbed: Testbed, options: argparse.Namespace) -> tuple[Target,
 def save_files(tier: IngestTier, truck: str, indices: range, file_size: int) -> list[str]:
     """Returns their SHA-256 digests."""
     directory = tier.testbed.make_path("source")
-    paths = {index: directory / f"{index}.{index % 2}" for index in indices}
+    paths = {index: directory / f"{index}-{file_size}.bin" for index in indices}
     digests = [write_random_file(path, file_size, index) for index, path in paths.items()]
     if paths:
         client = tier.start_send(list(paths.values()), truck)
@@ -72,14 +73,15 @@ def read_cpu_seconds(tier: IngestTier) -> float:
 def measure_export(testbed: Testbed, options: argparse.Namespace) -> Event:
     tier = IngestTier(testbed, "", options.servers)
     count, size = options.file_count, options.file_size
-    refused_indices = range(count, count + (count // TRUCK_COUNT + 10 if options.faults else 0))
+    refused_indices = range(count, count + (REFUSED_FILE_COUNT if options.faults else 0))
     refused_size = min(size, 100_000)
-    save_files(tier, REFUSED_TRUCK, refused_indices, refused_size)
+    for file_size in (0, refused_size):
+        save_files(tier, REFUSED_TRUCK, refused_indices, file_size)
     digests = [digest for index in range(TRUCK_COUNT) for digest
                in save_files(tier, f"truck-{index}", range(index, count, TRUCK_COUNT), size)]
     tier.wait_for_metric("stored_bytes",
                          options.servers * (count * size + len(refused_indices) * refused_size))
-    kept_bytes = options.servers * refused_size * sum(index % 2 == 0 for index in refused_indices)
+    kept_bytes = options.servers * refused_size * len(refused_indices)
     tier.kill()
     target, config = start_target(testbed, options)
     tier.config_path.write_text("[export]\n" + config)

@@ -101,7 +101,9 @@ class Process:
         deadline = time.monotonic() + timeout_s
         if self.is_running():
             with open(os.pidfd_open(self.pid), "rb", buffering=0) as exit_notifier:
-                while not select.select([exit_notifier], [], [], POLL_INTERVAL_S)[0]:
+                poller = select.poll()
+                poller.register(exit_notifier, select.POLLIN)
+                while not poller.poll(POLL_INTERVAL_S * 1000):
                     self.get_peak_memory()
                     if time.monotonic() > deadline:
                         raise TimeoutError(f"waited {timeout_s} s for {self.describe()}")

@@ -33,7 +33,7 @@ class ChecksumPass final : public Operation<Buffer> {
   void read_block() {
     const std::uint64_t offset = list_.size() / kDigestSize * kChecksumBlockSize;
     if (offset >= size_) return append_trailer();
-    read_copy_range(context_.store, key_, offset, std::min(size_ - offset, kChecksumBlockSize),
+    read_payload(context_.store, key_, offset, std::min(size_ - offset, kChecksumBlockSize),
                     bind_success_step([this](Payload block) { hash_block(std::move(block)); }));
   }
 

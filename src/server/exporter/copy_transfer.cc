@@ -20,7 +20,7 @@ class RangeRead final : public Operation<Payload> {
 
   void start() {
     if (payload_.size == size_) return finish(std::move(payload_));
-    store_.read_copy(key_, offset_ + payload_.size,
+    store_.read_copy_range(key_, offset_ + payload_.size, size_ - payload_.size,
                      bind_success_step([this](const SharedBytes& bytes) {
                        const std::size_t length = std::min(bytes.size(), size_ - payload_.size);
                        payload_.chunks.push_back(bytes.slice(0, length));
@@ -52,7 +52,7 @@ class SingleTransfer final : public Operation<WriteResult> {
     context_.memory.request_lease(
         content_.size, bind_step([this](MemoryLease lease) {
           lease_ = std::move(lease);
-          read_copy_range(context_.store, key_, 0, content_.size,
+          read_payload(context_.store, key_, 0, content_.size,
                           bind_success_step([this](Payload data) { put_object(std::move(data)); }));
         }));
   }
@@ -115,7 +115,7 @@ class MultipartTransfer final : public Operation<WriteResult> {
   }
 
   void read_part(std::uint64_t size, const MemoryLease& lease) {
-    read_copy_range(context_.store, key_, hash_.byte_count, size,
+    read_payload(context_.store, key_, hash_.byte_count, size,
                     bind_step([this, lease](Expected<Payload> payload) {
                       if (payload) return hash_part(std::move(*payload), lease);
                       is_preparing_part_ = false;
@@ -185,7 +185,7 @@ class MultipartTransfer final : public Operation<WriteResult> {
 
 }  // namespace
 
-void read_copy_range(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
+void read_payload(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
                      std::uint64_t size, Callback<Payload> callback) {
   start_operation<RangeRead>(store, std::move(key), offset, size, std::move(callback));
 }

@@ -6,7 +6,7 @@
 namespace haul::exporter {
 
 // Returns exactly `size` bytes at `offset` of the copy. Leaves Payload::sha256 to the caller.
-void read_copy_range(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
+void read_payload(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
                      std::uint64_t size, Callback<Payload> callback);
 
 // Writes the first `content.size` bytes of the copy, within the memory budget. A verified receipt

@@ -17,7 +17,7 @@ constexpr std::size_t kQuarantineSlotCount = 4;
 constexpr std::size_t kMaxQuarantinedCountPerTruck = 64;
 constexpr Duration kQuarantineInterval = 100ms;  // Between starts, until one succeeds.
 constexpr ExponentialBackoff kTemporaryBackoff{.first_delay = 500ms, .max_delay = 30s};
-constexpr ExponentialBackoff kPermanentBackoff{.first_delay = 500ms, .max_delay = 5min};
+constexpr ExponentialBackoff kPermanentBackoff{.first_delay = 5s, .max_delay = 5min};
 // While work is deferred, a scan follows at least this often, and refreshes its age.
 constexpr Duration kMaxScanInterval = 30s;
 constexpr Duration kLogInterval = 10s;

@@ -16,8 +16,8 @@ Error describe_read_error(const upload::VersionKey& key, const Error& error) {
 }  // namespace
 
 void CopyReader::read_copy(upload::VersionKey key, std::uint64_t offset,
-                           Callback<SharedBytes> callback) {
-  parts_.records.find_record(std::move(key), [this, offset, callback = std::move(callback)](
+                           Callback<SharedBytes> callback, std::size_t needed_size) {
+  parts_.records.find_record(std::move(key), [this, offset, needed_size, callback = std::move(callback)](
                                                  Expected<StoredRecord> found) mutable {
     if (!found) return callback(make_unexpected(found.error()));
     if (offset >= found->record.copy.get_stored_size()) {
@@ -35,8 +35,7 @@ void CopyReader::read_copy(upload::VersionKey key, std::uint64_t offset,
           if (copy.is_damaged() && copy.get_intact_size() - offset < bytes->size()) {
             repair_.request_check(stored.record.key);
           }
-          callback(std::move(bytes));
-        });
+          callback(std::move(bytes)); }, needed_size);
   });
 }
 
