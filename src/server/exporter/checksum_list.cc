@@ -34,7 +34,7 @@ class ChecksumPass final : public Operation<Buffer> {
     const std::uint64_t offset = list_.size() / kDigestSize * kChecksumBlockSize;
     if (offset >= size_) return append_trailer();
     read_payload(context_.store, key_, offset, std::min(size_ - offset, kChecksumBlockSize),
-                    bind_success_step([this](Payload block) { hash_block(std::move(block)); }));
+                 bind_success_step([this](Payload block) { hash_block(std::move(block)); }));
   }
 
   void hash_block(Payload block) {

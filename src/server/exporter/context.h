@@ -17,7 +17,9 @@ struct Context {
         event_sender(environment.event_sender),
         is_single_server(environment.is_single_server),
         jobs(environment.executor, now),
-        memory(config.get_buffer_bytes()) {
+
+        // The rest is for the extents that overlap the ends of a part, and for fragmentation.
+        memory(config.get_buffer_bytes() / 8 * 7) {
     if (environment.target != nullptr) target.emplace(*environment.target, environment.random);
   }
 

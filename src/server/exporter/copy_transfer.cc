@@ -21,12 +21,13 @@ class RangeRead final : public Operation<Payload> {
   void start() {
     if (payload_.size == size_) return finish(std::move(payload_));
     store_.read_copy_range(key_, offset_ + payload_.size, size_ - payload_.size,
-                     bind_success_step([this](const SharedBytes& bytes) {
-                       const std::size_t length = std::min(bytes.size(), size_ - payload_.size);
-                       payload_.chunks.push_back(bytes.slice(0, length));
-                       payload_.size += length;
-                       start();
-                     }));
+                           bind_success_step([this](const SharedBytes& bytes) {
+                             const std::size_t length =
+                                 std::min(bytes.size(), size_ - payload_.size);
+                             payload_.chunks.push_back(bytes.slice(0, length));
+                             payload_.size += length;
+                             start();
+                           }));
   }
 
  private:
@@ -53,7 +54,7 @@ class SingleTransfer final : public Operation<WriteResult> {
         content_.size, bind_step([this](MemoryLease lease) {
           lease_ = std::move(lease);
           read_payload(context_.store, key_, 0, content_.size,
-                          bind_success_step([this](Payload data) { put_object(std::move(data)); }));
+                       bind_success_step([this](Payload data) { put_object(std::move(data)); }));
         }));
   }
 
@@ -116,12 +117,12 @@ class MultipartTransfer final : public Operation<WriteResult> {
 
   void read_part(std::uint64_t size, const MemoryLease& lease) {
     read_payload(context_.store, key_, hash_.byte_count, size,
-                    bind_step([this, lease](Expected<Payload> payload) {
-                      if (payload) return hash_part(std::move(*payload), lease);
-                      is_preparing_part_ = false;
-                      failure_ = payload.error();
-                      advance_transfer();
-                    }));
+                 bind_step([this, lease](Expected<Payload> payload) {
+                   if (payload) return hash_part(std::move(*payload), lease);
+                   is_preparing_part_ = false;
+                   failure_ = payload.error();
+                   advance_transfer();
+                 }));
   }
 
   void hash_part(Payload payload, const MemoryLease& lease) {
@@ -186,7 +187,7 @@ class MultipartTransfer final : public Operation<WriteResult> {
 }  // namespace
 
 void read_payload(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
-                     std::uint64_t size, Callback<Payload> callback) {
+                  std::uint64_t size, Callback<Payload> callback) {
   start_operation<RangeRead>(store, std::move(key), offset, size, std::move(callback));
 }
 

@@ -7,7 +7,7 @@ namespace haul::exporter {
 
 // Returns exactly `size` bytes at `offset` of the copy. Leaves Payload::sha256 to the caller.
 void read_payload(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
-                     std::uint64_t size, Callback<Payload> callback);
+                  std::uint64_t size, Callback<Payload> callback);
 
 // Writes the first `content.size` bytes of the copy, within the memory budget. A verified receipt
 // means that the object has the hash `content.sha256`.

@@ -103,7 +103,10 @@ ExportRecord plan_complete_object(const KeyLayout& layout, const CommittedVersio
   }
   const storage::Attempt& attempt = state.completions.back().attempt;
   // Only a tombstone from format 1 precedes a migrated attempt, and that deletes nothing.
-const bool is_only_version = committed.siblings.empty() && (!state.removed_attempt.is_set() || (is_migrated(attempt) && state.kept_attempt == state.removed_attempt));
+  const bool is_only_version =
+      committed.siblings.empty() &&
+      (!state.removed_attempt.is_set() ||
+       (is_migrated(attempt) && state.kept_attempt == state.removed_attempt));
   return {.key = is_only_version
                      ? layout.make_content_key(key, state.seal->sha256)
                      : layout.make_attempt_key(key, state.seal->sha256, attempt.ordinal),

@@ -17,26 +17,29 @@ Error describe_read_error(const upload::VersionKey& key, const Error& error) {
 
 void CopyReader::read_copy(upload::VersionKey key, std::uint64_t offset,
                            Callback<SharedBytes> callback, std::size_t needed_size) {
-  parts_.records.find_record(std::move(key), [this, offset, needed_size, callback = std::move(callback)](
-                                                 Expected<StoredRecord> found) mutable {
-    if (!found) return callback(make_unexpected(found.error()));
-    if (offset >= found->record.copy.get_stored_size()) {
-      return callback(make_error(ErrorCause::kNotFound,
-                                 "this server has no data at offset {} of {}", offset,
-                                 describe_upload(found->record.key)));
-    }
-    const std::uint64_t copy_id = found->copy_id;
-    parts_.data_log.read(
-        copy_id, offset,
-        [this, offset, stored = std::move(*found),
-         callback = std::move(callback)](Expected<SharedBytes> bytes) {
-          if (!bytes) return handle_read_error(stored, offset, bytes.error(), callback);
-          const Copy& copy = stored.record.copy;
-          if (copy.is_damaged() && copy.get_intact_size() - offset < bytes->size()) {
-            repair_.request_check(stored.record.key);
-          }
-          callback(std::move(bytes)); }, needed_size);
-  });
+  parts_.records.find_record(
+      std::move(key), [this, offset, needed_size,
+                       callback = std::move(callback)](Expected<StoredRecord> found) mutable {
+        if (!found) return callback(make_unexpected(found.error()));
+        if (offset >= found->record.copy.get_stored_size()) {
+          return callback(make_error(ErrorCause::kNotFound,
+                                     "this server has no data at offset {} of {}", offset,
+                                     describe_upload(found->record.key)));
+        }
+        const std::uint64_t copy_id = found->copy_id;
+        parts_.data_log.read(
+            copy_id, offset,
+            [this, offset, stored = std::move(*found),
+             callback = std::move(callback)](Expected<SharedBytes> bytes) {
+              if (!bytes) return handle_read_error(stored, offset, bytes.error(), callback);
+              const Copy& copy = stored.record.copy;
+              if (copy.is_damaged() && copy.get_intact_size() - offset < bytes->size()) {
+                repair_.request_check(stored.record.key);
+              }
+              callback(std::move(bytes));
+            },
+            needed_size);
+      });
 }
 
 void CopyReader::handle_read_error(const StoredRecord& stored, std::uint64_t offset,

@@ -11,7 +11,8 @@ class CopyReader {
       : parts_(parts), uploads_(uploads), repair_(repair) {}
 
   // See CopyStore::read_copy().
-  void read_copy(upload::VersionKey key, std::uint64_t offset, Callback<SharedBytes> callback, std::size_t needed_size = kMaxReadSize);
+  void read_copy(upload::VersionKey key, std::uint64_t offset, Callback<SharedBytes> callback,
+                 std::size_t needed_size = kMaxReadSize);
   // Reads back the upload's unchecked bytes. The upload is busy meanwhile.
   void check_copy(ActiveUpload& upload);
 

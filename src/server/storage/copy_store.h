@@ -73,10 +73,11 @@ class CopyStore {
   // a damaged or mismatched copy. kNotFound if `offset` is not below the stored size; kDamaged or
   // kIo if the extent at `offset` is unusable.
   void read_copy(upload::VersionKey key, std::uint64_t offset, Callback<SharedBytes> callback) {
-read_copy_range(std::move(key), offset, kMaxReadSize, std::move(callback));
-}
-// The same, but it stops after the extent that completes `needed_size` bytes, which is not 0.
-virtual void read_copy_range(upload::VersionKey key, std::uint64_t offset, std::size_t needed_size, Callback<SharedBytes> callback) = 0;
+    read_copy_range(std::move(key), offset, kMaxReadSize, std::move(callback));
+  }
+  // The same, but it stops after the extent that completes `needed_size` bytes, which is not 0.
+  virtual void read_copy_range(upload::VersionKey key, std::uint64_t offset,
+                               std::size_t needed_size, Callback<SharedBytes> callback) = 0;
   // Reads back the bytes that were stored before the version was last opened, so that a completion
   // does not rest on a copy that was damaged while it was idle. Returns the record afterwards.
   // Reads nothing for bytes that arrived through a writer that is still open.

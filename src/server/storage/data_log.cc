@@ -210,22 +210,28 @@ void DataLog::find_extents(std::uint64_t copy_id, std::uint64_t offset,
       });
 }
 
-void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback, std::size_t needed_size) {
+void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback,
+                   std::size_t needed_size) {
   // An extent that was replaced during the read may already be freed, which is not damage.
-  Callback<SharedBytes> finish = [this, copy_id, offset, needed_size, replacement_count = replacement_count_,
+  Callback<SharedBytes> finish = [this, copy_id, offset, needed_size,
+                                  replacement_count = replacement_count_,
                                   callback = std::move(callback)](Expected<SharedBytes> bytes) {
-    if (!bytes && replacement_count != replacement_count_) { return read(copy_id, offset, callback, needed_size); }
+    if (!bytes && replacement_count != replacement_count_) {
+      return read(copy_id, offset, callback, needed_size);
+    }
     callback(std::move(bytes));
   };
   find_extents(
-      copy_id, offset, [this, offset, needed_size, finish = std::move(finish)](Expected<ExtentRange> range) {
+      copy_id, offset,
+      [this, offset, needed_size, finish = std::move(finish)](Expected<ExtentRange> range) {
         if (!range) return finish(make_unexpected(range.error()));
         std::size_t count = 0;
-for (std::uint64_t end = range->offset; end < offset + needed_size && count < range->extents.size(); ++count) {
-end += range->extents[count].size;
-}
-range->extents.resize(count);
-const auto buffer = allocate_read_buffer(range->extents);
+        for (std::uint64_t end = range->offset;
+             end < offset + needed_size && count < range->extents.size(); ++count) {
+          end += range->extents[count].size;
+        }
+        range->extents.resize(count);
+        const auto buffer = allocate_read_buffer(range->extents);
         jobs_.submit(
             [&file_system = file_system_, buffer, offset, range = std::move(*range)] {
               Expected<SharedBytes> bytes = read_extents(file_system, range.extents, buffer);

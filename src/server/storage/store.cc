@@ -109,7 +109,7 @@ class DiskStore final : public Store {
     editor_.seal_copy(std::move(key), std::move(state), std::move(callback));
   }
   void read_copy_range(upload::VersionKey key, std::uint64_t offset, std::size_t needed_size,
-                 Callback<SharedBytes> callback) override {
+                       Callback<SharedBytes> callback) override {
     reader_.read_copy(std::move(key), offset, std::move(callback), needed_size);
   }
   void check_copy(upload::VersionKey key, Callback<UploadRecord> callback) override {

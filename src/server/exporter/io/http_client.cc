@@ -34,8 +34,11 @@ class HttpClient::TransferThread final : private Task {
 
   // Thread-safe.
   void start_transfer(std::uint64_t request_id, HttpRequest request) {
-    loop_.post([this, request_id, request = std::move(request)]() mutable {
-      auto transfer = std::make_unique<HttpTransfer>(std::move(request));
+    // On this thread, so that reads and writes reuse the memory of one malloc arena.
+    Buffer body;
+    body.reserve(request.expected_response_size);
+    loop_.post([this, request_id, request = std::move(request), body = std::move(body)]() mutable {
+      auto transfer = std::make_unique<HttpTransfer>(std::move(request), std::move(body));
       CURL* const handle = transfer->get_handle();
       transfers_[handle] = {request_id, std::move(transfer)};
       HAUL_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);

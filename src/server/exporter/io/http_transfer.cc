@@ -11,8 +11,10 @@ constexpr long kReceiveBufferSize = 256 * kKibibyte;
 
 }  // namespace
 
-HttpTransfer::HttpTransfer(HttpRequest request)
-    : request_(std::move(request)), handle_(curl_easy_init()) {
+HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body)
+    : request_(std::move(request)),
+      handle_(curl_easy_init()),
+      response_{.body = std::move(response_body)} {
   HAUL_CHECK(handle_ != nullptr);
   for (const std::string& header : request_.headers) {
     headers_ = curl_slist_append(headers_, header.c_str());

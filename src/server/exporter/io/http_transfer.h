@@ -9,7 +9,8 @@ namespace haul::exporter {
 
 class HttpTransfer {
  public:
-  explicit HttpTransfer(HttpRequest request);
+  // `response_body` is empty, and may have capacity.
+  HttpTransfer(HttpRequest request, Buffer response_body);
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
   ~HttpTransfer();
