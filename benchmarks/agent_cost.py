@@ -5,10 +5,8 @@ Needs root: each run has its own network namespaces and a new server.
 """
 
 import argparse
-import functools
 import json
 import os
-import random
 import statistics
 import sys
 import tempfile
@@ -19,8 +17,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import (REPOSITORY_ROOT, Testbed, find_missing_namespace_support,  # noqa: E402
-                     open_route, run_workload, wait_until)
+from harness import Testbed, find_missing_namespace_support, open_route, wait_until  # noqa: E402
 from harness.agents import Agent  # noqa: E402
 from harness.processes import Process  # noqa: E402
 from harness.testbed import DEFAULT_TRUCK  # noqa: E402
@@ -181,27 +178,6 @@ def measure_first_commit(testbed: Testbed) -> Figures:
     return {"first_commit_s": time.monotonic() - start_time}
 
 
-def measure_mixed_queue(testbed: Testbed, workload_name: str) -> Figures:
-    """The workload's bytes as one file of `haul send`, and as a queue of files of 2 kB to 8 MB."""
-    workload = REPOSITORY_ROOT / "workloads" / f"{workload_name}.json"
-    single_file = run_workload(testbed, workload, "packet")
-    if not single_file.is_intact:
-        sys.exit(f"failed: {single_file.client.describe()}")
-    agent = Agent(open_route(testbed, "packet", workload))
-    generator = random.Random(1)
-    remaining_size = single_file.workload["upload_bytes"]
-    while remaining_size > 0:
-        size = min(remaining_size, int(2000 * 4000**generator.random()))
-        agent.add_file(str(remaining_size), size)
-        remaining_size -= size
-    assert agent.route.emulator is not None
-    agent.start("--once").wait(600)
-    agent_s = time.monotonic() - agent.route.emulator.get_start_time()
-    verify_hashes(agent)
-    return {"file_count": len(agent.hashes), "send_s": single_file.seconds, "agent_s": agent_s,
-            "ratio": agent_s / single_file.seconds}
-
-
 SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
     "backlog-1": lambda testbed: measure_backlog(testbed, 1),
     "backlog-10000": lambda testbed: measure_backlog(testbed, 10_000),
@@ -210,8 +186,6 @@ SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
     "cpu-depot": lambda testbed: measure_cpu(testbed, [WIFI | {"rate_mbit": 150, "rtt_ms": 2}]),
     "first-commit": measure_first_commit,
     "freshness": measure_freshness,
-    **{f"mixed-{name}": functools.partial(measure_mixed_queue, workload_name=name)
-       for name in ("clean", "driving", "shallow_wifi", "stripped_clean")},
     "idle": measure_idle_traffic,
     "incident": measure_incident,
     "wifi-return": measure_wifi_return,
