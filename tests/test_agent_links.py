@@ -1,13 +1,15 @@
 """`haul agent` and its links: priorities, policies, quotas, outages and wrong clocks."""
 
+import dataclasses
 import glob
 import os
 import time
 
 import pytest
 
-from harness import open_route, wait_until
+from harness import Route, open_route, wait_until
 from harness.agents import Agent
+from harness.ingest_tier import IngestTier
 
 MODEM = {"name": "modem", "rate_mbit": 20, "rtt_ms": 55}
 WIFI = {"name": "wifi", "rate_mbit": 20, "rtt_ms": 10}
@@ -117,6 +119,42 @@ def test_status_explains_each_link(testbed):
     assert modem["repeated_bytes"] > 15_000
     wait_until(lambda: all(link["limit"] == "network" and link["bytes_per_second"] > 100_000
                            for link in agent.run_control()["links"]), "the limits")
+
+
+def test_rate_limit_applies_to_one_link(testbed):
+    agent = open_agent(testbed, [MODEM, WIFI], '[link.modem]\nrate_limit = "200kB"\n')
+    agent.add_file("video", 100_000_000)
+    start_time = time.monotonic()
+    agent.start()
+    wait_until(lambda: agent.get_link_bytes()["modem"] > 800_000, "traffic on the modem")
+    assert time.monotonic() - start_time > 3.5
+    assert agent.get_link_bytes()["wifi"] > 2_000_000
+    wait_until(lambda: agent.run_control()["links"][0]["limit"] == "rate_limit", "the limit")
+
+
+@pytest.mark.privileged
+def test_status_names_a_local_send_error(testbed):
+    namespace = testbed.create_namespace("truck")
+    namespace.run_command("nft", "add table ip t; add chain ip t c "
+                                 "{ type filter hook output priority 0; policy drop; }")
+    agent = Agent(dataclasses.replace(open_route(testbed), client_namespace=namespace))
+    agent.add_file("video", 1000)
+    agent.start()
+    wait_until(lambda: [(link["limit"], link["cause"]) for link in agent.run_control()["links"]]
+               == [("send_error", "Operation not permitted")], "the send error")
+
+
+def test_resolves_a_host_name_and_remembers_the_servers_that_it_learns(testbed):
+    tier = IngestTier(testbed, "", server_count=3)
+    first_server = tier.servers[0]
+    address = first_server.address.replace("127.0.0.1", "localhost")
+    agent = Agent(Route(testbed, tier.servers[1], ["--network", "udp", "--server", address]))
+    agent.add_file("first", 1000)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    first_server.process.kill()
+    agent.add_file("second", 1000)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert agent.fetch_stored_hashes() == agent.hashes
 
 
 def test_deadline_of_a_file_with_a_wrong_date_survives_restarts(testbed):

@@ -150,7 +150,8 @@ void add_commands(Command& root) {
       .add_option("--state-dir", &source.state_directory,
                   "For upload records, link usage and the control socket")
       .set_value_name("DIR");
-  command.add_option("--server", &source.servers, "Ingest servers, tried in order");
+  command.add_option("--server", &source.servers, "Ingest servers, tried in order")
+      .set_value_name("HOST:PORT[,...]");
   command.add_option("--credentials", &source.credentials_directory, "The truck's credentials")
       .set_value_name("DIR");
   arguments->network.add_network_option(command);

@@ -56,6 +56,11 @@ class SpoolAgent final : public Agent {
     pipeline_.reset();
     config_ = std::move(config);
     remover_.set_file_system(config_.file_system, config_.spool.detects_writers);
+    // An operator who replaces every server may have moved the truck to another cluster.
+    const std::vector<std::string>& names = config_.server_names;
+    if (std::ranges::find_first_of(names, get_truck_state().server_names) != names.end()) {
+      config_.client.learned_servers = get_truck_state().learned_servers;
+    }
     link_log_ = {};
     link_statistics_ = {};
     clock_.set_identity(config_.identity);
@@ -64,20 +69,19 @@ class SpoolAgent final : public Agent {
     check_in_.emplace(now, environment_.driver, config_.client,
                       std::bind_front(&SpoolAgent::reserve_epoch, this));
     pipeline_.emplace(context_, environment_, budget_, [this] { return read_clocks(); });
-    set_servers(config_.client.servers);
     update_policies();
     next_report_time_ = now;
   }
 
   void set_servers(std::vector<SocketAddress> servers) override {
-    // An operator who replaces every server has moved the truck to another cluster.
-    const TruckState& truck = get_truck_state();
-    const bool is_same_cluster =
-        servers.empty() ||
-        std::ranges::find_first_of(servers, truck.configured_servers) != servers.end();
-    config_.client.learned_servers = is_same_cluster ? truck.learned_servers : decltype(servers){};
     config_.client.servers = std::move(servers);
     pipeline_->get_lanes().update_servers();
+  }
+
+  [[nodiscard]] std::vector<SocketAddress> list_servers() const override {
+    std::vector<SocketAddress> servers = config_.client.learned_servers;
+    std::ranges::copy(config_.client.servers, std::back_inserter(servers));
+    return servers;
   }
 
   void set_paused(bool is_paused) override {
@@ -124,6 +128,10 @@ class SpoolAgent final : public Agent {
     update_policies();
   }
 
+  void handle_send_error(const std::string& interface_name, const std::string& message) override {
+    link_statistics_.add_send_error(budget_.get_link(interface_name), message);
+  }
+
   [[nodiscard]] AgentStatus get_status() const override {
     AgentStatus status = pipeline_->get_status();
     status.links = link_statistics_.describe_links(
@@ -153,6 +161,11 @@ class SpoolAgent final : public Agent {
   }
 
   void update_policies() {
+    mptcp::Endpoint& endpoint = environment_.driver.get_endpoint();
+    for (const NetworkInterface& interface : endpoint.get_interfaces()) {
+      endpoint.set_rate_limit(interface.id,
+                              budget_.get_settings(budget_.get_link(interface.name)).rate_limit);
+    }
     if (pipeline_->get_lanes().update_policies()) pipeline_->request_full_update();
   }
 
@@ -173,18 +186,16 @@ class SpoolAgent final : public Agent {
     link_log_.update(status.links, config_.links);
     const upload::TruckReport report = make_report(status);
     lanes.set_truck_report(report);
-    std::optional<std::int64_t> server_time = lanes.find_server_time(now);
-    if (const auto servers = lanes.find_learned_servers()) {
+    const upload::Client* client = lanes.find_connected_client();
+    if (client != nullptr) {
       check_in_->postpone(now);
-      remember_servers(*servers);
-    } else if (!config_.runs_once) {
+    } else if (!config_.runs_once && !list_servers().empty()) {
       const auto& interfaces = environment_.driver.get_endpoint().get_interfaces();
-      server_time = check_in_->update(
+      client = check_in_->update(
           now, report,
           budget_.make_policy(LinkPolicy::kPreferUnmetered, interfaces, /*uses_reserve=*/true));
     }
-    if (server_time)
-      clock_.set_server_time(now, *server_time, environment_.read_system_time() / 1s);
+    if (client != nullptr) learn_from_server(*client);
     update_billing_time();
     update_policies();
     save_state_if_due();
@@ -206,11 +217,18 @@ class SpoolAgent final : public Agent {
     return report;
   }
 
-  void remember_servers(const std::vector<SocketAddress>& servers) {
-    if (std::exchange(config_.client.learned_servers, servers) == servers) return;
+  void learn_from_server(const upload::Client& client) {
+    if (const auto server_time = client.get_server_unix_seconds(context_.now)) {
+      clock_.set_server_time(context_.now, *server_time, environment_.read_system_time() / 1s);
+    }
+    const std::vector<SocketAddress> servers = client.get_learned_servers();
+    config_.client.learned_servers = servers;
+    if (get_truck_state().learned_servers == servers &&
+        get_truck_state().server_names == config_.server_names)
+      return;
     TruckState& truck = store_->edit_truck_state();
     truck.learned_servers = servers;
-    truck.configured_servers = config_.client.servers;
+    truck.server_names = config_.server_names;
   }
 
   void save_state_if_due() {
@@ -224,6 +242,8 @@ class SpoolAgent final : public Agent {
 
   void refresh_truck_state(TruckState& truck) {
     last_save_time_ = context_.now;
+    if (const auto* client = pipeline_->get_lanes().find_connected_client())
+      learn_from_server(*client);
     truck.time_lower_bound = clock_.get_lower_bound(context_.now);
     truck.link_usage = budget_.take_snapshot();
     truck.link_bindings = budget_.get_bindings();

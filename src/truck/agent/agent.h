@@ -19,6 +19,8 @@ class Agent : public Task {
   virtual void set_config(TimePoint now, AgentConfig config) = 0;
   // Replaces AgentConfig::client.servers.
   virtual void set_servers(std::vector<SocketAddress> servers) = 0;
+  // The learned servers, and then the configured ones.
+  [[nodiscard]] virtual std::vector<SocketAddress> list_servers() const = 0;
   virtual void set_paused(bool is_paused) = 0;
   // Calls `handler` once the pause flag, the link counts and the records are durable.
   virtual void save_state(std::function<void(const Expected<>&)> handler) = 0;
@@ -33,6 +35,8 @@ class Agent : public Task {
   // The IP bytes that an interface has carried since the previous call.
   virtual void add_link_bytes(const std::string& interface_name, std::uint64_t sent_bytes,
                               std::uint64_t received_bytes) = 0;
+  // The kernel has just refused to send a packet.
+  virtual void handle_send_error(const std::string& interface_name, const std::string& message) = 0;
 
   // Everything but `truck`.
   [[nodiscard]] virtual AgentStatus get_status() const = 0;

@@ -30,8 +30,9 @@ struct AgentConfig {
   std::shared_ptr<SpoolFileSystem> file_system;
   SpoolPolicy spool;
   LinkSettingsMap links;
-  upload::ClientConfig client;  // With the congestion group that all connections share.
-  tls::Identity identity;       // Its validity bounds the plausible wall times.
+  upload::ClientConfig client;            // With the congestion group that all connections share.
+  std::vector<std::string> server_names;  // As configured, before their resolution.
+  tls::Identity identity;                 // Its validity bounds the plausible wall times.
   // For --once: a failed file is not tried again, and an idle agent makes no connection.
   bool runs_once = false;
 };

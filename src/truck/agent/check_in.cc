@@ -19,10 +19,10 @@ CheckIn::CheckIn(TimePoint now, upload::ClientDriver& driver, const upload::Clie
       start_handler_(std::move(start_handler)),
       start_time_(now + kFirstDelay) {}
 
-std::optional<std::int64_t> CheckIn::update(TimePoint now, const upload::TruckReport& report,
-                                            const mptcp::InterfacePolicy& policy) {
+const upload::Client* CheckIn::update(TimePoint now, const upload::TruckReport& report,
+                                      const mptcp::InterfacePolicy& policy) {
   if (!client_) {
-    if (now < start_time_ || policy.overrides.empty()) return std::nullopt;
+    if (now < start_time_ || policy.overrides.empty()) return nullptr;
     upload::ClientConfig config = config_;
     config.idle_timeout.reset();
     client_ = std::make_unique<upload::Client>(driver_, std::move(config), nullptr);
@@ -33,7 +33,6 @@ std::optional<std::int64_t> CheckIn::update(TimePoint now, const upload::TruckRe
   }
   client_->set_interface_policy(policy);
   const upload::ClientStatus status = client_->get_status();
-  const std::optional<std::int64_t> server_time = client_->get_server_unix_seconds(now);
   if (status.server && !std::exchange(has_connected_, true)) end_time_ = now + kReportTime;
   if (now >= end_time_) {
     // A refused certificate costs a handshake, so it waits for the full interval.
@@ -42,7 +41,7 @@ std::optional<std::int64_t> CheckIn::update(TimePoint now, const upload::TruckRe
     start_time_ = now + from_seconds(jitter * to_seconds(was_silent ? kRetryInterval : kInterval));
     client_.reset();
   }
-  return server_time;
+  return status.server ? client_.get() : nullptr;
 }
 
 void CheckIn::postpone(TimePoint now) {

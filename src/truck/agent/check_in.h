@@ -15,9 +15,9 @@ class CheckIn {
   CheckIn(TimePoint now, upload::ClientDriver& driver, const upload::ClientConfig& config,
           std::function<void(upload::Client&)> start_handler = nullptr);
 
-  // Call it about once a second. Returns the server's time while it is connected.
-  std::optional<std::int64_t> update(TimePoint now, const upload::TruckReport& report,
-                                     const mptcp::InterfacePolicy& policy);
+  // Call it about once a second. Returns its client while that is connected, and otherwise null.
+  const upload::Client* update(TimePoint now, const upload::TruckReport& report,
+                               const mptcp::InterfacePolicy& policy);
   // Another connection is carrying the report.
   void postpone(TimePoint now);
 

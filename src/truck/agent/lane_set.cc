@@ -43,18 +43,11 @@ void LaneSet::set_truck_report(const upload::TruckReport& report) {
   for (auto& [key, lane] : lanes_) lane.get_client().set_truck_report(report);
 }
 
-std::optional<std::int64_t> LaneSet::find_server_time(TimePoint now) const {
+const upload::Client* LaneSet::find_connected_client() const {
   for (const auto& [key, lane] : lanes_) {
-    if (const auto seconds = lane.get_client().get_server_unix_seconds(now)) return seconds;
+    if (lane.get_client().get_status().server) return &lane.get_client();
   }
-  return std::nullopt;
-}
-
-std::optional<std::vector<SocketAddress>> LaneSet::find_learned_servers() const {
-  for (const auto& [key, lane] : lanes_) {
-    if (lane.get_client().get_status().server) return lane.get_client().get_learned_servers();
-  }
-  return std::nullopt;
+  return nullptr;
 }
 
 std::vector<upload::LinkStatus> LaneSet::list_paths() const {

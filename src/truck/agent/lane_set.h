@@ -29,9 +29,8 @@ class LaneSet {
   void clear_failures();
   void set_truck_report(const upload::TruckReport& report);
 
-  // Each from an authenticated connection, if there is one.
-  [[nodiscard]] std::optional<std::int64_t> find_server_time(TimePoint now) const;
-  [[nodiscard]] std::optional<std::vector<SocketAddress>> find_learned_servers() const;
+  // One that a server has accepted, or null.
+  [[nodiscard]] const upload::Client* find_connected_client() const;
   [[nodiscard]] std::vector<upload::LinkStatus> list_paths() const;
 
  private:

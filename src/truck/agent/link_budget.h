@@ -18,6 +18,7 @@ struct LinkSettings {
   std::optional<std::uint64_t> monthly_quota;  // Sent and received IP bytes.
   unsigned reset_day = 1;                      // The billing month starts on this day, in UTC.
   std::uint64_t reserve = 0;  // The last bytes of the quota, which only kMaxPriority may use.
+  std::optional<std::uint64_t> rate_limit;  // Sent IP bytes per second.
 };
 
 // By link; see bind_links().

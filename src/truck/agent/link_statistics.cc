@@ -4,6 +4,8 @@ namespace haul::agent {
 namespace {
 
 constexpr std::size_t kMaxSampleCount = 10;
+// The limit includes headers, and the measured rate does not.
+constexpr double kLimitedRateShare = 0.8;
 
 struct LinkTotals {
   std::uint64_t sent_bytes = 0;
@@ -47,7 +49,7 @@ const upload::LinkStatus* select_path(const std::vector<upload::LinkStatus>& pat
 }  // namespace
 
 void LinkStatistics::add_sample(std::vector<upload::LinkStatus> paths) {
-  samples_.push_back(std::move(paths));
+  samples_.push_back({std::move(paths)});
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();
 }
 
@@ -63,7 +65,7 @@ std::vector<LinkStatus> LinkStatistics::describe_links(
   for (const auto& [name, interface_ids] : link_interfaces) {
     const LinkSettings settings = budget.get_settings(name);
     const LinkTotals totals = add_up_paths(paths, interface_ids);
-    const LinkTotals old_totals = add_up_paths(samples_.front(), interface_ids);
+    const LinkTotals old_totals = add_up_paths(samples_.front().paths, interface_ids);
     LinkStatus link{.name = name,
                     .state = interface_ids.empty() ? "absent" : "idle",
                     .is_metered = settings.is_metered,
@@ -83,6 +85,15 @@ std::vector<LinkStatus> LinkStatistics::describe_links(
       link.limit = to_string(path->limit);
       link.rtt_ms = path->smoothed_rtt / 1ms;
       if (is_sending(*path)) link.bytes_per_second = std::llround(path->bytes_per_second);
+    }
+    if (settings.rate_limit && static_cast<double>(link.bytes_per_second) >=
+                                   kLimitedRateShare * static_cast<double>(*settings.rate_limit)) {
+      link.limit = "rate_limit";
+    }
+    for (auto sample = samples_.end() - 2; sample != samples_.end(); ++sample) {
+      if (!sample->send_errors.contains(name)) continue;
+      link.limit = "send_error";
+      link.cause = sample->send_errors.at(name);
     }
     if (budget.is_in_reserve(name) || budget.is_exhausted(name)) {
       link.state = budget.is_exhausted(name) ? "over_quota" : "reserve_only";

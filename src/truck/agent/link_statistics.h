@@ -9,17 +9,25 @@
 
 namespace haul::agent {
 
-// In both methods, `paths` are those of every lane.
+// `paths` are those of every lane.
 class LinkStatistics {
  public:
   // Call it once a second. The loss rate covers the last few samples.
   void add_sample(std::vector<upload::LinkStatus> paths);
+  void add_send_error(const std::string& link, const std::string& message) {
+    samples_.back().send_errors[link] = message;
+  }
   [[nodiscard]] std::vector<LinkStatus> describe_links(
       const LinkBudget& budget, const std::vector<NetworkInterface>& interfaces,
       const std::vector<upload::LinkStatus>& paths) const;
 
  private:
-  std::deque<std::vector<upload::LinkStatus>> samples_{1};
+  struct Sample {
+    std::vector<upload::LinkStatus> paths;
+    std::map<std::string, std::string> send_errors;  // By link, since the sample was taken.
+  };
+
+  std::deque<Sample> samples_{2};
 };
 
 }  // namespace haul::agent

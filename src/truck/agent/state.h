@@ -56,7 +56,7 @@ struct TruckState {
   std::uint64_t epoch = 0;
   std::int64_t run_time_ms = 0;  // The sum over all runs.
   std::vector<SocketAddress> learned_servers;
-  std::vector<SocketAddress> configured_servers;  // From which `learned_servers` came.
+  std::vector<std::string> server_names;  // The configured ones that led to `learned_servers`.
   // Files with a change time up to this one may have a partial upload of format 1.
   std::optional<std::int64_t> format1_change_time_ns;
   // Unsaved files that were deleted to keep the minimum of free space.
@@ -64,7 +64,7 @@ struct TruckState {
   std::uint64_t dropped_bytes = 0;
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
-              learned_servers, configured_servers, format1_change_time_ns, dropped_file_count,
+              learned_servers, server_names, format1_change_time_ns, dropped_file_count,
               dropped_bytes)
   bool operator==(const TruckState&) const = default;
 };

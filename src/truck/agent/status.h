@@ -17,7 +17,7 @@ struct LinkStatus {
   std::uint64_t month_bytes = 0;
   std::optional<std::uint64_t> monthly_quota;
   std::string kind;   // An upload::LinkKind; empty without a connection attempt.
-  std::string cause;  // Why it is not a subflow.
+  std::string cause;  // Why it is not a subflow, or the send error.
   std::string limit;  // An upload::SendLimit, "quota", "rate_limit" or "send_error".
   std::uint64_t bytes_per_second = 0;
   std::uint64_t rtt_ms = 0;

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "transport/io/client_host.h"
+#include "transport/io/name_resolver.h"
 #include "transport/tls/context.h"
 #include "truck/agent/agent.h"
 #include "truck/agent/io/control_socket.h"
@@ -21,6 +22,7 @@ namespace {
 // A link passes its quota by what it carries in this time.
 constexpr Duration kMeterInterval = 20ms;
 constexpr Duration kControlRetryInterval = 5s;
+constexpr Duration kResolveInterval = 10s;
 constexpr Duration kFinalSaveTimeout = 20s;
 
 struct Configuration {
@@ -53,8 +55,9 @@ class Service final : private Task {
   Expected<> start() {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(start_control_server());
+    start_resolver();
     auto host = runtime::ClientHost::open(
-        loop_, {settings.startup.network, settings.startup.interfaces, settings.servers});
+        loop_, {settings.startup.network, settings.startup.interfaces, resolver_->get_addresses()});
     HAUL_TRY(host);
     host_ = std::move(*host);
     driver_.emplace(host_->get_endpoint(), host_->get_random());
@@ -68,10 +71,11 @@ class Service final : private Task {
     agent_ = std::move(*agent);
     update_link_devices();
     host_->set_interface_handler([this](auto...) { update_link_devices(); });
+    host_->set_servers(agent_->list_servers());
     add_registrations();
     spdlog::info("truck {:?} watches {:?}, first server {}{}",
                  configuration_.credentials->get_identity().name,
-                 settings.startup.spool_directory.string(), settings.servers.front().to_string(),
+                 settings.startup.spool_directory.string(), settings.servers.front(),
                  get_status().is_paused ? "; uploads are paused until `haul agent resume`" : "");
     return {};
   }
@@ -111,6 +115,8 @@ class Service final : private Task {
     registrations_.push_back(loop_.watch_signals({SIGHUP, SIGINT, SIGTERM}, [this](int number) {
       number == SIGHUP ? reload() : void(is_stopping_ = true);
     }));
+    registrations_.push_back(
+        loop_.add_timer(kResolveInterval, [this](TimePoint) { refresh_server_addresses(); }));
     if (watcher_->get_descriptor() < 0) return;
     registrations_.push_back(
         loop_.watch_descriptor(watcher_->get_descriptor(), EPOLLIN, [this](std::uint32_t) {
@@ -120,6 +126,28 @@ class Service final : private Task {
           }
           if (changes.needs_scan) agent_->request_scan();
         }));
+  }
+
+  void start_resolver() {
+    std::vector<runtime::HostPort> servers;
+    servers.reserve(configuration_.settings.servers.size());
+    for (const std::string& server : configuration_.settings.servers) {
+      servers.push_back(runtime::parse_host_port(server).value());
+    }
+    resolver_.emplace(loop_, servers, [this](const std::vector<SocketAddress>& addresses) {
+      agent_->set_servers(addresses);
+      host_->set_servers(agent_->list_servers());
+    });
+  }
+
+  // Files that wait for the depot's Wi-Fi all day must not cause lookups over a metered link.
+  void refresh_server_addresses() {
+    const AgentStatus status = agent_->get_status();
+    const bool lacks_server = std::ranges::any_of(status.classes, [](const ClassStatus& entry) {
+      return entry.file_count > 0 && entry.state != "sending" && entry.state != "waiting" &&
+             entry.links != to_string(LinkPolicy::kUnmeteredOnly);
+    });
+    if (lacks_server) resolver_->request_refresh(kResolveInterval);
   }
 
   // Fails only if another agent has the state directory. A full or read-only disk may recover.
@@ -160,13 +188,14 @@ class Service final : private Task {
                                          watcher_, executor_.make_descriptor_closer()}),
         .spool = settings.spool,
         .links = settings.links,
-        .client = {.servers = settings.servers,
+        .client = {.servers = resolver_->get_addresses(),
                    .tls_context = std::make_shared<tls::Context>(
                        configuration_.credentials,
                        tls::ContextOptions{.wall_clock = read_wall_clock}),
                    .congestion_group =
                        congestion::create_group(settings.congestion_control, host_->get_random())
                            .value()},
+        .server_names = settings.servers,
         .identity = configuration_.credentials->get_identity(),
         .runs_once = runs_once_};
   }
@@ -183,8 +212,9 @@ class Service final : private Task {
     }
     configuration_ = std::move(*configuration);
     config::apply_log_config(configuration_.settings.log);
-    host_->set_servers(configuration_.settings.servers);
+    start_resolver();
     agent_->set_config(loop_.get_time(), make_config());
+    host_->set_servers(agent_->list_servers());
     spdlog::info("reloaded the configuration");
   }
 
@@ -219,6 +249,9 @@ class Service final : private Task {
       const runtime::WireByteCounts previous = std::exchange(metered_bytes_[name], counts);
       agent_->add_link_bytes(name, counts.sent_bytes - previous.sent_bytes,
                              counts.received_bytes - previous.received_bytes);
+      if (counts.send_errors.last_time == previous.send_errors.last_time) continue;
+      agent_->handle_send_error(name,
+                                std::generic_category().message(counts.send_errors.last_number));
     }
   }
 
@@ -244,6 +277,7 @@ class Service final : private Task {
   ElasticExecutor executor_{loop_};
   std::shared_ptr<DirectoryWatcher> watcher_ = std::make_shared<DirectoryWatcher>();
   std::unique_ptr<Disk> state_disk_;
+  std::optional<runtime::NameResolver> resolver_;
   std::unique_ptr<runtime::ClientHost> host_;
   std::optional<upload::ClientDriver> driver_;
   std::unique_ptr<ControlServer> control_;

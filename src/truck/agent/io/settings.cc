@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "os/config/required_setting.h"
+#include "transport/io/name_resolver.h"
 #include "transport/tls/credentials.h"
 
 namespace haul::agent {
@@ -12,6 +13,8 @@ namespace {
 
 constexpr std::size_t kMaxRuleCount = 1024;
 constexpr std::uint64_t kDefaultReserveDivisor = 10;
+// A slower link would count as failed.
+constexpr std::uint64_t kMinRateLimit = 10'000;
 // File systems date a file by a clock that ticks every few milliseconds.
 constexpr Duration kMinSettleTime = 50ms;
 
@@ -81,6 +84,8 @@ void read_links(config::Table table, const RuleSet& rules, LinkSettingsMap& link
     }
     link.is_metered = link.monthly_quota.has_value();
     link_table.read("metered", link.is_metered);
+    if (link_table.has_key("rate_limit"))
+      link_table.read_byte_count("rate_limit", link.rate_limit.emplace(), kMinRateLimit);
     link_table.read("reset_day", link.reset_day, 1, 28);
   }
 }
@@ -150,6 +155,10 @@ void read_settings(config::Table root, Settings& settings) {
   root.read_choice("network", settings.startup.network, runtime::list_network_kinds());
   root.read("interfaces", settings.startup.interfaces);
   root.read("servers", settings.servers);
+  for (const std::string& server : settings.servers) {
+    const auto result = runtime::parse_host_port(server);
+    if (!result) root.report_error("servers", result.error().message);
+  }
   root.read("credentials", settings.credentials_directory);
   const std::vector<std::string> algorithm_names = congestion::get_algorithm_names();
   std::vector<std::pair<std::string_view, std::string>> algorithms;
@@ -196,6 +205,7 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   if (source.credentials_directory) settings->credentials_directory = *source.credentials_directory;
   if (source.network) startup.network = *source.network;
   if (source.congestion_control) settings->congestion_control = *source.congestion_control;
+  for (const std::string& server : source.servers) HAUL_TRY(runtime::parse_host_port(server));
   if (!source.servers.empty()) settings->servers = source.servers;
   if (!source.interfaces.empty()) startup.interfaces = source.interfaces;
   for (const std::string& name : source.metered_links) settings->links[name].is_metered = true;

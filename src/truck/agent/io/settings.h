@@ -23,7 +23,7 @@ struct StartupSettings {
 
 struct Settings {
   StartupSettings startup;
-  std::vector<SocketAddress> servers;
+  std::vector<std::string> servers;  // HOST:PORT.
   std::filesystem::path credentials_directory;
   std::string congestion_control{congestion::kDefaultAlgorithm};
   std::filesystem::path saved_directory;  // If empty, saved files are deleted.
@@ -41,7 +41,7 @@ struct SettingsSource {
   std::optional<std::string> credentials_directory;
   std::optional<runtime::NetworkKind> network;
   std::optional<std::string> congestion_control;
-  std::vector<SocketAddress> servers;
+  std::vector<std::string> servers;  // HOST:PORT.
   std::vector<std::string> interfaces;
   std::vector<std::string> metered_links;
 };

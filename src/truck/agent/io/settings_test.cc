@@ -43,7 +43,7 @@ TEST(AgentSettingsTest, MeteredLinkMustBeAConfiguredInterface) {
   SettingsSource source{.spool_directory = "/spool",
                         .state_directory = "/state",
                         .credentials_directory = "/credentials",
-                        .servers = {SocketAddress{}},
+                        .servers = {"ingest.example:7400"},
                         .interfaces = {"wwan0=127.0.0.2", "wlan0"},
                         .metered_links = {"wwan0"}};
   EXPECT_TRUE(load_settings(source));
