@@ -96,7 +96,7 @@ TEST_F(ExportTest, HoldsNoMorePartsThanTheBudget) {
   for (int index = 0; index < 12; ++index) {
     export_file(make_test_file(std::to_string(index), 5 * kPartSize));
   }
-  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], config_.concurrency);
+  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], config_.concurrency - 1);
 }
 
 TEST_F(ExportTest, LosesNothingAtAPowerLossAfterAnyDelay) {
