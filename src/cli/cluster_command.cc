@@ -164,6 +164,7 @@ void add_addition_command(Command& parent) {
   command.add_option("--listen", &options->server.listen_address, "Its address for trucks")
       .require();
   command.add_option("--peer", &options->server.peer_address, "Its address for servers").require();
+  command.add_option("--aliases", &options->server.aliases, "Its further addresses for trucks");
   command.add_option("--zone", &options->server.zone, "Its failure domain");
   command.set_action([options] {
     MapRegistry registry(options->etcd);

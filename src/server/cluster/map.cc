@@ -23,7 +23,13 @@ Expected<> validate_server(const ServerEntry& server) {
   if (server.state > ServerState::kDrained) {
     return make_error(ErrorCause::kInvalidArgument, "server {} has an unknown state", server.name);
   }
-  for (const SocketAddress& address : {server.listen_address, server.peer_address}) {
+  if (server.aliases.size() > kMaxAliasCount) {
+    return make_error(ErrorCause::kInvalidArgument, "server {} has {} aliases; the limit is {}",
+                      server.name, server.aliases.size(), kMaxAliasCount);
+  }
+  std::vector<SocketAddress> addresses = server.aliases;
+  addresses.insert(addresses.begin(), {server.listen_address, server.peer_address});
+  for (const SocketAddress& address : addresses) {
     if (address.port == 0 || address.ip.is_unspecified()) {
       return make_error(ErrorCause::kInvalidArgument,
                         "address {} of server {} needs a host and a port", address.to_string(),
@@ -246,6 +252,7 @@ Expected<ClusterMap> change_addresses(ClusterMap map, const ServerEntry& server)
   HAUL_TRY(entry);
   (*entry)->listen_address = server.listen_address;
   (*entry)->peer_address = server.peer_address;
+  (*entry)->aliases = server.aliases;
   return raise_version(std::move(map));
 }
 

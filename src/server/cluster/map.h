@@ -16,6 +16,7 @@ namespace haul::cluster {
 inline constexpr std::size_t kReplicaCount = 3;
 inline constexpr std::size_t kMaxServerCount = 1024;
 inline constexpr std::size_t kMaxNameLength = 64;
+inline constexpr std::size_t kMaxAliasCount = 3;
 inline constexpr std::size_t kMaxInterruptedHandoffCount = 32;
 inline constexpr std::uint32_t kDefaultPartitionCount = 16384;
 inline constexpr std::uint32_t kMaxPartitionCount = 65536;
@@ -39,8 +40,10 @@ struct ServerEntry {
   SocketAddress listen_address;  // For trucks.
   SocketAddress peer_address;    // For other servers.
   ServerState state = ServerState::kActive;
+  // Further addresses at which trucks reach listen_address, such as an IPv6 or a public one.
+  std::vector<SocketAddress> aliases;
 
-  HAUL_FIELDS(name, zone, listen_address, peer_address, state)
+  HAUL_FIELDS(name, zone, listen_address, peer_address, state, aliases)
   [[nodiscard]] bool is_in_handoff() const {
     return state != ServerState::kActive && state != ServerState::kDrained;
   }

@@ -10,16 +10,38 @@ constexpr std::size_t kMaxStartCount = 64;
 constexpr Duration kCursorWriteInterval = 10s;
 constexpr std::size_t kMaxUnwrittenChangeCount = 2000;
 
+struct Format1Server {
+  ServerEntry entry;
+  HAUL_FIELDS(entry.name, entry.zone, entry.listen_address, entry.peer_address, entry.state)
+};
+
+struct Format1Map {
+  ClusterMap map;
+  std::vector<Format1Server> servers;
+  std::vector<Format1Server> interrupted_handoffs;
+  HAUL_FIELDS(map.version, map.epoch, map.partition_count, servers, interrupted_handoffs)
+};
+
+ClusterMap migrate_map(const Format1Map& stored) {
+  ClusterMap map = stored.map;
+  std::ranges::transform(stored.servers, std::back_inserter(map.servers), &Format1Server::entry);
+  std::ranges::transform(stored.interrupted_handoffs, std::back_inserter(map.interrupted_handoffs),
+                         &Format1Server::entry);
+  return map;
+}
+
 }  // namespace
 
 std::optional<NodeMetadata::Value> NodeMetadata::decode_value(Bytes stored) {
   if (stored[0] == kFormatVersion) return decode_tagged<Value>(stored.subspan(1));
   Value value;
+  std::optional<Format1Map> map;
   Decoder decoder(stored.subspan(1));
   const bool is_valid = stored[0] == 1 && decoder.read(value.server_name) &&
                         decoder.read(value.starts) && decoder.read(value.cursors) &&
-                        decoder.read(value.map) && decoder.get_remaining().empty();
+                        decoder.read(map) && decoder.get_remaining().empty();
   if (!is_valid) return std::nullopt;
+  if (map) value.map = migrate_map(*map);
   // The migration of the index has renumbered the changes.
   value.starts.clear();
   value.cursors.clear();

@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "base/sha256.h"
+#include "base/tagged_codec.h"
 
 namespace haul::cluster {
 namespace {
@@ -118,7 +119,7 @@ std::vector<ServerId> ReplicaSet::list_sources() const {
 }
 
 Placement::Placement(ClusterMap map)
-    : map_(std::move(map)), fingerprint_(hash_bytes(encode(map_))) {
+    : map_(std::move(map)), fingerprint_(hash_bytes(encode_tagged(map_))) {
   Zones zones;
   for (std::size_t index = 0; index < map_.servers.size(); ++index) {
     const ServerEntry& server = map_.servers[index];

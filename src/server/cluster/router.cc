@@ -51,6 +51,7 @@ ingest::Route Router::find_route(const std::string& truck) {
                       .should_redirect = target.has_value()};
   for (const ServerId server : servers) {
     route.addresses.push_back(placement_->find_server(server)->listen_address);
+    route.aliases.push_back(placement_->find_server(server)->aliases);
   }
   return route;
 }

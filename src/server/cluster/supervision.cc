@@ -132,7 +132,7 @@ Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& r
   if (existing != nullptr && existing->zone == server.zone) {
     // A server at another address than the map's holds no lease.
     if (existing->listen_address != server.listen_address ||
-        existing->peer_address != server.peer_address) {
+        existing->peer_address != server.peer_address || existing->aliases != server.aliases) {
       return change_addresses(map, server);
     }
     if (existing->is_member()) return map;

@@ -15,8 +15,19 @@ constexpr std::uint64_t kCheckpointInterval = 16 * kKibibyte;
 class SequenceSource final : public upload::SealedSource {
  public:
   SequenceSource(const Content& content, std::size_t sequence_index, std::string name,
-                 const upload::Seal& seal)
-      : SealedSource(std::move(name), seal), content_(content), sequence_index_(sequence_index) {}
+                 const upload::Seal& seal, const upload::Ordinal& ordinal)
+      : SealedSource(std::move(name), seal),
+        content_(content),
+        sequence_index_(sequence_index),
+        ordinal_(ordinal),
+        description_(SealedSource::get_description()) {
+    description_.supplies_ordinal = true;
+  }
+
+  [[nodiscard]] const upload::SourceDescription& get_description() const override {
+    return description_;
+  }
+  [[nodiscard]] upload::Ordinal get_ordinal() const override { return ordinal_; }
 
   Expected<Bytes> read(std::uint64_t offset) override {
     const Bytes data = content_.read_sequence(sequence_index_, offset);
@@ -26,6 +37,8 @@ class SequenceSource final : public upload::SealedSource {
  private:
   const Content& content_;
   std::size_t sequence_index_;
+  const upload::Ordinal& ordinal_;
+  upload::SourceDescription description_;
 };
 
 std::uint64_t draw_log_uniform(RandomSource& random, double minimum, double maximum) {
@@ -57,12 +70,13 @@ Content::Content(RandomSource& random, std::uint64_t max_file_size)
 }
 
 std::shared_ptr<upload::Source> Content::create_source(RandomSource& random, std::string name,
-                                                       std::uint64_t size) const {
+                                                       std::uint64_t size,
+                                                       const upload::Ordinal& ordinal) const {
   const std::size_t index = random.draw_below(kSequenceCount);
   Sha256State state = checkpoints_[index][size / kCheckpointInterval];
   hash_until(index, size, state);
   return std::make_shared<SequenceSource>(*this, index, std::move(name),
-                                          upload::Seal{size, state.compute_digest()});
+                                          upload::Seal{size, state.compute_digest()}, ordinal);
 }
 
 Bytes Content::read_sequence(std::size_t sequence_index, std::uint64_t offset) const {

@@ -22,8 +22,8 @@ class Content {
 
   // The content must outlive the source. Precondition: size <= max_file_size.
   [[nodiscard]] std::shared_ptr<upload::Source> create_source(RandomSource& random,
-                                                              std::string name,
-                                                              std::uint64_t size) const;
+                                                              std::string name, std::uint64_t size,
+                                                              const upload::Ordinal& ordinal) const;
   // The bytes of a sequence from `offset` to the end of the pool; never empty.
   [[nodiscard]] Bytes read_sequence(std::size_t sequence_index, std::uint64_t offset) const;
 

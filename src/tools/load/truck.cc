@@ -26,7 +26,13 @@ Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
   const std::uint64_t size = options.file_size.value_or(
       static_cast<std::uint64_t>(draw_file_size(context_.random) * options.size_scale));
   auto source = context_.content.create_source(
-      context_.random, fmt::format("{}{}", context_.file_name_prefix, context_.file_count++), size);
+      context_.random, fmt::format("{}{}", context_.file_name_prefix, context_.file_count++), size,
+      ordinal_);
+  if (!std::exchange(has_requested_epoch_, true)) {
+    client_.reserve_epoch(0, [this](TimePoint, const Expected<std::uint64_t>& epoch) {
+      ordinal_ = upload::Ordinal::create(epoch.value_or(0), 1).value_or(upload::Ordinal{});
+    });
+  }
   if (files_.empty() && !is_busy_)
     last_progress_server_ = get_status().server.value_or(SocketAddress{});
   if (files_.empty()) last_progress_time_ = arrival_time;

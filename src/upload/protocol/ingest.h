@@ -123,6 +123,7 @@ struct Route {
   std::vector<SocketAddress> addresses;  // The best first. Empty on a single server.
   // This server is degraded, so the truck must move to addresses[0] now, even if it is idle.
   bool should_redirect = false;
+  std::vector<std::vector<SocketAddress>> aliases;  // For each address, others of the same server.
 };
 
 // Thread-safe. Call it at a session's start, at each open and heartbeat, and each second of an

@@ -63,15 +63,25 @@ Expected<catalog::ClusterId> parse_cluster_id(const std::string& text) {
 }
 
 Expected<ServerEntry> convert_server(const Json& object) {
-  HAUL_TRY(check_keys(object, {"name", "zone", "listen", "peer", "state"}));
+  HAUL_TRY(check_keys(object, {"name", "zone", "listen", "peer", "state", "aliases"}));
   const auto listen_address = parse_socket_address(object.at("listen").get<std::string>());
   HAUL_TRY(listen_address);
   const auto peer_address = parse_socket_address(object.at("peer").get<std::string>());
   HAUL_TRY(peer_address);
   const auto state = parse_state(object.value("state", "active"));
   HAUL_TRY(state);
-  return ServerEntry{object.at("name").get<std::string>(), object.value("zone", ""),
-                     *listen_address, *peer_address, *state};
+  std::vector<SocketAddress> aliases;
+  for (const std::string& text : object.value("aliases", std::vector<std::string>())) {
+    const auto alias = parse_socket_address(text);
+    HAUL_TRY(alias);
+    aliases.push_back(*alias);
+  }
+  return ServerEntry{object.at("name").get<std::string>(),
+                     object.value("zone", ""),
+                     *listen_address,
+                     *peer_address,
+                     *state,
+                     std::move(aliases)};
 }
 
 Expected<> read_servers(const Json& object, const char* key, std::vector<ServerEntry>& servers) {
@@ -94,6 +104,8 @@ Json format_servers(const std::vector<ServerEntry>& servers) {
                        {"listen", server.listen_address.to_string()},
                        {"peer", server.peer_address.to_string()},
                        {"state", to_string(server.state)}});
+    for (const SocketAddress& alias : server.aliases)
+      entries.back()["aliases"].push_back(alias.to_string());
   }
   return entries;
 }
