@@ -3,6 +3,7 @@ PYTHON := /usr/bin/python3
 JOBS ?= $(shell nproc)
 # System tests mostly wait for emulated links, so even two cores run several at once.
 SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 4 : $(JOBS) / 2 )))
+export PATH := $(CURDIR)/build/tools/bin:$(PATH)
 
 .PHONY: build test demo lint clean
 
@@ -13,6 +14,7 @@ build:
 
 test:
 	scripts/install_packages.sh test
+	scripts/install_minio.sh
 	cmake --preset release
 	cmake --build build/release --parallel $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure --no-tests=error

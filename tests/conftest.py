@@ -1,8 +1,9 @@
 """Fixtures and markers of the system tests."""
 
 import shutil
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -11,6 +12,17 @@ from harness.export_targets import DirectoryTarget, S3Target
 from harness.namespaces import find_missing_kernel_mptcp, find_missing_namespace_support
 
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:", "internal invariant failed")
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--fail-on-skip", action="store_true", help="report skipped tests as failed")
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.skipped and item.config.getoption("--fail-on-skip"):
+        report.outcome, report.longrepr = "failed", report.longrepr[-1]
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
