@@ -25,7 +25,8 @@ struct StreamOptions {
   std::chrono::milliseconds progress_timeout{61'000};
 };
 
-class StreamWorker;
+struct StreamHandle;
+class StreamThread;
 
 // A background thread runs the protocol. One thread may read while another writes. Every function
 // throws Exception on failure.
@@ -53,23 +54,26 @@ class Stream {
 
  private:
   friend class Listener;
-  explicit Stream(std::unique_ptr<StreamWorker> worker);
-  std::unique_ptr<StreamWorker> worker_;
+  explicit Stream(std::unique_ptr<StreamHandle> handle);
+  std::unique_ptr<StreamHandle> handle_;
 };
 
-// Accepts one stream.
+// Runs up to 1,024 streams at once, of which 128 may await accept().
 class Listener {
  public:
   // Binds `address`, which is "ADDRESS:PORT"; port 0 selects a free port.
   Listener(const std::string& address, const StreamOptions& options);
+  Listener(const Listener&) = delete;
+  Listener& operator=(const Listener&) = delete;
+  // Refuses further clients. Accepted streams continue.
   ~Listener();
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
-  // Waits for the first client that authenticates; later ones are refused. Call it once.
+  // Waits for the next client that authenticates.
   Stream accept();
 
  private:
-  std::unique_ptr<StreamWorker> worker_;
+  std::shared_ptr<StreamThread> thread_;
   std::string address_;
 };
 

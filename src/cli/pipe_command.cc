@@ -58,9 +58,11 @@ void copy_from_input(Stream& stream, const FileDescriptor& cancellation) {
 // The listener ends its direction only after it has written everything, so the client's success
 // means that the data reached the listener's output.
 void run_listener(const PipeOptions& options) {
-  Listener listener(options.listen_address->to_string(), options.stream);
-  fmt::print(stderr, "listening on {}\n", listener.get_address());
-  Stream stream = listener.accept();
+  std::optional<Listener> listener(std::in_place, options.listen_address->to_string(),
+                                   options.stream);
+  fmt::print(stderr, "listening on {}\n", listener->get_address());
+  Stream stream = listener->accept();
+  listener.reset();
   copy_to_output(stream);
   stream.close();
 }

@@ -40,9 +40,9 @@ Buffer draw_content(RandomSource& random) {
 }
 
 // Every path works, and treats each option the same way throughout.
-void keep_only_stripping(Workload& workload, RandomSource& random) {
+void keep_only_stripping(std::span<PathConfig> paths, RandomSource& random) {
   using Scope = StripOptionsConfig::Scope;
-  for (PathConfig& path : workload.paths) {
+  for (PathConfig& path : paths) {
     path = {.name = path.name, .rtt = path.rtt, .jitter = path.jitter};
     path.middleboxes.push_back({StripOptionsConfig{
         draw_choice(random, {Scope::kSyn, Scope::kSynAck, Scope::kData, Scope::kData, Scope::kAll}),
@@ -125,15 +125,21 @@ StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls) {
   Workload& workload = scenario.workload;
   SeededRandom random(SeededRandom(~seed).draw_u64());
   if (random.draw_bool(0.4)) workload.paths.resize(1);
-  const bool must_complete = random.draw_bool(0.15);
-  must_complete ? keep_only_stripping(workload, random) : add_option_faults(workload, random);
+  const bool only_strips = random.draw_bool(0.15);
+  only_strips ? keep_only_stripping(workload.paths, random) : add_option_faults(workload, random);
+  // With TLS, one such path is enough, whatever the others do.
+  const bool has_working_path = uses_tls && random.draw_bool(0.5);
+  if (has_working_path) keep_only_stripping(std::span(workload.paths).last(1), random);
   if (!uses_tls) remove_undetectable_faults(workload);
 
   World world(workload);
   StreamHost listener(world, draw_content(random), uses_tls);
   StreamHost opener(world, draw_content(random), uses_tls);
+  bool has_pauses = false;
   for (StreamHost* host : {&listener, &opener}) {
-    if (random.draw_bool(0.3)) host->set_write_interval(draw_log_uniform(random, 10ms, 2s));
+    if (!random.draw_bool(0.3)) continue;
+    host->set_write_interval(draw_log_uniform(random, 10ms, 2s));
+    has_pauses = true;
   }
   listener.listen();
   opener.connect(workload);
@@ -144,8 +150,18 @@ StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls) {
   check_direction(world, workload, uses_tls, listener, opener);
   const bool is_complete = opener.is_closed() && listener.is_closed();
   if (!has_ended) world.report_violation("P5: the stream neither closed nor failed");
-  if (must_complete && !is_complete) {
-    world.report_violation("the stream failed on paths that only strip options");
+  if ((only_strips || has_working_path) && !is_complete) {
+    world.report_violation("the stream failed although a path only strips options");
+  }
+  if (only_strips && world.get_time() > TimePoint(30s))
+    world.report_violation("the stream took over 30 s");
+  const Duration gap =
+      std::max(opener.measure_longest_read_gap(), listener.measure_longest_read_gap());
+  const Duration rtt = workload.paths.back().rtt + workload.paths.back().jitter;
+  // The handshakes of a new connection may add 3.5 round trips.
+  if (has_working_path && !has_pauses && gap > 2s + rtt * 7 / 2) {
+    world.report_violation(
+        fmt::format("P2: nothing was read for {:.3f} s while a path works", to_seconds(gap)));
   }
   workload.upload_bytes = opener.get_output().size();
   return {world.get_violations(), is_complete,

@@ -1,12 +1,13 @@
 #include "tools/simulation/stream_host.h"
 
 #include "transport/tls/authority/authority.h"
+#include "truck/stream/opened_stream.h"
+#include "truck/stream/plain_stream.h"
 
 namespace haul::simulation {
 namespace {
 
 constexpr Duration kStreamProgressTimeout = 61s;
-constexpr mptcp::StreamConfig kStreamHostConfig{.idle_timeout = kStreamProgressTimeout};
 
 SocketAddress get_listener_address() { return {emulator::get_server_address(), 7400}; }
 
@@ -23,30 +24,33 @@ void StreamHost::connect(const emulator::Workload& workload) {
     world_.attach_client(index, std::bind_front(&StreamHost::handle_packet, this));
   }
   endpoint_.set_interfaces(interfaces);
-  add_connection(endpoint_.connect(world_.get_time(), {get_listener_address(), kStreamHostConfig}));
+  start_session(library::open_stream(world_.get_time(), endpoint_, random_, create_tls_context(),
+                                     get_listener_address(), kStreamProgressTimeout));
   task_.wake();
 }
 
 void StreamHost::listen() {
   world_.attach_server(get_listener_address().ip,
                        std::bind_front(&StreamHost::handle_packet, this));
-  endpoint_.listen({.addresses = {get_listener_address()}, .stream = kStreamHostConfig},
-                   [this](TimePoint, mptcp::StreamPtr stream) {
-                     if (!is_established_) add_connection(std::move(stream));
-                   });
+  endpoint_.listen(
+      {.addresses = {get_listener_address()}, .stream = {.idle_timeout = kStreamProgressTimeout}},
+      std::bind_front(&library::StreamAcceptor::add_connection,
+                      &acceptor_.emplace(create_tls_context(), kStreamProgressTimeout)));
 }
 
-void StreamHost::add_connection(mptcp::StreamPtr stream) {
-  if (uses_tls_ && !tls_context_) {
-    tls_context_.emplace(
-        tls::create_test_credentials(is_opener_ ? tls::Role::kTruck : tls::Role::kServer, "host"),
-        tls::ContextOptions{.wall_clock = [] { return tls::kSimulatedWallTime; },
-                            .simulated_random = &random_,
-                            .protocol = tls::Protocol::kStream});
-  }
-  connections_.emplace_back(
-      world_.get_time(), std::move(stream), tls_context_ ? &*tls_context_ : nullptr,
-      is_opener_ ? std::optional(get_listener_address()) : std::nullopt, kStreamProgressTimeout);
+std::shared_ptr<tls::Context> StreamHost::create_tls_context() {
+  if (!uses_tls_) return nullptr;
+  return std::make_shared<tls::Context>(
+      tls::create_test_credentials(is_opener_ ? tls::Role::kTruck : tls::Role::kServer, "host"),
+      tls::ContextOptions{.wall_clock = [] { return tls::kSimulatedWallTime; },
+                          .simulated_random = &random_,
+                          .protocol = tls::Protocol::kStream});
+}
+
+void StreamHost::start_session(std::unique_ptr<library::StreamSession> session) {
+  session_ = std::move(session);
+  has_started_ = true;
+  next_write_time_ = world_.get_time() + write_interval_;
 }
 
 void StreamHost::handle_packet(std::size_t path_index, Bytes packet) {
@@ -57,18 +61,12 @@ void StreamHost::handle_packet(std::size_t path_index, Bytes packet) {
 
 void StreamHost::process(TimePoint now) {
   endpoint_.dispatch_events(now);
-  for (auto connection = connections_.begin(); connection != connections_.end();) {
-    run_connection(now, *connection);
-    is_closed_ = connection->is_finished();
-    if (is_closed_ || connection->get_error()) {
-      outcome_ =
-          fmt::format("{} at {:.3f} s", is_closed_ ? "closed" : connection->get_error()->message,
-                      to_seconds(now.time_since_epoch()));
-      connection = connections_.erase(connection);
-    } else {
-      ++connection;
-    }
+  if (acceptor_) {
+    auto result = acceptor_->accept_streams(now, has_started_ ? 0 : 1);
+    if (!result.sessions.empty()) start_session(std::move(result.sessions.front()));
   }
+  if (session_ && std::min(session_->get_next_deadline(), next_write_time_) <= now)
+    run_session(now);
   ForwardingSink sink([this](const Route& route, Bytes packet) {
     is_opener_ ? world_.send_from_client(route.interface_id, packet)
                : world_.send_from_server(route.interface_id, packet);
@@ -76,43 +74,50 @@ void StreamHost::process(TimePoint now) {
   endpoint_.transmit(now, sink);
 }
 
-void StreamHost::run_connection(TimePoint now, library::StreamConnection& connection) {
-  if (!connection.is_established()) connection.process(now);
-  if (!connection.is_established()) return;
-  if (!std::exchange(is_established_, true)) {
-    connections_.remove_if([&](const auto& other) { return &other != &connection; });
-    next_write_time_ = now + write_interval_;
-  }
-  write_output(now, connection);
-  is_multipath_ = connection.get_status().is_multipath;
+void StreamHost::run_session(TimePoint now) {
+  session_->receive_input(now);
+  write_output(now);
+  const auto* plain_stream = dynamic_cast<const library::PlainStream*>(session_.get());
+  is_multipath_ = plain_stream != nullptr && plain_stream->is_multipath();
   const std::size_t start_size = input_.size();
-  connection.read(input_, kGibibyte);
-  if (input_.size() > start_size) reads_.push_back({{start_size, input_.size()}, is_multipath_});
-  has_read_end_ = connection.has_peer_finished();
-  connection.process(now);
+  session_->read(input_, kGibibyte);
+  if (input_.size() > start_size)
+    reads_.push_back({{start_size, input_.size()}, is_multipath_, now});
+  has_read_end_ = session_->has_peer_finished();
+  session_->send_output(now);
+  is_closed_ = session_->is_finished();
+  if (!session_->has_ended()) return;
+  outcome_ = fmt::format("{} at {:.3f} s", is_closed_ ? "closed" : session_->get_error()->message,
+                         to_seconds(now.time_since_epoch()));
+  session_.reset();
 }
 
-void StreamHost::write_output(TimePoint now, library::StreamConnection& connection) {
+void StreamHost::write_output(TimePoint now) {
   if (next_write_time_ <= now) next_write_time_ = kNever;
   while (next_write_time_ == kNever && !is_write_closed_) {
     if (written_size_ == output_.size()) {
-      connection.close_write();
+      session_->close_write();
       is_write_closed_ = true;
     }
     const std::size_t size = std::min(output_.size() - written_size_, 100 + 20 * written_size_);
-    if (size == 0 || connection.get_write_capacity() == 0) return;
-    connection.write(get_output().subspan(written_size_, size));
+    if (size == 0 || session_->get_write_capacity() == 0) return;
+    session_->write(get_output().subspan(written_size_, size));
     written_size_ += size;
     if (write_interval_ > 0s) next_write_time_ = now + write_interval_;
   }
 }
 
 TimePoint StreamHost::get_next_deadline() const {
-  TimePoint deadline = endpoint_.get_next_deadline();
-  for (const auto& connection : connections_) {
-    deadline = std::min({deadline, connection.get_next_deadline(), next_write_time_});
+  return std::min(endpoint_.get_next_deadline(),
+                  session_ ? std::min(session_->get_next_deadline(), next_write_time_) : kNever);
+}
+
+Duration StreamHost::measure_longest_read_gap() const {
+  Duration longest_gap{};
+  for (std::size_t index = 1; index < reads_.size(); ++index) {
+    longest_gap = std::max(longest_gap, reads_[index].time - reads_[index - 1].time);
   }
-  return deadline;
+  return longest_gap;
 }
 
 const StreamHost::Read& StreamHost::find_read(std::size_t offset) const {

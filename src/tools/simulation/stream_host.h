@@ -1,12 +1,10 @@
 // A simulated program that writes its content to one library stream, reads to the end, and closes.
 #pragma once
 
-#include <list>
-
 #include "base/range_set.h"
 #include "tools/simulation/world.h"
 #include "transport/mptcp/endpoint.h"
-#include "truck/stream/stream_connection.h"
+#include "truck/stream/stream_acceptor.h"
 
 namespace haul::simulation {
 
@@ -15,6 +13,7 @@ class StreamHost final : private Task {
   struct Read {
     tcp::Range range;
     bool is_multipath = false;
+    TimePoint time;
   };
 
   StreamHost(World& world, Buffer output, bool uses_tls);
@@ -30,7 +29,8 @@ class StreamHost final : private Task {
   [[nodiscard]] Bytes get_input() const { return input_; }
   // The call that returned the byte at `offset` of the input.
   [[nodiscard]] const Read& find_read(std::size_t offset) const;
-  [[nodiscard]] bool is_running() const { return !connections_.empty(); }
+  [[nodiscard]] Duration measure_longest_read_gap() const;
+  [[nodiscard]] bool is_running() const { return session_ != nullptr; }
   [[nodiscard]] bool is_multipath() const { return is_multipath_; }
   [[nodiscard]] bool has_read_end() const { return has_read_end_; }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
@@ -41,16 +41,16 @@ class StreamHost final : private Task {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   void handle_packet(std::size_t path_index, Bytes packet);
-  void add_connection(mptcp::StreamPtr stream);
-  void run_connection(TimePoint now, library::StreamConnection& connection);
-  void write_output(TimePoint now, library::StreamConnection& connection);
+  std::shared_ptr<tls::Context> create_tls_context();
+  void start_session(std::unique_ptr<library::StreamSession> session);
+  void run_session(TimePoint now);
+  void write_output(TimePoint now);
 
   World& world_;
   SeededRandom random_;
   mptcp::Endpoint endpoint_{{}, random_};
-  std::optional<tls::Context> tls_context_;
-  // A listener keeps the first one that is established.
-  std::list<library::StreamConnection> connections_;
+  std::optional<library::StreamAcceptor> acceptor_;
+  std::unique_ptr<library::StreamSession> session_;  // A listener accepts one.
   Buffer output_;
   Buffer input_;
   std::vector<Read> reads_;
@@ -59,7 +59,7 @@ class StreamHost final : private Task {
   TimePoint next_write_time_ = kNever;  // Set during a pause.
   bool uses_tls_;
   bool is_opener_ = false;
-  bool is_established_ = false;
+  bool has_started_ = false;
   bool is_write_closed_ = false;
   bool is_multipath_ = false;
   bool has_read_end_ = false;

@@ -14,7 +14,7 @@ constexpr long kTicketLifetimeSeconds = 86'400;
 constexpr std::string_view kStreamProtocolList = "\x0bhaul-stream";
 
 Failure describe_protocol_mismatch(Protocol protocol) {
-  return {FailureKind::kHandshake,
+  return {FailureKind::kProtocol,
           fmt::format("the peer does not speak the {} protocol: `haul pipe` connects only to `haul "
                       "pipe` of release 0.2 or later, and uploads only to `haul serve`",
                       protocol == Protocol::kStream ? "stream" : "upload")};

@@ -256,7 +256,8 @@ void Session::consume_stream(std::size_t size) {
 void Session::fail(Failure failure) {
   Context::Counters& counters = context_.counters_;
   counters.certificate_failure_count += failure.kind == FailureKind::kCertificate ? 1 : 0;
-  counters.handshake_failure_count += failure.kind == FailureKind::kHandshake ? 1 : 0;
+  counters.handshake_failure_count +=
+      failure.kind == FailureKind::kHandshake || failure.kind == FailureKind::kProtocol ? 1 : 0;
   counters.record_failure_count += failure.kind == FailureKind::kRecord ? 1 : 0;
   failure_ = std::make_unique<Failure>(std::move(failure));
 }

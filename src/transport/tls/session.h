@@ -20,6 +20,7 @@ enum class FailureKind : std::uint8_t {
   kRecord,       // A received record was rewritten. The session can still write.
   kAlert,        // The peer sent a fatal alert, or broke the protocol, after the handshake.
   kTruncated,    // The stream ended without close_notify.
+  kProtocol,     // The peer has another ContextOptions::protocol.
 };
 
 struct Failure {

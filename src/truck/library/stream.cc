@@ -1,18 +1,28 @@
 #include "haul/stream.h"
 
 #include "truck/library/exception_bridge.h"
-#include "truck/library/stream_worker.h"
+#include "truck/library/stream_thread.h"
 
 namespace haul {
 
 using library::get_value_or_throw;
 
+struct StreamHandle {
+  explicit StreamHandle(std::shared_ptr<StreamThread> stream_thread)
+      : thread(std::move(stream_thread)), channel(thread->take_channel()) {}
+  ~StreamHandle() { channel->abort(); }
+
+  std::shared_ptr<StreamThread> thread;
+  std::shared_ptr<StreamChannel> channel;
+};
+
 Stream Stream::connect(const std::string& server, const StreamOptions& options) {
-  return Stream(get_value_or_throw(StreamWorker::connect(server, options)));
+  return Stream(
+      std::make_unique<StreamHandle>(get_value_or_throw(StreamThread::connect(server, options))));
 }
 
-Stream::Stream(std::unique_ptr<StreamWorker> worker) : worker_(std::move(worker)) {
-  get_value_or_throw(worker_->wait_until_established());
+Stream::Stream(std::unique_ptr<StreamHandle> handle) : handle_(std::move(handle)) {
+  get_value_or_throw(handle_->channel->wait_until_established());
 }
 
 Stream::Stream(Stream&& other) noexcept = default;
@@ -21,29 +31,26 @@ Stream::~Stream() = default;
 
 std::size_t Stream::read(std::span<std::byte> buffer) {
   return get_value_or_throw(
-      worker_->read({reinterpret_cast<std::uint8_t*>(buffer.data()), buffer.size()}));
+      handle_->channel->read({reinterpret_cast<std::uint8_t*>(buffer.data()), buffer.size()}));
 }
 
 void Stream::write(std::span<const std::byte> data) {
   get_value_or_throw(
-      worker_->write({reinterpret_cast<const std::uint8_t*>(data.data()), data.size()}));
+      handle_->channel->write({reinterpret_cast<const std::uint8_t*>(data.data()), data.size()}));
 }
 
-void Stream::close_write() { worker_->close_write(); }
+void Stream::close_write() { handle_->channel->close_write(); }
 
-void Stream::close() { get_value_or_throw(worker_->close()); }
+void Stream::close() { get_value_or_throw(handle_->channel->close()); }
 
-void Stream::abort() { worker_->abort(); }
+void Stream::abort() { handle_->channel->abort(); }
 
 Listener::Listener(const std::string& address, const StreamOptions& options)
-    : worker_(get_value_or_throw(StreamWorker::listen(address, options))),
-      address_(worker_->get_listen_address().to_string()) {}
+    : thread_(get_value_or_throw(StreamThread::listen(address, options))),
+      address_(thread_->get_listen_address().to_string()) {}
 
-Listener::~Listener() = default;
+Listener::~Listener() { thread_->stop_accepting(); }
 
-Stream Listener::accept() {
-  if (!worker_) throw Exception(Exception::Kind::kUsage, "accept() was already called");
-  return Stream(std::move(worker_));
-}
+Stream Listener::accept() { return Stream(std::make_unique<StreamHandle>(thread_)); }
 
 }  // namespace haul

@@ -39,14 +39,13 @@ void Connection::receive_messages(TimePoint now, std::vector<ReceivedMessage>& m
   while (!failure_ && tls_.is_established()) {
     Bytes input(buffer.data(), tls_.read(buffer));
     if (input.empty()) break;
-    while (!failure_ && !input.empty()) {
-      auto message = frame_reader_.read_message(input);
-      if (!message) {
-        fail(Kind::kServer, message.error());
-      } else if (*message) {
-        handle_message(now, std::move(**message), messages);
-      }
-    }
+    const Expected<> result =
+        reader_.read_messages(input, [&](ServerMessage message, Bytes payload) {
+          if (failure_) return;
+          handle_message(now, std::move(message), messages);
+          if (!payload.empty()) messages.back().payload.assign(payload.begin(), payload.end());
+        });
+    if (!result) fail(Kind::kServer, result.error());
     message_time_ = now;
     answer_time_ = progress_.is_repeated || has_unconfirmed_bytes() ? now : kNever;
   }
@@ -113,7 +112,8 @@ void Connection::check_tls_failure() {
   }
   const tls::Failure* failure = tls_.get_failure();
   if (failure == nullptr) return;
-  if (failure->kind == tls::FailureKind::kCertificate) {
+  if (failure->kind == tls::FailureKind::kCertificate ||
+      failure->kind == tls::FailureKind::kProtocol) {
     // Before the server has authenticated, the peer may be a captive portal.
     fail(is_authenticated() ? Kind::kServer : Kind::kTransport,
          {ErrorCause::kPermissionDenied, failure->message});
@@ -156,14 +156,18 @@ void Connection::record_write(TimePoint now) {
   answer_time_ = std::min(answer_time_, now);
 }
 
-void Connection::limit_backlog(bool is_striped) {
+std::uint32_t compute_striped_backlog(const mptcp::StreamStatus& status) {
   double bandwidth = 0;
-  for (const mptcp::PathStatus& path : status_.paths) {
+  for (const mptcp::PathStatus& path : status.paths) {
     if (path.state == PathState::kActive) bandwidth += path.bandwidth_estimate;
   }
-  const auto limit = static_cast<std::uint32_t>(std::clamp<double>(
-      bandwidth * to_seconds(kStripedBacklogTime), kMinStripedBacklog, UINT32_MAX));
-  stream_->set_backlog_limit(is_striped ? std::optional(limit) : std::nullopt);
+  return static_cast<std::uint32_t>(std::clamp<double>(bandwidth * to_seconds(kStripedBacklogTime),
+                                                       kMinStripedBacklog, UINT32_MAX));
+}
+
+void Connection::limit_backlog(bool is_striped) {
+  stream_->set_backlog_limit(is_striped ? std::optional(compute_striped_backlog(status_))
+                                        : std::nullopt);
 }
 
 void Connection::set_interface_policy(mptcp::InterfacePolicy policy) {

@@ -6,7 +6,7 @@
 
 #include "transport/mptcp/endpoint.h"
 #include "transport/tls/session.h"
-#include "upload/protocol/protocol.h"
+#include "upload/protocol/payload_reader.h"
 #include "upload/ranges/range_scheduler.h"
 
 namespace haul::upload {
@@ -26,7 +26,11 @@ struct ConnectionFailure {
 struct ReceivedMessage {
   ConnectionId connection_id = 0;
   ServerMessage body;
+  Buffer payload;  // Of Data.
 };
+
+// The unsent bytes that a connection may hold while others could send them instead.
+std::uint32_t compute_striped_backlog(const mptcp::StreamStatus& status);
 
 //   connecting -> TLS handshake -> authenticated (the server is) -> welcomed (the truck is too)
 class Connection {
@@ -96,7 +100,7 @@ class Connection {
   mptcp::InterfacePolicy policy_;
   mptcp::StreamPtr stream_;
   tls::Session tls_;
-  FrameReader<ServerMessage> frame_reader_;
+  PayloadReader<ServerMessage> reader_;
   Buffer output_;
   mptcp::StreamStatus status_;
   Progress progress_;  // The last.

@@ -102,8 +102,31 @@ struct Heartbeat {
   HAUL_FIELDS()
 };
 
-using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveEpoch, Open, AssignOrdinal, Attach,
-                                   SealUpload, Close, TruckReport, Heartbeat, UnknownAlternative>;
+// What one side of a library stream knows. No field is ever taken back.
+struct StreamPosition {
+  std::uint64_t input_limit = 0;            // The peer may send the bytes below this offset.
+  std::optional<std::uint64_t> final_size;  // Of this side's output.
+  bool has_all_input = false;
+  bool is_finished = false;  // It also knows that the peer has all of its output.
+  HAUL_FIELDS(input_limit, final_size, has_all_input, is_finished)
+  bool operator==(const StreamPosition&) const = default;
+};
+
+// Both sides of a library stream send this and Data, in place of the messages about uploads. The
+// opener's first one on a connection names its stream.
+struct StreamReport {
+  std::uint64_t stream_id = 0;  // Random.
+  bool is_known = false;        // The listener has answered before, so this starts no new stream.
+  StreamPosition position;
+  std::optional<Receipt> receipt;
+  std::optional<Rejected> rejected;
+  bool is_aborted = false;
+  HAUL_FIELDS(stream_id, is_known, position, receipt, rejected, is_aborted)
+};
+
+using ClientMessage =
+    std::variant<Hello, JoinPool, Data, ReserveEpoch, Open, AssignOrdinal, Attach, SealUpload,
+                 Close, TruckReport, Heartbeat, StreamReport, UnknownAlternative>;
 
 // The last message of a server that ends the session. It has the encoding of base/codec.h in every
 // version.
@@ -208,8 +231,9 @@ struct RecordFailure {
   HAUL_FIELDS(stream_offset)
 };
 
-using ServerMessage = std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure,
-                                   Receipt, Rejected, UploadReply, OpenCredit, UnknownAlternative>;
+using ServerMessage =
+    std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure, Receipt,
+                 Rejected, UploadReply, OpenCredit, Data, StreamReport, UnknownAlternative>;
 
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);

@@ -184,7 +184,8 @@ Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, I
     } else if constexpr (std::same_as<Body, Heartbeat>) {
       is_progress_due_ = true;
       return check_peer();
-    } else if constexpr (!std::same_as<Body, UnknownAlternative>) {
+    } else if constexpr (!std::same_as<Body, UnknownAlternative> &&
+                         !std::same_as<Body, StreamReport>) {
       inputs.push_back({id_, std::move(body)});
     }
     return {};
