@@ -62,7 +62,8 @@ def test_versions_of_a_rotated_log_join_to_what_was_written(testbed, settings):
                 written += line
                 time.sleep(0.02)
             run_checked(command)
-    wait_until(lambda: agent.process.read_stderr().count('saved "engine.log" ') == 6, "six versions")
+    wait_until(lambda: agent.process.read_stderr().count('saved "engine.log" ') == 6,
+               "six versions")
     assert agent.fetch_joined_versions("engine.log") == written
 
 

@@ -25,7 +25,7 @@ const upload::Client* CheckIn::update(TimePoint now, const upload::TruckReport& 
     if (now < start_time_ || policy.overrides.empty()) return nullptr;
     upload::ClientConfig config = config_;
     config.idle_timeout.reset();
-    client_ = std::make_unique<upload::Client>(driver_, std::move(config), nullptr);
+    client_ = std::make_unique<upload::Client>(driver_, config, nullptr);
     if (start_handler_) start_handler_(*client_);
     client_->set_truck_report(report);
     end_time_ = now + kConnectTimeout;

@@ -17,14 +17,15 @@ bool has_working_path(const upload::ClientStatus& status) {
          std::ranges::count(status.paths, mptcp::PathState::kActive, &mptcp::PathStatus::state) > 0;
 }
 
-Lane::Lane(upload::ClientDriver& driver, upload::ClientConfig config, InstanceTable& instances,
-           LinkPolicy link_policy, upload::EventHandler event_observer, ErrorHandler error_handler)
+Lane::Lane(upload::ClientDriver& driver, const upload::ClientConfig& config,
+           InstanceTable& instances, LinkPolicy link_policy, upload::EventHandler event_observer,
+           ErrorHandler error_handler)
     : instances_(instances),
       link_policy_(link_policy),
       event_observer_(std::move(event_observer)),
       error_handler_(std::move(error_handler)),
       interface_policy_(config.interface_policy),
-      client_(driver, std::move(config), std::bind_front(&Lane::handle_event, this)) {}
+      client_(driver, config, std::bind_front(&Lane::handle_event, this)) {}
 
 void Lane::start_upload(const std::shared_ptr<upload::Source>& source, upload::Priority priority,
                         UploadHandler handler) {

@@ -18,7 +18,7 @@ class Lane {
 
   // The references must outlive the lane. `event_observer` may be null. `error_handler` receives
   // the failures that are not the fault of one file.
-  Lane(upload::ClientDriver& driver, upload::ClientConfig config, InstanceTable& instances,
+  Lane(upload::ClientDriver& driver, const upload::ClientConfig& config, InstanceTable& instances,
        LinkPolicy link_policy, upload::EventHandler event_observer, ErrorHandler error_handler);
 
   // Uploads are named by their source. `handler` must not call the lane.

@@ -11,7 +11,7 @@ Lane& LaneSet::get_lane(UploadClass upload_class) {
   upload::ClientConfig config = config_;
   config.interface_policy = make_policy(key);
   Lane& lane = lanes_
-                   .try_emplace(key, environment_.driver, std::move(config), instances_, key.first,
+                   .try_emplace(key, environment_.driver, config, instances_, key.first,
                                 environment_.event_observer, error_handler_)
                    .first->second;
   lane.get_client().set_truck_report(truck_report_);

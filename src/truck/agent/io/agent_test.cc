@@ -204,7 +204,7 @@ TEST_F(AgentTest, HugeFilesDelayNoOther) {
 
 TEST_F(AgentTest, RefusalsAreRateLimitedAndDelayNoNewFile) {
   for (int index = 0; index < 2000; ++index) spool_.write_file(std::to_string(index), "refused");
-  get_ingest().open_failure = {{ErrorCause::kLimitExceeded, "too large"}};
+  get_ingest().open_failure = ingest::FailedReply{{ErrorCause::kLimitExceeded, "too large"}};
   start_agent();
   run_agent(1min);
   EXPECT_LT(get_ingest().open_requests.size(), 400);
