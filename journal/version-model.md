@@ -53,3 +53,9 @@ One case remains by construction. A replica that restarts while another is down 
 disk and etcd were both restored to before a handoff, and the third replica is cut off from everything newer, those two commit under
 the old map. Nothing distinguishes that from an ordinary restart. The bytes reach the new replicas when the partition ends, and
 queries there miss them until then.
+
+The simulation then changed the map on a restored etcd before any server had written the later one back. Two maps of one version
+split the cluster for good, and a higher version of the other branch was adopted with the wrong earlier replica sets. Requiring every
+member's confirmation for a change would stop replacement when two are dead. A map now lists its ancestors' fingerprints. Refusing the
+other branch is already safe, since each handoff needs two replicas of the common set. Any server that sees the divergence writes a
+merged map, which is an ordinary chain of interrupted handoffs through the memberships of both.

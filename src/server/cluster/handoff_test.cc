@@ -1,6 +1,7 @@
 // Map changes.
 #include <gtest/gtest.h>
 
+#include "server/cluster/map_history.h"
 #include "server/cluster/testing/test_cluster.h"
 
 namespace haul::cluster::testing {
@@ -146,6 +147,31 @@ TEST_F(HandoffTest, OldMapFromARestoredEtcdDoesNotMakeAWipedServerCurrent) {
   EXPECT_TRUE(has_error(cluster_.read_file(staying[1], file), ErrorCause::kUnavailable));
   cluster_.start_server(staying[0]);
   EXPECT_TRUE(is_content(cluster_.read_file(staying[1], file), file));
+}
+
+TEST_F(HandoffTest, ChangeOnARestoredEtcdIsRefusedAndThenMerged) {
+  const ClusterMap diverged = drain_server(cluster_.get_map(), "server-1", false).value();
+  cluster_.isolate_servers({0});
+  cluster_.publish_map(add_spare(), /*excluded=*/{0});
+  cluster_.run_for(10s);
+  ASSERT_TRUE(list_unfinished_servers(cluster_.get_map(), cluster_.collect_reports()).empty());
+  cluster_.publish_map(finish_handoff(cluster_.get_map()), /*excluded=*/{0});
+  for (std::size_t index = 0; index < 24; ++index) {
+    files_.push_back(make_test_file("late", 20'000, index, fmt::format("truck-{}", index)));
+    ASSERT_TRUE(cluster_.upload_file(4, files_.back()).is_completed);
+  }
+
+  const ClusterMap stored = make_successor(make_successor(diverged));
+  ASSERT_GT(stored.version, cluster_.get_map().version);
+  ASSERT_TRUE(cluster_.get_node(0).update_map(stored));
+  EXPECT_TRUE(has_error(cluster_.get_node(1).update_map(stored), ErrorCause::kUnavailable));
+  cluster_.isolate_servers({});
+  EXPECT_TRUE(has_error(cluster_.read_file(0, files_.back()), ErrorCause::kUnavailable));
+
+  cluster_.publish_map(plan_write_back(stored, cluster_.get_map()).value().value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  EXPECT_FALSE(cluster_.get_map().find_server("server-1")->is_member());
+  expect_placed_files({0, 1, 2, 3, 4});
 }
 
 TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {

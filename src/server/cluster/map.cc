@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/sha256.h"
+#include "server/cluster/map_history.h"
 
 namespace haul::cluster {
 namespace {
@@ -74,8 +75,7 @@ Expected<ServerEntry*> require_server(ClusterMap& map, std::string_view name) {
   return make_error(ErrorCause::kNotFound, "the cluster map has no server named {:?}", name);
 }
 
-Expected<ClusterMap> raise_version(ClusterMap map) {
-  ++map.version;
+Expected<ClusterMap> require_valid_map(ClusterMap map) {
   HAUL_TRY(validate_map(map));
   return map;
 }
@@ -180,6 +180,11 @@ Expected<> validate_map(const ClusterMap& map) {
 }
 
 Expected<> check_succession(const ClusterMap& known, const ClusterMap& next) {
+  if (have_diverged(known, next)) {
+    return make_error(ErrorCause::kUnavailable,
+                      "cluster map version={} does not descend from the stored version={}",
+                      next.version, known.version);
+  }
   if (next.version == known.version) {
     return make_error(ErrorCause::kInvalidArgument,
                       "the cluster map differs from the stored one, but both have version={}",
@@ -201,6 +206,7 @@ Expected<> check_succession(const ClusterMap& known, const ClusterMap& next) {
 }
 
 Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server) {
+  map = make_successor(map);
   const ServerEntry* existing = map.find_server(server.name);
   if (existing != nullptr && existing->is_member()) {
     return make_error(ErrorCause::kInvalidArgument, "server {} is already a member", server.name);
@@ -209,10 +215,11 @@ Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server) {
   std::erase_if(map.servers, [&](const ServerEntry& entry) { return entry.name == server.name; });
   server.state = ServerState::kJoining;
   map.servers.push_back(std::move(server));
-  return raise_version(std::move(map));
+  return require_valid_map(std::move(map));
 }
 
 Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is_lost) {
+  map = make_successor(map);
   auto server = require_server(map, name);
   HAUL_TRY(server);
   if (is_lost && map.is_leaving(name)) {
@@ -222,7 +229,7 @@ Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is
           entry.state = ServerState::kLost;
       }
     }
-    return raise_version(std::move(map));
+    return require_valid_map(std::move(map));
   }
   if (!(*server)->is_member()) {
     return make_error(ErrorCause::kInvalidArgument, "server {} is already {}", name,
@@ -230,10 +237,11 @@ Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is
   }
   begin_handoff(map);
   (*server)->state = is_lost ? ServerState::kLost : ServerState::kLeaving;
-  return raise_version(std::move(map));
+  return require_valid_map(std::move(map));
 }
 
 Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name) {
+  map = make_successor(map);
   auto server = require_server(map, name);
   HAUL_TRY(server);
   if ((*server)->state != ServerState::kDrained) {
@@ -244,22 +252,23 @@ Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name) {
     HAUL_TRY(require_no_handoff(map));
   }
   std::erase_if(map.servers, [&](const ServerEntry& entry) { return entry.name == name; });
-  return raise_version(std::move(map));
+  return require_valid_map(std::move(map));
 }
 
 Expected<ClusterMap> change_addresses(ClusterMap map, const ServerEntry& server) {
+  map = make_successor(map);
   const auto entry = require_server(map, server.name);
   HAUL_TRY(entry);
   (*entry)->listen_address = server.listen_address;
   (*entry)->peer_address = server.peer_address;
   (*entry)->aliases = server.aliases;
-  return raise_version(std::move(map));
+  return require_valid_map(std::move(map));
 }
 
 ClusterMap finish_handoff(ClusterMap map) {
+  map = make_successor(map);
   end_server_transitions(map);
   map.interrupted_handoffs.clear();
-  ++map.version;
   return map;
 }
 

@@ -17,6 +17,7 @@ inline constexpr std::size_t kReplicaCount = 3;
 inline constexpr std::size_t kMaxServerCount = 1024;
 inline constexpr std::size_t kMaxNameLength = 64;
 inline constexpr std::size_t kMaxAliasCount = 3;
+inline constexpr std::size_t kMaxHistoryLength = 128;
 inline constexpr std::size_t kMaxInterruptedHandoffCount = 32;
 inline constexpr std::uint32_t kDefaultPartitionCount = 16384;
 inline constexpr std::uint32_t kMaxPartitionCount = 65536;
@@ -53,6 +54,14 @@ struct ServerEntry {
   bool operator==(const ServerEntry&) const = default;
 };
 
+struct MapRevision {
+  std::uint64_t version = 0;
+  std::uint64_t fingerprint = 0;
+
+  HAUL_FIELDS(version, fingerprint)
+  auto operator<=>(const MapRevision&) const = default;
+};
+
 struct ClusterMap {
   std::uint64_t version = 1;  // Raised by every change. 0 means that no map is known.
   std::uint64_t epoch = 1;    // Raised when a handoff starts.
@@ -61,10 +70,11 @@ struct ClusterMap {
   // The handoffs that were interrupted on the way to the running one, the latest first: the server
   // of each, in the state that it had then.
   std::vector<ServerEntry> interrupted_handoffs;
+  std::vector<MapRevision> history;  // Its latest ancestors, ascending. See map_history.h.
   // Only in a file or in etcd. A node keeps its id beside its map, and frames carry it apart.
   std::optional<catalog::ClusterId> cluster_id;
 
-  HAUL_FIELDS(version, epoch, partition_count, servers, interrupted_handoffs)
+  HAUL_FIELDS(version, epoch, partition_count, servers, interrupted_handoffs, history)
   [[nodiscard]] const ServerEntry* find_server(std::string_view name) const;
   // The server that joins or leaves, or null if no handoff is running.
   [[nodiscard]] const ServerEntry* find_handoff_server() const;
@@ -78,7 +88,8 @@ ClusterMap make_single_server_map(std::string name);
 
 // Fails with ErrorCause::kInvalidArgument.
 Expected<> validate_map(const ClusterMap& map);
-// Fails likewise if `next`, which is neither older nor equal, cannot follow `known`.
+// Fails likewise if `next`, which is neither older nor equal, cannot follow `known`; with
+// kUnavailable if they have diverged, which plan_write_back() ends.
 Expected<> check_succession(const ClusterMap& known, const ClusterMap& next);
 
 // Each returns the next version. A handoff that is running becomes an interrupted one, which ends

@@ -4,7 +4,7 @@
 
 #include "base/random.h"
 #include "base/sha256.h"
-#include "base/tagged_codec.h"
+#include "server/cluster/map_history.h"
 
 namespace haul::cluster {
 namespace {
@@ -119,7 +119,7 @@ std::vector<ServerId> ReplicaSet::list_sources() const {
 }
 
 Placement::Placement(ClusterMap map)
-    : map_(std::move(map)), fingerprint_(hash_bytes(encode_tagged(map_))) {
+    : map_(std::move(map)), fingerprint_(compute_map_fingerprint(map_)) {
   Zones zones;
   for (std::size_t index = 0; index < map_.servers.size(); ++index) {
     const ServerEntry& server = map_.servers[index];

@@ -62,7 +62,6 @@ class Placement {
   explicit Placement(ClusterMap map);
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
-  // Differs between different maps of one version.
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   [[nodiscard]] const ServerEntry* find_server(ServerId server) const;
   [[nodiscard]] PartitionIndex get_partition(std::string_view truck) const;

@@ -1,5 +1,7 @@
 #include "tools/simulation/map_service.h"
 
+#include "server/cluster/map_history.h"
+
 namespace haul::simulation {
 namespace {
 
@@ -22,13 +24,15 @@ bool MapService::drain_server(const std::string& name, bool is_lost) {
 }
 
 Expected<> MapService::synchronize(TimePoint now, const std::string& name, cluster::Node& node) {
-  HAUL_TRY(node.update_map(map_));
+  if (auto result = node.update_map(map_); !result && !result.error().is_temporary()) return result;
   now_ = now;
   const cluster::ServerReport report = node.get_report();
   if (!report.is_alive) return {};
   leases_[name] = {now, report};
-  if (node.get_placement()->get_map().version > map_.version) {
-    map_ = node.get_placement()->get_map();
+  const auto write_back = cluster::plan_write_back(map_, node.get_placement()->get_map());
+  HAUL_TRY(write_back);
+  if (const std::optional<cluster::ClusterMap>& restored_map = *write_back) {
+    map_ = *restored_map;
   } else if (auto next_map = cluster::plan_automatic_change(map_, collect_reports(), true)) {
     map_ = std::move(*next_map);
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "os/runtime/event_loop.h"
+#include "server/cluster/map_history.h"
 
 namespace haul::cluster_runtime {
 namespace {
@@ -75,16 +76,16 @@ void EtcdAgent::run_rounds(const std::stop_token& stop_token) {
 // etcd is new, was restored from an older snapshot, or has a map that precedes the cluster id.
 Expected<bool> EtcdAgent::restore_map(const NodeView& node, const StoredMap& stored) {
   ClusterMap own = node.placement->get_map();
-  if (stored.map && stored.map->version >= own.version &&
-      (*stored.map != own || !node.cluster_id)) {
-    return false;
-  }
   own.cluster_id = node.cluster_id;
-  if (!stored.map || stored.map->version < own.version) {
-    spdlog::warn("writing cluster map version={} back to etcd", own.version);
+  const auto next = stored.map ? plan_write_back(*stored.map, own) : std::optional(own);
+  HAUL_TRY(next);
+  const std::optional<ClusterMap>& map = *next;
+  if (!map) return false;
+  if (!stored.map || stored.map->version < map->version) {
+    spdlog::warn("writing cluster map version={} back to etcd", map->version);
     replacement_timer_.reset_timeout();
   }
-  return registry_.replace_map(own, stored.revision).map([](bool) { return true; });
+  return registry_.replace_map(*map, stored.revision).map([](bool) { return true; });
 }
 
 Expected<> EtcdAgent::publish_report(cluster::ServerReport report) {

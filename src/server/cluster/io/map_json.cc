@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 
 #include <nlohmann/json.hpp>
 
@@ -112,7 +113,7 @@ Json format_servers(const std::vector<ServerEntry>& servers) {
 
 Expected<ClusterMap> convert_map(const Json& object) {
   HAUL_TRY(check_keys(object, {"cluster_id", "version", "epoch", "partition_count", "servers",
-                               "interrupted_handoffs"}));
+                               "interrupted_handoffs", "history"}));
   ClusterMap map;
   if (object.contains("cluster_id")) {
     const Expected<catalog::ClusterId> id =
@@ -125,6 +126,13 @@ Expected<ClusterMap> convert_map(const Json& object) {
   HAUL_TRY(read_count(object, "partition_count", map.partition_count));
   HAUL_TRY(read_servers(object, "servers", map.servers));
   HAUL_TRY(read_servers(object, "interrupted_handoffs", map.interrupted_handoffs));
+  for (const Json& revision : object.value("history", Json::array())) {
+    cluster::MapRevision& entry = map.history.emplace_back();
+    HAUL_TRY(read_count(revision, "version", entry.version));
+    if (!absl::SimpleHexAtoi(revision.at("fingerprint").get<std::string>(), &entry.fingerprint)) {
+      return make_error(ErrorCause::kInvalidArgument, "history has an invalid fingerprint");
+    }
+  }
   HAUL_TRY(validate_map(map));
   return map;
 }
@@ -152,6 +160,10 @@ std::string format_map(const ClusterMap& map) {
               {"partition_count", map.partition_count},
               {"servers", format_servers(map.servers)},
               {"interrupted_handoffs", format_servers(map.interrupted_handoffs)}};
+  for (const auto& [version, fingerprint] : map.history) {
+    object["history"].push_back(
+        {{"version", version}, {"fingerprint", fmt::format("{:016x}", fingerprint)}});
+  }
   if (map.cluster_id) object["cluster_id"] = to_hex(*map.cluster_id);
   return object.dump(2) + '\n';
 }
