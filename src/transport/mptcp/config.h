@@ -17,9 +17,6 @@ struct StreamConfig {
   // Upper limits; memory is allocated only for bytes that are held.
   std::size_t receive_buffer_size = 32 * kMebibyte;
   std::size_t send_buffer_size = 32 * kMebibyte;
-  // How far behind the acknowledged and read offsets the evidence for Stream::copy_sent_bytes()
-  // and find_*_interfaces() is kept.
-  std::size_t history_size = 0;
   // The opener probes an idle subflow at least this often, to keep its NAT mapping.
   Duration keepalive_interval = 15s;
   // Counts from the time at which the next segment was due. Exceeds the upload deadline, so that a

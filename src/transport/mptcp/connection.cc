@@ -533,22 +533,6 @@ void Connection::set_probe_interval(Duration interval) {
   request_turn();
 }
 
-bool Connection::copy_sent_bytes(std::uint64_t offset, MutableBytes output) const {
-  return protocol_.sender.copy_bytes(DataOffset(offset), output);
-}
-
-std::vector<InterfaceId> Connection::find_sending_interfaces(std::uint64_t offset,
-                                                             std::size_t size) const {
-  return protocol_.sender.get_history().find_interfaces(
-      {DataOffset(offset), DataOffset(offset + size)});
-}
-
-std::vector<InterfaceId> Connection::find_receiving_interfaces(std::uint64_t offset,
-                                                               std::size_t size) const {
-  return protocol_.receiver.get_history().find_interfaces(
-      {DataOffset(offset), DataOffset(offset + size)});
-}
-
 void Connection::release() {
   observer_ = nullptr;
   is_released_ = true;

@@ -106,11 +106,6 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void set_interface_policy(InterfacePolicy policy) override;
   void replace_subflow(InterfaceId interface_id) override;
   void set_probe_interval(Duration interval) override;
-  bool copy_sent_bytes(std::uint64_t offset, MutableBytes output) const override;
-  [[nodiscard]] std::vector<InterfaceId> find_sending_interfaces(std::uint64_t offset,
-                                                                 std::size_t size) const override;
-  [[nodiscard]] std::vector<InterfaceId> find_receiving_interfaces(std::uint64_t offset,
-                                                                   std::size_t size) const override;
   void release() override;
 
  private:

@@ -55,9 +55,9 @@ DataReceiver::Result DataReceiver::receive_plain(TimePoint now, Subflow& subflow
   }
   if (range.size() == 0) return {};
   const tcp::Receiver& receiver = subflow.flow.get_receiver();
-  const bool is_accepted = receiver.has_received(range) ||
-                           (can_accept(receiver, range) &&
-                            store_data(subflow, to_fallback_offset(range.begin), segment.payload));
+  const bool is_accepted =
+      receiver.has_received(range) ||
+      (can_accept(receiver, range) && store_data(to_fallback_offset(range.begin), segment.payload));
   acknowledge_payload(now, subflow, segment, range, is_accepted);
   return {};
 }
@@ -73,7 +73,7 @@ bool DataReceiver::deliver_unmapped_data(Subflow& subflow) {
     for (const auto& [subflow_offset, data] : assembler->get_pieces()) {
       const DataOffset offset = to_fallback_offset(subflow_offset);
       if (!is_in_window(offset, data.size())) return false;
-      insert_data(subflow, offset, data);
+      insert_data(offset, data);
     }
   }
   const tcp::Receiver& receiver = subflow.flow.get_receiver();
@@ -90,11 +90,6 @@ void DataReceiver::handle_plain_fin() {
 wire::WireDataSequence DataReceiver::get_data_ack() const {
   return remote_key_.encode_offset(get_received_offset() + (has_peer_finished() ? 1 : 0),
                                    peer_uses_64_bit_sequence_);
-}
-
-void DataReceiver::consume(std::size_t size) {
-  buffer_.consume(size);
-  history_.discard_old_entries(DataOffset(buffer_.get_read_offset()), config_.history_size);
 }
 
 Expected<std::optional<Mapping>, SubflowReset> DataReceiver::read_mapping(
@@ -155,7 +150,7 @@ DataReceiver::Acceptance DataReceiver::accept_payload(Subflow& subflow,
   if (!can_accept(receiver, range)) return false;
   if (is_whole_mapping && !subflow.assembler) {
     HAUL_TRY(verify_mapping(subflow, *mapping, segment.payload_sum));
-    return store_data(subflow, mapping->data_offset, segment.payload);
+    return store_data(mapping->data_offset, segment.payload);
   }
   const bool is_in_order = range.begin <= receiver.get_next_offset();
   const std::size_t held_size = subflow.assembler ? subflow.assembler->get_charged_size() : 0;
@@ -188,7 +183,7 @@ DataReceiver::Result DataReceiver::assemble_payload(Subflow& subflow, Bytes payl
     HAUL_TRY(verify_mapping(subflow, complete->mapping, wire::compute_sum(complete->data),
                             may_end_stream));
     if (is_in_window(complete->mapping.data_offset, complete->data.size())) {
-      insert_data(subflow, complete->mapping.data_offset, complete->data);
+      insert_data(complete->mapping.data_offset, complete->data);
     }
   }
   return {};
@@ -208,7 +203,7 @@ void DataReceiver::acknowledge_payload(TimePoint now, Subflow& subflow,
   }
 }
 
-bool DataReceiver::store_data(const Subflow& subflow, DataOffset offset, Bytes data) {
+bool DataReceiver::store_data(DataOffset offset, Bytes data) {
   // Linux's zero-window probe maps a byte below the stream, which appears here as offset -1.
   if (static_cast<std::int64_t>(offset + data.size() - get_received_offset()) <= 0) return true;
   if (!is_in_window(offset, data.size())) return false;
@@ -216,20 +211,17 @@ bool DataReceiver::store_data(const Subflow& subflow, DataOffset offset, Bytes d
     ++context_.counters[Counter::kSegmentsDroppedForMemory];
     return false;
   }
-  insert_data(subflow, offset, data);
+  insert_data(offset, data);
   return true;
 }
 
-void DataReceiver::insert_data(const Subflow& subflow, DataOffset offset, Bytes data) {
+void DataReceiver::insert_data(DataOffset offset, Bytes data) {
   if (fin_offset_) {
     data = data.first(
         std::min<std::uint64_t>(data.size(), *fin_offset_ - std::min(offset, *fin_offset_)));
   }
   const std::size_t prior_size = buffer_.get_readable_size();
   buffer_.insert(offset.value, data);
-  if (config_.history_size > 0) {
-    history_.record_range({offset, offset + data.size()}, subflow.identity.route.interface_id);
-  }
   const std::size_t size = buffer_.get_readable_size();
   if (size > prior_size && (size >= read_threshold_ || fin_offset_ || prior_size == 0)) {
     has_event_ = true;

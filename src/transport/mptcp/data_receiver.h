@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "transport/mptcp/context.h"
-#include "transport/mptcp/interface_history.h"
 #include "transport/mptcp/subflow.h"
 
 namespace haul::mptcp {
@@ -37,10 +36,9 @@ class DataReceiver {
   std::uint64_t advertise_window() { return buffer_.advertise_window(); }
 
   [[nodiscard]] const ReceiveBuffer& get_buffer() const { return buffer_; }
-  [[nodiscard]] const InterfaceHistory& get_history() const { return history_; }
   [[nodiscard]] bool has_peer_finished() const { return fin_offset_ == get_received_offset(); }
   void set_read_threshold(std::uint32_t size) { read_threshold_ = size; }
-  void consume(std::size_t size);
+  void consume(std::size_t size) { buffer_.consume(size); }
 
  private:
   // False if the payload was dropped, so that it must not be acknowledged.
@@ -61,8 +59,8 @@ class DataReceiver {
                           const std::optional<Mapping>& mapping);
   void acknowledge_payload(TimePoint now, Subflow& subflow, const wire::Segment& segment,
                            tcp::Range range, bool is_accepted) const;
-  bool store_data(const Subflow& subflow, DataOffset offset, Bytes data);
-  void insert_data(const Subflow& subflow, DataOffset offset, Bytes data);
+  bool store_data(DataOffset offset, Bytes data);
+  void insert_data(DataOffset offset, Bytes data);
   [[nodiscard]] bool is_in_window(DataOffset offset, std::size_t size) const {
     return buffer_.is_in_window({offset.value, offset.value + size});
   }
@@ -75,7 +73,6 @@ class DataReceiver {
   std::uint32_t read_threshold_ = 0;
   bool peer_uses_64_bit_sequence_ = false;
   bool has_event_ = false;
-  InterfaceHistory history_;
 };
 
 }  // namespace haul::mptcp

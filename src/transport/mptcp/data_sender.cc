@@ -85,8 +85,7 @@ void DataSender::release_data(DataOffset offset, const Subflows& subflows) {
   HAUL_CHECK(offset <= sent_offset_);
   acked_offset_ = offset;
   for (const auto& subflow : subflows) subflow->carried.remove_below(offset);
-  buffer_.discard_below(offset.value - std::min<std::uint64_t>(offset.value, config_.history_size));
-  history_.discard_old_entries(offset, config_.history_size);
+  buffer_.discard_below(offset.value);
 }
 
 // Another peer must send one only when the oldest data has reached it (RFC 8684 section 3.3.2).
@@ -143,7 +142,6 @@ FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const Subfl
     if (fallback.must_send_keys()) first_mapping_size_ = range.size();
   }
   subflow.carried.add(range);
-  if (config_.history_size > 0) history_.record_range(range, subflow.identity.route.interface_id);
   return FillResult::kFilled;
 }
 
@@ -176,17 +174,6 @@ DataRange DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, DataRange
     label.offset_in_mapping += size;
   }
   return range;
-}
-
-bool DataSender::copy_bytes(DataOffset offset, MutableBytes output) const {
-  while (!output.empty()) {
-    const SharedBytes slice = buffer_.get_slice(offset.value, output.size());
-    if (slice.size() == 0) return false;
-    std::copy(slice.view.begin(), slice.view.end(), output.begin());
-    offset = offset + slice.size();
-    output = output.subspan(slice.size());
-  }
-  return true;
 }
 
 }  // namespace haul::mptcp

@@ -6,7 +6,6 @@
 
 #include "transport/mptcp/config.h"
 #include "transport/mptcp/fallback.h"
-#include "transport/mptcp/interface_history.h"
 #include "transport/mptcp/reinjector.h"
 #include "transport/mptcp/scheduler.h"
 #include "transport/mptcp/send_buffer.h"
@@ -55,8 +54,6 @@ class DataSender {
                           const Fallback& fallback);
 
   Reinjector& get_reinjector() { return reinjector_; }
-  bool copy_bytes(DataOffset offset, MutableBytes output) const;
-  [[nodiscard]] const InterfaceHistory& get_history() const { return history_; }
 
  private:
   using Selection = tl::expected<DataRange, FillResult>;
@@ -72,7 +69,6 @@ class DataSender {
   const Key& local_key_;
   SendBuffer buffer_;
   Reinjector reinjector_;
-  InterfaceHistory history_;
   DataOffset acked_offset_;
   DataOffset sent_offset_;
   DataOffset window_end_{UINT16_MAX};  // Until the first DATA_ACK, the subflow's window governs.

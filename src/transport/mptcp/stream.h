@@ -151,14 +151,6 @@ class Stream {
   // The time between fresh SYNs on a path without a working subflow; 1 s by default.
   virtual void set_probe_interval(Duration interval) = 0;
 
-  // Evidence for locating a rewrite, within StreamConfig::history_size of the acknowledged or read
-  // offset. Returns false, or nothing, for a range that is no longer known.
-  virtual bool copy_sent_bytes(std::uint64_t offset, MutableBytes output) const = 0;
-  [[nodiscard]] virtual std::vector<InterfaceId> find_sending_interfaces(
-      std::uint64_t offset, std::size_t size) const = 0;
-  [[nodiscard]] virtual std::vector<InterfaceId> find_receiving_interfaces(
-      std::uint64_t offset, std::size_t size) const = 0;
-
   // Called by StreamPtr. After close_write(), the endpoint goes on delivering the written data for
   // up to 5 s; otherwise it aborts the connection.
   virtual void release() = 0;

@@ -216,26 +216,5 @@ TEST(TransferTest, UsesABackupPathOnlyWhileNoOtherWorks) {
   EXPECT_EQ(transfer.get_path(1).sent_bytes, sent_bytes);
 }
 
-TEST(TransferTest, RecordsWhichInterfaceCarriedEachByte) {
-  Transfer transfer(make_paths(), 2'000'000);
-  transfer.connect_options.stream.history_size = 4'000'000;
-  Buffer payload;
-  std::uint64_t offset = 0;
-  transfer.uplink_filter = [&](std::size_t path_index, wire::Segment& segment) {
-    if (path_index == 1 && payload.empty() && !segment.payload.empty()) {
-      payload.assign(segment.payload.begin(), segment.payload.end());
-      offset = transfer.client_stream->get_status().sent_offset - payload.size();
-    }
-    return true;
-  };
-  ASSERT_TRUE(transfer.run_to_completion());
-  Buffer copy(payload.size());
-  ASSERT_TRUE(transfer.client_stream->copy_sent_bytes(offset, copy));
-  EXPECT_EQ(copy, payload);
-  EXPECT_EQ(transfer.client_stream->find_sending_interfaces(offset, 10),
-            std::vector<InterfaceId>{1});
-  EXPECT_EQ(transfer.client_stream->find_sending_interfaces(0, 10), std::vector<InterfaceId>{0});
-}
-
 }  // namespace
 }  // namespace haul::mptcp

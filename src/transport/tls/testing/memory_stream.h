@@ -50,17 +50,6 @@ class MemoryStream : public mptcp::Stream, public mptcp::StreamObserver {
   void set_interface_policy(mptcp::InterfacePolicy /*policy*/) override {}
   void replace_subflow(InterfaceId /*interface_id*/) override {}
   void set_probe_interval(Duration /*interval*/) override {}
-  bool copy_sent_bytes(std::uint64_t /*offset*/, MutableBytes /*bytes*/) const override {
-    return false;
-  }
-  [[nodiscard]] std::vector<InterfaceId> find_sending_interfaces(std::uint64_t,
-                                                                 std::size_t) const override {
-    return {};
-  }
-  [[nodiscard]] std::vector<InterfaceId> find_receiving_interfaces(std::uint64_t,
-                                                                   std::size_t) const override {
-    return {};
-  }
   void release() override {}
 
  private:
