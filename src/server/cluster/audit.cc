@@ -71,24 +71,47 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
   finish_page_item();
 }
 
-// The map alone would justify the deletion. Asking the replicas as well keeps a copy that has
-// become the only one, such as on a server that was wrongly declared lost.
+// The map alone is no evidence that the replicas have the version: this server may have been
+// wrongly declared lost, or the archive may have lost the object that they rely on.
 void Audit::release_copy(const storage::UploadRecord& record) {
   ++scan_->pending_count;
-  auto erase_if_replicated = [this,
-                              record](const Expected<CommittedVersion, SyncFailure>& version) {
-    const bool is_replicated =
-        version && (version->state.is_covered(record.state.latest_attempt) ||
-                    version->intact_size >= std::max(record.copy.get_stored_size(),
-                                                     copies_.describe_copy(record).intact_size));
-    if (!version || (!is_replicated && version->intact_size < version->size)) schedule_rescan();
-    if (!is_replicated || scan_->map_version != context_.get_map_version())
-      return finish_page_item();
-    context_.counters.released_upload_count += storage::is_reservation_key(record.key) ? 0 : 1;
-    context_.store.erase_record(
-        record.key, context_.defer_callback([this](const Expected<>&) { finish_page_item(); }));
+  auto handle_version = [this, record](const Expected<CommittedVersion, SyncFailure>& version) {
+    if (!version) return postpone_release();
+    if (version->state.is_covered(record.state.latest_attempt)) return erase_record(record.key);
+    const std::uint64_t intact_size = copies_.describe_copy(record).intact_size;
+    const std::uint64_t stored_size =
+        record.copy.is_mismatched() ? 0 : record.copy.get_stored_size();
+    if (version->intact_size < std::max(stored_size, intact_size)) return offer_copy(record);
+    const storage::ExportRecord* object = copies_.find_archived_copy(version->state);
+    if (object == nullptr || stored_size == 0) return erase_record(record.key);
+    if (context_.archive == nullptr) return finish_page_item();
+    context_.archive->check_object(
+        record.key, *object, context_.defer_callback([this, record](const Expected<>& result) {
+          result ? erase_record(record.key) : offer_copy(record);
+        }));
   };
-  read_version(context_, record.key, SyncGoal::kBytes, std::move(erase_if_replicated));
+  read_version(context_, record.key, SyncGoal::kBytes, std::move(handle_version));
+}
+
+void Audit::offer_copy(const storage::UploadRecord& record) {
+  const SyncRequest offer{record.key, record.state, record.copy.get_stored_size(),
+                          /*is_offer=*/true};
+  for (const ServerId replica : context_.placement->get_replicas(record.key.truck).servers) {
+    context_.send_message(replica, 0, offer);
+  }
+  postpone_release();
+}
+
+void Audit::erase_record(const VersionKey& key) {
+  if (scan_->map_version != context_.get_map_version()) return finish_page_item();
+  context_.counters.released_upload_count += storage::is_reservation_key(key) ? 0 : 1;
+  context_.store.erase_record(
+      key, context_.defer_callback([this](const Expected<>&) { finish_page_item(); }));
+}
+
+void Audit::postpone_release() {
+  schedule_rescan();
+  finish_page_item();
 }
 
 void Audit::finish_page_item() {

@@ -34,6 +34,9 @@ class Audit {
   void read_page();
   void handle_page(const Expected<storage::ScanPage>& page);
   void release_copy(const storage::UploadRecord& record);
+  void offer_copy(const storage::UploadRecord& record);
+  void erase_record(const VersionKey& key);
+  void postpone_release();
   void finish_page_item();
   void schedule_rescan();
 

@@ -32,8 +32,8 @@ class HandoffTest : public ::testing::Test {
 
   ClusterMap add_spare() { return add_server(cluster_.get_map(), cluster_.make_entry(4)).value(); }
 
-  TestCluster cluster_{
-      {.server_count = 4, .spare_count = 1, .archive = std::make_shared<TestArchiveContent>()}};
+  const std::shared_ptr<TestArchiveContent> archive_ = std::make_shared<TestArchiveContent>();
+  TestCluster cluster_{{.server_count = 4, .spare_count = 1, .archive = archive_}};
   std::vector<TestFile> files_;
 };
 
@@ -184,7 +184,7 @@ TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
   expect_placed_files({0, 2, 3});
 }
 
-TEST_F(HandoffTest, FormerReplicaKeepsTheOnlyRecordOfAnEvictedUpload) {
+TEST_F(HandoffTest, FormerReplicaReturnsTheOnlyRecordOfAnEvictedUpload) {
   const TestFile& file = files_.front();
   const std::size_t former = cluster_.get_replicas(file.key.truck)[0];
   cluster_.export_prefix(file, file.seal.size, /*should_evict=*/true);
@@ -201,7 +201,20 @@ TEST_F(HandoffTest, FormerReplicaKeepsTheOnlyRecordOfAnEvictedUpload) {
       << cluster_.get_node((former + 1) % 4).get_status().unready_cause;
   cluster_.start_server(former);
   cluster_.run_for(10s);
-  EXPECT_NE(cluster_.find_record(former, file).state.find_object(), nullptr);
+  EXPECT_TRUE(is_content(cluster_.read_file(former, file), file));
+}
+
+TEST_F(HandoffTest, FormerReplicaReturnsItsCopyIfTheArchiveHasLostTheObject) {
+  const TestFile& file = files_.front();
+  const std::vector<std::size_t> replicas = cluster_.get_replicas(file.key.truck);
+  cluster_.export_prefix(file, file.seal.size, /*should_evict=*/true,
+                         /*keeping_index=*/replicas[0]);
+  archive_->objects.clear();
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(replicas[0]).name, false).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.run_for(1min);
+  expect_placed_files({0, 1, 2, 3});
 }
 
 TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {

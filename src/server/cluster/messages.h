@@ -144,7 +144,8 @@ struct SyncRequest {
   VersionKey key;
   UploadState state;
   std::uint64_t repair_size = 0;
-  HAUL_FIELDS(key, state, repair_size)
+  bool is_offer = false;  // The sender is no source under the map, but has those bytes.
+  HAUL_FIELDS(key, state, repair_size, is_offer)
 };
 
 struct SyncReply {

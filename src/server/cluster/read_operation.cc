@@ -22,6 +22,12 @@ class ReadOperation final : public Operation {
   void send_requests() override {
     std::vector<ServerId> servers =
         context_.placement->get_replicas(request_.key.truck).list_sources();
+    const auto offer =
+        context_.offering_servers.find(context_.placement->get_partition(request_.key.truck));
+    if (offer != context_.offering_servers.end() && !context_.is_silent(offer->second) &&
+        std::ranges::count(servers, offer->second) == 0) {
+      servers.push_back(offer->second);
+    }
     const bool is_source = std::erase(servers, context_.self) > 0;
     if (servers.size() >= 2 && context_.random.draw_bool(0.5)) std::swap(servers[0], servers[1]);
     if (is_source && purpose_ == ReadPurpose::kQuery)
@@ -143,8 +149,10 @@ class ReadOperation final : public Operation {
     if (state_.is_removed()) return {ErrorCause::kRemoved, error.message + ": it was removed"};
     const auto add_failure = [&](std::string_view name, const Error& failure) {
       error.message += fmt::format("; {}: {}", name, failure.message);
-      if (error.is_temporary()) return;
-      error.cause = failure.is_temporary() ? ErrorCause::kUnavailable : ErrorCause::kDamaged;
+      if (!error.is_temporary())
+        error.cause = failure.is_temporary() ? ErrorCause::kIo : ErrorCause::kDamaged;
+      if (failure.is_temporary() && failure.cause != ErrorCause::kIo)
+        error.cause = ErrorCause::kUnavailable;
     };
     for (const Source& source : sources_) {
       const Error failure = source.failure.value_or(Error{ErrorCause::kUnavailable, "no answer"});

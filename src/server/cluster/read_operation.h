@@ -12,7 +12,8 @@ enum class ReadPurpose : std::uint8_t {
 
 // `state` is what the caller knows of the exported objects; the replicas add theirs. Fails with
 // kNotFound only if every source lacks the bytes, and with kDamaged if each lacks them or has
-// damaged ones. Both become kRemoved if a replica has a tombstone.
+// damaged ones. With read errors among them, it is kIo. All become kRemoved if a replica has a
+// tombstone.
 void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
                         UploadState state, Callback<SharedBytes> callback);
 

@@ -12,6 +12,8 @@ constexpr std::array<std::uint64_t, 2> kMaxRunningBytes{16 * kMebibyte, 32 * kMe
 constexpr std::uint64_t kMinStepBytes = 512 * kKibibyte;
 constexpr Duration kRepairDelay = 1s;
 constexpr ExponentialBackoff kRepairBackoff{.first_delay = 50ms, .max_delay = 6400ms};
+// Read errors that last this long raise the alert. No answer depends on it, and the repair goes on.
+constexpr std::uint32_t kPersistentErrorRetryCount = 12;
 constexpr Duration kMaxRateBurst = 100ms;
 
 }  // namespace
@@ -82,6 +84,11 @@ TimePoint RepairQueue::get_next_deadline() const {
   return std::min(get_start_time(true), get_start_time(false));
 }
 
+std::size_t RepairQueue::get_pending_count() const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(repairs_, [](const auto& entry) { return !entry.second.is_counted; }));
+}
+
 bool RepairQueue::has_room_for_page() const { return repairs_.size() < kMaxPendingCount / 2; }
 
 bool RepairQueue::has_pending_handoff_repair() const {
@@ -116,6 +123,7 @@ void RepairQueue::run_step(Position repair) {
 
 void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) {
   context_.counters.repaired_byte_count += step.fetched_bytes;
+  repair->second.is_counted &= step.fetched_bytes == 0;
   if (step.fetched_bytes > 0) step_bytes_ = (3 * step_bytes_ + step.fetched_bytes) / 4;
   if (!repair->second.is_urgent) {
     next_background_time_ =
@@ -139,7 +147,9 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
   state.is_urgent = false;
   const bool is_conclusive = std::exchange(state.size, 0) == 0 && !state.has_new_request;
   const bool is_absent = error.cause == ErrorCause::kNotFound;
-  const bool is_damaged = error.cause == ErrorCause::kDamaged;
+  const bool is_damaged =
+      error.cause == ErrorCause::kDamaged ||
+      (error.cause == ErrorCause::kIo && state.retry_count >= kPersistentErrorRetryCount);
   if (is_conclusive && (is_absent || is_damaged) && !std::exchange(state.is_counted, true)) {
     ++context_.counters.unrepairable_count;
   }

@@ -31,7 +31,8 @@ class RepairQueue {
   void start_due_repairs();
   [[nodiscard]] TimePoint get_next_deadline() const;
 
-  [[nodiscard]] std::size_t get_pending_count() const { return repairs_.size(); }
+  // Without those that are counted as unrepairable, and are only retried.
+  [[nodiscard]] std::size_t get_pending_count() const;
   [[nodiscard]] bool has_room_for_page() const;
   // True if a repair that the audit found in a partition of the running handoff is pending.
   [[nodiscard]] bool has_pending_handoff_repair() const;

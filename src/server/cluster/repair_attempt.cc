@@ -70,7 +70,8 @@ void RepairAttempt::fetch_data() {
                             needs_verified_source_ ? record_.state.seal : std::nullopt};
   read_from_replicas(context_, request, ReadPurpose::kRepair, record_.state,
                      [this](const Expected<SharedBytes>& data) {
-                       if (!data) return end_step(make_unexpected(data.error()));
+                       if (!data)
+                         return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
                        writer_->append_data(offset_, *data, std::nullopt);
                        offset_ += data->size();
                        commit_data(data->size());
@@ -92,7 +93,7 @@ void RepairAttempt::drop_mismatched_copy() {
   read_from_replicas(context_, {key_, 0, record_.state.seal}, ReadPurpose::kRepair, record_.state,
                      [this, handle_drop](const Expected<SharedBytes>& data) {
                        if (!data && record_.state.get_known_size() > 0) {
-                         return end_step(make_unexpected(data.error()));
+                         return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
                        }
                        context_.store.drop_copy(record_, storage::DropReason::kMismatched,
                                                 context_.defer_callback(handle_drop));
@@ -112,7 +113,9 @@ void RepairAttempt::commit_data(std::uint64_t fetched_bytes) {
 }
 
 // The callback may destroy this object.
-void RepairAttempt::end_step(Expected<Step> result) {
+void RepairAttempt::end_step(Expected<Step> result, bool is_from_sources) {
+  // A fault of this disk makes no version unrepairable.
+  if (!result && !is_from_sources) result.error().cause = ErrorCause::kUnavailable;
   std::exchange(callback_, nullptr)(std::move(result));
 }
 

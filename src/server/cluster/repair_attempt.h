@@ -30,7 +30,7 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   void fetch_data();
   void drop_mismatched_copy();
   void commit_data(std::uint64_t fetched_bytes);
-  void end_step(Expected<Step> result);
+  void end_step(Expected<Step> result, bool is_from_sources = false);
 
   Context& context_;
   const LocalCopies& copies_;

@@ -21,12 +21,17 @@ void ReplicaService::handle_request(const Requester& requester, SyncRequest requ
   if (!context_.placement->get_replicas(request.key.truck).contains(context_.self)) {
     request = {request.key};
   }
+  if (request.is_offer) {
+    context_.offering_servers[context_.placement->get_partition(request.key.truck)] =
+        requester.server;
+  }
   const auto sync =
       std::make_shared<PendingSync>(PendingSync{requester, request.key, context_.now});
-  auto handle_merge = [this, sync,
-                       size = request.repair_size](Expected<LocalCopies::MergeResult> merge) {
+  auto handle_merge = [this, sync, size = request.repair_size,
+                       is_offer = request.is_offer](Expected<LocalCopies::MergeResult> merge) {
     if (!merge) return answer_sync(sync, make_unexpected(merge.error()));
-    if (size == 0 || copies_.describe_copy(merge->record).stored_size >= size) {
+    const auto held_size = is_offer ? &CopyStatus::intact_size : &CopyStatus::stored_size;
+    if (size == 0 || copies_.describe_copy(merge->record).*held_size >= size) {
       return send_sync_reply(*sync, merge->record, {});
     }
     repairing_syncs_.push_back(sync);

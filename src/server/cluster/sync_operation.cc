@@ -67,9 +67,13 @@ class SyncOperation final : public Operation {
       return write_back(/*should_poll=*/true);
     }
     finish();
-    callback_(make_unexpected(
-        SyncFailure{context_.make_unavailable_error(describe_replicas()),
-                    failure_count > 0 ? quorum_.find_unreplicated_version() : std::nullopt}));
+    Error error = context_.make_unavailable_error(describe_replicas());
+    const auto damage_count = std::ranges::count_if(sources_, [](const Source& source) {
+      return source.failure && source.failure->cause == ErrorCause::kDamaged;
+    });
+    if (damage_count >= 2) error.cause = ErrorCause::kDamaged;
+    callback_(make_unexpected(SyncFailure{
+        std::move(error), failure_count > 0 ? quorum_.find_unreplicated_version() : std::nullopt}));
   }
 
  private:

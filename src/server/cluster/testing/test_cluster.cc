@@ -268,7 +268,8 @@ WriterLog TestCluster::upload_prefix(std::size_t entry, const TestFile& file, st
   return log;
 }
 
-void TestCluster::export_prefix(const TestFile& file, std::uint64_t size, bool should_evict) {
+void TestCluster::export_prefix(const TestFile& file, std::uint64_t size, bool should_evict,
+                                std::optional<std::size_t> keeping_index) {
   const std::vector<std::size_t> replicas = get_replicas(file.key.truck);
   const storage::ExportRecord object{.key = fmt::format("{}@{}", file.key.name, size),
                                      .is_copy = should_evict,
@@ -281,6 +282,7 @@ void TestCluster::export_prefix(const TestFile& file, std::uint64_t size, bool s
   }));
   run_for(1s);
   for (const std::size_t index : should_evict ? replicas : std::vector<std::size_t>()) {
+    if (index == keeping_index) continue;
     get_store(index).begin_eviction(file.key);
     const storage::UploadRecord record = find_record(index, file);
     HAUL_CHECK(wait_for_result<storage::UploadRecord>([&](auto callback) {

@@ -117,8 +117,9 @@ class TestCluster {
     return upload_prefix(entry, file, file.seal.size, ordinal);
   }
   // Stores the first `size` bytes in the archive and commits their record. With `should_evict`, the
-  // object is a copy, and every server then drops its own.
-  void export_prefix(const TestFile& file, std::uint64_t size, bool should_evict);
+  // object is a copy, and every replica but `keeping_index` then drops its own.
+  void export_prefix(const TestFile& file, std::uint64_t size, bool should_evict,
+                     std::optional<std::size_t> keeping_index = std::nullopt);
 
   Expected<Buffer> read_version(std::size_t entry, const catalog::VersionQuery& query);
   // The committed prefix.
