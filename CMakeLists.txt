@@ -30,6 +30,9 @@ find_package(Threads REQUIRED)
 find_package(OpenSSL 3.0 REQUIRED)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
+# Debian 12's libspdlog exports its own copies of fmt's functions, in which "{:?}" aborts on text that
+# ends inside a UTF-8 sequence. The dynamic linker must find those of libfmt first.
+add_link_options("LINKER:--push-state,--no-as-needed,$<TARGET_FILE:fmt::fmt>,--pop-state")
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)

@@ -54,3 +54,22 @@ server encrypts all responses on one thread, with one system call for each recor
 
 `list` now requests the next page while it formats the last. That gain was not measured by itself. The client's CPU time was
 a fifth to a quarter of the elapsed time; the rest is the server's scan of the index, in small reads.
+
+With JSON, against release 0.1.1, alternately and three times each on a machine with a load average of 33:
+
+| Seconds | 0.1.1 | JSON API and the new coordinator |
+|---|---|---|
+| `get`, 500 MB | 1.36-1.41 | 1.12-1.17 |
+| `list --json`, 50,000 uploads | 0.31-0.42 | 1.56-2.13 |
+| The client's CPU time in that | 0.09-0.14 | 0.47-0.65 |
+
+`list` is five times slower, and is not yet profiled. Both sides now build a JSON tree of each page, and the server formats a
+page only after its scan. Writing the page with fmt, and parsing it without a tree, are the next steps.
+
+## A crash in a dependency
+
+The fuzzer of the requests aborted within seconds on an input that ended with the byte 0xD2. The first guess was a bug of fmt
+9.1, but a program linked with libfmt alone escapes that byte correctly. Debian 12's libspdlog exports weak copies of fmt's
+functions that fail an assertion on it, and they win if libspdlog is loaded first. `haul` did not crash, because it happened
+to export copies of its own; a smaller program would have aborted on logging a Latin-1 file name. Every target now links
+libfmt first, and the input is a seed of the fuzzer.
