@@ -45,3 +45,19 @@ before, 0.27 to 0.88 after). Two runs side by side on the idle host grew by 223 
 0.98 Gbit/s against 1.23 before, so the smaller buffers may cost a fifth of the goodput under overload.
 Charging every allocation to one counter would be exact, but puts a shared
 write on the packet path; it was not built.
+
+## Incomplete records can fill the budget
+
+With a limit of 64 MiB, 2,000 connections at 50 kbit/s each held part of a TLS record, and the segments
+that would have completed one were dropped. Release 0.1.1 received no further byte in 14 s, while the
+trucks opened 7,500 more connections.
+
+| Option | Fault |
+|---|---|
+| Always admit one record for each connection | 32 KiB times 262,144 connections is not a limit. |
+| Reserve a whole record before accepting its first byte | No deadlock, but slow connections hold every reservation, and a fast one gets in only by luck. |
+| **Reset the connections whose reader has waited longest, down to three quarters** (chosen) | Those trucks reconnect. |
+
+A connection whose reader could consume is never reset, so waiting for the disk costs no connection.
+Out-of-order and unread data now stop at half of the budget instead of three quarters, which doubles the
+room for incomplete records. Another truck's 5 MiB took 10.3 s before and 0.9 s after (one run each).

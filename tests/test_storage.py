@@ -10,7 +10,9 @@ import pytest
 from harness import wait_until, write_random_file
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier
+from harness.monitoring import fetch_url
 from harness.namespaces import run_checked
+from harness.ports import reserve_port
 from harness.testbed import Server
 
 
@@ -246,3 +248,16 @@ def test_a_disk_without_a_free_block_is_logged_and_still_evicts(testbed):
     tier.wait_for_metric("stored_bytes", 0)
     assert tier.servers[0].fetch_sha256("file") == sha256
     assert "No space left" in tier.servers[0].process.read_stderr()
+
+
+def test_slow_connections_that_fill_the_receive_memory_do_not_stop_another_truck(testbed):
+    address = f"127.0.0.1:{reserve_port()}"
+    tier = IngestTier(testbed, f'metrics_listen = "{address}"\n[limits]\nmemory = "64MiB"\n')
+    testbed.start_haul(
+        "load", "--network", "udp", "--server", tier.servers[0].address, "--threads", 2,
+        "--ca-dir", testbed.authority_directory, "--connections", 2000, "--busy-connections", 2000,
+        "--truck-mbit", 0.05, "--loss", 0.05, "--rtt-ms", 100, "--file-size", "5MB",
+        "--duration", 120)
+    wait_until(lambda: re.search(r'connections_reset_for_memory"} \d{3}',
+                                 fetch_url(f"http://{address}/metrics")[1]), "exhausted memory")
+    assert tier.start_send([write_file(testbed, "clip", 5_000_000)[0]]).wait(15) == 0

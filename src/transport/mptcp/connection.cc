@@ -235,6 +235,16 @@ void Connection::fail(StreamFailure failure) {
   request_turn();
 }
 
+std::size_t Connection::get_incomplete_data_size() const {
+  const std::size_t threshold = protocol_.receiver.get_read_threshold();  // 0 if unknown.
+  if (!is_open() || get_readable_size() >= (threshold > 0 ? threshold : kChunkSize)) return 0;
+  std::size_t size = protocol_.receiver.get_buffer().get_held_size();
+  for (const auto& subflow : protocol_.subflows) {
+    if (subflow->assembler) size += subflow->assembler->get_charged_size();
+  }
+  return size;
+}
+
 void Connection::stop_joins() {
   if (is_opener()) path_manager_->cancel_attempts();
   const auto entry = context_.tokens.find(protocol_.local_key.token);

@@ -36,6 +36,11 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void request_ack_turn();
   // Released, closed and in no queue.
   [[nodiscard]] bool can_be_destroyed() const;
+  // The received bytes in memory, if the reader needs more before it can consume any; otherwise 0.
+  [[nodiscard]] std::size_t get_incomplete_data_size() const;
+  [[nodiscard]] std::uint64_t get_progress_number() const {
+    return protocol_.receiver.get_buffer().get_progress_number();
+  }
   [[nodiscard]] std::size_t get_table_index() const { return table_index_; }
   void set_table_index(std::size_t index) { table_index_ = index; }
 

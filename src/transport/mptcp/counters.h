@@ -56,6 +56,7 @@ namespace haul::mptcp {
   X(kChallengeAcksSent, "challenge_acks_sent")                                      \
   X(kAddAddressBadHmac, "add_address_bad_hmac")                                     \
   X(kInvalidDataAcks, "invalid_data_acks")                                          \
+  X(kConnectionsResetForMemory, "connections_reset_for_memory") \
   X(kSegmentsDroppedForMemory, "segments_dropped_for_memory")                       \
   X(kMtuReductions, "mtu_reductions")                                               \
   X(kRetransmittedBytes, "retransmitted_bytes")                                     \

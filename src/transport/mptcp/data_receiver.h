@@ -35,6 +35,7 @@ class DataReceiver {
   [[nodiscard]] wire::WireDataSequence get_data_ack() const;
   std::uint64_t advertise_window() { return buffer_.advertise_window(); }
 
+  [[nodiscard]] std::uint32_t get_read_threshold() const { return read_threshold_; }
   [[nodiscard]] const ReceiveBuffer& get_buffer() const { return buffer_; }
   [[nodiscard]] bool has_peer_finished() const { return fin_offset_ == get_received_offset(); }
   void set_read_threshold(std::uint32_t size) { read_threshold_ = size; }

@@ -65,11 +65,29 @@ class Endpoint::Implementation {
     if (entry->second.empty()) table.erase(entry);
   }
 
-  void update_ack_policy(TimePoint now) {
+  void respond_to_load(TimePoint now) {
     if (now < load_interval_end) return;
     const std::uint64_t count = context.counters[Counter::kPacketsReceived];
     context.ack_policy = select_ack_policy(count - std::exchange(previous_packet_count, count));
     load_interval_end = now + kLoadInterval;
+    if (std::exchange(context.memory.is_exhausted, false)) free_receive_memory();
+  }
+
+  // Incomplete records can fill the budget, and then none of them can complete. See
+  // journal/receive-memory.md.
+  void free_receive_memory() {
+    std::vector<Connection*> holders;
+    for (const auto& connection : context.connections) {
+      if (connection->get_incomplete_data_size() > 0) holders.push_back(connection.get());
+    }
+    std::ranges::sort(holders, {}, &Connection::get_progress_number);
+    std::size_t used_size = context.memory.used;
+    for (std::size_t index = 0;
+         index + 1 < holders.size() && used_size > context.memory.limit / 4 * 3; ++index) {
+      used_size -= holders[index]->get_incomplete_data_size();
+      holders[index]->abort();
+      ++context.counters[Counter::kConnectionsResetForMemory];
+    }
   }
 
   void expire_timers(TimePoint now) {
@@ -182,7 +200,7 @@ void Endpoint::handle_packet(TimePoint now, const Route& route, Bytes packet,
 
 void Endpoint::dispatch_events(TimePoint now) {
   Implementation& self = *implementation_;
-  self.update_ack_policy(now);
+  self.respond_to_load(now);
   if (self.listener) self.listener->dispatch_events(now);
   self.batch.swap(self.context.event_queue);
   for (Connection* connection : self.batch) connection->dispatch_event(now);

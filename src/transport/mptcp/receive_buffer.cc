@@ -22,6 +22,7 @@ ReceiveBuffer::ReceiveBuffer(std::size_t capacity, MemoryBudget& budget)
       capacity_(capacity),
       window_end_(std::min<std::size_t>(capacity, UINT16_MAX)) {
   ++budget_.buffer_count;
+  progress_number_ = ++budget_.progress_count;
 }
 
 ReceiveBuffer::~ReceiveBuffer() {
@@ -32,17 +33,20 @@ ReceiveBuffer::~ReceiveBuffer() {
 
 void ReceiveBuffer::set_empty(bool is_empty) {
   if (std::exchange(is_empty_, is_empty) == is_empty) return;
+  progress_number_ = ++budget_.progress_count;
   is_empty ? --budget_.nonempty_buffer_count : ++budget_.nonempty_buffer_count;
 }
 
 bool ReceiveBuffer::has_memory(bool is_in_order) const {
   const std::size_t required = budget_.used + 2 * kChunkSize;
   if (!is_in_order || get_readable_size() >= kMinWindowSize) {
-    return required <= budget_.limit / 4 * 3 &&
+    return required <= budget_.limit / 2 &&
            out_of_order_.get_ranges().size() < kMaxOutOfOrderRangeCount;
   }
   // A connection that holds part of a record frees memory by completing it, so it goes first.
-  return required <= (get_readable_size() > 0 ? budget_.limit : budget_.limit / 8 * 7);
+  if (required <= (get_readable_size() > 0 ? budget_.limit : budget_.limit / 8 * 7)) return true;
+  budget_.is_exhausted = true;
+  return false;
 }
 
 void ReceiveBuffer::insert(std::uint64_t offset, Bytes data) {
@@ -72,6 +76,7 @@ void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
       chunks_[index] = std::move(budget_.free_chunks.back());
       budget_.free_chunks.pop_back();
       budget_.used += kChunkSize;
+      ++chunk_count_;
     }
     const MutableBytes target = MutableBytes(*chunks_[index]).subspan(offset % kChunkSize);
     const std::size_t size = std::min(data.size(), target.size());
@@ -94,6 +99,7 @@ void ReceiveBuffer::consume(std::size_t size) {
     release_first_chunk();
   }
   read_offset_ += size;
+  if (size > 0) progress_number_ = ++budget_.progress_count;
   if (get_readable_size() == 0 && out_of_order_.empty()) {
     if (!chunks_.empty()) release_first_chunk();
     chunks_.clear();
@@ -104,6 +110,7 @@ void ReceiveBuffer::consume(std::size_t size) {
 void ReceiveBuffer::release_first_chunk() {
   if (chunks_.front()) {
     budget_.used -= kChunkSize;
+    --chunk_count_;
     if (budget_.free_chunks.size() < kMaxFreeChunkCount) {
       budget_.free_chunks.push_back(std::move(chunks_.front()));
     }
