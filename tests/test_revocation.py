@@ -77,6 +77,7 @@ def test_revocation_reaches_a_server_that_is_added_later(testbed):
     os.kill(informed["pid"], signal.SIGHUP)
     wait_until(lambda: cluster.read_metric(informed, "revoked_certificates"), "the reload")
     cluster.restart_server(added)
+    wait_until(lambda: etcd.has_key(f"/haul/servers/{added['name']}/alive"), "the lease")
     assert testbed.run_haul("cluster", "add", added["name"], "--listen", added["listen"],
                             "--peer", added["peer"], "--etcd", etcd.url).returncode == 0
     path = testbed.make_path("file")
