@@ -58,3 +58,9 @@ which replaces the timer of [agent-cost.md](agent-cost.md).
 Which files may have a partial upload of 0.1? Marking each would write up to 2,000,000 records. One number does it: the
 highest change time of the first scan. Each scan lowers it, until no such file is left. Under a clock that restarts in
 1970 a new file can fall below it, and is then merely hashed first.
+
+## Found by the simulation
+
+Two of about 900 seeds, both on FAT, reported a deletion without a matching attempt. Without inodes, a file that replaces
+an unsealed one with the same prefix continues its record, and kept its ordinal within one run, although it appeared later.
+Taking up an unsealed record now always takes a new ordinal, as it did after a restart.

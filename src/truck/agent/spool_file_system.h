@@ -16,7 +16,8 @@ struct FileTraits {
   // The inode number and the birth time survive a remount. False on FAT.
   bool has_persistent_inode = true;
   // A new writer cannot change the content without changing the stat. False on tmpfs, where a
-  // mapping can; SpoolFile::count_write_closes() then covers such writers.
+  // mapping can, and on FAT, which has no change time; SpoolFile::count_write_closes() then covers
+  // such writers.
   bool has_reliable_times = true;
 };
 

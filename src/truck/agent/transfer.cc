@@ -185,10 +185,10 @@ void Transfer::claim_record(std::uint64_t number) {
   record_number_ = number;
   const FileRecord& record = get_record();
   const FileStat stat = make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
-  if (!record.seal || record.stat == stat) return;
+  if (record.seal && record.stat == stat) return;
   // Equal content may belong to a later file, which must not take the position of this one. Only
   // the rename that follows a completion explains a new change time.
-  if (!is_unmodified(record.stat, stat)) {
+  if (record.seal && !is_unmodified(record.stat, stat)) {
     instances.reset_record(number);
   } else if (!record.is_complete) {
     instances.discard_ordinal(number);

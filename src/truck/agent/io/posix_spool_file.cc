@@ -38,8 +38,9 @@ class PosixSpoolFile final : public SpoolFile {
     struct statfs status {};
     ::fstatfs(descriptor_.get(), &status);
     type_ = static_cast<std::uint32_t>(status.f_type);
-    traits_ = {.has_persistent_inode = std::ranges::count(kPersistentInodeTypes, type_) > 0,
-               .has_reliable_times = type_ != TMPFS_MAGIC && type_ != RAMFS_MAGIC};
+    traits_.has_persistent_inode = std::ranges::count(kPersistentInodeTypes, type_) > 0;
+    traits_.has_reliable_times =
+        traits_.has_persistent_inode && type_ != TMPFS_MAGIC && type_ != RAMFS_MAGIC;
     if (!traits_.has_reliable_times) watch_ = close_counter_->add_watch(descriptor_);
   }
   PosixSpoolFile(const PosixSpoolFile&) = delete;
