@@ -49,15 +49,19 @@ ClusterShape draw_shape(std::uint64_t seed) {
           .commit_check_probability = 0.03};
 }
 
-// The synced records of each version that the first violation names.
+// The synced records of each version, and the spool of each truck, that the first violation names.
 std::string describe_records(SimulatedCluster& cluster) {
   std::string text;
   World& world = cluster.get_world();
+  if (world.get_violations().empty()) return text;
+  const auto is_named = [&](const std::string& name) {
+    return world.get_violations().front().find(name) != std::string::npos;
+  };
+  for (SimulatedAgent& agent : cluster.get_agents()) {
+    if (is_named(agent.get_name())) text += agent.get_spool().get_log();
+  }
   for (const upload::VersionKey& key : world.get_files().list_keys()) {
-    if (world.get_violations().empty() ||
-        world.get_violations().front().find(to_hex(key.upload_id)) == std::string::npos) {
-      continue;
-    }
+    if (!is_named(to_hex(key.upload_id))) continue;
     text += describe_key(key) + "\n";
     for (std::size_t index = 0; index < cluster.get_server_count(); ++index) {
       text += fmt::format("  {}: {}\n", get_server_name(index),

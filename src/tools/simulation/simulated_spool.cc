@@ -82,12 +82,21 @@ InodePtr SimulatedSpool::create_file(const std::string& path, Buffer content) {
   return inode;
 }
 
+void SimulatedSpool::log_change(const SpoolInode& inode, const std::string& description) {
+  log_ +=
+      fmt::format("{:10.6f} s  instance {} {}\n", to_seconds(world_.get_time().time_since_epoch()),
+                  inode.instance->number, description);
+}
+
 void SimulatedSpool::start_instance(SpoolInode& inode, const std::string& path) {
   inode.instance =
       &instances_.emplace_back(FileInstance{instances_.size() + 1, world_.get_time(), {path}});
 }
 
 void SimulatedSpool::write_file(SpoolInode& inode, Buffer content) {
+  log_change(inode, fmt::format("{} to {} bytes",
+                                is_prefix(inode.content, content) ? "grows" : "is rewritten",
+                                content.size()));
   inode.content = std::move(content);
   inode.stat.size = inode.content.size();
   inode.stat.modification_time_ns = inode.stat.change_time_ns = get_timestamp();
@@ -169,6 +178,8 @@ void SimulatedSpool::lose_power() {
 void SimulatedSpool::change_entry(const std::string& old_path, const std::string& new_path,
                                   const InodePtr& inode) {
   states_before_unsynced_changes_.push_back(files_);
+  log_change(inode ? *inode : *files_.at(old_path),
+             fmt::format("moves from '{}' to '{}'", old_path, new_path));
   files_.erase(old_path);
   if (inode) files_[new_path] = inode;
   if (!old_path.empty()) observer_.handle_change(old_path);

@@ -51,6 +51,8 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   [[nodiscard]] Duration get_system_time() const;
   [[nodiscard]] const std::map<std::string, InodePtr>& get_files() const { return files_; }
   [[nodiscard]] const std::deque<FileInstance>& get_instances() const { return instances_; }
+  // One line per change.
+  [[nodiscard]] const std::string& get_log() const { return log_; }
   // Rises with each power loss, which also closes every file.
   [[nodiscard]] std::uint64_t get_boot_count() const { return boot_count_; }
 
@@ -88,6 +90,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
 
   [[nodiscard]] std::int64_t get_timestamp() const;
   Expected<InodePtr> access_file(const std::string& path);
+  void log_change(const SpoolInode& inode, const std::string& description);
   void start_instance(SpoolInode& inode, const std::string& path);
   void change_entry(const std::string& old_path, const std::string& new_path,
                     const InodePtr& inode);
@@ -102,6 +105,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   std::set<std::string> directories_;
   std::uint64_t last_inode_number_ = 0;
   std::uint64_t boot_count_ = 0;
+  std::string log_;
 };
 
 }  // namespace haul::simulation
