@@ -36,3 +36,8 @@ that filled the disks therefore blocked `add`. A partition now lists every repli
 that is missing from any of them merges from two paired members of each. A cancellation is the same change again. Another change waits
 until the running one has merged its records, since two stale replicas would stop the partition. The acknowledgements of a gaining
 replica count only once it is current; the weaker rule of 0.1 did not check that its two sources named each other's incarnation.
+
+## One TLS layer
+
+Peer connections had their own OpenSSL socket code beside `tls::Session`. The session needed nine methods of a Multipath TCP stream,
+which became `ByteStream`; a kernel socket implements them in 60 lines. Peers thereby get the trucks' record layer and its tests.

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/address.h"
-#include "base/bytes.h"
+#include "base/byte_stream.h"
 #include "base/network.h"
 #include "base/time.h"
 
@@ -107,7 +107,8 @@ class StreamObserver {
 };
 
 // No method sends a packet or calls the observer; the endpoint does so in its next turn.
-class Stream {
+// close_write() sends DATA_FIN, after which Linux refuses joins.
+class Stream : public ByteStream {
  public:
   virtual void set_observer(StreamObserver* observer) = 0;
   [[nodiscard]] virtual StreamState get_state() const = 0;
@@ -117,29 +118,9 @@ class Stream {
     return get_status().written_offset;
   }
 
-  // How much the transport can use soon. Write while it is positive, then wait for an event.
-  [[nodiscard]] virtual std::size_t get_write_capacity() const = 0;
   // Caps the unsent bytes that the capacity allows, for data that may become useless while it
   // waits.
   virtual void set_backlog_limit(std::optional<std::uint32_t> /*size*/) {}
-  // Takes all of `data`, also beyond the capacity and while connecting. Ignored after a failure.
-  virtual void write(Bytes data) = 0;
-  // Sends DATA_FIN after the written data. Linux refuses joins from then on.
-  virtual void close_write() = 0;
-
-  [[nodiscard]] virtual std::size_t get_readable_size() const = 0;
-  // The readable bytes from `offset` (0 is the first unread byte) to the end of their contiguous
-  // block; not empty if offset < get_readable_size(). Valid until consume() or the next packet.
-  [[nodiscard]] virtual Bytes peek(std::size_t offset) const = 0;
-  // Discards `size` readable bytes and opens the receive window.
-  virtual void consume(std::size_t size) = 0;
-  // While fewer than `size` bytes are readable, only the first of them causes an event.
-  virtual void set_read_threshold(std::uint32_t /*size*/) {}
-  // Declares that the application verifies every byte, as TLS does. A connection that falls back
-  // then stops sending the options that keep its peer from repeating data.
-  virtual void set_authenticated() {}
-  // The peer ended its direction, and all of its data is readable or was read.
-  [[nodiscard]] virtual bool has_peer_finished() const = 0;
 
   // Resets every subflow at once (MP_FASTCLOSE), discarding unsent data.
   virtual void abort() = 0;

@@ -15,7 +15,7 @@ using Fragments = absl::InlinedVector<Bytes, 16>;
 
 constexpr std::size_t kMessageHeaderSize = 4;
 
-void copy_from_stream(const mptcp::Stream& stream, std::size_t offset, MutableBytes output) {
+void copy_from_stream(const ByteStream& stream, std::size_t offset, MutableBytes output) {
   while (!output.empty()) {
     const Bytes block = stream.peek(offset);
     const std::size_t size = std::min(block.size(), output.size());
@@ -25,7 +25,7 @@ void copy_from_stream(const mptcp::Stream& stream, std::size_t offset, MutableBy
   }
 }
 
-Fragments gather_from_stream(const mptcp::Stream& stream, std::size_t offset, std::size_t size) {
+Fragments gather_from_stream(const ByteStream& stream, std::size_t offset, std::size_t size) {
   Fragments fragments;
   for (const std::size_t end = offset + size; offset < end; offset += fragments.back().size()) {
     const Bytes block = stream.peek(offset);

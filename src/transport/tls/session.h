@@ -1,4 +1,4 @@
-// TLS 1.3 with certificates on both sides, over one Multipath TCP stream.
+// TLS 1.3 with certificates on both sides, over one stream.
 #pragma once
 
 #include <initializer_list>
@@ -40,10 +40,12 @@ class Session {
  public:
   // A client, which requires the role kServer of its peer. Writes its ClientHello at once, and
   // resumes the context's last session with `server`. `stream` must outlive the session.
-  Session(Context& context, mptcp::Stream& stream, const SocketAddress& server);
+  Session(Context& context, ByteStream& stream, const SocketAddress& server);
   // A server, which requires `peer_role`. When the context's executor completes a step,
   // `observer` is called as for a stream event.
   Session(Context& context, mptcp::Stream& stream, Role peer_role, mptcp::StreamObserver& observer);
+  // The same for a context without an executor.
+  Session(Context& context, ByteStream& stream, Role peer_role);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -113,7 +115,7 @@ class Session {
   void fail_record(std::size_t size, std::string_view cause);
 
   Context& context_;
-  mptcp::Stream& stream_;
+  ByteStream& stream_;
   std::shared_ptr<HandshakeState> handshake_;  // Released after the handshake and its ticket.
   std::unique_ptr<Failure> failure_;
   Identity peer_;

@@ -26,14 +26,14 @@ struct Session::HandshakeState {
   Handshake::Step step;
 
   std::atomic<Session*> session = nullptr;  // Null once the session is destroyed.
-  mptcp::StreamObserver* observer = nullptr;
+  std::function<void(TimePoint)> observer;  // Null for a client.
   CredentialsPtr credentials;
   SocketAddress server;
   Role peer_role = Role::kServer;
   bool is_running = false;
 };
 
-Session::Session(Context& context, mptcp::Stream& stream, const SocketAddress& server)
+Session::Session(Context& context, ByteStream& stream, const SocketAddress& server)
     : context_(context), stream_(stream) {
   create_handshake(server, Role::kServer);
   start_handshake_step();
@@ -41,9 +41,16 @@ Session::Session(Context& context, mptcp::Stream& stream, const SocketAddress& s
 
 Session::Session(Context& context, mptcp::Stream& stream, Role peer_role,
                  mptcp::StreamObserver& observer)
+    : Session(context, stream, peer_role) {
+  handshake_->observer = [&observer, &stream](TimePoint now) {
+    observer.handle_stream_event(now, stream);
+  };
+}
+
+Session::Session(Context& context, ByteStream& stream, Role peer_role)
     : context_(context), stream_(stream) {
   create_handshake(std::nullopt, peer_role);
-  handshake_->observer = &observer;
+  handshake_->observer = [](TimePoint) {};
 }
 
 Session::~Session() {
@@ -109,7 +116,7 @@ void Session::start_handshake_step() {
     state->is_running = false;
     if (Session* session = state->session) {
       session->finish_handshake_step();
-      state->observer->handle_stream_event(now, session->stream_);
+      state->observer(now);
     }
   };
   context_.options_.executor({work, completion, read_offset_ == 0});

@@ -11,7 +11,7 @@ using cluster::ClusterMap;
 using cluster::ServerReports;
 
 constexpr Duration kPollInterval = 250ms;
-constexpr Duration kLeaseTimeout = 10s;
+constexpr Duration kLeaseTimeout = 5s;
 
 bool has_same_servers(ClusterMap map, const ClusterMap& other) {
   map.cluster_id = other.cluster_id;
@@ -37,18 +37,20 @@ Expected<> initialize_cluster(MapRegistry& registry, const ClusterMap& map) {
 }
 
 Expected<ClusterMap> start_addition(MapRegistry& registry, const cluster::ServerEntry& server) {
-  const auto add = [&](const ClusterMap& map, const ServerReports& reports) {
-    return plan_addition(map, reports, server);
-  };
-  Expected<ClusterMap> map = registry.change_map(add);
-  if (!map || map->find_server(server.name)->is_member()) return map;
-  // A drained server has got new addresses, and takes its lease once it is reached there.
+  // A server takes its lease shortly after it is ready, or after the map has its new addresses.
   const TimePoint deadline = runtime::read_clock() + kLeaseTimeout;
-  do {
-    std::this_thread::sleep_for(kPollInterval);
-    map = registry.change_map(add);
-  } while (!map && runtime::read_clock() < deadline);
-  return map;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    bool lacks_lease = false;
+    Expected<ClusterMap> next =
+        registry.change_map([&](const ClusterMap& map, const ServerReports& reports) {
+          lacks_lease = !is_alive(reports, server.name);
+          return plan_addition(map, reports, server);
+        });
+    if (next ? next->find_server(server.name)->is_member()
+             : !lacks_lease || runtime::read_clock() >= deadline) {
+      return next;
+    }
+  }
 }
 
 Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name, bool is_lost) {

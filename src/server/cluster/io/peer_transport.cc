@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <csignal>
+#include <atomic>
 #include <list>
 #include <set>
 #include <thread>
@@ -23,11 +23,11 @@ constexpr Duration kReconnectDelay = 100ms;
 constexpr Duration kWarningInterval = 30s;
 constexpr std::size_t kMaxAcceptedCount = 4 * cluster::kMaxServerCount;  // Per thread.
 
-struct OutgoingMessage {
+struct OutgoingFrame {
   ServerId recipient = 0;
   std::string name;  // For the log; empty if the map does not list the recipient.
   SocketAddress address;
-  PeerFrame message;
+  PeerFrame frame;
 };
 
 struct IncomingMessage {
@@ -38,12 +38,11 @@ struct IncomingMessage {
 }  // namespace
 
 // One thread and its connections. The public functions are called on the owner's thread.
-class PeerTransport::Worker {
+class PeerTransport::Worker final : private Task {
  public:
-  Worker(PeerTransport& owner, const tls::CredentialsPtr& credentials,
-         const MessageHandler& handler)
+  Worker(PeerTransport& owner, const tls::CredentialsPtr& credentials, const FrameHandler& handler)
       : own_address_(owner.address_),
-        outgoing_(owner.loop_, loop_, [this](OutgoingMessage item) { forward_message(item); }),
+        outgoing_(owner.loop_, loop_, [this](OutgoingFrame item) { forward_frame(item); }),
         incoming_(loop_, owner.loop_,
                   [&owner, handler](IncomingMessage item) {
                     if (auto* message = std::get_if<PeerFrame>(&item.content)) {
@@ -56,62 +55,67 @@ class PeerTransport::Worker {
         handlers_{[this](ServerId sender, const SocketAddress& address) {
                     incoming_.send({sender, address});
                   },
-                  [this](ServerId sender, PeerFrame message) {
-                    incoming_.send({sender, std::move(message)});
+                  [this](ServerId sender, PeerFrame frame) {
+                    incoming_.send({sender, std::move(frame)});
                   }},
+        tls_context_(credentials),
+        registration_(loop_.add_task(*this, runtime::TaskPhase::kOutput)),
         health_timer_(
             loop_.add_timer(kHealthInterval, [this](TimePoint) { check_connections(); })) {
-    apply_credentials(credentials);
     thread_ = std::jthread([this] {
       runtime::set_thread_name("haul-peer");
       runtime::request_short_time_slice();
-      runtime::block_signals({SIGPIPE});
       loop_.run();
-      // Closing may write, so it happens where SIGPIPE is blocked.
-      senders_.clear();
-      receivers_.clear();
     });
   }
-  ~Worker() { loop_.stop(); }
+  ~Worker() override { loop_.stop(); }
 
-  void send_message(OutgoingMessage message) { outgoing_.send(std::move(message)); }
+  void send_frame(OutgoingFrame frame) { outgoing_.send(std::move(frame)); }
 
   void set_credentials(const tls::CredentialsPtr& credentials) {
-    loop_.post([this, credentials] { apply_credentials(credentials); });
+    loop_.post([this, credentials] { tls_context_.set_credentials(credentials); });
   }
 
   void add_socket(FileDescriptor socket, const SocketAddress& address) {
     loop_.post([this, socket = std::move(socket), address]() mutable {
       if (receivers_.size() == kMaxAcceptedCount) return;
-      receivers_.emplace_back(loop_, *tls_context_, std::move(socket), address, handlers_);
+      receivers_.emplace_back(loop_, tls_context_, std::move(socket), address, handlers_);
     });
   }
 
+  std::atomic<std::uint64_t> dropped_frame_count = 0;
+
  private:
-  void apply_credentials(const tls::CredentialsPtr& credentials) {
-    credentials_ = credentials;
-    tls_context_ = credentials->create_ssl_context({tls::Role::kServer});
+  void process(TimePoint /*now*/) override {
+    for (const auto* connection : std::exchange(written_senders_, {})) (*connection)->send_frames();
+  }
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return written_senders_.empty() ? kNever : TimePoint{};
   }
 
-  void forward_message(OutgoingMessage& item) {
-    std::unique_ptr<PeerConnection>& connection = senders_[{item.recipient, item.message.channel}];
+  void forward_frame(OutgoingFrame& item) {
+    std::unique_ptr<PeerConnection>& connection = senders_[{item.recipient, item.frame.channel}];
     const bool should_reconnect =
         connection && connection->is_closed() &&
         (connection->get_failure().empty() ||
          loop_.get_time() - connection->get_activity_time() >= kReconnectDelay);
-    if (connection && item.message.channel == cluster::Channel::kControl)
+    if (connection && item.frame.channel == cluster::Channel::kControl)
       log_sender_state(item, *connection);
     if (!connection || should_reconnect || connection->get_address() != item.address) {
-      connection = std::make_unique<PeerConnection>(loop_, *tls_context_, item.recipient,
+      connection = std::make_unique<PeerConnection>(loop_, tls_context_, item.recipient,
                                                     item.address, own_address_);
     }
-    connection->queue_message(std::move(item.message));
+    if (connection->queue_frame(std::move(item.frame))) {
+      written_senders_.insert(&connection);
+    } else {
+      ++dropped_frame_count;
+    }
   }
 
   void check_connections() {
-    for (auto& [recipient, connection] : senders_) connection->check_health(*credentials_);
+    for (auto& [recipient, connection] : senders_) connection->check_health(tls_context_);
     receivers_.remove_if([&](PeerConnection& connection) {
-      connection.check_health(*credentials_);
+      connection.check_health(tls_context_);
       if (connection.is_closed()) log_receiver_failure(connection);
       return connection.is_closed();
     });
@@ -121,7 +125,7 @@ class PeerTransport::Worker {
   }
 
   // One line when a peer becomes unreachable, and one when it is reachable again.
-  void log_sender_state(const OutgoingMessage& item, const PeerConnection& connection) {
+  void log_sender_state(const OutgoingFrame& item, const PeerConnection& connection) {
     if (!connection.get_failure().empty()) {
       if (!unreachable_peers_.insert(item.recipient).second) return;
       spdlog::warn("server {:?} at {} is unreachable: {}", item.name,
@@ -142,22 +146,23 @@ class PeerTransport::Worker {
 
   runtime::EventLoop loop_;
   const SocketAddress own_address_;
-  runtime::Channel<OutgoingMessage> outgoing_;
+  runtime::Channel<OutgoingFrame> outgoing_;
   runtime::Channel<IncomingMessage> incoming_;
   const PeerConnection::Handlers handlers_;
-  tls::CredentialsPtr credentials_;
-  tls::SslContextPtr tls_context_;
+  tls::Context tls_context_;
   std::map<std::pair<ServerId, cluster::Channel>, std::unique_ptr<PeerConnection>> senders_;
+  std::set<const std::unique_ptr<PeerConnection>*> written_senders_;  // In this turn.
   std::list<PeerConnection> receivers_;
   std::set<ServerId> unreachable_peers_;
   std::map<IpAddress, TimePoint> warning_times_;
+  runtime::EventLoop::Registration registration_;
   runtime::EventLoop::Registration health_timer_;
   std::jthread thread_;
 };
 
 Expected<std::unique_ptr<PeerTransport>> PeerTransport::start(
     runtime::EventLoop& loop, const SocketAddress& listen_address, std::size_t thread_count,
-    const tls::CredentialsPtr& credentials, const MessageHandler& handler) {
+    const tls::CredentialsPtr& credentials, const FrameHandler& handler) {
   auto listener = runtime::open_socket(runtime::get_address_family(listen_address.ip), SOCK_STREAM);
   HAUL_TRY(listener);
   runtime::set_socket_option(*listener, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -182,19 +187,25 @@ PeerTransport::PeerTransport(runtime::EventLoop& loop, FileDescriptor listener)
 
 PeerTransport::~PeerTransport() = default;
 
-void PeerTransport::send_message(ServerId recipient, const cluster::ServerEntry* entry,
-                                 PeerFrame message) {
+void PeerTransport::send_frame(ServerId recipient, const cluster::ServerEntry* entry,
+                               PeerFrame frame) {
   Worker& worker = *workers_[recipient % workers_.size()];
   if (entry != nullptr) {
-    worker.send_message({recipient, entry->name, entry->peer_address, std::move(message)});
+    worker.send_frame({recipient, entry->name, entry->peer_address, std::move(frame)});
   } else if (const auto announced = announced_addresses_.find(recipient);
              announced != announced_addresses_.end()) {
-    worker.send_message({recipient, "", announced->second, std::move(message)});
+    worker.send_frame({recipient, "", announced->second, std::move(frame)});
   }
 }
 
 void PeerTransport::set_credentials(const tls::CredentialsPtr& credentials) {
   for (const auto& worker : workers_) worker->set_credentials(credentials);
+}
+
+std::uint64_t PeerTransport::get_dropped_frame_count() const {
+  std::uint64_t count = 0;
+  for (const auto& worker : workers_) count += worker->dropped_frame_count;
+  return count;
 }
 
 void PeerTransport::accept_connections() {

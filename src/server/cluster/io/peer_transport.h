@@ -1,4 +1,4 @@
-// Carries messages between servers over TCP with mutual TLS, on its own threads.
+// Carries frames between servers over TCP with mutual TLS, on its own threads.
 #pragma once
 
 #include <memory>
@@ -11,25 +11,26 @@
 namespace haul::cluster_runtime {
 
 // Accepts only certificates with the server role. Connects on demand, closes idle connections, and
-// drops the messages for a peer that it cannot reach. Use it on the thread of `loop`.
+// drops the frames for a peer that it cannot reach. Use it on the thread of `loop`.
 class PeerTransport {
  public:
-  using MessageHandler = std::function<void(cluster::ServerId sender, cluster::PeerFrame)>;
+  using FrameHandler = std::function<void(cluster::ServerId sender, cluster::PeerFrame)>;
 
   // `handler` runs on the thread of `loop`, which must not run after the transport's destruction.
   static Expected<std::unique_ptr<PeerTransport>> start(runtime::EventLoop& loop,
                                                         const SocketAddress& listen_address,
                                                         std::size_t thread_count,
                                                         const tls::CredentialsPtr& credentials,
-                                                        const MessageHandler& handler);
+                                                        const FrameHandler& handler);
   ~PeerTransport();
 
   // `entry` is the recipient's in the map. If it is null, uses the address that the recipient
   // announced.
-  void send_message(cluster::ServerId recipient, const cluster::ServerEntry* entry,
-                    cluster::PeerFrame message);
+  void send_frame(cluster::ServerId recipient, const cluster::ServerEntry* entry,
+                  cluster::PeerFrame frame);
   void set_credentials(const tls::CredentialsPtr& credentials);
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
+  [[nodiscard]] std::uint64_t get_dropped_frame_count() const;
 
  private:
   class Worker;

@@ -93,6 +93,7 @@ void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& 
 
 ServiceStatus Service::get_status() const {
   ServiceStatus status{node_->get_status(runtime::read_clock()), node_->get_placement()};
+  if (transport_) status.dropped_frame_count = transport_->get_dropped_frame_count();
   if (etcd_agent_) {
     EtcdStatus etcd = etcd_agent_->get_status();
     status.is_etcd_reachable = etcd.is_reachable;
@@ -109,8 +110,8 @@ void Service::set_credentials(const tls::CredentialsPtr& credentials) {
 
 void Service::send_frame(cluster::ServerId recipient, cluster::PeerFrame frame) {
   const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
-  transport_->send_message(recipient, placement ? placement->find_server(recipient) : nullptr,
-                           std::move(frame));
+  transport_->send_frame(recipient, placement ? placement->find_server(recipient) : nullptr,
+                         std::move(frame));
 }
 
 NodeView Service::get_node_view() const {

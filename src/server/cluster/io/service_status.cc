@@ -18,6 +18,8 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
       {"cluster_buffered_bytes", "Replicated bytes that await this disk", node.buffered_bytes},
       {"cluster_sent_messages_total", "Messages to other servers", counters.sent_message_count},
       {"cluster_sent_frames_total", "Frames to other servers", counters.sent_frame_count},
+      {"cluster_dropped_frames_total", "Frames for a server that was unreachable or too far behind",
+       dropped_frame_count},
       {"cluster_link_resets_total",
        "Times that requests to a server were repeated: after lost frames, its start or a map "
        "change",

@@ -17,6 +17,7 @@ struct ServiceStatus {
   std::optional<bool> is_etcd_reachable;                // Empty with a static map.
   std::vector<std::string> missing_servers;             // According to etcd.
   std::vector<std::string> warnings;
+  std::uint64_t dropped_frame_count = 0;
 
   struct Metric {
     std::string_view name;  // A counter if it ends in "_total".
