@@ -107,7 +107,13 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
   bool is_saved = false;
   bool is_latest = true;
   for (const auto& [key, attempt] : attempts_) {
-    if (!attempt.seal || std::ranges::count(attempt.instances, inode.instance) == 0) continue;
+    // On FAT, nothing tells a file from a later one with the same name, time and content.
+    const auto is_same_file = [&](const FileInstance* instance) {
+      return instance == inode.instance ||
+             (attempt.seal == seal && inode.instance->names.contains(key.second.name) &&
+              instance->modification_times_ns.contains(inode.stat.modification_time_ns));
+    };
+    if (!attempt.seal || std::ranges::none_of(attempt.instances, is_same_file)) continue;
     if (attempt.seal == seal || attempt.instances.size() == 1) is_latest = attempt.seal == seal;
     if (attempt.seal == seal && attempt.is_complete) is_saved = true;
   }

@@ -19,6 +19,13 @@ void cut_power(SimulatedAgent& agent, FaultTimeline& timeline) {
   stop_agent(agent, timeline, "loses power");
 }
 
+void interrupt_removal(SimulatedAgent& agent, FaultTimeline& timeline) {
+  const auto stop = timeline.get_random().draw_bool(0.5) ? kill_agent : cut_power;
+  agent.kill_during_removal([&, stop] { stop(agent, timeline); });
+  timeline.begin_fault(agent.get_name() + " will stop during a removal",
+                       [&agent] { agent.kill_during_removal(nullptr); });
+}
+
 void restore_state(SimulatedAgent& agent, FaultTimeline& timeline) {
   timeline.begin_fault("a backup of the state of " + agent.get_name() + " waits",
                        [&, snapshot = agent.get_state_disk().take_snapshot()] {
@@ -59,8 +66,9 @@ void wipe_state(SimulatedAgent& agent, FaultTimeline& timeline) {
 std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline) {
   std::vector<FaultInjector> faults;
   for (SimulatedAgent& agent : cluster.get_agents()) {
-    for (const auto inject : {kill_agent, kill_agent, cut_power, cut_power, cut_power, wipe_state,
-                              restore_state, degrade_state_disk, cut_modem}) {
+    for (const auto inject :
+         {interrupt_removal, interrupt_removal, kill_agent, cut_power, cut_power, cut_power,
+          wipe_state, restore_state, degrade_state_disk, cut_modem}) {
       faults.emplace_back([inject, &agent, &timeline] { inject(agent, timeline); });
     }
   }

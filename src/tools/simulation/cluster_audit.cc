@@ -42,6 +42,7 @@ class Auditor {
   }
 
   bool wait_for_export() {
+    if (has_damaged_only_disk()) return false;
     return wait_until(kRepairTimeout,
                       [&] {
                         return std::ranges::all_of(
@@ -166,7 +167,8 @@ class Auditor {
       for (const upload::Ordinal ordinal : version.completed_ordinals) {
         // An event names the object, so it waits while the version has no intact copy.
         if (cluster_.get_webhook().has_event(key, ordinal) ||
-            (checker_.may_be_lost(key) && !has_object(key, version.offset))) {
+            (checker_.may_be_lost(key) &&
+             (has_damaged_only_disk() || !has_object(key, version.offset)))) {
           continue;
         }
         return fmt::format("ordinal={} of {} has no event", ordinal.value, describe_key(key));

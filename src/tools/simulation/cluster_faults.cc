@@ -26,13 +26,20 @@ ClusterFaults::ClusterFaults(SimulatedCluster& cluster, FaultTimeline& timeline,
       random_(timeline.get_random()),
       mean_interval_(draw_log_uniform(random_, 200ms, 3s)) {
   // Each run uses a random subset of the kinds, so that rare combinations repeat within it.
-  const double probability = draw_choice(random_, {0.15, 0.4});
+  const double kind_share = draw_choice(random_, {0.15, 0.4});
   while (injectors_.size() < 2) {
     for (const FaultInjector& injector : list_faults()) {
-      if (random_.draw_bool(probability)) injectors_.push_back(injector);
+      if (random_.draw_bool(kind_share)) injectors_.push_back(injector);
     }
   }
   cluster.get_world().get_scheduler().call_after(mean_interval_, [this] { inject_next_fault(); });
+  // The dangerous moments last milliseconds, so some faults follow such an event closely.
+  cluster.get_durability_checker().set_observer(
+      [this, probability = draw_choice(random_, {0.0, 0.03, 0.15})] {
+        if (!random_.draw_bool(probability)) return;
+        cluster_.get_world().get_scheduler().call_after(draw_log_uniform(random_, 10us, 100ms),
+                                                        [this] { inject_fault(); });
+      });
 }
 
 std::vector<FaultInjector> ClusterFaults::list_faults() {
@@ -71,7 +78,7 @@ void ClusterFaults::heal_everything() {
   }
 }
 
-void ClusterFaults::inject_next_fault() {
+void ClusterFaults::inject_fault() {
   if (cluster_.get_world().get_time() >= end_) return;
   if (cluster_.get_damaged_server() && !has_latent_damage_ && cluster_.is_healthy()) {
     timeline_.log_event("the cluster is healthy again");
@@ -82,6 +89,11 @@ void ClusterFaults::inject_next_fault() {
   }
   map_backups_.push_back(cluster_.get_map_service().get_map());
   injectors_[random_.draw_below(injectors_.size())]();
+}
+
+void ClusterFaults::inject_next_fault() {
+  if (cluster_.get_world().get_time() >= end_) return;
+  inject_fault();
   cluster_.get_world().get_scheduler().call_after(
       from_seconds(-std::log(1 - random_.draw_fraction()) * to_seconds(mean_interval_)),
       [this] { inject_next_fault(); });

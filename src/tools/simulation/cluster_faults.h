@@ -24,6 +24,7 @@ class ClusterFaults {
 
   std::vector<FaultInjector> list_faults();
   void inject_next_fault();
+  void inject_fault();
   void restart_server(std::size_t index);
   void set_link_for_a_period(std::size_t from, std::size_t to, LinkState state);
   // Selects the only server that may lose data now: `candidate`, unless another one already has.

@@ -19,6 +19,7 @@ void DurabilityChecker::check_commit(const CommitReport& report) {
     if (version.seal.value_or(*report.seal) != *report.seal) {
       world_.report_violation(describe_key(report.key) + " was completed with two Seals");
     }
+    if (observer_) observer_();
     version.seal = report.seal;
     version.completed_ordinals.insert(report.ordinal);
     version.completion_opened_at = std::max(version.completion_opened_at, report.opened_at);
@@ -41,6 +42,7 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
                                            storage::DropReason reason) {
   const upload::VersionKey& key = record.key;
   if (record.copy.get_stored_size() == 0) return;
+  if (observer_) observer_();
   const auto report = [&](const std::string& cause) {
     world_.report_violation(fmt::format("P8: {} freed {} bytes of {} {}",
                                         get_server_name(server_index),

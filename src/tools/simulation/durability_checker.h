@@ -25,6 +25,9 @@ class DurabilityChecker {
   // Checks every repeated completion, and the share `check_probability` of the other commits.
   DurabilityChecker(SimulatedCluster& cluster, double check_probability);
 
+  // `observer` learns of each completion and each freed copy. It must only schedule work.
+  void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
+
   void check_commit(const CommitReport& report);
   void check_dropped_copy(std::size_t server_index, const storage::UploadRecord& record,
                           storage::DropReason reason);
@@ -50,6 +53,7 @@ class DurabilityChecker {
   World& world_;
   double check_probability_;
   SeededRandom random_;
+  std::function<void()> observer_;
   std::map<upload::VersionKey, ReportedVersion> reported_versions_;
 };
 

@@ -20,6 +20,7 @@ SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShap
       host_(world, std::move(config)) {
   spool_->get_observer() = {
       .handle_access = [](const InodePtr&) {},
+      .poll_crash = [this] { return poll_crash(); },
       .handle_change =
           [this](const std::string& path) {
             if (!agent_ || random_.draw_bool(shape_.lost_notification_probability)) return;
@@ -50,6 +51,17 @@ void SimulatedAgent::start_process() {
   host_.set_application(*this);
 }
 
+bool SimulatedAgent::poll_crash() {
+  if (crash_handler_ && random_.draw_bool(0.4)) {
+    has_crashed_ = true;
+    world_.get_scheduler().call_after(0s, [this, handler = std::exchange(crash_handler_, {})] {
+      kill_process();
+      handler();
+    });
+  }
+  return has_crashed_;
+}
+
 void SimulatedAgent::set_link_up(bool is_up) {
   TruckLink link = host_.get_config().links.front();
   link.is_up = is_up;
@@ -66,6 +78,7 @@ void SimulatedAgent::report_link_devices() {
 }
 
 void SimulatedAgent::kill_process() {
+  has_crashed_ = false;
   agent_.reset();
   actions_.clear();
   state_disk_.kill_process();
@@ -93,14 +106,17 @@ std::string SimulatedAgent::describe_state() const {
 }
 
 void SimulatedAgent::process(TimePoint now) {
+  if (has_crashed_) return;
   while (!actions_.empty() && actions_.begin()->first <= now) {
     actions_.extract(actions_.begin()).mapped()();
+    if (has_crashed_) return;
   }
   state_disk_.process(now);
   agent_->process(now);
 }
 
 TimePoint SimulatedAgent::get_next_deadline() const {
+  if (has_crashed_) return kNever;
   return std::min({actions_.empty() ? kNever : actions_.begin()->first,
                    state_disk_.get_next_deadline(), agent_->get_next_deadline()});
 }

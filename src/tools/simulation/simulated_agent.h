@@ -24,6 +24,8 @@ class SimulatedAgent final : private Task, private Executor {
   void start_process();
   void kill_process();
   void lose_power();
+  // Kills the process between two changes of the spool, and then calls `handler`.
+  void kill_during_removal(std::function<void()> handler) { crash_handler_ = std::move(handler); }
   void set_link_up(bool is_up);
 
   [[nodiscard]] const std::string& get_name() const { return host_.get_config().name; }
@@ -39,6 +41,7 @@ class SimulatedAgent final : private Task, private Executor {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   void submit(std::function<void()> job, std::function<void()> completion) override;
+  bool poll_crash();
   void report_link_devices();
   void schedule_action(std::function<void()> action);
 
@@ -50,6 +53,8 @@ class SimulatedAgent final : private Task, private Executor {
   storage::SimulatedDisk state_disk_;
   TruckHost host_;
   std::multimap<TimePoint, std::function<void()>> actions_;  // They end with the process.
+  std::function<void()> crash_handler_;
+  bool has_crashed_ = false;
   std::unique_ptr<agent::Agent> agent_;
 };
 

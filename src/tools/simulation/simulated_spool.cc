@@ -159,6 +159,9 @@ void SimulatedSpool::lose_power() {
   files_ =
       states_before_unsynced_changes_[random_.draw_below(states_before_unsynced_changes_.size())];
   for (const auto& [path, inode] : files_) {
+    if (const std::size_t slash = path.rfind('/'); slash != std::string::npos) {
+      directories_.insert(path.substr(0, slash + 1));
+    }
     inode->writer_count = 0;
     if (is_fat_) inode->stat.inode = ++last_inode_number_;
     if (inode->content == inode->synced_content || random_.draw_bool(0.3)) continue;
@@ -184,6 +187,11 @@ void SimulatedSpool::change_entry(const std::string& old_path, const std::string
   if (inode) files_[new_path] = inode;
   if (!old_path.empty()) observer_.handle_change(old_path);
   if (inode) observer_.handle_change(new_path);
+}
+
+Expected<> SimulatedSpool::require_process() const {
+  if (observer_.poll_crash()) return make_error(ErrorCause::kIo, "the process has died");
+  return {};
 }
 
 Expected<InodePtr> SimulatedSpool::access_file(const std::string& path) {
@@ -228,17 +236,18 @@ Expected<> SimulatedSpool::remove_directory(const std::string& directory) {
   HAUL_TRY(entries);
   if (!entries->empty()) return make_error(ErrorCause::kFailed, "{} is not empty", directory);
   directories_.erase(directory);
-  states_before_unsynced_changes_.clear();
   return {};
 }
 
 Expected<> SimulatedSpool::sync_directory(const std::string& /*directory*/) {
+  HAUL_TRY(require_process());
   states_before_unsynced_changes_.clear();
   return {};
 }
 
 Expected<bool> SimulatedSpool::rename_file(const std::string& old_path, const std::string& new_path,
                                            bool may_replace) {
+  HAUL_TRY(require_process());
   const auto inode = access_file(old_path);
   HAUL_TRY(inode);
   if (files_.contains(new_path)) {
@@ -252,6 +261,7 @@ Expected<bool> SimulatedSpool::rename_file(const std::string& old_path, const st
 }
 
 Expected<> SimulatedSpool::remove_file(const std::string& path) {
+  HAUL_TRY(require_process());
   const auto inode = access_file(path);
   HAUL_TRY(inode);
   observer_.handle_agent_deletion(path, **inode);

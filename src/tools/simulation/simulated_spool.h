@@ -36,6 +36,9 @@ using InodePtr = std::shared_ptr<SpoolInode>;
 struct SpoolObserver {
   // Before each system call of the agent on that file, so that a writer can act between any two.
   std::function<void(const InodePtr& inode)> handle_access;
+  // Before each rename, removal and sync by the agent. True if its process has died, so that the
+  // rest of the running job has no effect.
+  std::function<bool()> poll_crash;
   std::function<void(const std::string& path)> handle_change;
   std::function<void(const std::string& path, const SpoolInode& inode)> handle_agent_deletion;
 };
@@ -89,6 +92,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   class Descriptor;
 
   [[nodiscard]] std::int64_t get_timestamp() const;
+  [[nodiscard]] Expected<> require_process() const;
   Expected<InodePtr> access_file(const std::string& path);
   void log_change(const SpoolInode& inode, const std::string& description);
   void start_instance(SpoolInode& inode, const std::string& path);
