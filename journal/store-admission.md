@@ -15,10 +15,15 @@ long names filled a 300 MiB disk under a quota of 1 MiB. A growing file has no s
 | No reservations | On a nearly full disk every upload starts and none finishes, so nothing can be evicted. |
 | **Check every byte; reservations only keep new uploads out** (chosen) | Two uploads that each fit, but not together, can both start if they exceed a truck's share. |
 
-The limits no longer depend on a reservation, so its expiry cannot break them, and it can be small and
+The limits no longer depend on a reservation, so its expiry cannot break them, and it can
 yield freely: it ends with the last writer, after 5 s without a byte if another upload would be
-refused, and a truck has at most 128 MiB and 1/16 of the disk. An interrupted upload no longer stays in
+refused, and a truck has at most half of what the others leave. An interrupted upload no longer stays in
 memory either.
+
+The first share was 128 MiB and 1/16 of the disk. The system test that passes eight files of 9 MB
+through a disk of 24 MiB then stopped: all eight were admitted and none finished. A truck's own uploads
+now count in full against its further ones, which harms nobody else. The same test showed that a
+journal of 16 MiB could by itself fill a small disk for good, so it is now at most a quarter of the margin.
 
 ## Records
 

@@ -4,9 +4,8 @@ namespace haul::storage {
 namespace {
 
 constexpr Duration kMaxSpaceAge = 1s;
-// One truck's reservations are at most this size, and at most this fraction of the disk.
-constexpr std::uint64_t kMaxTruckReservation = 128 * kMebibyte;
-constexpr std::uint64_t kReservationShareDivisor = 16;
+// One truck reserves at most this fraction of the free space that the others have not reserved.
+constexpr std::uint64_t kReservationShareDivisor = 2;
 // One truck's records, which eviction does not free, take at most this fraction of the disk.
 constexpr std::uint64_t kIndexShareDivisor = 4;
 
@@ -43,10 +42,11 @@ Expected<> Admission::check_opening(const StoredRecord& stored, const SpaceClaim
   if (copy.is_absent()) expected_size = std::max(expected_size, estimate_index_bytes(key));
   const std::uint64_t held_size = copy.get_stored_size() + claim.unsynced_bytes;
   if (expected_size <= held_size) return {};
+  const SpaceClaim truck_claim = get_truck_claim(key.truck);
+  const std::uint64_t own_bytes = truck_claim.expected_bytes - claim.expected_bytes;
   HAUL_TRY(check_space(key, expected_size - held_size,
-                       total_claim_.reserved_bytes - claim.reserved_bytes));
-  return check_quota(key, expected_size - held_size,
-                     get_truck_claim(key.truck).reserved_bytes - claim.reserved_bytes);
+                       own_bytes + total_claim_.reserved_bytes - truck_claim.reserved_bytes));
+  return check_quota(key, expected_size - held_size, own_bytes);
 }
 
 Expected<> Admission::check_append(const upload::VersionKey& key, std::uint64_t byte_count) const {
@@ -57,7 +57,7 @@ Expected<> Admission::check_append(const upload::VersionKey& key, std::uint64_t 
 Expected<> Admission::check_space(const upload::VersionKey& key, std::uint64_t byte_count,
                                   std::uint64_t reserved_bytes) const {
   reserved_bytes += total_claim_.unsynced_bytes + index_.get_merge_bytes() +
-                    std::min(config_.minimum_free_bytes, space_.capacity_bytes / 20);
+                    get_free_space_margin(config_, space_);
   if (byte_count <= space_.free_bytes && reserved_bytes <= space_.free_bytes - byte_count)
     return {};
   return make_error(ErrorCause::kNoSpace,
@@ -83,19 +83,23 @@ SpaceClaim Admission::get_truck_claim(const std::string& truck) const {
   return entry == truck_claims_.end() ? SpaceClaim() : entry->second;
 }
 
-void Admission::update_claim(const std::string& truck, SpaceClaim& claim, SpaceClaim requested) {
-  if (claim.unsynced_bytes == requested.unsynced_bytes &&
-      claim.reserved_bytes == requested.reserved_bytes) {
-    return;
-  }
+void Admission::update_claim(const std::string& truck, SpaceClaim& claim,
+                             std::uint64_t unsynced_bytes, std::uint64_t expected_bytes) {
+  if (claim.unsynced_bytes == unsynced_bytes && claim.expected_bytes == expected_bytes) return;
   SpaceClaim& truck_claim = truck_claims_[truck];
-  const std::uint64_t share =
-      std::min(kMaxTruckReservation, space_.capacity_bytes / kReservationShareDivisor);
-  const std::uint64_t other_bytes = truck_claim.reserved_bytes - claim.reserved_bytes;
-  requested.reserved_bytes =
-      std::min(requested.reserved_bytes, share - std::min(share, other_bytes));
+  const auto subtract_to_zero = [](std::uint64_t left, std::uint64_t right) {
+    return left - std::min(left, right);
+  };
+  const std::uint64_t share = subtract_to_zero(space_.free_bytes, total_claim_.reserved_bytes -
+                                                                      truck_claim.reserved_bytes) /
+                              kReservationShareDivisor;
+  const SpaceClaim requested{
+      unsynced_bytes, expected_bytes,
+      std::min(expected_bytes,
+               subtract_to_zero(share, truck_claim.reserved_bytes - claim.reserved_bytes))};
   for (SpaceClaim* sum : {&total_claim_, &truck_claim}) {
     sum->unsynced_bytes += requested.unsynced_bytes - claim.unsynced_bytes;
+    sum->expected_bytes += requested.expected_bytes - claim.expected_bytes;
     sum->reserved_bytes += requested.reserved_bytes - claim.reserved_bytes;
   }
   claim = requested;

@@ -1,7 +1,7 @@
 // Divides the disk's space among trucks.
 //
 // Every received byte is checked against the free space and the quota, so both hold whatever was
-// reserved. A reservation covers the next increment of an upload that is receiving bytes. It only
+// reserved. A reservation covers the next bytes of an upload that is receiving some. It only
 // keeps new uploads out, so that those in progress can finish on a nearly full disk.
 #pragma once
 
@@ -13,8 +13,13 @@ namespace haul::storage {
 // The space that one upload, one truck or all trucks use beyond their stored bytes.
 struct SpaceClaim {
   std::uint64_t unsynced_bytes = 0;
-  std::uint64_t reserved_bytes = 0;
+  std::uint64_t expected_bytes = 0;  // These count against the same truck.
+  std::uint64_t reserved_bytes = 0;  // The part of them that counts against other trucks too.
 };
+
+inline std::uint64_t get_free_space_margin(const StoreConfig& config, const DiskSpace& space) {
+  return std::min(config.minimum_free_bytes, space.capacity_bytes / 20);
+}
 
 class Admission {
  public:
@@ -30,9 +35,9 @@ class Admission {
   // Checks that `byte_count` more bytes fit, without regard to reservations.
   [[nodiscard]] Expected<> check_append(const upload::VersionKey& key,
                                         std::uint64_t byte_count) const;
-  // Changes `claim` to `requested`, with a reservation of at most what remains of the truck's
-  // share.
-  void update_claim(const std::string& truck, SpaceClaim& claim, SpaceClaim requested);
+  // Reserves as much of `expected_bytes` as the truck's share allows.
+  void update_claim(const std::string& truck, SpaceClaim& claim, std::uint64_t unsynced_bytes,
+                    std::uint64_t expected_bytes);
 
   void set_space(DiskSpace space);
   [[nodiscard]] bool is_space_current() const;

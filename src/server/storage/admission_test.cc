@@ -78,8 +78,9 @@ TEST_F(AdmissionTest, OneTruckCannotReserveTheDisk) {
     append_range(open_writer(file), file, 0, 1);
   }
   run_for(1s);
-  EXPECT_EQ(get_store().get_statistics().reserved_bytes, 1'000'000U);
-  EXPECT_TRUE(upload_file(make_test_file("file", 12'000'000, 1, "other")).is_completed);
+  EXPECT_EQ(get_store().get_statistics().active_upload_count, 15U);  // Only those that can finish.
+  EXPECT_LE(get_store().get_statistics().reserved_bytes, 8'000'000U);
+  EXPECT_TRUE(upload_file(make_test_file("file", 7'000'000, 1, "other")).is_completed);
 }
 
 TEST_F(AdmissionTest, TheQuotaHoldsAfterReservationsExpireUnderOpenWriters) {

@@ -9,6 +9,8 @@
 namespace haul::storage {
 namespace {
 
+constexpr std::uint64_t kMinJournalBytes = 256 * kKibibyte;
+
 // Owns the parts, routes each call to one of them, and selects each upload's next step.
 class DiskStore final : public Store {
  public:
@@ -21,13 +23,11 @@ class DiskStore final : public Store {
         jobs_(disk, now),
         index_(jobs_, file_system_, errors_, config_, std::move(recovered)) {}
 
-  Expected<> load() {
+  Expected<> load(DiskSpace space) {
     HAUL_TRY(records_.load());
     HAUL_TRY(metadata_.load());
     HAUL_TRY(data_log_.load());
-    const Expected<DiskSpace> space = file_system_.get_space();
-    HAUL_TRY(space);
-    admission_.set_space(*space);
+    admission_.set_space(space);
     scrubber_.start(start_time_);
     return {};
   }
@@ -246,8 +246,15 @@ Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& di
   HAUL_TRY(migrate_directory(disk.get_file_system(), config));
   Expected<RecoveredIndex> recovered = recover_index(disk.get_file_system(), config, random);
   HAUL_TRY(recovered);
-  auto store = std::make_unique<DiskStore>(config, disk, std::move(*recovered), now, unix_seconds);
-  HAUL_TRY(store->load());
+  const Expected<DiskSpace> space = disk.get_file_system().get_space();
+  HAUL_TRY(space);
+  // Two journals and a table must fit in the space that the admission keeps free.
+  StoreConfig sized_config = config;
+  sized_config.journal_bytes = std::min(
+      config.journal_bytes, std::max(get_free_space_margin(config, *space) / 4, kMinJournalBytes));
+  auto store =
+      std::make_unique<DiskStore>(sized_config, disk, std::move(*recovered), now, unix_seconds);
+  HAUL_TRY(store->load(*space));
   return store;
 }
 

@@ -10,6 +10,13 @@ constexpr std::size_t kMaxActiveUploadCount = 1'000'000;
 constexpr Duration kYieldIdleTime = 5s;
 constexpr Duration kMinYieldInterval = 1s;
 
+// An exported version usually completes again without its bytes.
+std::uint64_t get_expected_size(const ActiveUpload& upload, const Writer& writer) {
+  const ExportRecord* object = upload.stored.record.state.find_object();
+  if (object != nullptr && !object->is_partial) return 0;
+  return std::min(writer.state.expected_size, upload.get_seal_size());
+}
+
 }  // namespace
 
 class WriterTable::Handle final : public CopyWriter {
@@ -82,8 +89,8 @@ void WriterTable::admit_writer(const std::shared_ptr<Writer>& writer, bool is_sp
     return fail_writer(writer,
                        {ErrorCause::kRemoved, describe_upload(upload.get_key()) + " was removed"});
   }
-  const Expected<> admitted = parts_.admission.check_opening(
-      upload.stored, upload.claim, std::min(writer->state.expected_size, upload.get_seal_size()));
+  const Expected<> admitted = parts_.admission.check_opening(upload.stored, upload.claim,
+                                                             get_expected_size(upload, *writer));
   if (admitted && (is_space_measured || parts_.admission.is_space_current())) {
     return start_writer(writer);
   }
@@ -101,7 +108,7 @@ void WriterTable::start_writer(const std::shared_ptr<Writer>& writer) {
   writer->phase = Writer::Phase::kOpen;
   upload.writers.push_back(writer);
   ++writer_count_;
-  upload.expected_size = std::max(upload.expected_size, writer->state.expected_size);
+  upload.expected_size = std::max(upload.expected_size, get_expected_size(upload, *writer));
   upload.writer_state = upload.writer_state ? merge_states(*upload.writer_state, writer->state)
                                             : std::move(writer->state);
   upload.activity_time = parts_.jobs.get_time();
@@ -264,9 +271,8 @@ void WriterTable::update_claim(ActiveUpload& upload) {
   if (!upload.writers.empty() && !upload.has_yielded_reservation) {
     final_size = std::min(upload.expected_size, upload.get_seal_size());
   }
-  parts_.admission.update_claim(upload.get_key().truck, upload.claim,
-                                {.unsynced_bytes = held_size - stored_size,
-                                 .reserved_bytes = std::max(final_size, held_size) - held_size});
+  parts_.admission.update_claim(upload.get_key().truck, upload.claim, held_size - stored_size,
+                                std::max(final_size, held_size) - held_size);
 }
 
 void WriterTable::yield_reservations(Duration min_idle_time) {
