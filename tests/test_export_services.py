@@ -65,6 +65,14 @@ def test_repeats_a_failed_request_and_not_the_object(testbed, stub):
     assert stub.received_bytes // (5 * 2**20) == 12
 
 
+def test_waits_for_a_completion_beyond_the_deadline_of_other_requests(testbed, stub):
+    stub.get_delay_s = lambda request: (
+        35 if request.method == "POST" and "uploadId" in request.query else 0)
+    tier = IngestTier(testbed, make_config(stub))
+    export_files(tier, SIZES)
+    assert stub.request_counts["POST"] == 2
+
+
 @pytest.mark.parametrize("status, code, exit_code", [
     (403, "InvalidObjectState", 1), (403, "AccessDenied", 1), (404, "NoSuchBucket", 1),
     (503, "SlowDown", 75)])

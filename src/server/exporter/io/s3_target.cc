@@ -242,7 +242,7 @@ class S3Target final : public Target {
 
  private:
   template <typename Value, typename Parser>
-  void send_request(S3Request request, Callback<Value> callback, Parser parser) {
+  void send_request(S3Request&& request, Callback<Value> callback, Parser parser) {
     client_.send_request(
         std::move(request),
         [callback = std::move(callback), parser = std::move(parser)](
