@@ -117,6 +117,7 @@ NodeStatus Node::get_status(TimePoint now) const {
       .buffered_bytes = components.writers.get_buffered_bytes(),
       .is_auditing = components.may_lack_copies(std::max(now, components.context.now)),
       .unready_cause = components.find_unready_cause(),
+      .repair_failure = components.repairs.describe_failure(),
       .counters = components.context.counters};
   components.health.describe_health(status);
   status.counters.sent_frame_count = components.context.links.get_sent_frame_count();

@@ -64,6 +64,7 @@ struct NodeStatus {
   // It may lack copies that pending_repair_count does not include yet.
   bool is_auditing = false;
   std::string unready_cause;  // Empty if it answers uploads and queries.
+  std::string repair_failure;
   NodeCounters counters;
   std::uint64_t unreachable_server_count = 0;
   // Of the cluster's partitions, those with two or three replicas that this server cannot reach.

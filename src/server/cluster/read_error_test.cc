@@ -52,6 +52,15 @@ TEST_F(ReadErrorTest, RepairsAPrefixAndTheUploadCompletes) {
   EXPECT_TRUE(is_content(cluster_.read_local_copy(0, file_), file_));
 }
 
+TEST_F(ReadErrorTest, RepairsAPrefixWhoseWriterStaysOpen) {
+  cluster_.append_range(cluster_.open_writer(0, file_), file_, 0, 300'000);
+  cluster_.run_for(3s);
+  ASSERT_TRUE(cluster_.get_disk(1).flip_bit("data-"));
+  EXPECT_FALSE(cluster_.read_local_copy(1, file_));
+  cluster_.run_for(10s);
+  EXPECT_TRUE(is_prefix(cluster_.read_local_copy(1, file_), file_, 300'000));
+}
+
 TEST_F(ReadErrorTest, ReportsTheCopyAsDamagedUntilAnotherReplicaAnswers) {
   upload_to_all_replicas();
   cluster_.isolate_servers({0});

@@ -89,6 +89,12 @@ std::size_t RepairQueue::get_pending_count() const {
       std::ranges::count_if(repairs_, [](const auto& entry) { return !entry.second.is_counted; }));
 }
 
+std::string RepairQueue::describe_failure() const {
+  const auto failing = std::ranges::find_if(
+      repairs_, [](const auto& entry) { return !entry.second.failure.empty(); });
+  return failing == repairs_.end() ? "" : failing->second.failure;
+}
+
 bool RepairQueue::has_room_for_page() const { return repairs_.size() < kMaxPendingCount / 2; }
 
 bool RepairQueue::has_pending_handoff_repair() const {
@@ -142,6 +148,7 @@ void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) 
 void RepairQueue::handle_failure(Position repair, const Error& error) {
   Repair& state = repair->second;
   state.attempt.reset();
+  if (state.retry_count >= kPersistentErrorRetryCount) state.failure = error.message;
   notify_callbacks(repair, make_unexpected(error));
   // Whoever still waits repeats the request. A requested size may not have been synced anywhere.
   state.is_urgent = false;

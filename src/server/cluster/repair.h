@@ -33,6 +33,8 @@ class RepairQueue {
 
   // Without those that are counted as unrepairable, and are only retried.
   [[nodiscard]] std::size_t get_pending_count() const;
+  // Why one of the repairs keeps failing; empty if none does.
+  [[nodiscard]] std::string describe_failure() const;
   [[nodiscard]] bool has_room_for_page() const;
   // True if a repair that the audit found in a partition of the running handoff is pending.
   [[nodiscard]] bool has_pending_handoff_repair() const;
@@ -49,6 +51,7 @@ class RepairQueue {
     bool has_new_request = false;  // Since the running step began.
     bool is_counted = false;       // As unrepairable.
     std::uint32_t retry_count = 0;
+    std::string failure;  // Of the last attempt, once several have failed.
     TimePoint due_time;
     std::shared_ptr<RepairAttempt> attempt;
     std::vector<Callback<>> callbacks;

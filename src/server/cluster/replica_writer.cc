@@ -9,6 +9,7 @@ using storage::UploadRecord;
 
 // Smaller releases are reported with the next commit.
 constexpr std::uint64_t kMinReportedRelease = 256 * kKibibyte;
+constexpr Duration kIdleWriterTime = 5s;
 
 // The object counts only if a read that follows the commit of `attempt_state` shows that its own
 // attempt is uncovered. Otherwise a `remove` that missed the new attempt may yet delete it.
@@ -139,6 +140,7 @@ void ReplicaWriter::append_chunk(std::uint64_t offset, WriteChunk chunk) {
   }
   if (!writer_) open_copy_writer();
   appended_size_ = offset + chunk.data.size();
+  append_time_ = context_.now;
   unreleased_bytes_ += chunk.data.size();
   services_.buffered_bytes += chunk.data.size();
   writer_->append_data(offset, std::move(chunk.data), chunk.base_state);
@@ -269,6 +271,11 @@ void ReplicaWriter::seal_version() {
 
 void ReplicaWriter::mark_changed() {
   if (!std::exchange(is_changed_, true)) services_.changed_writers.push_back(weak_from_this());
+}
+
+bool ReplicaWriter::is_receiving() const {
+  return !record_.copy.is_damaged() &&
+         (unreleased_bytes_ > 0 || context_.now - append_time_ < kIdleWriterTime);
 }
 
 std::uint64_t ReplicaWriter::get_accepted_size() const {

@@ -29,6 +29,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   // For each of changed_writers. Returns true if it was the last status.
   bool send_status();
 
+  // Its intact copy has just been given bytes, or has some that are not written yet.
+  [[nodiscard]] bool is_receiving() const;
   [[nodiscard]] const VersionKey& get_key() const { return record_.key; }
   [[nodiscard]] std::pair<ServerId, OperationId> get_subscriber() const {
     return {entry_server_, operation_id_};
@@ -77,6 +79,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   bool is_writer_opening_ = false;
   std::uint64_t appended_size_ = 0;
   std::uint64_t unreleased_bytes_ = 0;
+  TimePoint append_time_ = context_.now;
 
   std::optional<WriteSeal> seal_;
   Step sealing_ = Step::kIdle;

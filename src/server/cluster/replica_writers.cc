@@ -40,6 +40,12 @@ bool ReplicaWriters::has_subscription(ServerId entry_server) const {
   return position != writers_.end() && position->first.first == entry_server;
 }
 
+bool ReplicaWriters::is_being_written(const VersionKey& key) const {
+  const auto entry = writers_by_key_.find(key);
+  return entry != writers_by_key_.end() &&
+         std::ranges::any_of(entry->second, &ReplicaWriter::is_receiving);
+}
+
 void ReplicaWriters::send_statuses() {
   for (const std::weak_ptr<ReplicaWriter>& changed : std::exchange(services_.changed_writers, {})) {
     const std::shared_ptr<ReplicaWriter> writer = changed.lock();

@@ -18,9 +18,7 @@ class ReplicaWriters {
   void send_statuses();
 
   [[nodiscard]] bool has_subscription(ServerId entry_server) const;
-  [[nodiscard]] bool is_being_written(const VersionKey& key) const {
-    return writers_by_key_.contains(key);
-  }
+  [[nodiscard]] bool is_being_written(const VersionKey& key) const;
   [[nodiscard]] std::uint64_t get_buffered_bytes() const { return services_.buffered_bytes; }
 
  private:

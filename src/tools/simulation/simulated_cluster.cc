@@ -262,7 +262,8 @@ std::string SimulatedCluster::describe_state() const {
           ", map_version={} finished_epoch={} stale_partitions={} pending_repairs={} "
           "is_auditing={} {} {}",
           status.map_version, node->get_report().finished_epoch, status.stale_partition_count,
-          status.pending_repair_count, status.is_auditing, status.unready_cause,
+          status.pending_repair_count, status.is_auditing,
+          status.unready_cause + status.repair_failure,
           hosts_[server_indexes_.at(cluster::compute_server_id(server.name))]
               .server.get_store()
               ->get_statistics()

@@ -93,6 +93,8 @@ void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& 
 
 ServiceStatus Service::get_status() const {
   ServiceStatus status{node_->get_status(runtime::read_clock()), node_->get_placement()};
+  if (!status.node.repair_failure.empty())
+    status.warnings.push_back("repair: " + status.node.repair_failure);
   if (transport_) status.dropped_frame_count = transport_->get_dropped_frame_count();
   if (etcd_agent_) {
     EtcdStatus etcd = etcd_agent_->get_status();
