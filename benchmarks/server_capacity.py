@@ -24,6 +24,7 @@ from harness.processes import Event, Process  # noqa: E402
 from harness.testbed import Testbed, get_default_binary  # noqa: E402
 
 KEEPALIVE_SETTLING_S = 5  # A connection sends frequent keepalives after its last data.
+OVERLOAD_METRICS = "handshakes_total|repaired_bytes|discarded|_drop|for_memory"
 PRODUCTION_FILE_S = 16  # The time that each truck of the mix takes for one file.
 
 
@@ -66,6 +67,7 @@ def measure_production(bench: Bench) -> Event:
             "--duration", bench.get_load_duration() + 4, *bench.options.load_arguments.split(),
             prefix=f"10.{64 + index}.0.0/16"))
     result = describe_throughput(*bench.measure_interval(loads, "committed_bytes"))
+    result["server"] = bench.sum_metrics(OVERLOAD_METRICS)
     check_loads(loads)
     return {"offered_gbit_per_s": offered_mbit / 1000, **result}
 
@@ -165,6 +167,7 @@ def measure_storm(bench: Bench) -> Event:
     storm_rate, _, cpu = bench.measure_interval([uploads], "committed_bytes")
     return {"quiet_gbit_per_s": quiet_rate * 8e-9, "storm_gbit_per_s": storm_rate * 8e-9, **cpu,
             "resident_mb": read_kilobytes(f"/proc/{bench.servers[0].pid}/status", "VmRSS") / 1000,
+            "server": bench.sum_metrics("refused_joins|fallbacks|_drop"),
             "connect_s": load.wait_for_event("connected")["connect_s"],
             **select_fields(load, "live_connection_count", "accepted_join_count",
                             "refused_join_count", "unanswered_join_count", "forged_join_count",
@@ -246,6 +249,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--server-binary", type=Path, default=get_default_binary())
     parser.add_argument("--capabilities", default=read_packaged_capabilities(),
                         help="of the servers (default: %(default)s, as packaged)")
+    parser.add_argument("--network", choices=("packet", "udp"), default="packet")
     parser.add_argument("--replicated", action="store_true", help="run a cluster of three servers")
     parser.add_argument("--rtt-ms", type=int, help="default: 55 for production, and else 0")
     parser.add_argument("--memory-mib", type=int, default=256, help="the limit under overload")

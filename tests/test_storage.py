@@ -262,3 +262,18 @@ def test_slow_connections_that_fill_the_receive_memory_do_not_stop_another_truck
     wait_until(lambda: re.search(r'connections_reset_for_memory"} \d{3}',
                                  fetch_url(f"http://{address}/metrics")[1]), "exhausted memory")
     assert tier.start_send([write_file(testbed, "clip", 5_000_000)[0]]).wait(15) == 0
+
+
+def test_commits_that_a_wiped_disk_lost_are_logged_and_counted(testbed):
+    tier = IngestTier(testbed, "", is_slow=True)
+    server = tier.servers[0]
+    path, sha256 = write_file(testbed, "file", 5_000_000)
+    client = tier.start_send([path])
+    client.wait_for_event("committed")
+    tier.kill()
+    shutil.rmtree(server.data_directory)
+    tier.start()
+    assert client.wait() == 0
+    assert server.fetch_sha256("file") == sha256
+    assert "although its truck was told" in server.process.read_stderr()
+    assert tier.sum_metric("lost_commits_total") > 0

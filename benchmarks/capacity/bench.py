@@ -17,6 +17,7 @@ from harness.processes import Event, Process
 from harness.testbed import REPOSITORY_ROOT, Testbed, get_default_binary
 
 SERVER_HOST = "10.2.0.2"
+TRUCK_PREFIX = "10.64.0.0/12"
 SERVER_PORTS = (4450, 4460, 4470)
 SERVER_ADDRESS = f"{SERVER_HOST}:{SERVER_PORTS[0]}"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
@@ -58,6 +59,9 @@ class Bench:
                 namespace.run_command("sh", "-c", f"echo {format_mask(cpus)} > {path}")
             namespace.set_sysctls({"net.mptcp.checksum_enabled": 1})
             namespace.run_ip("mptcp limits set subflows 8")
+        if options.network == "udp":
+            self.client.run_ip(f"route add local {TRUCK_PREFIX} dev lo")
+            self.server.run_ip(f"route add {TRUCK_PREFIX} via 10.2.0.1")
         if options.moderation_us:
             self.moderate_interrupts()
         self.servers: list[Process] = []
@@ -101,6 +105,7 @@ class Bench:
             process = self.start_on(
                 True, "serve", *limits, options.server_binary, "serve",
                 "--listen", member["listen"], "--admin-listen", f"{SERVER_HOST}:{port + 1}",
+                "--network", options.network, "--metrics-listen", f"127.0.0.1:{port + 3}",
                 "--data-dir", self.testbed.make_path("data"),
                 "--credentials", self.testbed.get_credentials("server", member["name"]),
                 "--threads", options.threads or max(options.cores // len(self.ports), 1),
@@ -112,6 +117,7 @@ class Bench:
         """Returns when all connections are open."""
         load = self.start_on(
             False, "load", get_default_binary(), "load", "--json",
+            "--network", self.options.network,
             "--server", ",".join(f"{SERVER_HOST}:{port}" for port in self.ports),
             "--source-prefix", prefix, "--ca-dir", self.testbed.authority_directory,
             "--threads", thread_count or self.options.load_threads, "--file-rate", 0,
@@ -151,6 +157,15 @@ class Bench:
             {"packets_in": server_link[1], "packets_out": server_link[9],
              "link_drops": sum(link[3] + link[11] for link in links),
              "context_switches": sum(fields[2] for fields in server_threads.values())})
+
+    def sum_metrics(self, pattern: str) -> dict[str, int]:
+        """The servers' metrics whose names match `pattern`, unless they are zero."""
+        text = self.server.run_command("curl", "--silent", "--noproxy", "*", *(
+            f"http://127.0.0.1:{port + 3}/metrics" for port in self.ports))
+        sums: collections.Counter[str] = collections.Counter()
+        for name, value in re.findall(rf"^haul_(\S*(?:{pattern})\S*) (\S+)$", text, re.MULTILINE):
+            sums[name.replace('"', "")] += round(float(value))
+        return dict(+sums)
 
     def get_busy_seconds(self, start: CpuSample, end: CpuSample) -> float:
         return (end.time_s - start.time_s) * len(self.server_cpus) - (end.idle_s - start.idle_s)

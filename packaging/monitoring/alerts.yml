@@ -31,6 +31,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has disk errors or damaged copies."
+      - alert: HaulCommitsLost
+        expr: increase(haul_lost_commits_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks bytes that trucks were told are committed."
       - alert: HaulUploadsRefused
         expr: rate(haul_refused_uploads_total[5m]) > 0
         for: 10m

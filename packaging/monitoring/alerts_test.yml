@@ -85,9 +85,10 @@ tests:
       - {series: 'haul_cluster_pending_repairs{instance="good"}', values: 1x12}
       - {series: 'haul_cluster_repaired_bytes_total{instance="bad"}', values: 1x12}
       - {series: 'haul_cluster_repaired_bytes_total{instance="good"}', values: 1+1x12}
+      - {series: 'haul_lost_commits_total{instance="bad"}', values: 0+1x12}
       - {series: 'haul_cluster_unrepairable_total{instance="bad"}', values: 0+1x12}
       - {series: 'haul_cluster_etcd_reachable{instance="bad"}', values: 0x12}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 1h
-        exp_samples: [{labels: '{instance="bad"}', value: 18}]
+        exp_samples: [{labels: '{instance="bad"}', value: 19}]

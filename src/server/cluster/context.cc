@@ -1,5 +1,7 @@
 #include "server/cluster/context.h"
 
+#include <spdlog/spdlog.h>
+
 namespace haul::cluster {
 namespace {
 
@@ -141,6 +143,15 @@ void Context::visit_operations(const std::function<void(Operation&)>& visitor) c
   for (const OperationId id : ids) {
     if (Operation* operation = find_operation(id)) visitor(*operation);
   }
+}
+
+void Context::record_lost_commit(const upload::VersionKey& key, std::uint64_t reported_offset,
+                                 std::uint64_t resume_offset) {
+  ++counters.lost_upload_count;
+  if (now < next_loss_log_time) return;
+  next_loss_log_time = now + 1s;
+  spdlog::error("{} resumes at offset {}, although its truck was told that {} bytes are committed",
+                storage::describe_upload(key), resume_offset, reported_offset);
 }
 
 Error Context::make_unavailable_error(std::string_view cause) {

@@ -115,6 +115,8 @@ class Context {
 
   // Counts the failure and describes it.
   Error make_unavailable_error(std::string_view cause);
+  void record_lost_commit(const upload::VersionKey& key, std::uint64_t reported_offset,
+                          std::uint64_t resume_offset);
   // Set while no upload, reservation or query may be answered, whatever the replicas say.
   [[nodiscard]] std::optional<Error> find_suspension() const;
 
@@ -135,6 +137,7 @@ class Context {
   std::set<ServerId> rebuilding_peers;
   std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.
   NodeCounters counters;
+  TimePoint next_loss_log_time;
 
  private:
   friend class Operation;

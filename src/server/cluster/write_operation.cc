@@ -214,7 +214,9 @@ void WriteOperation::report_open(const WriteStatus* commit) {
       .seal = quorum_.get_highest(&WriteStatus::seal),
       .generation = quorum_.get_highest(&WriteStatus::removal_count) + 1};
   if (!reply.resume_state && !reply.seal && stream_.seal) reply.seal = stream_.seal->seal;
-  context_.counters.lost_upload_count += committed_offset_ < known_committed_offset_ ? 1 : 0;
+  if (committed_offset_ < known_committed_offset_) {
+    context_.record_lost_commit(stream_.open.key, known_committed_offset_, committed_offset_);
+  }
   if (committed_offset_ < stream_.window.get_start()) {
     stream_.window.restart_at(committed_offset_);
     stream_.batch_end = committed_offset_;
