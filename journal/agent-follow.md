@@ -38,3 +38,9 @@ A 200 MiB log that gains a line every 3 s used to leave a partial version each t
 only grew would read 200 MiB every 3 s. The agent proves it at the first change and whenever the hashed length has
 doubled, and once more before the Seal. A file that has grown is sealed only when every byte is committed, because an
 append after the Seal costs the whole upload again.
+
+## Found by the simulation
+
+Two logs appeared under one name within 130 ms, and the first took the higher ordinal: a record was created when the first
+inspection ended, and jobs end in any order. A volatile record now holds the position from the observation on. An
+inspection also opens only the observed file, since a late one could open its successor.

@@ -11,11 +11,12 @@ struct InspectionJob {
   std::shared_ptr<SpoolFileSystem> file_system;
   std::shared_ptr<SpoolFile> file;
   std::array<std::string, 2> paths;
+  FileStat observed_stat;
   InspectionOptions options;
   bool detects_writers = true;
 
   Expected<std::pair<std::shared_ptr<SpoolFile>, Inspection>> operator()() {
-    if (!file) HAUL_TRY(file_system->open_file(paths[0]).map([&](auto opened) { file = opened; }));
+    if (!file) HAUL_TRY(open_file());
     Inspection inspection;
     // Before the stat, which then includes the writes of a program that has just closed the file.
     if (options.probes_writers) probe_writers(inspection);
@@ -31,6 +32,20 @@ struct InspectionJob {
       if (!result) inspection.removal_error = result.error();
     }
     return std::pair(std::move(file), std::move(inspection));
+  }
+
+  Expected<> open_file() {
+    for (const std::string& path : paths) {
+      if (path.empty()) break;
+      const auto opened = file_system->open_file(path);
+      const auto stat =
+          opened.and_then([](const auto& candidate) { return candidate->read_stat(); });
+      if (!stat && stat.error().cause != ErrorCause::kNotFound) HAUL_TRY(stat);
+      if (!stat || !is_same_file(*stat, observed_stat)) continue;
+      file = *opened;
+      return {};
+    }
+    return make_error(ErrorCause::kNotFound, "{} was renamed or replaced", paths[0]);
   }
 
   void probe_writers(Inspection& inspection) const {
@@ -66,18 +81,22 @@ FileMonitor::FileMonitor(SpoolContext& context, upload::BlockingExecutor executo
 void FileMonitor::inspect_file(InspectionOptions options, Handler handler) {
   is_inspecting_ = true;
   const AgentConfig& config = context_.config;
-  jobs_.submit_job(
-      InspectionJob{
-          config.file_system, file_, {path_, other_path_}, options, config.spool.detects_writers},
-      [this, handler = std::move(handler), start_time = context_.now](auto result) {
-        is_inspecting_ = false;
-        if (!result) return handler(make_unexpected(result.error()));
-        if (!std::exchange(file_, std::move(result->first))) {
-          inspection_.version.write_close_count = result->second.version.write_close_count;
-        }
-        apply_inspection(std::move(result->second), start_time);
-        handler({});
-      });
+  jobs_.submit_job(InspectionJob{config.file_system,
+                                 file_,
+                                 {path_, other_path_},
+                                 get_stat(),
+                                 options,
+                                 config.spool.detects_writers},
+                   [this, handler = std::move(handler), start_time = context_.now](auto result) {
+                     is_inspecting_ = false;
+                     if (!result) return handler(make_unexpected(result.error()));
+                     if (!std::exchange(file_, std::move(result->first))) {
+                       inspection_.version.write_close_count =
+                           result->second.version.write_close_count;
+                     }
+                     apply_inspection(std::move(result->second), start_time);
+                     handler({});
+                   });
 }
 
 void FileMonitor::add_path(const std::string& path) {

@@ -31,7 +31,8 @@ class FileMonitor {
   FileMonitor(SpoolContext& context, upload::BlockingExecutor executor, const std::string& path,
               const QueuedFile& file);
 
-  // The first call opens the file. Precondition: !is_inspecting().
+  // The first call opens the file, and fails with ErrorCause::kNotFound if no known path leads to
+  // the observed one. Precondition: !is_inspecting().
   void inspect_file(InspectionOptions options, Handler handler);
   // The file was seen at `path`, which is used once its present path no longer leads to it.
   void add_path(const std::string& path);

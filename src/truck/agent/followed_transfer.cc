@@ -21,10 +21,29 @@ bool has_common_prefix(Bytes left, Bytes right) {
 FollowedTransfer::FollowedTransfer(SpoolContext& context, TransferObserver& observer,
                                    const std::string& path, const QueuedFile& file,
                                    const bool& has_scanned_spool)
-    : Transfer(context, observer, path, file),
-      has_scanned_spool_(has_scanned_spool),
-      first_path_(path),
-      start_time_(context.now) {}
+    : Transfer(context, observer, path, file), has_scanned_spool_(has_scanned_spool) {
+  start_identification();
+}
+
+void FollowedTransfer::start_identification() {
+  first_path_ = get_path();
+  start_time_ = context_.now;
+  provisional_number_ = context_.instances.create_record(first_path_);
+  context_.store.set_volatile(*provisional_number_, true);
+  context_.instances.claim_record(*provisional_number_, [] {});
+}
+
+void FollowedTransfer::erase_provisional_record() {
+  if (provisional_number_) context_.instances.erase_record(*std::exchange(provisional_number_, {}));
+}
+
+// The observation of its new path may be on its way.
+void FollowedTransfer::handle_missing_file() {
+  if (context_.now - start_time_ < kDefaultSettleTime)
+    return schedule_inspection(context_.now + kFollowInterval);
+  observer_.request_scan();
+  Transfer::handle_missing_file();
+}
 
 void FollowedTransfer::handle_observation(const std::string& path,
                                           const std::optional<FileStat>& stat) {
@@ -89,9 +108,12 @@ void FollowedTransfer::identify_file() {
   }
   file_.is_original = true;
   if (has_record()) {
+    erase_provisional_record();
     file_.rule = &context_.config.spool.rules.find_rule(get_record().name);
   } else if (file_.rule->follows) {
-    create_record(first_path_);
+    context_.instances.release_record(provisional_number_.value());
+    context_.store.set_volatile(*provisional_number_, false);
+    initialize_record(*std::exchange(provisional_number_, {}));
   } else {
     return finish({FileState::kSettling, file_.modification_time + file_.settle_time});
   }
@@ -135,12 +157,14 @@ void FollowedTransfer::handle_rewrite() {
   max_size_ = 0;
   // Otherwise a rotated file may merely have reused the inode number or the path of the record.
   const bool is_same_instance = is_copy_ || has_confirmed_content();
-  if (is_rotated() && is_same_instance) return restart_version();
+  if ((is_rotated() && is_same_instance) ||
+      (!is_rotated() && context_.instances.has_successor(get_record().number))) {
+    return restart_version();
+  }
   leave_record_to_copy(get_record().number);
   release_record();
-  first_path_ = get_path();
   file_.is_original = false;
-  start_time_ = context_.now;
+  start_identification();
 }
 
 bool FollowedTransfer::has_head(const FileRecord& record) const {

@@ -13,6 +13,7 @@ class FollowedTransfer final : public Transfer {
   // still in the spool has been observed.
   FollowedTransfer(SpoolContext& context, TransferObserver& observer, const std::string& path,
                    const QueuedFile& file, const bool& has_scanned_spool);
+  ~FollowedTransfer() override { erase_provisional_record(); }
 
   void handle_observation(const std::string& path, const std::optional<FileStat>& stat) override;
   [[nodiscard]] bool is_idle() const override;
@@ -31,9 +32,12 @@ class FollowedTransfer final : public Transfer {
   [[nodiscard]] TimePoint get_finish_time() const override;
   [[nodiscard]] upload::Rank get_rank() const override { return upload::Rank::kLive; }
   void handle_rewrite() override;
+  void handle_missing_file() override;
   void handle_refusal(const Error& error) override { retry_time_ = report_failure(error); }
 
   [[nodiscard]] bool is_rotated() const;
+  void start_identification();
+  void erase_provisional_record();
   void identify_file();
   // Claims the record of the log that this file is a copy of. Returns false while that is
   // undecided.
@@ -47,6 +51,9 @@ class FollowedTransfer final : public Transfer {
   const bool& has_scanned_spool_;
   std::string first_path_;
   TimePoint start_time_;
+  // A volatile record. Inspections end in any order, so it holds the file's position under its name
+  // from the observation until the file is identified.
+  std::optional<std::uint64_t> provisional_number_;
   bool is_copy_ = false;
   std::uint64_t max_size_ = 0;  // Under the present record.
   std::optional<Rewrite> rewrite_;

@@ -43,13 +43,16 @@ InstanceTable::InstanceTable(StateStore& store) : store_(store) {
   }
 }
 
-std::uint64_t InstanceTable::create_record(const std::string& path,
-                                           const FileStat& persistent_stat) {
+std::uint64_t InstanceTable::create_record(const std::string& path) {
   const std::uint64_t number = next_number_++;
   FileRecord& record = store_.edit_record(number);
-  record = {.number = number, .name = path, .path = path, .stat = persistent_stat};
+  record = {.number = number, .name = path, .path = path};
   add_to_indexes(record);
   return number;
+}
+
+bool InstanceTable::has_successor(std::uint64_t number) const {
+  return *numbers_by_name_.at(get_record(number).name).rbegin() > number;
 }
 
 void InstanceTable::erase_record(std::uint64_t number) {

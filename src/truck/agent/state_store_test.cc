@@ -87,8 +87,8 @@ TEST_F(StateStoreTest, BecomesUnwritableAfterRepeatedFailuresAndRecovers) {
 
 TEST_F(StateStoreTest, InstancesOfANameKeepTheirOrderWhenOneLosesItsOrdinal) {
   InstanceTable instances(*store_);
-  const std::uint64_t first = instances.create_record("log", {});
-  const std::uint64_t second = instances.create_record("log", {});
+  const std::uint64_t first = instances.create_record("log");
+  const std::uint64_t second = instances.create_record("log");
   EXPECT_FALSE(instances.get_ordinal(second).is_assigned());
   instances.set_epoch(1);
   const upload::Ordinal old_ordinal = instances.get_ordinal(second);
@@ -103,7 +103,7 @@ TEST_F(StateStoreTest, InstancesOfANameKeepTheirOrderWhenOneLosesItsOrdinal) {
 
 TEST_F(StateStoreTest, AnotherEpochIsRequestedBeforeTheCounterOverflows) {
   InstanceTable instances(*store_);
-  const std::uint64_t number = instances.create_record("log", {});
+  const std::uint64_t number = instances.create_record("log");
   instances.set_epoch(1);
   for (std::uint64_t count = 0; count < upload::Ordinal::kMaxCounter; ++count) {
     ASSERT_EQ(instances.should_reserve_epoch(), count > upload::Ordinal::kMaxCounter / 2);

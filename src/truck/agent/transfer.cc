@@ -111,7 +111,8 @@ bool Transfer::admit_file() {
     finish({FileState::kSettling, get_finish_time()});
   } else if (!has_record()) {
     const std::optional<std::uint64_t> number = find_record();
-    number ? claim_record(*number) : create_record(get_path());
+    number ? claim_record(*number)
+           : initialize_record(context_.instances.create_record(get_path()));
   }
   return !outcome_ && (source_ || is_finished());
 }
@@ -119,8 +120,8 @@ bool Transfer::admit_file() {
 void Transfer::handle_inspection(const Expected<>& result) {
   request_update();
   if (!result) {
-    const bool is_gone = was_removed_ || result.error().cause == ErrorCause::kNotFound;
-    return is_gone ? forget_file() : fail(result.error());
+    if (result.error().cause == ErrorCause::kNotFound) return handle_missing_file();
+    return was_removed_ ? forget_file() : fail(result.error());
   }
   const Inspection& inspection = monitor_.get_inspection();
   if (was_removed_ && phase_ == Phase::kSaved && inspection.is_closed &&
@@ -167,14 +168,15 @@ std::optional<std::uint64_t> Transfer::find_record() const {
   return context_.instances.find_record(get_path(), file_.stat);
 }
 
-void Transfer::create_record(const std::string& name) {
+void Transfer::initialize_record(std::uint64_t number) {
   InstanceTable& instances = context_.instances;
-  claim_record(instances.create_record(
-      name, make_persistent_stat(file_.stat, monitor_.get_file()->get_traits())));
-  for (const std::uint64_t number : instances.list_unclaimed_predecessors(get_record().number)) {
+  context_.store.edit_record(number).stat =
+      make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
+  claim_record(number);
+  for (const std::uint64_t earlier : instances.list_unclaimed_predecessors(number)) {
     // The file has replaced that one. Only a scan can tell whether a followed file has moved.
-    const FileRecord& record = instances.get_record(number);
-    if (!record.is_followed && record.path == get_path()) context_.remover.retire_record(number);
+    const FileRecord& record = instances.get_record(earlier);
+    if (!record.is_followed && record.path == get_path()) context_.remover.retire_record(earlier);
   }
 }
 

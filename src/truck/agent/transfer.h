@@ -65,6 +65,8 @@ class Transfer {
   [[nodiscard]] virtual upload::Rank get_rank() const;
   // The file no longer has the bytes that were sent under its id.
   virtual void handle_rewrite();
+  // The file could not be opened at any known path.
+  virtual void handle_missing_file() { forget_file(); }
   virtual void handle_refusal(const Error& error) { fail(error); }
 
   [[nodiscard]] const FileRecord& get_record() const {
@@ -73,7 +75,8 @@ class Transfer {
   [[nodiscard]] bool has_record() const { return record_number_.has_value(); }
   [[nodiscard]] bool has_confirmed_content() const { return source_ && source_->is_ready(); }
   [[nodiscard]] std::optional<std::uint64_t> find_record() const;
-  void create_record(const std::string& name);
+  // The record is new, and the file is open.
+  void initialize_record(std::uint64_t number);
   void claim_record(std::uint64_t number);
   void release_record();
   // Continues under a new id.

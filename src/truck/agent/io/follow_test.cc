@@ -104,6 +104,18 @@ TEST_F(FollowTest, DeletedLogIsSavedToItsEnd) {
   expect_versions({"one two", "next"});
 }
 
+TEST_F(FollowTest, QuickRotationsKeepTheirOrder) {
+  start_agent();
+  run_agent(1s);
+  std::vector<std::string> versions;
+  for (int index = 1; index < 10; ++index) {
+    spool_.write_file("engine.log", versions.emplace_back(std::to_string(index)));
+    run_agent(4ms);  // The file is observed, but not yet open.
+    rename(path_, get_path(index));
+  }
+  expect_versions(versions);
+}
+
 struct RotationCase {
   bool copies = false;
   bool is_offline = false;
