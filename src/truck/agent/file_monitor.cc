@@ -20,12 +20,13 @@ struct InspectionJob {
     Inspection inspection;
     // Before the stat, which then includes the writes of a program that has just closed the file.
     if (options.probes_writers) probe_writers(inspection);
-    HAUL_TRY(read_version(*file).map([&](FileVersion version) { inspection.version = version; }));
+    // Likewise, so that a truncation after the stat always contradicts the head.
     if (options.reads_head) {
-      inspection.head.resize(std::min(kHeadSize, inspection.version.stat.size));
+      inspection.head.resize(kHeadSize);
       HAUL_TRY(
           file->read(0, inspection.head).map([&](auto size) { inspection.head.resize(size); }));
     }
+    HAUL_TRY(read_version(*file).map([&](FileVersion version) { inspection.version = version; }));
     HAUL_TRY(find_path(inspection));
     if (options.checks_removal && inspection.path) {
       const Expected<> result = file_system->prepare_discard(get_directory(*inspection.path));

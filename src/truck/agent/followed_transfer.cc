@@ -93,7 +93,7 @@ bool FollowedTransfer::admit_file() {
   rewrite_.reset();
   update_head();
   max_size_ = std::max(max_size_, file_.stat.size);
-  return has_record();
+  return has_record() && (file_.stat.size == 0 || !get_record().head.empty());
 }
 
 void FollowedTransfer::identify_file() {
