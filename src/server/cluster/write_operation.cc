@@ -215,7 +215,7 @@ void WriteOperation::report_open(const WriteStatus* commit) {
       .generation = quorum_.get_highest(&WriteStatus::removal_count) + 1};
   if (!reply.resume_state && !reply.seal && stream_.seal) reply.seal = stream_.seal->seal;
   if (committed_offset_ < known_committed_offset_) {
-    context_.record_lost_commit(stream_.open.key, known_committed_offset_, committed_offset_);
+    context_.record_lost_commit(stream_.opening.key, known_committed_offset_, committed_offset_);
   }
   if (committed_offset_ < stream_.window.get_start()) {
     stream_.window.restart_at(committed_offset_);
