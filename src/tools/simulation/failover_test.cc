@@ -27,7 +27,6 @@ class FailoverTest : public ScenarioTest {
 TEST_F(FailoverTest, LongPathDeliversAfter3Point5RoundTripsFromTheStart) {
   get_path(1).rtt = 700ms;
   scenario_.workload.upload_bytes = 600'000;
-  scenario_.checks_delivery_gap = true;
   for (const Scope scope : {Scope::kAll, Scope::kSynAck, Scope::kData}) {
     for (const Duration outage_time : {200ms, 600ms, 1000ms}) {
       get_path(1).middleboxes = {{StripOptionsConfig{scope}}};

@@ -4,15 +4,11 @@
 #include <map>
 #include <vector>
 
-#include "tools/simulation/scenario.h"
+#include "tools/simulation/path_condition.h"
 #include "tools/simulation/world.h"
 #include "upload/client/client.h"
 
 namespace haul::simulation {
-
-// Whether an upload must succeed over `path` alone while it is up: it has little loss, an RTT under
-// 1 s and only middleboxes that plain TCP survives unharmed.
-bool is_reliable_path(const emulator::PathConfig& path, const emulator::Workload& workload);
 
 // Knows the scenario, and of the run only what the truck's user and the server's application see.
 class ProgressMonitor {
@@ -33,33 +29,38 @@ class ProgressMonitor {
 
   // The longest time between two deliveries of new bytes to the server's application.
   [[nodiscard]] Duration get_longest_gap() const { return longest_gap_; }
+  // The first gap that P2 does not allow. It does not end the run, whose time is still of interest.
+  [[nodiscard]] const std::optional<std::string>& get_gap_violation() const {
+    return gap_violation_;
+  }
   // Totals over all files.
   [[nodiscard]] std::uint64_t get_delivered_bytes() const;
   [[nodiscard]] std::uint64_t get_committed_bytes() const;
 
  private:
-  struct Interruption {
-    TimePoint begin;
-    TimePoint end;
-  };
-  using Interruptions = std::vector<Interruption>;
-  struct ReliablePath {
-    Duration connect_time;
-    Interruptions interruptions;
+  struct MonitoredPath {
+    std::string name;
+    PathCondition condition;
+    // The end of the handshakes of the path's last connection before the present gap, or of its
+    // first one in that gap.
+    TimePoint handshake_end_time{};
+    TimePoint connect_time = TimePoint::min();
   };
 
-  // Whether both hosts and one reliable path worked from `begin` until now.
-  [[nodiscard]] bool has_worked_since(TimePoint begin,
-                                      Duration max_connect_time = Duration::max()) const;
+  void sample_paths();
+  void handle_client_packet(std::size_t path_index, Bytes packet);
+  [[nodiscard]] bool have_hosts_worked_since(TimePoint begin) const;
+  void check_gap();
   void check_failure(const SeededFile& file, const upload::UploadEvent& event);
 
   World& world_;
-  bool checks_delivery_gap_;
-  Duration sufficient_time_;  // For the whole upload over any reliable path.
-  Interruptions host_interruptions_;
-  std::vector<ReliablePath> reliable_paths_;
+  Duration sufficient_time_;  // For the whole upload over any fast path.
+  emulator::OutageSchedule host_outages_;
+  std::vector<MonitoredPath> paths_;
+  std::optional<std::string> gap_violation_;
   bool is_active_ = false;
-  TimePoint start_time_;
+  TimePoint gap_begin_;  // The start, or the last delivery.
+  std::uint64_t upload_bytes_;
   TimePoint last_commit_time_;
   std::optional<TimePoint> last_delivery_time_;
   Duration longest_gap_{};

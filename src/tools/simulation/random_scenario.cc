@@ -16,7 +16,6 @@ class ScenarioGenerator {
   explicit ScenarioGenerator(std::uint64_t seed) : random_(SeededRandom(seed).draw_u64()) {
     scenario_.workload = {.name = "random", .seed = seed, .timeout = 900s};
     scenario_.checks_every_commit = true;
-    scenario_.checks_delivery_gap = true;
   }
 
   Scenario generate() {
@@ -37,12 +36,15 @@ class ScenarioGenerator {
     rewrites_data_ = random_.draw_bool(0.35);
     for (PathConfig& path : workload.paths) add_path_faults(path);
     while (random_.draw_bool(0.4)) add_fault();
+    for (PathConfig& path : workload.paths) add_carrier(path);
     return std::move(scenario_);
   }
 
  private:
   std::uint64_t draw_upload_size() {
     if (random_.draw_bool(0.08)) return draw_choice(random_, {0, 1, 1400, 16384, 262144, 262145});
+    if (random_.draw_bool(0.03))
+      return static_cast<std::uint64_t>(draw_log_uniform(random_, 3e6, 3e7));
     return static_cast<std::uint64_t>(draw_log_uniform(random_, 1e5, 3e6));
   }
 
@@ -92,12 +94,34 @@ class ScenarioGenerator {
     }
     while (path.middleboxes.size() < 4 && random_.draw_bool(0.45)) {
       const bool rewrites = rewrites_data_ && random_.draw_bool(0.5);
-      if (rewrites) scenario_.checks_delivery_gap = false;
       MiddleboxConfig middlebox{rewrites ? draw_rewriting_behavior() : draw_behavior()};
       if (random_.draw_bool(0.2)) middlebox.from = draw_time();
       if (random_.draw_bool(0.1)) middlebox.skipped_packet_count = random_.draw_below(50);
       if (random_.draw_bool(0.1)) middlebox.until = draw_end(middlebox.from);
       path.middleboxes.push_back(std::move(middlebox));
+    }
+  }
+
+  // A varying rate with handovers, a proxy or a captive portal.
+  void add_carrier(PathConfig& path) {
+    if (path.uplink.rate_steps.empty() && random_.draw_bool(0.15)) {
+      for (Duration time{}; time < 2 * horizon_; time += draw_log_uniform(random_, 400ms, 2500ms)) {
+        path.uplink.rate_steps.push_back(
+            {time, path.uplink.rate_mbit * draw_log_uniform(random_, 0.1, 3.0)});
+        if (random_.draw_bool(0.2))
+          path.outages.push_back({time, time + draw_log_uniform(random_, 40ms, 1400ms)});
+      }
+    }
+    if (random_.draw_bool(0.05)) {
+      TerminatingProxyConfig proxy{draw_choice(random_, {100'000U, 1'000'000U, 8'000'000U}),
+                                   random_.draw_bool(0.5)};
+      if (random_.draw_bool(0.5)) proxy.rate_mbit = draw_log_uniform(random_, 0.02, 2.0);
+      path.middleboxes.push_back({proxy});
+    } else if (random_.draw_bool(0.03)) {
+      using enum CaptivePortalConfig::Mode;
+      const CaptivePortalConfig portal{draw_choice(random_, {kSilent, kClose, kHttp, kTls})};
+      const Duration begin = random_.draw_bool(0.7) ? Duration{} : draw_time();
+      path.middleboxes.insert(path.middleboxes.begin(), {portal, begin, draw_end(begin)});
     }
   }
 

@@ -68,6 +68,12 @@ std::string describe_behavior(const Config& config) {
     add("options", select_name(config.options, {"first", "last"}));
   } else if constexpr (std::is_same_v<Config, RewritePayloadConfig>) {
     add("mode", select_name(config.mode, {"flip", "swap_words"}));
+  } else if constexpr (std::is_same_v<Config, CaptivePortalConfig>) {
+    add("mode", select_name(config.mode, {"silent", "close", "http", "tls"}));
+  } else if constexpr (std::is_same_v<Config, TerminatingProxyConfig>) {
+    add("buffer_bytes", config.buffer_size);
+    add("sack", config.offers_sack);
+    if (config.rate_mbit) add("rate_mbit", float(*config.rate_mbit));
   } else if constexpr (std::is_same_v<Config, NatConfig>) {
     if (config.idle_timeout) add("idle_timeout_s", to_seconds(*config.idle_timeout));
     for (const Duration time : config.rebind_times) add("rebind_at_s", to_seconds(time));

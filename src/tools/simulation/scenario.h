@@ -47,8 +47,6 @@ struct Scenario {
   mptcp::JoinPolicy join_policy;
   // Checks each commit against the synced state of the disk (P4), which is slow for large files.
   bool checks_every_commit = false;
-  // Checks that delivery goes on while a path works (P2). See is_reliable_path().
-  bool checks_delivery_gap = false;
 };
 
 std::string describe_fault(const Fault& fault, const emulator::Workload& workload);

@@ -104,6 +104,8 @@ UploadResult UploadSimulation::run() {
   collect_result();
   if (world_.get_violations().empty()) read_back_files();
   result_.violations = world_.get_violations();
+  if (const auto& violation = monitor_.get_gap_violation())
+    result_.violations.push_back(*violation);
   return result_;
 }
 
