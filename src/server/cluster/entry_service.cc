@@ -37,12 +37,26 @@ void EntryService::handle_request(ingest::IngestRequest request) {
 
 void EntryService::start_reservation(ingest::WriterId writer_id,
                                      const ingest::ReserveRequest& request) {
-  reserve_ordinal(context_, request, [this, writer_id](const Expected<upload::Ordinal>& ordinal) {
-    if (ordinal) return session_sink_({writer_id, ingest::ReservedReply{*ordinal}});
-    const bool should_reopen =
-        ordinal.error().cause == ErrorCause::kUnavailable && !context_.find_suspension();
-    session_sink_({writer_id, ingest::FailedReply{ordinal.error(), should_reopen}});
-  });
+  const upload::VersionKey key{request.truck, request.name, request.upload_id};
+  reserve_ordinal(
+      context_, request, [this, writer_id, key](const Expected<upload::Ordinal>& ordinal) {
+        if (ordinal) return report_reservation(writer_id, key, *ordinal);
+        const bool should_reopen =
+            ordinal.error().cause == ErrorCause::kUnavailable && !context_.find_suspension();
+        session_sink_({writer_id, ingest::FailedReply{ordinal.error(), should_reopen}});
+      });
+}
+
+void EntryService::report_reservation(ingest::WriterId writer_id, const upload::VersionKey& key,
+                                      upload::Ordinal ordinal) {
+  if (key.name.empty() || ordinal == kFirstReservedOrdinal) {
+    return session_sink_({writer_id, ingest::ReservedReply{ordinal, !key.name.empty()}});
+  }
+  context_.store.find_record(
+      key, context_.defer_callback([=, this](const Expected<storage::UploadRecord>& record) {
+        const std::uint64_t size = record ? record->copy.get_stored_size() : 0;
+        session_sink_({writer_id, ingest::ReservedReply{ordinal, false, size}});
+      }));
 }
 
 void EntryService::open_writer(ingest::WriterId writer_id, ingest::OpenRequest request) {

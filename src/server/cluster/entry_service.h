@@ -16,6 +16,8 @@ class EntryService {
 
  private:
   void start_reservation(ingest::WriterId writer_id, const ingest::ReserveRequest& request);
+  void report_reservation(ingest::WriterId writer_id, const upload::VersionKey& key,
+                          upload::Ordinal ordinal);
   void open_writer(ingest::WriterId writer_id, ingest::OpenRequest request);
 
   Context& context_;

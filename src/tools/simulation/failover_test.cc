@@ -37,13 +37,14 @@ TEST_F(FailoverTest, LongPathDeliversAfter3Point5RoundTripsFromTheStart) {
   }
 }
 
-TEST_F(FailoverTest, LongPathThatJoinsCostsOneHandshakeAndNoTakeover) {
+TEST_F(FailoverTest, LongPathThatJoinsCostsOneHandshakeAndFewCopies) {
   get_path(1).rtt = 700ms;
   scenario_.workload.upload_bytes = 4'000'000;
   run_without_pause();
   EXPECT_EQ(result_.client_counters.opened_connection_count, 2U) << summary_;
-  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
-  EXPECT_EQ(result_.client_counters.payload_bytes, 4'000'000U) << summary_;
+  EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
+  // Until the join has succeeded, the path's own connection carries ranges, which may be copied.
+  EXPECT_LT(result_.client_counters.payload_bytes, 4'040'000U) << summary_;
 }
 
 TEST_F(FailoverTest, ShortPathThatLosesTheRaceCostsNoHandshake) {
@@ -58,7 +59,7 @@ TEST_F(FailoverTest, ServerThatAnswersEverySynLateGetsNoSecondHandshake) {
   EXPECT_EQ(result_.client_counters.opened_connection_count, 1U) << summary_;
 }
 
-TEST_F(FailoverTest, StandbyTakesOverFromAPathTooSlowToCompleteARecord) {
+TEST_F(FailoverTest, LongPlainPathContinuesWhenTheOtherCollapses) {
   set_link(0, 4, 200ms, 30ms);
   set_link(1, 2, 700ms, 30ms);
   add_middlebox(1, StripOptionsConfig{});
@@ -66,7 +67,7 @@ TEST_F(FailoverTest, StandbyTakesOverFromAPathTooSlowToCompleteARecord) {
   EXPECT_LT(measure_longest_gap(3'000'000), 2) << summary_;
 }
 
-TEST_F(FailoverTest, OneRecordFromASlowPathDoesNotWithdrawTheChallenger) {
+TEST_F(FailoverTest, LongPlainPathContinuesWhenAQueuedPathCollapses) {
   set_link(0, 4, 200ms, 100ms);
   set_link(1, 2, 700ms, 30ms);
   add_middlebox(1, StripOptionsConfig{});
@@ -74,7 +75,7 @@ TEST_F(FailoverTest, OneRecordFromASlowPathDoesNotWithdrawTheChallenger) {
   EXPECT_LT(measure_longest_gap(2'000'000), 2) << summary_;
 }
 
-TEST_F(FailoverTest, DuplicateKeepsSendingWhileTheActiveConnectionIsSuspect) {
+TEST_F(FailoverTest, LongPlainPathContinuesWhenAFastPlainPathCollapses) {
   set_link(0, 8, 20ms, 30ms);
   set_link(1, 4, 700ms, 30ms);
   add_middlebox_to_every_path(StripOptionsConfig{});
@@ -83,7 +84,7 @@ TEST_F(FailoverTest, DuplicateKeepsSendingWhileTheActiveConnectionIsSuspect) {
 }
 
 // Behind `block_after_hole`, each loss leaves a long flight that another connection overtakes.
-TEST_F(FailoverTest, ConnectionThatSendsSavedBytesIsChallenged) {
+TEST_F(FailoverTest, PlainConnectionThatBlocksAfterEachLossIsOvertaken) {
   set_link(0, 8, 20ms, 100ms);
   set_link(1, 2, 700ms, 100ms);
   add_middlebox_to_every_path(StripOptionsConfig{});
@@ -92,7 +93,7 @@ TEST_F(FailoverTest, ConnectionThatSendsSavedBytesIsChallenged) {
   EXPECT_LT(measure_longest_gap(2'000'000), 1.2) << summary_;
 }
 
-TEST_F(FailoverTest, StandbyIsOpenedWhileTheActiveConnectionIsUnhealthy) {
+TEST_F(FailoverTest, MultipathConnectionThatBlocksAfterEachLossIsOvertaken) {
   set_link(0, 2, 50ms, 100ms);
   set_link(1, 4, 700ms, 30ms);
   get_path(0).loss = 0.05;
@@ -101,12 +102,12 @@ TEST_F(FailoverTest, StandbyIsOpenedWhileTheActiveConnectionIsUnhealthy) {
   EXPECT_LT(measure_longest_gap(2'000'000), 1.1) << summary_;
 }
 
-TEST_F(FailoverTest, StandbyOnAPathThatHasJoinedDoesNotTakeOver) {
+TEST_F(FailoverTest, LongPathDeliversWhileTheOtherHasAnMtuBlackHole) {
   set_link(0, 8, 200ms, 30ms);
   set_link(1, 4, 700ms, 100ms);
   get_path(0).mtu = 1400;
   EXPECT_LT(measure_longest_gap(1'000'000), 2) << summary_;
-  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
+  EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
 }
 
 TEST_F(FailoverTest, DataThatAProxyOnACollapsedLinkAcknowledgedIsCopied) {
@@ -132,7 +133,7 @@ TEST_F(FailoverTest, CopyWhoseMappingIsLostIsRepeatedWhileItsFirstPathIsSilent) 
     get_path(0).outages = {{time}};
     scenario_.workload.upload_bytes = 400'000;
     run_without_pause();
-    EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
+    EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
   }
 }
 
@@ -149,7 +150,7 @@ TEST_F(FailoverTest, SurvivorDropsMergedSegments) {
   }
 }
 
-TEST_F(FailoverTest, DuplicateThatSendsSavedBytesDoesNotPreventANewConnection) {
+TEST_F(FailoverTest, MergingPlainPathContinuesWhenMultipathFails) {
   set_link(0, 8.43, 105240us, 81540us);
   set_link(1, 8.65, 23120us, 100ms);
   add_middlebox(0, MergeConfig{.hold = 10ms, .mtu = 1500});

@@ -42,7 +42,7 @@ TEST_F(PathFaultTest, EitherPathFailsInEitherDirection) {
       get_path(index).outages = {{.begin = 1s, .directions = directions}};
       get_path(1 - index).outages.clear();
       run_without_pause();
-      EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
+      EXPECT_EQ(result_.server_counters.authenticated_session_count, 1U) << summary_;
     }
   }
 }
@@ -93,17 +93,17 @@ TEST_F(PathFaultTest, OnlyPathReturnsWithANewAddress) {
   EXPECT_LE(to_seconds(result_.longest_delivery_gap), 47) << summary_;
 }
 
-TEST_F(PathFaultTest, IdleStandbyPathBehindA30SecondNatTimeoutTakesOver) {
+TEST_F(PathFaultTest, PlainPathBehindA30SecondNatTimeoutOutlivesTheOther) {
   add_middlebox_to_every_path(StripOptionsConfig{});
   add_middlebox(1, NatConfig{30s});
   get_path(0).uplink.rate_mbit = 0.6;
   get_path(1).uplink.rate_mbit = 0.4;
   get_path(0).outages = {{70s}};
-  scenario_.workload.upload_bytes = 5'500'000;
+  scenario_.workload.upload_bytes = 9'000'000;
   scenario_.checks_every_commit = false;
   run_without_pause();
   EXPECT_GT(result_.elapsed_time, 70s);
-  EXPECT_GE(result_.client_counters.server_change_count, 1U) << summary_;
+  EXPECT_GT(result_.client_counters.payload_bytes, scenario_.workload.upload_bytes) << summary_;
 }
 
 TEST_F(PathFaultTest, ThreeSecondQueueClosesNoWorkingPath) {
@@ -113,14 +113,14 @@ TEST_F(PathFaultTest, ThreeSecondQueueClosesNoWorkingPath) {
   scenario_.workload.upload_bytes = 4'000'000;
   run_to_completion();
   EXPECT_EQ(result_.server_transport_counters[Counter::kJoinsAccepted], 1U) << summary_;
-  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
+  EXPECT_EQ(result_.server_counters.authenticated_session_count, 1U) << summary_;
 }
 
 TEST_F(PathFaultTest, RttSpikeOnTheOnlyPathKeepsItsConnection) {
   scenario_.workload.paths.pop_back();
   get_path(0).rtt_steps = {{1s, 8s}, {3s, 50ms}};
   run_to_completion();
-  EXPECT_EQ(result_.client_counters.server_change_count, 0U) << summary_;
+  EXPECT_EQ(result_.server_counters.authenticated_session_count, 1U) << summary_;
 }
 
 TEST_F(PathFaultTest, FirstThreeSynsAreLostAndTheUploadStillBecomesMultipath) {
@@ -141,11 +141,11 @@ TEST_F(PathFaultTest, ResumeOvertakesTheDelayedSegmentsOfAHalfOpenConnection) {
   EXPECT_GT(result_.elapsed_time, 4200ms);
 }
 
-TEST_F(PathFaultTest, TakeoverOvertakesTheDelayedSegmentsOfAPlainTcpConnection) {
+TEST_F(PathFaultTest, ACopyOvertakesTheDelayedSegmentsOfAPlainTcpConnection) {
   add_middlebox_to_every_path(StripOptionsConfig{});
   get_path(0).rtt_steps = {{1s, 6s}};
   run_without_pause();
-  EXPECT_GE(result_.client_counters.server_change_count, 1U) << summary_;
+  EXPECT_GT(result_.client_counters.payload_bytes, scenario_.workload.upload_bytes) << summary_;
 }
 
 TEST_F(PathFaultTest, TotalOutageOf59SecondsIsSurvived) {

@@ -190,6 +190,10 @@ Failure Handshake::describe_failure() const {
   const int reason = ERR_GET_REASON(ERR_peek_last_error());
   const std::string reason_text = take_openssl_error();
   const long verification = SSL_get_verify_result(connection_.get());
+  if (verification == X509_V_ERR_INVALID_PURPOSE && !options_.is_server) {
+    return {FailureKind::kHandshake,
+            "the peer's certificate is not a haul server's; a captive portal may be in the way"};
+  }
   if (verification == X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY) {
     return {FailureKind::kCertificate,
             fmt::format("the peer's certificate was issued by a CA that is not in {}",

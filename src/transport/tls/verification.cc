@@ -37,7 +37,12 @@ int check_verified_chain(X509_STORE_CTX* store, const PeerPolicy& policy) {
 int verify_certificate(X509_STORE_CTX* store, void* policy) {
   // OpenSSL's own time checks cannot express WallTime::is_lower_bound.
   X509_STORE_CTX_set_flags(store, X509_V_FLAG_NO_CHECK_TIME);
-  if (X509_verify_cert(store) != 1) return 0;
+  if (X509_verify_cert(store) != 1) {
+    if (!read_identity(*X509_STORE_CTX_get0_cert(store))) {
+      X509_STORE_CTX_set_error(store, X509_V_ERR_INVALID_PURPOSE);
+    }
+    return 0;
+  }
   const int result = check_verified_chain(store, *static_cast<const PeerPolicy*>(policy));
   X509_STORE_CTX_set_error(store, result);
   return result == X509_V_OK ? 1 : 0;

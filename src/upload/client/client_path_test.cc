@@ -84,7 +84,7 @@ TEST_F(ClientPathTest, KeepsTheConnectionThroughAShortInterruption) {
   network_->add_outage(0, {4s, 4300ms});
   enqueue_file("file", 4'000'000);
   expect_all_saved();
-  EXPECT_EQ(get_counters().opened_connection_count, 2U);
+  EXPECT_EQ(servers_[0].server->get_counters().authenticated_session_count, 2U);
 }
 
 TEST_F(ClientPathTest, AddsTheRatesOfSubflowsAndPlainConnections) {

@@ -47,7 +47,7 @@ TEST_F(ClientTest, TheReservationOfAnOrdinalCostsOneRoundTrip) {
   enqueue_file("second", 1000);
   expect_all_saved();
   EXPECT_LT(get_time() - first_time, 1100ms);
-  EXPECT_EQ(events_.back().ordinal, Ordinal{2});
+  EXPECT_EQ(events_.back().ordinal, Ordinal{1});
 }
 
 TEST_F(ClientTest, PipelinesMoreFilesThanOneConnectionMayHaveOpen) {
@@ -65,6 +65,19 @@ TEST_F(ClientTest, SendsAtMostTheSpeculativePrefixOfASavedFile) {
   expect_all_saved();
   EXPECT_EQ(find_events(EventKind::kOpened).back().committed_offset, 1'000'000U);
   EXPECT_LE(client_->get_status().counters.payload_bytes, 1'000'000 + kMaxSpeculativeSize);
+}
+
+TEST_F(ClientTest, ANewAttemptResumesOneRoundTripAfterItsOpen) {
+  start_hosts({make_path(4, 500ms)});
+  const UploadId id = enqueue_file("file", 20'000'000);
+  run_until(5s);
+  client_->cancel_upload(id);
+  run_until(10s);
+  const Buffer& bytes = servers_[0].ingest->contents.begin()->second.bytes;
+  const std::size_t stored_size = bytes.size();
+  ASSERT_GT(stored_size, kMaxSpeculativeSize);
+  enqueue_file("file", 20'000'000);
+  EXPECT_TRUE(run_until(10'900ms, [&] { return bytes.size() > stored_size; }));
 }
 
 TEST_F(ClientTest, ResumesAfterAServerRestart) {

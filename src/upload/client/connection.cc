@@ -10,6 +10,8 @@ using Kind = ConnectionFailure::Kind;
 using mptcp::PathState;
 
 constexpr Duration kStripedBacklogTime = 20ms;
+// Two round trips of a long subflow, which the transport needs to end all subflows together.
+constexpr Duration kSingleBacklogTime = 1500ms;
 constexpr double kMinStripedBacklog = 3 * kKibibyte;
 constexpr Duration kMaxRtt = 1s;  // Of a path that counts as working.
 
@@ -117,7 +119,7 @@ void Connection::check_tls_failure() {
     // Before the server has authenticated, the peer may be a captive portal.
     fail(is_authenticated() ? Kind::kServer : Kind::kTransport,
          {ErrorCause::kPermissionDenied, failure->message});
-  } else if (failure->kind == tls::FailureKind::kTruncated) {
+  } else if (failure->kind == tls::FailureKind::kTruncated || !is_authenticated()) {
     check_stream_failure();
     fail(Kind::kTransport, {ErrorCause::kUnavailable, failure->message});
   } else {
@@ -166,8 +168,16 @@ std::uint32_t compute_striped_backlog(const mptcp::StreamStatus& status) {
 }
 
 void Connection::limit_backlog(bool is_striped) {
-  stream_->set_backlog_limit(is_striped ? std::optional(compute_striped_backlog(status_))
-                                        : std::nullopt);
+  const std::uint64_t striped_limit = compute_striped_backlog(status_);
+  // The bandwidth is a guess until as many bytes have arrived.
+  const std::uint64_t single_limit =
+      std::min<std::uint64_t>({striped_limit * (kSingleBacklogTime / kStripedBacklogTime),
+                               progress_.received_offset, UINT32_MAX});
+  stream_->set_backlog_limit(is_striped ? striped_limit : std::max(striped_limit, single_limit));
+}
+
+void Connection::set_obstructed(TimePoint now, bool is_obstructed) {
+  obstruction_time_ = is_obstructed && !is_blocked() ? std::min(obstruction_time_, now) : kNever;
 }
 
 void Connection::set_interface_policy(mptcp::InterfacePolicy policy) {
@@ -219,7 +229,8 @@ bool Connection::is_handshake_queued() const {
 }
 
 TimePoint Connection::get_stall_time() const {
-  const TimePoint wait_time = std::min({advance_time_, answer_time_, path_time_});
+  const TimePoint wait_time =
+      std::min({advance_time_, answer_time_, path_time_, obstruction_time_});
   return wait_time == kNever ? kNever : wait_time + kStallTimeout + rtt_;
 }
 

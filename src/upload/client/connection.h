@@ -50,6 +50,8 @@ class Connection {
   void send_range(TimePoint now, const Data& data, Bytes payload);
   // TCP cannot take bytes back, so it gets few in advance if another connection could send them.
   void limit_backlog(bool is_striped);
+  // A connection that must first send many bytes that the server no longer needs becomes stalled.
+  void set_obstructed(TimePoint now, bool is_obstructed);
   [[nodiscard]] bool has_room() const { return !failure_ && tls_.get_write_capacity() > 0; }
 
   void set_interface_policy(mptcp::InterfacePolicy policy);
@@ -73,6 +75,7 @@ class Connection {
   [[nodiscard]] bool is_connecting() const { return handshake_step_count_ == 0; }
   [[nodiscard]] bool is_authenticated() const { return tls_.is_established(); }
   [[nodiscard]] bool is_welcomed() const { return welcome_time_ != kNever; }
+  [[nodiscard]] bool is_obstructed() const { return obstruction_time_ != kNever; }
   [[nodiscard]] bool is_blocked() const { return progress_.is_blocked; }
   [[nodiscard]] bool has_unconfirmed_bytes() const { return advance_time_ != kNever; }
   // The peer has acknowledged the handshake without finishing it, as an overloaded server does.
@@ -112,9 +115,10 @@ class Connection {
   TimePoint message_time_ = TimePoint::min();
   TimePoint welcome_time_ = kNever;
   // Since when it has waited for each of these, or kNever.
-  TimePoint advance_time_ = kNever;  // A confirmation of more bytes.
-  TimePoint answer_time_ = kNever;   // Any message.
-  TimePoint path_time_ = kNever;     // A working path.
+  TimePoint advance_time_ = kNever;      // A confirmation of more bytes.
+  TimePoint answer_time_ = kNever;       // Any message.
+  TimePoint path_time_ = kNever;         // A working path.
+  TimePoint obstruction_time_ = kNever;  // The end of its obsolete bytes.
   std::int64_t welcome_unix_seconds_ = 0;
   int handshake_step_count_ = 0;
   bool is_draining_ = false;

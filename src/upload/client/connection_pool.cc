@@ -52,6 +52,11 @@ std::vector<ReceivedMessage> ConnectionPool::receive_messages(TimePoint now) {
     const auto* preferred = std::get_if<PreferredServers>(&message.body);
     if (preferred == nullptr) return false;
     servers_.set_preferred_servers(*preferred);
+    for (std::size_t index = std::min(preferred->addresses.size(), preferred->aliases.size());
+         index-- > 0;) {
+      context_.endpoint.set_server_aliases(preferred->addresses[index],
+                                           preferred->aliases[index].addresses);
+    }
     if (preferred->should_redirect) start_move(now, MoveCause::kRedirected);
     deadline_ = now;
     return true;
@@ -72,6 +77,7 @@ void ConnectionPool::start_move(TimePoint now, MoveCause cause) {
 void ConnectionPool::supervise_connections(TimePoint now, bool is_busy) {
   // An idle pool has no tick, so each of its rare events is a reason to look.
   if (std::exchange(is_busy_, is_busy) && is_busy && now < deadline_) return;
+  context_.server_count = std::min(servers_.get_server_count(), kMaxAttemptCount);
   for (const auto& attempt : attempts_) attempt->supervise_connections(now, is_busy);
   remove_failed_servers(now);
   select_current_server(now);
@@ -103,8 +109,17 @@ void ConnectionPool::remove_failed_servers(TimePoint now) {
 void ConnectionPool::select_current_server(TimePoint now) {
   if (move_time_ <= now - ServerConnections::kQueuedHandshakeTimeout)
     move_cause_ = MoveCause::kNone;
-  const auto is_answering = [now](const auto& attempt) { return attempt->is_answering(now); };
-  const bool is_moving = move_cause_ != MoveCause::kNone && !attempts_.empty();
+  if (attempts_.empty()) return;
+  // Under overload, leaving a handshake for one that is no further would never finish any.
+  const bool is_queued =
+      std::ranges::any_of(attempts_.front()->get_members(), [](const auto& member) {
+        return member.connection->is_authenticated() && member.connection->is_handshake_queued();
+      });
+  const auto is_answering = [&](const auto& attempt) {
+    return attempt->is_answering(now) &&
+           (attempt == attempts_.front() || !is_queued || attempt->is_welcomed());
+  };
+  const bool is_moving = move_cause_ != MoveCause::kNone;
   const auto selected =
       std::find_if(attempts_.begin() + (is_moving ? 1 : 0), attempts_.end(), is_answering);
   if (selected == attempts_.end()) return;
@@ -114,9 +129,10 @@ void ConnectionPool::select_current_server(TimePoint now) {
     if (move_cause_ == MoveCause::kDelay) delay_limit_.record_move(now);
     move_cause_ = MoveCause::kNone;
     std::swap(*selected, attempts_.front());
+    attempts_.erase(selected);
   }
-  attempts_.resize(1);
   if (!is_welcomed()) return;
+  attempts_.resize(1);
   servers_.record_answer(get_server());
   context_.last_error.clear();
   if (!servers_.is_preferred(get_server()) && move_time_ <= now - kMoveRetryDelay) {
@@ -187,9 +203,7 @@ SocketAddress ConnectionPool::get_server() const {
 }
 
 bool ConnectionPool::is_welcomed() const {
-  return !attempts_.empty() &&
-         std::ranges::any_of(attempts_.front()->get_members(),
-                             [](const auto& member) { return member.connection->is_welcomed(); });
+  return !attempts_.empty() && attempts_.front()->is_welcomed();
 }
 
 bool ConnectionPool::is_working(TimePoint now) const {

@@ -9,12 +9,10 @@ Opening::Opening(TimePoint now, Handle handle, const Upload& upload, OutgoingStr
       upload_id_(upload.id),
       ranges_(ranges),
       activity_time_(now),
-      // Once a server may hold a prefix, sending from 0 would probably only repeat it.
-      is_speculative_(upload.received_offset == 0 && !upload.source->get_description().is_resumed),
+      may_have_prefix_(upload.received_offset > 0 || upload.open_count > 2 ||
+                       upload.source->get_description().is_resumed),
       has_ordinal_(upload.ordinal.is_assigned()),
-      has_seal_(upload.seal) {
-  update_sendable_size(upload);
-}
+      has_seal_(upload.seal) {}
 
 void Opening::attach_connection(Connection& connection, const Upload& upload) {
   if (std::ranges::count(connection_ids_, connection.get_id()) > 0) return;
@@ -22,6 +20,8 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
   const SourceDescription& description = upload.source->get_description();
   if (state_ != State::kRequested) {
     connection.queue_message(Attach{handle_, opened_.reassembler_id});
+    if (!description.supplies_ordinal)
+      connection.queue_message(AssignOrdinal{handle_, upload.ordinal});
     if (!upload.seal) return;
     return connection.queue_message(
         SealUpload{handle_, *upload.seal, description.modification_time_ns});
@@ -123,11 +123,14 @@ Expected<> Opening::read_prefix(Upload& upload) const {
   return {};
 }
 
-void Opening::update_sendable_size(const Upload& upload) {
-  const bool may_speculate = state_ == State::kRequested && is_speculative_;
+void Opening::update_sendable_size(const Upload& upload, std::uint64_t speculative_size) {
+  // Once a server may hold a prefix, sending from 0 would probably only repeat it.
+  const bool has_start_offset = !may_have_prefix_ || ranges_.get_prefix_size() > 0;
+  const bool may_speculate = state_ == State::kRequested && is_speculative_ && has_start_offset;
   sendable_size_ = is_open()
                        ? upload.available_size
-                       : std::min(upload.available_size, may_speculate ? kMaxSpeculativeSize : 0);
+                       : std::min(upload.available_size,
+                                  may_speculate ? ranges_.get_prefix_size() + speculative_size : 0);
   ranges_.set_size(sendable_size_);
 }
 

@@ -29,7 +29,7 @@ class Opening {
   // Returns the server's answer once, when the source has accepted it.
   Expected<std::optional<Opened>> check_opening(Upload& upload);
   // Lets the scheduler assign what may be sent in this state.
-  void update_sendable_size(const Upload& upload);
+  void update_sendable_size(const Upload& upload, std::uint64_t speculative_size);
 
   // The server has no room for bytes before it has opened the upload.
   void stop_speculation() { is_speculative_ = false; }
@@ -59,7 +59,8 @@ class Opening {
   std::uint64_t sendable_size_ = 0;
   TimePoint activity_time_;
   State state_ = State::kRequested;
-  bool is_speculative_;
+  bool may_have_prefix_;
+  bool is_speculative_ = true;
   // Sent on every attached connection.
   bool has_ordinal_;
   bool has_seal_;

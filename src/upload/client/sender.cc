@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kOpenAheadTime = 2s;
 constexpr double kMaxOpenAheadBytes = 16 * kMebibyte;
 constexpr std::size_t kMaxOpenAheadCount = 64;
+constexpr std::uint64_t kUnorderedSpeculativeSize = 2 * kKibibyte;
 constexpr std::size_t kPrefetchCount = 16;
 constexpr std::uint64_t kPrefetchBytes = kMebibyte;
 // After this long without a reply, the first upload's requests are repeated on every connection.
@@ -68,6 +69,7 @@ void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
     if (!upload->ordinal.is_assigned()) upload->ordinal = reserved->ordinal;
   } else if (const auto* opened = std::get_if<Opened>(&reply)) {
     if (!opening->handle_opened(*opened)) return close_handle(handle);
+    has_opened_upload_ = true;
     check_opening(now, *opening, *upload);
   } else if (const auto* committed = std::get_if<Committed>(&reply)) {
     if (!opening->handle_commit(committed->committed_offset, *upload)) return close_handle(handle);
@@ -121,11 +123,15 @@ void Sender::send_uploads(TimePoint now, std::span<const ConnectionState> states
     while (!openings_.empty()) remove_opening(openings_.begin()->first);
     closed_handles_.clear();
     open_credit_ = kInitialOpenCredit;
+    has_opened_upload_ = false;
     update_time_ = now;
   }
   scheduler_.update_connections(now, states);
-  for (Connection* connection : pool_.get_connections())
+  for (Connection* connection : pool_.get_connections()) {
     connection->limit_backlog(states.size() > 1);
+    connection->set_obstructed(
+        now, scheduler_.is_obstructed(connection->get_id(), Connection::kStallTimeout));
+  }
   if (std::exchange(connection_count_, states.size()) != states.size()) update_time_ = now;
   // The last range of an upload asks for another update, which may open the next ones.
   do {
@@ -149,7 +155,7 @@ void Sender::update_openings(TimePoint now) {
 bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload) {
   if (!check_opening(now, opening, upload)) return false;
   opening.update_connections(now, pool_, upload);
-  opening.update_sendable_size(upload);
+  opening.update_sendable_size(upload, get_speculative_size(upload));
   scheduler_.set_rank(upload.handle, upload.rank);
   // The server closes a pool's handles with its last connection.
   if (opening.get_connection_ids().empty() && !pool_.is_welcomed()) return false;
@@ -167,6 +173,14 @@ bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload) {
       opening.attach_connection(*connection, upload);
   }
   return true;
+}
+
+// The ordinal must follow whatever is sent before it, and the rate of a new pool is unknown.
+std::uint64_t Sender::get_speculative_size(const Upload& upload) const {
+  if (upload.ordinal.is_assigned() || has_opened_upload_) return kMaxSpeculativeSize;
+  return upload.is_pending() && &upload == queue_.get_pending_uploads().begin()->second
+             ? kUnorderedSpeculativeSize
+             : 0;
 }
 
 void Sender::open_uploads(TimePoint now) {
@@ -198,8 +212,11 @@ void Sender::open_uploads(TimePoint now) {
       send_closes();
       const Handle handle = upload->handle = allocate_handle();
       ++upload->open_count;
-      openings_.try_emplace(handle, now, handle, *upload, scheduler_.add_stream(handle, rank))
-          .first->second.attach_connection(*connection, *upload);
+      Opening& opening =
+          openings_.try_emplace(handle, now, handle, *upload, scheduler_.add_stream(handle, rank))
+              .first->second;
+      opening.attach_connection(*connection, *upload);
+      opening.update_sendable_size(*upload, get_speculative_size(*upload));
     }
     const Opening& opening = openings_.at(upload->handle);
     const std::optional<Range> range = opening.get_ranges().find_unsent_range();

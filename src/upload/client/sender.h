@@ -42,6 +42,7 @@ class Sender final : private RangeWriter {
   void update_openings(TimePoint now);
   // Returns false if the handle must be closed.
   bool update_opening(TimePoint now, Opening& opening, Upload& upload);
+  [[nodiscard]] std::uint64_t get_speculative_size(const Upload& upload) const;
   void open_uploads(TimePoint now);
   // Closes the handle of a less urgent upload if the credit is used up.
   bool acquire_open_credit(const Upload& upload);
@@ -55,6 +56,7 @@ class Sender final : private RangeWriter {
   std::vector<Handle> closed_handles_;  // Their Close messages await a connection.
   PoolId pool_id_ = 0;                  // To which the handles and the credit belong.
   std::size_t open_credit_ = kInitialOpenCredit;
+  bool has_opened_upload_ = false;
   Handle last_handle_ = 0;
   // The openings are updated after a change, and otherwise once per tick.
   std::uint64_t queue_change_count_ = 0;

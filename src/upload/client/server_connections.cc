@@ -52,7 +52,12 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
         return member.connection->is_welcomed() && member.connection->is_stalled(now);
       });
   for (Link& link : links_) {
-    if (needs_every_link && !is_covered(now, link)) open_plain_connection(now, link);
+    if (is_covered(now, link)) {
+      link.covered_time = now;
+      if (now - link.attempt_time >= kHandshakeTimeout) link.attempt_count = 0;
+    } else if (needs_every_link) {
+      open_plain_connection(now, link);
+    }
   }
 }
 
@@ -70,9 +75,11 @@ void ServerConnections::update_links(TimePoint now) {
                                         ? std::move(*known)
                                         : Link{interface.id, interface.address, now});
     const bool is_joined =
-        multipath != nullptr &&
-        (multipath->is_connecting() || multipath->get_path_state(link.id) == PathState::kActive);
-    if (std::exchange(link.is_joined, is_joined) != is_joined) link.join_change_time = now;
+        multipath != nullptr && multipath->get_path_state(link.id) == PathState::kActive;
+    if (std::exchange(link.is_joined, is_joined) != is_joined || multipath == nullptr ||
+        multipath->is_connecting()) {
+      link.join_change_time = now;
+    }
   }
   links_ = std::move(links);
 }
@@ -85,17 +92,17 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
       if (state != PathState::kActive && state != PathState::kSilent) continue;
       member.link_id = link.id;
       link.strips_options = true;
-      if (std::ranges::all_of(links_, &Link::strips_options)) delay_multipath(now);
+      if (!has_racing_link(now)) delay_multipath(now);
     }
   }
-  connection.set_interface_policy(make_policy(now, member.link_id, connection.is_connecting()));
+  // A race that has fallen back keeps its other interfaces, for their spare handshakes.
+  const bool has_raced = !member.link_id || connection.get_status().paths.size() > 1;
+  connection.set_interface_policy(
+      make_policy(now, has_raced ? std::nullopt : member.link_id, connection.is_connecting()));
   has_worked_ |= is_settled(now, connection);
   if (Link* link = find_link(member.link_id); link != nullptr && connection.is_welcomed()) {
     link->has_failed_handshake = false;
-    if (is_settled(now, connection)) {
-      link->attempt_count = 0;
-      link->error.reset();
-    }
+    if (is_settled(now, connection)) link->error.reset();
   }
   if (!connection.is_connecting() && !connection.is_welcomed() &&
       connection.is_stalled(now - kHandshakeTimeout)) {
@@ -147,20 +154,36 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
   const Connection& connection = *member.connection;
   const Link* link = find_link(member.link_id);
   if (member.link_id && link == nullptr) return true;
+  // Until its ranges have arrived on another connection, it may still be the first to deliver them.
+  const bool is_expendable =
+      connection.is_stalled(connection.is_obstructed() ? now : now - kSettleTime);
+  if (!member.link_id) {
+    // Without a working subflow, the multipath connection waits for a link to return.
+    return is_expendable && !connection.is_connecting() &&
+           std::ranges::any_of(links_, [&](const Link& other) {
+             return other.is_joined && has_working_plain_connection(now, other);
+           });
+  }
   return std::ranges::any_of(members_, [&](const Member& other) {
     const Connection& replacement = *other.connection;
-    if (&other == &member || !replacement.is_welcomed() || replacement.is_stalled(now))
+    if (&other == &member || replacement.is_connecting() || replacement.is_stalled(now) ||
+        (other.link_id ? other.link_id != member.link_id : !link->is_joined)) {
       return false;
-    // Without a working path, the multipath connection waits for one to return.
-    if (!member.link_id) {
-      return connection.is_stalled(now - kSettleTime) && is_settled(now, replacement) &&
-             std::ranges::any_of(links_, &Link::is_joined) && !connection.is_connecting();
     }
-    if (other.link_id ? other.link_id != member.link_id : !link->is_joined) return false;
     if (connection.get_status().sent_offset == 0) return true;
-    if (!is_settled(now, replacement)) return false;
-    return other.link_id ? connection.is_stalled(now) || &other < &member
-                         : now - link->join_change_time >= kSettleTime;
+    if (connection.is_stalled(now)) return is_expendable && replacement.is_welcomed();
+    if (other.link_id && !connection.is_authenticated()) {
+      return replacement.is_authenticated() || &other > &member;
+    }
+    return is_settled(now, replacement) &&
+           (other.link_id ? &other < &member : now - link->join_change_time >= kSettleTime);
+  });
+}
+
+bool ServerConnections::has_working_plain_connection(TimePoint now, const Link& link) const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    return member.link_id == link.id && member.connection->is_welcomed() &&
+           !member.connection->is_stalled(now);
   });
 }
 
@@ -169,6 +192,7 @@ void ServerConnections::close_superseded_connections(TimePoint now) {
     Connection& connection = *members_[index].connection;
     const bool is_unnecessary = is_superseded(now, members_[index]);
     connection.set_draining(is_unnecessary);
+    if (is_unnecessary && !members_[index].link_id) delay_multipath(now);
     if (is_unnecessary && (!connection.is_authenticated() || connection.is_stalled(now) ||
                            !connection.has_unconfirmed_bytes())) {
       close_connection(index);
@@ -191,23 +215,23 @@ void ServerConnections::continue_spare_handshakes(TimePoint now) {
 
 void ServerConnections::open_multipath_connection(TimePoint now, bool is_busy) {
   if (now < multipath_time_ || find_multipath_connection() != nullptr) return;
-  const auto is_excluded = [now](const Link& link) {
-    return link.strips_options || now < link.isolation_end_time;
-  };
-  if (!links_.empty() && std::ranges::all_of(links_, is_excluded)) {
+  if (!links_.empty() && !has_racing_link(now)) {
     // A plain connection never learns that its link would now pass the options.
     if (!is_busy) return;
     for (Link& link : links_) link.strips_options = false;
-    if (std::ranges::all_of(links_, is_excluded)) return;
+    if (!has_racing_link(now)) return;
   }
   open_connection(now, std::nullopt);
 }
 
+bool ServerConnections::has_racing_link(TimePoint now) const {
+  return std::ranges::any_of(links_, [now](const Link& link) { return link.may_race(now); });
+}
+
 TimePoint ServerConnections::get_idle_deadline() const {
-  const bool may_join = std::ranges::any_of(links_, [this](const Link& link) {
-    return !link.strips_options && link.isolation_end_time <= multipath_time_;
-  });
-  return may_join && find_multipath_connection() == nullptr ? multipath_time_ : kNever;
+  return find_multipath_connection() == nullptr && has_racing_link(multipath_time_)
+             ? multipath_time_
+             : kNever;
 }
 
 bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
@@ -220,14 +244,22 @@ bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
     if (connection.is_connecting()) return true;
     const mptcp::PathStatus* path = connection.find_path(link.id);
     if (connection.is_stalled(now)) {
-      // A further handshake would lengthen the queue. See journal/upload-handshake-overload.md.
+      // A further handshake would lengthen the queue, and other servers come first. See
+      // journal/upload-handshake-overload.md.
       return connection.is_handshake_queued() && path != nullptr && path->sent_bytes > 0 &&
-             now - connection.get_start_time() < kQueuedHandshakeTimeout * (connection_count + 1);
+             now - connection.get_stall_time() <
+                 kQueuedHandshakeTimeout * (connection_count + 1) *
+                     (connection.get_status().is_multipath ? context_.server_count : 1);
     }
     if (member.link_id || link.is_joined) return true;
-    const bool cannot_join = path != nullptr && (path->state == PathState::kStripsOptions ||
-                                                 path->state == PathState::kRewrites);
-    return !cannot_join && now - link.join_change_time < Connection::kStallTimeout;
+    // The transport joins on a rewriting link again as soon as no other works.
+    const PathState state = connection.get_path_state(link.id);
+    if (state == PathState::kRewrites) return true;
+    // A link that has carried a subflow is probably in a short outage.
+    const bool has_joined = path != nullptr && path->delivered_bytes > 0;
+    return state != PathState::kStripsOptions &&
+           now - link.join_change_time <
+               (has_joined ? kLinkBackoff.max_delay : Connection::kStallTimeout);
   });
 }
 
@@ -238,8 +270,10 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
   }
   if (link.attempt_count > 0) {
     Duration delay = kLinkBackoff.get_delay(link.attempt_count - 1);
-    if (indexes.empty() && !is_answering(now)) delay = std::min(delay, Connection::kStallTimeout);
-    if (now < link.attempt_time + delay) return;
+    const bool has_stalled = !indexes.empty() || link.is_joined;
+    if (!has_stalled && !is_answering(now)) delay = std::min(delay, Connection::kStallTimeout);
+    // On a congested link each replacement makes the stall worse, so it waits for longer ones.
+    if (now < (has_stalled ? link.covered_time : link.attempt_time) + delay) return;
   }
   // The oldest has had the most time to recover, and the newest too little.
   if (indexes.size() >= kMaxLinkConnectionCount) close_connection(indexes[1]);
@@ -274,7 +308,11 @@ mptcp::InterfacePolicy ServerConnections::make_policy(TimePoint now,
                                                       bool is_connecting) const {
   const mptcp::InterfacePolicy& configured = context_.config.interface_policy;
   if (link_id) {
-    return {InterfaceUse::kDisabled, {{*link_id, get_interface_use(configured, *link_id)}}};
+    const Link* link = find_link(link_id);
+    const bool is_isolated = link != nullptr && now < link->isolation_end_time;
+    return {InterfaceUse::kDisabled,
+            {{*link_id,
+              is_isolated ? InterfaceUse::kBackup : get_interface_use(configured, *link_id)}}};
   }
   mptcp::InterfacePolicy policy = configured;
   for (const Link& link : links_) {
@@ -289,6 +327,11 @@ bool ServerConnections::is_answering(TimePoint now) const {
   return std::ranges::any_of(members_, [now](const Member& member) {
     return member.connection->is_authenticated() && !member.connection->is_silent(now);
   });
+}
+
+bool ServerConnections::is_welcomed() const {
+  return std::ranges::any_of(members_,
+                             [](const Member& member) { return member.connection->is_welcomed(); });
 }
 
 bool ServerConnections::is_starting(TimePoint now, Duration timeout) const {

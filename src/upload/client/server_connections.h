@@ -21,6 +21,7 @@ struct ConnectionContext {
   PoolCounters counters;
   PathTotals closed_path_totals;
   std::string last_error;
+  std::size_t server_count = 0;  // That the pool tries at once if none answers.
 };
 
 class ServerConnections {
@@ -51,6 +52,7 @@ class ServerConnections {
   [[nodiscard]] bool has_worked() const { return has_worked_; }
   // The server has authenticated, and is not silent.
   [[nodiscard]] bool is_answering(TimePoint now) const;
+  [[nodiscard]] bool is_welcomed() const;
   // The first handshake is advancing, or has waited in the server's queue for less than `timeout`.
   [[nodiscard]] bool is_starting(TimePoint now, Duration timeout) const;
   // Sets every field but the byte totals. Returns the connection that carries the link, or null.
@@ -61,25 +63,32 @@ class ServerConnections {
     InterfaceId id = 0;
     IpAddress address;
     TimePoint join_change_time;
-    bool is_joined = false;  // The multipath connection has a working subflow on it, or is racing.
-    TimePoint attempt_time;  // Of its last plain connection.
+    bool is_joined = false;             // The multipath connection has a working subflow on it.
+    TimePoint attempt_time;             // Of its last plain connection.
     std::uint32_t attempt_count = 0;    // Since one has worked.
+    TimePoint covered_time;             // When it last had a connection that was not stalled.
     TimePoint isolation_end_time;       // It has altered bytes, so it may not join until then.
     std::optional<Error> error;         // Of its last connection, until another has worked.
     bool has_failed_handshake = false;  // That connection was never welcomed.
     bool strips_options = false;        // A multipath connection fell back on it.
+
+    [[nodiscard]] bool may_race(TimePoint now) const {
+      return !strips_options && now >= isolation_end_time;
+    }
   };
 
   void update_links(TimePoint now);
   void update_member(TimePoint now, Member& member);
   void handle_failure(TimePoint now, const Member& member);
   void delay_multipath(TimePoint now);
+  [[nodiscard]] bool has_racing_link(TimePoint now) const;
   void check_reachability();
   // Another connection makes this one unnecessary.
   [[nodiscard]] bool is_superseded(TimePoint now, const Member& member) const;
   void close_superseded_connections(TimePoint now);
   void continue_spare_handshakes(TimePoint now);
   void open_multipath_connection(TimePoint now, bool is_busy);
+  [[nodiscard]] bool has_working_plain_connection(TimePoint now, const Link& link) const;
   [[nodiscard]] bool is_covered(TimePoint now, const Link& link) const;
   void open_plain_connection(TimePoint now, Link& link);
 

@@ -24,6 +24,7 @@ struct ReserveRequest {
   std::string truck;
   std::string name;                  // Empty for an epoch.
   std::uint64_t recorded_epoch = 0;  // The reserved epoch is higher.
+  upload::VersionId upload_id{};     // For ReservedReply::stored_size.
 };
 
 // Several writers of one version may overlap.
@@ -63,7 +64,9 @@ struct IngestRequest {
 };
 
 struct ReservedReply {
-  upload::Ordinal ordinal;  // (epoch, 0, 0) for an epoch.
+  upload::Ordinal ordinal;        // (epoch, 0, 0) for an epoch.
+  bool is_first = false;          // The name had no attempt or reservation, except migrated ones.
+  std::uint64_t stored_size = 0;  // A guess at OpenedReply::resume_offset.
 };
 
 struct OpenedReply {

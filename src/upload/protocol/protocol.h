@@ -52,8 +52,9 @@ struct ReserveEpoch {
   HAUL_FIELDS(handle, recorded_epoch)
 };
 
-// Opens `handle` unless it is open, and attaches this connection to it. The server stores nothing
-// until the truck has named an ordinal, here or in AssignOrdinal.
+// Opens `handle` unless it is open, and attaches this connection to it. The server seals nothing
+// until the truck has named an ordinal, here or in AssignOrdinal. Before that, it stores bytes only
+// under the first ordinal of a name.
 struct Open {
   Handle handle = 0;
   std::string name;
@@ -147,13 +148,21 @@ struct Welcome {
   HAUL_FIELDS(version, unix_seconds, codecs)
 };
 
+// Further addresses of one server, such as a public one in front of a NAT.
+struct ServerAliases {
+  std::vector<SocketAddress> addresses;
+  HAUL_FIELDS(addresses)
+  bool operator==(const ServerAliases&) const = default;
+};
+
 // The replicas of one truck, best first. The truck connects to them in preference to its configured
 // servers.
 struct PreferredServers {
   std::uint64_t map_version = 0;
   std::vector<SocketAddress> addresses;
-  bool should_redirect = false;  // Move to the first address, even from another of the list.
-  HAUL_FIELDS(map_version, addresses, should_redirect)
+  bool should_redirect = false;        // Move to the first address, even from another of the list.
+  std::vector<ServerAliases> aliases;  // For the first so many of `addresses`.
+  HAUL_FIELDS(map_version, addresses, should_redirect, aliases)
   bool operator==(const PreferredServers&) const = default;
 };
 

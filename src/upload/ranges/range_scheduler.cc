@@ -17,7 +17,7 @@ constexpr Duration kPrefixTimeout = 200ms;
 // The rate is measured over two round trips and this.
 constexpr Duration kRateHorizon = 200ms;
 // What a proxy may hold, beyond the bytes that were receipted within that horizon.
-constexpr std::uint64_t kProxyAllowance = 32 * kKibibyte;
+constexpr std::uint64_t kProxyAllowance = 8 * kKibibyte;
 
 }  // namespace
 
@@ -82,6 +82,7 @@ bool RangeScheduler::handle_receipt(TimePoint now, ConnectionId id, std::uint64_
   if (processed_bytes > connection->sent_bytes) return false;
   if (processed_bytes <= connection->receipted_bytes) return true;
   connection->receipted_bytes = processed_bytes;
+  connection->receipt_time = now;
   connection->rate.advance_clock(now, true);
   connection->rate.record_receipt(processed_bytes);
   auto& sent_ranges = connection->sent_ranges;
@@ -180,10 +181,16 @@ RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
                                                                  const Connection& connection) {
   const Duration timeout = is_held_back(connection) ? 3 * kPrefixTimeout : kPrefixTimeout;
   const auto [handle, offset] = first_flight_;
-  if (handle == 0 || now - first_flight_time_ < timeout) return {};
+  if (handle == 0) return {};
   auto& entry = *streams_by_handle_.at(handle);
   const OutgoingStream::Flight& flight = entry.second.ranges.get_flights().at(offset);
-  if (!is_eligible(connection, entry) || flight.find_transmission(connection.state.id) != nullptr) {
+  // The ranges of a connection that delivers nothing do not each wait for the timeout.
+  const OutgoingStream::Transmission& first = flight.transmissions.front();
+  const TimePoint silence_time =
+      std::max(first.time + find_connection(first.connection_id)->get_rtt(),
+               find_connection(first.connection_id)->receipt_time);
+  if (now - std::min(first_flight_time_, silence_time) < timeout ||
+      !is_eligible(connection, entry) || flight.find_transmission(connection.state.id) != nullptr) {
     return {};
   }
   return make_assignment(connection, entry.second, {offset, flight.end});
@@ -218,15 +225,20 @@ RangeScheduler::Assignment RangeScheduler::select_copy(const Connection& connect
                                                        const Predicate& predicate) {
   for (auto& entry : streams_) {
     if (!is_eligible(connection, entry)) continue;
+    std::optional<Range> first_range;
     for (const auto& [offset, flight] : entry.second.ranges.get_flights()) {
+      if (flight.find_transmission(connection.state.id) != nullptr) continue;
       const Range range{offset, flight.end};
-      if (flight.find_transmission(connection.state.id) != nullptr ||
-          !std::ranges::all_of(flight.transmissions, [&](const auto& transmission) {
+      first_range = first_range.value_or(range);
+      if (!std::ranges::all_of(flight.transmissions, [&](const auto& transmission) {
             return predicate(transmission, range.size());
           })) {
         continue;
       }
-      const Assignment assignment = make_assignment(connection, entry.second, range);
+      Assignment assignment = make_assignment(connection, entry.second, range);
+      // Without credit, it must first copy everything below the range.
+      if (assignment.stream == nullptr)
+        assignment = make_assignment(connection, entry.second, *first_range);
       if (assignment.stream != nullptr) return assignment;
       break;
     }
@@ -284,6 +296,23 @@ Priority RangeScheduler::get_highest_priority() const {
 double RangeScheduler::get_bytes_per_second(ConnectionId id) const {
   const Connection* connection = find_connection(id);
   return connection == nullptr ? 0 : connection->rate.get_bytes_per_second();
+}
+
+bool RangeScheduler::is_obstructed(ConnectionId id, Duration duration) const {
+  const Connection* connection = find_connection(id);
+  if (connection == nullptr) return false;
+  const auto min_size = static_cast<std::uint64_t>(
+      2 * kMinRangeSize + connection->rate.get_bytes_per_second() * to_seconds(duration));
+  for (std::size_t index = 0; index < connection->sent_ranges.size(); ++index) {
+    const SentRange& sent = connection->sent_ranges[index];
+    const auto entry = streams_by_handle_.find(sent.handle);
+    if (entry != streams_by_handle_.end() &&
+        sent.range.end > entry->second->second.ranges.get_prefix_size()) {
+      return false;
+    }
+    if (sent.end_position - connection->receipted_bytes > min_size) return true;
+  }
+  return false;
 }
 
 SendLimit RangeScheduler::get_limit(ConnectionId id) const {

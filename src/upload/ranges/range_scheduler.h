@@ -78,6 +78,8 @@ class RangeScheduler {
   [[nodiscard]] Priority get_highest_priority() const;
   // Each has its zero value for an unknown connection.
   [[nodiscard]] double get_bytes_per_second(ConnectionId id) const;
+  // The connection's next `duration` goes to bytes that the receiver no longer needs.
+  [[nodiscard]] bool is_obstructed(ConnectionId id, Duration duration) const;
   [[nodiscard]] SendLimit get_limit(ConnectionId id) const;
   // The connection on which a message sent now is answered first; 0 if there is none.
   [[nodiscard]] ConnectionId find_fastest_connection() const;
@@ -102,6 +104,7 @@ class RangeScheduler {
     std::uint64_t sent_bytes = 0;
     std::uint64_t receipted_bytes = 0;
     DeliveryRate rate;
+    TimePoint receipt_time;
     std::optional<Duration> min_receipt_delay;
     SendLimit limit = SendLimit::kIdle;
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/error.h"
-
 namespace haul::upload {
 namespace {
 
@@ -38,10 +36,15 @@ bool Reassembler::add_range(std::uint64_t offset, const SharedBytes& data, Sink 
 }
 
 void Reassembler::skip_to(std::uint64_t offset, Sink sink) {
-  HAUL_CHECK(is_delivering_);
   if (offset <= window_.prefix_size) return;
   advance_prefix(offset);
-  deliver_fragments(sink);
+  if (is_delivering_) return deliver_fragments(sink);
+  while (!fragments_.empty() && fragments_.begin()->first < offset) {
+    const auto fragment = fragments_.extract(fragments_.begin());
+    const Bytes bytes = fragment.mapped();
+    budget_.buffered_bytes -= bytes.size();
+    store_fragments(fragment.key(), bytes);
+  }
 }
 
 void Reassembler::raise_credit(std::uint64_t target_credit) {
@@ -76,7 +79,7 @@ void Reassembler::deliver_fragments(Sink sink) {
 // Copies the bytes, since a view could keep a much larger buffer alive.
 void Reassembler::store_fragments(std::uint64_t offset, Bytes data) {
   const std::uint64_t end_offset = offset + data.size();
-  for (std::uint64_t gap_begin = offset; gap_begin < end_offset;) {
+  for (std::uint64_t gap_begin = std::max(offset, window_.prefix_size); gap_begin < end_offset;) {
     const auto next = fragments_.upper_bound(gap_begin);
     const std::uint64_t gap_end =
         next == fragments_.end() ? end_offset : std::min(end_offset, next->first);

@@ -36,12 +36,13 @@ class Reassembler {
   void start_delivery(Sink sink);
   // Returns false if the range was discarded for lack of credit.
   [[nodiscard]] bool add_range(std::uint64_t offset, const SharedBytes& data, Sink sink);
-  // The receiver has the bytes below `offset` from elsewhere. Precondition: delivery has started.
+  // The receiver has the bytes below `offset` from elsewhere.
   void skip_to(std::uint64_t offset, Sink sink);
   // Raises the credit toward `target_credit`, while it leaves as much of the budget free. Credit
   // that the prefix passes returns to the budget, so repeated calls converge on equal shares.
   void raise_credit(std::uint64_t target_credit);
 
+  [[nodiscard]] bool is_delivering() const { return is_delivering_; }
   [[nodiscard]] const Window& get_window() const { return window_; }
 
  private:

@@ -121,9 +121,11 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
   Entry& entry = *find_entry(writer.handle);
   entry.activity_time = now;
   const UploadReply message = entry.upload.handle_reply(reply, context_.requests);
-  const bool is_final = entry.upload.is_final(message);
-  if (is_final || std::holds_alternative<Reserved>(message)) end_writer(entry, false);
-  if (is_final) return end_entry(entry, message);
+  if (!std::holds_alternative<ingest::OpenedReply>(reply.body) &&
+      !std::holds_alternative<ingest::CommittedReply>(reply.body)) {
+    end_writer(entry, false);
+  }
+  if (entry.upload.is_final(message)) return end_entry(entry, message);
   for (const SessionId id : entry.session_ids) append_frame(get_output(id).frames, message);
   finish_step(entry);
 }

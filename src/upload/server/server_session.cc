@@ -327,8 +327,9 @@ void ServerSession::send_route(TimePoint now) {
   next_route_time_ = now + kRouteInterval;
   ingest::Route route = shard_.hooks.find_route(tls_.get_peer().name);
   route.addresses.resize(std::min(route.addresses.size(), kMaxPreferredServerCount));
-  const PreferredServers servers{route.map_version, std::move(route.addresses),
-                                 route.should_redirect};
+  PreferredServers servers{route.map_version, std::move(route.addresses), route.should_redirect};
+  route.aliases.resize(std::min(route.aliases.size(), kMaxPreferredServerCount));
+  for (auto& aliases : route.aliases) servers.aliases.push_back({std::move(aliases)});
   const auto digest = load_big_endian<std::uint64_t>(compute_sha256(encode(servers)).data());
   if (std::exchange(route_digest_, digest) != digest || servers.should_redirect) {
     queue_message(servers);

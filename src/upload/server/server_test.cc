@@ -166,7 +166,7 @@ TEST_F(ServerTest, RejectsARangeBeyondItsCreditAndGoesOnReading) {
 }
 
 // A request that a truck has left behind must not start an attempt after a removal.
-TEST_F(ServerTest, StoresNothingUntilTheTruckHasNamedTheOrdinal) {
+TEST_F(ServerTest, WithoutTheTrucksOrdinalSealsNothingAndOpensOnlyTheFirstAttempt) {
   start_one_path();
   Open open = make_open(1, 3);
   open.ordinal = {};
@@ -174,9 +174,14 @@ TEST_F(ServerTest, StoresNothingUntilTheTruckHasNamedTheOrdinal) {
   open.seal = {3, compute_sha256(to_bytes("abc"))};
   send_messages({open});
   send_range(1, 1, 0, "abc");
-  EXPECT_TRUE(servers_[0].ingest->contents.empty());
-  send_messages({AssignOrdinal{1, find_messages<Reserved>().at(0).ordinal}});
-  EXPECT_EQ(find_messages<Completed>().size(), 1U);
+  EXPECT_EQ(find_messages<Committed>().size(), 1U);
+  open.handle = 2;
+  send_messages({open});
+  EXPECT_EQ(servers_[0].ingest->open_requests.size(), 1U);
+  EXPECT_FALSE(servers_[0].ingest->contents.begin()->second.seal);
+  send_messages({AssignOrdinal{2, find_messages<Reserved>(2).at(0).ordinal}});
+  EXPECT_EQ(find_messages<Completed>(1).size(), 0U);
+  EXPECT_EQ(find_messages<Completed>(2).size(), 1U);
 }
 
 TEST_F(ServerTest, SharesTheOpenCreditAmongTrucksAndThenAmongTheirPools) {

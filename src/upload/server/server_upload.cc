@@ -28,7 +28,8 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
                             .modification_time_ns = open.modification_time_ns,
                             .known_committed_offset = open.known_committed_offset});
     is_reserving_ = open.should_reserve && !open.ordinal.is_assigned();
-    if (is_reserving_) requests.emplace_back(ingest::ReserveRequest{truck, open.name});
+    if (is_reserving_)
+      requests.emplace_back(ingest::ReserveRequest{truck, open.name, 0, open.upload_id});
   }
   if (open.seal) HAUL_TRY(set_seal({*open.seal, open.modification_time_ns}, requests));
   assign_ordinal(open.ordinal, requests);
@@ -36,14 +37,20 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
 }
 
 void ServerUpload::assign_ordinal(Ordinal ordinal, Requests& requests) {
-  if (!open_request_ || !ordinal.is_assigned()) return;
+  if (!ordinal.is_assigned()) return;
+  if (open_request_) start_attempt(ordinal, requests);
+  is_ordinal_confirmed_ |= ordinal == ordinal_;
+  forward_seal(requests);
+}
+
+void ServerUpload::start_attempt(Ordinal ordinal, Requests& requests) {
   state_ = State::kOpening;
   is_reserving_ = false;
-  open_request_->ordinal = ordinal;
+  open_request_->ordinal = ordinal_ = ordinal;
   if (seal_) open_request_->expected_sha256 = seal_->seal.sha256;
   requests.emplace_back(std::move(*std::exchange(open_request_, nullptr)));
-  reassembler_.start_delivery(make_append_sink(requests));
-  forward_seal(requests);
+  // Bytes after a guessed prefix wait until the coordinator has confirmed it.
+  if (get_window().prefix_size == 0) reassembler_.start_delivery(make_append_sink(requests));
 }
 
 Expected<> ServerUpload::set_seal(const ingest::SealRequest& seal, Requests& requests) {
@@ -71,8 +78,8 @@ Expected<bool> ServerUpload::add_range(std::uint64_t offset, const SharedBytes& 
 }
 
 void ServerUpload::forward_seal(Requests& requests) {
-  if (seal_ && state_ != State::kAwaitingOrdinal && get_window().prefix_size >= seal_->seal.size &&
-      !std::exchange(is_seal_forwarded_, true)) {
+  if (seal_ && is_ordinal_confirmed_ && reassembler_.is_delivering() &&
+      get_window().prefix_size >= seal_->seal.size && !std::exchange(is_seal_forwarded_, true)) {
     requests.emplace_back(*seal_);
   }
 }
@@ -85,10 +92,20 @@ UploadReply ServerUpload::handle_reply(const ingest::IngestReply& reply, Request
   };
   if (const auto* reserved = std::get_if<ingest::ReservedReply>(&reply.body)) {
     is_reserving_ = false;
-    reserved_ordinal_ = reserved->ordinal;
-    return Reserved{handle, reserved_ordinal_};
+    ordinal_ = reserved->ordinal;
+    // The truck may have abandoned this Open. Its attempt could then undo a removal, unless every
+    // other attempt is higher. See journal/first-ordinal.md.
+    if (open_request_) {
+      reserved->is_first ? start_attempt(ordinal_, requests) : skip_to(reserved->stored_size);
+    }
+    return Reserved{handle, ordinal_};
   }
   if (const auto* opened = std::get_if<ingest::OpenedReply>(&reply.body)) {
+    if (!reassembler_.is_delivering() && opened->resume_offset < get_window().prefix_size) {
+      return Failed{handle, ErrorCause::kUnavailable, "the resume offset is below the stored size",
+                    true};
+    }
+    reassembler_.start_delivery(make_append_sink(requests));
     state_ = State::kOpen;
     committed_offset_ = opened->committed_offset;
     opened_ = {.handle = handle,
@@ -121,7 +138,7 @@ void ServerUpload::raise_credit(bool is_striped) {
       prefix_size < expected_size_ ? expected_size_ - prefix_size
       : seal_                      ? 0
                                    : std::max(kMaxSpeculativeSize, prefix_size - expected_size_);
-  if (state_ == State::kAwaitingOrdinal) {
+  if (!reassembler_.is_delivering()) {
     reassembler_.raise_credit(std::min(remaining_size, kMaxSpeculativeSize));
   } else if (is_striped) {
     reassembler_.raise_credit(remaining_size);
@@ -131,8 +148,8 @@ void ServerUpload::raise_credit(bool is_striped) {
 std::vector<UploadReply> ServerUpload::list_past_replies(bool includes_opening) const {
   const Handle handle = get_window().handle;
   std::vector<UploadReply> replies;
-  if (state_ == State::kAwaitingOrdinal && reserved_ordinal_.is_assigned()) {
-    replies.emplace_back(Reserved{handle, reserved_ordinal_});
+  if (!is_ordinal_confirmed_ && ordinal_.is_assigned()) {
+    replies.emplace_back(Reserved{handle, ordinal_});
   }
   if (state_ == State::kOpen && includes_opening) replies.emplace_back(opened_);
   if (committed_offset_ > opened_.committed_offset) {
@@ -148,7 +165,7 @@ bool ServerUpload::is_final(const UploadReply& reply) const {
 
 bool ServerUpload::is_waiting_for_storage() const {
   return is_reserving_ || state_ == State::kOpening || is_seal_forwarded_ ||
-         get_window().prefix_size > committed_offset_;
+         (state_ == State::kOpen && get_window().prefix_size > committed_offset_);
 }
 
 }  // namespace haul::upload

@@ -11,7 +11,7 @@
 
 namespace haul::upload {
 
-//   kAwaitingOrdinal --assign_ordinal()--> kOpening --OpenedReply--> kOpen
+//   kAwaitingOrdinal --the truck's ordinal, or the name's first--> kOpening --OpenedReply--> kOpen
 //
 // The first state may have a reservation in progress. The reservation of an epoch never leaves it.
 class ServerUpload {
@@ -47,6 +47,7 @@ class ServerUpload {
  private:
   enum class State : std::uint8_t { kAwaitingOrdinal, kOpening, kOpen };
 
+  void start_attempt(Ordinal ordinal, Requests& requests);
   void forward_seal(Requests& requests);
 
   Reassembler reassembler_;
@@ -56,8 +57,9 @@ class ServerUpload {
   bool is_seal_forwarded_ = false;
   std::unique_ptr<ingest::OpenRequest> open_request_;  // In kAwaitingOrdinal.
   std::optional<ingest::SealRequest> seal_;
-  Ordinal reserved_ordinal_;
-  Opened opened_;  // In kOpen.
+  Ordinal ordinal_;                    // Reserved, or named by the truck.
+  bool is_ordinal_confirmed_ = false;  // The truck has named it, so the Seal may have it.
+  Opened opened_;                      // In kOpen.
   std::uint64_t expected_size_ = 0;
   std::uint64_t committed_offset_ = 0;
 };

@@ -82,8 +82,12 @@ class MemoryIngest {
     if (reservation_failure) return reply_sink_({id, *reservation_failure});
     ++reservation_count;
     const Ordinal epoch = Ordinal::create(reserve.recorded_epoch + reservation_count, 0).value();
+    if (reserve.name.empty()) return reply_sink_({id, ingest::ReservedReply{epoch}});
+    const Ordinal ordinal{++name_ordinals_[reserve.name]};
+    const auto content = contents.find({reserve.truck, reserve.name, reserve.upload_id});
     reply_sink_(
-        {id, ingest::ReservedReply{reserve.name.empty() ? epoch : Ordinal{reservation_count}}});
+        {id, ingest::ReservedReply{ordinal, ordinal.value == 1,
+                                   content == contents.end() ? 0 : content->second.bytes.size()}});
   }
 
   void handle_body(ingest::WriterId id, const ingest::OpenRequest& open) {
@@ -137,6 +141,7 @@ class MemoryIngest {
   }
 
   ingest::IngestReplySink reply_sink_;
+  std::map<std::string, std::uint64_t> name_ordinals_;
   std::map<ingest::WriterId, Writer> writers_;
   std::map<ingest::WriterId, std::uint64_t> unreleased_bytes_;
 };
