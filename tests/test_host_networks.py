@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from harness.processes import wait_until
 from harness.streams import PORT, SERVER_V4, SERVER_V6, Topology, Transfer, format_address
 
 pytestmark = pytest.mark.privileged
@@ -122,3 +123,18 @@ client = socket.create_connection(("127.0.0.1", 443))
 time.sleep(0.3)
 client.send(b"intact")
 print(service.accept()[0].recv(6).decode())""") == "intact\n"
+
+
+@pytest.mark.parametrize("host", [SERVER_V4, SERVER_V6])
+def test_one_icmp_message_ends_the_search_for_the_path_mtu(testbed, host):
+    topology = Topology(testbed, link_count=1, has_ipv6=True)
+    topology.router.run_ip(f"route add {host} dev server mtu lock 1400")
+    length = "ip6 length 1360" if ":" in host else "ip length 1400"
+    add_chain(topology.router, "forward", f"{length} counter;")
+    listener = topology.start_haul_listener(host)
+    transfer = Transfer(topology.start_haul_client(host=host), listener)
+    wait_until(lambda: transfer.send_bytes(100_000) or "packets 0 " not in
+               topology.router.run_command("nft", "list ruleset"), "a packet of 1400 bytes", 20)
+    transfer.finish()
+    counts = topology.router.run_command("nstat", "-saz", "IpFragFails", "Icmp6OutPktTooBigs")
+    assert sum(int(line.split()[1]) for line in counts.splitlines()[1:]) == 1

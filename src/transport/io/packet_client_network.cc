@@ -48,7 +48,7 @@ class PacketClientNetwork final : public ClientNetwork {
     }
     for (const bool is_v4 : {true, false}) {
       const auto attached = attach_filter(receivers_[is_v4].socket, SOL_SOCKET, SO_ATTACH_FILTER,
-                                          build_destination_filter(is_v4, addresses, ports_));
+                                          build_destination_filter(is_v4, addresses, ports_, true));
       if (!attached) get_logger()->warn("{}", attached.error().message);
     }
     return usable_interfaces;

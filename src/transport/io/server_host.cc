@@ -1,5 +1,6 @@
 #include "transport/io/server_host.h"
 
+#include <algorithm>
 #include <atomic>
 #include <optional>
 #include <thread>
@@ -116,12 +117,21 @@ Expected<> check_options(const ServerHostOptions& options) {
 
 // Adapts `options`, whose addresses are bound, to what the transport sees on `network`.
 Expected<> adapt_listen_options(NetworkKind network, mptcp::ListenOptions& options) {
-  const auto links = read_links(RouteQuery::kOmit);
+  const auto links = read_links(RouteQuery::kInclude);
   HAUL_TRY(links);
   options.mtu = kMaxMtu;
   for (const SocketAddress& address : options.addresses) {
     const Link* link = find_link_with_address(*links, address.ip);
     auto mtu = static_cast<std::uint16_t>(link != nullptr ? std::min(link->mtu, kMaxMtu) : 1500);
+    for (const Link& other : *links) {
+      // Trucks may arrive through any link with a default route.
+      if (address.ip.is_unspecified() && other.is_up &&
+          std::ranges::any_of(other.routes, [](const LinkRoute& route) {
+            return route.destination.bit_count == 0;
+          })) {
+        mtu = std::min<std::uint32_t>(mtu, other.mtu);
+      }
+    }
     if (network == NetworkKind::kUdp) mtu = compute_inner_mtu(address.ip.is_v4(), mtu);
     options.mtu = std::min(options.mtu, mtu);
   }

@@ -98,7 +98,7 @@ void emit_option_step(Assembler& assembler, Assembler::Label& found, Assembler::
 }  // namespace
 
 SocketFilter build_destination_filter(bool is_v4, const std::vector<IpPrefix>& destinations,
-                                      const std::vector<std::uint16_t>& ports) {
+                                      const std::vector<std::uint16_t>& ports, bool accepts_icmp) {
   Assembler assembler;
   Assembler::Label for_host;
   assembler.emit(BPF_LD | BPF_W | BPF_ABS, SKF_AD_OFF + SKF_AD_PKTTYPE);
@@ -109,6 +109,17 @@ SocketFilter build_destination_filter(bool is_v4, const std::vector<IpPrefix>& d
   assembler.emit_return(0);
   assembler.bind_label(for_host);
   assembler.emit(BPF_LD | BPF_B | BPF_ABS, is_v4 ? 9 : 6);
+  if (accepts_icmp) {
+    Assembler::Label not_icmp;
+    assembler.emit_unless(BPF_JEQ, is_v4 ? int{IPPROTO_ICMP} : int{IPPROTO_ICMPV6});
+    assembler.emit_jump(not_icmp);
+    emit_load_tcp_offset(assembler);
+    assembler.emit(BPF_LD | BPF_B | BPF_IND, 0);
+    assembler.emit_if(BPF_JEQ, is_v4 ? 3 : 2);
+    assembler.emit_return(kAcceptPacket);
+    assembler.emit_return(0);
+    assembler.bind_label(not_icmp);
+  }
   assembler.emit_unless(BPF_JEQ, IPPROTO_TCP);
   assembler.emit_return(0);
   if (is_v4) {

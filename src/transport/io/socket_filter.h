@@ -22,9 +22,11 @@ inline IpPrefix make_host_prefix(const IpAddress& address) {
 
 // Accepts unfragmented TCP packets of one family that were sent to this host's link address, to one
 // of `destinations` and to one of `ports` (any port if empty). Uses only the first
-// kMaxFilterAddressCount destinations of the family.
+// kMaxFilterAddressCount destinations of the family. `accepts_icmp` adds the ICMP type that reports
+// an MTU.
 SocketFilter build_destination_filter(bool is_v4, const std::vector<IpPrefix>& destinations,
-                                      const std::vector<std::uint16_t>& ports);
+                                      const std::vector<std::uint16_t>& ports,
+                                      bool accepts_icmp = false);
 
 // Returns the shard that mptcp::select_shard() selects. Where any shard will do, the result depends
 // only on the sequence number, so a retransmitted SYN reaches the same shard.

@@ -58,6 +58,7 @@ namespace haul::mptcp {
   X(kInvalidDataAcks, "invalid_data_acks")                                          \
   X(kConnectionsResetForMemory, "connections_reset_for_memory") \
   X(kSegmentsDroppedForMemory, "segments_dropped_for_memory")                       \
+  X(kPacketsTooBig, "packets_too_big")                                              \
   X(kMtuReductions, "mtu_reductions")                                               \
   X(kRetransmittedBytes, "retransmitted_bytes")                                     \
   X(kReinjectedBytes, "reinjected_bytes")

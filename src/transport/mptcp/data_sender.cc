@@ -148,8 +148,11 @@ FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const Subfl
 DataRange DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, DataRange range) {
   tcp::Sender& sender = subflow.get_sender();
   const std::size_t segment_count = subflow.segments_per_mapping;
+  // Only later segments reveal the loss of an MTU probe without a timeout (RFC 4821 section 7.4).
+  const std::size_t first_size = sender.get_next_segment_size(now);
   const std::size_t max_size = std::min<std::size_t>(
-      UINT16_MAX - 1, sender.get_next_segment_size(now) + (segment_count - 1) * sender.get_mss());
+      UINT16_MAX - 1, (range.size() > first_size ? first_size : sender.get_mss()) +
+                          (segment_count - 1) * sender.get_mss());
   SharedBytes data = buffer_.get_slice(range.begin.value, std::min(range.size(), max_size));
   HAUL_CHECK(data.size() > 0);
   range.end = range.begin + data.size();

@@ -53,6 +53,17 @@ class Endpoint::Implementation {
     }
   }
 
+  void handle_other_packet(TimePoint now, const Route& route, Bytes packet) {
+    const auto message = wire::parse_packet_too_big(packet);
+    ++context.counters[message ? Counter::kPacketsTooBig : Counter::kPacketsMalformed];
+    if (!message) return;
+    const auto entry =
+        context.flows.find(FlowKey{message->source, message->destination, route.peer_scope});
+    if (entry == context.flows.end() || entry->second.subflow == nullptr) return;
+    entry->second.subflow->flow.handle_packet_too_big(now, *message);
+    entry->second.connection->request_turn();
+  }
+
   // An empty `values` removes the entry.
   template <typename Table>
   void set_path_setting(Table& table, const typename Table::key_type& key,
@@ -157,6 +168,17 @@ void Endpoint::set_server_aliases(const SocketAddress& server, std::vector<Socke
   implementation_->set_path_setting(table, server, std::move(aliases));
 }
 
+bool Endpoint::can_reach(const NetworkInterface& interface, const SocketAddress& server) const {
+  const Context& context = implementation_->context;
+  const auto has_family = [&](const SocketAddress& address) {
+    return address.ip.is_v4() == interface.address.is_v4();
+  };
+  const auto aliases = context.server_aliases.find(server);
+  return has_family(server) || context.nat64_prefixes.contains(interface.id) ||
+         (aliases != context.server_aliases.end() &&
+          std::ranges::any_of(aliases->second, has_family));
+}
+
 StreamPtr Endpoint::connect(TimePoint now, ConnectOptions options) {
   Context& context = implementation_->context;
   clamp_buffer_size(options.stream);
@@ -186,8 +208,7 @@ void Endpoint::handle_packet(TimePoint now, const Route& route, Bytes packet,
   wire::Segment& segment = implementation_->segment;
   ++context.counters[Counter::kPacketsReceived];
   if (wire::parse_packet(packet, mode, segment) != wire::ParseStatus::kOk) {
-    ++context.counters[Counter::kPacketsMalformed];
-    return;
+    return implementation_->handle_other_packet(now, route, packet);
   }
   const FlowKey flow{segment.destination, segment.source, route.peer_scope};
   const auto entry = context.flows.find(flow);

@@ -45,6 +45,9 @@ class Endpoint {
   static constexpr std::size_t kMaxAliasCount = 3;
   static constexpr std::size_t kMaxAliasedServerCount = 1024;
   void set_server_aliases(const SocketAddress& server, std::vector<SocketAddress> aliases);
+  // A first subflow on `interface` has an address to try: `server`, an alias, or one of NAT64.
+  [[nodiscard]] bool can_reach(const NetworkInterface& interface,
+                               const SocketAddress& server) const;
 
   // Races the handshake on every active interface, and later joins on all enabled ones.
   StreamPtr connect(TimePoint now, ConnectOptions options);

@@ -43,7 +43,9 @@ TEST(ServerAddressTest, AnIpv6PathJoinsAnIpv4ServerThroughNat64) {
   const IpPrefix prefix = parse_ip_prefix("2001:db8:64::/96").value();
   const SocketAddress server = transfer.connect_options.server;
   transfer.interfaces[1].address = emulator::get_client_address(1, emulator::IpVersion::kV6);
+  EXPECT_FALSE(transfer.client.can_reach(transfer.interfaces[1], server));
   transfer.client.set_nat64_prefixes(1, {parse_ip_prefix("64:ff9b::/96").value(), prefix});
+  EXPECT_TRUE(transfer.client.can_reach(transfer.interfaces[1], server));
   add_gateway(transfer, {wire::embed_ipv4_address(prefix, server.ip), server.port});
   expect_both_links_used(transfer);
 }

@@ -107,7 +107,7 @@ TEST(TransferTest, LearnsTheOffsetOfUnadjustedSackBlocks) {
   EXPECT_LT(count_retransmitted_bytes("false"), 2 * count_retransmitted_bytes("true"));
 }
 
-TEST(TransferTest, FindsThePathMtuAfterABlackHole) {
+TEST(TransferTest, FindsThePathMtuWithoutEnteringABlackHole) {
   Transfer transfer(R"([{"name": "a", "mtu": 1400}])", 8'000'000);
   std::size_t last_payload_size = 0;
   transfer.uplink_filter = [&](std::size_t, wire::Segment& segment) {
@@ -117,9 +117,9 @@ TEST(TransferTest, FindsThePathMtuAfterABlackHole) {
     return true;
   };
   ASSERT_TRUE(transfer.run_to_completion());
-  EXPECT_LT(to_seconds(transfer.longest_gap), 2);
+  EXPECT_LT(to_seconds(transfer.longest_gap), 0.5);
   EXPECT_GE(last_payload_size, 1320U);
-  EXPECT_EQ(transfer.get_client_count(Counter::kMtuReductions), 1U);
+  EXPECT_EQ(transfer.get_client_count(Counter::kMtuReductions), 0U);
 }
 
 TEST(TransferTest, CrossesTheSmallestIpv4Mtu) {

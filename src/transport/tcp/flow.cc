@@ -79,6 +79,13 @@ Arrival Flow::handle_segment(TimePoint now, const wire::Segment& segment) {
           ack.window,       is_in_window, sender_.handle_ack(now, ack)};
 }
 
+void Flow::handle_packet_too_big(TimePoint now, const wire::PacketTooBig& message) {
+  const std::uint64_t acked_offset = sender_.get_acked_offset();
+  const std::int64_t distance =
+      get_wrapped_distance(acked_offset, message.sequence - parameters_.offer.initial_sequence);
+  sender_.handle_packet_too_big(now, acked_offset + distance, message.mtu);
+}
+
 Arrival Flow::challenge(TimePoint now) {
   if (now < next_challenge_time_) return {};
   next_challenge_time_ = now + kChallengeAckInterval;

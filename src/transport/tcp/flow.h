@@ -6,6 +6,7 @@
 #include "transport/tcp/handshake.h"
 #include "transport/tcp/receiver.h"
 #include "transport/tcp/sender.h"
+#include "transport/wire/icmp.h"
 
 namespace haul::tcp {
 
@@ -32,6 +33,7 @@ class Flow {
 
   // Validates `segment` (RFC 5961, RFC 7323) and processes its acknowledgement.
   Arrival handle_segment(TimePoint now, const wire::Segment& segment);
+  void handle_packet_too_big(TimePoint now, const wire::PacketTooBig& message);
 
   // A pure ACK, to which the caller adds its options before finish_segment().
   [[nodiscard]] wire::Segment make_ack(TimePoint now, std::uint64_t window) const;

@@ -21,7 +21,9 @@ Sender::Sender(TimePoint now, const Parameters& parameters, std::uint16_t max_pa
                std::unique_ptr<congestion::Controller> controller)
     : controller_(std::move(controller)),
       rtt_(parameters.handshake_rtt),
-      mtu_prober_(max_payload_size),
+      header_size_(wire::get_base_header_size(parameters.offer.local.ip.is_v4()) +
+                   parameters.get_mss() - max_payload_size),
+      mtu_prober_(MtuProber::kBaseMtu - header_size_, max_payload_size),
       window_end_(1 + parameters.peer.window),
       max_window_(parameters.peer.window),
       next_send_time_(now - kPacingCredit),
@@ -86,6 +88,23 @@ SentSegment& Sender::select_segment(TimePoint now) {
   merge_detector_ = {};
   scoreboard_.split_segments(get_mss() - kSplitMargin);
   return scoreboard_.get_next_sendable();
+}
+
+void Sender::handle_packet_too_big(TimePoint now, std::uint64_t offset, std::uint32_t mtu) {
+  const auto is_too_big = [&](const SentSegment& segment) {
+    return segment.state == SegmentState::kInFlight && header_size_ + segment.get_size() > mtu;
+  };
+  // RFC 5927 section 4.1.
+  const std::size_t first_index = scoreboard_.find_index(offset);
+  if (first_index == scoreboard_.size() || scoreboard_[first_index].offset != offset ||
+      !is_too_big(scoreboard_[first_index]) || mtu <= header_size_) {
+    return;
+  }
+  mtu_prober_.handle_size_limit(now, mtu - header_size_);
+  for (std::size_t index = first_index; index < scoreboard_.get_sent_count(); ++index) {
+    SentSegment& segment = scoreboard_[index];
+    if (is_too_big(segment) && segment.get_size() > get_mss()) request_retransmission(segment);
+  }
 }
 
 void Sender::mark_application_limited() {

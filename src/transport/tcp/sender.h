@@ -34,6 +34,8 @@ class Sender {
 
   // Returns true if `ack` shows that the path works in both directions.
   bool handle_ack(TimePoint now, const Ack& ack);
+  // An ICMP message says that the segment at `offset` exceeds `mtu`.
+  void handle_packet_too_big(TimePoint now, std::uint64_t offset, std::uint32_t mtu);
   void handle_timeout(TimePoint now);
   // The time of the next handle_timeout() or paced poll_segment(). Call after polling.
   [[nodiscard]] TimePoint get_next_deadline(bool has_more_data) const;
@@ -119,6 +121,7 @@ class Sender {
   Scoreboard scoreboard_;
   RangeSet sacked_;
   RttEstimator rtt_;
+  std::uint16_t header_size_;  // Of a data segment's IP packet.
   MtuProber mtu_prober_;
   MergeDetector merge_detector_;
 

@@ -203,7 +203,7 @@ void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
   congestion::AckSample& sample = result.sample;
   sample.acked_bytes += segment.get_size();
   merge_detector_.handle_delivery(sample.now, segment, get_mss());
-  mtu_prober_.handle_delivery(sample.now, segment.get_size());
+  mtu_prober_.handle_delivery(sample.now, segment.get_size(), segment.first_send_time);
   const bool is_cumulative = segment.get_range().end <= acked_offset_;
   const bool has_echo = is_cumulative && result.echo_time;
   // The ACK came too early for the latest copy, or echoes an earlier one (RFC 8985 section 6.2).

@@ -66,7 +66,7 @@ void ServerConnections::update_links(TimePoint now) {
   const Connection* multipath = find_multipath_connection();
   std::vector<Link> links;
   for (const NetworkInterface& interface : context_.endpoint.get_interfaces()) {
-    if (interface.address.is_v4() != server_.ip.is_v4() ||
+    if (!context_.endpoint.can_reach(interface, server_) ||
         get_interface_use(policy, interface.id) == InterfaceUse::kDisabled) {
       continue;
     }
