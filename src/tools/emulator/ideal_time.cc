@@ -123,4 +123,34 @@ std::optional<Duration> compute_ideal_time(const Workload& workload) {
   return sufficient;
 }
 
+struct IdealCapacity::Groups {
+  std::vector<QueueGroup> entries;
+};
+
+IdealCapacity::IdealCapacity(const Workload& workload)
+    : workload_(workload), groups_(std::make_unique<Groups>(Groups{group_paths(workload)})) {}
+
+IdealCapacity::~IdealCapacity() = default;
+
+double IdealCapacity::compute_path_capacity(std::size_t path_index, Duration begin,
+                                            Duration end) const {
+  const auto is_working = [&](const UsablePath& path) {
+    return is_usable(path, (begin + end) / 2, Duration::max());
+  };
+  for (const QueueGroup& group : groups_->entries) {
+    const auto path =
+        std::ranges::find(group.paths, &workload_.paths[path_index], &UsablePath::config);
+    if (path == group.paths.end() || !is_working(*path)) continue;
+    return path->efficiency * compute_capacity(*group.queue, begin, end) /
+           static_cast<double>(group.flow_count * std::ranges::count_if(group.paths, is_working));
+  }
+  return 0;
+}
+
+double IdealCapacity::compute_payload_size(std::size_t path_index,
+                                           const DirectionStatistics& uplink) const {
+  const PathConfig& path = workload_.paths[path_index];
+  return static_cast<double>(uplink.delivered_byte_count) * (1 - get_header_size(path) / path.mtu);
+}
+
 }  // namespace haul::emulator

@@ -91,6 +91,29 @@ std::string render_charts(const Scenario& scenario, const Samples& samples) {
          (bands.empty() ? "" : "<p>Shading marks an outage of the path with that colour.</p>");
 }
 
+std::string render_links(const Scenario& scenario, const UploadResult& result,
+                         const Samples& samples) {
+  std::string table =
+      "<h2>Links at the end</h2><table><tr><th>Link<th>Kind<th>Cause<th>Mean rate (Mbit/s)\n";
+  for (std::size_t index = 0; !samples.empty() && index < samples.back().paths.size(); ++index) {
+    const upload::LinkStatus& link = samples.back().paths[index];
+    table += fmt::format(
+        "<tr><td>{}<td>{}<td>{}<td>{:.2f}\n", escape_html(scenario.workload.paths[index].name),
+        to_string(link.kind), escape_html(link.cause),
+        link.delivered_bytes * 8e-6 / std::max(1e-3, to_seconds(result.elapsed_time)));
+  }
+  return table + "</table>";
+}
+
+std::string render_lost_time(const UploadResult& result) {
+  if (result.lost_seconds.empty()) return {};
+  std::string table = "<h2>Time over the ideal</h2><table><tr><th>Cause<th>Seconds\n";
+  for (const auto& [cause, seconds] : result.lost_seconds) {
+    table += fmt::format("<tr><td>{}<td>{:.3f}\n", cause, seconds);
+  }
+  return table + "</table>";
+}
+
 std::string render_events(const std::vector<TimelineEvent>& events) {
   std::string table = "<table><tr><th>Time (s)<th>Source<th>Event\n";
   for (std::size_t index = 0; index < std::min(events.size(), kMaxEventRowCount); ++index) {
@@ -113,7 +136,9 @@ std::string render_report(const Scenario& scenario, const UploadResult& result,
       "<title>haul simulate: {0}</title><style>{1}</style>\n"
       "<h1>{0}</h1><p>{2}</p><pre>{3}</pre>\n{4}<h2>Events</h2>{5}</html>\n",
       escape_html(scenario.workload.name), kStyle, escape_html(scenario.workload.description),
-      escape_html(format_summary(scenario, result)), render_charts(scenario, timeline.samples),
+      escape_html(format_summary(scenario, result)),
+      render_links(scenario, result, timeline.samples) + render_lost_time(result) +
+          render_charts(scenario, timeline.samples),
       render_events(timeline.events));
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/file_descriptor.h"
 #include "tools/emulator/pcap_writer.h"
+#include "tools/simulation/lost_time.h"
 #include "tools/simulation/report.h"
 
 namespace haul::simulation {
@@ -38,7 +39,9 @@ Expected<UploadResult> run_scenario(const Scenario& scenario, const OutputPaths&
     recorder.emplace(simulation);
   }
 
+  LostTimeRecorder lost_time(simulation);
   UploadResult result = simulation.run();
+  result.lost_seconds = lost_time.divide_lost_time(result);
   if (capture) HAUL_TRY(capture->close());
   if (recorder) {
     report << render_report(scenario, result, recorder->finish(result)) << std::flush;

@@ -94,6 +94,7 @@ Json summarize(const Scenario& scenario, const UploadResult& result) {
   for (std::size_t index = 0; index < result.paths.size(); ++index) {
     summary["paths"].push_back(summarize_path(workload.paths[index], result.paths[index]));
   }
+  summary["lost_seconds"] = result.lost_seconds;
   add_competitors(workload, result, summary);
   summary["client_counters"] = summarize_counters(result.client_transport_counters);
   summary["server_counters"] = summarize_counters(result.server_transport_counters);
@@ -156,6 +157,9 @@ std::string format_summary(const Scenario& scenario, const UploadResult& result)
     text += fmt::format("  upload: {:.2f} Mbit/s, {:.2f} times the mean competitor\n",
                         get_number(summary, "rate_mbit"),
                         get_number(summary, "share_of_one_competitor"));
+  }
+  for (const auto& [cause, seconds] : result.lost_seconds) {
+    text += fmt::format("  lost {:7.3f} s: {}\n", seconds, cause);
   }
   text += format_counters("truck", summary["client_counters"]);
   text += format_counters("server", summary["server_counters"]);

@@ -9,6 +9,11 @@ namespace {
 
 constexpr std::size_t kMaxSampleCount = 1000;
 
+std::string describe_link(const upload::LinkStatus& link) {
+  return fmt::format("state: {}, kind: {}{}{}", to_string(link.state), to_string(link.kind),
+                     link.cause.empty() ? "" : ", cause: ", link.cause);
+}
+
 bool is_notable_counter(std::string_view name) {
   return !name.starts_with("packets_") && !name.ends_with("_bytes") && name != "joins_attempted";
 }
@@ -57,14 +62,14 @@ void TimelineRecorder::take_sample() {
   TimelineSample sample{simulation_.get_world().get_time().time_since_epoch(),
                         simulation_.get_monitor().get_delivered_bytes(),
                         simulation_.get_monitor().get_committed_bytes(),
-                        std::vector<mptcp::PathStatus>(path_configs.size())};
+                        std::vector<upload::LinkStatus>(path_configs.size())};
   if (const upload::Client* client = simulation_.get_truck().get_client()) {
-    for (const mptcp::PathStatus& path : client->get_status().paths) {
+    for (const upload::LinkStatus& path : client->get_status().paths) {
       const std::size_t index = path.interface_id;
       sample.paths.at(index) = path;
-      if (!timeline_.samples.empty() && timeline_.samples.back().paths[index].state != path.state) {
-        timeline_.events.push_back({sample.time, path_configs[index].name,
-                                    fmt::format("state: {}", to_string(path.state))});
+      if (!timeline_.samples.empty() &&
+          describe_link(timeline_.samples.back().paths[index]) != describe_link(path)) {
+        timeline_.events.push_back({sample.time, path_configs[index].name, describe_link(path)});
       }
     }
   }

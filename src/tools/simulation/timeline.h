@@ -12,7 +12,7 @@ struct TimelineSample {
   Duration time{};
   std::uint64_t delivered_bytes = 0;
   std::uint64_t committed_bytes = 0;
-  std::vector<mptcp::PathStatus> paths;  // By path index.
+  std::vector<upload::LinkStatus> paths;  // By path index.
 };
 
 struct TimelineEvent {

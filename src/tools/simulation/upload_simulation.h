@@ -36,6 +36,7 @@ struct UploadResult {
   mptcp::Counters client_transport_counters;
   mptcp::Counters server_transport_counters;
   std::uint64_t forged_third_ack_count = 0;
+  std::map<std::string, double> lost_seconds;  // Set by run_scenario(); see LostTimeRecorder.
   std::vector<std::string> violations;
 };
 

@@ -28,6 +28,7 @@ void copy_measurements(const mptcp::PathStatus& path, mptcp::PathStatus& total) 
   total.min_rtt = path.min_rtt;
   total.congestion_window = path.congestion_window;
   total.bytes_in_flight = path.bytes_in_flight;
+  total.is_receive_window_full = path.is_receive_window_full;
   total.bandwidth_estimate = path.bandwidth_estimate;
   total.last_receive_time = path.last_receive_time;
 }
