@@ -60,6 +60,7 @@ class Fallback {
   [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed || has_joined(); }
   [[nodiscard]] bool has_joined() const { return state_ == State::kJoined; }
   [[nodiscard]] bool is_announcing() const { return state_ == State::kAnnouncing; }
+  [[nodiscard]] bool is_authenticated() const { return is_authenticated_; }
   [[nodiscard]] bool is_plain() const { return state_ == State::kPlain; }
   [[nodiscard]] bool has_fallen_back() const { return is_announcing() || is_plain(); }
   // Set if this host started the fallback.

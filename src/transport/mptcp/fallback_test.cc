@@ -101,6 +101,13 @@ TEST(FallbackTest, SynWithOptionIsDropped) {
   EXPECT_LT(transfer.get_elapsed_time(), 2s);
 }
 
+TEST(FallbackTest, AnAuthenticatedStreamFallsBackSoonOnALongPathThatDropsTheOption) {
+  Transfer transfer(R"([{"name": "a", "rtt_ms": 700, "middleboxes": [{"type": "drop_syn"}]}])", 1);
+  transfer.run_until_time(0s);
+  transfer.client_stream->set_authenticated();
+  EXPECT_TRUE(transfer.run_until([&] { return transfer.read_count == 1; }, 1500ms));
+}
+
 TEST(FallbackTest, LostSynsCauseNoFallback) {
   for (int loss_count = 1; loss_count <= 8; ++loss_count) {
     Transfer transfer(kOnePath, 10'000);

@@ -27,6 +27,11 @@ bool FirstSubflowRace::is_decided() const {
   return connection_.get_state() != StreamState::kConnecting;
 }
 
+// Applications with TLS use a pool, which adds the other links and tries multipath again.
+bool FirstSubflowRace::is_fallback_cheap() const {
+  return connection_.get_fallback().is_authenticated();
+}
+
 TimePoint FirstSubflowRace::run_handshakes(TimePoint now) {
   handshakes_.resize(paths_.get_paths().size());
   if (candidate_ && candidate_->deadline <= now) establish_connection(now, std::move(candidate_));
@@ -55,7 +60,7 @@ TimePoint FirstSubflowRace::send_syns(TimePoint now, const Path& path) {
   if (candidate_ && !handshakes.attempt) return kNever;
   const TimePoint deadline = run_attempt(handshakes.attempt, get_kind());
   if (!offers_multipath_ || candidate_ ||
-      get_syn_count(path) < HandshakeAttempt::kInitialSynCount) {
+      get_syn_count(path) < HandshakeAttempt::kInitialSynCount - (is_fallback_cheap() ? 1 : 0)) {
     return deadline;
   }
   return std::min(deadline, run_attempt(handshakes.plain_attempt, HandshakeKind::kPlain));
@@ -126,7 +131,8 @@ void FirstSubflowRace::handle_plain_candidate(TimePoint now, HandshakeKind kind,
   if (offers_multipath_ && std::ranges::any_of(handshakes_, [](const PathHandshakes& other) {
         return other.attempt != nullptr;
       })) {
-    const Duration max_wait = kind == HandshakeKind::kPlain ? kMaxRetryWait : kMaxRaceWait;
+    const Duration max_wait =
+        kind == HandshakeKind::kPlain && !is_fallback_cheap() ? kMaxRetryWait : kMaxRaceWait;
     candidate->deadline =
         now +
         std::min(candidate->parameters.handshake_rtt * 5 / 4 + kMultipathWaitMargin, max_wait);

@@ -49,6 +49,7 @@ class FirstSubflowRace {
   };
 
   [[nodiscard]] bool is_decided() const;
+  [[nodiscard]] bool is_fallback_cheap() const;
   [[nodiscard]] HandshakeKind get_kind() const {
     return offers_multipath_ ? HandshakeKind::kCapable : HandshakeKind::kPlain;
   }
