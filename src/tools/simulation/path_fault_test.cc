@@ -113,7 +113,7 @@ TEST_F(PathFaultTest, ThreeSecondQueueClosesNoWorkingPath) {
   scenario_.workload.upload_bytes = 4'000'000;
   run_to_completion();
   EXPECT_EQ(result_.server_transport_counters[Counter::kJoinsAccepted], 1U) << summary_;
-  EXPECT_EQ(result_.server_counters.authenticated_session_count, 1U) << summary_;
+  EXPECT_TRUE(result_.is_multipath) << summary_;
 }
 
 TEST_F(PathFaultTest, RttSpikeOnTheOnlyPathKeepsItsConnection) {
