@@ -24,7 +24,7 @@ class Auditor {
     if (!wait_until(kRecoveryTimeout, [&] { return cluster_.are_trucks_idle(); })) {
       return report_timeout("the trucks have not finished their uploads");
     }
-    if (!wait_until(kRecoveryTimeout, [&] { return cluster_.is_healthy(); })) {
+    if (!wait_until_healthy()) {
       return report_timeout("the cluster is not healthy");
     }
     for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
@@ -72,12 +72,12 @@ class Auditor {
     if (world_.get_violations().empty()) world_.report_violation("without any fault, " + condition);
   }
 
-  // Its read errors may end, so it answers "unavailable".
   [[nodiscard]] bool has_damaged_only_disk() const {
     return cluster_.is_single_server() && cluster_.get_damaged_server();
   }
 
-  // Repeats `query` while it is unavailable.
+  // Repeats `query` while it is unavailable. A version whose last copy has read errors stays
+  // unavailable, since they may end.
   bool require_answer(const std::string& description, const Query& query,
                       bool may_be_damaged = false) {
     Error error;
@@ -88,7 +88,8 @@ class Auditor {
       if (!cluster_.run_until(kQueryTimeout, [&] { return outcome->has_value(); })) return false;
       error = cluster_.get_operator().get_last_error();
       return *outcome != history::Outcome::kUnknown ||
-             (may_be_damaged && (error.cause == ErrorCause::kDamaged || has_damaged_only_disk()));
+             (may_be_damaged &&
+              (error.cause == ErrorCause::kDamaged || cluster_.get_damaged_server()));
     });
     if (!is_answered) report_timeout(description + " fails: " + error.message);
     return is_answered;
@@ -123,19 +124,37 @@ class Auditor {
     return true;
   }
 
+  // Repair waits for a disk with read errors if the archive has lost the only other copy.
+  bool wait_until_healthy() {
+    const auto is_healthy = [&] { return cluster_.is_healthy(); };
+    if (wait_until(kRecoveryTimeout, is_healthy)) return true;
+    const std::optional<std::size_t> index = cluster_.get_damaged_server();
+    if (!index || cluster_.is_single_server() ||
+        std::ranges::none_of(world_.get_files().list_keys(),
+                             [&](const auto& key) { return checker_.may_be_lost(key); })) {
+      return false;
+    }
+    replace_disk(*index);
+    return wait_until(kRecoveryTimeout, is_healthy);
+  }
+
   // What an operator does when the server whose bits were flipped reports an unusable index.
   void replace_failed_disk() {
     const std::optional<std::size_t> index = cluster_.get_damaged_server();
     const storage::Store* store = index ? cluster_.get_server(*index).get_store() : nullptr;
-    if (!store || store->get_statistics().disk_failure.empty()) return;
-    cluster_.crash_server(*index, CrashKind::kWipe);
-    HAUL_CHECK(cluster_.start_server(*index).has_value());
+    if (store && !store->get_statistics().disk_failure.empty()) replace_disk(*index);
+  }
+
+  void replace_disk(std::size_t index) {
+    cluster_.crash_server(index, CrashKind::kWipe);
+    HAUL_CHECK(cluster_.start_server(index).has_value());
   }
 
   std::string find_missing_copy() {
     std::deque<SyncedState> disks;
-    while (disks.size() < cluster_.get_server_count()) {
-      disks.emplace_back(cluster_.get_server(disks.size()).get_disk());
+    for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      SimulatedServer& server = cluster_.get_server(index);
+      if (server.is_running()) disks.emplace_back(server.get_disk());
     }
     for (const upload::VersionKey& key : world_.get_files().list_keys()) {
       const history::ListEntry* entry = find_list_entry(key);

@@ -72,10 +72,23 @@ void ClusterFaults::heal_everything() {
     cluster_.get_server(index).get_disk().get_conditions() = {};
   }
   timeline_.end_faults();
-  // The cluster waits for a server that may hold the only copy until an operator declares it lost.
-  for (const std::size_t index : destroyed_servers_) {
-    cluster_.get_map_service().drain_server(get_server_name(index), true);
+  for (const std::size_t index : destroyed_servers_) declare_server_lost(index);
+}
+
+// The cluster waits for a server that may hold the only copy until an operator declares it lost.
+// The command may be refused, or undone by a restored etcd, so the operator repeats it.
+void ClusterFaults::declare_server_lost(std::size_t index) {
+  MapService& map_service = cluster_.get_map_service();
+  map_service.drain_server(get_server_name(index), true);
+  const cluster::ServerEntry* server = map_service.get_map().find_server(get_server_name(index));
+  if (server && server->is_member()) {
+    // Too few members would remain.
+    for (std::size_t other = 0; other < started_server_count_; ++other) {
+      if (!destroyed_servers_.contains(other)) cluster_.add_server(other);
+    }
   }
+  cluster_.get_world().get_scheduler().call_after(5s,
+                                                  [this, index] { declare_server_lost(index); });
 }
 
 void ClusterFaults::inject_fault() {

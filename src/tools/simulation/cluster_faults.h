@@ -25,6 +25,7 @@ class ClusterFaults {
   std::vector<FaultInjector> list_faults();
   void inject_next_fault();
   void inject_fault();
+  void declare_server_lost(std::size_t index);
   void restart_server(std::size_t index);
   void set_link_for_a_period(std::size_t from, std::size_t to, LinkState state);
   // Selects the only server that may lose data now: `candidate`, unless another one already has.
