@@ -39,14 +39,16 @@ std::size_t DataSender::get_write_capacity() const {
   return capacity;
 }
 
+bool DataSender::is_writable() const {
+  return is_write_blocked_ &&
+         compute_write_capacity() >=
+             std::min<std::size_t>(
+                 {kWritableThreshold, config_.send_buffer_size / 2, backlog_limit_ / 2});
+}
+
 bool DataSender::poll_writable(const SubflowSelection& usable) {
   if (get_written_offset() > sent_offset_) backlog_target_ = get_backlog_target(usable);
-  if (!is_write_blocked_ ||
-      compute_write_capacity() <
-          std::min<std::size_t>(
-              {kWritableThreshold, config_.send_buffer_size / 2, backlog_limit_ / 2})) {
-    return false;
-  }
+  if (!is_writable()) return false;
   is_write_blocked_ = false;
   return true;
 }
@@ -99,8 +101,10 @@ DataSender::Selection DataSender::select_new_data(const Subflow& subflow,
                                                   const SubflowSelection& usable,
                                                   const Fallback& fallback) const {
   DataRange range{sent_offset_, get_written_offset()};
-  if (range.size() == 0) return tl::unexpected(FillResult::kNoData);
   const tcp::Sender& sender = subflow.get_sender();
+  if (range.size() < sender.get_mss() && is_writable())
+    return tl::unexpected(FillResult::kAwaitingWrite);
+  if (range.size() == 0) return tl::unexpected(FillResult::kNoData);
   std::uint64_t window_space = sender.get_window_space();
   if (fallback.must_send_keys()) {
     if (first_mapping_size_ > 0) return tl::unexpected(FillResult::kDeclined);

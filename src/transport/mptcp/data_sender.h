@@ -12,7 +12,13 @@
 
 namespace haul::mptcp {
 
-enum class FillResult : std::uint8_t { kFilled, kNoData, kDeclined, kWindowBlocked };
+enum class FillResult : std::uint8_t {
+  kFilled,
+  kNoData,
+  kAwaitingWrite,  // The application has more, and writes it before the next turn.
+  kDeclined,
+  kWindowBlocked
+};
 
 class DataSender {
  public:
@@ -61,6 +67,7 @@ class DataSender {
   [[nodiscard]] Selection select_new_data(const Subflow& subflow, const SubflowSelection& usable,
                                           const Fallback& fallback) const;
   [[nodiscard]] std::size_t compute_write_capacity() const;
+  [[nodiscard]] bool is_writable() const;
   void release_data(DataOffset offset, const Subflows& subflows);
   // Returns the part of `range` that was enqueued.
   DataRange enqueue_mapping(TimePoint now, Subflow& subflow, DataRange range);

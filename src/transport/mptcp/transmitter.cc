@@ -41,6 +41,7 @@ TimePoint Transmitter::transmit_data(const SubflowSelection& usable) {
     const FillResult result = transmit_subflow_data(*subflow, usable);
     deadline =
         std::min(deadline, subflow->get_sender().get_next_deadline(result == FillResult::kFilled));
+    if (result == FillResult::kAwaitingWrite) deadline = TimePoint::min();
     if (result == FillResult::kWindowBlocked) is_window_blocked_ = true;
     if (idle_subflow == nullptr &&
         (result == FillResult::kNoData || result == FillResult::kWindowBlocked)) {
@@ -77,7 +78,9 @@ FillResult Transmitter::transmit_subflow_data(Subflow& subflow, const SubflowSel
                               : state_.sender.fill_subflow(now_, subflow, usable, state_.fallback);
     }
   }
-  if (result != FillResult::kFilled) sender.mark_application_limited();
+  if (result != FillResult::kFilled && result != FillResult::kAwaitingWrite) {
+    sender.mark_application_limited();
+  }
   Counters& counters = state_.context.counters;
   if (sender.get_mss() < mss) ++counters[Counter::kMtuReductions];
   counters[Counter::kReinjectedBytes] += subflow.totals.reinjected_bytes - reinjected_bytes;
