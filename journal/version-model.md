@@ -58,4 +58,6 @@ The simulation then changed the map on a restored etcd before any server had wri
 split the cluster for good, and a higher version of the other branch was adopted with the wrong earlier replica sets. Requiring every
 member's confirmation for a change would stop replacement when two are dead. A map now lists its ancestors' fingerprints. Refusing the
 other branch is already safe, since each handoff needs two replicas of the common set. Any server that sees the divergence writes a
-merged map, which is an ordinary chain of interrupted handoffs through the memberships of both.
+merged map, which is an ordinary chain of interrupted handoffs through the memberships of both. At first it ended with the
+stored branch's members. One seed restored a backup of a short branch, whose members included two servers destroyed since, and no
+quorum was left. It now ends with the members of the higher version.

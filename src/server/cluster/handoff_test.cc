@@ -174,6 +174,17 @@ TEST_F(HandoffTest, ChangeOnARestoredEtcdIsRefusedAndThenMerged) {
   expect_placed_files({0, 1, 2, 3, 4});
 }
 
+TEST_F(HandoffTest, ShortBranchOfARestoredEtcdBringsNoDrainedServerBack) {
+  const ClusterMap stored = drain_server(cluster_.get_map(), "server-1", false).value();
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-2", false).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.cut_power(2);
+  cluster_.publish_map(plan_write_back(stored, cluster_.get_map()).value().value());
+  EXPECT_FALSE(cluster_.get_map().find_server("server-2")->is_member());
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 1, 3});
+}
+
 TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
   cluster_.cut_power(1);
   cluster_.wipe_server(2);

@@ -33,30 +33,30 @@ bool is_member(const ClusterMap& map, std::string_view name) {
   return server != nullptr && server->is_member();
 }
 
-// As if the handoffs of `own` had run, then those that lead to where the handoffs of `stored`
+// As if the handoffs of `other` had run, then those that lead to where the handoffs of `target`
 // begin, and then these, each interrupting the previous one.
-Expected<ClusterMap> merge_maps(const ClusterMap& stored, const ClusterMap& own) {
-  ClusterMap merged = finish_handoff(stored);
-  add_ancestor(merged, own);
-  for (const ServerEntry& server : own.servers) {
+Expected<ClusterMap> merge_maps(const ClusterMap& target, const ClusterMap& other) {
+  ClusterMap merged = finish_handoff(target);
+  add_ancestor(merged, other);
+  for (const ServerEntry& server : other.servers) {
     if (merged.find_server(server.name) != nullptr) continue;
     merged.servers.emplace_back(server).state = ServerState::kDrained;
   }
-  const std::vector<ServerEntry> stored_transitions = list_transitions(stored);
-  std::vector<ServerEntry> transitions = stored_transitions;
+  const std::vector<ServerEntry> target_transitions = list_transitions(target);
+  std::vector<ServerEntry> transitions = target_transitions;
   // Servers join before others leave, so no set is too small.
   for (const ServerState state : {ServerState::kLeaving, ServerState::kJoining}) {
     for (const ServerEntry& server : merged.servers) {
-      const auto count = std::ranges::count(stored_transitions, server.name, &ServerEntry::name);
+      const auto count = std::ranges::count(target_transitions, server.name, &ServerEntry::name);
       const bool was_member = server.is_member() != (count % 2 == 1);
-      if (was_member != is_member(own, server.name) &&
+      if (was_member != is_member(other, server.name) &&
           was_member == (state == ServerState::kJoining)) {
         transitions.emplace_back(server).state = state;
       }
     }
   }
-  std::ranges::copy(list_transitions(own), std::back_inserter(transitions));
-  merged.epoch = std::max(stored.epoch, own.epoch) + transitions.size();
+  std::ranges::copy(list_transitions(other), std::back_inserter(transitions));
+  merged.epoch = std::max(target.epoch, other.epoch) + transitions.size();
   if (!transitions.empty()) {
     std::ranges::find(merged.servers, transitions[0].name, &ServerEntry::name)->state =
         transitions[0].state;
@@ -64,7 +64,7 @@ Expected<ClusterMap> merge_maps(const ClusterMap& stored, const ClusterMap& own)
   }
   if (const Expected<> validity = validate_map(merged); !validity) {
     return make_error(ErrorCause::kFailed, "cannot merge the diverged map versions {} and {}: {}",
-                      stored.version, own.version, validity.error().message);
+                      target.version, other.version, validity.error().message);
   }
   return merged;
 }
@@ -92,10 +92,12 @@ bool have_diverged(const ClusterMap& first, const ClusterMap& second) {
 Expected<std::optional<ClusterMap>> plan_write_back(const ClusterMap& stored,
                                                     const ClusterMap& own) {
   if (have_diverged(stored, own)) {
-    return merge_maps(stored, own).map([&](ClusterMap merged) {
-      merged.cluster_id = own.cluster_id;
-      return std::optional(std::move(merged));
-    });
+    // The shorter branch may still list servers that were drained and destroyed long ago.
+    return (own.version > stored.version ? merge_maps(own, stored) : merge_maps(stored, own))
+        .map([&](ClusterMap merged) {
+          merged.cluster_id = own.cluster_id;
+          return std::optional(std::move(merged));
+        });
   }
   const bool lacks_cluster_id = !stored.cluster_id && own.cluster_id &&
                                 compute_map_fingerprint(stored) == compute_map_fingerprint(own);

@@ -17,7 +17,8 @@ ClusterMap make_successor(const ClusterMap& map);
 bool have_diverged(const ClusterMap& first, const ClusterMap& second);
 
 // What a server whose map is `own` must write over `stored`; empty if nothing. Diverged maps give
-// the members of `stored`, with a handoff from every replica set of both.
+// the members of the higher version, or else of `stored`, with a handoff from every replica set of
+// both.
 Expected<std::optional<ClusterMap>> plan_write_back(const ClusterMap& stored,
                                                     const ClusterMap& own);
 
