@@ -86,7 +86,8 @@ class HistoryRecorder:
             "operation": "upload", **version.get_fields(), "size": version.size,
             "invoked_ns": invoked_ns, "answered_ns": self._read_clock(),
             "outcome": "succeeded" if completion else "unknown",
-            "reports": [{"received_ns": event["received_ns"], "offset": event["committed_offset"]}
+            "reports": [{"received_ns": event["received_ns"], "offset": event["committed_offset"],
+                         "is_resume_offset": event["event"] == "opened"}
                         for event in events if event["event"] in ("opened", "committed")]})
         return completion is not None
 
@@ -112,7 +113,9 @@ class HistoryRecorder:
                                          *(["--truck", truck] if truck else []))
         if record["outcome"] == "unknown":
             return False
-        entries = [entry | {"is_complete": entry["complete"]}
+        # The upload id of `haul send` derives from the content, so the hash can stand for it.
+        entries = [entry | {"is_complete": entry["complete"], "is_replicated": entry["replicated"],
+                            "upload_id": entry["sha256"]}
                    for entry in map(json.loads, output.splitlines())
                    if truck or entry["truck"].startswith(self.truck_prefix)]
         return self._append_record(record | {"truck": truck, "entries": entries})

@@ -40,8 +40,9 @@ std::string format_upload_row(const Json& upload) {
                                : upload.at("name").get<std::string>();
   const std::string_view complete_state =
       upload.at("export_key").is_null() ? "complete" : "exported";
+  const std::string_view state = upload.at("complete") ? complete_state : "partial";
   return fmt::format(kUploadRow, format_field(upload, "truck"),
-                     upload.at("complete") ? complete_state : "partial",
+                     upload.value("replicated", true) ? state : "one copy",
                      format_field(upload, "size"), format_field(upload, "committed_offset"),
                      format_field(upload, "sha256"), format_field(upload, "upload_id"),
                      upload.at("modification_time").is_null()

@@ -89,9 +89,14 @@ void AgentChecker::handle_fork(const upload::VersionKey& key) {
 
 void AgentChecker::handle_event(const upload::UploadEvent& event) {
   if (event.kind == upload::EventKind::kFailed) return;
-  const Attempt& attempt =
-      attempts_.at({event.ordinal, {truck_, event.description.name, event.description.upload_id}});
-  history::Upload& upload = world_.get_history().uploads[attempt.history_index];
+  const upload::VersionKey key{truck_, event.description.name, event.description.upload_id};
+  const auto attempt = attempts_.find({event.ordinal, key});
+  if (attempt == attempts_.end()) {
+    return world_.report_violation(
+        fmt::format("no server opened ordinal={} of {}, which has the event '{}'",
+                    event.ordinal.value, describe_key(key), to_string(event.kind)));
+  }
+  history::Upload& upload = world_.get_history().uploads[attempt->second.history_index];
   if (upload.outcome == history::Outcome::kSucceeded) return;
   if (event.kind == upload::EventKind::kCompleted) {
     upload.outcome = history::Outcome::kSucceeded;

@@ -42,17 +42,8 @@ class Auditor {
   }
 
   bool wait_for_export() {
-    if (has_damaged_only_disk()) return false;
-    return wait_until(kRepairTimeout,
-                      [&] {
-                        return std::ranges::all_of(
-                            world_.get_files().list_keys(), [&](const auto& key) {
-                              const history::ListEntry* entry = find_list_entry(key);
-                              return !entry || !cluster_.get_archive()
-                                                    .find_objects(key, entry->committed_offset)
-                                                    .empty();
-                            });
-                      }) &&
+    return !has_damaged_only_disk() &&
+           wait_until(kRepairTimeout, [&] { return is_everything_exported(); }) &&
            cluster_.run_for(kManifestDelay);
   }
 
@@ -150,12 +141,33 @@ class Auditor {
     HAUL_CHECK(cluster_.start_server(index).has_value());
   }
 
-  std::string find_missing_copy() {
+  std::deque<SyncedState> read_disks() {
     std::deque<SyncedState> disks;
     for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
       SimulatedServer& server = cluster_.get_server(index);
       if (server.is_running()) disks.emplace_back(server.get_disk());
     }
+    return disks;
+  }
+
+  // Versions may have equal content, so only their records tell whose an object is.
+  bool is_everything_exported() {
+    std::deque<SyncedState> disks = read_disks();
+    return std::ranges::all_of(world_.get_files().list_keys(), [&](const upload::VersionKey& key) {
+      const history::ListEntry* entry = find_list_entry(key);
+      return !entry || std::ranges::any_of(disks, [&](SyncedState& disk) {
+        const storage::UploadState state =
+            disk.find_record(key).value_or(storage::UploadRecord{}).state;
+        return std::ranges::any_of(state.exports, [&](const storage::ExportRecord& object) {
+          return !state.is_covered(object.attempt) && object.size >= entry->committed_offset &&
+                 object.is_partial != entry->is_complete;
+        });
+      });
+    });
+  }
+
+  std::string find_missing_copy() {
+    std::deque<SyncedState> disks = read_disks();
     for (const upload::VersionKey& key : world_.get_files().list_keys()) {
       const history::ListEntry* entry = find_list_entry(key);
       if (!entry || entry->committed_offset == 0 || replicated_versions_.contains(key)) continue;

@@ -24,11 +24,15 @@ Expected<Value> SyncedState::await_result(Start start) {
   return std::move(*result);
 }
 
+Expected<storage::UploadRecord> SyncedState::find_record(const upload::VersionKey& key) {
+  if (!store_) return make_error(ErrorCause::kDamaged, "the store cannot be recovered");
+  return await_result<storage::UploadRecord>(
+      [&](auto callback) { store_->find_record(key, callback); });
+}
+
 SyncedPrefix SyncedState::find_prefix(const FileLibrary& files, const upload::VersionKey& key,
                                       std::uint64_t first_offset) {
-  if (!store_) return {};
-  const auto record = await_result<storage::UploadRecord>(
-      [&](auto callback) { store_->find_record(key, callback); });
+  const auto record = find_record(key);
   if (!record) return {};
   const std::uint64_t stored_size = record->copy.get_stored_size();
   std::uint64_t offset = std::min(first_offset, stored_size);
@@ -44,9 +48,7 @@ SyncedPrefix SyncedState::find_prefix(const FileLibrary& files, const upload::Ve
 }
 
 std::string SyncedState::describe_record(const upload::VersionKey& key) {
-  if (!store_) return "no store";
-  const auto record = await_result<storage::UploadRecord>(
-      [&](auto callback) { store_->find_record(key, callback); });
+  const auto record = find_record(key);
   if (!record) return record.error().message;
   const storage::UploadState& state = record->state;
   std::string text = fmt::format("stored={} intact={} known={} latest={} removed={}",

@@ -31,6 +31,7 @@ class SyncedState {
   // Reads the version back from `first_offset` on. Earlier bytes are taken as right.
   SyncedPrefix find_prefix(const FileLibrary& files, const upload::VersionKey& key,
                            std::uint64_t first_offset = 0);
+  Expected<storage::UploadRecord> find_record(const upload::VersionKey& key);
   // For the diagnosis of a failure.
   std::string describe_record(const upload::VersionKey& key);
 
