@@ -98,6 +98,18 @@ def test_host_name_with_a_dead_address_and_a_public_one_behind_nat(testbed):
                                  wrapper=wrapper), listener)
 
 
+def test_send_resolves_a_host_name_again_after_a_failure(testbed):
+    namespace = testbed.create_namespace("host")
+    port = testbed.start_server(namespace=namespace).address.split(":")[1]
+    sender = testbed.start_process("send", [
+        *make_hosts_wrapper(testbed, ""), testbed.binary, "send", __file__, "--network", "udp",
+        "--server", f"ingest.test:{port}", "--credentials", testbed.get_credentials("truck")],
+        namespace)
+    sender.wait_while_running(lambda: "cannot resolve" in sender.read_stderr(), "the warning")
+    make_hosts_wrapper(testbed, "127.0.0.1 ingest.test")
+    assert sender.wait() == 0, sender.describe()
+
+
 @pytest.mark.parametrize("prefix", ["64:ff9b::", "2001:db8:64::"])
 def test_ipv6_only_client_reaches_an_ipv4_server_through_nat64(testbed, prefix):
     """The server has the translated address itself, in place of a gateway."""

@@ -15,7 +15,7 @@
 namespace haul {
 
 struct UploadOptions {
-  std::vector<std::string> servers;   // Each is "ADDRESS:PORT".
+  std::vector<std::string> servers;   // Each is "HOST:PORT".
   std::string credentials_directory;  // From `haul credentials issue --role truck`.
   // "packet" needs CAP_NET_RAW; "udp" needs no privilege. The server must use the same.
   std::string network = "packet";

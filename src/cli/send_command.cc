@@ -18,7 +18,7 @@ constexpr Duration kRedrawInterval = 200ms;
 
 struct SendOptions {
   std::vector<std::string> paths;
-  std::vector<SocketAddress> servers;
+  std::vector<std::string> servers;
   std::string credentials_directory;
   NetworkOptions network;
   std::string congestion_control{congestion::kDefaultAlgorithm};
@@ -87,10 +87,11 @@ Expected<> send_files(const SendOptions& options) {
     sizes.push_back(error ? 0 : size);
   }
   HAUL_TRY(send::check_distinct_names(files));
-  auto uploader = send::FileUploader::open(
-      {{options.network.get_network_kind(), options.network.interfaces, options.servers},
-       options.credentials_directory,
-       options.congestion_control});
+  auto uploader =
+      send::FileUploader::open({{options.network.get_network_kind(), options.network.interfaces},
+                                options.servers,
+                                options.credentials_directory,
+                                options.congestion_control});
   HAUL_TRY(uploader);
 
   send::ProgressDisplay display(files.size(),
@@ -135,7 +136,9 @@ void add_send_command(Command& root) {
       root.add_subcommand("send", "Upload files; running it again resumes them",
                           "haul send clip.mp4 --server 192.0.2.1:7400 --credentials truck-17");
   command.add_option("FILE", &options->paths, "Files, each stored under its base name").require();
-  command.add_option("--server", &options->servers, "Ingest servers, tried in order").require();
+  command.add_option("--server", &options->servers, "Ingest servers, tried in order")
+      .set_value_name("HOST:PORT")
+      .require();
   command.add_option("--credentials", &options->credentials_directory, "The truck's credentials")
       .set_value_name("DIR")
       .require();

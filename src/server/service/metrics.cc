@@ -127,6 +127,12 @@ void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics) {
   metrics.add("connections", "Open Multipath TCP connections.", shard.connection_count);
   metrics.add("subflows", "Open subflows.", shard.subflow_count);
   metrics.add("receive_buffer_bytes", "Bytes in receive buffers.", shard.receive_buffer_bytes);
+  metrics.add("receive_drops_total", "Packets that a full receive ring or socket dropped.",
+              shard.drops.receive_drop_count);
+  for (const auto& [number, count] : shard.drops.send_errors.counts) {
+    metrics.add("send_errors_total", "Packets that the kernel refused to send.", count, "cause",
+                std::system_category().message(number));
+  }
   metrics.add("pending_handshakes", "Connections in their TLS handshake.", upload.handshake_count);
   metrics.add("unsynced_bytes", "Received bytes that await a disk.", upload.unreleased_bytes);
   metrics.add("refused_sessions_total", "Connections refused by a limit, a role or a revocation.",

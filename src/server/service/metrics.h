@@ -7,6 +7,7 @@
 #include "server/api/protocol.h"
 #include "server/exporter/exporter.h"
 #include "server/fleet/truck_registry.h"
+#include "transport/io/network.h"
 #include "transport/mptcp/counters.h"
 #include "transport/tls/context.h"
 #include "upload/server/server.h"
@@ -29,6 +30,7 @@ struct ShardStatistics {
   std::size_t connection_count = 0;
   std::size_t subflow_count = 0;
   std::size_t receive_buffer_bytes = 0;
+  runtime::DropCounts drops;
   tls::Context::Counters tls;
   upload::SessionCounters upload;
 };

@@ -22,6 +22,8 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
              tls::CredentialsPtr credentials)
     : loop_(environment.host.get_loop(index)),
       endpoint_(environment.host.get_endpoint(index)),
+      get_drop_counts_(
+          std::bind_front(&runtime::ServerHost::get_drop_counts, &environment.host, index)),
       tls_context_(std::make_shared<tls::Context>(
           std::move(credentials),
           tls::ContextOptions{.executor = environment.handshake_pool.make_executor(loop_)})),
@@ -79,6 +81,7 @@ ShardStatistics Shard::get_statistics() const {
           .connection_count = endpoint_.get_connection_count(),
           .subflow_count = endpoint_.get_subflow_count(),
           .receive_buffer_bytes = endpoint_.get_buffered_bytes(),
+          .drops = get_drop_counts_(),
           .tls = tls_context_->get_counters(),
           .upload = sessions_.get_counters()};
 }

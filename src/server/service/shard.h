@@ -49,6 +49,7 @@ class Shard {
 
   runtime::EventLoop& loop_;
   mptcp::Endpoint& endpoint_;
+  std::function<runtime::DropCounts()> get_drop_counts_;
   std::shared_ptr<tls::Context> tls_context_;
   runtime::Channel<upload::SessionInput> inputs_;
   TimePoint log_window_end_;

@@ -13,9 +13,7 @@ send::UploaderOptions convert_options(const UploadOptions& options) {
       .host = {get_value_or_throw(runtime::parse_network_kind(options.network)),
                options.interfaces},
       .credentials_directory = options.credentials_directory};
-  for (const std::string& server : options.servers) {
-    result.host.servers.push_back(get_value_or_throw(parse_socket_address(server)));
-  }
+  result.servers = options.servers;
   return result;
 }
 

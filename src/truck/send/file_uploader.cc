@@ -30,13 +30,33 @@ Expected<> check_distinct_names(const std::vector<upload::FileSourceOptions>& fi
   return {};
 }
 
+Expected<> FileUploader::start_resolver(const std::vector<std::string>& servers) {
+  if (servers.empty()) return make_error(ErrorCause::kInvalidArgument, "no server was given");
+  std::vector<runtime::HostPort> names;
+  for (const std::string& server : servers) {
+    auto name = runtime::parse_host_port(server);
+    HAUL_TRY(name);
+    names.push_back(*std::move(name));
+  }
+  resolver_.emplace(loop_, names, [this](const std::vector<SocketAddress>& addresses) {
+    host_->set_servers(addresses);
+    client_->set_servers(addresses);
+  });
+  refresh_timer_ = loop_.add_timer(5s, [this](TimePoint) {
+    const upload::ClientStatus status = get_status();
+    if (!status.server || !status.last_error.empty()) resolver_->request_refresh();
+  });
+  return {};
+}
+
 Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions& options) {
-  if (options.host.servers.empty())
-    return make_error(ErrorCause::kInvalidArgument, "no server was given");
+  std::unique_ptr<FileUploader> uploader(new FileUploader);
+  HAUL_TRY(uploader->start_resolver(options.servers));
   const auto credentials = tls::Credentials::load(options.credentials_directory, tls::Role::kTruck);
   HAUL_TRY(credentials);
-  std::unique_ptr<FileUploader> uploader(new FileUploader);
-  auto host = runtime::ClientHost::open(uploader->loop_, options.host);
+  runtime::ClientHostOptions host_options = options.host;
+  host_options.servers = uploader->resolver_->get_addresses();
+  auto host = runtime::ClientHost::open(uploader->loop_, host_options);
   HAUL_TRY(host);
   uploader->host_ = std::move(*host);
   // After the network's sockets: once threads exist, each growth of the descriptor table waits for
@@ -51,7 +71,7 @@ Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions
   uploader->driver_registration_ = uploader->loop_.add_task(*uploader->driver_);
   uploader->client_ = std::make_unique<upload::Client>(
       *uploader->driver_,
-      upload::ClientConfig{.servers = options.host.servers,
+      upload::ClientConfig{.servers = host_options.servers,
                            .tls_context = std::make_shared<tls::Context>(*credentials),
                            .congestion_group = *group},
       [self = uploader.get()](TimePoint, const upload::UploadEvent& event) {

@@ -13,13 +13,15 @@
 
 #include "os/runtime/worker_pool.h"
 #include "transport/io/client_host.h"
+#include "transport/io/name_resolver.h"
 #include "truck/source/file_source.h"
 #include "upload/client/client.h"
 
 namespace haul::send {
 
 struct UploaderOptions {
-  runtime::ClientHostOptions host;
+  runtime::ClientHostOptions host;   // Its servers are set from the next field.
+  std::vector<std::string> servers;  // Each is "HOST:PORT".
   std::filesystem::path credentials_directory;
   std::string congestion_control{congestion::kDefaultAlgorithm};
 };
@@ -61,6 +63,7 @@ class FileUploader {
   };
 
   FileUploader() = default;
+  Expected<> start_resolver(const std::vector<std::string>& servers);
   void start_hashing();
   void enqueue_hashed_files();
   void handle_event(const upload::UploadEvent& event);
@@ -68,6 +71,8 @@ class FileUploader {
   void fail_remaining_files(const Error& error);
 
   runtime::EventLoop loop_;
+  std::optional<runtime::NameResolver> resolver_;
+  runtime::EventLoop::Registration refresh_timer_;
   std::optional<runtime::WorkerPool> workers_;
   std::unique_ptr<runtime::ClientHost> host_;
   std::unique_ptr<upload::ClientDriver> driver_;
