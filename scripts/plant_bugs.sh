@@ -2,7 +2,7 @@
 # Shows that the suites can fail: applies each patch of tests/planted_bugs to a scratch copy of the
 # sources, and expects both a named test and a random seed to fail that pass without the patch. A
 # patch whose description has a line "Needs no seed: REASON" needs only the test, and one with
-# "Suite: stream" takes its seeds from that suite.
+# "Suite: NAME" takes its seeds from that suite of `haul stress`.
 #
 #   scripts/plant_bugs.sh [NAME...]     NAME as in tests/planted_bugs/NAME.patch; the default is all
 #
@@ -26,7 +26,7 @@ build_programs() {
 find_failing_tests() {
   local program test
   for program in "${test_programs[@]}"; do
-    "build/release/$program" --gtest_filter='-Random*' > "$name.$program.log" 2>&1 || true
+    "build/release/$program" --gtest_filter="$test_filter" > "$name.$program.log" 2>&1 || true
     sed -nE 's/^\[  FAILED  \] ([^ ,]+\.[^ ,]+).*/\1/p' "$name.$program.log" | sort -u |
       while read -r test; do
         if "unchanged/$program" --gtest_filter="$test" > /dev/null; then echo "$test"; fi
@@ -51,16 +51,18 @@ rm -rf build/planted/{src,tests,fuzz}
 git ls-files -z | xargs -0 cp --parents -t build/planted
 cd build/planted
 cmake --preset release -DHAUL_WARNINGS_AS_ERRORS=OFF > /dev/null
-test_programs=(tools_simulation_test server_cluster_test transport_mptcp_test transport_tls_test)
+test_programs=(tools_simulation_test transport_mptcp_test transport_tls_test)
 build_programs
 cp build/release/haul "${test_programs[@]/#/build/release/}" unchanged
 
 exit_code=0
 for name in "${names[@]}"; do
   patch_path=tests/planted_bugs/$name.patch
-  suite=transport batch_size=1000
-  if grep -q '^+++ b/src/server/cluster/' "$patch_path"; then suite=cluster batch_size=100; fi
-  if grep -qx 'Suite: stream' "$patch_path"; then suite=stream; fi
+  suite=$(sed -n 's/^Suite: //p' "$patch_path")
+  case ${suite:=transport} in
+    transport | stream) batch_size=1000 test_filter='-Random*' ;;
+    *) batch_size=100 test_filter='*ScheduleTest.*:OverloadTest.*' ;;
+  esac
   needs_seed=true
   if grep -q '^Needs no seed:' "$patch_path"; then needs_seed=false; fi
   patch --silent --forward --fuzz=0 -p1 < "$patch_path"
