@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "tools/simulation/overload_run.h"
 #include "tools/simulation/random_cluster.h"
 #include "tools/simulation/random_scenario.h"
 #include "tools/simulation/random_stream.h"
@@ -70,14 +71,14 @@ Expected<> stress_stream(const StressOptions& options) {
   return check_violations(result.violations);
 }
 
-Expected<> stress_cluster(const simulation::SeedRange& range) {
+Expected<> stress_cluster(const simulation::SeedRange& range, const std::string& command,
+                          simulation::ClusterRunResult (*run_seed)(std::uint64_t)) {
   spdlog::set_level(spdlog::level::off);
   if (range.seed_count > 1) {
-    return check_seed_range(range, "haul stress cluster", [](std::uint64_t seed) {
-      return simulation::run_random_cluster(seed).violations;
-    });
+    return check_seed_range(range, command,
+                            [run_seed](std::uint64_t seed) { return run_seed(seed).violations; });
   }
-  const simulation::ClusterRunResult result = simulation::run_random_cluster(range.first_seed);
+  const simulation::ClusterRunResult result = run_seed(range.first_seed);
   fmt::print("{}", result.log);
   std::fflush(stdout);
   return check_violations(result.violations);
@@ -116,7 +117,17 @@ const CommandRegistration kRegistration([](Command& root) {
       "cluster", "Replicated servers: crashes, partitions, disk faults and membership changes",
       "haul stress cluster --count 1000 --jobs 8");
   add_seed_options(cluster, options->range);
-  cluster.set_action([options] { return stress_cluster(options->range); });
+  cluster.set_action([options] {
+    return stress_cluster(options->range, "haul stress cluster", simulation::run_random_cluster);
+  });
+
+  Command overload = stress.add_subcommand(
+      "overload", "Saturated servers: goodput after backlogs, slow servers and faults",
+      "haul stress overload --count 100 --jobs 8");
+  add_seed_options(overload, options->range);
+  overload.set_action([options] {
+    return stress_cluster(options->range, "haul stress overload", simulation::run_overload);
+  });
 });
 
 }  // namespace

@@ -21,6 +21,7 @@ class FaultTimeline {
   void begin_fault(const std::string& description, std::function<void()> undo);
   // Runs every pending `undo` now.
   void end_faults();
+  [[nodiscard]] bool has_active_fault() const { return !pending_undos_.empty(); }
   // One line per event, with its time.
   [[nodiscard]] const std::string& get_log() const { return log_; }
 

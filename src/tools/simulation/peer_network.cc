@@ -18,9 +18,16 @@ void PeerNetwork::send_message(std::size_t from, std::size_t to, SharedBytes mes
   if (random_.draw_bool(conditions_.loss_probability)) return;
   if (random_.draw_bool(conditions_.duplicate_probability)) send_message(from, to, message);
   Link& link = links_[{from, to}];
+  TimePoint departure_time = world_.get_time();
+  if (const auto entry = senders_.find(from); entry != senders_.end()) {
+    auto& [bytes_per_second, idle_time] = entry->second;
+    departure_time = idle_time =
+        std::max(idle_time, departure_time) +
+        from_seconds(static_cast<double>(message.size()) / bytes_per_second);
+  }
   link.last_arrival_time = std::max(
       link.last_arrival_time,
-      world_.get_time() + draw_log_uniform(random_, conditions_.min_delay, conditions_.max_delay));
+      departure_time + draw_log_uniform(random_, conditions_.min_delay, conditions_.max_delay));
   TimePoint arrival_time = link.last_arrival_time;
   if (random_.draw_bool(conditions_.reorder_probability)) {
     arrival_time += draw_log_uniform(random_, 1ms, 2s);

@@ -34,6 +34,10 @@ class PeerNetwork {
   // Applies to one direction, and to the messages in flight.
   void set_link_state(std::size_t from, std::size_t to, LinkState state);
   void heal_links();
+  // All of that server's links share it. The default is unlimited.
+  void set_send_rate(std::size_t from, double bytes_per_second) {
+    senders_[from].bytes_per_second = bytes_per_second;
+  }
   PeerConditions& get_conditions() { return conditions_; }
 
  private:
@@ -43,6 +47,11 @@ class PeerNetwork {
     std::vector<SharedBytes> held_messages;
   };
 
+  struct Sender {
+    double bytes_per_second = 0;
+    TimePoint idle_time;
+  };
+
   void handle_arrival(std::size_t from, std::size_t to, const SharedBytes& message);
 
   World& world_;
@@ -50,6 +59,7 @@ class PeerNetwork {
   SeededRandom random_;
   PeerConditions conditions_;
   std::map<std::pair<std::size_t, std::size_t>, Link> links_;
+  std::map<std::size_t, Sender> senders_;
 };
 
 }  // namespace haul::simulation

@@ -72,14 +72,17 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
 }
 
 SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
-  SimulatedServerConfig config{.index = index};
+  SimulatedServerConfig config{.index = index,
+                               .costs = shape_.costs,
+                               .upload = {.open_credit_budget = shape_.open_credit_budget}};
   config.handle_commit = std::bind_front(&DurabilityChecker::check_commit, &durability_checker_);
   config.handle_drop =
       std::bind_front(&DurabilityChecker::check_dropped_copy, &durability_checker_, index);
   if (!is_single_server()) {
     config.peer_sink = [this, index](cluster::ServerId recipient, const cluster::PeerFrame& frame) {
-      peer_network_.send_message(index, server_indexes_.at(recipient),
-                                 SharedBytes::take(cluster::encode_peer_frame(frame)));
+      SharedBytes bytes = SharedBytes::take(cluster::encode_peer_frame(frame));
+      get_server(index).charge_peer_frame(frame, bytes.size());
+      peer_network_.send_message(index, server_indexes_.at(recipient), std::move(bytes));
     };
   }
   if (shape_.has_archive) {
@@ -288,9 +291,10 @@ std::string SimulatedCluster::describe_state() const {
 
 void SimulatedCluster::deliver_peer_message(std::size_t from, std::size_t to,
                                             const SharedBytes& bytes) {
-  get_server(to).post_action([from, bytes](cluster::Node& node) {
-    node.handle_peer_frame(cluster::compute_server_id(get_server_name(from)),
-                           cluster::decode_peer_frame(bytes).value());
+  get_server(to).post_action([=, this](cluster::Node& node) {
+    cluster::PeerFrame frame = cluster::decode_peer_frame(bytes).value();
+    get_server(to).charge_peer_frame(frame, bytes.size());
+    node.handle_peer_frame(cluster::compute_server_id(get_server_name(from)), std::move(frame));
   });
 }
 

@@ -35,6 +35,8 @@ struct ClusterShape {
   Duration scrub_interval = 10s;
   // The share of commits after which the disks are searched for two synced copies.
   double commit_check_probability = 1;
+  ServerCosts costs;
+  std::size_t open_credit_budget = upload::ServerConfig().open_credit_budget;
 
   [[nodiscard]] std::size_t get_process_count() const {
     return truck_count * (has_second_writers ? 2 : 1);

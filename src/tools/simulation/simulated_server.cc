@@ -82,11 +82,12 @@ Expected<> SimulatedServer::start_process() {
   });
   if (config_.handle_drop) process_->store->add_drop_observer(config_.handle_drop);
   start_exporter();
+  config_.upload.tls_context = std::make_shared<tls::Context>(
+      tls::create_simulated_context(tls::Role::kServer, get_server_name(config_.index), random_));
   process_->server.emplace(
-      upload::ServerConfig{.tls_context =
-                               std::make_shared<tls::Context>(tls::create_simulated_context(
-                                   tls::Role::kServer, get_server_name(config_.index), random_))},
+      config_.upload,
       [this](ingest::IngestRequest request) {
+        charge_cpu(config_.costs.per_request, 0);
         inspect_request(request);
         process_->node->handle_request(std::move(request));
       },
@@ -159,6 +160,8 @@ const exporter::Exporter* SimulatedServer::get_exporter() const {
 
 void SimulatedServer::process(TimePoint now) {
   if (!process_ || is_paused_) return;
+  has_deferred_turn_ = now < idle_time_;
+  if (has_deferred_turn_) return;
   for (const auto& action : std::exchange(process_->actions, {})) action(*process_->node);
   process_->endpoint.dispatch_events(now);
   disk_.process(now);
@@ -167,10 +170,21 @@ void SimulatedServer::process(TimePoint now) {
   if (process_->exporter) process_->exporter->process(now);
   process_->server->process(now);
   process_->endpoint.transmit(now, sink_);
+  idle_time_ = now + std::exchange(turn_cost_, {});
+}
+
+void SimulatedServer::charge_cpu(Duration cost, std::size_t byte_count) {
+  const Duration byte_cost = config_.costs.per_mebibyte * byte_count / kMebibyte;
+  turn_cost_ += (cost + byte_cost) * cpu_slowdown_;
+}
+
+void SimulatedServer::charge_peer_frame(const cluster::PeerFrame& frame, std::size_t byte_count) {
+  charge_cpu(config_.costs.per_peer_message * (1 + frame.messages.size()), byte_count);
 }
 
 TimePoint SimulatedServer::get_next_deadline() const {
   if (!process_ || is_paused_) return kNever;
+  if (has_deferred_turn_) return idle_time_;
   return std::min({process_->endpoint.get_next_deadline(), disk_.get_next_deadline(),
                    process_->store->get_next_deadline(), process_->node->get_next_deadline(),
                    process_->exporter ? process_->exporter->get_next_deadline() : kNever,
@@ -182,6 +196,7 @@ void SimulatedServer::handle_packet(std::size_t path_index, Bytes packet) {
   Route route;
   store_big_endian(route.link_address.data(), static_cast<std::uint32_t>(path_index));
   if (!is_paused_) {
+    charge_cpu(config_.costs.per_packet, packet.size());
     process_->endpoint.handle_packet(world_.get_time(), route, packet);
     task_.wake();
   } else if (process_->actions.size() < kMaxPausedPacketCount) {

@@ -36,10 +36,20 @@ class StreamObserver {
   virtual void handle_fork(const upload::VersionKey& key) = 0;
 };
 
+// The CPU time of one turn delays the next.
+struct ServerCosts {
+  Duration per_packet{};
+  Duration per_request{};       // Of a truck.
+  Duration per_peer_message{};  // Sent or received.
+  Duration per_mebibyte{};      // Of packets and peer messages.
+};
+
 struct SimulatedServerConfig {
   std::size_t index = 0;  // Selects the name and the addresses.
   bool has_ipv6_address = false;
   mptcp::ListenOptions listen;  // Without its addresses.
+  ServerCosts costs;
+  upload::ServerConfig upload;  // Without its TLS context.
   storage::StoreConfig store;
   cluster::NodeConfig node;     // Without what the other fields imply.
   cluster::PeerSink peer_sink;  // Null for a single server.
@@ -72,6 +82,8 @@ class SimulatedServer final : private Task {
   void set_paused(bool is_paused);
   // The wall clock of the next process differs from the true time by `offset`.
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+  void set_cpu_slowdown(int factor) { cpu_slowdown_ = factor; }
+  void charge_peer_frame(const cluster::PeerFrame& frame, std::size_t byte_count);
   // Runs `action` in the next turn of the current process, and never if there is none.
   void post_action(std::function<void(cluster::Node& node)> action);
 
@@ -95,6 +107,7 @@ class SimulatedServer final : private Task {
   struct Process;
 
   void start_exporter();
+  void charge_cpu(Duration cost, std::size_t byte_count);
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   void handle_packet(std::size_t path_index, Bytes packet);
@@ -110,6 +123,10 @@ class SimulatedServer final : private Task {
   storage::SimulatedDisk disk_;
   Duration wall_clock_offset_{};
   std::uint64_t process_id_ = 0;
+  int cpu_slowdown_ = 1;
+  Duration turn_cost_{};
+  TimePoint idle_time_;
+  bool has_deferred_turn_ = false;
   bool is_paused_ = false;
   std::unique_ptr<Process> process_;
   ScheduledTask task_;
