@@ -10,7 +10,8 @@ namespace haul::simulation {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
-constexpr Duration kQueryTimeout = 30s;
+constexpr Duration kQueryTimeout = 60s;
+constexpr Duration kReplacementDelay = 20s;
 // A flipped bit in a file that nobody reads is found by the next pass of the scrub.
 constexpr Duration kRepairTimeout = 15min;
 // Until the manifests of the last objects and tombstones are written.
@@ -24,7 +25,7 @@ class Auditor {
     if (!wait_until(kRecoveryTimeout, [&] { return cluster_.are_trucks_idle(); })) {
       return report_timeout("the trucks have not finished their uploads");
     }
-    if (!wait_until_healthy()) {
+    if (!wait_until(kRecoveryTimeout, [&] { return cluster_.is_healthy(); })) {
       return report_timeout("the cluster is not healthy");
     }
     for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
@@ -32,7 +33,6 @@ class Auditor {
     }
     std::string deficit;
     if (!wait_until(kRepairTimeout, [&] {
-          replace_failed_disk();
           deficit = find_missing_copy();
           if (deficit.empty() && cluster_.get_shape().has_archive) deficit = find_export_deficit();
           return deficit.empty();
@@ -54,6 +54,7 @@ class Auditor {
     const TimePoint deadline = world_.get_time() + timeout;
     for (Duration interval = 250ms; !is_done(); interval += interval / 2) {
       const Duration remaining = deadline - world_.get_time();
+      if (timeout - remaining >= kReplacementDelay) replace_failed_disk();
       if (remaining <= 0s || !cluster_.run_for(std::min(interval, remaining))) return false;
     }
     return true;
@@ -115,30 +116,30 @@ class Auditor {
     return true;
   }
 
-  // Repair waits for a disk with read errors if the archive has lost the only other copy.
-  bool wait_until_healthy() {
-    const auto is_healthy = [&] { return cluster_.is_healthy(); };
-    if (wait_until(kRecoveryTimeout, is_healthy)) return true;
-    const std::optional<std::size_t> index = cluster_.get_damaged_server();
-    if (!index || cluster_.is_single_server() ||
-        std::ranges::none_of(world_.get_files().list_keys(),
-                             [&](const auto& key) { return checker_.may_be_lost(key); })) {
-      return false;
-    }
-    replace_disk(*index);
-    return wait_until(kRecoveryTimeout, is_healthy);
+  // Repair and queries wait for a damaged disk that may have the only copy of some bytes: those
+  // that were never committed, or whose object the archive has lost.
+  bool has_irreparable_copy(const storage::SimulatedDisk& disk) {
+    SyncedState state(disk);
+    return std::ranges::any_of(checker_.get_reported_versions(), [&](const auto& entry) {
+      const storage::Copy copy =
+          state.find_record(entry.first).value_or(storage::UploadRecord{}).copy;
+      return copy.is_damaged() &&
+             (copy.get_stored_size() > entry.second.offset ||
+              checker_.may_be_removed(entry.first) || checker_.may_be_lost(entry.first));
+    });
   }
 
-  // What an operator does when the server whose bits were flipped reports an unusable index.
+  // What an operator does when the damaged server reports an unusable index, or damage that stays.
   void replace_failed_disk() {
     const std::optional<std::size_t> index = cluster_.get_damaged_server();
-    const storage::Store* store = index ? cluster_.get_server(*index).get_store() : nullptr;
-    if (store && !store->get_statistics().disk_failure.empty()) replace_disk(*index);
-  }
-
-  void replace_disk(std::size_t index) {
-    cluster_.crash_server(index, CrashKind::kWipe);
-    HAUL_CHECK(cluster_.start_server(index).has_value());
+    if (!index || cluster_.is_single_server()) return;
+    SimulatedServer& server = cluster_.get_server(*index);
+    if (!server.is_running() || (server.get_store()->get_statistics().disk_failure.empty() &&
+                                 !has_irreparable_copy(server.get_disk()))) {
+      return;
+    }
+    cluster_.crash_server(*index, CrashKind::kWipe);
+    HAUL_CHECK(cluster_.start_server(*index).has_value());
   }
 
   std::deque<SyncedState> read_disks() {
@@ -170,7 +171,9 @@ class Auditor {
     std::deque<SyncedState> disks = read_disks();
     for (const upload::VersionKey& key : world_.get_files().list_keys()) {
       const history::ListEntry* entry = find_list_entry(key);
-      if (!entry || entry->committed_offset == 0 || replicated_versions_.contains(key)) continue;
+      if (!entry || entry->committed_offset == 0 || !entry->is_replicated ||
+          replicated_versions_.contains(key))
+        continue;
       std::size_t count = 0;
       std::string copies;
       for (SyncedState& disk : disks) {

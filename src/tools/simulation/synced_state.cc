@@ -34,9 +34,9 @@ SyncedPrefix SyncedState::find_prefix(const FileLibrary& files, const upload::Ve
                                       std::uint64_t first_offset) {
   const auto record = find_record(key);
   if (!record) return {};
-  const std::uint64_t stored_size = record->copy.get_stored_size();
-  std::uint64_t offset = std::min(first_offset, stored_size);
-  while (offset < stored_size) {
+  const std::uint64_t intact_size = record->copy.get_intact_size();
+  std::uint64_t offset = std::min(first_offset, intact_size);
+  while (offset < intact_size) {
     const auto data =
         await_result<SharedBytes>([&](auto callback) { store_->read_copy(key, offset, callback); });
     if (!data) break;
