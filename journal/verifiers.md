@@ -62,3 +62,12 @@ read before an eviction for any key, since another sink might have the object, s
 Keeping every object would need the fleet's bytes on disk. A sink now keeps each object's size and ETag,
 and asks the other sinks about a key that it lacks. The report fails unless every saved file is in the
 archive or was read back; `tests/test_fleet_report.py` plants each of its seven failures.
+
+## Two corrections of the P2 check
+
+Sweeps of the connection pool showed two demands beyond the promise. A NAT that reset the only connection
+before any delivery left the next one no time for its handshakes (seed 155), so a RST that the truck
+receives now renews the allowance, once per gap. An empty file has no prefix to grow, and its completion
+takes four round trips with the reservation (seed 1235), so its Open now counts as its delivery. A third
+complaint was rejected: a file that times out 61 s after its own last commit while the server commits its
+neighbours (seed 2776) is the client's fault.

@@ -85,12 +85,24 @@ def test_a_source_that_changes_fails_and_is_never_completed(testbed):
     assert route.server.run_admin("get", "--truck", "truck-1", path.name).returncode == 3
 
 
+def test_two_files_with_one_base_name_are_refused(testbed):
+    route = open_route(testbed)
+    paths = [testbed.directory / camera / "clip.mp4" for camera in ("front", "rear")]
+    for path in paths:
+        path.parent.mkdir()
+        write_random_file(path, 1000)
+    client = route.start_send(*paths)
+    assert client.wait() == 2
+    assert all(str(path) in client.read_stderr() for path in paths)
+    assert client.read_events("opened") == []
+
+
 def test_a_missing_file_exits_with_3_and_the_others_are_saved(testbed):
     route = open_route(testbed)
     sha256 = write_random_file(testbed.directory / "present", 1000)
     client = route.start_send(testbed.directory / "absent", testbed.directory / "present")
     assert client.wait() == 3
-    assert "absent: No such file or directory" in client.read_stderr()
+    assert 'absent": No such file or directory' in client.read_stderr()
     assert [event["name"] for event in client.read_events("failed")] == ["absent"]
     assert route.server.fetch_sha256("present") == sha256
 
@@ -164,7 +176,7 @@ def test_a_terminal_shows_the_progress_and_each_path(testbed):
     screen = subprocess.run(["cat"], stdin=controller, capture_output=True, text=True).stdout
     assert client.wait() == 0
     assert "of 3.0 MB, 0/1 files, ETA" in screen
-    assert {"a", "b"} <= {line.split()[0] for line in screen.splitlines() if " active " in line}
+    assert {"a", "b"} <= {line.split()[0] for line in screen.splitlines() if " subflow " in line}
     assert client.read_stdout().startswith("saved file (3.0 MB, sha256 ")
 
 
@@ -182,19 +194,19 @@ def test_continues_on_the_second_server_when_the_first_is_paused(testbed):
     assert servers[1 - index].fetch_sha256("file") == sha256
 
 
-@pytest.mark.parametrize("paths", [
+@pytest.mark.parametrize("paths, open_count", [
     pytest.param([{"name": "a", "middleboxes": [STRIP], "outages": [{"at_s": 1, "for_s": None}]},
                   {"name": "b", "rate_mbit": 15, "rtt_ms": 60, "middleboxes": [STRIP]}],
-                 id="outage_after_fallback"),
+                 1, id="outage_after_fallback"),
     pytest.param([{"name": "a", "rate_mbit": 10},
                   {"name": "b", "rate_mbit": 10, "middleboxes": [{
                       "type": "rewrite_payload", "mode": "swap_words", "probability": 0.02,
-                      "from_s": 0.5}]}], id="swapped_words"),
+                      "from_s": 0.5}]}], 2, id="swapped_words"),
 ])
-def test_moves_to_another_connection(testbed, network, paths):
+def test_continues_on_another_connection(testbed, network, paths, open_count):
     result = run_workload(testbed, {"upload_bytes": 5_000_000, "paths": paths}, network)
     assert result.is_intact, result.client.describe()
-    assert len(result.client.read_events("opened")) >= 2
+    assert len(result.client.read_events("opened")) == open_count
 
 
 def test_a_reconnect_resumes_the_tls_session(testbed):

@@ -51,12 +51,21 @@ void ProgressMonitor::handle_client_packet(std::size_t path_index, Bytes packet)
   wire::PacketLayout layout;
   if (path_index >= paths_.size() ||
       wire::locate_headers(packet, layout) != wire::ParseStatus::kOk ||
-      packet[layout.tcp_offset + wire::kFlagsOffset] != wire::kSyn) {
+      (packet[layout.tcp_offset + wire::kFlagsOffset] & (wire::kSyn | wire::kRst)) == 0) {
     return;
   }
   wire::Segment segment;
   wire::parse_packet(packet, wire::ChecksumMode::kSkip, segment);
   MonitoredPath& path = paths_[path_index];
+  if (segment.has_flag(wire::kRst)) {
+    // A reset that the truck receives renews the allowance for handshakes, once per gap.
+    if (segment.source.port != server_port_ || reset_time_ >= gap_begin_) return;
+    reset_time_ = now;
+    for (MonitoredPath& other : paths_) other.connect_time = TimePoint::min();
+    return;
+  }
+  if (segment.has_flag(wire::kAck)) return;
+  server_port_ = segment.destination.port;
   const bool is_repeated =
       path.connect_time >= std::max(gap_begin_, path.condition.get_working_since());
   if (segment.options.mp_join_syn || is_repeated) return;
@@ -75,8 +84,10 @@ void ProgressMonitor::handle_start() {
 }
 
 void ProgressMonitor::handle_delivery(const SeededFile& file, std::uint64_t end_offset) {
+  // The Open of an empty file is its delivery.
+  const bool is_first = !delivered_offsets_.contains(&file);
   std::uint64_t& delivered_offset = delivered_offsets_[&file];
-  if (end_offset <= delivered_offset) return;
+  if (end_offset <= delivered_offset && !is_first) return;
   check_deadlines();
   delivered_offset = end_offset;
   const TimePoint now = world_.get_time();

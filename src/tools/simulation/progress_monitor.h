@@ -59,6 +59,8 @@ class ProgressMonitor {
   std::vector<MonitoredPath> paths_;
   std::optional<std::string> gap_violation_;
   bool is_active_ = false;
+  std::uint16_t server_port_ = 0;
+  TimePoint reset_time_ = TimePoint::min();
   TimePoint gap_begin_;  // The start, or the last delivery.
   std::uint64_t upload_bytes_;
   TimePoint last_commit_time_;

@@ -216,7 +216,10 @@ void SimulatedServer::inspect_request(const ingest::IngestRequest& request) {
   if (const auto* open = std::get_if<ingest::OpenRequest>(&request.body)) {
     process_->writers[request.writer_id] = {open->key, open->ordinal, world_.get_time()};
     if (StreamObserver* observer = find_observer(open->key)) return observer->handle_open(*open);
-    if (!world_.get_files().find_file(open->key)) {
+    const SeededFile* file = world_.get_files().find_file(open->key);
+    if (file != nullptr && open->expected_size == 0 && config_.handle_delivery)
+      config_.handle_delivery(*file, 0);
+    if (file == nullptr) {
       world_.report_violation(
           fmt::format("P1: the server opened {}, which no truck sent", describe_key(open->key)));
     }

@@ -171,10 +171,10 @@ void FirstSubflowRace::cancel_handshakes(const Path& path) {
 void FirstSubflowRace::keep_spare(TimePoint now, CandidatePtr candidate) {
   const Path& path = paths_.get_paths()[candidate->path_index];
   const Duration rtt = candidate->parameters.handshake_rtt;
-  // An overloaded server delays every path alike, and must not get a second handshake for that.
+  // An overloaded server delays every path alike, so a moderate delay of all needs no spare.
   const bool is_needed = rtt >= kMinSpareRtt &&
                          (!candidate->remote_key || connection_.get_fallback().has_fallen_back() ||
-                          rtt >= 2 * first_handshake_rtt_);
+                          rtt >= std::min(2 * first_handshake_rtt_, 3 * kMinSpareRtt / 2));
   candidate->deadline = is_needed ? now + kSpareLifetime : now;
   handshakes_[path.index].spare = std::move(candidate);
   expire_spare(now, path);

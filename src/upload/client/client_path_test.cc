@@ -119,6 +119,45 @@ INSTANTIATE_TEST_SUITE_P(Middleboxes, UnjoinableLinksTest,
                          testing::Values(kStrip,
                                          MiddleboxConfig{emulator::TerminatingProxyConfig{}}));
 
+// Each is added to a modem that alone needs 10.8 s, and has the shorter RTT, so it wins the race.
+class HarmfulLinkTest : public ClientPathTest,
+                        public testing::WithParamInterface<emulator::PathConfig> {};
+
+TEST_P(HarmfulLinkTest, CostsAtMost3PercentAndOneReconnection) {
+  start_hosts({make_path(4, 60ms), GetParam()});
+  enqueue_file("file", 5'000'000);
+  expect_all_saved();
+  EXPECT_LT(to_seconds(get_time()), 10.8 * 1.03 + 4 * 0.06);
+}
+
+emulator::PathConfig make_portal(emulator::CaptivePortalConfig::Mode mode) {
+  return make_path(50, 4ms, {{emulator::CaptivePortalConfig{mode}}});
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Links, HarmfulLinkTest,
+    testing::Values(make_portal(emulator::CaptivePortalConfig::Mode::kSilent),
+                    make_portal(emulator::CaptivePortalConfig::Mode::kClose),
+                    make_portal(emulator::CaptivePortalConfig::Mode::kHttp),
+                    make_portal(emulator::CaptivePortalConfig::Mode::kTls), make_path(0.04, 10ms),
+                    make_path(0.04, 10ms, {kStrip}),
+                    make_path(50, 10ms,
+                              {{emulator::TerminatingProxyConfig{8'000'000, false, 0.05}}}),
+                    make_path(4, 10ms, {make_word_swapper(0.2)}),
+                    make_path(4, 10ms, {kStrip, make_word_swapper(0.2)}),
+                    make_path(4, 10ms, {{emulator::ForgeDataAckConfig{0.2}}})));
+
+TEST_F(ClientPathTest, ACaptivePortalAloneIsNoPermanentFailure) {
+  emulator::PathConfig portal = make_portal(emulator::CaptivePortalConfig::Mode::kTls);
+  portal.middleboxes[0].until = 20s;
+  start_hosts({portal});
+  enqueue_file("file", 1000);
+  run_until(10s);
+  EXPECT_THAT(client_->get_status().last_error, testing::HasSubstr("captive portal"));
+  expect_all_saved();
+  EXPECT_LT(get_time(), 22s);
+}
+
 TEST_F(ClientPathTest, DegradesToOneConnectionWithoutCredit) {
   server_config_.max_reassembly_bytes = 0;
   start_hosts({make_path(1, 20ms, {kStrip}), make_path(8, 60ms, {kStrip})});

@@ -211,7 +211,7 @@ TEST_F(ClientTest, LaterUploadsDoNotHideAStalledOne) {
   const std::vector<TimedEvent> failures = find_events(EventKind::kFailed);
   ASSERT_EQ(failures.size(), 1U);
   EXPECT_EQ(failures[0].description.name, "stalled");
-  EXPECT_EQ(failures[0].time, 61s);
+  EXPECT_EQ(failures[0].time, find_events(EventKind::kCommitted).front().time + 61s);
 }
 
 TEST_F(ClientTest, ClosesAnIdleConnectionAndThenHasNoTimer) {
@@ -287,6 +287,35 @@ TEST_F(ClientTest, MovesToAPreferredServerAndFailsOverWithinTheLearnedList) {
   kill_server(2);
   expect_all_saved();
   EXPECT_EQ(events_.back().server, servers_[1].address);
+}
+
+TEST_F(ClientTest, TheWholePoolFollowsARedirection) {
+  bool is_degraded = false;
+  server_hooks_.find_route = [&](const std::string&) {
+    if (!is_degraded) return ingest::Route{1, {servers_[0].address, servers_[1].address}};
+    const bool is_first_server = servers_[1].server->get_counters().session_count == 0;
+    return ingest::Route{1, {servers_[1].address, servers_[0].address}, is_first_server};
+  };
+  start_hosts({make_path(4, 50ms), make_path(2, 70ms, {{emulator::StripOptionsConfig{}}})}, 2);
+  enqueue_file("file", 5'000'000);
+  run_until(2s);
+  is_degraded = true;
+  run_until(4s);
+  EXPECT_EQ(servers_[0].server->get_counters().session_count, 0U);
+  EXPECT_EQ(servers_[1].server->get_counters().session_count, 2U);
+  EXPECT_EQ(client_->get_learned_servers().front(), servers_[1].address);
+  expect_all_saved();
+}
+
+TEST_F(ClientTest, UsesAServerAddressThatIsResolvedLate) {
+  start_two_paths();
+  client_->set_servers({});
+  enqueue_file("file", 1000);
+  run_until(10s);
+  EXPECT_TRUE(events_.empty());
+  client_->set_servers({servers_[0].address});
+  expect_all_saved();
+  EXPECT_LT(get_time(), 10500ms);
 }
 
 TEST_F(ClientTest, ReportsTheEndOfItsBacklogAtOnce) {

@@ -29,7 +29,7 @@ Connection::Connection(TimePoint now, ConnectionId id, mptcp::Endpoint& endpoint
       working_time_(now) {
   stream_->set_observer(&observer);
   queue_message(Hello{});
-  queue_message(JoinPool{pool_id});
+  queue_message(JoinPool{pool_id, id});
   flush_messages(now);
 }
 
@@ -204,6 +204,7 @@ ConnectionState Connection::get_state(TimePoint now) const {
   ConnectionState state{.id = id_,
                         .min_rtt = rtt_,
                         .is_stalled = is_stalled(now),
+                        .has_no_path = path_time_ != kNever,
                         .is_draining = is_draining_,
                         .is_backup = true};
   if (!status_.is_multipath) state.acked_offset = status_.acked_offset;

@@ -69,6 +69,7 @@ class Connection {
   [[nodiscard]] const mptcp::InterfacePolicy& get_interface_policy() const { return policy_; }
   [[nodiscard]] const std::optional<ConnectionFailure>& get_failure() const { return failure_; }
   [[nodiscard]] ConnectionState get_state(TimePoint now) const;
+  [[nodiscard]] TimePoint get_welcome_time() const { return welcome_time_; }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] std::optional<std::int64_t> get_server_unix_seconds(TimePoint now) const;
 
@@ -76,6 +77,7 @@ class Connection {
   [[nodiscard]] bool is_authenticated() const { return tls_.is_established(); }
   [[nodiscard]] bool is_welcomed() const { return welcome_time_ != kNever; }
   [[nodiscard]] bool is_obstructed() const { return obstruction_time_ != kNever; }
+  [[nodiscard]] bool has_path() const { return path_time_ == kNever; }
   [[nodiscard]] bool is_blocked() const { return progress_.is_blocked; }
   [[nodiscard]] bool has_unconfirmed_bytes() const { return advance_time_ != kNever; }
   // The peer has acknowledged the handshake without finishing it, as an overloaded server does.

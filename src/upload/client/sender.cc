@@ -46,6 +46,7 @@ void Sender::handle_receipt(TimePoint now, ConnectionId id, const Receipt& recei
   for (const Window& window : receipt.windows) {
     const auto [opening, upload] = find_opening(window.handle);
     if (opening == nullptr) continue;
+    if (window.prefix_size > upload->received_offset) queue_.record_receipt(*upload);
     if (!opening->handle_window(window, *upload)) {
       close_handle(window.handle);
     } else if (opening->is_open()) {

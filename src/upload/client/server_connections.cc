@@ -99,6 +99,12 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
   const bool has_raced = !member.link_id || connection.get_status().paths.size() > 1;
   connection.set_interface_policy(
       make_policy(now, has_raced ? std::nullopt : member.link_id, connection.is_connecting()));
+  if (connection.is_welcomed())
+    welcome_time_ = std::max(welcome_time_, connection.get_welcome_time());
+  if (connection.is_welcomed() && !connection.is_stalled(now)) {
+    for (const ConnectionId id : std::exchange(abandoned_ids_, {}))
+      connection.queue_message(AbandonConnection{id});
+  }
   has_worked_ |= is_settled(now, connection);
   if (Link* link = find_link(member.link_id); link != nullptr && connection.is_welcomed()) {
     link->has_failed_handshake = false;
@@ -246,12 +252,18 @@ bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
     if (connection.is_stalled(now)) {
       // A further handshake would lengthen the queue, and other servers come first. See
       // journal/upload-handshake-overload.md.
-      return connection.is_handshake_queued() && path != nullptr && path->sent_bytes > 0 &&
+      // On plain TCP, a proxy or a portal is the likelier cause once the server has answered.
+      const bool has_answered =
+          welcome_time_ >
+          (connection.get_status().is_multipath ? connection.get_start_time() : TimePoint::min());
+      return !has_answered && connection.is_handshake_queued() && path != nullptr &&
+             path->sent_bytes > 0 &&
              now - connection.get_stall_time() <
                  kQueuedHandshakeTimeout * (connection_count + 1) *
                      (connection.get_status().is_multipath ? context_.server_count : 1);
     }
     if (member.link_id || link.is_joined) return true;
+    if (!connection.is_welcomed() && !connection.has_path()) return false;
     // The transport joins on a rewriting link again as soon as no other works.
     const PathState state = connection.get_path_state(link.id);
     if (state == PathState::kRewrites) return true;
@@ -270,7 +282,10 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
   }
   if (link.attempt_count > 0) {
     Duration delay = kLinkBackoff.get_delay(link.attempt_count - 1);
-    const bool has_stalled = !indexes.empty() || link.is_joined;
+    const bool has_stalled =
+        link.is_joined || std::ranges::any_of(indexes, [this](std::size_t index) {
+          return members_[index].connection->is_authenticated();
+        });
     if (!has_stalled && !is_answering(now)) delay = std::min(delay, Connection::kStallTimeout);
     // On a congested link each replacement makes the stall worse, so it waits for longer ones.
     if (now < (has_stalled ? link.covered_time : link.attempt_time) + delay) return;
@@ -300,6 +315,9 @@ void ServerConnections::open_connection(TimePoint now, std::optional<InterfaceId
 void ServerConnections::close_connection(std::size_t index) {
   context_.closed_path_totals.add_counts(
       members_[index].connection->get_stream().get_status().paths);
+  if (members_[index].connection->is_authenticated()) {
+    abandoned_ids_.push_back(members_[index].connection->get_id());
+  }
   members_.erase(members_.begin() + static_cast<std::ptrdiff_t>(index));
 }
 

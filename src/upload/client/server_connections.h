@@ -107,8 +107,10 @@ class ServerConnections {
   PoolId pool_id_;
   std::vector<Member> members_;  // Oldest first.
   std::vector<Link> links_;      // The enabled interfaces of the server's address family.
+  std::vector<ConnectionId> abandoned_ids_;  // The server has not been told of them.
   TimePoint start_time_;
-  TimePoint multipath_time_;  // No multipath connection is opened before.
+  TimePoint welcome_time_ = TimePoint::min();  // The last.
+  TimePoint multipath_time_;                   // No multipath connection is opened before.
   std::uint32_t multipath_failure_count_ = 0;
   std::optional<Error> failure_;
   bool has_worked_ = false;

@@ -151,22 +151,19 @@ void UploadQueue::check_deadline(TimePoint now, bool is_paused,
     const Error error{ErrorCause::kTimeout,
                       fmt::format("nothing was committed for {} s: {}",
                                   to_seconds(progress_timeout_), describe_cause())};
-    if (now >= queue_deadline_) fail_pending_uploads(error);
-    if (Upload* first = find_upload(first_id_)) fail_upload(*first, {}, error);
+    now >= queue_deadline_ ? fail_pending_uploads(error)
+                           : fail_upload(uploads_.at(first_id_), {}, error);
   }
-  const Upload* first = is_paused || pending_.empty() ? nullptr : pending_.begin()->second;
-  if (first == nullptr) {
-    queue_deadline_ = kNever;
+  if (is_paused || pending_.empty()) {
+    queue_deadline_ = first_deadline_ = kNever;
   } else if (queue_deadline_ == kNever) {
     queue_deadline_ = now + progress_timeout_;
     is_deadline_extended_ = false;
   }
-  const UploadId first_id = first == nullptr ? 0 : first->id;
-  if (first_id == first_id_) return;
-  if (Upload* previous = find_upload(std::exchange(first_id_, first_id))) {
-    previous->stall_duration = progress_timeout_ - (first_deadline_ - now);
-  }
-  first_deadline_ = first == nullptr ? kNever : now + progress_timeout_ - first->stall_duration;
+}
+
+void UploadQueue::record_receipt(const Upload& upload) {
+  if (upload.id == first_id_) first_deadline_ = kNever;
 }
 
 void UploadQueue::extend_deadline(TimePoint now) {
@@ -186,9 +183,13 @@ bool UploadQueue::raise_committed_offset(TimePoint now, Upload& upload, std::uin
 
 void UploadQueue::restart_deadline(TimePoint now, Upload& upload) {
   upload.reopen_count = 0;
-  upload.stall_duration = {};
   queue_deadline_ = now + progress_timeout_;
-  if (upload.id == first_id_) first_deadline_ = queue_deadline_;
+  const Upload* overtaken = find_upload(first_id_);
+  if (overtaken == nullptr || upload.rank <= overtaken->rank) first_deadline_ = kNever;
+  if (first_deadline_ == kNever && !pending_.empty() && pending_.begin()->first < upload.rank) {
+    first_id_ = pending_.begin()->second->id;
+    first_deadline_ = queue_deadline_;
+  }
   is_deadline_extended_ = false;
 }
 

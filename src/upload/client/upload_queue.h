@@ -31,8 +31,7 @@ struct Upload {
   // Requests to open it again since it last advanced, and when that is due.
   std::uint32_t reopen_count = 0;
   TimePoint reopen_time;
-  Handle handle = 0;          // 0 while it is not open.
-  Duration stall_duration{};  // For which it has been the first pending upload without advancing.
+  Handle handle = 0;  // 0 while it is not open.
 
   [[nodiscard]] std::uint64_t get_size() const {
     return seal ? seal->size : std::max(available_size, source->get_description().expected_size);
@@ -65,11 +64,13 @@ class UploadQueue {
   // Fills in the upload count and the byte sums.
   void summarize(ClientStatus& status) const;
 
-  // Each may queue an event. `upload` may be destroyed by all but the first two.
+  // Each may queue an event. `upload` may be destroyed by all but the first three.
   void record_opening(TimePoint now, Upload& upload, const SocketAddress& server,
                       const Opened& opened);
   void record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
                      std::uint64_t offset);
+  // The server has received more of it.
+  void record_receipt(const Upload& upload);
   // Starts a new attempt if the client reserves the ordinals.
   void record_removal(Upload& upload, const SocketAddress& server, const Error& error);
   void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server);
@@ -105,8 +106,8 @@ class UploadQueue {
   UploadId next_id_ = 1;
   std::uint64_t change_count_ = 0;
   std::list<UploadEvent> events_;
-  // Progress of any upload restarts the first deadline; only progress of the first pending upload
-  // restarts the second, so that later uploads cannot hide its stall.
+  // Progress of any upload restarts the first deadline; the second runs from when a later upload
+  // overtakes the first pending one, so that it cannot hide a stall of that one.
   TimePoint queue_deadline_ = kNever;
   TimePoint first_deadline_ = kNever;
   UploadId first_id_ = 0;

@@ -42,7 +42,14 @@ struct Hello {
 // The second message of a client. The connections of a pool share their handles.
 struct JoinPool {
   PoolId pool_id = 0;
-  HAUL_FIELDS(pool_id)
+  std::uint64_t connection_id = 0;  // Unique in the pool.
+  HAUL_FIELDS(pool_id, connection_id)
+};
+
+// The client has reset another connection of the pool, whose path may not deliver the RST.
+struct AbandonConnection {
+  std::uint64_t connection_id = 0;
+  HAUL_FIELDS(connection_id)
 };
 
 // Opens `handle` for a reservation of an epoch above `recorded_epoch`, unless it is open.
@@ -125,9 +132,9 @@ struct StreamReport {
   HAUL_FIELDS(stream_id, is_known, position, receipt, rejected, is_aborted)
 };
 
-using ClientMessage =
-    std::variant<Hello, JoinPool, Data, ReserveEpoch, Open, AssignOrdinal, Attach, SealUpload,
-                 Close, TruckReport, Heartbeat, StreamReport, UnknownAlternative>;
+using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveEpoch, Open, AssignOrdinal, Attach,
+                                   SealUpload, Close, TruckReport, Heartbeat, StreamReport,
+                                   AbandonConnection, UnknownAlternative>;
 
 // The last message of a server that ends the session. It has the encoding of base/codec.h in every
 // version.

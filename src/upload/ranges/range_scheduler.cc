@@ -18,6 +18,9 @@ constexpr Duration kPrefixTimeout = 200ms;
 constexpr Duration kRateHorizon = 200ms;
 // What a proxy may hold, beyond the bytes that were receipted within that horizon.
 constexpr std::uint64_t kProxyAllowance = 8 * kKibibyte;
+// A connection that takes over doubles this window in each round trip, until it has been measured.
+constexpr std::uint64_t kInitialWindow = 4 * kKibibyte;
+constexpr std::uint64_t kMeasuredSize = 32 * kKibibyte;
 
 }  // namespace
 
@@ -128,6 +131,10 @@ void RangeScheduler::fill_connection(TimePoint now, Connection& connection, Rang
     if (!connection.is_usable() || connection.limit == SendLimit::kProxy || !writer.has_room(id)) {
       return;
     }
+    if (connections_.size() > 1 && connection.state.has_no_path) return;
+    if (connection.sent_bytes >= kInitialWindow + 2 * connection.receipted_bytes &&
+        is_taking_over(connection))
+      return;
     const auto [stream, range] = select_range(now, connection);
     if (stream == nullptr) return;
     const auto [size, stream_offset] = writer.write_range(now, id, stream->handle, range);
@@ -154,8 +161,8 @@ RangeScheduler::Assignment RangeScheduler::select_range(TimePoint now, Connectio
     return {};
   }
 
-  const auto is_stalled = [](const Connection& other) {
-    return other.state.is_stalled && !other.sent_ranges.empty();
+  const auto is_stalled = [is_new = is_taking_over(connection)](const Connection& other) {
+    return other.is_failing() && (other.state.is_stalled || is_new);
   };
   if (std::ranges::any_of(connections_, is_stalled)) {
     assignment = select_copy(connection, [&](const Transmission& transmission, std::uint64_t) {
@@ -262,6 +269,13 @@ bool RangeScheduler::is_eligible(const Connection& connection,
          entry.first.priority >= connection.state.min_priority;
 }
 
+bool RangeScheduler::is_taking_over(const Connection& connection) const {
+  return connection.receipted_bytes < kMeasuredSize &&
+         std::ranges::any_of(connections_, [&](const Connection& other) {
+           return &other != &connection && other.is_failing();
+         });
+}
+
 bool RangeScheduler::is_held_back(const Connection& connection) const {
   return connection.state.is_backup && std::ranges::any_of(connections_, [](const auto& other) {
            return other.is_usable() && !other.state.is_backup;
@@ -272,8 +286,8 @@ bool RangeScheduler::has_faster_alternative(const Connection& connection,
                                             std::uint64_t size) const {
   const double delay = connection.predict_new_delay(size);
   return std::ranges::any_of(connections_, [&](const Connection& other) {
-    if (&other == &connection || !other.is_usable() || is_held_back(other) ||
-        other.state.min_priority > connection.state.min_priority) {
+    if (&other == &connection || !other.is_usable() || other.state.has_no_path ||
+        is_held_back(other) || other.state.min_priority > connection.state.min_priority) {
       return false;
     }
     std::uint64_t assignable_bytes = 0;
@@ -324,7 +338,7 @@ ConnectionId RangeScheduler::find_fastest_connection() const {
   const auto fastest = std::ranges::min_element(connections_, {}, [&](const Connection& other) {
     const double delay =
         other.sent_ranges.empty() ? to_seconds(other.get_rtt()) : other.predict_new_delay(0);
-    return std::tuple(!other.is_usable(), is_held_back(other), delay);
+    return std::tuple(!other.is_usable(), other.state.has_no_path, is_held_back(other), delay);
   });
   return fastest == connections_.end() ? 0 : fastest->state.id;
 }

@@ -33,6 +33,7 @@ struct ConnectionState {
   // The acknowledged part of the stream, if a proxy may be the one that acknowledges.
   std::optional<std::uint64_t> acked_offset;
   bool is_stalled = false;   // Takes no range, and its ranges are copied.
+  bool has_no_path = false;  // Takes no range. The transport gets no answer at present.
   bool is_draining = false;  // Takes no range.
   bool is_backup = false;    // Takes new ranges only while no other does.
   Priority min_priority = 0;
@@ -109,6 +110,9 @@ class RangeScheduler {
     SendLimit limit = SendLimit::kIdle;
 
     [[nodiscard]] bool is_usable() const { return !state.is_stalled && !state.is_draining; }
+    [[nodiscard]] bool is_failing() const {
+      return (state.is_stalled || state.has_no_path) && !sent_ranges.empty();
+    }
     [[nodiscard]] Duration get_rtt() const {
       return std::max(state.min_rtt, min_receipt_delay.value_or(0s));
     }
@@ -136,6 +140,9 @@ class RangeScheduler {
   Assignment make_assignment(const Connection& connection, Stream& stream, Range range) const;
   [[nodiscard]] bool is_eligible(const Connection& connection,
                                  const Streams::value_type& entry) const;
+  // The connection has not measured its link yet, and may have to replace another. Whatever it
+  // queues would delay the copies that the prefix needs.
+  [[nodiscard]] bool is_taking_over(const Connection& connection) const;
   [[nodiscard]] bool is_held_back(const Connection& connection) const;
   [[nodiscard]] bool has_faster_alternative(const Connection& connection, std::uint64_t size) const;
 

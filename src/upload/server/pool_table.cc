@@ -59,7 +59,7 @@ class PoolTable::Implementation {
     Truck& truck = entry->second;
     std::shared_ptr<ServerPool>& pool = truck.pools[start.pool_id];
     if (!pool) pool = std::make_shared<ServerPool>(context_, truck.activity);
-    pool->add_session(id);
+    pool->add_session(id, start.connection_id);
     memberships_[id] = {entry, pool.get(), start.pool_id, ++last_sequence_};
     truck.sessions[last_sequence_] = id;
 
@@ -87,6 +87,16 @@ class PoolTable::Implementation {
     if (membership.pool->get_session_count() == 0) truck.pools.erase(membership.pool_id);
     truck.sessions.erase(membership.sequence);
     if (truck.sessions.empty()) trucks_.erase(membership.truck);
+  }
+
+  void dispatch_input(TimePoint now, SessionId id, const AbandonConnection& abandonment) {
+    const auto entry = memberships_.find(id);
+    if (entry == memberships_.end()) return;
+    const std::optional<SessionId> other_id =
+        entry->second.pool->find_session(abandonment.connection_id);
+    if (!other_id) return;
+    context_.output_sink({.session_id = *other_id, .error = Error{ErrorCause::kCancelled}});
+    dispatch_input(now, *other_id, SessionEnd{});
   }
 
   template <typename Message>

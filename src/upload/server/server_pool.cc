@@ -16,10 +16,15 @@ Failed make_reopen_request(Handle handle, ErrorCause cause, std::string message)
 
 }  // namespace
 
-void ServerPool::add_session(SessionId id) {
-  sessions_.push_back({id});
+void ServerPool::add_session(SessionId id, std::uint64_t connection_id) {
+  sessions_.push_back({id, connection_id});
   for (const auto& [handle, entry] : entries_) finish_step(*entry);
   get_output(id);
+}
+
+std::optional<SessionId> ServerPool::find_session(std::uint64_t connection_id) const {
+  const auto* session = std::ranges::find(sessions_, connection_id, &Session::connection_id);
+  return session == sessions_.end() ? std::nullopt : std::optional(session->id);
 }
 
 void ServerPool::remove_session(SessionId id) {

@@ -53,7 +53,8 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   // `context` must outlive the pool, and `truck` its sessions.
   ServerPool(PoolContext& context, TruckActivity& truck) : context_(context), truck_(&truck) {}
 
-  void add_session(SessionId id);
+  void add_session(SessionId id, std::uint64_t connection_id);
+  [[nodiscard]] std::optional<SessionId> find_session(std::uint64_t connection_id) const;
   // The last session takes every handle with it.
   void remove_session(SessionId id);
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
@@ -76,6 +77,7 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
  private:
   struct Session {
     SessionId id = 0;
+    std::uint64_t connection_id = 0;
     std::uint32_t handle_count = 0;
     // As last announced.
     std::uint32_t open_credit = kInitialOpenCredit;

@@ -178,7 +178,7 @@ Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, I
       return handle_hello(now, body);
     } else if constexpr (std::same_as<Body, JoinPool>) {
       has_pool_ = true;
-      inputs.push_back({id_, SessionStart{tls_.get_peer().name, body.pool_id}});
+      inputs.push_back({id_, SessionStart{tls_.get_peer().name, body.pool_id, body.connection_id}});
     } else if constexpr (std::same_as<Body, TruckReport>) {
       return handle_truck_report(now, body);
     } else if constexpr (std::same_as<Body, Heartbeat>) {
@@ -244,7 +244,8 @@ void ServerSession::handle_output(const SessionOutput& output) {
                       (output.is_striped && progress_interval_ == kMultipathProgressInterval);
   is_striped_ = output.is_striped;
   needs_progress_timer_ |= has_handles_ || output.processed_bytes > 0;
-  if (output.error) end_with_error(*output.error);
+  if (!output.error) return;
+  output.error->cause == ErrorCause::kCancelled ? end() : end_with_error(*output.error);
 }
 
 std::optional<Duration> ServerSession::take_progress_timer() {

@@ -20,6 +20,7 @@ inline constexpr int kSessionShardShift = 56;
 struct SessionStart {
   std::string truck;
   PoolId pool_id = 0;
+  std::uint64_t connection_id = 0;
 };
 
 // Some original bytes of a Data message.
@@ -35,7 +36,7 @@ struct SessionEnd {};
 struct SessionInput {
   SessionId session_id = 0;
   std::variant<SessionStart, Payload, ReserveEpoch, Open, AssignOrdinal, Attach, SealUpload, Close,
-               SessionEnd>
+               AbandonConnection, SessionEnd>
       body;
 };
 
@@ -51,7 +52,7 @@ struct SessionOutput {
   bool is_receipt_urgent = false;
   // Flow control: this many Payload bytes have left memory. Also sent after SessionEnd.
   std::uint64_t released_bytes = 0;
-  // Ends the session.
+  // Ends the session; with ErrorCause::kCancelled, by a reset.
   std::optional<Error> error;
 
   // The present state.
