@@ -37,6 +37,10 @@ that is missing from any of them merges from two paired members of each. A cance
 until the running one has merged its records, since two stale replicas would stop the partition. The acknowledgements of a gaining
 replica count only once it is current; the weaker rule of 0.1 did not check that its two sources named each other's incarnation.
 
+`models/handoff.m` checks these rules. Writing it exposed one that the code lacked. A replica acknowledges under the new map, is restored
+to the old one and recovers there; the gaining replica, which still knows its lost incarnation, then completes that commit. Incarnations
+have no order, so a merge cannot copy them. It makes the link challenge any peer whose incarnation the source contradicts.
+
 ## One TLS layer
 
 Peer connections had their own OpenSSL socket code beside `tls::Session`. The session needed nine methods of a Multipath TCP stream,

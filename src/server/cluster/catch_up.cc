@@ -67,10 +67,21 @@ class CatchUp::MergeOperation final : public Operation {
       owner_.peers_.at(peer_).merge_time = start_time_;
       owner_.metadata_.set_cursor(peer_, {source_.incarnation, source_.change_sequence},
                                   change_count_);
+      if (owner_.state_.needs_merge(peer_)) recheck_incarnations();
       owner_.state_.note_merge(peer_, std::move(source_));
     }
     if (owner_.state_.needs_merge(peer_)) return start_timer(kRepeatDelay);
     end_merge();
+  }
+
+  // A replica may have lost an acknowledgement, and recovered from this peer under an earlier map.
+  // This server must then not complete that commit by naming the lost incarnation.
+  void recheck_incarnations() {
+    for (const auto& [server, incarnation] : source_.incarnations) {
+      if (server != context_.self && incarnation != context_.get_incarnation(server)) {
+        context_.links.use_link(server).recheck_incarnation(context_.now);
+      }
+    }
   }
 
   void start_next_pass() {

@@ -51,9 +51,15 @@ void Context::send_message(ServerId recipient, OperationId operation_id, Message
                                          chunk_bytes);
 }
 
+Requester Context::identify_requester(ServerId sender, OperationId operation_id) const {
+  const PeerLink* link = links.find_link(sender);
+  return {sender, link != nullptr ? link->get_incarnation() : incarnation, operation_id,
+          get_map_version()};
+}
+
 void Context::send_reply(const Requester& requester, MessageBody body, Channel channel) {
   if (requester.map_version == get_map_version() &&
-      requester.incarnation == get_incarnation(requester.server)) {
+      requester.incarnation == identify_requester(requester.server, 0).incarnation) {
     send_message(requester.server, requester.operation_id, std::move(body), channel);
   }
 }
@@ -82,7 +88,7 @@ bool Context::shares_map(ServerId server) const {
 Incarnation Context::get_incarnation(ServerId server) const {
   if (server == self) return incarnation;
   const PeerLink* link = links.find_link(server);
-  return link == nullptr ? 0 : link->get_incarnation();
+  return link == nullptr ? 0 : link->get_checked_incarnation();
 }
 
 std::vector<KnownIncarnation> Context::list_incarnations() const {

@@ -68,9 +68,7 @@ class Context {
   // `chunk_bytes` counts against has_send_window().
   void send_message(ServerId recipient, OperationId operation_id, MessageBody body,
                     Channel channel = Channel::kControl, std::size_t chunk_bytes = 0);
-  [[nodiscard]] Requester identify_requester(ServerId sender, OperationId operation_id) const {
-    return {sender, get_incarnation(sender), operation_id, get_map_version()};
-  }
+  [[nodiscard]] Requester identify_requester(ServerId sender, OperationId operation_id) const;
   // Does nothing if the requester has restarted, or will repeat its request under a later map.
   void send_reply(const Requester& requester, MessageBody body,
                   Channel channel = Channel::kControl);
@@ -79,6 +77,7 @@ class Context {
   [[nodiscard]] bool is_silent(ServerId server) const;
   // As of its latest frame.
   [[nodiscard]] bool shares_map(ServerId server) const;
+  // The one that acknowledgements name.
   [[nodiscard]] Incarnation get_incarnation(ServerId server) const;
   // Sorted.
   [[nodiscard]] std::vector<KnownIncarnation> list_incarnations() const;

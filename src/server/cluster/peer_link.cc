@@ -46,6 +46,13 @@ void PeerLink::request_resend(TimePoint now) {
   send_ping(now);
 }
 
+void PeerLink::recheck_incarnation(TimePoint now) {
+  is_rechecking_ = true;
+  // The response to an earlier challenge may come from the earlier incarnation.
+  challenge_ = 0;
+  start_challenge(now);
+}
+
 void PeerLink::discard_unsent_messages() {
   for (ChannelState& state : session_.channels) {
     for (const UnsentFrame& frame : std::exchange(state.unsent_frames, {})) {
@@ -103,11 +110,12 @@ bool PeerLink::handle_handshake(TimePoint now, const PeerFrame& frame) {
     header_time_ = now;
   }
   if (challenge_ == 0 || frame.response != challenge_) {
-    if (frame.incarnation != incarnation_) start_challenge(now);
+    if (frame.incarnation != incarnation_ || is_rechecking_) start_challenge(now);
     return false;
   }
   challenge_ = 0;
   challenge_time_ = kNever;
+  is_rechecking_ = false;
   if (frame.incarnation == incarnation_) return false;
   incarnation_ = frame.incarnation;
   session_ = {.condition = frame.condition, .received_serial_number = frame.serial_number};

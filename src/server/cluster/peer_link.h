@@ -39,6 +39,8 @@ class PeerLink {
   void send_ping(TimePoint now);
   // Makes the peer repeat its requests.
   void request_resend(TimePoint now);
+  // Another server knows the peer under another incarnation, which may be a later one.
+  void recheck_incarnation(TimePoint now);
   // For a change of the map, which their frames would otherwise name.
   void discard_unsent_messages();
   // For a peer that has left the map. The next frame, in either direction, starts them again.
@@ -49,6 +51,10 @@ class PeerLink {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
+  // 0 during a recheck.
+  [[nodiscard]] Incarnation get_checked_incarnation() const {
+    return is_rechecking_ ? 0 : incarnation_;
+  }
   [[nodiscard]] const ServerCondition& get_condition() const { return session_.condition; }
   [[nodiscard]] std::uint64_t get_unacknowledged_bytes(Channel channel) const {
     return session_.channels[static_cast<std::size_t>(channel)].unacknowledged_bytes;
@@ -107,6 +113,7 @@ class PeerLink {
   const Incarnation own_incarnation_;
   RandomSource& random_;
   Incarnation incarnation_ = 0;
+  bool is_rechecking_ = false;
   Session session_;
   std::uint64_t challenge_ = 0;
   std::uint64_t response_ = 0;

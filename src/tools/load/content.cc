@@ -15,7 +15,7 @@ constexpr std::uint64_t kCheckpointInterval = 16 * kKibibyte;
 class SequenceSource final : public upload::SealedSource {
  public:
   SequenceSource(const Content& content, std::size_t sequence_index, std::string name,
-                 const upload::Seal& seal, const upload::Ordinal& ordinal)
+                 const upload::Seal& seal, SharedOrdinal& ordinal)
       : SealedSource(std::move(name), seal),
         content_(content),
         sequence_index_(sequence_index),
@@ -27,7 +27,11 @@ class SequenceSource final : public upload::SealedSource {
   [[nodiscard]] const upload::SourceDescription& get_description() const override {
     return description_;
   }
-  [[nodiscard]] upload::Ordinal get_ordinal() const override { return ordinal_; }
+  [[nodiscard]] upload::Ordinal get_ordinal() const override { return ordinal_.value; }
+  void set_ready_handler(const std::function<void()>& handler) override {
+    ordinal_.ready_handlers.erase(this);
+    if (handler && !ordinal_.value.is_assigned()) ordinal_.ready_handlers[this] = handler;
+  }
 
   Expected<Bytes> read(std::uint64_t offset) override {
     const Bytes data = content_.read_sequence(sequence_index_, offset);
@@ -37,7 +41,7 @@ class SequenceSource final : public upload::SealedSource {
  private:
   const Content& content_;
   std::size_t sequence_index_;
-  const upload::Ordinal& ordinal_;
+  SharedOrdinal& ordinal_;
   upload::SourceDescription description_;
 };
 
@@ -71,7 +75,7 @@ Content::Content(RandomSource& random, std::uint64_t max_file_size)
 
 std::shared_ptr<upload::Source> Content::create_source(RandomSource& random, std::string name,
                                                        std::uint64_t size,
-                                                       const upload::Ordinal& ordinal) const {
+                                                       SharedOrdinal& ordinal) const {
   const std::size_t index = random.draw_below(kSequenceCount);
   Sha256State state = checkpoints_[index][size / kCheckpointInterval];
   hash_until(index, size, state);

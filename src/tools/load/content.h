@@ -1,6 +1,7 @@
 // Synthetic files whose SHA-256 costs the generator almost nothing.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -14,6 +15,13 @@ namespace haul::load {
 std::uint64_t draw_file_size(RandomSource& random);
 inline constexpr std::uint64_t kMaxDrawnFileSize = 80'000'000;
 
+// A truck reserves one epoch, as an agent does. No name repeats, so all its files share an ordinal.
+struct SharedOrdinal {
+  upload::Ordinal value;
+  // The ready handlers of the sources that were queued before `value` was assigned.
+  std::map<const upload::Source*, std::function<void()>> ready_handlers;
+};
+
 // Every file is a prefix of one of a few endless sequences, which repeat a random pool from
 // different offsets. The hash state is stored at intervals along each sequence. Thread-safe.
 class Content {
@@ -23,7 +31,7 @@ class Content {
   // The content must outlive the source. Precondition: size <= max_file_size.
   [[nodiscard]] std::shared_ptr<upload::Source> create_source(RandomSource& random,
                                                               std::string name, std::uint64_t size,
-                                                              const upload::Ordinal& ordinal) const;
+                                                              SharedOrdinal& ordinal) const;
   // The bytes of a sequence from `offset` to the end of the pool; never empty.
   [[nodiscard]] Bytes read_sequence(std::size_t sequence_index, std::uint64_t offset) const;
 

@@ -30,7 +30,8 @@ Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
       ordinal_);
   if (!std::exchange(has_requested_epoch_, true)) {
     client_.reserve_epoch(0, [this](TimePoint, const Expected<std::uint64_t>& epoch) {
-      ordinal_ = upload::Ordinal::create(epoch.value_or(0), 1).value_or(upload::Ordinal{});
+      ordinal_.value = upload::Ordinal::create(epoch.value_or(0), 1).value_or(upload::Ordinal{});
+      for (const auto& entry : std::exchange(ordinal_.ready_handlers, {})) entry.second();
     });
   }
   if (files_.empty() && !is_busy_)

@@ -69,8 +69,7 @@ class Truck {
   SocketAddress last_progress_server_;
   std::optional<Duration> longest_commit_gap_;
   std::optional<TimePoint> reset_time_;
-  // A truck reserves one epoch, as an agent does. No name repeats, so all files share an ordinal.
-  upload::Ordinal ordinal_;
+  SharedOrdinal ordinal_;
   bool has_requested_epoch_ = false;
   upload::Client client_;
 };
