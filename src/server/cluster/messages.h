@@ -105,9 +105,6 @@ struct WriteRequest {
 
 enum class AttemptPhase : std::uint8_t { kOpen = 0, kCompleted = 1, kRemoved = 2 };
 
-// How a replica stands with the bytes that it was asked to fetch.
-enum class RepairPhase : std::uint8_t { kIdle = 0, kRunning = 1, kStalled = 2 };
-
 struct WriteStatus {
   // Both from the latest request.
   std::uint64_t request_number = 0;
@@ -122,10 +119,10 @@ struct WriteStatus {
   std::optional<Sha256State> hash_state;
   std::optional<upload::Seal> seal;  // Omitted if it equals the request's.
   std::uint64_t removal_count = 0;
-  RepairPhase repair_phase = RepairPhase::kIdle;
+  bool is_repairing = false;       // It is fetching the requested repair_size.
   std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
-              required_size, prefix_digest, hash_state, seal, removal_count, repair_phase, refusal)
+              required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal)
 };
 
 // One server's durable record of a version.

@@ -124,7 +124,7 @@ void ReplicaWriter::apply_request(WriteRequest& request) {
   if (request.repair_size > 0) {
     repair_size_ = request.repair_size;
     is_repair_urgent_ = request.is_repair_urgent;
-    status_.repair_phase = RepairPhase::kRunning;
+    status_.is_repairing = true;
   }
   if (request.seal && !seal_) seal_ = request.seal;
 }
@@ -219,10 +219,10 @@ void ReplicaWriter::check_object() {
 
 void ReplicaWriter::start_repair() {
   const std::uint64_t size = std::exchange(repair_size_, 0);
-  auto report_result = [writer = weak_from_this()](const Expected<>& result) {
+  auto report_result = [writer = weak_from_this()](const Expected<>&) {
     const auto self = writer.lock();
     if (!self) return;
-    self->status_.repair_phase = result ? RepairPhase::kIdle : RepairPhase::kStalled;
+    self->status_.is_repairing = false;
     self->mark_changed();
   };
   if (object_check_ == Step::kSucceeded) return report_result({});

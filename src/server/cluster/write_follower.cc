@@ -85,8 +85,8 @@ bool WriteFollower::handle_status(const WriteStatus& status) {
   phase_ = status.refusal ? Phase::kRefusing : Phase::kOpen;
   if (status.phase != AttemptPhase::kOpen) phase_ = Phase::kEnded;
   if (repair_ && repair_->request_number != 0 && status.request_number >= repair_->request_number &&
-      status.repair_phase != RepairPhase::kRunning) {
-    is_stalled_ = repair_->is_urgent && status.repair_phase == RepairPhase::kStalled;
+      !status.is_repairing) {
+    is_stalled_ = repair_->is_urgent && status.held_size < repair_->size;
     repair_.reset();
   }
   sent_offset_ = std::max(sent_offset_, status.accepted_size);

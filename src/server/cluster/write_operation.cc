@@ -129,8 +129,8 @@ void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
     return;
   const auto rank = static_cast<std::size_t>(follower - followers_.begin());
   const std::optional<WriteStatus>& previous = quorum_.get_status(rank);
-  if (previous && status->held_size > previous->held_size &&
-      status->repair_phase == RepairPhase::kRunning && phase_ != Phase::kDraining) {
+  if (previous && status->held_size > previous->held_size && status->is_repairing &&
+      phase_ != Phase::kDraining) {
     progress_time_ = std::max(progress_time_, context_.now - kRecoveryInterval);
   }
   quorum_.set_status(rank, std::move(*status));
