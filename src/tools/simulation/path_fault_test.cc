@@ -63,7 +63,7 @@ TEST_F(PathFaultTest, FastPathFailsAfterFallbackAndOnlyThe700MsPathSurvives) {
 }
 
 TEST_F(PathFaultTest, MtuBlackHoleIsDetectedWithoutIcmp) {
-  get_path(0).mtu = get_path(1).mtu = 1300;
+  get_path(0).mtu = get_path(1).mtu = 1200;
   run_without_pause();
   EXPECT_GT(result_.client_transport_counters[Counter::kMtuReductions], 0U) << summary_;
 }

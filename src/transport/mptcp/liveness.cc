@@ -6,6 +6,10 @@ namespace {
 // Leaves time within the 2 s failover limit to deliver the data on another path.
 constexpr Duration kMaxAnswerDelay = 1100ms;
 constexpr Duration kDelayedAckAllowance = 50ms;
+constexpr Duration kMaxProbeInterval = 250ms;
+// With data in flight, a pause of the ACKs is probed at the longer of these two intervals.
+constexpr Duration kMinAckGapProbeInterval = 20ms;
+constexpr double kAckGapSegmentCount = 3;  // Their transmission time.
 
 }  // namespace
 
@@ -37,11 +41,29 @@ TimePoint Liveness::get_silence_deadline(tcp::Sender& sender) const {
 
 TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener,
                                        Duration keepalive_interval) const {
+  // A handover drops the whole flight. The first answer after it lets RACK mark that flight lost.
+  if (is_opener && sender.get_bytes_in_flight() > 0) {
+    const Duration min_interval = std::max(
+        kMinAckGapProbeInterval, from_seconds(kAckGapSegmentCount * sender.get_mss() /
+                                              sender.get_controller().get_bandwidth_estimate()));
+    const TimePoint gap_start_time =
+        std::max(last_answer_time_,
+                 sender.get_scoreboard()[0].first_send_time + sender.get_rtt().get_minimum());
+    // An earlier probe would defeat the delayed ACKs of a busy server.
+    if (last_probe_time_ == kNever) {
+      return gap_start_time +
+             std::clamp<Duration>(min_interval, kDelayedAckAllowance, kMaxProbeInterval);
+    }
+    return last_probe_time_ +
+           std::min(std::max((last_probe_time_ - gap_start_time) / 32, min_interval),
+                    kMaxProbeInterval);
+  }
   if (is_silent()) {
     if (last_probe_time_ == kNever) return TimePoint::min();
     // The interval is the delay in noticing a path's return: about 3% of the outage.
     const Duration interval = (last_probe_time_ - silence_start_time_) / 32;
-    return last_probe_time_ + (is_opener ? std::clamp<Duration>(interval, 50ms, 250ms) : 1s);
+    return last_probe_time_ +
+           (is_opener ? std::clamp<Duration>(interval, 50ms, kMaxProbeInterval) : 1s);
   }
   if (last_probe_time_ != kNever || !sender.get_scoreboard().empty()) return kNever;
   if (is_probe_requested_) return TimePoint::min();

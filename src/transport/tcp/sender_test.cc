@@ -89,6 +89,13 @@ TEST_F(SenderTest, RetransmitsTheWholeFlightWhenOnlyTheProbeArrives) {
   EXPECT_THAT(run_for(50ms), ElementsAre(1, 2, 3, 4, 5));
 }
 
+TEST_F(SenderTest, RetransmitsAFlightBeforeAnyTimeoutWhenALaterKeepaliveIsEchoed) {
+  enqueue_segments(3);
+  run_for(120ms);
+  acknowledge(0, start_time_ + 20ms);
+  EXPECT_THAT(run_for(20ms), ElementsAre(0, 1, 2));
+}
+
 TEST_F(SenderTest, AppliesShiftedSackBlocksOnceTheShiftIsKnown) {
   constexpr std::uint32_t kShift = 0x7654'3210;
   const auto make_block = [&](std::uint32_t begin, std::uint32_t end) {
