@@ -36,3 +36,11 @@ again every 10 s.
 - A copy that contradicts a merged Seal is kept as `MismatchedCopy`. The first draft dropped it, as
   0.1.1 did, but its bytes may have been reported as committed, and only the cluster knows whether a
   verified copy exists.
+
+## Repair from an altered object
+
+A cluster seed flipped a bit of an evicted object in a directory, where one range cannot be verified.
+Repairs copied it to two replicas, and their mismatched copies then made `send` of the intact file fail
+permanently. A repair now checks the whole object before its first read. Since the object can still
+change after that, a writer also drops a copy that contradicts an exported Seal, and takes the truck's
+bytes.

@@ -59,6 +59,27 @@ TEST_P(ArchiveTest, TakesTheBytesAgainIfTheObjectIsLost) {
   expect_local_copies();
 }
 
+TEST_P(ArchiveTest, RepairsNothingFromAnAlteredObject) {
+  evict_prefix();
+  archive_->objects.begin()->second = make_test_file("", 200'000, 2).content;
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, 0U);
+  expect_local_copies();
+}
+
+TEST_P(ArchiveTest, TakesTheBytesAgainIfEveryCopyCameFromAnAlteredObject) {
+  save_and_export(/*should_evict=*/true);
+  archive_->objects.clear();
+  for (std::size_t index = 0; index < GetParam(); ++index) {
+    cluster_.get_store(index)
+        .open_writer(file_.key, {}, [](const auto&) {})
+        ->append_data(0, make_test_file("", file_.seal.size, 2).content, std::nullopt);
+  }
+  cluster_.run_for(5s);
+  ASSERT_TRUE(cluster_.find_record(0, file_).copy.is_mismatched());
+  EXPECT_EQ(resume_upload().opened.value().resume_offset, 0U);
+  expect_local_copies();
+}
+
 TEST_P(ArchiveTest, TakesTheBytesAgainIfTheObjectCannotBeChecked) {
   save_and_export(/*should_evict=*/true);
   archive_->is_down = true;

@@ -11,12 +11,13 @@ constexpr Duration kBusyHedgeDelay = 2s;
 class ReadOperation final : public Operation {
  public:
   ReadOperation(Context& context, ReadRequest request, ReadPurpose purpose, UploadState state,
-                Callback<SharedBytes> callback)
+                Callback<SharedBytes> callback, std::shared_ptr<bool> is_object_checked)
       : Operation(context),
         request_(std::move(request)),
         purpose_(purpose),
         state_(std::move(state)),
         callback_(std::move(callback)),
+        is_object_checked_(std::move(is_object_checked)),
         expiry_time_(context.now + context.config.operation_timeout) {}
 
   void send_requests() override {
@@ -126,6 +127,15 @@ class ReadOperation final : public Operation {
       return;
     }
     archive_.is_awaited = true;
+    if (is_object_checked_ && !*is_object_checked_) {
+      return context_.archive->check_object(
+          request_.key, *object,
+          context_.defer_callback([&context = context_, id = get_id()](const Expected<>& result) {
+            if (auto* operation = context.find_operation<ReadOperation>(id)) {
+              operation->handle_object_check(result);
+            }
+          }));
+    }
     context_.archive->read_object(
         request_.key, *object, request_.offset,
         context_.defer_callback([&context = context_, id = get_id()](Expected<SharedBytes> data) {
@@ -133,6 +143,13 @@ class ReadOperation final : public Operation {
             operation->handle_archive_data(std::move(data));
           }
         }));
+  }
+
+  void handle_object_check(const Expected<>& result) {
+    if (!result) return handle_archive_data(make_unexpected(result.error()));
+    *is_object_checked_ = true;
+    archive_ = {};
+    advance_read();
   }
 
   void handle_archive_data(Expected<SharedBytes> data) {
@@ -174,6 +191,7 @@ class ReadOperation final : public Operation {
   const ReadPurpose purpose_;
   UploadState state_;
   Callback<SharedBytes> callback_;
+  std::shared_ptr<bool> is_object_checked_;
   const TimePoint expiry_time_;
   std::vector<Source> sources_;
   Source archive_;
@@ -182,9 +200,11 @@ class ReadOperation final : public Operation {
 }  // namespace
 
 void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
-                        UploadState state, Callback<SharedBytes> callback) {
+                        UploadState state, Callback<SharedBytes> callback,
+                        std::shared_ptr<bool> is_object_checked) {
   context.start_operation(std::make_unique<ReadOperation>(context, std::move(request), purpose,
-                                                          std::move(state), std::move(callback)));
+                                                          std::move(state), std::move(callback),
+                                                          std::move(is_object_checked)));
 }
 
 }  // namespace haul::cluster

@@ -68,14 +68,15 @@ void RepairAttempt::handle_writer_event(const storage::WriterEvent& event) {
 void RepairAttempt::fetch_data() {
   const ReadRequest request{key_, offset_,
                             needs_verified_source_ ? record_.state.seal : std::nullopt};
-  read_from_replicas(context_, request, ReadPurpose::kRepair, record_.state,
-                     [this](const Expected<SharedBytes>& data) {
-                       if (!data)
-                         return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
-                       writer_->append_data(offset_, *data, std::nullopt);
-                       offset_ += data->size();
-                       commit_data(data->size());
-                     });
+  read_from_replicas(
+      context_, request, ReadPurpose::kRepair, record_.state,
+      [this](const Expected<SharedBytes>& data) {
+        if (!data) return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
+        writer_->append_data(offset_, *data, std::nullopt);
+        offset_ += data->size();
+        commit_data(data->size());
+      },
+      is_object_checked_);
 }
 
 // Only once another copy has shown that it matches the Seal.
@@ -86,18 +87,21 @@ void RepairAttempt::drop_mismatched_copy() {
                                storage::describe_upload(key_)));
   }
   writer_.reset();
+  *is_object_checked_ = false;
   auto handle_drop = [this](const Expected<UploadRecord>& record) {
     writer_failure_.reset();
     end_step(record.map([](const UploadRecord&) { return Step{}; }));
   };
-  read_from_replicas(context_, {key_, 0, record_.state.seal}, ReadPurpose::kRepair, record_.state,
-                     [this, handle_drop](const Expected<SharedBytes>& data) {
-                       if (!data && record_.state.get_known_size() > 0) {
-                         return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
-                       }
-                       context_.store.drop_copy(record_, storage::DropReason::kMismatched,
-                                                context_.defer_callback(handle_drop));
-                     });
+  read_from_replicas(
+      context_, {key_, 0, record_.state.seal}, ReadPurpose::kRepair, record_.state,
+      [this, handle_drop](const Expected<SharedBytes>& data) {
+        if (!data && record_.state.get_known_size() > 0) {
+          return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
+        }
+        context_.store.drop_copy(record_, storage::DropReason::kMismatched,
+                                 context_.defer_callback(handle_drop));
+      },
+      is_object_checked_);
 }
 
 void RepairAttempt::commit_data(std::uint64_t fetched_bytes) {

@@ -29,6 +29,12 @@ void check_object_for_attempt(Context& context, const VersionKey& key,
   });
 }
 
+// Only a committed Seal is exported, so no merge can make this copy the right one.
+bool contradicts_exported_seal(const UploadRecord& record) {
+  return record.copy.is_mismatched() &&
+         !std::ranges::all_of(record.state.exports, &storage::ExportRecord::is_partial);
+}
+
 bool would_drop_event(const UploadState& state, const storage::Attempt& attempt) {
   return state.completions.size() == storage::kMaxCompletionCount &&
          !state.completions.front().is_notified && state.find_completion(attempt) == nullptr;
@@ -139,6 +145,7 @@ void ReplicaWriter::append_chunk(std::uint64_t offset, WriteChunk chunk) {
     return mark_changed();
   }
   if (!writer_) open_copy_writer();
+  has_started_copy_ |= offset == 0 && accepted_size == 0 && record_.copy.is_absent();
   appended_size_ = offset + chunk.data.size();
   append_time_ = context_.now;
   unreleased_bytes_ += chunk.data.size();
@@ -186,6 +193,9 @@ void ReplicaWriter::handle_writer_event(const storage::WriterEvent& event) {
 
 void ReplicaWriter::refuse_writes(Error error) {
   // A fault of this disk says nothing about the file.
+  if (error.cause == ErrorCause::kContentMismatch && contradicts_exported_seal(record_) &&
+      !has_started_copy_)
+    return;
   if (error.cause == ErrorCause::kDamaged) error.cause = ErrorCause::kUnavailable;
   if (!status_.refusal) status_.refusal = Failure::from_error(error);
   mark_changed();
@@ -193,14 +203,26 @@ void ReplicaWriter::refuse_writes(Error error) {
 
 void ReplicaWriter::advance_attempt() {
   if (record_.state.is_covered(attempt_state_.latest_attempt)) return;
+  if (contradicts_exported_seal(record_)) drop_mismatched_copy();
   if (object_check_ == Step::kIdle && record_.copy.is_absent()) check_object();
   if (object_check_ == Step::kRunning) return;
   if (repair_size_ > 0) start_repair();
   // The writer's admission is the quota check of an empty file.
-  if (seal_ && sealing_ == Step::kIdle && get_accepted_size() >= seal_->seal.size &&
+  if (seal_ && sealing_ == Step::kIdle && !contradicts_exported_seal(record_) &&
+      get_accepted_size() >= seal_->seal.size &&
       (seal_->seal.size > 0 || (!is_writer_opening_ && !status_.refusal))) {
     seal_version();
   }
+}
+
+// The truck then supplies the bytes again, also if no replica or object can.
+void ReplicaWriter::drop_mismatched_copy() {
+  if (std::exchange(is_dropping_copy_, true)) return;
+  context_.store.drop_copy(record_, storage::DropReason::kMismatched,
+                           bind_callback([this](const Expected<UploadRecord>& record) {
+                             is_dropping_copy_ = false;
+                             if (record) advance_attempt();
+                           }));
 }
 
 void ReplicaWriter::check_object() {

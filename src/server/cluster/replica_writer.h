@@ -51,6 +51,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   void refuse_writes(Error error);
   // Starts whichever of the three steps below has become possible.
   void advance_attempt();
+  void drop_mismatched_copy();
   void check_object();
   void start_repair();
   void seal_version();
@@ -76,6 +77,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
 
   std::unique_ptr<storage::CopyWriter> writer_;
   std::uint64_t writer_number_ = 0;
+  bool is_dropping_copy_ = false;
+  bool has_started_copy_ = false;  // A mismatch is then the truck's fault.
   bool is_writer_opening_ = false;
   std::uint64_t appended_size_ = 0;
   std::uint64_t unreleased_bytes_ = 0;

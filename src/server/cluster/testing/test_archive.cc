@@ -11,6 +11,10 @@ Expected<> TestArchive::check_availability() const {
 
 void TestArchive::check_object(upload::VersionKey key, storage::ExportRecord object,
                                Callback<> callback) {
+  std::erase_if(content_.objects, [&](const auto& stored) {
+    return stored.first == object.key && object.sha256 &&
+           compute_sha256(stored.second.view) != object.sha256;
+  });
   read_object(std::move(key), std::move(object), 0, [&](const Expected<SharedBytes>& data) {
     callback(data.map([](const SharedBytes&) {}));
   });

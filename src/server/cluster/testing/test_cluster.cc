@@ -275,7 +275,8 @@ void TestCluster::export_prefix(const TestFile& file, std::uint64_t size, bool s
                                      .is_copy = should_evict,
                                      .attempt = find_record(replicas[0], file).state.latest_attempt,
                                      .size = size,
-                                     .is_partial = size < file.seal.size};
+                                     .is_partial = size < file.seal.size,
+                                     .sha256 = compute_sha256(file.content.view.first(size))};
   config_.archive->objects[object.key] = file.content.slice(0, size);
   HAUL_CHECK(wait_for_result<void>([&](auto callback) {
     get_node(replicas[0]).commit_state(file.key, {.exports = {object}}, callback);
