@@ -36,6 +36,7 @@ struct PendingChunk {
   std::shared_ptr<Writer> writer;  // Null once the bytes are reported as released.
   SharedBytes data;
   std::unique_ptr<Sha256State> base_state;  // If set, the prefix that `data` must extend.
+  const Writer* source = writer.get();      // Only for comparison.
 };
 
 struct ActiveUpload {

@@ -116,12 +116,7 @@ void CopyRepair::replace_extents(const Pass& pass, ExtentRange range) {
       },
       [this, pass, range, content](Expected<std::vector<Extent>> extents) {
         if (!extents) {
-          const Error& error = extents.error();
-          if (error.cause != ErrorCause::kContentMismatch) parts_.errors.record_error(error);
-          writers_.fail_writers(
-              *pass.upload,
-              {error.cause, fmt::format("cannot repair the stored copy of {}: {}",
-                                        describe_upload(pass.upload->get_key()), error.message)});
+          fail_repair(*pass.upload, extents.error());
           return finish_pass(pass);
         }
         parts_.data_log.replace_extents(pass.upload->stored.copy_id, range,
@@ -129,6 +124,23 @@ void CopyRepair::replace_extents(const Pass& pass, ExtentRange range) {
                                         parts_.records.allocate_copy_id());
         hash_range(pass, content);
       });
+}
+
+void CopyRepair::fail_repair(ActiveUpload& upload, Error error) {
+  error.message = fmt::format("cannot repair the stored copy of {}: {}",
+                              describe_upload(upload.get_key()), error.message);
+  if (error.cause != ErrorCause::kContentMismatch) {
+    parts_.errors.record_error(error);
+    return writers_.fail_writers(upload, error);
+  }
+  // The mismatch is permanent only for a writer that supplied all of the bytes.
+  const auto source = std::ranges::find_if(upload.writers, [&](const auto& writer) {
+    return std::ranges::all_of(upload.pending_chunks, [&](const PendingChunk& chunk) {
+      return chunk.source == writer.get();
+    });
+  });
+  if (source != upload.writers.end()) writers_.fail_writer(std::shared_ptr(*source), error);
+  writers_.fail_writers(upload, {ErrorCause::kCancelled, error.message});
 }
 
 void CopyRepair::finish_pass(const Pass& pass) {

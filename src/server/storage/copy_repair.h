@@ -38,6 +38,7 @@ class CopyRepair {
   void read_next_range(const Pass& pass);
   void hash_range(Pass pass, SharedBytes bytes);
   void replace_extents(const Pass& pass, ExtentRange range);
+  void fail_repair(ActiveUpload& upload, Error error);
   void finish_pass(const Pass& pass);
 
   StoreParts parts_;

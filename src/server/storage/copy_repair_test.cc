@@ -78,9 +78,11 @@ TEST_F(CopyRepairTest, RefusesOtherBytesForADamagedExtent) {
   upload_extents(2);
   damage_extent(0);
   const Copy damaged = check_copy();
+  const WriterId idle_writer_id = open_writer(file_);
   const TestFile other{file_.key, file_.seal, make_test_file("", kExtentSize, 2).content};
   EXPECT_EQ(upload_prefix(other, kExtentSize).failure.value_or(Error()).cause,
             ErrorCause::kContentMismatch);
+  EXPECT_EQ(get_log(idle_writer_id).failure.value_or(Error()).cause, ErrorCause::kCancelled);
   EXPECT_EQ(check_copy(), damaged);
   EXPECT_TRUE(read_copy(file_.key, kExtentSize));
 }
