@@ -106,11 +106,18 @@ std::optional<std::uint64_t> InstanceTable::find_record(const std::string& path,
   const auto is_available = [this](const FileRecord& record) {
     return !record.is_truncated && !is_claimed(record.number);
   };
-  for (auto entry = numbers_by_path_.lower_bound({path, 0});
-       entry != numbers_by_path_.end() && entry->first == path; ++entry) {
-    const FileRecord& record = get_record(entry->second);
-    if (is_available(record) && (record.stat.inode == 0 || has_identity(record, stat))) {
-      return record.number;
+  for (const std::uint64_t number : list_records_at(path)) {
+    const FileRecord& record = get_record(number);
+    if (is_available(record) && (record.stat.inode == 0 || has_identity(record, stat)))
+      return number;
+  }
+  // A saved file returns from quarantine with a suffix if another file has taken its path.
+  for (const std::uint64_t number : list_records_at(path.substr(0, path.rfind('.')))) {
+    const FileRecord& record = get_record(number);
+    const FileTraits traits{.has_persistent_inode = record.stat.inode != 0};
+    if (is_available(record) && record.is_complete && absl::ascii_isdigit(path.back()) &&
+        is_unmodified(record.stat, make_persistent_stat(stat, traits))) {
+      return number;
     }
   }
   for (const std::uint64_t number : followed_numbers_) {
@@ -184,6 +191,15 @@ void InstanceTable::set_epoch(std::uint64_t epoch) {
   store_.edit_truck_state().epoch = epoch_ = epoch;
   counter_ = 0;
   for (const auto& [number, change_handler] : claims_) change_handler();
+}
+
+std::vector<std::uint64_t> InstanceTable::list_records_at(const std::string& path) const {
+  std::vector<std::uint64_t> numbers;
+  for (auto entry = numbers_by_path_.lower_bound({path, 0});
+       entry != numbers_by_path_.end() && entry->first == path; ++entry) {
+    numbers.insert(numbers.begin(), entry->second);
+  }
+  return numbers;
 }
 
 void InstanceTable::add_to_indexes(const FileRecord& record) {

@@ -62,6 +62,8 @@ class InstanceTable {
   void set_epoch(std::uint64_t epoch);
 
  private:
+  // The newest first.
+  [[nodiscard]] std::vector<std::uint64_t> list_records_at(const std::string& path) const;
   void add_to_indexes(const FileRecord& record);
   void notify_users(const std::string& name);
 

@@ -202,27 +202,27 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
 
 void Pipeline::forget_vanished_files(const ScanResult& scan) {
   needs_record_cleanup_ = false;
-  std::map<std::string, FileStat> transfer_stats;
+  std::set<std::string> transfer_paths;
+  std::set<std::optional<std::uint64_t>> awaited_records;
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    transfer_stats[transfer->get_path()] = transfer->get_file().stat;
+    transfer_paths.insert(transfer->get_path());
+    if (!transfer->has_record()) awaited_records.insert(transfer->find_record());
   }
-  const auto find_stat = [&](const std::string& path) -> const FileStat* {
-    if (const Backlog::Entry* entry = backlog_.find_entry(path)) return &entry->file.stat;
-    return transfer_stats.contains(path) ? &transfer_stats.at(path) : nullptr;
-  };
   const AgentState& state = context_.store.get_state();
   for (const std::uint64_t number : std::exchange(unclaimed_records_, {})) {
     if (!state.records.contains(number) || context_.instances.is_claimed(number)) continue;
     const FileRecord& record = state.records.at(number);
-    const FileStat* stat = find_stat(record.path);
-    const bool is_present = stat != nullptr
-                                ? context_.instances.find_record(record.path, *stat) == number
-                                : !scan.has_covered(record.path);
+    const Backlog::Entry* entry = backlog_.find_entry(record.path);
+    const bool is_present =
+        entry != nullptr ? context_.instances.find_record(record.path, entry->file.stat) == number
+                         : awaited_records.contains(number) ||
+                               (!record.is_truncated && !scan.has_covered(record.path));
     if (!is_present) context_.remover.retire_record(number);
   }
   for (auto entry = state.first_observations.begin(); entry != state.first_observations.end();) {
     const std::string path = (entry++)->first;
-    if (find_stat(path) == nullptr && scan.has_covered(path)) {
+    if (backlog_.find_entry(path) == nullptr && !transfer_paths.contains(path) &&
+        scan.has_covered(path)) {
       context_.store.erase_first_observation(path);
     }
   }

@@ -101,8 +101,8 @@ class Quarantine {
       if (result == false) continue;
       if (!result) {
         report_.restore_error = result.error();
-      } else if (const Expected<FileStat> stat = file_system_.read_stat(target)) {
-        report_.restored_files.push_back({directory_ + base_name, target, *stat});
+      } else {
+        report_.has_restored_file = true;
       }
       return;
     }

@@ -22,16 +22,10 @@ struct Removal {
   std::shared_ptr<SpoolFile> file;
 };
 
-struct RestoredFile {
-  std::string original_path;
-  std::string path;  // Has the suffix .1, .2 and so on if another file has taken the original.
-  FileStat stat;
-};
-
 struct RemovalReport {
   // For each Removal: false if the file has another version or a writer, and thus stays.
   std::vector<Expected<bool>> results;
-  std::vector<RestoredFile> restored_files;
+  bool has_restored_file = false;  // It has the suffix .1, .2 and so on if its name was taken.
   std::optional<Error> restore_error;
 };
 

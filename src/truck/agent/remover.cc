@@ -57,17 +57,13 @@ void Remover::start_batch(const std::string& directory) {
 }
 
 void Remover::finish_batch(const Batch& batch, const RemovalReport& report) {
-  for (const RestoredFile& file : report.restored_files) {
-    const auto number = instances_.find_record(file.original_path, file.stat);
-    if (number) instances_.set_path(*number, file.path);
-  }
   for (const std::uint64_t number : batch.retired_records) instances_.erase_record(number);
   for (std::size_t index = 0; index < report.results.size(); ++index) {
     if (const Request handler = batch.removal_handlers[index].lock()) {
       (*handler)(report.results[index]);
     }
   }
-  Expected<bool> restoration = !report.restored_files.empty();
+  Expected<bool> restoration = report.has_restored_file;
   if (report.restore_error) restoration = make_unexpected(*report.restore_error);
   for (const auto& request : batch.restore_handlers) {
     if (const Request handler = request.lock()) (*handler)(restoration);

@@ -101,6 +101,17 @@ TEST_F(StateStoreTest, InstancesOfANameKeepTheirOrderWhenOneLosesItsOrdinal) {
   EXPECT_TRUE(instances.may_seal(second));
 }
 
+TEST_F(StateStoreTest, SavedFileIsRecognizedUnderTheSuffixOfItsRestoration) {
+  InstanceTable instances(*store_);
+  const std::uint64_t number = instances.create_record("clip.mp4");
+  const FileStat stat{.inode = 7, .size = 10};
+  store_->edit_record(number).stat = stat;
+  EXPECT_EQ(instances.find_record("clip.mp4.1", stat), std::nullopt);
+  store_->edit_record(number).is_complete = true;
+  EXPECT_EQ(instances.find_record("clip.mp4.1", stat), number);
+  EXPECT_EQ(instances.find_record("clip.mp4.1", {.inode = 8, .size = 10}), std::nullopt);
+}
+
 TEST_F(StateStoreTest, AnotherEpochIsRequestedBeforeTheCounterOverflows) {
   InstanceTable instances(*store_);
   const std::uint64_t number = instances.create_record("log");

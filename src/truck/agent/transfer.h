@@ -49,6 +49,9 @@ class Transfer {
   [[nodiscard]] bool is_in_spool() const { return monitor_.get_inspection().path.has_value(); }
   // It waits for a writer, and has nothing to send.
   [[nodiscard]] virtual bool is_idle() const;
+  [[nodiscard]] bool has_record() const { return record_number_.has_value(); }
+  // The unclaimed record that matches the file.
+  [[nodiscard]] std::optional<std::uint64_t> find_record() const;
   [[nodiscard]] bool is_saved() const { return record_number_ && get_record().is_complete; }
   [[nodiscard]] bool is_backing_off() const { return context_.now < retry_time_; }
   // No further write is expected.
@@ -72,9 +75,7 @@ class Transfer {
   [[nodiscard]] const FileRecord& get_record() const {
     return context_.instances.get_record(record_number_.value());
   }
-  [[nodiscard]] bool has_record() const { return record_number_.has_value(); }
   [[nodiscard]] bool has_confirmed_content() const { return source_ && source_->is_ready(); }
-  [[nodiscard]] std::optional<std::uint64_t> find_record() const;
   // The record is new, and the file is open.
   void initialize_record(std::uint64_t number);
   void claim_record(std::uint64_t number);
