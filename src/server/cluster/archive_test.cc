@@ -112,6 +112,17 @@ TEST_P(ArchiveTest, ResumesAfterAnEvictedPrefix) {
   expect_local_copies();
 }
 
+TEST_P(ArchiveTest, FetchesNoEvictedPrefixForTheSakeOfLaterBytesThatNobodyHas) {
+  evict_prefix();
+  UploadState state = cluster_.find_record(0, file_).state;
+  state.add_synced_size(300'000);
+  cluster_.get_node(0).commit_state(file_.key, state, [](const Expected<>&) {});
+  cluster_.run_for(30s);
+  const NodeStatus status = cluster_.get_node(0).get_status();
+  EXPECT_EQ(status.counters.unrepairable_count, 1U);
+  EXPECT_EQ(status.counters.repaired_byte_count + status.pending_repair_count, 0U);
+}
+
 TEST_P(ArchiveTest, LostPrefixIsDamagedUntilTheTruckSendsItAgain) {
   evict_prefix();
   archive_->objects.clear();

@@ -31,7 +31,7 @@ void RepairAttempt::continue_step() {
   if (is_finished()) return end_step(Step{.is_finished = true});
   if (record_.copy.is_mismatched()) return drop_mismatched_copy();
   if (writer_failure_) return end_step(make_unexpected(*writer_failure_));
-  if (!writer_) return open_writer();
+  if (!writer_) return probe_sources();
   const std::uint64_t intact_size = record_.copy.get_intact_size();
   offset_ = std::max(offset_, intact_size);
   // Another writer may have supplied the bytes.
@@ -40,6 +40,17 @@ void RepairAttempt::continue_step() {
     return commit_data(0);
   }
   fetch_data();
+}
+
+// An evicted prefix is fetched only if it can be extended. Otherwise it would be evicted again.
+void RepairAttempt::probe_sources() {
+  const storage::ExportRecord* object = copies_.find_archived_copy(record_.state);
+  if (object == nullptr || requested_size_ > 0 || !record_.copy.is_absent()) return open_writer();
+  read_from_replicas(context_, {key_, object->size}, ReadPurpose::kRepair, record_.state,
+                     [this](const Expected<SharedBytes>& data) {
+                       if (data) return open_writer();
+                       end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
+                     });
 }
 
 void RepairAttempt::open_writer() {

@@ -25,6 +25,7 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   [[nodiscard]] bool is_finished() const;
   [[nodiscard]] std::uint64_t get_target_size() const;
   void continue_step();
+  void probe_sources();
   void open_writer();
   void handle_writer_event(const storage::WriterEvent& event);
   void fetch_data();
