@@ -1,0 +1,10 @@
+# Loss recovery within the 2 s limit
+
+Once P2 was checked on every path, 53 of 20,000 seeds paused too long.
+
+| Change | Result |
+|---|---|
+| Every echoed timestamp feeds RACK, and a pause of the ACKs is probed with keepalives | Kept: 44 of 20,000. It repairs a flight that a handover or a hole-blocking firewall dropped |
+| The first of those probes after 20 ms | Defeated a busy server's delayed ACKs: 8.6 segments per ACK in place of 14. It now waits 50 ms |
+| Packet conservation for one round trip after three lost retransmissions | Dropped: 15 against 16 failures in 12,000 seeds, and 2 of 15 selected seeds repaired |
+| A sender whose writer is blocked waits for it, and does not count as application-limited | Kept. A striped connection had stayed at 0.7 of 8 Mbit/s: 19.9 s became 3.5 |
