@@ -38,7 +38,7 @@ Expected<> check_seal(const UploadRecord& record, const upload::Seal& seal) {
 }  // namespace
 
 template <typename Edit>
-ActiveUpload& RecordEditor::enqueue_edit(upload::VersionKey key, bool commits_first, Edit edit,
+ActiveUpload& RecordEditor::enqueue_edit(upload::VersionKey&& key, bool commits_first, Edit edit,
                                          Callback<UploadRecord> callback) {
   return uploads_.enqueue_operation(
       std::move(key), commits_first,
@@ -54,7 +54,7 @@ ActiveUpload& RecordEditor::enqueue_edit(upload::VersionKey key, bool commits_fi
 }
 
 template <typename Edit>
-void RecordEditor::enqueue_checked_edit(upload::VersionKey key, bool commits_first, Edit edit,
+void RecordEditor::enqueue_checked_edit(upload::VersionKey&& key, bool commits_first, Edit edit,
                                         Callback<UploadRecord> callback) {
   auto operation = [this, edit = std::move(edit),
                     callback = std::move(callback)](const Expected<ActiveUpload*>& found) mutable {

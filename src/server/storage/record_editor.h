@@ -28,12 +28,12 @@ class RecordEditor {
  private:
   // Runs `edit(upload)` as an operation, and reports the record when it is durable.
   template <typename Edit>
-  ActiveUpload& enqueue_edit(upload::VersionKey key, bool commits_first, Edit edit,
+  ActiveUpload& enqueue_edit(upload::VersionKey&& key, bool commits_first, Edit edit,
                              Callback<UploadRecord> callback);
   // Runs `edit(upload)`, which may fail, after the copy is checked, and reports the result when the
   // record is durable. No eviction that began before that report is valid.
   template <typename Edit>
-  void enqueue_checked_edit(upload::VersionKey key, bool commits_first, Edit edit,
+  void enqueue_checked_edit(upload::VersionKey&& key, bool commits_first, Edit edit,
                             Callback<UploadRecord> callback);
   void apply_merge(ActiveUpload& upload, const UploadState& state);
   // Writes `stored` without its copy, and fails the writers.
