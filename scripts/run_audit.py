@@ -94,8 +94,8 @@ def main() -> int:
     options = parser.parse_args()
     if (options.scenario == "upgrade") != bool(options.old_binary):
         parser.error("--scenario upgrade and --old-binary require each other")
-    if options.scenario == "altered-prefixes" and not options.export:
-        parser.error("--scenario altered-prefixes requires --export")
+    if options.scenario in ("altered-prefixes", "lost-objects") and not options.export:
+        parser.error(f"--scenario {options.scenario} requires --export")
     record = read_record(options.record or record_scenario(
         Path(tempfile.mkdtemp(prefix="haul-audit-", dir=options.directory)).resolve(), options))
     print_summary(record)

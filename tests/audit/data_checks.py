@@ -8,9 +8,14 @@ import math
 from collections.abc import Iterator
 
 from audit.record import Entry, generate_content, select_entries
+from audit.trucks import LOG_NAME
 
 # Truck, name and SHA-256.
 Identity = tuple[str, str, str]
+
+
+def has_overlap(intervals: list[tuple[float, float]], start: float, end: float) -> bool:
+    return any(first < end and last > start for first, last in intervals)
 
 
 @dataclasses.dataclass
@@ -34,13 +39,17 @@ class Version:
     observations: list[Observation] = dataclasses.field(default_factory=list)
     # Intervals in which a request may take effect. One with an unknown outcome never ends.
     uploads: list[tuple[float, float]] = dataclasses.field(default_factory=list)
+    # From the start of each `send` to its exit, and from a file's spooling to its deletion.
+    attempts: list[tuple[float, float]] = dataclasses.field(default_factory=list)
+    # An agent states the hash only in the Seal, so the hash selects none of its prefixes.
+    is_spooled: bool = False
     removals: list[tuple[float, float]] = dataclasses.field(default_factory=list)
 
     def has_removal(self, start: float, end: float) -> bool:
-        return any(first < end and last > start for first, last in self.removals)
+        return has_overlap(self.removals, start, end)
 
     def has_upload(self, start: float, end: float) -> bool:
-        return any(first < end and last > start for first, last in self.uploads)
+        return has_overlap(self.uploads, start, end)
 
     def add_answer(self, answer: Entry, minimum: float, maximum: float,
                    generation: int | None = None) -> None:
@@ -61,12 +70,12 @@ def add_send(versions: dict[Identity, Version], send: Entry) -> None:
     for name, sha256 in send["versions"].items():
         version = versions[send["truck"], name, sha256]
         version.uploads.append((send["start"], send["end"] if send["exit_code"] == 0 else math.inf))
+        version.attempts.append((send["start"], send["end"]))
         for event in send["events"]:
             if event["name"] == name:
                 progress = event["committed_offset"] + (event["event"] == "completed")
-                is_answer = event["event"] == "opened" and progress < version.file["size"]
                 version.observations.append(Observation(
-                    send["start"], event["time"], progress, progress if is_answer else math.inf,
+                    send["start"], event["time"], progress, math.inf,
                     f"send event {event['event']}", event.get("generation") or None))
 
 
@@ -76,7 +85,8 @@ def add_get(candidates: list[Version], get: Entry) -> None:
         if get["sha256"] not in (None, version.file["sha256"]):
             continue
         if get["exit_code"] == 3:
-            version.add_answer(get, 0, 0 if get["is_partial"] else size)
+            denies_prefix = get["is_partial"] and not (get["sha256"] and version.is_spooled)
+            version.add_answer(get, 0, 0 if denies_prefix else size)
         elif get["exit_code"] == 0 and get["is_partial"]:
             offset = get["output_size"]
             version.add_answer(get, offset, offset + (offset == size))
@@ -96,19 +106,18 @@ def build_versions(record: list[Entry]) -> dict[Identity, Version]:
     for spool in select_entries(record, "spool"):
         version = versions[get_identity(spool)]
         version.uploads.append((spool["start"], spool["end"] or math.inf))
+        version.attempts.append(version.uploads[-1])
+        version.is_spooled = True
         if spool["end"]:
             version.observations.append(Observation(
                 spool["start"], spool["end"], version.file["size"] + 1, math.inf, "agent deletion"))
     for removal in select_entries(record, "remove"):
         version = versions[get_identity(removal)]
         if removal["exit_code"] == 3:
-            version.add_answer(removal, 0, 0)
+            version.add_answer(removal, 0, version.file["size"] if version.is_spooled else 0)
         else:
             version.removals.append(
                 (removal["start"], removal["end"] if removal["exit_code"] == 0 else math.inf))
-    for alteration in select_entries(record, "alteration"):
-        # The only copy of this prefix is destroyed, so its generation may end at any later time.
-        versions[get_identity(alteration)].removals.append((alteration["time"], math.inf))
     for get in select_entries(record, "get"):
         add_get(by_name[get["truck"], get["name"]], get)
     for listing in select_entries(record, "list", exit_code=0):
@@ -116,7 +125,8 @@ def build_versions(record: list[Entry]) -> dict[Identity, Version]:
         for version in by_truck[listing["truck"]] if listing["truck"] else versions.values():
             row = rows.get(get_identity(version.file), {})
             progress = row["committed_offset"] + row["complete"] if row else 0
-            version.add_answer(listing, progress, progress, row.get("generation"))
+            version.add_answer(listing, progress if row.get("replicated", True) else 0, progress,
+                               row.get("generation"))
     return versions
 
 
@@ -124,7 +134,8 @@ def check_returned_bytes(record: list[Entry]) -> Iterator[str]:
     """P1: `get` returns the requested version, or with --partial a prefix of it."""
     files = {get_identity(file): file for file in select_entries(record, "file")}
     for get in select_entries(record, "get", exit_code=0):
-        file = files.get((get["truck"], get["name"], get["sha256"] or get["output_sha256"]))
+        sha256 = get["sha256"] or get.get("only_sha256") or get["output_sha256"]
+        file = files.get((get["truck"], get["name"], sha256))
         if not file or get["output_size"] > file["size"] or get["output_sha256"] != (
                 compute_prefix_sha256(file["seed"], get["output_size"]) if get["is_partial"]
                 else file["sha256"]):
@@ -140,7 +151,8 @@ def check_listed_rows(record: list[Entry]) -> Iterator[str]:
         for row in listing["rows"]:
             file = row if row["truck"].startswith("load-") else files.get(get_identity(row))
             if (not file or listing["truck"] not in (None, row["truck"])
-                    or not row["committed_offset"] <= row["size"] == file["size"]
+                    or not row["committed_offset"] <= row["size"] <= file["size"]
+                    or row["size"] < file["size"] and (row["complete"] or row["name"] != LOG_NAME)
                     or row["complete"] and row["committed_offset"] != row["size"]):
                 yield f"invalid row from {listing['server']} at {listing['start']:.2f} s: {row}"
 
@@ -180,25 +192,31 @@ def check_generations(record: list[Entry]) -> Iterator[str]:
         offsets: dict[tuple[str, int], int] = {}
         for event in send["events"]:
             key = event["name"], event.get("generation", 0)
+            if event["event"] == "opened":
+                continue  # It states where the upload resumes.
             if event["committed_offset"] < offsets.get(key, 0):
                 yield f"{send['truck']}: the offset fell from {offsets[key]} in {event}"
             offsets[key] = event["committed_offset"]
 
 
 def check_latest_version(record: list[Entry]) -> Iterator[str]:
-    """`get` without --sha256 returns the version that was completed last."""
+    """`get` without --sha256 returns no version whose senders ended before a saved one began."""
     versions = build_versions(record)
     completions = collections.defaultdict(list)
     for send in select_entries(record, "send", exit_code=0):
         for name, sha256 in send["versions"].items():
             completions[send["truck"], name].append((send, versions[send["truck"], name, sha256]))
-    for get in select_entries(record, "get", exit_code=0, sha256=None):
+    for spool in select_entries(record, "spool"):
+        if spool["end"]:
+            completions[spool["truck"], spool["name"]].append(
+                (spool, versions[get_identity(spool)]))
+    for get in select_entries(record, "get", exit_code=0, sha256=None, is_partial=False):
         returned = versions.get((get["truck"], get["name"], get["output_sha256"]))
-        for send, version in completions[get["truck"], get["name"]]:
-            if (returned and send["end"] < get["start"]
-                    and not returned.has_upload(send["start"], get["end"])
-                    and not version.has_removal(send["start"], get["end"])):
-                yield f"{get} is older than {version.file}, saved at {send['end']:.2f} s"
+        for upload, version in completions[get["truck"], get["name"]]:
+            if (returned and upload["end"] < get["start"]
+                    and not has_overlap(returned.attempts, upload["start"], get["end"])
+                    and not version.has_removal(upload["start"], get["end"])):
+                yield f"{get} is older than {version.file}, saved at {upload['end']:.2f} s"
                 break
 
 
@@ -214,7 +232,9 @@ def check_final_agreement(record: list[Entry]) -> Iterator[str]:
 def check_replica_count(record: list[Entry]) -> Iterator[str]:
     """After the replacement, each zone stores as many bytes as are committed and not exported."""
     rows = select_entries(record, "list", is_final=True)[-1]["rows"]
-    expected_bytes = sum(row["committed_offset"] for row in rows if not row["export_key"])
+    damaged = {alteration["sha256"] for alteration in select_entries(record, "alteration")}
+    expected_bytes = sum(row["committed_offset"] for row in rows
+                         if not row["export_key"] and row["sha256"] not in damaged)
     stored_bytes: collections.Counter[str] = collections.Counter()
     for status in select_entries(record, "status"):
         stored_bytes[status["zone"]] += status["metrics"]["stored_bytes"]
@@ -237,6 +257,32 @@ def check_webhook(record: list[Entry]) -> Iterator[str]:
 
 def check_exported_objects(record: list[Entry]) -> Iterator[str]:
     """With an export target, each complete version's object has its SHA-256."""
+    damaged = {alteration["sha256"] for alteration in select_entries(record, "alteration")}
     for export in select_entries(record, "export"):
-        if export["object_sha256"] != export["sha256"]:
+        is_lost = not export["object_sha256"] and export["sha256"] in damaged
+        if export["object_sha256"] != export["sha256"] and not is_lost:
             yield f"absent or wrong object: {export}"
+
+
+def check_event_ids(record: list[Entry]) -> Iterator[str]:
+    """A completion has one event id, and a spooled file has one completion, also across a kill."""
+    spooled = (set(map(get_identity, select_entries(record, "spool")))
+               - set(map(get_identity, select_entries(record, "remove"))))
+    event_ids = collections.defaultdict(set)
+    for event in select_entries(record, "webhook"):
+        identity = get_identity(event)
+        sequence = None if identity in spooled else event["completion_sequence"]
+        event_ids[identity, sequence].add(event["id"])
+    for completion, ids in event_ids.items():
+        if len(ids) > 1:
+            yield f"{completion} has the event ids {sorted(ids)}"
+
+
+def check_removed_objects(record: list[Entry]) -> Iterator[str]:
+    """`remove` deletes the objects, so each one belongs to a version that is still listed."""
+    listed = {row["sha256"] for row in select_entries(record, "list", is_final=True)[-1]["rows"]}
+    kept = {removal["sha256"] for removal in select_entries(record, "remove", is_old_release=True)}
+    removed = {removal["sha256"] for removal in select_entries(record, "remove", exit_code=0)}
+    for entry in select_entries(record, "object"):
+        if entry["key"].partition("@")[2][:64] in removed - listed - kept:
+            yield f"the removed {entry['key']} remains"

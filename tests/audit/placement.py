@@ -1,4 +1,4 @@
-"""Each truck's replicas under the audit's initial map, as src/server/cluster/placement.cc selects them."""
+"""Each truck's replicas under the audit's initial map, as the servers select them."""
 
 import hashlib
 

@@ -93,8 +93,8 @@ def check_agents(record: list[Entry]) -> Iterator[str]:
 
 
 def is_altered_read(record: list[Entry], answer: Entry) -> bool:
-    """Whether `answer` is that of a read of a prefix that the scenario has altered."""
-    return answer["kind"] == "get" and answer["is_partial"] and any(
+    """Whether `answer` is that of a read of a version whose object the scenario has damaged."""
+    return answer["kind"] == "get" and any(
         get_identity(alteration) == get_identity(answer) and alteration["time"] < answer["end"]
         for alteration in select_entries(record, "alteration"))
 
@@ -102,7 +102,7 @@ def is_altered_read(record: list[Entry], answer: Entry) -> bool:
 def is_replica_timeout(answer: Entry, active_faults: list[Entry]) -> bool:
     """Whether a read timed out on its replicas while `active_faults` affected one of them."""
     return (answer["exit_code"] == 75
-            and bool(re.search(r"no replica that holds offset .* answers", answer["error"]))
+            and bool(re.search(r"no copy of .* can be read .*: no answer", answer["error"]))
             and any(compute_replicas(answer["truck"]) & set(fault["targets"])
                     for fault in active_faults))
 
@@ -150,6 +150,6 @@ def check_process_exits(record: list[Entry]) -> Iterator[str]:
         if result["exit_code"] != 0:
             yield f"{result['process']} exited with {result['exit_code']}"
     for status in select_entries(record, "status"):
-        for name in ("damaged_uploads", "hash_mismatches_total", "cluster_lost_uploads_total"):
+        for name in ("damaged_uploads", "hash_mismatches_total", "lost_commits_total"):
             if status["metrics"][name]:
                 yield f"{status['server']}: {name} is {status['metrics'][name]}"

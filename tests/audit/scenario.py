@@ -36,14 +36,14 @@ class Scenario:
         self.trucks = [(AgentTruck if index % 4 == 3 else SendTruck)(
             self.cluster, recorder, index, seed, profiles[index % len(profiles)])
             for index in range(TRUCK_COUNT)]
-        self.operator = Operator(testbed, recorder)
+        self.operator = Operator(testbed, recorder, self.trucks)
 
     def record_run(self) -> None:
         load = self._start_load()
         self.recorder.reset_clock()
         with ThreadPoolExecutor(TRUCK_COUNT + len(self.servers) + 1) as pool:
             tasks = [pool.submit(truck.run_uploads, STOP_TIME_S) for truck in self.trucks]
-            tasks += [pool.submit(self.operator.run_random_commands, server, self.trucks,
+            tasks += [pool.submit(self.operator.run_random_commands, server,
                                   f"{self.seed}/{server.name}", STOP_TIME_S)
                       for server in self.servers]
             tasks.append(pool.submit(self._apply_link_outage))
@@ -79,6 +79,10 @@ class Scenario:
         yield
         self.recorder.add_entry("fault", fault=fault, targets=targets, start=start_s,
                                 end=self.recorder.get_time())
+
+    def _record_alteration(self, file: Entry) -> None:
+        self.recorder.add_entry("alteration", truck=file["truck"], name=file["name"],
+                                sha256=file["sha256"], time=self.recorder.get_time())
 
     def _apply_link_outage(self) -> None:
         trucks = self.trucks[::3]
@@ -173,6 +177,8 @@ class Scenario:
             self.recorder.add_entry("status", server=server.name, zone=server.zone,
                                     metrics=status["metrics"])
         if target := self.cluster.export_target:
+            for path in target.directory.glob("**/truck-*/**/*@*"):
+                self.recorder.add_entry("object", key=str(path.relative_to(target.directory)))
             for row in listing["rows"]:
                 if row["complete"]:
                     key = row["export_key"]

@@ -67,6 +67,21 @@ def insert_wrong_object(record: list[Entry]) -> None:
     record.append({"kind": "export", "key": "key", "sha256": "00", "object_sha256": "11"})
 
 
+def insert_second_event(record: list[Entry]) -> None:
+    event = select_entries(record, "webhook", sha256=get_saved_row(record)["sha256"])[0]
+    record.append(event | {"id": "another", "completion_sequence": 1})
+
+
+def insert_removed_object(record: list[Entry]) -> None:
+    record.append({"kind": "remove", "exit_code": 0, "sha256": "00", "is_old_release": False})
+    record.append({"kind": "object", "key": "truck-0/clip@00"})
+
+
+def fail_final_reads(record: list[Entry]) -> None:
+    for get in select_entries(record, "get"):
+        get["exit_code"] = 1
+
+
 def attach_forged_join(record: list[Entry]) -> None:
     select_entries(record, "load")[0]["summary"]["attached_forged_join_count"] += 1
 
@@ -83,6 +98,8 @@ TAMPERINGS: dict[Check, Tampering] = {
     data_checks.check_replica_count: erase_zone,
     data_checks.check_webhook: delete_webhook_events,
     data_checks.check_exported_objects: insert_wrong_object,
+    data_checks.check_event_ids: insert_second_event,
+    data_checks.check_removed_objects: insert_removed_object,
     progress_checks.check_path_failover: delete_failover_commits,
     progress_checks.check_deadline: delay_failure,
     progress_checks.check_send_results: update_last_entry("send", {"exit_code": 75}, exit_code=0),
@@ -117,6 +134,7 @@ def delete_pause_commits(record: list[Entry]) -> None:
 VARIANT_TAMPERINGS: dict[str, dict[Check, Tampering]] = {
     "upgrade": {variant_checks.check_upgrade: update_last_entry("upgrade", {}, exit_code=-6)},
     "altered-prefixes": {variant_checks.check_altered_prefixes: alter_failed_reads},
+    "lost-objects": {variant_checks.check_restored_objects: fail_final_reads},
     "read-errors": {variant_checks.check_read_errors: update_last_entry(
         "read_errors", {}, damaged_upload_count=1)},
     "proxies": {variant_checks.check_server_failover: delete_pause_commits,

@@ -17,6 +17,8 @@ from harness.deployment import MASQUERADE_RULES
 PATH_OUTAGE = {"at_s": 8, "for_s": 8}
 # The first file is still in progress during the path outage and the first server fault.
 FIRST_FILE_DURATION_S = 30
+LOG_NAME = "engine.log"
+LOG_BYTES_PER_S = 2000
 # For the first modem, which fails, and for the second.
 MiddleboxProfile = tuple[list[Entry], list[Entry]]
 MIDDLEBOX_PROFILES: list[MiddleboxProfile] = [
@@ -35,7 +37,7 @@ class Truck:
                  middlebox_profile: MiddleboxProfile) -> None:
         self.testbed = cluster.testbed
         self.binary = self.testbed.binary
-        self.agent_arguments: list[object] = []
+        self.agent_config = f'[[rule]]\npattern = "{LOG_NAME}"\nfollow = true\n'
         self.recorder = recorder
         self.name = f"truck-{index}"
         self.generator = random.Random(f"{seed}/{index}")
@@ -142,27 +144,33 @@ class AgentTruck(Truck):
 
     def run_uploads(self, stop_time_s: float) -> None:
         spool = self.directory / "spool"
-        (spool / "camera").mkdir(parents=True)
+        (spool / "camera").mkdir(parents=True, exist_ok=True)
         process = self._start_agent(spool)
         is_restarted = False
+        logger = None
         pending: dict[Path, Entry] = {}
         log_offset = 0
         next_file_time_s = next_status_time_s = 0.0
         while True:
-            for path in [path for path in pending if not path.exists()]:
+            for path in [path for path in list(pending) if not path.exists()]:
                 pending.pop(path)["end"] = self.recorder.get_time()
             log_offset = self._record_log(process, log_offset)
             now_s = self.recorder.get_time()
             if now_s > stop_time_s + (self.DRAIN_TIMEOUT_S if pending else 0):
                 break
             if next_file_time_s <= now_s < stop_time_s and len(pending) < 6:
-                file = self._create_file(f"camera/{len(self.files)}.mp4", self._draw_size())
+                is_repeated = (self.files and spool / "trip.log" not in pending
+                               and self.generator.random() < 0.3)
+                name = "trip.log" if is_repeated else f"camera/{len(self.files)}.mp4"
+                file = self._create_file(name, self._draw_size())
                 self._write_file(file, self.directory / "staged")
-                pending[spool / file["name"]] = self.recorder.add_entry(
-                    "spool", truck=self.name, name=file["name"], sha256=file["sha256"],
-                    start=now_s, end=None)
+                pending[spool / file["name"]] = self._record_spooling(file)
                 (self.directory / "staged").rename(spool / file["name"])
                 next_file_time_s = now_s + self.generator.expovariate(0.5)
+            if "follow" in self.agent_config and not logger:
+                log = self._create_file(LOG_NAME, int(stop_time_s - now_s - 5) * LOG_BYTES_PER_S)
+                logger = threading.Thread(target=self._write_log, args=(log, spool, pending))
+                logger.start()
             if now_s >= next_status_time_s:
                 self._record_status()
                 next_status_time_s = now_s + 1
@@ -174,9 +182,25 @@ class AgentTruck(Truck):
             process.stop()
         self.recorder.add_entry("exit", process=self.name, exit_code=process.popen.returncode)
 
+    def _record_spooling(self, file: Entry) -> Entry:
+        return self.recorder.add_entry("spool", truck=self.name, name=file["name"], end=None,
+                                       sha256=file["sha256"], start=self.recorder.get_time())
+
+    def _write_log(self, log: Entry, spool: Path, pending: dict[Path, Entry]) -> None:
+        """Appends to an open file every second, and then rotates it."""
+        entry = self._record_spooling(log)
+        content = generate_content(log["seed"], log["size"])
+        with (spool / LOG_NAME).open("wb", buffering=0) as stream:
+            for offset in range(0, len(content), LOG_BYTES_PER_S):
+                self.recorder.sleep_until(entry["start"] + offset / LOG_BYTES_PER_S)
+                stream.write(content[offset:offset + LOG_BYTES_PER_S])
+            pending[(spool / LOG_NAME).rename(spool / f"{LOG_NAME}.1")] = entry
+
     def _start_agent(self, spool: Path) -> Process:
+        config_path = self.directory / "agent.toml"
+        config_path.write_text(self.agent_config)
         return self.testbed.start_process(f"{self.name}-agent", [
-            self.binary, "agent", "--spool-dir", spool, *self.agent_arguments,
+            self.binary, "agent", "--spool-dir", spool, "--config", config_path,
             "--state-dir", self.directory / "state", *self.arguments], self.namespace)
 
     def _record_status(self) -> None:

@@ -1,9 +1,10 @@
 """Checks that apply to one scenario of variants.py. Each check yields its violations."""
 
+import math
 from collections.abc import Iterator
 
 from audit.cluster import ZONES
-from audit.data_checks import compute_prefix_sha256, get_identity
+from audit.data_checks import Identity, compute_prefix_sha256, get_identity
 from audit.progress_checks import get_link_outage, get_longest_gap, is_altered_read
 from audit.record import Entry, select_entries
 
@@ -29,6 +30,22 @@ def check_altered_prefixes(record: list[Entry]) -> Iterator[str]:
         seed = files[get_identity(get)]["seed"]
         if get["output_sha256"] != compute_prefix_sha256(seed, get["output_size"]):
             yield f"wrong bytes before the failure: {get}"
+
+
+def list_restored_versions(record: list[Entry]) -> set[Identity]:
+    """Those that a `send` completed which began after the loss of their object."""
+    loss_times = {get_identity(loss): loss["time"] for loss in select_entries(record, "alteration")}
+    return {identity for send in select_entries(record, "send", exit_code=0)
+            for name, sha256 in send["versions"].items()
+            if loss_times.get(identity := (send["truck"], name, sha256), math.inf) < send["start"]}
+
+
+def check_restored_objects(record: list[Entry]) -> Iterator[str]:
+    """P8: no completion rests on a lost object, so a file that was sent again is readable."""
+    final_gets = {get_identity(get): get for get in select_entries(record, "get")}
+    for identity in list_restored_versions(record):
+        if final_gets[identity]["exit_code"] not in (0, 3):
+            yield f"saved after the loss of its object, but unreadable: {final_gets[identity]}"
 
 
 def check_read_errors(record: list[Entry]) -> Iterator[str]:

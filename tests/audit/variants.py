@@ -1,7 +1,6 @@
 """Scenarios with the load of the shift change, and other faults, binaries or settings."""
 
 import contextlib
-import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,45 +15,70 @@ IDLE_PREFIX_CONFIG = 'partial_idle_time = "3s"\n'
 
 
 class UpgradeScenario(Scenario):
-    """Upgrades one server at a time. The mixed cluster has a power loss and a pause.
-
-    Half of the trucks and of the operators' commands use the old binary. One zone returns to it at
-    the final power loss.
-    """
+    """The old release takes uploads and removals. Then everything is upgraded at once."""
 
     EXTRA_CONFIG = IDLE_PREFIX_CONFIG
+    OLD_RELEASE_DURATION_S = 60
+    # The old release's entries get times below 0.
+    OLD_RELEASE_START_S = -1000
 
     def record_run(self) -> None:
-        old_binary = self.cluster.initial_binary
-        for index, truck in enumerate(self.trucks):
-            if index // 4 % 2 == 0:
-                truck.binary = old_binary
-        self.operator.binaries = itertools.cycle([old_binary, self.testbed.binary])
+        self.recorder.origin_s = time.monotonic() - self.OLD_RELEASE_START_S
+        stop_time_s = self.OLD_RELEASE_START_S + self.OLD_RELEASE_DURATION_S
+        agent_config = self.trucks[0].agent_config
+        self._install_clients(self.cluster.initial_binary, agent_config="")
+        with ThreadPoolExecutor(len(self.trucks)) as pool:
+            uploads = pool.map(lambda truck: truck.run_uploads(stop_time_s), self.trucks)
+            self.operator.run_random_commands(self.servers[0], f"{self.seed}/old", stop_time_s)
+            list(uploads)
+        self.operator.list_files(self.servers[0], None)
+        for truck in self.trucks:
+            truck.record_path_outage()
+        self._upgrade_servers()
+        self._install_clients(self.testbed.binary, agent_config)
         super().record_run()
 
-    def _apply_server_faults(self) -> None:
-        for server, time_s in zip(self.servers[:3], (22, 37, 52)):
-            self._upgrade_server(server, time_s)
-        self.recorder.sleep_until(65)
-        self._cycle_power([self.servers[4]], 73)
-        self.recorder.sleep_until(85)
-        self._pause_server(self.servers[2], 95)
-        for server, time_s in zip(self.servers[3:], (112, 127, 142)):
-            self._upgrade_server(server, time_s)
+    def _install_clients(self, binary: Path, agent_config: str) -> None:
+        self.operator.binary = binary
+        for truck in self.trucks:
+            truck.binary, truck.agent_config = binary, agent_config
 
-    def _record_final_state(self) -> None:
+    def _upgrade_servers(self) -> None:
         for server in self.servers:
-            if server.zone == "a":
-                server.binary = self.cluster.initial_binary
-        super()._record_final_state()
-
-    def _upgrade_server(self, server: Server, time_s: float) -> None:
-        self.recorder.sleep_until(time_s)
-        with self._record_fault("upgrade", [server.name]):
             self.recorder.add_entry("upgrade", server=server.name, exit_code=server.process.stop())
+        for server in self.servers:
             server.binary = self.testbed.binary
             server.start()
-            wait_until(server.is_ready, f"{server.name} to be ready after its upgrade")
+        for server in self.servers:
+            wait_until(server.is_ready, f"{server.name} to be ready after the upgrade")
+
+
+class LostObjectScenario(Scenario):
+    """The archive loses the first object of half of the versions that `haul send` saves.
+
+    Their trucks send some of them again, which must restore them.
+    """
+
+    def _apply_server_faults(self) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            task = pool.submit(self._delete_objects)
+            super()._apply_server_faults()
+            task.result()
+
+    def _delete_objects(self) -> None:
+        assert self.cluster.export_target
+        lost_hashes = set()
+        while self.recorder.get_time() < STOP_TIME_S:
+            paths = list(self.cluster.export_target.directory.glob("truck-*/*@*"))
+            time.sleep(3)  # The replicas evict their copies meanwhile.
+            files = {file["sha256"]: file for truck in self.trucks for file in truck.files}
+            for path in paths:
+                file = files[path.name.partition("@")[2][:64]]
+                if int(file["sha256"], 16) % 2 or file["sha256"] in lost_hashes:
+                    continue
+                lost_hashes.add(file["sha256"])
+                self._record_alteration(file)
+                path.unlink(missing_ok=True)
 
 
 class AlteredPrefixScenario(Scenario):
@@ -89,15 +113,15 @@ class AlteredPrefixScenario(Scenario):
             time.sleep(2)
             for path in paths:
                 sha256 = path.name.partition("@")[2][:64]
-                if int(sha256, 16) % 2:
+                # The key of an agent's prefix has its upload id instead.
+                if "." in sha256 or int(sha256, 16) % 2:
                     continue
                 [file] = select_entries(self.recorder.entries, "file", sha256=sha256)
                 if sha256 not in altered_hashes:
                     altered_hashes.add(sha256)
-                    self.recorder.add_entry("alteration", truck=file["truck"], name=file["name"],
-                                            sha256=sha256, time=self.recorder.get_time())
-                offset = int(sha256, 16) // 2 % path.stat().st_size
-                with path.open("r+b") as stream:
+                    self._record_alteration(file)
+                with contextlib.suppress(FileNotFoundError), path.open("r+b") as stream:
+                    offset = int(sha256, 16) // 2 % path.stat().st_size
                     stream.seek(offset)
                     stream.write(bytes([generate_content(file["seed"], offset + 1)[-1] ^ 1]))
             paths = list(directory.glob("truck-*/**/*@*-of-*." + "[0-9a-f]" * 32))
@@ -152,13 +176,11 @@ class ProxyScenario(Scenario):
     MIDDLEBOX_PROFILES = [(PROXY, PROXY), (PROXY, PROXY), (PROXY, []), ([], PROXY), (PROXY, PROXY)]
 
     def record_run(self) -> None:
-        config_path = self.testbed.make_path("agent.toml")
-        config_path.write_text("[spool]\nmax_files = 2\n")
         for truck in self.trucks:
-            truck.agent_arguments = ["--config", config_path]
+            truck.agent_config += "[spool]\nmax_files = 2\n"
         super().record_run()
 
 
 SCENARIOS: dict[str, type[Scenario]] = {
     "shift-change": Scenario, "upgrade": UpgradeScenario, "altered-prefixes": AlteredPrefixScenario,
-    "read-errors": ReadErrorScenario, "proxies": ProxyScenario}
+    "read-errors": ReadErrorScenario, "proxies": ProxyScenario, "lost-objects": LostObjectScenario}
