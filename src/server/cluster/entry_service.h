@@ -13,6 +13,7 @@ class EntryService {
   void handle_request(ingest::IngestRequest request);
   // Call it after a batch of requests and replies, so that a small file becomes one message.
   void send_changes();
+  [[nodiscard]] std::size_t get_writer_count() const { return writers_.size(); }
 
  private:
   void start_reservation(ingest::WriterId writer_id, const ingest::ReserveRequest& request);

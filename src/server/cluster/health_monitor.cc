@@ -18,7 +18,7 @@ std::uint32_t to_microseconds(Duration delay) {
 
 }  // namespace
 
-void HealthMonitor::check_health() {
+void HealthMonitor::check_health(std::size_t writer_count) {
   const Duration elapsed = context_.now - std::exchange(check_time_, context_.now);
   // The disk had no part in a pause of the process.
   if (elapsed > kDownSilence) commit_time_ = context_.now;
@@ -30,6 +30,8 @@ void HealthMonitor::check_health() {
       static_cast<double>(byte_count - std::exchange(committed_byte_count_, byte_count)) /
       to_seconds(elapsed));
   health.entry_bytes_per_second = (7 * health.entry_bytes_per_second + rate) / 8;
+  writer_count_ += (static_cast<double>(writer_count) - writer_count_) / 4;
+  health.writer_count = static_cast<std::uint64_t>(writer_count_);
   health.is_failing = contact_time_ && !is_working();
   measure_delay();
   ping_next_server();

@@ -13,7 +13,7 @@ class HealthMonitor {
       : context_(context), router_(router), check_time_(context.now), commit_time_(context.now) {}
 
   // Call it a few times a second.
-  void check_health();
+  void check_health(std::size_t writer_count);
   void publish_routes();
   // A server of this cluster has reached this one, which it does at the address in the map.
   void note_contact() { contact_time_ = context_.now; }
@@ -40,6 +40,7 @@ class HealthMonitor {
   TimePoint commit_time_;  // When the store last committed, or had nothing to commit.
   bool is_store_failing_ = false;
   std::uint64_t committed_byte_count_ = 0;
+  double writer_count_ = 0;  // A moving average.
   std::deque<Duration> recent_delays_;
 };
 

@@ -69,6 +69,20 @@ TEST_F(HealthTest, EvenlySlowClusterRedirectsNobody) {
   }
 }
 
+TEST_F(HealthTest, BusyServerReturnsOnlyTheTrucksThatPreferAnIdleOne) {
+  const std::vector<std::size_t> replicas = cluster_.get_replicas("truck");
+  const auto is_redirected_when_busy = [&](std::size_t index, int writer_count) {
+    for (int count = 0; count < writer_count; ++count)
+      cluster_.open_writer(index, make_test_file("file", 10));
+    cluster_.run_for(5s);
+    return cluster_.get_node(index).find_route("truck").should_redirect;
+  };
+  EXPECT_FALSE(is_redirected_when_busy(replicas[1], 4));
+  EXPECT_TRUE(is_redirected_when_busy(replicas[1], 40));
+  EXPECT_FALSE(is_redirected_when_busy(replicas[0], 40));
+  EXPECT_FALSE(is_redirected_when_busy(replicas[1], 0));
+}
+
 TEST_F(HealthTest, CountsThePartitionsWithTwoReplicasDown) {
   cluster_.cut_power(0);
   cluster_.run_for(5s);

@@ -284,7 +284,8 @@ struct ServerHealth {
   std::uint32_t delay_us = 0;  // What it adds to each commit of the trucks that enter through it.
   std::uint64_t entry_bytes_per_second = 0;
   std::uint32_t peak_delay_us = 0;  // Includes a rise that has not lasted yet.
-  HAUL_FIELDS(is_failing, delay_us, entry_bytes_per_second, peak_delay_us)
+  std::uint64_t writer_count = 0;
+  HAUL_FIELDS(is_failing, delay_us, entry_bytes_per_second, peak_delay_us, writer_count)
 };
 
 // What every frame says about its sender.

@@ -223,7 +223,7 @@ void Node::Components::run_periodic_work() {
   catch_up.start_due_merges();
   audit.advance_scan();
   replica.report_repair_progress();
-  health.check_health();
+  health.check_health(entry.get_writer_count());
   // An entry server that has died leaves its subscriptions behind.
   for (const ServerId peer : context.links.list_peers()) {
     if (writers.has_subscription(peer) && health.is_down(peer)) {

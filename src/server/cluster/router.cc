@@ -9,6 +9,7 @@ constexpr std::uint32_t kMaxLoadRedirectionCount = 1;
 // Smaller differences are within the delay of an acknowledgement, or cost a truck little.
 constexpr std::uint64_t kDegradedDelayUs = 100'000;
 constexpr std::uint64_t kLoadedDelayUs = 30'000;
+constexpr std::uint64_t kMinWriterSurplus = 8;
 
 // The other's peak counts, since news of a rise that all servers share takes time to arrive.
 bool is_degraded_beside(const ServerHealth& server, const ServerHealth& other) {
@@ -22,6 +23,12 @@ bool is_loaded_beside(const ServerHealth& server, const ServerHealth& other) {
   return !other.is_failing &&
          2 * server.entry_bytes_per_second > 3 * other.entry_bytes_per_second &&
          server.delay_us > std::uint64_t{other.peak_delay_us} * 3 / 2 + kLoadedDelayUs;
+}
+
+// A fault leaves its trucks on their other replicas. They return while that evens the load.
+bool is_busier_than(const ServerHealth& server, const ServerHealth& preferred) {
+  return !preferred.is_failing && preferred.delay_us <= server.peak_delay_us + kLoadedDelayUs &&
+         server.writer_count > preferred.writer_count * 5 / 4 + kMinWriterSurplus;
 }
 
 }  // namespace
@@ -63,7 +70,9 @@ std::optional<ServerId> Router::take_redirection(const ServerList& candidates) {
     if (other == healths_.end()) continue;
     const bool is_degraded = is_degraded_beside(own, other->second);
     std::uint32_t& budget = is_degraded ? health_redirection_budget_ : load_redirection_budget_;
-    if (budget == 0 || (!is_degraded && !is_loaded_beside(own, other->second))) continue;
+    const bool is_loaded = is_loaded_beside(own, other->second) ||
+                           (candidate == candidates.front() && is_busier_than(own, other->second));
+    if (budget == 0 || (!is_degraded && !is_loaded)) continue;
     --budget;
     ++redirection_count_;
     return candidate;
