@@ -276,4 +276,4 @@ def test_commits_that_a_wiped_disk_lost_are_logged_and_counted(testbed):
     assert client.wait() == 0
     assert server.fetch_sha256("file") == sha256
     assert "although its truck was told" in server.process.read_stderr()
-    assert tier.sum_metric("lost_commits_total") > 0
+    assert tier.sum_metric("cluster_lost_uploads_total") > 0

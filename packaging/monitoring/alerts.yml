@@ -32,7 +32,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has disk errors or damaged copies."
       - alert: HaulCommitsLost
-        expr: increase(haul_lost_commits_total[1h]) > 0
+        expr: increase(haul_cluster_lost_uploads_total[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} lacks bytes that trucks were told are committed."

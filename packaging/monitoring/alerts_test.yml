@@ -85,7 +85,7 @@ tests:
       - {series: 'haul_cluster_pending_repairs{instance="good"}', values: 1x12}
       - {series: 'haul_cluster_repaired_bytes_total{instance="bad"}', values: 1x12}
       - {series: 'haul_cluster_repaired_bytes_total{instance="good"}', values: 1+1x12}
-      - {series: 'haul_lost_commits_total{instance="bad"}', values: 0+1x12}
+      - {series: 'haul_cluster_lost_uploads_total{instance="bad"}', values: 0+1x12}
       - {series: 'haul_cluster_unrepairable_total{instance="bad"}', values: 0+1x12}
       - {series: 'haul_cluster_etcd_reachable{instance="bad"}', values: 0x12}
     promql_expr_test:

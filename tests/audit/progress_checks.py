@@ -150,6 +150,6 @@ def check_process_exits(record: list[Entry]) -> Iterator[str]:
         if result["exit_code"] != 0:
             yield f"{result['process']} exited with {result['exit_code']}"
     for status in select_entries(record, "status"):
-        for name in ("damaged_uploads", "hash_mismatches_total", "lost_commits_total"):
+        for name in ("damaged_uploads", "hash_mismatches_total", "cluster_lost_uploads_total"):
             if status["metrics"][name]:
                 yield f"{status['server']}: {name} is {status['metrics'][name]}"

@@ -115,7 +115,7 @@ void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {
   status.unready_cause = statistics.disk_failure;
   const cluster_runtime::ServiceStatus cluster = cluster_->get_status();
   if (status.unready_cause.empty()) status.unready_cause = cluster.node.unready_cause;
-  metrics.add("lost_commits_total",
+  metrics.add("cluster_lost_uploads_total",
               "Uploads that resumed below an offset that their truck was told.",
               cluster.node.counters.lost_upload_count);
   if (!is_single_) describe_cluster(cluster, status, metrics);
