@@ -26,6 +26,9 @@ the old check, and was dropped.
 The connection code of 0.1.1 fails 32 of seeds 1 to 2,000 under the new check and the wider generator
 (22 on P2, the rest permanent failures behind a TLS portal). It failed 4 of 300,000 under the old one.
 
+Seeds 19352 and 21351 then showed a fault of the check: after an RTT step fell from 9.6 s, the sampled RTT fell
+at once, although the emulator lets no packet overtake those in flight. The sample now includes them.
+
 ## P2 on real packets
 
 The emulator's gap adds up the ACKs of all connections: 0.1 s while one of two stalled for 16 s. A gap

@@ -72,6 +72,14 @@ PathStatistics Path::get_statistics() const {
           middleboxes_ ? middleboxes_->get_action_counts() : std::vector<std::uint64_t>()};
 }
 
+Duration Path::get_rtt(Duration now) const {
+  Duration time = now + access_links_[0].queue->get_delay(now);
+  for (const DelayLine& line : delay_lines_) {
+    time = std::max(time + get_link_delay(now), line.last_arrival_time);
+  }
+  return time - now;
+}
+
 // Each of the two links has half of the one-way delay.
 Duration Path::get_link_delay(Duration time) const {
   const std::size_t step_count = count_started_steps(config_.rtt_steps, time);

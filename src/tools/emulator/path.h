@@ -42,10 +42,8 @@ class Path {
   void handle_event(Duration now, EventSource source);
   void add_outage(const Outage& outage);
   [[nodiscard]] PathStatistics get_statistics() const;
-  // With the uplink's present queue, and without jitter.
-  [[nodiscard]] Duration get_rtt(Duration now) const {
-    return 4 * get_link_delay(now) + access_links_[0].queue->get_delay(now);
-  }
+  // With the uplink's present queue, and the packets in flight, which none overtakes.
+  [[nodiscard]] Duration get_rtt(Duration now) const;
 
  private:
   struct PacketInFlight {
