@@ -107,15 +107,22 @@ class ReadOperation final : public Operation {
     }
   }
 
-  // A query also tries a lost object, which an operator may have restored.
+  // A query also tries a lost object, which an operator may have restored. The object of a
+  // removed attempt has the same bytes, and a handoff may have relied on it before the removal.
   [[nodiscard]] const storage::ExportRecord* find_object() const {
     const storage::ExportRecord* verified = state_.find_object();
     if (verified != nullptr && verified->size > request_.offset) return verified;
-    const auto lost =
+    const auto other =
         std::ranges::find_if(state_.exports, [&](const storage::ExportRecord& object) {
-          return object.size > request_.offset && !state_.is_covered(object.attempt);
+          const bool has_sealed_bytes = state_.is_complete() &&
+                                        object.sha256 == state_.seal->sha256 &&
+                                        object.status != storage::ObjectStatus::kDeleted;
+          return object.size > request_.offset &&
+                 (!state_.is_covered(object.attempt) || has_sealed_bytes) &&
+                 (purpose_ == ReadPurpose::kQuery ||
+                  object.status == storage::ObjectStatus::kVerified);
         });
-    return purpose_ == ReadPurpose::kQuery && lost != state_.exports.end() ? &*lost : nullptr;
+    return other != state_.exports.end() ? &*other : nullptr;
   }
 
   void ask_archive() {

@@ -12,7 +12,8 @@ constexpr std::uint64_t kMinReportedRelease = 256 * kKibibyte;
 constexpr Duration kIdleWriterTime = 5s;
 
 // The object counts only if a read that follows the commit of `attempt_state` shows that its own
-// attempt is uncovered. Otherwise a `remove` that missed the new attempt may yet delete it.
+// attempt is uncovered. Otherwise a `remove` that missed the new attempt may yet delete it. The
+// new attempt then becomes its owner, since the tombstone of that `remove` may still commit.
 void check_object_for_attempt(Context& context, const VersionKey& key,
                               const UploadState& attempt_state, const Callback<>& callback) {
   auto check = [&context, key, callback](const Expected<CommittedVersion, SyncFailure>& version) {
@@ -21,7 +22,13 @@ void check_object_for_attempt(Context& context, const VersionKey& key,
     if (object == nullptr || object->is_partial) {
       return callback(make_error(ErrorCause::kNotFound, "the version has no complete object"));
     }
-    context.archive->check_object(key, *object, callback);
+    storage::ExportRecord owned = *object;
+    owned.attempt = version->state.latest_attempt;
+    commit_state(context, key, {.latest_attempt = owned.attempt, .exports = {owned}},
+                 [&context, key, owned, callback](Expected<> result) {
+                   if (!result) return callback(std::move(result));
+                   context.archive->check_object(key, owned, callback);
+                 });
   };
   commit_state(context, key, attempt_state, [&context, key, callback, check](Expected<> result) {
     if (!result) return callback(std::move(result));

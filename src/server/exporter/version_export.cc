@@ -42,7 +42,8 @@ class VersionExport final : public Operation<> {
     }
     if (const storage::ExportRecord* object = find_covering_object(state, record_.copy)) {
       object_ = *object;
-      return needs_manifest(state) ? write_manifest() : check_object();
+      return needs_manifest(state) || object->attempt < state.latest_attempt ? write_manifest()
+                                                                             : check_object();
     }
     if (!needs_object(state, record_.copy)) return merge_local_state();
     if (state.is_complete()) return write_object(plan_complete_object(layout_, committed));
@@ -89,6 +90,8 @@ class VersionExport final : public Operation<> {
   // The manifest precedes the record, so a rebuild finds every version that was evicted.
   void write_manifest() {
     storage::UploadState& state = version_.state;
+    // A tombstone for the earlier attempts may be in flight, and must not hide the object.
+    object_->attempt = state.latest_attempt;
     state = storage::merge_states(state, {.exports = {*object_}});
     if (state.is_complete()) state.archived_attempt = state.completions.back().attempt;
     manifests_.write_entry(version_, bind_success_step([this] { commit_record(); }));
@@ -121,6 +124,7 @@ class VersionExport final : public Operation<> {
         record_.key, storage::merge_states(version_.state, {.exports = {*object_}}),
         bind_success_step([this](storage::UploadRecord record) {
           if (record.copy != record_.copy || record.state.is_covered(object_->attempt) ||
+              record.state.latest_attempt != object_->attempt ||
               record.state.is_complete() != version_.state.is_complete() ||
               find_export_record(record.state, object_->key)->status !=
                   storage::ObjectStatus::kVerified) {

@@ -72,6 +72,20 @@ TEST_F(PurgeTest, ALateDeletionDoesNotHitAFileThatWasSentAgain) {
   EXPECT_THAT(list_data_keys(), ElementsAre(make_attempt_key(file)));
 }
 
+TEST_F(PurgeTest, ALateTombstoneDoesNotHideTheObjectOfALaterAttempt) {
+  TestFile file = export_file(make_test_file("log", 100));
+  const storage::UploadState old_state = get_record(file).state;
+  file.attempt.ordinal = {2};
+  EXPECT_FALSE(has_copy(export_file(file)));
+  ASSERT_TRUE(
+      harness_->merge_state(file.key, merge_states(old_state, old_state.make_tombstone(false))));
+  run_for(1min);
+  replace_disk();
+  restore_index();
+  EXPECT_NE(get_record(file).state.find_object(), nullptr);
+  EXPECT_TRUE(has_object(file));
+}
+
 TEST_F(PurgeTest, DeletesAnObjectWhoseWriteOutlastsTheRemoval) {
   select_fault_ = [](RequestKind kind, const std::string& key) {
     return RequestFault{kind == RequestKind::kPut && key.starts_with("truck/") ? 20s : 0s};

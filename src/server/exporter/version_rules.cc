@@ -129,7 +129,7 @@ DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& comm
         object.attempt <= state.kept_attempt || !object.key.starts_with(layout.get_root());
     add_key(object.key, is_kept);
     const std::optional<std::string> list_key = find_checksum_list_key(object.key);
-    if (list_key && !is_kept && !is_migrated(object.attempt)) add_key(*list_key, false);
+    if (list_key && !is_kept && object.sha256) add_key(*list_key, false);
   }
   for (const std::string& partial_key : partial_keys) {
     if (find_export_record(state, partial_key) != nullptr) continue;

@@ -74,8 +74,11 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
     const std::int64_t wait_seconds =
         context_.config.partial_idle_time / 1s -
         (context_.store.get_unix_seconds() - record.update_unix_seconds);
-    if (wait_seconds > 0)
+    if (wait_seconds > context_.config.partial_idle_time / 1s) {
+      work.delay = context_.config.partial_idle_time;  // The clock was set back.
+    } else if (wait_seconds > 0) {
       return Work{.postponement = std::min(wait_seconds, kMaxIdleWait / 1s) * 1s};
+    }
   }
   const bool must_write = needs_object(state, record.copy);
   if ((must_write || !context_.target->has_reliable_tags()) && size > kMaxSmallSize) {

@@ -44,9 +44,11 @@ void normalize_completions(std::vector<Completion>& completions) {
 }
 
 void normalize_exports(std::vector<ExportRecord>& exports) {
-  std::ranges::sort(exports);
-  combine_runs(exports, &ExportRecord::key,
-               [](ExportRecord& first, const ExportRecord& next) { first = next; });
+  std::ranges::sort(exports, {}, &ExportRecord::key);
+  combine_runs(exports, &ExportRecord::key, [](ExportRecord& first, ExportRecord& next) {
+    first.attempt = next.attempt = std::max(first.attempt, next.attempt);
+    if (first < next) first = next;
+  });
 }
 
 // Keeps a prefix only if a tombstone could cover every longer one and leave it uncovered.

@@ -59,7 +59,9 @@ struct ExportRecord {
   ObjectStatus status = ObjectStatus::kVerified;
   // It is outside the ingest disks, and eviction is on. Only then may replicas lack its bytes.
   bool is_copy = false;
-  Attempt attempt;  // The one that it was written for.
+  // Its owner: the one that it was written for, or a later one that relies on it. It is merged by
+  // itself, as a maximum.
+  Attempt attempt;
   std::uint64_t size = 0;
   bool is_partial = false;
   std::optional<Sha256Digest> sha256;  // Of the object; empty for a migrated prefix.
