@@ -44,3 +44,9 @@ append after the Seal costs the whole upload again.
 Two logs appeared under one name within 130 ms, and the first took the higher ordinal: a record was created when the first
 inspection ended, and jobs end in any order. A volatile record now holds the position from the observation on. An
 inspection also opens only the observed file, since a late one could open its successor.
+
+An empty log was written, copied and truncated between two inspections, and its successor took over its id and its older
+ordinal. No byte was wrong, but nothing can reveal that truncation. The first bytes of a log now start a new attempt.
+
+On FAT, two records had one path after a restart. The unclaimed one counted as present for ever and blocked every later
+Seal. A record now stays only while a file that has no record yet matches it.

@@ -84,7 +84,7 @@ bool FollowedTransfer::admit_file() {
   if (has_record()) update_head();
   if (!has_record()) identify_file();
   if (get_outcome()) return false;
-  if (!is_finished() || !has_record() || rewrite_) {
+  if (!is_finished() || !is_rotated() || !has_record() || rewrite_) {
     schedule_inspection(context_.now + kFollowInterval);
   }
   if (!has_record()) return false;
@@ -148,6 +148,10 @@ void FollowedTransfer::update_head() {
   const Buffer& head = monitor_.get_inspection().head;
   if (rewrite_ || head == get_record().head) return;
   if (!has_head(get_record())) return handle_rewrite();
+  // An empty log shows no truncation, so its first bytes may belong to a later instance.
+  const bool was_empty = get_record().head.empty() &&
+                         get_record().hashed_state.value_or(Sha256State{}).byte_count == 0;
+  if (was_empty && get_record().ordinal.is_assigned()) restart_version();
   context_.store.edit_record(get_record().number).head = head;
 }
 

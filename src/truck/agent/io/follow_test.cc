@@ -116,6 +116,17 @@ TEST_F(FollowTest, QuickRotationsKeepTheirOrder) {
   expect_versions(versions);
 }
 
+TEST_F(FollowTest, FirstBytesOfAnEmptyLogTakeANewOrdinal) {
+  start_agent();
+  append_line("");
+  run_agent(5s);
+  spool_.write_file("video", "content");
+  run_until_removed("video");
+  const upload::Ordinal video_ordinal = agent_events_.back().ordinal;
+  append_line("first");
+  EXPECT_GT(agent_events_.back().ordinal, video_ordinal);
+}
+
 struct RotationCase {
   bool copies = false;
   bool is_offline = false;
