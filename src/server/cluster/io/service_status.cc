@@ -49,8 +49,6 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
       {"cluster_repaired_bytes_total", "Bytes fetched by repair", counters.repaired_byte_count},
       {"cluster_unrepairable_total", "Repairs that no other replica had the bytes for",
        counters.unrepairable_count},
-      {"cluster_lost_uploads_total", "The same as haul_cluster_lost_uploads_total",
-       counters.lost_upload_count},
       {"cluster_released_uploads_total", "Copies deleted after a handoff",
        counters.released_upload_count},
       {"cluster_map_conflicts_total", "Messages under a map that contradicts this server's",
