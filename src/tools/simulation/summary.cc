@@ -39,6 +39,7 @@ Json summarize_path(const emulator::PathConfig& config, const PathResult& path) 
           {"reinjected_bytes", path.transport.reinjected_bytes},
           {"uplink_packet_count", uplink.sent_packet_count},
           {"downlink_packet_count", path.network.downlink.sent_packet_count},
+          {"median_rtt_seconds", to_seconds(path.median_rtt)},
           {"queue_drop_count", uplink.queue_drop_count},
           {"middlebox_action_counts", path.network.middlebox_action_counts}};
 }

@@ -116,6 +116,16 @@ void UploadSimulation::start_uploads() {
   for (const SeededFile* file : files_) truck_.enqueue_file(*file);
   truck_.start_process();
   monitor_.handle_start();
+  sample_rtts();
+}
+
+void UploadSimulation::sample_rtts() {
+  constexpr Duration kInterval = 50ms;
+  const TimePoint now = world_.get_time();
+  rtt_samples_.resize(scenario_.workload.paths.size());
+  for (std::size_t index = 0; index < rtt_samples_.size(); ++index)
+    rtt_samples_[index].push_back(world_.get_network().get_rtt(index, now.time_since_epoch()));
+  world_.get_scheduler().call_at(now + kInterval, [this] { sample_rtts(); });
 }
 
 void UploadSimulation::handle_event(const SeededFile& file, const upload::UploadEvent& event) {
@@ -198,7 +208,10 @@ void UploadSimulation::collect_result() {
   result_.longest_delivery_gap = monitor_.get_longest_gap();
   result_.committed_bytes = monitor_.get_committed_bytes();
   for (std::size_t index = 0; index < scenario_.workload.paths.size(); ++index) {
-    result_.paths.push_back({.network = world_.get_network().get_statistics(index)});
+    std::vector<Duration>& rtts = rtt_samples_[index];
+    std::ranges::sort(rtts);
+    result_.paths.push_back({.network = world_.get_network().get_statistics(index),
+                             .median_rtt = rtts[rtts.size() / 2]});
   }
   for (std::size_t index = 0; index < result_.competitor_bytes.size(); ++index) {
     result_.competitor_bytes[index] =

@@ -19,6 +19,7 @@ enum class UploadOutcome : std::uint8_t { kCompleted, kFailed, kTimedOut };
 struct PathResult {
   mptcp::PathStatus transport;
   emulator::PathStatistics network;
+  Duration median_rtt{};  // For other traffic on the path during the upload, without jitter.
 };
 
 // Counters are those of the last truck process and the last server process.
@@ -62,6 +63,7 @@ class UploadSimulation {
  private:
   SimulatedServerConfig make_server_config();
   void start_uploads();
+  void sample_rtts();
   void handle_event(const SeededFile& file, const upload::UploadEvent& event);
   void check_commit(const SeededFile& file, std::uint64_t offset, bool is_complete);
   void set_fault_active(const Fault& fault, bool is_active);
@@ -80,6 +82,7 @@ class UploadSimulation {
   std::optional<ScheduledTask> competitor_task_;
   std::vector<const SeededFile*> files_;
   std::map<const SeededFile*, std::uint64_t> verified_offsets_;
+  std::vector<std::vector<Duration>> rtt_samples_;  // By path index.
   std::uint32_t address_change_count_ = 0;
   std::function<void(const upload::UploadEvent&)> event_observer_;
   UploadResult result_;
