@@ -11,6 +11,7 @@ from typing import Any
 Fields = dict[str, Any]
 HORIZON_S = 240
 SCENARIOS = ("highway", "rural", "carrier_proxy", "depot_arrival", "depot_departure")
+VARIATIONS = ("lossless_handovers", "throttled_sim", "satellite", "shared_cell")
 CARRIER_MIDDLEBOXES: list[Fields] = [
     {"type": "terminating_proxy"},
     {"type": "terminating_proxy", "buffer_bytes": 4_000_000},
@@ -114,8 +115,7 @@ def vary_workload(workload: Fields, seed: int, trace_paths: list[str]) -> Fields
     generator = random.Random(f"variation {seed}")
     modems = [path for path in workload["paths"] if path["name"] != "wifi"]
     modem = generator.choice(modems)
-    variation = generator.choice(["lossless_handovers", "throttled_sim", "satellite", "shared_cell",
-                                  *(["trace"] if trace_paths else [])])
+    variation = generator.choice([*VARIATIONS, *(["trace"] if trace_paths else [])])
     if variation == "lossless_handovers":
         for path in modems:
             replace_outages_with_stalls(path)

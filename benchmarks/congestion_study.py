@@ -1,0 +1,166 @@
+#!/usr/bin/python3
+"""Measures the congestion control in virtual time.
+
+road, varied_road, generated: time to saved over the ideal, and the causes of the lost time.
+fairness: the upload's share of a cell, beside that of one CUBIC flow on one modem.
+files: time, longest delivery gap and the median RTT of other traffic in the given workload files.
+"""
+
+import argparse
+import dataclasses
+import json
+import math
+import os
+import statistics
+import subprocess
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import cell_workloads
+import generate_workloads
+import road_workloads
+from road_workloads import Fields
+
+
+@dataclasses.dataclass(frozen=True)
+class Simulator:
+    program: Path
+    algorithm: str
+    job_count: int
+
+    def run_workload(self, workload: Fields) -> Fields:
+        with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
+            json.dump(workload, file)
+            file.flush()
+            process = subprocess.run(
+                [self.program, "simulate", file.name, "--json", "--congestion-control",
+                 self.algorithm], capture_output=True, text=True)
+        if not process.stdout:
+            raise RuntimeError(f"{workload['name']}: no result, "
+                               f"returncode={process.returncode}: {process.stderr}")
+        result: Fields = json.loads(process.stdout)
+        return result
+
+    def run_workloads(self, workloads: Iterable[Fields]) -> list[Fields]:
+        with ThreadPoolExecutor(self.job_count) as executor:
+            return list(executor.map(self.run_workload, workloads))
+
+
+def compute_ratio(result: Fields) -> float:
+    if result["outcome"] != "completed":
+        return math.inf
+    return float(result["time_to_saved_seconds"] / result["ideal_seconds"])
+
+
+def compute_share(result: Fields) -> float:
+    """The rate of the truck's modems over the mean competitor's."""
+    delivered_bytes = {path["name"]: path["delivered_bytes"] for path in result["paths"]}
+    cell_fraction = 1 - delivered_bytes.get("wifi", 0) / max(sum(delivered_bytes.values()), 1)
+    return float(result["share_of_one_competitor"] * cell_fraction)
+
+
+def format_ratios(label: str, results: list[Fields]) -> str:
+    ratios = sorted(map(compute_ratio, results))
+    return (f"{label:<20} {len(ratios):5} {statistics.median(ratios):7.3f} "
+            + " ".join(f"{ratios[math.ceil(quantile * len(ratios)) - 1]:7.3f}"
+                       for quantile in (0.9, 0.99)) + f" {statistics.mean(ratios):7.3f}")
+
+
+def print_time_study(results: list[Fields], labels: Iterable[str]) -> None:
+    print(f"{'time over ideal':<20} {'runs':>5} {'median':>7} {'p90':>7} {'p99':>7} {'mean':>7}")
+    print(format_ratios("all", results))
+    for label in labels:
+        if group := [result for result in results if result["name"].startswith(label)]:
+            print(format_ratios(label, group))
+    percentages: dict[str, float] = defaultdict(float)
+    for result in results:
+        for cause, seconds in (result.get("lost_seconds") or {}).items():
+            percentages[cause] += 100 * seconds / result["ideal_seconds"] / len(results)
+    print("mean lost time, percent of the ideal:",
+          " ".join(f"{cause}={percentage:.2f}" for cause, percentage in percentages.items()))
+    print("slowest:", " ".join(f"{result['name']}={compute_ratio(result):.2f}"
+                               for result in sorted(results, key=compute_ratio)[:-7:-1]))
+
+
+def get_share_limits(case_name: str, algorithm: str, cubic_share: float) -> tuple[float, float]:
+    if case_name in ("shared_cell", "stripped"):
+        return 0.6 if algorithm == "bbr" else 0.8, 1.2
+    return min(0.7, cubic_share), max(1.3, cubic_share)
+
+
+def measure_share(simulator: Simulator, case: cell_workloads.CellCase, algorithm: str,
+                  seeds: range) -> float:
+    return statistics.median(map(compute_share, simulator.run_workloads(
+        cell_workloads.generate_workload(case, algorithm, seed) for seed in seeds)))
+
+
+def run_fairness_study(simulator: Simulator, seeds: range) -> None:
+    print("median share (that of one CUBIC flow); ! marks a share outside its limits")
+    print(" " * 14, *(f"{algorithm:<14}" for algorithm in cell_workloads.COMPETITOR_ALGORITHMS))
+    cubic_simulator = dataclasses.replace(simulator, algorithm="cubic")
+    for name, case in cell_workloads.CASES.items():
+        cubic_case = dataclasses.replace(case, modem_count=1, has_wifi=False)
+        columns = []
+        for algorithm in cell_workloads.COMPETITOR_ALGORITHMS:
+            share = measure_share(simulator, case, algorithm, seeds)
+            cubic_share = measure_share(cubic_simulator, cubic_case, algorithm, seeds)
+            minimum, maximum = get_share_limits(name, algorithm, cubic_share)
+            mark = " " if minimum <= share <= maximum else "!"
+            columns.append(f"{share:.2f}{mark} ({cubic_share:.2f})  ")
+        print(f"{name:<14}", *columns, flush=True)
+
+
+def run_file_study(simulator: Simulator, workload_paths: list[Path], seeds: range) -> None:
+    print(f"{'workload':<34} {'ideal':>7} {'median':>7} {'max':>7} {'gap':>6}  RTTs, ms")
+    for workload_path in workload_paths:
+        workload = json.loads(workload_path.read_text())
+        for link in [*workload["paths"], *workload.get("bottlenecks", {}).values()]:
+            if "trace" in link:
+                link["trace"] = str((workload_path.parent / link["trace"]).resolve())
+        results = simulator.run_workloads(workload | {"seed": seed} for seed in seeds)
+        times_s = [result["elapsed_seconds"] for result in results]
+        rtts_s = [statistics.median(path.get("median_rtt_seconds", 0) for path in runs)
+                  for runs in zip(*(result["paths"] for result in results))]
+        print(f"{workload_path.stem:<34} {results[0]['ideal_seconds'] or math.inf:7.2f} "
+              f"{statistics.median(times_s):7.2f} {max(times_s):7.2f} "
+              f"{max(result['longest_delivery_gap_seconds'] for result in results):6.2f} ",
+              *(f"{1000 * rtt_s:.0f}" for rtt_s in rtts_s), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("study", choices=["road", "varied_road", "generated", "fairness", "files"])
+    parser.add_argument("files", type=Path, nargs="*",
+                        help="workloads for `files`; recorded uplinks for `varied_road`")
+    parser.add_argument("--count", type=int, default=10, help="number of seeds")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--haul", type=Path,
+                        default=Path(__file__).resolve().parents[1] / "build/release/haul")
+    parser.add_argument("--congestion-control", default="adaptive")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    arguments = parser.parse_args()
+    simulator = Simulator(arguments.haul.resolve(), arguments.congestion_control, arguments.jobs)
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    if arguments.study == "fairness":
+        run_fairness_study(simulator, seeds)
+    elif arguments.study == "files":
+        run_file_study(simulator, arguments.files, seeds)
+    elif arguments.study == "generated":
+        print_time_study(simulator.run_workloads(map(generate_workloads.generate_workload, seeds)),
+                         generate_workloads.SCENARIOS)
+    elif arguments.study == "road":
+        print_time_study(simulator.run_workloads(map(road_workloads.generate_workload, seeds)),
+                         road_workloads.SCENARIOS)
+    else:
+        trace_paths = [str(path.resolve()) for path in arguments.files]
+        print_time_study(simulator.run_workloads(
+            road_workloads.vary_workload(road_workloads.generate_workload(seed), seed, trace_paths)
+            for seed in seeds), [*road_workloads.VARIATIONS, "trace"])
+
+
+if __name__ == "__main__":
+    main()
