@@ -6,9 +6,12 @@
 namespace haul::congestion {
 namespace {
 
-constexpr Duration kBinDuration = 40ms;
+constexpr Duration kBinDuration = 80ms;
 constexpr int kMinimumBinCount = 6;
 constexpr double kMinimumDeviation = 0.003;
+// The deviation of the RTTs' difference over that of the RTTs.
+constexpr double kMaxSharedNoise = 0.35;
+constexpr double kMinSeparateNoise = 0.85;
 
 class Deviation {
  public:
@@ -31,9 +34,8 @@ class Deviation {
 void DelaySignature::add_sample(TimePoint send_time, double rtt) {
   const std::int64_t number = send_time.time_since_epoch() / kBinDuration;
   Bin& bin = bins_[static_cast<std::size_t>(number) % bins_.size()];
-  if (bin.number != number) bin = {.number = number};
-  bin.rtt_sum += static_cast<float>(rtt);
-  ++bin.sample_count;
+  if (bin.number != number) bin = {number, rtt};
+  bin.min_rtt = std::min(bin.min_rtt, rtt);
 }
 
 std::optional<DelaySignature::Comparison> DelaySignature::compare(
@@ -45,21 +47,19 @@ std::optional<DelaySignature::Comparison> DelaySignature::compare(
   for (std::size_t index = 0; index < bins_.size(); ++index) {
     const Bin& own_bin = bins_[index];
     const Bin& other_bin = other.bins_[index];
-    if (own_bin.number != other_bin.number || own_bin.sample_count == 0) continue;
-    const double own_mean = own_bin.rtt_sum / own_bin.sample_count;
-    const double other_mean = other_bin.rtt_sum / other_bin.sample_count;
-    own_rtt.add_sample(own_mean);
-    other_rtt.add_sample(other_mean);
-    difference.add_sample(own_mean - other_mean);
+    if (own_bin.number != other_bin.number || own_bin.number < 0) continue;
+    own_rtt.add_sample(own_bin.min_rtt);
+    other_rtt.add_sample(other_bin.min_rtt);
+    difference.add_sample(own_bin.min_rtt - other_bin.min_rtt);
     ++bin_count;
   }
   if (bin_count < kMinimumBinCount) return std::nullopt;
   const double signal = std::max(own_rtt.compute(bin_count), other_rtt.compute(bin_count));
   const double noise = difference.compute(bin_count);
-  if (signal > kMinimumDeviation && noise < 0.35 * signal) {
+  if (signal > kMinimumDeviation && noise < kMaxSharedNoise * signal) {
     return Comparison{true, difference.compute_mean(bin_count) + noise + kMinimumDeviation};
   }
-  if (signal > 2 * kMinimumDeviation && noise > 0.7 * signal) return Comparison{};
+  if (signal > 2 * kMinimumDeviation && noise > kMinSeparateNoise * signal) return Comparison{};
   return std::nullopt;
 }
 

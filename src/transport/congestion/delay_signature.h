@@ -26,8 +26,7 @@ class DelaySignature {
  private:
   struct Bin {
     std::int64_t number = -1;
-    float rtt_sum = 0;
-    float sample_count = 0;
+    double min_rtt = 0;  // Unlike the mean, it excludes delayed ACKs.
   };
 
   std::array<Bin, 128> bins_;

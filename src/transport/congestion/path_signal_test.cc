@@ -3,95 +3,146 @@
 
 #include <cmath>
 
+#include "transport/congestion/contention_detector.h"
 #include "transport/congestion/delay_signature.h"
-#include "transport/congestion/drain_experiment.h"
-#include "transport/congestion/loss_classifier.h"
-#include "transport/congestion/share_estimator.h"
+#include "transport/congestion/delay_window.h"
+#include "transport/congestion/loss_window.h"
+#include "transport/congestion/route_change_detector.h"
+#include "transport/congestion/share_probe.h"
 
 namespace haul::congestion {
 namespace {
 
-constexpr double kMss = 1000;
-constexpr double kBaseRtt = 0.05;
+constexpr std::uint32_t kMss = 1000;
+constexpr Duration kBaseRtt = 50ms;
 
-// A link that acknowledges one segment per millisecond.
+// A link that acknowledges one segment per `ack_interval_`.
 class PathSignalTest : public testing::Test {
  protected:
-  LinkSample make_sample(double rtt, double bytes_in_flight = 100 * kMss) {
-    now_ += 1ms;
-    return {.now = now_,
-            .acked_send_time = now_ - from_seconds(rtt),
-            .mss = kMss,
-            .acked_bytes = kMss,
-            .bytes_in_flight = bytes_in_flight,
-            .rtt = rtt,
-            .delivery_rate = 1000 * kMss};
+  AckSample make_sample(Duration rtt) {
+    now_ += ack_interval_;
+    return {
+        .now = now_, .mss = kMss, .acked_bytes = kMss, .acked_send_time = now_ - rtt, .rtt = rtt};
   }
 
-  // Returns the number of losses that count as overflow. A `loss_interval` of 0 loses nothing.
-  int acknowledge_segments(int segment_count, double rtt, int loss_interval = 0) {
-    int overflow_count = 0;
+  // A `loss_interval` of 0 loses nothing.
+  void acknowledge_segments(int segment_count, Duration rtt, int loss_interval = 0) {
     for (int index = 1; index <= segment_count; ++index) {
-      LinkSample sample = make_sample(rtt);
+      AckSample sample = make_sample(rtt);
       if (loss_interval > 0 && index % loss_interval == 0) sample.lost_bytes = kMss;
-      const bool is_round_complete = model_.handle_sample(sample, false);
-      overflow_count += classifier_.handle_sample(sample, model_, is_round_complete) ? 1 : 0;
-    }
-    return overflow_count;
-  }
-
-  DrainExperiment::Result run_experiment(double drained_rtt) {
-    acknowledge_segments(500, kBaseRtt);
-    acknowledge_segments(500, 0.15);
-    DrainExperiment experiment(now_, model_);
-    for (;;) {
-      const LinkSample sample = make_sample(drained_rtt, experiment.get_window());
-      model_.handle_sample(sample, true);
-      if (const auto result = experiment.handle_sample(sample, false)) return *result;
+      if (const auto round =
+              model_.handle_ack(sample, delay_window_.estimate_random_loss(sample))) {
+        delay_window_.handle_round(*round);
+        if (contention_.handle_round(now_, *round)) contention_.mark_contended(now_);
+        has_route_changed_ |=
+            route_change_detector_.handle_round(*round, model_, delay_window_.get_target_rtt());
+      }
+      delay_window_.handle_ack();
     }
   }
 
-  TimePoint now_{10s};
-  PathModel model_{now_, kBaseRtt, kMss};
-  LossClassifier classifier_;
+  void overflow_queue(Duration queue_delay) {
+    acknowledge_segments(300, kBaseRtt);
+    acknowledge_segments(300, kBaseRtt + queue_delay, 3);
+    acknowledge_segments(500, kBaseRtt + queue_delay / 4);
+  }
+
+  // The RTT falls by `rtt_decrease` across a pause of half of the 200 ms queue.
+  double measure_share(Duration rtt_decrease) {
+    constexpr Duration kRtt = kBaseRtt + 200ms;
+    acknowledge_segments(500, kRtt);
+    ShareProbe probe;
+    probe.pause_until(probe.start_measurement(now_, model_), model_);
+    EXPECT_TRUE(probe.is_paused(now_ + 99ms));
+    EXPECT_FALSE(probe.is_paused(now_ + 101ms));
+    for (int index = 0; index < 250; ++index) EXPECT_FALSE(probe.handle_ack(make_sample(kRtt)));
+    now_ += 100ms - rtt_decrease;
+    return probe.handle_ack(make_sample(kRtt - rtt_decrease)).value();
+  }
+
+  [[nodiscard]] bool is_contended() const { return contention_.is_contended(now_); }
+
+  TimePoint now_{100s};
+  Duration ack_interval_ = 1ms;
+  PathModel model_{now_, kBaseRtt};
+  DelayWindow delay_window_{model_, kMss};
+  ContentionDetector contention_{model_};
+  RouteChangeDetector route_change_detector_;
+  bool has_route_changed_ = false;
 };
 
-TEST_F(PathSignalTest, MeasuresLossWithoutAQueueAsRandom) {
-  EXPECT_EQ(acknowledge_segments(3000, kBaseRtt, 50), 0);
-  EXPECT_NEAR(classifier_.get_random_loss_rate(), 0.02, 0.003);
+TEST_F(PathSignalTest, DelayWindowProbesOnlyWhileTheQueueIsEmpty) {
+  acknowledge_segments(1000, 150ms);
+  EXPECT_NEAR(delay_window_.get_window(), 75 * kMss, 2 * kMss);
+  acknowledge_segments(300, kBaseRtt);
+  EXPECT_GT(delay_window_.get_window(), 120 * kMss);
 }
 
-TEST_F(PathSignalTest, ReportsOverflowOnlyAboveTheRandomLossRate) {
-  acknowledge_segments(3000, kBaseRtt, 50);
-  EXPECT_EQ(acknowledge_segments(1000, 0.07, 50), 0);
-  EXPECT_GT(acknowledge_segments(300, 0.07, 6), 0);
+TEST_F(PathSignalTest, RandomLossCountsTowardTheRateButOverflowDoesNot) {
+  acknowledge_segments(1000, 70ms, 20);
+  EXPECT_NEAR(model_.get_rate(), 1050 * kMss, 15 * kMss);
+  acknowledge_segments(1000, 150ms, 3);
+  EXPECT_NEAR(model_.get_rate(), 1000 * kMss, 15 * kMss);
 }
 
-TEST_F(PathSignalTest, ReportsTheFirstLossInAQueueOfALosslessLink) {
-  acknowledge_segments(1000, kBaseRtt);
-  EXPECT_EQ(acknowledge_segments(300, 0.07, 300), 1);
+TEST_F(PathSignalTest, OwnOverflowIsNoContention) {
+  overflow_queue(20ms);
+  EXPECT_FALSE(is_contended());
+  overflow_queue(20ms);
+  EXPECT_FALSE(is_contended());
 }
 
-TEST_F(PathSignalTest, IsVolatileForAWhileAfterAStall) {
-  acknowledge_segments(1000, kBaseRtt);
-  EXPECT_FALSE(model_.is_volatile());
-  now_ += 1s;
-  acknowledge_segments(1, 1 + kBaseRtt);
-  EXPECT_TRUE(model_.is_volatile());
-  acknowledge_segments(10'000, kBaseRtt);
-  EXPECT_FALSE(model_.is_volatile());
+TEST_F(PathSignalTest, LossAtAFullQueueIsContentionUntilARandomLoss) {
+  overflow_queue(20ms);
+  acknowledge_segments(200, 70ms, 50);
+  EXPECT_TRUE(is_contended());
+  acknowledge_segments(200, 52ms, 50);
+  EXPECT_FALSE(is_contended());
 }
 
-TEST_F(PathSignalTest, AttributesAQueueThatEmptiesToItself) {
-  EXPECT_EQ(run_experiment(kBaseRtt), DrainExperiment::Result::kOwnQueue);
+TEST_F(PathSignalTest, ContentionLastsWhileTheQueueStands) {
+  overflow_queue(20ms);
+  acknowledge_segments(200, 70ms, 50);
+  acknowledge_segments(30'000, 65ms);
+  EXPECT_TRUE(is_contended());
+  acknowledge_segments(30'000, kBaseRtt);
+  EXPECT_FALSE(is_contended());
 }
 
-TEST_F(PathSignalTest, AttributesAQueueThatShrinksPartlyToOtherFlows) {
-  EXPECT_EQ(run_experiment(0.12), DrainExperiment::Result::kSharedQueue);
+TEST_F(PathSignalTest, RandomLossDoesNotProlongTheContentionOfAPolicer) {
+  overflow_queue(0ms);
+  EXPECT_TRUE(is_contended());
+  acknowledge_segments(60'000, kBaseRtt, 50);
+  EXPECT_FALSE(is_contended());
 }
 
-TEST_F(PathSignalTest, AttributesAConstantRttToTheRoute) {
-  EXPECT_EQ(run_experiment(0.15), DrainExperiment::Result::kLongerRoute);
+TEST_F(PathSignalTest, RouteHasChangedIfHalfTheRateLeavesTheRttConstant) {
+  acknowledge_segments(300, kBaseRtt);
+  acknowledge_segments(5000, 200ms);
+  EXPECT_FALSE(has_route_changed_);
+  ack_interval_ = 3ms;
+  acknowledge_segments(300, 200ms);
+  EXPECT_TRUE(has_route_changed_);
+}
+
+TEST_F(PathSignalTest, PauseShortensTheQueueByTheOwnShare) {
+  EXPECT_NEAR(measure_share(100ms), 1, 0.02);
+  EXPECT_NEAR(measure_share(25ms), 0.25, 0.02);
+}
+
+TEST_F(PathSignalTest, CoupledLossWindowsDivideTheIncreaseOfOneFlow) {
+  const auto measure_total_increase = [this](int link_count) {
+    LossWindow window(kMss);
+    window.set_window(90.0 * kMss / link_count);
+    window.reset_growth();
+    for (int index = 0; index < 900 / link_count; ++index) {
+      window.increase(make_sample(kBaseRtt), model_, window.get_window(),
+                      link_count * window.get_window());
+    }
+    return link_count * window.get_window() / kMss - 90;
+  };
+  EXPECT_NEAR(measure_total_increase(1), 6.5, 1);
+  EXPECT_NEAR(measure_total_increase(3), measure_total_increase(1), 0.1);
 }
 
 TEST(DelaySignatureTest, TellsASharedQueueFromSeparateOnes) {
@@ -111,22 +162,6 @@ TEST(DelaySignatureTest, TellsASharedQueueFromSeparateOnes) {
   EXPECT_NEAR(shared.compare(first).value().max_rtt_difference, 0.04, 0.005);
   EXPECT_FALSE(separate.compare(first).value().shares_queue);
   EXPECT_FALSE(idle.compare(idle).has_value());
-}
-
-// Reno flows of 100 segments raise the RTT by 1% per round trip.
-TEST(ShareEstimatorTest, MovesTheWindowTowardThatOfTheCompetitors) {
-  const auto estimate_factor = [](double window) {
-    ShareEstimator estimator;
-    for (int round = 0; round < 20; ++round) {
-      if (const auto factor = estimator.add_round(0.05 * std::pow(1.01, round), window)) {
-        return *factor;
-      }
-    }
-    return 0.0;
-  };
-  EXPECT_GT(estimate_factor(50), 1.2);
-  EXPECT_NEAR(estimate_factor(100), 1, 0.01);
-  EXPECT_NEAR(estimate_factor(170), 0.8, 0.05);
 }
 
 }  // namespace

@@ -1,0 +1,82 @@
+#include "transport/congestion/delay_window.h"
+
+namespace haul::congestion {
+namespace {
+
+// The initial window assumes this rate in bytes per second, so a long path starts with more.
+constexpr double kInitialRate = 200'000;
+constexpr double kMinInitialSegmentCount = 32;
+constexpr double kMaxInitialSegmentCount = 80;
+
+// The target delay is this fraction of the peak delay, which is less than other flows leave in the
+// queue after a back-off. It lies between 1 and kMaxTargetFactor times a nominal delay, which is a
+// fraction of the base RTT plus seconds. It may be shorter once the queue has overflowed.
+constexpr double kPeakDelayFraction = 0.25;
+constexpr double kNominalRttFraction = 0.1;
+constexpr double kNominalDelay = 0.01;
+constexpr double kMaxTargetFactor = 4;
+constexpr double kMinTargetDelay = 0.001;
+constexpr double kTargetJitterFactor = 1.5;
+
+constexpr double kStartupProbeGain = 1.3;
+constexpr double kMaxProbeDelay = 0.025;  // Ends a probe before a long path's target is reached.
+constexpr double kMaxProbeGain = 1;
+constexpr double kProbeStepFraction = 0.7;  // Of the target delay.
+
+// A loss counts as random up to this multiple of the target delay and this burst length.
+constexpr double kRandomLossDelayFactor = 1.5;
+constexpr double kMaxRandomLossSegmentCount = 4;
+
+}  // namespace
+
+DelayWindow::DelayWindow(const PathModel& model, double mss)
+    : model_(model), probe_gain_(kStartupProbeGain) {
+  const double window = std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
+                                   kMaxInitialSegmentCount * mss);
+  max_rate_.reset(window / get_target_rtt());
+}
+
+void DelayWindow::handle_round(const Round& round) {
+  const double base_rtt = model_.get_base_rtt();
+  if (round.is_overflow()) max_rate_.reset(0);
+  if (round.is_overflow() ||
+      round.get_mean_rtt() - base_rtt >= get_target_delay() / 2 + model_.get_jitter()) {
+    probe_gain_ = 0;
+  } else if (probe_gain_ < kMaxProbeGain) {
+    probe_gain_ = std::min(2 * probe_gain_ + kProbeStepFraction * get_target_delay() / base_rtt,
+                           kMaxProbeGain);
+  }
+  max_rate_.advance_slot();
+}
+
+void DelayWindow::handle_ack() {
+  max_rate_.add_sample(model_.get_rate());
+  const double jitter = model_.get_jitter();
+  const double max_delay =
+      std::min(get_target_delay(), kMaxProbeDelay + kTargetJitterFactor * jitter) + jitter;
+  if (model_.get_queue_delay() > max_delay ||
+      model_.get_current_round().is_overflow(model_.get_rate() * model_.get_base_rtt())) {
+    probe_gain_ = 0;
+  }
+}
+
+double DelayWindow::get_target_rtt() const {
+  return (1 + probe_gain_) * model_.get_base_rtt() + get_target_delay();
+}
+
+double DelayWindow::estimate_random_loss(const AckSample& sample) const {
+  if (probe_gain_ > 0 || model_.get_current_round().is_overflow() ||
+      model_.get_queue_delay() >= kRandomLossDelayFactor * get_target_delay())
+    return 0;
+  return std::min(static_cast<double>(sample.lost_bytes), kMaxRandomLossSegmentCount * sample.mss);
+}
+
+double DelayWindow::get_target_delay() const {
+  const double nominal_delay = kNominalRttFraction * model_.get_base_rtt() + kNominalDelay;
+  return kTargetJitterFactor * model_.get_jitter() +
+         std::clamp(kPeakDelayFraction * model_.get_peak_queue_delay(),
+                    model_.has_overflowed() ? kMinTargetDelay : nominal_delay,
+                    kMaxTargetFactor * nominal_delay);
+}
+
+}  // namespace haul::congestion

@@ -1,0 +1,36 @@
+// The window that fills a link which no other flow uses.
+#pragma once
+
+#include "transport/congestion/path_model.h"
+#include "transport/congestion/windowed_filter.h"
+
+namespace haul::congestion {
+
+// The delivery rate times a target RTT. It keeps a short standing queue, which uses a rise of the
+// link's rate at once, and shrinks toward zero while other flows keep the RTT above the target.
+// Times are in seconds and sizes in bytes.
+class DelayWindow {
+ public:
+  // `model` must outlive this object, and handle each ACK first.
+  DelayWindow(const PathModel& model, double mss);
+
+  void handle_round(const Round& round);
+  void handle_ack();
+  void stop_probe() { probe_gain_ = 0; }
+
+  [[nodiscard]] double get_window() const { return max_rate_.get_max() * get_target_rtt(); }
+  [[nodiscard]] double get_target_rtt() const;
+  // The base RTTs that are added to the target while the queue is empty.
+  [[nodiscard]] double get_probe_gain() const { return probe_gain_; }
+  // The part of `sample.lost_bytes` that no full queue explains.
+  [[nodiscard]] double estimate_random_loss(const AckSample& sample) const;
+
+ private:
+  [[nodiscard]] double get_target_delay() const;
+
+  const PathModel& model_;
+  WindowedMax<2> max_rate_;  // One slot per round.
+  double probe_gain_;
+};
+
+}  // namespace haul::congestion

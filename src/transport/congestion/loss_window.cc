@@ -1,0 +1,88 @@
+#include "transport/congestion/loss_window.h"
+
+#include <cmath>
+#include <utility>
+
+#include "base/error.h"
+
+namespace haul::congestion {
+namespace {
+
+constexpr double kInitialSegmentCount = 10;  // RFC 6928.
+constexpr double kSlowStartMaxQueueDelay = 0.1;
+constexpr double kSearchGrowth = 0.05;  // Of the window per round trip, as in Linux's CUBIC.
+constexpr double kDecrease = 0.65;
+constexpr double kShallowQueueDecrease = 0.85;
+constexpr double kMinIncrease = 0.65;  // Segments per round trip.
+constexpr double kCubicScale = 0.4;    // C of RFC 9438.
+// CUBIC regains 0.3 W in cbrt(0.75 W) seconds (RFC 9438 section 4.2): this times W^(2/3) per
+// second.
+constexpr double kCubicGrowthFactor = 0.33;
+
+// At equal loss rates, the fair increase is proportional to this (RFC 9438 section 4.3).
+double compute_fair_increase(double decrease) { return (1 - decrease) / (1 + decrease); }
+
+}  // namespace
+
+LossWindow::LossWindow(double mss) : mss_(mss), window_(kInitialSegmentCount * mss) {}
+
+void LossWindow::increase(const AckSample& sample, const PathModel& model, double link_window,
+                          double total_window) {
+  HAUL_CHECK(window_ <= link_window && window_ <= total_window);
+  if (sample.acked_send_time <= decrease_time_ || sample.is_application_limited) return;
+  if (model.get_queue_delay() > kSlowStartMaxQueueDelay) phase_ = std::max(phase_, Phase::kSearch);
+  // Bytes that only the delay window allowed do not count.
+  const double round_fraction = static_cast<double>(sample.acked_bytes) / link_window;
+  if (phase_ == Phase::kSlowStart) {
+    window_ += round_fraction * window_;
+    return;
+  }
+  seconds_since_plateau_ += round_fraction * model.get_rtt();
+  const double segment_count = total_window / mss_;
+  window_ +=
+      round_fraction * window_ * compute_increase(segment_count, model.get_rtt()) / segment_count;
+}
+
+// CUBIC's concave region is replaced by its mean slope: a paced sender would take the queue that
+// other flows free when they back off.
+double LossWindow::compute_increase(double segment_count, double rtt) const {
+  const double mean_slope = kCubicGrowthFactor * std::cbrt(segment_count * segment_count);
+  const double convex_slope = 3 * kCubicScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
+  const double increase = std::max({kMinIncrease, mean_slope * rtt, convex_slope * rtt,
+                                    phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
+  return increase_scale_ * std::min(increase, segment_count / 2);
+}
+
+void LossWindow::decrease(TimePoint now, const PathModel& model, double total_window) {
+  // A decrease beyond what empties the queue would leave the link idle.
+  const double factor =
+      std::clamp(model.get_base_rtt() / model.get_rtt(), kDecrease, kShallowQueueDecrease);
+  increase_scale_ = compute_fair_increase(factor) / compute_fair_increase(kDecrease);
+  seconds_since_plateau_ = -std::cbrt((1 - kDecrease) * total_window / mss_ / kCubicScale);
+  window_ = std::max(phase_ == Phase::kSlowStart ? window_ / 2 : factor * window_, mss_);
+  window_before_timeout_ = 0;
+  decrease_time_ = now;
+  phase_ = Phase::kAvoidance;
+}
+
+void LossWindow::handle_timeout(TimePoint now) {
+  window_before_timeout_ = window_;
+  decrease_time_ = now;
+  set_window(window_ / 2);
+}
+
+void LossWindow::undo_timeout() {
+  window_ = std::max(window_, std::exchange(window_before_timeout_, 0));
+}
+
+void LossWindow::set_window(double window) {
+  window_ = std::max(window, mss_);
+  phase_ = std::max(phase_, Phase::kSearch);
+}
+
+void LossWindow::reset_growth() {
+  seconds_since_plateau_ = 0;
+  phase_ = Phase::kAvoidance;
+}
+
+}  // namespace haul::congestion

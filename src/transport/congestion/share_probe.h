@@ -1,0 +1,31 @@
+// Measures the truck's share of a standing queue.
+#pragma once
+
+#include "transport/congestion/path_model.h"
+
+namespace haul::congestion {
+
+// The sender pauses for half of the queueing delay, which leaves the link busy. Only other flows'
+// packets enter the queue meanwhile, so the gap in the ACKs over the pause is their share.
+class ShareProbe {
+ public:
+  // Returns the end of the pause, which every link in the queue must observe.
+  TimePoint start_measurement(TimePoint now, const PathModel& model);
+  void pause_until(TimePoint end_time, const PathModel& model);
+  // For each ACK with an RTT. Returns the share, above 0 and at most 1, once it is known.
+  std::optional<double> handle_ack(const AckSample& sample);
+  void schedule_measurement(TimePoint now, bool is_urgent);
+
+  // `excess_delay` is the RTT above the delay window's target, in seconds.
+  [[nodiscard]] bool is_due(TimePoint now, double excess_delay) const;
+  [[nodiscard]] bool is_paused(TimePoint now) const { return now < pause_end_time_; }
+
+ private:
+  TimePoint pause_end_time_;
+  TimePoint next_measurement_time_;
+  TimePoint sampled_send_time_;  // Of the last RTT sample, as is `sampled_ack_time_`.
+  TimePoint sampled_ack_time_;
+  bool is_measuring_ = false;
+};
+
+}  // namespace haul::congestion
