@@ -97,16 +97,20 @@ def measure_share(simulator: Simulator, case: cell_workloads.CellCase, algorithm
         cell_workloads.generate_workload(case, algorithm, seed) for seed in seeds)))
 
 
+def measure_cubic_share(simulator: Simulator, case: cell_workloads.CellCase, algorithm: str,
+                        seeds: range) -> float:
+    return measure_share(dataclasses.replace(simulator, algorithm="cubic"),
+                         dataclasses.replace(case, modem_count=1, has_wifi=False), algorithm, seeds)
+
+
 def run_fairness_study(simulator: Simulator, seeds: range) -> None:
     print("median share (that of one CUBIC flow); ! marks a share outside its limits")
     print(" " * 14, *(f"{algorithm:<14}" for algorithm in cell_workloads.COMPETITOR_ALGORITHMS))
-    cubic_simulator = dataclasses.replace(simulator, algorithm="cubic")
     for name, case in cell_workloads.CASES.items():
-        cubic_case = dataclasses.replace(case, modem_count=1, has_wifi=False)
         columns = []
         for algorithm in cell_workloads.COMPETITOR_ALGORITHMS:
             share = measure_share(simulator, case, algorithm, seeds)
-            cubic_share = measure_share(cubic_simulator, cubic_case, algorithm, seeds)
+            cubic_share = measure_cubic_share(simulator, case, algorithm, seeds)
             minimum, maximum = get_share_limits(name, algorithm, cubic_share)
             mark = " " if minimum <= share <= maximum else "!"
             columns.append(f"{share:.2f}{mark} ({cubic_share:.2f})  ")

@@ -16,9 +16,8 @@ constexpr Duration kLinkLifetime = 90s;
 
 struct Link {
   Link(TimePoint now, const PathInfo& path, std::vector<LinkController*>& links)
-      : interface_id(path.interface_id), controller(now, path, links) {}
+      : controller(now, path, links) {}
 
-  InterfaceId interface_id;
   LinkController controller;
   double bytes_in_flight = 0;
   int subflow_count = 0;
@@ -86,7 +85,9 @@ class AdaptiveGroup final : public Group {
     links_.remove_if([now](const Link& link) {
       return link.subflow_count == 0 && now - link.controller.get_ack_time() > kLinkLifetime;
     });
-    auto link = std::ranges::find(links_, path.interface_id, &Link::interface_id);
+    auto link = std::ranges::find(links_, path.interface_id, [](const Link& candidate) {
+      return candidate.controller.get_interface_id();
+    });
     if (link == links_.end()) link = links_.emplace(links_.end(), now, path, controllers_);
     return std::make_unique<SubflowController>(*link);
   }

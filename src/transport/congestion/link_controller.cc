@@ -18,7 +18,11 @@ constexpr double kContentionWindowFraction = 0.65;
 
 LinkController::LinkController(TimePoint now, const PathInfo& path,
                                std::vector<LinkController*>& links)
-    : links_(links), mss_(std::max(path.mss, 1U)), model_(now, path.handshake_rtt), ack_time_(now) {
+    : links_(links),
+      interface_id_(path.interface_id),
+      mss_(std::max(path.mss, 1U)),
+      model_(now, path.handshake_rtt),
+      ack_time_(now) {
   links_.push_back(this);
 }
 
@@ -26,7 +30,7 @@ LinkController::~LinkController() {
   std::erase(links_, this);
   for (LinkController* link : links_) {
     std::erase(link->coupled_links_, this);
-    link->shares_queue_.erase(this);
+    link->sharing_.remove_link(interface_id_);
   }
 }
 
@@ -69,29 +73,21 @@ double LinkController::get_bandwidth_estimate() const {
 void LinkController::compare_signatures() {
   next_comparison_time_ = ack_time_ + kComparisonInterval;
   for (const LinkController* link : links_) {
-    const auto comparison = link == this ? std::nullopt : signature_.compare(link->signature_);
-    if (!comparison) {
-      // A wrong verdict of separate queues takes several shares, so it lasts only while it is seen.
-      if (!shares_queue_[link]) shares_queue_.erase(link);
-      continue;
-    }
-    shares_queue_[link] = comparison->shares_queue;
-    if (!comparison->shares_queue) continue;
-    model_.set_base_rtt_limit(std::min(
-        model_.get_base_rtt(), link->model_.get_min_rtt() + comparison->max_rtt_difference));
+    if (link == this) continue;
+    sharing_.record_comparison(link->interface_id_, link->model_.get_min_rtt(),
+                               signature_.compare(link->signature_));
   }
-  if (std::ranges::none_of(shares_queue_, [](const auto& entry) { return entry.second; }))
-    model_.set_base_rtt_limit(std::numeric_limits<double>::infinity());
+  model_.set_base_rtt_limit(sharing_.compute_base_rtt_limit());
 }
 
-// Without a verdict, as behind a policer, two links are coupled if both compete with other flows.
+// Without a verdict, two links are coupled if both compete with other flows.
 void LinkController::select_coupled_links() {
   coupled_links_ = {this};
   for (LinkController* link : links_) {
     const Duration max_silence = from_seconds(2 * link->model_.get_rtt()) + kComparisonInterval;
     if (link == this || ack_time_ - link->ack_time_ > max_silence) continue;
-    const auto entry = shares_queue_.find(link);
-    if (entry == shares_queue_.end() ? is_competing() && link->is_competing() : entry->second)
+    if (sharing_.shares_queue_with(link->interface_id_)
+            .value_or(is_competing() && link->is_competing()))
       coupled_links_.push_back(link);
   }
 }
@@ -100,8 +96,10 @@ void LinkController::update_model(const AckSample& sample) {
   if (delay_window_.get_probe_gain() > 0) contention_.handle_probe();
   if (const auto round = model_.handle_ack(sample, delay_window_.estimate_random_loss(sample))) {
     delay_window_.handle_round(*round);
-    if (route_change_detector_.handle_round(*round, model_, delay_window_.get_target_rtt()))
+    if (route_change_detector_.handle_round(*round, model_, delay_window_.get_target_rtt())) {
       model_.handle_route_change(round->get_mean_rtt());
+      sharing_ = {};
+    }
     if (contention_.handle_round(sample.now, *round)) start_contention();
   }
   delay_window_.handle_ack();
@@ -109,9 +107,7 @@ void LinkController::update_model(const AckSample& sample) {
 }
 
 void LinkController::start_contention() {
-  const auto sharing_count = static_cast<double>(
-      std::ssize(links_) -
-      std::ranges::count_if(shares_queue_, [](const auto& entry) { return !entry.second; }));
+  const auto sharing_count = static_cast<double>(links_.size() - sharing_.count_separate_links());
   for (LinkController* link : coupled_links_) {
     if (!link->contention_.mark_contended(ack_time_)) continue;
     // The link may have no other flows, so the loss window starts from the flight size.

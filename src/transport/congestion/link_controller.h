@@ -1,13 +1,13 @@
 // The default algorithm's window for all subflows on one interface.
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "transport/congestion/contention_detector.h"
 #include "transport/congestion/delay_signature.h"
 #include "transport/congestion/delay_window.h"
 #include "transport/congestion/loss_window.h"
+#include "transport/congestion/queue_sharing.h"
 #include "transport/congestion/route_change_detector.h"
 #include "transport/congestion/share_probe.h"
 
@@ -30,6 +30,7 @@ class LinkController {
   [[nodiscard]] double get_window() const;
   [[nodiscard]] double get_pacing_rate() const;
   [[nodiscard]] double get_bandwidth_estimate() const;
+  [[nodiscard]] InterfaceId get_interface_id() const { return interface_id_; }
   [[nodiscard]] TimePoint get_ack_time() const { return ack_time_; }
   [[nodiscard]] bool is_paused() const { return share_probe_.is_paused(ack_time_); }
 
@@ -51,7 +52,7 @@ class LinkController {
 
   std::vector<LinkController*>& links_;
   std::vector<LinkController*> coupled_links_{this};
-  std::map<const LinkController*, bool> shares_queue_;  // The latest verdict of `signature_`.
+  InterfaceId interface_id_;
   double mss_;
   PathModel model_;
   DelayWindow delay_window_{model_, mss_};
@@ -60,6 +61,7 @@ class LinkController {
   ContentionDetector contention_{model_};
   ShareProbe share_probe_;
   DelaySignature signature_;
+  QueueSharing sharing_;
   TimePoint ack_time_;
   TimePoint next_comparison_time_;
   bool has_measured_share_ = false;

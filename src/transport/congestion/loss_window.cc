@@ -10,10 +10,10 @@ namespace {
 
 constexpr double kInitialSegmentCount = 10;  // RFC 6928.
 constexpr double kSlowStartMaxQueueDelay = 0.1;
-constexpr double kSearchGrowth = 0.05;  // Of the window per round trip, as in Linux's CUBIC.
+constexpr double kSearchGrowth = 0.03;  // Of the window per round trip. Linux's CUBIC has 0.05.
 constexpr double kDecrease = 0.65;
 constexpr double kShallowQueueDecrease = 0.85;
-constexpr double kMinIncrease = 0.65;  // Segments per round trip.
+constexpr double kMinIncrease = 0.55;  // Segments per round trip.
 constexpr double kCubicScale = 0.4;    // C of RFC 9438.
 // CUBIC regains 0.3 W in cbrt(0.75 W) seconds (RFC 9438 section 4.2): this times W^(2/3) per
 // second.

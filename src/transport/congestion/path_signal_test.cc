@@ -141,7 +141,7 @@ TEST_F(PathSignalTest, CoupledLossWindowsDivideTheIncreaseOfOneFlow) {
     }
     return link_count * window.get_window() / kMss - 90;
   };
-  EXPECT_NEAR(measure_total_increase(1), 6.5, 1);
+  EXPECT_NEAR(measure_total_increase(1), 5.5, 1);
   EXPECT_NEAR(measure_total_increase(3), measure_total_increase(1), 0.1);
 }
 
