@@ -35,6 +35,19 @@ TEST_F(EventTest, DeliversEveryCompletionOfAnOutageOnceWithItsFirstId) {
   EXPECT_THAT(webhook_->accepted_events, IsEmpty());
 }
 
+TEST_F(EventTest, WritesNoManifestBeforeTheClusterIdIsKnown) {
+  webhook_->select_fault = [](const auto&) { return make_fault(ErrorCause::kUnavailable); };
+  export_file(make_test_file("log", 100));
+  coordinator_->is_id_known = false;
+  const std::size_t object_count = bucket_.objects.size();
+  webhook_->select_fault = nullptr;
+  run_for(1min);
+  EXPECT_EQ(bucket_.objects.size(), object_count);
+  coordinator_->is_id_known = true;
+  run_for(1min);
+  EXPECT_EQ(bucket_.objects.size(), object_count + 1);
+}
+
 TEST_F(EventTest, WaitsForTheObject) {
   fail_requests("truck/");
   const TestFile file = export_file(make_test_file("log", 100));

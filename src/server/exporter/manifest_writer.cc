@@ -26,7 +26,7 @@ void ManifestWriter::write_entry(catalog::Version version, Callback<> callback) 
 }
 
 TimePoint ManifestWriter::get_next_deadline() const {
-  if (is_writing_ || batches_.empty()) return kNever;
+  if (is_writing_ || batches_.empty() || !context_.coordinator.get_cluster_id()) return kNever;
   return batches_.front().callbacks.size() >= kFullEntryCount ? TimePoint{} : next_write_time_;
 }
 

@@ -27,12 +27,15 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   [[nodiscard]] std::optional<std::size_t> get_replica_rank(const std::string&) const override {
     return rank;
   }
-  [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const override { return id; }
+  [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const override {
+    return is_id_known ? std::optional(id) : std::nullopt;
+  }
   void set_rebuilding(bool value) override { is_rebuilding = value; }
 
   std::map<upload::VersionKey, storage::UploadState> peer_states;
   std::optional<std::size_t> rank = 0;
   catalog::ClusterId id{1};
+  bool is_id_known = true;
   bool is_rebuilding = false;
 
  private:
