@@ -18,6 +18,13 @@ request, also after a failure, because nothing else would make the sender ask ag
 The entry server used to forget an append once two replicas had written it. Under even load the third is always a little behind, so
 it repaired a fifth of all bytes. Appends now stay, within 128 MiB per server, until each replica that answers has been sent them.
 
+## Admission
+
+Credits on the wire ended the collapse, but not the delay: they must cover a truck's round trip, so 20 flooding trucks kept thousands of
+opens in the replicas' queues, and another truck's 100 kB file took 0.83 s instead of 0.14 s. The entry server now starts 96 opens at a
+time, round robin by truck, with one reserved for each truck. The same run then gave 0.26 s against 0.22 s (a busy machine), and the
+backlog's files per CPU-second fell from 2,017 to 1,825, since fewer files share a sync.
+
 ## Which server is degraded
 
 The commit delay does not tell: it includes the replicas' disks, which a truck cannot escape by moving. What an entry server adds
@@ -25,6 +32,9 @@ is the time until its frames are acknowledged. The lower quartile of its links i
 last a second. It fades over several seconds, since a server without trucks looks healthy. The first version compared this figure
 on both sides, and redirected trucks when all servers slowed at once, because each knew of its own rise first. It now compares its
 lasting delay with the other's peak.
+
+The overload simulation showed goodput 20% low long after a fault of 2 s: the trucks stayed on the other two servers. A server with a
+quarter more writers than a truck's preferred one now returns four trucks a second.
 
 A server knows that its peers reach it because frames arrive only on connections that they open to its address in the map. The
 lease depends on that, which also excludes a second process with the same name.

@@ -10,11 +10,13 @@ EntryService::EntryService(Context& context) : context_(context) {
         std::holds_alternative<ingest::FailedReply>(reply.body)) {
       writers_.erase(reply.writer_id);
     }
+    if (!std::holds_alternative<ingest::ReleasedReply>(reply.body))
+      admission_.end_opening(reply.writer_id);
     session_sink_(std::move(reply));
   };
 }
 
-void EntryService::handle_request(ingest::IngestRequest request) {
+void EntryService::apply_request(ingest::IngestRequest request) {
   const ingest::WriterId writer_id = request.writer_id;
   if (auto* open = std::get_if<ingest::OpenRequest>(&request.body)) {
     return open_writer(writer_id, std::move(*open));
@@ -32,6 +34,7 @@ void EntryService::handle_request(ingest::IngestRequest request) {
     writer->second->seal_version(*seal);
   } else {
     writers_.extract(writer).mapped()->close_writer();
+    admission_.end_opening(writer_id);
   }
 }
 
@@ -73,6 +76,7 @@ void EntryService::open_writer(ingest::WriterId writer_id, ingest::OpenRequest r
 }
 
 void EntryService::send_changes() {
+  admission_.admit_waiting_writers();
   for (auto& [destination, operations] : resources_.blocked_operations) {
     while (!operations.empty() && context_.has_send_window(destination.first, destination.second)) {
       const OperationId id = operations.extract(operations.begin()).value();

@@ -1,6 +1,7 @@
 // Turns the requests of upload sessions into operations.
 #pragma once
 
+#include "server/cluster/open_admission.h"
 #include "server/cluster/write_operation.h"
 
 namespace haul::cluster {
@@ -10,12 +11,15 @@ class EntryService {
   explicit EntryService(Context& context);
 
   void set_reply_sink(ingest::IngestReplySink sink) { session_sink_ = std::move(sink); }
-  void handle_request(ingest::IngestRequest request);
+  void handle_request(ingest::IngestRequest request) {
+    admission_.handle_request(std::move(request));
+  }
   // Call it after a batch of requests and replies, so that a small file becomes one message.
   void send_changes();
   [[nodiscard]] std::size_t get_writer_count() const { return writers_.size(); }
 
  private:
+  void apply_request(ingest::IngestRequest request);
   void start_reservation(ingest::WriterId writer_id, const ingest::ReserveRequest& request);
   void report_reservation(ingest::WriterId writer_id, const upload::VersionKey& key,
                           upload::Ordinal ordinal);
@@ -23,6 +27,7 @@ class EntryService {
 
   Context& context_;
   ingest::IngestReplySink session_sink_;
+  OpenAdmission admission_{std::bind_front(&EntryService::apply_request, this)};
   WriteResources resources_;
   absl::flat_hash_map<ingest::WriterId, WriteOperation*> writers_;  // Until each starts draining.
 };

@@ -221,8 +221,8 @@ void list_page(Context& context, ListRequest request, GoalSelector select_goal,
       context, std::move(request), std::move(select_goal), std::move(callback)));
 }
 
-void list_versions(Context& context, std::string truck, std::string name, GoalSelector select_goal,
-                   Callback<std::vector<ListedVersion>> callback) {
+void list_versions(Context& context, std::string truck, std::string name,
+                   const GoalSelector& select_goal, Callback<std::vector<ListedVersion>> callback) {
   collect_pages(
       context, {.truck = std::move(truck), .name = std::move(name), .limit = storage::kMaxPageSize},
       select_goal, {}, std::move(callback));

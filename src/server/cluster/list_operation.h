@@ -26,7 +26,7 @@ void list_page(Context& context, ListRequest request, GoalSelector select_goal,
                Callback<VersionPage> callback);
 
 // Returns every selected version of one name.
-void list_versions(Context& context, std::string truck, std::string name, GoalSelector select_goal,
-                   Callback<std::vector<ListedVersion>> callback);
+void list_versions(Context& context, std::string truck, std::string name,
+                   const GoalSelector& select_goal, Callback<std::vector<ListedVersion>> callback);
 
 }  // namespace haul::cluster

@@ -144,6 +144,24 @@ TEST(NodeTest, RepeatsNoRequestToSlowReplicas) {
   EXPECT_EQ(request_count, 2U);
 }
 
+TEST(NodeTest, FileOfAnotherTruckOvertakesAFlood) {
+  TestCluster cluster;
+  std::vector<ingest::WriterId> flood;
+  for (int index = 0; index < 2000; ++index) {
+    const TestFile file =
+        make_test_file(std::to_string(index), 10, 1, fmt::format("flood-{}", index % 4));
+    cluster.append_range(flood.emplace_back(cluster.open_writer(0, file)), file, 0, 10);
+  }
+  const auto count_completions = [&] {
+    return std::ranges::count_if(
+        flood, [&](ingest::WriterId id) { return cluster.get_log(id).is_completed; });
+  };
+  ASSERT_TRUE(cluster.upload_file(0, make_test_file("file", 10)).is_completed);
+  EXPECT_LT(count_completions(), 200);
+  cluster.run_for(1s);
+  EXPECT_EQ(count_completions(), 2000);
+}
+
 TEST(NodeTest, ReplicaThatLagsBrieflyNeedsNoRepair) {
   TestCluster cluster({.node = {.max_peer_unacknowledged_bytes = 512 * kKibibyte}});
   cluster.set_send_delay(2, 50ms);

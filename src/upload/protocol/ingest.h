@@ -27,7 +27,7 @@ struct ReserveRequest {
   upload::VersionId upload_id{};     // For ReservedReply::stored_size.
 };
 
-// Several writers of one version may overlap.
+// Several writers of one version may overlap. The request may wait for admission.
 struct OpenRequest {
   upload::VersionKey key;   // The name is not empty, and the upload id not all zeros.
   upload::Ordinal ordinal;  // Assigned.
