@@ -94,6 +94,15 @@ TEST_F(ArchiveScheduleTest, TruckSendsTheBytesAgainAfterTheArchiveLostOrAlteredT
   }
 }
 
+TEST_F(ArchiveScheduleTest, NoServerDeniesAFileDuringTheRebuild) {
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+  archive_.get_conditions().refused_key_part = ".haul/index/";
+  cluster_.lose_all_disks();
+  cluster_.run_for(20s);
+  EXPECT_EQ(get_latest(first_), Outcome::kUnknown);
+  archive_.get_conditions() = {};
+}
+
 TEST_F(ArchiveScheduleTest, RebuildKeepsTheOrderAndTheRemovals) {
   const SeededFile& file_z = cluster_.create_file(0, "clip", 1000, 3);
   for (const SeededFile* file : {&file_x_, &file_y_, &file_x_, &file_z}) {

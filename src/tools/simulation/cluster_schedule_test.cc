@@ -100,9 +100,7 @@ TEST_F(ClusterScheduleTest, RemovedFileStaysRemovedWhenAnOldDiskReturns) {
   cluster_.run_for(2s);
   const auto old_disk = cluster_.get_server(first_).get_disk().take_snapshot();
   ASSERT_EQ(remove_file(first_, file_x_), Outcome::kSucceeded);
-  cluster_.crash_server(first_, CrashKind::kKill);
-  cluster_.get_server(first_).get_disk().restore_snapshot(*old_disk);
-  ASSERT_TRUE(cluster_.start_server(first_));
+  restore_disk(first_, *old_disk);
   ASSERT_TRUE(wait_until_healthy());
   EXPECT_EQ(get_latest(first_), Outcome::kNotFound);
 }

@@ -67,9 +67,7 @@ TEST_F(VersionScheduleTest, AgentWritesToReplicasThatDoNotKnowTheLastSend) {
   isolate_server(second_, true);
   ASSERT_TRUE(upload_file(file_x_));
   isolate_server(third_, true);
-  cluster_.crash_server(first_, CrashKind::kKill);
-  cluster_.get_server(first_).get_disk().restore_snapshot(*old_disk);
-  ASSERT_TRUE(cluster_.start_server(first_));
+  restore_disk(first_, *old_disk);
   set_links_between(first_, second_, LinkState::kUp);
   spool_file(Buffer(1000, 'y'));
   ASSERT_TRUE(wait_for_uploads());
@@ -94,6 +92,37 @@ TEST_F(VersionScheduleTest, SealOfAKilledSendArrivesAfterTheNextSend) {
   expect_latest(first_, file_y_);
 }
 
+TEST_F(VersionScheduleTest, OrderDoesNotDependOnTheClockOfTheEntryServer) {
+  set_others_reachable(false);
+  for (const auto& [clock_offset, file] : {std::pair(1h, &file_x_), std::pair(0h, &file_y_)}) {
+    cluster_.get_server(first_).set_wall_clock_offset(clock_offset);
+    restart_server(first_, CrashKind::kKill);
+    ASSERT_TRUE(upload_file(*file));
+  }
+  expect_latest(second_, file_y_);
+}
+
+TEST_F(VersionScheduleTest, SendFollowsTheFileOfAnAgent) {
+  spool_file(Buffer(1000, 'y'));
+  ASSERT_TRUE(wait_for_uploads() && upload_file(file_x_));
+  expect_latest(second_, file_x_);
+}
+
+// models/instances.m: the rotated log takes a new id, and thus a new ordinal, after its successor.
+TEST_F(VersionScheduleTest, RotatedLogIsRewrittenWhileItsSuccessorUploads) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  const InodePtr rotated = spool.create_file("engine.log", Buffer(5000, 'a'));
+  ++rotated->writer_count;
+  cluster_.run_for(3s);
+  spool.move_file("engine.log", "engine.log.1");
+  spool.create_file("engine.log", Buffer(2000, 'b'));
+  cluster_.run_for(2s);
+  spool.write_file(*rotated, Buffer(6000, 'c'));
+  spool.close_writer(rotated);
+  ASSERT_TRUE(wait_for_uploads());
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(3));
+}
+
 // C3c
 TEST_F(VersionScheduleTest, AgentSavesAfterASendWithOneReplicaDownAndOneRestarted) {
   cluster_.run_for(5s);
@@ -113,6 +142,25 @@ TEST_F(VersionScheduleTest, AttemptThatTheRemovalDidNotReadStaysRemoved) {
   ASSERT_EQ(remove_file(second_, small_file_), Outcome::kSucceeded);
   end_delay();
   EXPECT_EQ(get_latest(first_), Outcome::kNotFound);
+}
+
+TEST_F(VersionScheduleTest, LateTombstoneSparesTheNextAttempt) {
+  ASSERT_TRUE(upload_file(small_file_) && cluster_.run_for(5s));
+  for (const std::size_t index : {second_, third_}) {
+    cluster_.get_server(index).get_disk().get_conditions().is_blocked = true;
+  }
+  ASSERT_EQ(remove_file(first_, small_file_), Outcome::kUnknown);
+  cluster_.crash_server(first_, CrashKind::kKill);
+  const auto disk_with_tombstone = cluster_.get_server(first_).get_disk().take_snapshot();
+  for (const std::size_t index : {second_, third_}) {
+    cluster_.get_server(index).get_disk().get_conditions() = {};
+    restart_server(index, CrashKind::kKill);
+  }
+  restart_server(first_, CrashKind::kWipe);
+  ASSERT_TRUE(upload_file(small_file_));
+  restore_disk(first_, *disk_with_tombstone);
+  ASSERT_TRUE(wait_until_healthy() && cluster_.run_for(5s));
+  expect_latest(first_, small_file_);
 }
 
 // C7. The agent's checker reports an id with two contents.

@@ -36,6 +36,11 @@ class ClusterFixture : public testing::Test {
     cluster_.crash_server(index, kind);
     ASSERT_TRUE(cluster_.start_server(index));
   }
+  void restore_disk(std::size_t index, const storage::DiskImage& image) {
+    cluster_.crash_server(index, CrashKind::kKill);
+    cluster_.get_server(index).get_disk().restore_snapshot(image);
+    ASSERT_TRUE(cluster_.start_server(index));
+  }
   void set_links_between(std::size_t left, std::size_t right, LinkState state) {
     cluster_.get_peer_network().set_link_state(left, right, state);
     cluster_.get_peer_network().set_link_state(right, left, state);
