@@ -123,6 +123,19 @@ TEST_P(ArchiveTest, FetchesNoEvictedPrefixForTheSakeOfLaterBytesThatNobodyHas) {
   EXPECT_EQ(status.counters.repaired_byte_count + status.pending_repair_count, 0U);
 }
 
+TEST_P(ArchiveTest, RepairsACompleteVersionThatOnlyTheObjectOfAPrefixHolds) {
+  evict_prefix();
+  const TestFile sealed = make_test_file("file", 200'000);
+  storage::UploadState state = cluster_.find_record(0, file_).state;
+  state.seal = sealed.seal;
+  state.completions = {{state.latest_attempt}};
+  cluster_.get_node(0).commit_state(file_.key, state, [](const auto&) {});
+  cluster_.run_for(20s);
+  for (std::size_t index = 0; index < GetParam(); ++index) {
+    EXPECT_TRUE(cluster_.find_record(index, file_).copy.is_verified()) << index;
+  }
+}
+
 TEST_P(ArchiveTest, LostPrefixIsDamagedUntilTheTruckSendsItAgain) {
   evict_prefix();
   archive_->objects.clear();

@@ -124,7 +124,9 @@ bool LocalCopies::needs_repair(const UploadRecord& record) const {
   const std::uint64_t known_size = record.state.get_known_size();
   if (record.copy.get_intact_size() >= known_size) return false;
   const storage::ExportRecord* object = find_archived_copy(record.state);
-  return object == nullptr || object->size < known_size;
+  // A complete version is exported from a copy, even if the object of a prefix has all its bytes.
+  return object == nullptr || (object->is_partial && record.state.is_complete()) ||
+         object->size < known_size;
 }
 
 }  // namespace haul::cluster

@@ -45,7 +45,9 @@ void RepairAttempt::continue_step() {
 // An evicted prefix is fetched only if it can be extended. Otherwise it would be evicted again.
 void RepairAttempt::probe_sources() {
   const storage::ExportRecord* object = copies_.find_archived_copy(record_.state);
-  if (object == nullptr || requested_size_ > 0 || !record_.copy.is_absent()) return open_writer();
+  if (object == nullptr || requested_size_ > 0 || !record_.copy.is_absent() ||
+      object->size >= get_target_size())
+    return open_writer();
   read_from_replicas(context_, {key_, object->size}, ReadPurpose::kRepair, record_.state,
                      [this](const Expected<SharedBytes>& data) {
                        if (data) return open_writer();
