@@ -151,7 +151,8 @@ void FollowedTransfer::update_head() {
   // An empty log shows no truncation, so its first bytes may belong to a later instance.
   const bool was_empty = get_record().head.empty() &&
                          get_record().hashed_state.value_or(Sha256State{}).byte_count == 0;
-  if (was_empty && get_record().ordinal.is_assigned()) restart_version();
+  if (was_empty && (get_record().upload_id || get_record().ordinal.is_assigned()))
+    restart_version();
   context_.store.edit_record(get_record().number).head = head;
 }
 
