@@ -65,8 +65,9 @@ class Server:
 
     def fetch_status(self) -> Entry:
         """Empty if the server does not answer."""
-        result = self.testbed.run_haul("status", "--json", "--admin", self.admin,
-                                       "--credentials", self.testbed.get_credentials("operator"))
+        result = subprocess.run([self.binary, "status", "--json", "--admin", self.admin,
+                                 "--credentials", self.testbed.get_credentials("operator")],
+                                capture_output=True, timeout=120)
         return dict(json.loads(result.stdout or "{}"))
 
     def is_ready(self) -> bool:

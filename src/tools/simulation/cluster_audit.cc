@@ -118,15 +118,22 @@ class Auditor {
 
   // Repair and queries wait for a damaged disk that may have the only copy of some bytes: those
   // that were never committed, or whose object the archive has lost.
-  bool has_irreparable_copy(const storage::SimulatedDisk& disk) {
-    SyncedState state(disk);
-    return std::ranges::any_of(checker_.get_reported_versions(), [&](const auto& entry) {
-      const storage::Copy copy =
-          state.find_record(entry.first).value_or(storage::UploadRecord{}).copy;
-      return copy.is_damaged() &&
-             (copy.get_stored_size() > entry.second.offset ||
-              checker_.may_be_removed(entry.first) || checker_.may_be_lost(entry.first));
+  [[nodiscard]] bool is_irreparable(const storage::UploadRecord& record) const {
+    const auto reported = checker_.get_reported_versions().find(record.key);
+    return reported == checker_.get_reported_versions().end() ||
+           record.copy.get_stored_size() > reported->second.offset ||
+           checker_.may_be_removed(record.key) || checker_.may_be_lost(record.key);
+  }
+
+  bool has_irreparable_copy(SimulatedServer& server) {
+    auto page = std::make_shared<storage::ScanPage>();
+    server.post_action([&server, page](cluster::Node&) {
+      server.get_store()->scan_records({.set = storage::RecordSet::kDamaged}, [page](auto result) {
+        if (result) *page = std::move(*result);
+      });
     });
+    cluster_.run_for(100ms);
+    return std::ranges::any_of(page->records, std::bind_front(&Auditor::is_irreparable, this));
   }
 
   // What an operator does when the damaged server reports an unusable index, or damage that stays.
@@ -135,7 +142,7 @@ class Auditor {
     if (!index || cluster_.is_single_server()) return;
     SimulatedServer& server = cluster_.get_server(*index);
     if (!server.is_running() || (server.get_store()->get_statistics().disk_failure.empty() &&
-                                 !has_irreparable_copy(server.get_disk()))) {
+                                 !has_irreparable_copy(server))) {
       return;
     }
     cluster_.crash_server(*index, CrashKind::kWipe);

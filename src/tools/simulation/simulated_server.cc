@@ -150,12 +150,8 @@ cluster::Node* SimulatedServer::get_node() const {
   return process_ ? process_->node.get() : nullptr;
 }
 
-const storage::Store* SimulatedServer::get_store() const {
+storage::Store* SimulatedServer::get_store() const {
   return process_ ? process_->store.get() : nullptr;
-}
-
-const exporter::Exporter* SimulatedServer::get_exporter() const {
-  return process_ ? process_->exporter.get() : nullptr;
 }
 
 void SimulatedServer::process(TimePoint now) {

@@ -100,8 +100,7 @@ class SimulatedServer final : private Task {
   [[nodiscard]] const mptcp::Endpoint* get_endpoint() const;
   [[nodiscard]] const upload::Server* get_upload_server() const;
   [[nodiscard]] cluster::Node* get_node() const;
-  [[nodiscard]] const storage::Store* get_store() const;
-  [[nodiscard]] const exporter::Exporter* get_exporter() const;
+  [[nodiscard]] storage::Store* get_store() const;
 
  private:
   struct Process;
