@@ -45,6 +45,7 @@ namespace haul::mptcp {
   X(kResetMissingDataAck, "reset_missing_data_ack")                                 \
   X(kResetInfiniteMapping, "reset_infinite_mapping")                                \
   X(kResetMpFailReceived, "reset_mp_fail_received")                                 \
+  X(kResetForgedDataAck, "reset_forged_data_ack")                                   \
   X(kResetReplaced, "reset_replaced")                                               \
   X(kResetSilent, "reset_silent")                                                   \
   X(kResetAddressRemoved, "reset_address_removed")                                  \

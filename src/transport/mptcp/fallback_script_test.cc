@@ -44,6 +44,15 @@ TEST_F(FallbackScriptTest, ListenerFollowsAnOpenerThatFallsBackAfterItsFirstFlig
   EXPECT_EQ(read_text(), "mapped plain");
 }
 
+TEST_F(FallbackScriptTest, ADataFinInTheFirstFlightConfirmsTheConnection) {
+  establish_listener();
+  Input data = make_data(0, 1, "all", true);
+  data.echoes_syn = true;
+  stream_->close_write();
+  inject_segment(0, data);
+  EXPECT_TRUE(take_last_output(0).options.dss.value().mapping.value().has_data_fin);
+}
+
 TEST_F(FallbackScriptTest, OneAckWithoutOptionsCausesNoFallback) {
   establish_opener();
   write_text("request");

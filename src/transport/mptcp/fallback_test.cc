@@ -285,6 +285,18 @@ TEST(ResetTest, IgnoresADataAckForUnsentData) {
   EXPECT_GT(transfer.get_client_count(Counter::kInvalidDataAcks), 0U);
 }
 
+TEST(ResetTest, AForgedDataAckFailsTheStreamSoonAndLoweredOnesDoNot) {
+  Transfer forged(
+      R"([{"name": "a", "middleboxes": [{"type": "forge_data_ack", "probability": 0.2, "until_s": 0.1}]}])",
+      500'000);
+  EXPECT_FALSE(forged.run_to_completion(1s));
+  EXPECT_EQ(forged.get_client_count(Counter::kResetForgedDataAck), 1U);
+  Transfer lowered(R"([{"name": "a", "middleboxes": [
+      {"type": "rewrite_data_ack", "probability": 0.3, "offset_bytes": -3000}]}])",
+                   5'000'000);
+  EXPECT_TRUE(lowered.run_to_completion());
+}
+
 TEST(ResetTest, IgnoresAnAddressWithABadHmac) {
   Transfer transfer(kTwoPaths, 500'000);
   transfer.interfaces[1].address = emulator::get_client_address(1, emulator::IpVersion::kV6);

@@ -17,7 +17,7 @@ PathManager::PathManager(TimePoint now, Context& context, Connection& connection
     : context_(context),
       connection_(connection),
       policy_(std::move(options.interface_policy)),
-      paths_(context, connection, options.server),
+      paths_(now, context, connection, options.server),
       race_(now, context, connection, paths_, options.offers_multipath),
       joiner_(context, connection, paths_),
       last_turn_time_(now) {
@@ -29,7 +29,8 @@ PathManager::PathManager(TimePoint now, Context& context, Connection& connection
 TimePoint PathManager::manage_paths(TimePoint now) {
   last_turn_time_ = now;
   if (!std::exchange(are_paths_current_, true)) update_paths();
-  const TimePoint deadline = race_.run_handshakes(now);
+  TimePoint deadline = paths_.enable_nat64(now);
+  deadline = std::min(deadline, race_.run_handshakes(now));
   const bool can_join = connection_.get_state() == StreamState::kEstablished &&
                         !connection_.get_fallback().has_fallen_back();
   return can_join ? std::min(deadline, joiner_.run_handshakes(now)) : deadline;

@@ -10,8 +10,22 @@ namespace {
 
 constexpr std::size_t kMaxAnnouncedAddressCount = 8;
 constexpr int kMaxFailureCount = 10;
+// A NAT64 address is a guess, so native ones and ADD_ADDR go first, as in RFC 8305 section 5.
+constexpr Duration kNat64Delay = 250ms;
 
 }  // namespace
+
+PathSet::PathSet(TimePoint now, Context& context, Connection& connection,
+                 const SocketAddress& server)
+    : context_(context), connection_(connection), server_(server), nat64_time_(now + kNat64Delay) {}
+
+TimePoint PathSet::enable_nat64(TimePoint now) {
+  if (nat64_time_ == kNever || context_.nat64_prefixes.empty()) return kNever;
+  if (now < nat64_time_ && std::ranges::any_of(paths_, &Path::is_usable)) return nat64_time_;
+  nat64_time_ = kNever;
+  update_destinations();
+  return kNever;
+}
 
 Path* PathSet::find_path(InterfaceId interface_id) {
   const auto path =
@@ -60,6 +74,7 @@ void PathSet::update_destinations() {
     const auto announced =
         std::ranges::find_if(announced_addresses_, has_family, &AnnouncedAddress::address);
     if (announced != announced_addresses_.end()) path.destinations.push_back(announced->address);
+    if (nat64_time_ != kNever) continue;
     const auto prefixes = context_.nat64_prefixes.find(path.interface.id);
     if (prefixes == context_.nat64_prefixes.end() || path.interface.address.is_v4()) continue;
     for (const IpPrefix& prefix : prefixes->second) {

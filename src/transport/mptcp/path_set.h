@@ -31,8 +31,7 @@ struct Path {
 
 class PathSet {
  public:
-  PathSet(Context& context, Connection& connection, const SocketAddress& server)
-      : context_(context), connection_(connection), server_(server) {}
+  PathSet(TimePoint now, Context& context, Connection& connection, const SocketAddress& server);
 
   std::vector<Path>& get_paths() { return paths_; }
   [[nodiscard]] const std::vector<Path>& get_paths() const { return paths_; }
@@ -42,6 +41,8 @@ class PathSet {
   void add_remote_address(const wire::AddAddress& option);
   void remove_remote_address(std::uint8_t address_id);
   void update_destinations();
+  // Adds the NAT64 addresses once that is due. Returns the time at which it will be.
+  TimePoint enable_nat64(TimePoint now);
 
   void record_failure(TimePoint now, Path& path, CloseCause cause);
   // The earliest time of the path's next handshake.
@@ -60,6 +61,7 @@ class PathSet {
   Connection& connection_;
   std::vector<Path> paths_;
   SocketAddress server_;
+  TimePoint nat64_time_;  // kNever once it is enabled.
   bool is_server_address_removed_ = false;
   std::vector<AnnouncedAddress> announced_addresses_;
   Duration probe_interval_ = 1s;

@@ -5,6 +5,7 @@
 #include "transport/mptcp/data_receiver.h"
 #include "transport/mptcp/data_sender.h"
 #include "transport/mptcp/fallback.h"
+#include "transport/mptcp/forgery_detector.h"
 
 namespace haul::mptcp {
 
@@ -32,6 +33,7 @@ struct ProtocolState {
   StreamConfig config;
   DataReceiver receiver;
   DataSender sender;
+  ForgeryDetector forgery_detector;
   AddressSignals address_signals;
 };
 

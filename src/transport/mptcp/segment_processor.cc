@@ -57,6 +57,7 @@ bool SegmentProcessor::process_segment() {
   }
   if (has_dss && options_.dss->data_ack && !state_.fallback.has_fallen_back()) {
     handle_data_ack(*options_.dss->data_ack);
+    if (is_closed()) return true;
   }
   handle_payload();
   if (!is_closed()) {
@@ -74,7 +75,10 @@ bool SegmentProcessor::is_fast_close() const {
 
 // The opener has sent this data before any reply but the SYN/ACK, and it leaves no gap.
 bool SegmentProcessor::is_in_first_flight() const {
-  if (!state_.fallback.can_start() || state_.is_opener || !options_.dss->mapping) return false;
+  if (!state_.fallback.can_start() || state_.is_opener || segment_.payload.empty() ||
+      !options_.dss->mapping || options_.dss->mapping->has_data_fin) {
+    return false;
+  }
   const auto echo_time = tcp::get_echo_time(now_, subflow_.flow.get_parameters().offer, segment_);
   const std::uint64_t next_offset = subflow_.flow.get_receiver().get_next_offset();
   return echo_time && *echo_time + 1ms <= subflow_.open_time &&
@@ -147,6 +151,15 @@ void SegmentProcessor::handle_data_ack(const wire::WireDataSequence& data_ack) {
   if (!sender.handle_data_ack(data_ack, arrival_.window, state_.subflows)) {
     ++state_.context.counters[Counter::kInvalidDataAcks];
     return;
+  }
+  const DataOffset offset = state_.local_key.decode_offset(data_ack, prior_offset);
+  if (offset >= prior_offset) {
+    state_.forgery_detector.handle_current_ack(now_);
+  } else if (state_.forgery_detector.handle_lower_ack(
+                 now_, offset,
+                 tcp::get_echo_time(now_, subflow_.flow.get_parameters().offer, segment_))) {
+    ++state_.context.counters[Counter::kResetForgedDataAck];
+    return connection_.fail(StreamFailure::kProtocolError);
   }
   if (state_.fallback.confirm()) connection_.raise_event();
   if (sender.get_acked_offset() > prior_offset) connection_.request_turn();

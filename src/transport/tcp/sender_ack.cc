@@ -70,7 +70,7 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
     rtt_.add_sample(*result.sample.rtt);
   }
   // The echoed segment has arrived, even if it was a keepalive or a duplicate.
-  if (ack.is_pure && ack.echo_time) record_arrival(now, *ack.echo_time, 0);
+  if (ack.is_pure && !ack.has_signal && ack.echo_time) record_arrival(now, *ack.echo_time, 0);
   if (result.has_advanced && first_retransmission_time_ != kNever) {
     // RFC 3522: an ACK that echoes an earlier time answers the original, not the retransmission.
     if (ack.echo_time && *ack.echo_time + kTimestampResolution <= first_retransmission_time_) {
