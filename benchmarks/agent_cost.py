@@ -21,6 +21,7 @@ from harness import Testbed, find_missing_namespace_support, open_route, wait_un
 from harness.agents import Agent  # noqa: E402
 from harness.processes import Process  # noqa: E402
 from harness.testbed import DEFAULT_TRUCK  # noqa: E402
+from harness.processes import read_cpu_seconds  # noqa: E402
 
 Figures = dict[str, float]
 
@@ -31,11 +32,6 @@ MEMORY_SAMPLE_INTERVAL_S = 0.002
 SECONDS_PER_DAY = 86_400
 # The agent checks in at most this often.
 CHECK_IN_INTERVAL_S = 0.9 * 3600
-
-
-def read_cpu_seconds(agent: Agent) -> float:
-    fields = Path(f"/proc/{agent.process.pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def sample_peak_memory(process: Process) -> None:
@@ -77,7 +73,7 @@ def measure_cpu(testbed: Testbed, paths: Sequence[object]) -> Figures:
     start_time = time.monotonic()
     agent.start()
     agent.wait_until_empty()
-    elapsed_s, cpu_s = time.monotonic() - start_time, read_cpu_seconds(agent)
+    elapsed_s, cpu_s = time.monotonic() - start_time, read_cpu_seconds(agent.process.pid)
     read_bytes = int(Path(f"/proc/{agent.process.pid}/io").read_text().split()[1])
     verify_hashes(agent)
     return {"mbit_per_s": file_count * file_size * 8e-6 / elapsed_s,

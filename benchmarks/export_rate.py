@@ -21,6 +21,7 @@ from harness.ingest_tier import IngestTier  # noqa: E402
 from harness.processes import Event  # noqa: E402
 from harness.s3_stub import WEBHOOK_PATH, Request, Response, S3Stub, make_error  # noqa: E402
 from harness.testbed import Testbed  # noqa: E402
+from harness.processes import read_cpu_seconds  # noqa: E402
 
 TRUCK_COUNT = 10
 REFUSED_TRUCK = "refused"
@@ -65,11 +66,6 @@ def save_files(tier: IngestTier, truck: str, indices: range, file_size: int) -> 
     return digests
 
 
-def read_cpu_seconds(tier: IngestTier) -> float:
-    return sum(int(path.read_text().split()[0]) for server in tier.servers
-               for path in Path(f"/proc/{server.process.pid}").glob("task/*/schedstat")) / 1e9
-
-
 def measure_export(testbed: Testbed, options: argparse.Namespace) -> Event:
     tier = IngestTier(testbed, "", options.servers)
     count, size = options.file_count, options.file_size
@@ -90,7 +86,8 @@ def measure_export(testbed: Testbed, options: argparse.Namespace) -> Event:
     while tier.sum_metric("stored_bytes") > kept_bytes:
         assert time.monotonic() < start_time + TIMEOUT_S, "the export did not finish"
         time.sleep(0.05)
-    seconds, cpu_seconds = time.monotonic() - start_time, read_cpu_seconds(tier)
+    seconds = time.monotonic() - start_time
+    cpu_seconds = sum(read_cpu_seconds(server.process.pid) for server in tier.servers)
     result: Event = {
         "files_per_s": round(count / seconds, 1),
         "gbit_per_s": round(count * size * 8e-9 / seconds, 2),

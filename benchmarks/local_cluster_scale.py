@@ -15,6 +15,7 @@ from pathlib import Path
 from harness import Testbed
 from harness.etcd import Etcd
 from harness.local_cluster import LocalCluster
+from harness.processes import read_cpu_seconds  # noqa: E402
 
 FILES_PER_SERVER = 100
 LOAD_DURATION_S = 10
@@ -26,11 +27,6 @@ def record_duration(results: dict[str, float], name: str) -> Iterator[None]:
     start_time = time.monotonic()
     yield
     results[name] = time.monotonic() - start_time
-
-
-def read_cpu_seconds(process_id: int) -> float:
-    return sum(int(path.read_text().split()[0])
-               for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")) / 1e9
 
 
 def measure_idle_cluster(cluster: LocalCluster, etcd: Etcd) -> dict[str, float]:

@@ -1,10 +1,13 @@
 // `haul send`: uploads files and exits when they are saved.
+#include <poll.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <thread>
 
+#include "base/file_descriptor.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/network_options.h"
@@ -18,6 +21,7 @@ constexpr Duration kRedrawInterval = 200ms;
 
 struct SendOptions {
   std::vector<std::string> paths;
+  std::string name;
   std::vector<std::string> servers;
   std::string credentials_directory;
   NetworkOptions network;
@@ -35,7 +39,7 @@ std::string format_json_event(const upload::UploadEvent& event) {
                                 {"name", event.description.name},
                                 {"committed_offset", event.committed_offset}};
   if (event.id != 0) {
-    object["size"] = event.description.expected_size;
+    object["size"] = event.get_size();
     object["generation"] = event.generation;
   }
   if (event.server != SocketAddress{}) object["server"] = event.server.to_string();
@@ -73,15 +77,36 @@ std::string describe_failure(const upload::UploadEvent& event) {
   if (event.id == 0) return escape_unprintable(event.error.message);
   return escape_unprintable(fmt::format("cannot save {}: {} (committed_offset={} of {})",
                                         event.description.name, event.error.message,
-                                        event.committed_offset, event.description.expected_size));
+                                        event.committed_offset, event.get_size()));
+}
+
+void copy_standard_input(const std::shared_ptr<send::PipeSource>& source) {
+  Buffer buffer(256 * kKibibyte);
+  while (true) {
+    pollfd input{.fd = STDIN_FILENO, .events = POLLIN};  // It may be non-blocking.
+    ::poll(&input, 1, -1);
+    const ssize_t size = ::read(STDIN_FILENO, buffer.data(), buffer.size());
+    if (size == 0) return source->finish();
+    if (size < 0 && errno != EINTR && errno != EAGAIN) {
+      return source->close(
+          make_system_error(ErrorCause::kFailed, "cannot read standard input").value());
+    }
+    if (size > 0 && !source->write(Bytes(buffer).first(size))) return;
+  }
 }
 
 Expected<> send_files(const SendOptions& options) {
+  const bool reads_standard_input = std::ranges::count(options.paths, "-") > 0;
+  if (options.name.empty() ? reads_standard_input : options.paths.size() > 1) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "\"-\" needs --name, and --name needs exactly one FILE");
+  }
   const bool shows_progress = !options.is_json && ::isatty(STDERR_FILENO) == 1;
   std::vector<upload::FileSourceOptions> files;
   std::vector<std::uint64_t> sizes;
   for (const std::string& path : options.paths) {
-    files.push_back({path, std::filesystem::path(path).filename()});
+    files.push_back({path, options.name.empty() ? std::filesystem::path(path).filename().string()
+                                                : options.name});
     std::error_code error;  // The hashing pass reports it.
     const std::uint64_t size = shows_progress ? std::filesystem::file_size(path, error) : 0;
     sizes.push_back(error ? 0 : size);
@@ -107,22 +132,30 @@ Expected<> send_files(const SendOptions& options) {
 
   std::optional<Error> first_error;
   std::size_t failure_count = 0;
-  (*uploader)->upload_files(files, [&](std::size_t index, const upload::UploadEvent& event) {
+  const auto handle_event = [&](std::size_t index, const upload::UploadEvent& event) {
     if (options.is_json) print_text(stdout, format_json_event(event));
     if (event.kind == upload::EventKind::kCompleted && !options.is_json) {
-      display.record_completion(event.description.expected_size);
+      display.record_completion(event.get_size());
       region.erase_lines();
-      print_text(stdout, fmt::format("saved {} ({}, sha256 {})\n",
-                                     escape_unprintable(event.description.name),
-                                     format_byte_count(event.description.expected_size),
-                                     to_hex(event.seal->sha256)));
+      print_text(
+          stdout,
+          fmt::format("saved {} ({}, sha256 {})\n", escape_unprintable(event.description.name),
+                      format_byte_count(event.get_size()), to_hex(event.seal->sha256)));
     }
     if (event.kind != upload::EventKind::kFailed) return;
     display.record_failure(sizes[index]);
     if (failure_count++ == 0) first_error = {event.error.cause, describe_failure(event)};
     region.erase_lines();
     if (files.size() > 1) print_text(stderr, describe_failure(event) + '\n');
-  });
+  };
+  if (reads_standard_input) {
+    const auto source = std::make_shared<send::PipeSource>((*uploader)->get_loop(), options.name);
+    // Detached, because the upload may fail while the thread waits for input.
+    std::thread(copy_standard_input, source).detach();
+    (*uploader)->upload_pipe(source, handle_event);
+  } else {
+    (*uploader)->upload_files(files, handle_event);
+  }
   region.erase_lines();
   if (!first_error) return {};
   if (files.size() == 1) return make_unexpected(*first_error);
@@ -135,7 +168,11 @@ void add_send_command(Command& root) {
   Command command =
       root.add_subcommand("send", "Upload files; running it again resumes them",
                           "haul send clip.mp4 --server 192.0.2.1:7400 --credentials truck-17");
-  command.add_option("FILE", &options->paths, "Files, each stored under its base name").require();
+  command
+      .add_option("FILE", &options->paths,
+                  "Files, each stored under its base name; - is standard input")
+      .require();
+  command.add_option("--name", &options->name, "Store the one FILE under this name");
   command.add_option("--server", &options->servers, "Ingest servers, tried in order")
       .set_value_name("HOST:PORT")
       .require();

@@ -29,6 +29,11 @@ def wait_until(get_value: Callable[[], Value | None], description: str,
     return value
 
 
+def read_cpu_seconds(process_id: int) -> float:
+    return sum(int(path.read_text().split()[0])
+               for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")) / 1e9
+
+
 class Process:
     """Writes to `log_prefix`.stdout and `log_prefix`.stderr. `options` go to subprocess.Popen."""
 

@@ -135,6 +135,9 @@ void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics) {
   }
   metrics.add("pending_handshakes", "Connections in their TLS handshake.", upload.handshake_count);
   metrics.add("unsynced_bytes", "Received bytes that await a disk.", upload.unreleased_bytes);
+  metrics.add("received_payload_bytes_total",
+              "File content as it crossed the links: compressed, and with copies.",
+              upload.payload_bytes);
   metrics.add("refused_sessions_total", "Connections refused by a limit, a role or a revocation.",
               upload.refused_session_count);
   metrics.add("protocol_errors_total", "Connections closed for a malformed message.",

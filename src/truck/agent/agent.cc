@@ -55,6 +55,12 @@ class SpoolAgent final : public Agent {
     context_.now = now;
     pipeline_.reset();
     config_ = std::move(config);
+    config_.client.is_metered = [this](InterfaceId id) {
+      const auto& interfaces = environment_.driver.get_endpoint().get_interfaces();
+      const auto interface = std::ranges::find(interfaces, id, &NetworkInterface::id);
+      return interface != interfaces.end() &&
+             budget_.get_settings(budget_.get_link(interface->name)).is_metered;
+    };
     remover_.set_file_system(config_.file_system, config_.spool.detects_writers);
     // An operator who replaces every server may have moved the truck to another cluster.
     const std::vector<std::string>& names = config_.server_names;

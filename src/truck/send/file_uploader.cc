@@ -73,7 +73,8 @@ Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions
       *uploader->driver_,
       upload::ClientConfig{.servers = host_options.servers,
                            .tls_context = std::make_shared<tls::Context>(*credentials),
-                           .congestion_group = *group},
+                           .congestion_group = *group,
+                           .read_clock = runtime::read_clock},
       [self = uploader.get()](TimePoint, const upload::UploadEvent& event) {
         self->handle_event(event);
       });
@@ -89,6 +90,25 @@ void FileUploader::upload_files(const std::vector<upload::FileSourceOptions>& fi
   is_cancelled_ = false;
   batch_ = std::make_shared<Batch>(Batch{files, std::move(handler)});
   start_hashing();
+  run_batch();
+}
+
+void FileUploader::upload_pipe(const std::shared_ptr<PipeSource>& source,
+                               const EventHandler& handler) {
+  const std::vector<upload::FileSourceOptions> files;
+  batch_ = std::make_shared<Batch>(
+      Batch{files, [&](std::size_t index, const upload::UploadEvent& event) {
+              source->record_commit(event.committed_offset);
+              if (event.kind == upload::EventKind::kFailed) source->close(event.error);
+              handler(index, event);
+            }});
+  const upload::UploadId id = client_->enqueue_upload(source);
+  batch_->last_events[id] = {0, {.id = id, .description = source->get_description()}};
+  run_batch();
+  source->close({ErrorCause::kInvalidArgument, "the upload is complete"});
+}
+
+void FileUploader::run_batch() {
   loop_.run_until([this] {
     return is_cancelled_ || batch_->abort_error ||
            (batch_->next_enqueue_index == batch_->files.size() && batch_->last_events.empty());

@@ -14,6 +14,7 @@
 #include "os/runtime/worker_pool.h"
 #include "transport/io/client_host.h"
 #include "transport/io/name_resolver.h"
+#include "truck/send/pipe_source.h"
 #include "truck/source/file_source.h"
 #include "upload/client/client.h"
 
@@ -42,6 +43,8 @@ class FileUploader {
   // Runs the loop until each file has had its kCompleted or kFailed event. Files are hashed a
   // bounded distance ahead of the upload. When the deadline passes, all that remain fail.
   void upload_files(const std::vector<upload::FileSourceOptions>& files, EventHandler handler);
+  // The same for one pipe, which it closes afterwards.
+  void upload_pipe(const std::shared_ptr<PipeSource>& source, const EventHandler& handler);
   // Fails the unfinished files of the running upload_files() with ErrorCause::kCancelled.
   void cancel_uploads();
 
@@ -64,6 +67,7 @@ class FileUploader {
 
   FileUploader() = default;
   Expected<> start_resolver(const std::vector<std::string>& servers);
+  void run_batch();
   void start_hashing();
   void enqueue_hashed_files();
   void handle_event(const upload::UploadEvent& event);

@@ -59,7 +59,16 @@ std::vector<std::string> ProgressDisplay::format_lines(
                                 format_byte_count(static_cast<double>(path.delivered_bytes)),
                                 escape_unprintable(describe_link(path))));
   }
-  lines.front() = format_total(status, total_rate);
+  const upload::ClientCounters& counters = status.counters;
+  const bool is_compressed = counters.encoded_bytes < counters.payload_bytes;
+  const double expansion =
+      is_compressed ? static_cast<double>(counters.payload_bytes) / counters.encoded_bytes : 1;
+  lines.front() = format_total(status, total_rate * expansion);
+  if (is_compressed) {
+    lines.push_back(fmt::format("  {} of files compressed to {} on the links",
+                                format_byte_count(counters.payload_bytes),
+                                format_byte_count(counters.encoded_bytes)));
+  }
   if (!status.last_error.empty()) {
     lines.push_back("  retrying: " + escape_unprintable(status.last_error));
   }

@@ -39,7 +39,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
         handler_(std::move(handler)),
         queue_(config.progress_timeout, [this] { request_processing(); }),
         pool_(driver.get_endpoint(), driver.get_random(), *this,
-              make_pool_config(config, driver.get_random())) {
+              make_pool_config(config, driver.get_random())),
+        sender_(config, queue_, pool_) {
     pool_.set_servers(config.servers);
     pool_.set_learned_servers(config.learned_servers);
     request_processing();
@@ -73,7 +74,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   [[nodiscard]] ClientStatus get_status() const {
     ClientStatus status{pool_.get_status(last_process_time_, sender_.get_scheduler())};
     queue_.summarize(status);
-    status.counters = {pool_.get_counters(), sender_.get_payload_bytes()};
+    status.counters = {pool_.get_counters(), sender_.get_payload_bytes(),
+                       sender_.get_encoded_bytes()};
     return status;
   }
 
@@ -192,7 +194,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   EventHandler handler_;
   UploadQueue queue_;
   ConnectionPool pool_;
-  Sender sender_{queue_, pool_};
+  Sender sender_;
   std::unique_ptr<EpochReservation> epoch_reservation_;
   EpochHandler epoch_handler_;
   ClientDriver::Timer timer_;

@@ -46,6 +46,10 @@ struct UploadEvent {
   std::uint64_t open_count = 0;  // Handles opened so far.
   std::uint64_t generation = 0;  // See Opened; 0 until the upload has been opened.
 
+  // Final once there is a Seal.
+  [[nodiscard]] std::uint64_t get_size() const {
+    return seal ? seal->size : std::max(description.expected_size, committed_offset);
+  }
   // The upload failed without a server's refusal, so the next one would probably fail too.
   [[nodiscard]] bool has_timed_out() const {
     return kind == EventKind::kFailed && error.cause == ErrorCause::kTimeout &&
@@ -73,10 +77,15 @@ struct ClientConfig {
   // Connections close after this long with an empty queue. With nullopt the client connects at once
   // and stays connected.
   std::optional<Duration> idle_timeout = 30s;
+  // Times compression, which then yields to the other work unless a metered link is in use. Without
+  // it, compression counts as free; without `is_metered`, no link is metered.
+  std::function<TimePoint()> read_clock;
+  std::function<bool(InterfaceId)> is_metered;
 };
 
 struct ClientCounters : PoolCounters {
   std::uint64_t payload_bytes = 0;  // File content written to connections, with repeats.
+  std::uint64_t encoded_bytes = 0;  // The same after compression.
 };
 
 struct ClientStatus : PoolStatus {

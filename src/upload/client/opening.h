@@ -7,6 +7,7 @@
 
 #include "upload/client/connection_pool.h"
 #include "upload/client/upload_queue.h"
+#include "upload/compression/range_encoder.h"
 
 namespace haul::upload {
 
@@ -40,6 +41,7 @@ class Opening {
   [[nodiscard]] bool is_checking() const { return state_ == State::kChecking; }
   [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
   [[nodiscard]] const OutgoingStream& get_ranges() const { return ranges_; }
+  RangeEncoder& get_encoder() { return encoder_; }
   // Also those that wait for the state kOpen.
   [[nodiscard]] std::uint64_t count_unsent_bytes(const Upload& upload) const {
     return ranges_.count_unsent_bytes() + upload.available_size - sendable_size_;
@@ -54,6 +56,7 @@ class Opening {
   Handle handle_;
   UploadId upload_id_;
   OutgoingStream& ranges_;
+  RangeEncoder encoder_;
   absl::InlinedVector<ConnectionId, 3> connection_ids_;
   Opened opened_;  // After kRequested.
   std::uint64_t sendable_size_ = 0;

@@ -286,16 +286,43 @@ RangeWriter::Result Sender::write_range(TimePoint now, ConnectionId id, Handle h
   if (!block || block->empty()) return {};
 
   Connection& connection = *pool_.find_connection(id);
-  const Bytes payload = block->first(std::min(block->size(), range.size()));
+  const auto [size, codec, payload] = encode_range(
+      now, connection, opening->get_encoder(), block->first(std::min(block->size(), range.size())));
+  Data data{handle, range.begin, static_cast<std::uint32_t>(size), codec};
+  if (codec != Codec::kNone) data.encoded_size = payload.size();
   opening->attach_connection(connection, *upload);
-  connection.send_range(now, {handle, range.begin, static_cast<std::uint32_t>(payload.size())},
-                        payload);
+  connection.send_range(now, data, payload);
   opening->record_activity(now);
-  payload_bytes_ += payload.size();
-  const std::uint64_t end_offset = range.begin + payload.size();
+  payload_bytes_ += size;
+  encoded_bytes_ += payload.size();
+  const std::uint64_t end_offset = range.begin + size;
   upload->sent_offset = std::max(upload->sent_offset, end_offset);
   if (end_offset == upload->available_size) update_time_ = now;
-  return {payload.size(), connection.get_stream().get_written_offset()};
+  return {size, connection.get_stream().get_written_offset(), data.encoded_size,
+          opening->get_encoder().get_expansion()};
+}
+
+EncodedRange Sender::encode_range(TimePoint now, const Connection& connection,
+                                  RangeEncoder& encoder, Bytes input) {
+  if (!read_clock_ || !encoder.is_attempt_due()) return encoder.encode_range(input, true);
+  const bool may_compress = !compression_budget_.is_exhausted(now) || uses_metered_link(connection);
+  const TimePoint start_time = read_clock_();
+  const EncodedRange range = encoder.encode_range(input, may_compress);
+  if (may_compress) compression_budget_.charge_time(now, read_clock_() - start_time);
+  return range;
+}
+
+bool Sender::uses_metered_link(const Connection& connection) const {
+  const auto is_regular = [&](const mptcp::PathStatus& path) {
+    return path.state == mptcp::PathState::kActive &&
+           mptcp::get_interface_use(connection.get_interface_policy(), path.interface_id) !=
+               mptcp::InterfaceUse::kBackup;
+  };
+  const auto& paths = connection.get_status().paths;
+  const bool uses_backup = std::ranges::none_of(paths, is_regular);
+  return is_metered_ && std::ranges::any_of(paths, [&](const mptcp::PathStatus& path) {
+           return (uses_backup || is_regular(path)) && is_metered_(path.interface_id);
+         });
 }
 
 }  // namespace haul::upload

@@ -5,13 +5,18 @@
 #include <map>
 
 #include "upload/client/opening.h"
+#include "upload/compression/cpu_budget.h"
 
 namespace haul::upload {
 
 class Sender final : private RangeWriter {
  public:
-  // The arguments must outlive the sender.
-  Sender(UploadQueue& queue, ConnectionPool& pool) : queue_(queue), pool_(pool) {}
+  // `queue` and `pool` must outlive the sender.
+  Sender(const ClientConfig& config, UploadQueue& queue, ConnectionPool& pool)
+      : read_clock_(config.read_clock),
+        is_metered_(config.is_metered),
+        queue_(queue),
+        pool_(pool) {}
 
   void handle_message(TimePoint now, const ReceivedMessage& message);
   // `states` describes the pool's connections.
@@ -23,12 +28,16 @@ class Sender final : private RangeWriter {
   // urgent client.
   [[nodiscard]] bool is_waiting_locally(TimePoint now) const;
   [[nodiscard]] std::uint64_t get_payload_bytes() const { return payload_bytes_; }
+  [[nodiscard]] std::uint64_t get_encoded_bytes() const { return encoded_bytes_; }
   // Why the server last asked to open an upload again; cleared by the next commit.
   [[nodiscard]] const std::string& get_reopen_cause() const { return reopen_cause_; }
 
  private:
   bool has_room(ConnectionId id) override { return pool_.find_connection(id)->has_room(); }
   Result write_range(TimePoint now, ConnectionId id, Handle handle, Range range) override;
+  EncodedRange encode_range(TimePoint now, const Connection& connection, RangeEncoder& encoder,
+                            Bytes input);
+  [[nodiscard]] bool uses_metered_link(const Connection& connection) const;
 
   // Both are null for a handle that is closed, or whose upload has left the queue.
   std::pair<Opening*, Upload*> find_opening(Handle handle);
@@ -49,6 +58,9 @@ class Sender final : private RangeWriter {
   void close_handle(Handle handle);
   void remove_opening(Handle handle);
 
+  std::function<TimePoint()> read_clock_;
+  std::function<bool(InterfaceId)> is_metered_;
+  CpuBudget compression_budget_;
   UploadQueue& queue_;
   ConnectionPool& pool_;
   RangeScheduler scheduler_;
@@ -63,6 +75,7 @@ class Sender final : private RangeWriter {
   std::size_t connection_count_ = 0;
   TimePoint update_time_;
   std::uint64_t payload_bytes_ = 0;
+  std::uint64_t encoded_bytes_ = 0;
   std::string reopen_cause_;
 };
 

@@ -151,8 +151,7 @@ struct SessionClose {
 struct Welcome {
   std::uint16_t version = kProtocolVersion;
   std::int64_t unix_seconds = 0;  // The server's wall clock; 0 if unknown.
-  std::vector<Codec> codecs;      // Accepted in addition to Codec::kNone.
-  HAUL_FIELDS(version, unix_seconds, codecs)
+  HAUL_FIELDS(version, unix_seconds)
 };
 
 // Further addresses of one server, such as a public one in front of a NAT.

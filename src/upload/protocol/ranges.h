@@ -17,6 +17,7 @@ using ReassemblerId = std::uint64_t;
 using Priority = std::uint8_t;
 
 inline constexpr std::size_t kMaxRangeSize = 256 * kKibibyte;
+inline constexpr std::size_t kMaxEncodedRangeSize = 16 * kKibibyte - 64;  // Fits one TLS record.
 // What a sender may send of a byte stream before it has a Window for it.
 inline constexpr std::uint64_t kMaxSpeculativeSize = 256 * kKibibyte;
 
@@ -28,7 +29,7 @@ struct Data {
   std::uint64_t offset = 0;
   std::uint32_t size = 0;  // 1 to kMaxRangeSize.
   Codec codec = Codec::kNone;
-  std::uint32_t encoded_size = 0;  // Unused with Codec::kNone.
+  std::uint32_t encoded_size = 0;  // 1 to kMaxEncodedRangeSize; unused with Codec::kNone.
   HAUL_FIELDS(handle, offset, size, codec, encoded_size)
 
   [[nodiscard]] std::uint32_t get_payload_size() const {
@@ -47,7 +48,7 @@ struct Window {
   [[nodiscard]] std::uint64_t get_limit() const { return prefix_size + credit; }
 };
 
-// The receiver has processed this connection's first `processed_bytes` original bytes of Data. It
+// The receiver has processed this connection's first `processed_bytes` payload bytes of Data. It
 // kept them all, except those of closed handles and of earlier Rejected messages.
 struct Receipt {
   std::uint64_t processed_bytes = 0;

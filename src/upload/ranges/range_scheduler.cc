@@ -137,13 +137,15 @@ void RangeScheduler::fill_connection(TimePoint now, Connection& connection, Rang
       return;
     const auto [stream, range] = select_range(now, connection);
     if (stream == nullptr) return;
-    const auto [size, stream_offset] = writer.write_range(now, id, stream->handle, range);
+    const auto [size, stream_offset, encoded_size, expansion] =
+        writer.write_range(now, id, stream->handle, range);
     if (size == 0) {
       stream->blocked_turn = turn_;
       continue;
     }
     const Range sent_range{range.begin, range.begin + size};
-    connection.sent_bytes += size;
+    stream->expansion = expansion;
+    connection.sent_bytes += encoded_size > 0 ? encoded_size : size;
     connection.sent_ranges.push_back(
         {stream->handle, sent_range, connection.sent_bytes, stream_offset, now});
     stream->ranges.record_transmission(sent_range, {id, connection.sent_bytes, now});
@@ -258,7 +260,8 @@ RangeScheduler::Assignment RangeScheduler::make_assignment(const Connection& con
   const Duration range_time = connections_.size() > 1 ? kStripedRangeTime : kSingleRangeTime;
   const double size = std::clamp(connection.rate.get_bytes_per_second() * to_seconds(range_time),
                                  kMinRangeSize, kMaxRecordRangeSize);
-  range.end = std::min(range.end, range.begin + static_cast<std::uint64_t>(size));
+  range.end =
+      std::min(range.end, range.begin + static_cast<std::uint64_t>(size * stream.expansion));
   range = stream.ranges.fit_credit(range, connection.state.id);
   return {range.size() > 0 ? &stream : nullptr, range};
 }

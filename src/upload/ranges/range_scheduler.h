@@ -44,6 +44,8 @@ class RangeWriter {
   struct Result {
     std::uint64_t size = 0;           // Of the start of the range that was written; may be 0.
     std::uint64_t stream_offset = 0;  // After the write; see ConnectionState::acked_offset.
+    std::uint64_t encoded_size = 0;   // 0 unless the range was compressed.
+    double expansion = 1;  // The stream's next range should have this many bytes per link byte.
   };
 
   // Few bytes are unsent in the connection's transport.
@@ -90,6 +92,7 @@ class RangeScheduler {
     Handle handle = 0;
     OutgoingStream ranges;
     std::uint64_t blocked_turn = 0;  // The last in which the writer did not have its bytes.
+    double expansion = 1;
   };
   using Streams = std::map<StreamRank, Stream>;
   struct SentRange {

@@ -68,6 +68,7 @@ struct SessionCounters {
   std::uint64_t failed_handshake_count = 0;
   std::uint64_t record_failure_count = 0;
   std::uint64_t protocol_error_count = 0;
+  std::uint64_t payload_bytes = 0;  // As they arrived: compressed, and with copies.
 };
 
 struct UploadCounters {

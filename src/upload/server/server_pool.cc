@@ -38,7 +38,7 @@ void ServerPool::remove_session(SessionId id) {
 
 void ServerPool::handle_message(TimePoint now, SessionId id, const Payload& payload) {
   const std::uint64_t size = payload.data.size();
-  get_output(id).processed_bytes += size;
+  get_output(id).processed_bytes += payload.encoded_size > 0 ? payload.encoded_size : size;
   if (charges_.empty() || charges_.back().session_id != id) charges_.push_back({id});
   charges_.back().byte_count += size;
   charged_bytes_ += size;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "upload/compression/zstd_codec.h"
+
 namespace haul::upload {
 namespace {
 
@@ -31,7 +33,7 @@ void mark_shareable_payloads(std::vector<SessionInput>& inputs, std::size_t buff
   absl::InlinedVector<Payload*, 16> run;
   for (SessionInput& input : inputs) {
     auto* payload = std::get_if<Payload>(&input.body);
-    if (payload == nullptr) continue;
+    if (payload == nullptr || payload->encoded_size > 0) continue;
     if (!run.empty() && (payload->handle != run.back()->handle ||
                          payload->offset != run.back()->offset + run.back()->data.size())) {
       run.clear();
@@ -119,16 +121,20 @@ bool ServerSession::is_blocked() const {
 }
 
 bool ServerSession::read_records(TimePoint now) {
-  const std::size_t capacity = std::min(tls_.get_readable_size_bound(), kMaxReadSize);
-  if (capacity == 0) return false;
-  const auto buffer = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
-  const std::size_t size = tls_.read({buffer.get(), capacity});
-  if (size == 0) return false;
+  std::size_t capacity = kMaxReadSize;
+  SharedBytes plaintext = std::exchange(unparsed_plaintext_, {});
+  if (plaintext.view.empty()) {
+    capacity = std::min(tls_.get_readable_size_bound(), kMaxReadSize);
+    if (capacity == 0) return false;
+    const auto buffer = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
+    plaintext = {buffer, {buffer.get(), tls_.read({buffer.get(), capacity})}};
+    if (plaintext.view.empty()) return false;
+  }
   needs_progress_timer_ = true;
   block_time_ = kNever;
 
   Inputs inputs;
-  const Expected<> result = parse_plaintext(now, {buffer, {buffer.get(), size}}, inputs);
+  const Expected<> result = parse_plaintext(now, plaintext, inputs);
   mark_shareable_payloads(inputs, capacity);
   for (SessionInput& input : inputs) shard_.input_sink(std::move(input));
   if (!result) end_with_error(result.error());
@@ -139,6 +145,14 @@ Expected<> ServerSession::parse_plaintext(TimePoint now, const SharedBytes& plai
                                           Inputs& inputs) {
   Bytes input = plaintext.view;
   while (!input.empty()) {
+    if (pending_data_.size > 0 && pending_data_.codec != Codec::kNone) {
+      if (is_blocked()) {
+        unparsed_plaintext_ = {plaintext.owner, input};
+        break;
+      }
+      HAUL_TRY(read_encoded_payload(input, inputs));
+      continue;
+    }
     if (pending_data_.size > 0) {
       const Bytes payload = input.first(std::min<std::size_t>(input.size(), pending_data_.size));
       input = input.subspan(payload.size());
@@ -152,6 +166,22 @@ Expected<> ServerSession::parse_plaintext(TimePoint now, const SharedBytes& plai
   return {};
 }
 
+Expected<> ServerSession::read_encoded_payload(Bytes& input, Inputs& inputs) {
+  Bytes frame =
+      input.first(std::min(input.size(), pending_data_.encoded_size - partial_frame_.size()));
+  input = input.subspan(frame.size());
+  if (frame.size() < pending_data_.encoded_size) {
+    partial_frame_.insert(partial_frame_.end(), frame.begin(), frame.end());
+    if (partial_frame_.size() < pending_data_.encoded_size) return {};
+    frame = partial_frame_;
+  }
+  Expected<SharedBytes> payload = decompress_range(frame, pending_data_.size);
+  HAUL_TRY(payload);
+  partial_frame_ = Buffer();
+  append_payload(*std::move(payload), inputs);
+  return {};
+}
+
 void ServerSession::append_payload(SharedBytes payload, Inputs& inputs) {
   const std::uint64_t offset = pending_data_.offset;
   pending_data_.offset += payload.size();
@@ -159,7 +189,10 @@ void ServerSession::append_payload(SharedBytes payload, Inputs& inputs) {
   if (payload.size() < kMinLargeDataSize) ++small_message_count_;
   unreleased_bytes_ += payload.size();
   shard_.counters.unreleased_bytes += payload.size();
-  inputs.push_back({id_, Payload{pending_data_.handle, offset, std::move(payload)}});
+  const std::uint32_t encoded_size =
+      pending_data_.codec == Codec::kNone ? 0 : pending_data_.encoded_size;
+  inputs.push_back({id_, Payload{pending_data_.handle, offset, std::move(payload), encoded_size > 0,
+                                 encoded_size}});
 }
 
 Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, Inputs& inputs) {
@@ -210,12 +243,18 @@ Expected<> ServerSession::handle_hello(TimePoint now, const Hello& hello) {
 }
 
 Expected<> ServerSession::handle_data(const Data& data) {
+  const bool has_valid_codec =
+      data.codec == Codec::kNone || (data.codec == Codec::kZstd && data.encoded_size > 0 &&
+                                     data.encoded_size <= kMaxEncodedRangeSize);
   if (data.size == 0 || data.size > kMaxRangeSize || data.offset > UINT64_MAX - data.size ||
-      data.codec != Codec::kNone) {
-    return make_error(ErrorCause::kProtocolViolation,
-                      "invalid Data: offset={} size={} (limit {}) codec={}", data.offset, data.size,
-                      kMaxRangeSize, static_cast<int>(data.codec));
+      !has_valid_codec) {
+    return make_error(
+        ErrorCause::kProtocolViolation,
+        "invalid Data: offset={} size={} (limit {}) codec={} encoded_size={} (limit {})",
+        data.offset, data.size, kMaxRangeSize, static_cast<int>(data.codec), data.encoded_size,
+        kMaxEncodedRangeSize);
   }
+  shard_.counters.payload_bytes += data.get_payload_size();
   pending_data_ = data;
   return {};
 }
@@ -275,7 +314,8 @@ void ServerSession::send_progress(TimePoint now) {
                               unacked_bytes, kMaxUnackedReplyBytes)});
     return end();
   }
-  const bool has_unread_records = tls_.get_readable_size_bound() > 0;
+  const bool has_unread_records =
+      tls_.get_readable_size_bound() > 0 || !unparsed_plaintext_.view.empty();
   const bool is_repeated = has_handles_ || has_unread_records;
   const bool is_withheld = output_.empty() && unacked_bytes > kMaxUnackedProgressBytes;
   needs_progress_timer_ |= is_repeated || is_withheld;

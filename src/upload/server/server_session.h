@@ -61,6 +61,8 @@ class ServerSession final : private mptcp::StreamObserver {
   bool read_records(TimePoint now);
   Expected<> parse_plaintext(TimePoint now, const SharedBytes& plaintext, Inputs& inputs);
   void append_payload(SharedBytes payload, Inputs& inputs);
+  // Removes the next part of the current zstd frame from `input`.
+  Expected<> read_encoded_payload(Bytes& input, Inputs& inputs);
   Expected<> handle_message(TimePoint now, ClientMessage message, Inputs& inputs);
   Expected<> handle_hello(TimePoint now, const Hello& hello);
   Expected<> handle_data(const Data& data);
@@ -81,7 +83,9 @@ class ServerSession final : private mptcp::StreamObserver {
   FrameReader<ClientMessage> frame_reader_;
   Buffer output_;
   ReceiptBuilder receipts_;
-  Data pending_data_;  // What is left of the current Data payload.
+  Data pending_data_;               // What is left of the current Data payload.
+  Buffer partial_frame_;            // Of a compressed payload.
+  SharedBytes unparsed_plaintext_;  // Waits because the ranges before it expanded to a limit.
   std::uint64_t unreleased_bytes_ = 0;
   std::uint64_t reported_offset_ = 0;
   std::uint64_t route_digest_ = 0;

@@ -4,6 +4,7 @@
 #include "transport/tls/authority/authority.h"
 #include "upload/client/connection.h"
 #include "upload/client/testing/upload_fixture.h"
+#include "upload/compression/zstd_codec.h"
 
 namespace haul::upload {
 namespace {
@@ -88,6 +89,39 @@ TEST_F(ServerTest, EndsASessionThatBreaksTheProtocolAndClosesItsWriters) {
   EXPECT_EQ(get_counters().session_count, 0U);
   EXPECT_EQ(get_counters().open_upload_count, 0U);
   EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
+}
+
+TEST_F(ServerTest, EndsASessionWhoseFrameExpandsPastItsRange) {
+  start_one_path();
+  EXPECT_THAT(send_messages({Data{1, 0, 99, Codec::kZstd, kMaxEncodedRangeSize + 1}}),
+              HasSubstr("encoded_size=16321"));
+  send_messages({make_open(1)});
+  const Bytes frame = compress_range(Buffer(100 * kMebibyte), kMaxEncodedRangeSize).value();
+  sessions_[1]->send_range(now_, {1, 0, 10, Codec::kZstd, static_cast<std::uint32_t>(frame.size())},
+                           frame);
+  run_until(get_time() + 1s);
+  EXPECT_THAT(error_, HasSubstr("does not expand to its range of size=10"));
+}
+
+TEST_F(ServerTest, ExpandsRangesOnlyUpToTheMemoryLimit) {
+  constexpr std::size_t kRangeCount = 100;
+  server_config_.max_session_unreleased_bytes = 2 * kMaxRangeSize;
+  start_one_path();
+  send_messages({make_open(1, kRangeCount * kMaxRangeSize)});
+  const Bytes frame = compress_range(Buffer(kMaxRangeSize), kMaxEncodedRangeSize).value();
+  for (std::size_t index = 0; index < kRangeCount; ++index) {
+    sessions_[0]->send_range(now_,
+                             {1, index * kMaxRangeSize, kMaxRangeSize, Codec::kZstd,
+                              static_cast<std::uint32_t>(frame.size())},
+                             frame);
+  }
+  std::uint64_t peak_bytes = 0;
+  run_until(get_time() + 20s, [&] {
+    peak_bytes = std::max(peak_bytes, get_counters().unreleased_bytes);
+    return false;
+  });
+  EXPECT_EQ(peak_bytes, 2 * kMaxRangeSize);
+  EXPECT_EQ(find_messages<Receipt>().back().processed_bytes, kRangeCount * frame.size());
 }
 
 TEST_F(ServerTest, RefusesAnOlderProtocolVersionTemporarily) {

@@ -28,7 +28,8 @@ struct Payload {
   Handle handle = 0;
   std::uint64_t offset = 0;
   SharedBytes data;
-  bool may_share_buffer = false;  // False if keeping `data` would keep a much larger buffer alive.
+  bool may_share_buffer = false;   // False if keeping `data` would keep a much larger buffer alive.
+  std::uint32_t encoded_size = 0;  // 0 unless it arrived compressed.
 };
 
 struct SessionEnd {};

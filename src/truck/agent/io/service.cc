@@ -188,13 +188,13 @@ class Service final : private Task {
                                          watcher_, executor_.make_descriptor_closer()}),
         .spool = settings.spool,
         .links = settings.links,
-        .client = {.servers = resolver_->get_addresses(),
-                   .tls_context = std::make_shared<tls::Context>(
-                       configuration_.credentials,
-                       tls::ContextOptions{.wall_clock = read_wall_clock}),
-                   .congestion_group =
-                       congestion::create_group(settings.congestion_control, host_->get_random())
-                           .value()},
+        .client =
+            {.servers = resolver_->get_addresses(),
+             .tls_context = std::make_shared<tls::Context>(
+                 configuration_.credentials, tls::ContextOptions{.wall_clock = read_wall_clock}),
+             .congestion_group =
+                 congestion::create_group(settings.congestion_control, host_->get_random()).value(),
+             .read_clock = runtime::read_clock},
         .server_names = settings.servers,
         .identity = configuration_.credentials->get_identity(),
         .runs_once = runs_once_};

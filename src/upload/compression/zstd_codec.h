@@ -1,0 +1,19 @@
+// One range as one zstd frame. Each thread has its own contexts.
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace haul::upload {
+
+// Returns nullopt if the frame would exceed `max_size` or kMaxEncodedRangeSize. The result is valid
+// until this thread's next call.
+std::optional<Bytes> compress_range(Bytes input, std::size_t max_size);
+
+// Reads untrusted input, and allocates only `size` bytes. Fails with
+// ErrorCause::kProtocolViolation unless `frame` is one frame that expands to exactly that size.
+Expected<SharedBytes> decompress_range(Bytes frame, std::size_t size);
+
+}  // namespace haul::upload
