@@ -51,6 +51,7 @@ the rest of the plaintext.
 | engine-1, 8 Mbit/s | 0.315 | 0.310 | 1.39, 1.17 |
 | engine-2, 8 Mbit/s | 0.327 | 0.321 | 1.41, 1.17 |
 | Text, 8 Mbit/s | 0.105 | 0.111 | 0.51, 0.50 |
+| engine-1, 1 Mbit/s | 0.317 | 0.302 | 3.11, 3.48 |
 | Random, 400 Mbit/s | 1.092 | 1.69 | 0.56, 0.37 |
 | engine-1, 400 Mbit/s | 0.627 | 1.35 | 0.57, 0.67 |
 
