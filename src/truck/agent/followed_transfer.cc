@@ -98,7 +98,7 @@ bool FollowedTransfer::admit_file() {
 
 void FollowedTransfer::identify_file() {
   std::optional<std::uint64_t> number = find_record();
-  for (; number && !has_head(context_.instances.get_record(*number)); number = find_record()) {
+  for (; number && !may_continue_record(*number); number = find_record()) {
     leave_record_to_copy(*number);
   }
   if (number) {
@@ -118,6 +118,13 @@ void FollowedTransfer::identify_file() {
     return finish({FileState::kSettling, file_.modification_time + file_.settle_time});
   }
   context_.instances.mark_followed(get_record().number);
+}
+
+// Without inodes, the path and a short head also match the records of earlier logs.
+bool FollowedTransfer::may_continue_record(std::uint64_t number) const {
+  const FileRecord& record = context_.instances.get_record(number);
+  return has_head(record) && (record.name != first_path_ ||
+                              context_.instances.find_successor(number) == provisional_number_);
 }
 
 bool FollowedTransfer::identify_copy() {
@@ -163,7 +170,7 @@ void FollowedTransfer::handle_rewrite() {
   // Otherwise a rotated file may merely have reused the inode number or the path of the record.
   const bool is_same_instance = is_copy_ || has_confirmed_content();
   if ((is_rotated() && is_same_instance) ||
-      (!is_rotated() && context_.instances.has_successor(get_record().number))) {
+      (!is_rotated() && context_.instances.find_successor(get_record().number))) {
     return restart_version();
   }
   leave_record_to_copy(get_record().number);

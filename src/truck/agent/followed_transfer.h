@@ -39,6 +39,7 @@ class FollowedTransfer final : public Transfer {
   void start_identification();
   void erase_provisional_record();
   void identify_file();
+  [[nodiscard]] bool may_continue_record(std::uint64_t number) const;
   // Claims the record of the log that this file is a copy of. Returns false while that is
   // undecided.
   bool identify_copy();

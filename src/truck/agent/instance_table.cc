@@ -51,8 +51,10 @@ std::uint64_t InstanceTable::create_record(const std::string& path) {
   return number;
 }
 
-bool InstanceTable::has_successor(std::uint64_t number) const {
-  return *numbers_by_name_.at(get_record(number).name).rbegin() > number;
+std::optional<std::uint64_t> InstanceTable::find_successor(std::uint64_t number) const {
+  const std::set<std::uint64_t>& numbers = numbers_by_name_.at(get_record(number).name);
+  const auto successor = numbers.upper_bound(number);
+  return successor == numbers.end() ? std::nullopt : std::optional(*successor);
 }
 
 void InstanceTable::erase_record(std::uint64_t number) {

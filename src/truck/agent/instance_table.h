@@ -23,7 +23,8 @@ class InstanceTable {
     return store_.get_state().records.at(number);
   }
   std::uint64_t create_record(const std::string& path);
-  [[nodiscard]] bool has_successor(std::uint64_t number) const;
+  // The next instance of the same name.
+  [[nodiscard]] std::optional<std::uint64_t> find_successor(std::uint64_t number) const;
   // Precondition: the file has durably left the spool.
   void erase_record(std::uint64_t number);
   void set_path(std::uint64_t number, const std::string& path);
