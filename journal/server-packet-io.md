@@ -112,3 +112,17 @@ host whose vCPUs waited five times as long in total; the cause is unknown.
 A run with `--seconds 60` takes 172 s, of which 36 s open the connections, so the earlier timeout of 135 s
 could not have been met. Two such runs on the idle host refused no join, attached no forged one, and had a
 p99 of 4.2 and 4.3 ms.
+
+## The 12 refused joins on the udp network
+
+Release 0.1.1 reported 12 of 540,000 real joins as refused in the storm. The first guess was that forged
+joins evicted them from the table of pending handshakes, but that holds 12 s of them.
+
+A repeat with 100,000 connections gave 539,991 accepted and 8 refused joins at the generator, while the
+server had accepted exactly 540,000. So the server refused none. The generator counted any RST on a
+pending join's ports as a refusal, and the server resets the replaced subflow when it sees REMOVE_ADDR,
+408,852 times in that run. A new join that happens to take the port just freed receives that RST, which
+the transport ignores. The rate fits, about one per port range, though no packet was captured.
+
+The generator now checks the RST's numbers. Before that change, the new build, whose trucks have their own
+ports, gave 0 of 541,258 with 200,000 connections. That host was overloaded, so its join times say nothing.

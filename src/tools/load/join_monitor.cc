@@ -24,10 +24,13 @@ void JoinMonitor::observe_sent_packet(TimePoint now, Bytes packet) {
   if (!parse_handshake_packet(packet, segment)) return;
   const std::pair key{segment.source, segment.destination};
   if (const auto& syn = segment.options.mp_join_syn) {
-    pending_joins_.try_emplace(key, PendingJoin{now, {segment.destination, *syn}});
+    pending_joins_.try_emplace(key,
+                               PendingJoin{now, {segment.destination, *syn}, segment.sequence});
   } else if (const auto& ack = segment.options.mp_join_ack) {
     const auto join = pending_joins_.find(key);
-    if (join != pending_joins_.end()) join->second.observed.ack = *ack;
+    if (join == pending_joins_.end()) return;
+    join->second.observed.ack = *ack;
+    join->second.third_ack_number = segment.ack;
   } else if (segment.has_flag(wire::kRst)) {
     // The client gave the join up, so the server's RST for it is no refusal.
     const auto join = pending_joins_.extract(key);
@@ -44,10 +47,15 @@ void JoinMonitor::observe_received_packet(TimePoint now, Bytes packet) {
       segment.has_flag(wire::kSyn)) {
     return;
   }
-  const auto node = pending_joins_.extract({segment.destination, segment.source});
-  if (!node) return;
-  const PendingJoin& join = node.mapped();
+  const auto entry = pending_joins_.find({segment.destination, segment.source});
+  if (entry == pending_joins_.end()) return;
+  const PendingJoin join = entry->second;
   const bool is_refused = segment.has_flag(wire::kRst);
+  // The RST may belong to the replaced subflow, whose port this join has reused.
+  if (is_refused && segment.ack != join.syn_sequence + 1 &&
+      segment.sequence != join.third_ack_number)
+    return;
+  pending_joins_.erase(entry);
   if (!is_refused) record_observed_join(join.observed);
   if (!is_counted(join)) return;
   if (is_refused) {

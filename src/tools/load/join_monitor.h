@@ -42,6 +42,8 @@ class JoinMonitor {
   struct PendingJoin {
     TimePoint start_time;
     ObservedJoin observed;
+    std::uint32_t syn_sequence = 0;
+    std::optional<std::uint32_t> third_ack_number;
   };
 
   [[nodiscard]] bool is_counted(const PendingJoin& join) const {
