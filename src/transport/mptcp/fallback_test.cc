@@ -287,7 +287,8 @@ TEST(ResetTest, IgnoresADataAckForUnsentData) {
 
 TEST(ResetTest, AForgedDataAckFailsTheStreamSoonAndLoweredOnesDoNot) {
   Transfer forged(
-      R"([{"name": "a", "middleboxes": [{"type": "forge_data_ack", "probability": 0.2, "until_s": 0.1}]}])",
+      R"([{"name": "a", "middleboxes": [{"type": "forge_data_ack", "probability": 0.2, "until_s": 0.1}]},
+          {"name": "b", "rtt_ms": 40}])",
       500'000);
   EXPECT_FALSE(forged.run_to_completion(1s));
   EXPECT_EQ(forged.get_client_count(Counter::kResetForgedDataAck), 1U);
