@@ -112,10 +112,8 @@ Callback<Value> ArchiveScrub::track_request() {
 
 void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint now) {
   const storage::UploadState& state = record.state;
-  // The export queue checks the object before it evicts.
-  if (context_.may_evict() && record.copy.get_stored_size() > 0) {
-    if (!state.exports.empty()) context_.store.mark_unprocessed(record.key, track_request<void>());
-    return;
+  if (context_.may_evict() && record.copy.get_stored_size() > 0 && !state.exports.empty()) {
+    context_.store.mark_unprocessed(record.key, track_request<void>());
   }
   if (progress_.is_requeueing || (state.exports.empty() && !state.is_removed())) return;
   // A target that is not external may be this server's alone.

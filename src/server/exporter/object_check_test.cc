@@ -105,6 +105,18 @@ TEST_F(ObjectReadTest, AcceptsANewTagOnlyWithTheSameBytes) {
   EXPECT_EQ(read_object(file).error().cause, ErrorCause::kDamaged);
 }
 
+TEST_F(ObjectReadTest, TheScrubChecksAPrefixWhoseUploadHasResumed) {
+  config_.scrub_interval = 10s;
+  restart_server();
+  const TestFile file = make_test_file("log", 1000);
+  harness_->upload_prefix(file, 500);
+  run_for(2min);
+  harness_->upload_prefix(file, 100);
+  bucket_.objects.erase(list_data_keys().at(0));
+  run_for(20s);
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, ObjectStatus::kLost);
+}
+
 TEST_F(ObjectReadTest, TakesNeitherAnOutageNorARefusalForALoss) {
   const TestFile file = export_file(make_test_file("log", 100));
   for (const ErrorCause cause : {ErrorCause::kUnavailable, ErrorCause::kPermissionDenied}) {

@@ -46,6 +46,7 @@ ClusterShape draw_shape(std::uint64_t seed) {
           .archive_features = {random.draw_bool(0.5), random.draw_bool(0.5)},
           .partial_idle_time = draw_log_uniform(random, 1s, 20s),
           .scrub_interval = draw_log_uniform(random, 3s, 40s),
+          .export_delay = draw_log_uniform(random, 1ms, 2min),
           .commit_check_probability = 0.03};
 }
 

@@ -88,6 +88,7 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
   if (shape_.has_archive) {
     config.archive = &archive_;
     config.webhook = &webhook_;
+    config.node.export_delay = shape_.export_delay;
     config.exporter = {.evict = shape_.evicts,
                        .partial_idle_time = shape_.partial_idle_time,
                        .part_bytes = kExportPartSize,
