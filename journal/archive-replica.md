@@ -54,6 +54,22 @@ The models leave out prefixes, kept objects and the merge of "lost". Those were 
 | An event of a removed file is sent, with `removed` | Dropping it | The truck was told "saved" |
 | Callbacks | C++20 coroutines | The store and the coordinator take callbacks and may drop them, which would need a scheme to destroy suspended frames |
 
+## What the simulation found afterwards
+
+All 62 scripted tests of the first version passed, and so did the reproductions. Random seeds then found these:
+
+| Fault | Cause | Change |
+|---|---|---|
+| A saved file had no readable copy | A new attempt completed on an older attempt's object while a tombstone for that attempt was in flight. Nothing was deleted, but the code ignores objects of covered attempts, and the model had let reads use them | The attempt that relies on an object becomes its owner, and the owner is merged as a maximum. With the stricter property the model fails after 6,058 states; with `RAISE_OWNER` it holds (198,077 states, and 1,830,986 for three attempts) |
+| An event was never sent | A prefix with every byte was evicted before the Seal arrived. It counted as a copy, so nobody had bytes to write the complete object from | For a complete version, repair does not count a prefix's object |
+| The archive looked shared | After a restart, a manifest was written before the cluster id was known. The first guess was the clock | The writer waits for the id |
+| A prefix was not exported for hours | The clock had been set back, so its last growth lay in the future | The idle time is then measured on the monotonic clock |
+| A lost prefix was not noticed | The scrub left objects with a local copy to the eviction's check, which need not come | It checks them too |
+
+Two seeds were faults of the audit. It took another version's object with the same bytes for a finished export. And it
+expected "damaged" where the last copy was on unreadable sectors, which may become readable again. The simulation had also
+kept the default `export_delay`, so no replica had ever taken over during a fault; it now draws one from 1 ms.
+
 ## Not covered
 
 The scrub does not check manifests. One that the archive loses shows only if all replicas of its uploads are lost too, and a
