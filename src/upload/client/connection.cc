@@ -167,13 +167,16 @@ std::uint32_t compute_striped_backlog(const mptcp::StreamStatus& status) {
                                                        kMinStripedBacklog, UINT32_MAX));
 }
 
-void Connection::limit_backlog(bool is_striped) {
-  const std::uint64_t striped_limit = compute_striped_backlog(status_);
+void Connection::limit_backlog(bool is_short) {
+  stream_->set_backlog_limit(is_short ? compute_striped_backlog(status_) : compute_full_backlog());
+}
+
+std::uint64_t Connection::compute_full_backlog() const {
+  const std::uint64_t short_size = compute_striped_backlog(status_);
   // The bandwidth is a guess until as many bytes have arrived.
-  const std::uint64_t single_limit =
-      std::min<std::uint64_t>({striped_limit * (kSingleBacklogTime / kStripedBacklogTime),
-                               progress_.received_offset, UINT32_MAX});
-  stream_->set_backlog_limit(is_striped ? striped_limit : std::max(striped_limit, single_limit));
+  return std::clamp<std::uint64_t>(
+      std::min(short_size * (kSingleBacklogTime / kStripedBacklogTime), progress_.received_offset),
+      short_size, UINT32_MAX);
 }
 
 void Connection::set_obstructed(TimePoint now, bool is_obstructed) {

@@ -48,8 +48,10 @@ class Connection {
   void queue_message(const ClientMessage& message) { append_frame(output_, message); }
   void flush_messages(TimePoint now);
   void send_range(TimePoint now, const Data& data, Bytes payload);
-  // TCP cannot take bytes back, so it gets few in advance if another connection could send them.
-  void limit_backlog(bool is_striped);
+  // TCP cannot take bytes back, so it gets few in advance unless they are the last ones and no
+  // other connection could send them.
+  void limit_backlog(bool is_short);
+  [[nodiscard]] std::uint64_t compute_full_backlog() const;
   // A connection that must first send many bytes that the server no longer needs becomes stalled.
   void set_obstructed(TimePoint now, bool is_obstructed);
   [[nodiscard]] bool has_room() const { return !failure_ && tls_.get_write_capacity() > 0; }

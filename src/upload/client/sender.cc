@@ -46,7 +46,7 @@ void Sender::handle_receipt(TimePoint now, ConnectionId id, const Receipt& recei
   for (const Window& window : receipt.windows) {
     const auto [opening, upload] = find_opening(window.handle);
     if (opening == nullptr) continue;
-    if (window.prefix_size > upload->received_offset) queue_.record_receipt(*upload);
+    if (window.prefix_size > upload->received_offset) queue_.clear_overtaking(*upload);
     if (!opening->handle_window(window, *upload)) {
       close_handle(window.handle);
     } else if (opening->is_open()) {
@@ -129,7 +129,8 @@ void Sender::send_uploads(TimePoint now, std::span<const ConnectionState> states
   }
   scheduler_.update_connections(now, states);
   for (Connection* connection : pool_.get_connections()) {
-    connection->limit_backlog(states.size() > 1);
+    connection->limit_backlog(states.size() > 1 ||
+                              scheduler_.has_unsent_bytes(connection->compute_full_backlog()));
     connection->set_obstructed(
         now, scheduler_.is_obstructed(connection->get_id(), Connection::kStallTimeout));
   }
@@ -159,7 +160,10 @@ bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload) {
   opening.update_sendable_size(upload, get_speculative_size(upload));
   scheduler_.set_rank(upload.handle, upload.rank);
   // The server closes a pool's handles with its last connection.
-  if (opening.get_connection_ids().empty() && !pool_.is_welcomed()) return false;
+  if (opening.get_connection_ids().empty() && !pool_.is_welcomed()) {
+    queue_.clear_overtaking(upload);
+    return false;
+  }
   const Duration wait_duration = now - opening.get_activity_time();
   if (!upload.is_pending()) return wait_duration < kOpenAheadTime;
 

@@ -241,7 +241,6 @@ TimePoint ServerConnections::get_idle_deadline() const {
 }
 
 bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
-  const auto connection_count = std::ranges::count(members_, link.id, &Member::link_id);
   return std::ranges::any_of(members_, [&](const Member& member) {
     const Connection& connection = *member.connection;
     if (get_interface_use(connection.get_interface_policy(), link.id) == InterfaceUse::kDisabled) {
@@ -250,17 +249,13 @@ bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
     if (connection.is_connecting()) return true;
     const mptcp::PathStatus* path = connection.find_path(link.id);
     if (connection.is_stalled(now)) {
-      // A further handshake would lengthen the queue, and other servers come first. See
-      // journal/upload-handshake-overload.md.
-      // On plain TCP, a proxy or a portal is the likelier cause once the server has answered.
-      const bool has_answered =
-          welcome_time_ >
-          (connection.get_status().is_multipath ? connection.get_start_time() : TimePoint::min());
-      return !has_answered && connection.is_handshake_queued() && path != nullptr &&
-             path->sent_bytes > 0 &&
-             now - connection.get_stall_time() <
-                 kQueuedHandshakeTimeout * (connection_count + 1) *
-                     (connection.get_status().is_multipath ? context_.server_count : 1);
+      // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
+      // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
+      const Duration timeout = connection.get_status().is_multipath ? kQueuedHandshakeTimeout
+                                                                    : 2 * Connection::kStallTimeout;
+      return connection.is_handshake_queued() && welcome_time_ <= connection.get_start_time() &&
+             path != nullptr && path->sent_bytes > 0 &&
+             now - connection.get_stall_time() < timeout * context_.server_count;
     }
     if (member.link_id || link.is_joined) return true;
     if (!connection.is_welcomed() && !connection.has_path()) return false;

@@ -162,7 +162,7 @@ void UploadQueue::check_deadline(TimePoint now, bool is_paused,
   }
 }
 
-void UploadQueue::record_receipt(const Upload& upload) {
+void UploadQueue::clear_overtaking(const Upload& upload) {
   if (upload.id == first_id_) first_deadline_ = kNever;
 }
 

@@ -69,8 +69,8 @@ class UploadQueue {
                       const Opened& opened);
   void record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
                      std::uint64_t offset);
-  // The server has received more of it.
-  void record_receipt(const Upload& upload);
+  // The upload is not stalled at the server: more of it has arrived, or its connections failed.
+  void clear_overtaking(const Upload& upload);
   // Starts a new attempt if the client reserves the ordinals.
   void record_removal(Upload& upload, const SocketAddress& server, const Error& error);
   void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server);

@@ -18,7 +18,8 @@ constexpr Duration kPrefixTimeout = 200ms;
 constexpr Duration kRateHorizon = 200ms;
 // What a proxy may hold, beyond the bytes that were receipted within that horizon.
 constexpr std::uint64_t kProxyAllowance = 8 * kKibibyte;
-// A connection that takes over doubles this window in each round trip, until it has been measured.
+// Until it has been measured, a connection that takes over is limited to this and twice its
+// receipts. So is one that may have a proxy, unless its round trips make that expensive.
 constexpr std::uint64_t kInitialWindow = 4 * kKibibyte;
 constexpr std::uint64_t kMeasuredSize = 32 * kKibibyte;
 
@@ -34,12 +35,17 @@ double RangeScheduler::Connection::predict_new_delay(std::uint64_t size) const {
   return receipted_bytes == 0 ? to_seconds(get_rtt()) : predict_delay(sent_bytes + size);
 }
 
-bool RangeScheduler::Connection::is_proxy_full() const {
+// Receipts pause while TCP repairs a loss, so unacknowledged bytes count only behind a proxy that
+// has recently been full. It would otherwise take a round trip's worth at its own rate.
+bool RangeScheduler::Connection::check_proxy_limit() {
   if (!state.acked_offset) return false;
+  const std::uint64_t max_position = receipted_bytes + rate.get_recent_bytes() + kProxyAllowance;
   const std::size_t acked_count = sent_ranges.find_partition_point(
       [this](const SentRange& sent) { return sent.stream_offset <= state.acked_offset; });
-  return acked_count > 0 && sent_ranges[acked_count - 1].end_position - receipted_bytes >=
-                                rate.get_recent_bytes() + kProxyAllowance;
+  if (acked_count > 0 && sent_ranges[acked_count - 1].end_position >= max_position) {
+    proxy_limit_position = sent_bytes + kProxyAllowance + rate.get_recent_bytes();
+  }
+  return receipted_bytes < proxy_limit_position && sent_bytes >= max_position;
 }
 
 OutgoingStream& RangeScheduler::add_stream(Handle handle, StreamRank rank) {
@@ -127,14 +133,16 @@ void RangeScheduler::track_first_flight(TimePoint now) {
 void RangeScheduler::fill_connection(TimePoint now, Connection& connection, RangeWriter& writer) {
   const ConnectionId id = connection.state.id;
   while (true) {
-    connection.limit = connection.is_proxy_full() ? SendLimit::kProxy : SendLimit::kNetwork;
+    connection.limit = connection.check_proxy_limit() ? SendLimit::kProxy : SendLimit::kNetwork;
     if (!connection.is_usable() || connection.limit == SendLimit::kProxy || !writer.has_room(id)) {
       return;
     }
     if (connections_.size() > 1 && connection.state.has_no_path) return;
     if (connection.sent_bytes >= kInitialWindow + 2 * connection.receipted_bytes &&
-        is_taking_over(connection))
+        (is_taking_over(connection) || (connections_.size() > 1 && connection.state.acked_offset &&
+                                        connection.get_rtt() < kPrefixTimeout))) {
       return;
+    }
     const auto [stream, range] = select_range(now, connection);
     if (stream == nullptr) return;
     const auto [size, stream_offset, encoded_size, expansion] =
@@ -298,6 +306,14 @@ bool RangeScheduler::has_faster_alternative(const Connection& connection,
       assignable_bytes += entry.second.ranges.count_assignable_bytes();
       return other.predict_delay(other.sent_bytes + std::max(assignable_bytes, size)) < delay;
     });
+  });
+}
+
+bool RangeScheduler::has_unsent_bytes(std::uint64_t min_size) const {
+  std::uint64_t size = 0;
+  return std::ranges::any_of(streams_, [&](const auto& entry) {
+    size += entry.second.ranges.count_unsent_bytes();
+    return size >= min_size;
   });
 }
 

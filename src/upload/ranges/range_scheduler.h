@@ -77,6 +77,7 @@ class RangeScheduler {
   [[nodiscard]] bool is_blocked(Handle handle) const {
     return streams_by_handle_.at(handle)->second.blocked_turn == turn_;
   }
+  [[nodiscard]] bool has_unsent_bytes(std::uint64_t min_size) const;
   // Of the streams with unsent bytes; 0 if there is none.
   [[nodiscard]] Priority get_highest_priority() const;
   // Each has its zero value for an unknown connection.
@@ -107,6 +108,7 @@ class RangeScheduler {
     RingQueue<SentRange> sent_ranges;  // Without a receipt.
     std::uint64_t sent_bytes = 0;
     std::uint64_t receipted_bytes = 0;
+    std::uint64_t proxy_limit_position = 0;
     DeliveryRate rate;
     TimePoint receipt_time;
     std::optional<Duration> min_receipt_delay;
@@ -123,7 +125,8 @@ class RangeScheduler {
     [[nodiscard]] double predict_delay(std::uint64_t end_position, Duration age = {}) const;
     // The same for `size` further bytes. Optimistic until the first receipt.
     [[nodiscard]] double predict_new_delay(std::uint64_t size) const;
-    [[nodiscard]] bool is_proxy_full() const;
+    // Returns true if a proxy holds too many bytes.
+    bool check_proxy_limit();
   };
   struct Assignment {
     Stream* stream = nullptr;  // Null if there is none.
