@@ -13,7 +13,8 @@ constexpr Duration kStripedBacklogTime = 20ms;
 // Two round trips of a long subflow, which the transport needs to end all subflows together.
 constexpr Duration kSingleBacklogTime = 1500ms;
 constexpr double kMinStripedBacklog = 3 * kKibibyte;
-constexpr Duration kMaxRtt = 1s;  // Of a path that counts as working.
+constexpr double kReplacementSize = 8 * kKibibyte;  // The handshakes and the first copies.
+constexpr Duration kMaxRtt = 1s;                    // Of a path that counts as working.
 
 }  // namespace
 
@@ -94,6 +95,18 @@ void Connection::handle_message(TimePoint now, ServerMessage message,
 }
 
 void Connection::handle_progress(TimePoint now, const Progress& progress) {
+  if (has_unconfirmed_bytes() && progress.received_offset > progress_.received_offset &&
+      progress.received_offset < stream_->get_written_offset()) {
+    const double size = static_cast<double>(progress.received_offset - progress_.received_offset) /
+                        kReplacementSize;
+    // Beyond the time that any confirmation takes, and without that of an outage.
+    const Duration time = std::clamp<Duration>(now - advance_time_ - rtt_, 0s, 2 * kStallTimeout);
+    const double weight = std::min(size, 1.0);
+    replacement_cost_ =
+        std::min<Duration>(from_seconds((1 - weight) * to_seconds(replacement_cost_) +
+                                        weight * to_seconds(time) / size),
+                           10 * kStallTimeout);
+  }
   if (progress.received_offset >= stream_->get_written_offset()) {
     advance_time_ = kNever;
   } else if (progress.received_offset > progress_.received_offset || progress.is_blocked) {
@@ -229,7 +242,7 @@ std::optional<std::int64_t> Connection::get_server_unix_seconds(TimePoint now) c
 }
 
 bool Connection::is_handshake_queued() const {
-  return !is_welcomed() && status_.acked_offset > 0 && path_time_ == kNever;
+  return !is_welcomed() && status_.acked_offset == status_.written_offset && path_time_ == kNever;
 }
 
 TimePoint Connection::get_stall_time() const {
@@ -239,7 +252,8 @@ TimePoint Connection::get_stall_time() const {
 }
 
 bool Connection::is_silent(TimePoint now) const {
-  return std::min(answer_time_, std::max(path_time_, message_time_)) <= now - kStallTimeout - rtt_;
+  return std::min(answer_time_, std::max(path_time_, message_time_)) <=
+         now - kStallTimeout - rtt_ - replacement_cost_;
 }
 
 }  // namespace haul::upload

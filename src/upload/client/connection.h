@@ -88,7 +88,12 @@ class Connection {
   // From then on the connection is stalled, unless the server answers before; may be kNever.
   [[nodiscard]] TimePoint get_stall_time() const;
   [[nodiscard]] bool is_stalled(TimePoint now) const { return now >= get_stall_time(); }
-  // A stall in which not even the server's messages arrive.
+  // A stall that justifies a new connection. On a slow link the handshakes take long, and would
+  // themselves stall the connection that they compete with.
+  [[nodiscard]] bool needs_replacement(TimePoint now) const {
+    return is_stalled(now - replacement_cost_);
+  }
+  // Such a stall in which not even the server's messages arrive.
   [[nodiscard]] bool is_silent(TimePoint now) const;
   // How long it has been welcomed and not stalled.
   [[nodiscard]] Duration get_working_duration(TimePoint now) const { return now - working_time_; }
@@ -114,6 +119,7 @@ class Connection {
   std::optional<ConnectionFailure> failure_;
   Duration rtt_{};  // The lowest among the working paths.
   Duration probe_interval_{};
+  Duration replacement_cost_{};  // A moving average of the time that kReplacementSize bytes take.
   TimePoint start_time_;
   TimePoint working_time_;
   TimePoint message_time_ = TimePoint::min();

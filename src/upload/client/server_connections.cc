@@ -248,7 +248,7 @@ bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
     }
     if (connection.is_connecting()) return true;
     const mptcp::PathStatus* path = connection.find_path(link.id);
-    if (connection.is_stalled(now)) {
+    if (connection.needs_replacement(now)) {
       // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
       // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
       const Duration timeout = connection.get_status().is_multipath ? kQueuedHandshakeTimeout

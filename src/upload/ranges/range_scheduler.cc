@@ -137,10 +137,8 @@ void RangeScheduler::fill_connection(TimePoint now, Connection& connection, Rang
     if (!connection.is_usable() || connection.limit == SendLimit::kProxy || !writer.has_room(id)) {
       return;
     }
-    if (connections_.size() > 1 && connection.state.has_no_path) return;
-    if (connection.sent_bytes >= kInitialWindow + 2 * connection.receipted_bytes &&
-        (is_taking_over(connection) || (connections_.size() > 1 && connection.state.acked_offset &&
-                                        connection.get_rtt() < kPrefixTimeout))) {
+    if (connections_.size() > 1 &&
+        (connection.state.has_no_path || is_initial_window_full(connection))) {
       return;
     }
     const auto [stream, range] = select_range(now, connection);
@@ -285,6 +283,14 @@ bool RangeScheduler::is_taking_over(const Connection& connection) const {
          std::ranges::any_of(connections_, [&](const Connection& other) {
            return &other != &connection && other.is_failing();
          });
+}
+
+bool RangeScheduler::is_initial_window_full(const Connection& connection) const {
+  // The first copies may repeat bytes whose receipts were lost, and a long path has no time to
+  // retry.
+  const std::uint64_t factor = 1 + 2 * (connection.state.min_rtt / kPrefixTimeout);
+  return connection.sent_bytes >= factor * kInitialWindow + 2 * connection.receipted_bytes &&
+         (is_taking_over(connection) || (connection.state.acked_offset && factor == 1));
 }
 
 bool RangeScheduler::is_held_back(const Connection& connection) const {

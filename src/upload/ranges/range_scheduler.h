@@ -149,6 +149,7 @@ class RangeScheduler {
   // The connection has not measured its link yet, and may have to replace another. Whatever it
   // queues would delay the copies that the prefix needs.
   [[nodiscard]] bool is_taking_over(const Connection& connection) const;
+  [[nodiscard]] bool is_initial_window_full(const Connection& connection) const;
   [[nodiscard]] bool is_held_back(const Connection& connection) const;
   [[nodiscard]] bool has_faster_alternative(const Connection& connection, std::uint64_t size) const;
 
