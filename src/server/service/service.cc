@@ -34,10 +34,9 @@ Expected<Configuration> load_configuration(const SettingsSource& source) {
 
 runtime::ServerHostOptions make_host_options(const Settings& settings) {
   const StartupSettings& startup = settings.startup;
-  runtime::ServerHostOptions options{
-      .network = startup.network,
-      .shard_count = startup.thread_count,
-      .memory_limit = startup.get_receive_memory() - startup.get_reassembly_memory()};
+  runtime::ServerHostOptions options{.network = startup.network,
+                                     .shard_count = startup.thread_count,
+                                     .memory_limit = startup.get_receive_memory()};
   options.listen.addresses = startup.additional_listen;
   options.listen.addresses.insert(options.listen.addresses.begin(), *startup.listen);
   options.listen.stream.receive_buffer_size = startup.receive_buffer_size;

@@ -51,8 +51,8 @@ struct StartupSettings {
     return memory_limit - get_batch_memory();
   }
   [[nodiscard]] std::uint64_t get_receive_memory() const { return get_shared_memory() / 3; }
-  // The part of the receive memory for ranges that arrive ahead of their upload's prefix.
-  [[nodiscard]] std::uint64_t get_reassembly_memory() const { return get_receive_memory() / 3; }
+  // For ranges that arrive ahead of their upload's prefix.
+  [[nodiscard]] std::uint64_t get_reassembly_memory() const { return get_receive_memory() / 4; }
   [[nodiscard]] std::uint64_t get_unsynced_memory() const { return get_receive_memory() / 2; }
   [[nodiscard]] std::uint64_t divide_among_shards(std::uint64_t limit) const {
     return (limit + thread_count - 1) / thread_count;

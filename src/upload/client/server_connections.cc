@@ -249,6 +249,10 @@ bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
     if (connection.is_connecting()) return true;
     const mptcp::PathStatus* path = connection.find_path(link.id);
     if (connection.needs_replacement(now)) {
+      // While another connection works, a stalled handshake is not urgent.
+      if (member.link_id && !connection.is_welcomed() && is_answering(now)) {
+        return now - connection.get_stall_time() < kQueuedHandshakeTimeout * link.attempt_count;
+      }
       // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
       // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
       const Duration timeout = connection.get_status().is_multipath ? kQueuedHandshakeTimeout
