@@ -122,7 +122,7 @@ A repeat with 100,000 connections gave 539,991 accepted and 8 refused joins at t
 server had accepted exactly 540,000. So the server refused none. The generator counted any RST on a
 pending join's ports as a refusal, and the server resets the replaced subflow when it sees REMOVE_ADDR,
 408,852 times in that run. A new join that happens to take the port just freed receives that RST, which
-the transport ignores. The rate fits, about one per port range, though no packet was captured.
+the transport ignores. With 48,128 ports that predicts 8.5, though no packet was captured.
 
 The generator now checks the RST's numbers. Before that change, the new build, whose trucks have their own
 ports, gave 0 of 541,258 with 200,000 connections. That host was overloaded, so its join times say nothing.
