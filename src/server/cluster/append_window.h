@@ -24,6 +24,9 @@ class AppendWindow {
 
   // Keeps what extends the window, and releases the rest.
   void add_append(const ingest::AppendRequest& append);
+  // Copies each run of small unreleased chunks from `offset` on into one, since every later step
+  // has a cost per chunk on each replica. See journal/server-cost.md.
+  void coalesce_chunks(std::uint64_t offset);
   // Releases and forgets everything.
   void restart_at(std::uint64_t offset);
   // Each applies to the chunks that end at or below `offset`. Only released ones are forgotten.

@@ -65,6 +65,7 @@ void WriteOperation::close_writer() {
 
 void WriteOperation::end_batch() {
   if (!is_waiting()) progress_time_ = context_.now;
+  stream_.window.coalesce_chunks(stream_.batch_end);
   stream_.batch_end = stream_.window.get_end();
   batch_time_ = kNever;
   mark_changed();
