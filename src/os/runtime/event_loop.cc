@@ -5,7 +5,9 @@
 #include <sys/signalfd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
+#include <thread>
 
 namespace haul::runtime {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 constexpr std::uint64_t kWakeupKey = 0;  // No watch has generation 0.
 // The default slack of 50 us is a large part of a pacing interval.
 constexpr unsigned long kTimerSlackNanoseconds = 10'000;
+
+std::atomic<Duration> min_turn_interval;
 
 std::uint64_t make_watch_key(int descriptor, std::uint32_t generation) {
   return std::uint64_t{generation} << 32 | static_cast<std::uint32_t>(descriptor);
@@ -47,6 +51,8 @@ class PeriodicTask final : public Task {
 }  // namespace
 
 TimePoint read_clock() { return TimePoint(std::chrono::steady_clock::now().time_since_epoch()); }
+
+void set_min_turn_interval(Duration interval) { min_turn_interval = interval; }
 
 void block_signals(std::initializer_list<int> signal_numbers) {
   const sigset_t signals = make_signal_set(signal_numbers);
@@ -153,10 +159,14 @@ void EventLoop::stop() {
 }
 
 void EventLoop::run_turn(TimePoint latest_deadline) {
-  const int event_count = wait_for_events(std::min(find_next_deadline(), latest_deadline));
+  const TimePoint deadline = std::min(find_next_deadline(), latest_deadline);
+  delay_turn(deadline);
+  const int event_count = wait_for_events(deadline);
+  has_descriptor_backlog_ = event_count == static_cast<int>(ready_events_.size());
   now_ = read_clock();
   for (int index = 0; index < event_count; ++index) {
     const epoll_event event = ready_events_[index];
+    has_descriptor_backlog_ |= (event.events & EPOLLOUT) != 0;
     const auto watch = watches_.find(static_cast<int>(event.data.u64 & 0xffff'ffff));
     if (watch == watches_.end() || watch->second.generation != event.data.u64 >> 32) continue;
     const auto handler = watch->second.handler;  // The handler may end its own watch.
@@ -174,6 +184,15 @@ TimePoint EventLoop::find_next_deadline() const {
     }
   }
   return deadline;
+}
+
+// A post or a packet during this sleep wakes nothing.
+void EventLoop::delay_turn(TimePoint deadline) const {
+  const Duration interval = min_turn_interval.load(std::memory_order_relaxed);
+  if (interval == 0ns || deadline <= now_ || has_descriptor_backlog_) return;
+  const Duration turn_duration = read_clock() - now_;
+  // A long turn may have stopped at a limit on its input.
+  if (turn_duration < interval * 3 / 4) std::this_thread::sleep_for(interval - turn_duration);
 }
 
 int EventLoop::wait_for_events(TimePoint deadline) {

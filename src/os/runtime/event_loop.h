@@ -22,6 +22,10 @@ using Callback = absl::AnyInvocable<void()>;
 // CLOCK_MONOTONIC.
 TimePoint read_clock();
 
+// For every loop of the process: one without a backlog starts its turns at least this far apart, so
+// that each wake-up handles more events. Thread-safe. The default is 0.
+void set_min_turn_interval(Duration interval);
+
 // Blocks the signals in the calling thread and in the threads that it starts later. Call it before
 // starting any thread, for every signal that EventLoop::watch_signals() will receive.
 void block_signals(std::initializer_list<int> signal_numbers);
@@ -91,6 +95,7 @@ class EventLoop {
 
   void run_turn(TimePoint latest_deadline);
   [[nodiscard]] TimePoint find_next_deadline() const;
+  void delay_turn(TimePoint deadline) const;
   int wait_for_events(TimePoint deadline);
   void run_posted_callbacks();
   void process_tasks();
@@ -102,6 +107,7 @@ class EventLoop {
   std::map<int, Watch> watches_;
   std::uint32_t watch_generation_ = 0;
   std::array<std::vector<Task*>, 3> tasks_;  // By phase; null after removal, until the turn ends.
+  bool has_descriptor_backlog_ = false;      // After the last turn.
   bool is_stop_requested_ = false;
 
   std::mutex post_mutex_;

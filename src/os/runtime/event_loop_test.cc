@@ -122,5 +122,16 @@ TEST(WorkerPoolTest, RunsTheJobOnAWorkerAndTheCompletionOnTheLoop) {
   EXPECT_EQ(completion_thread, std::this_thread::get_id());
 }
 
+TEST(TurnIntervalTest, LimitsTheRateOfTurns) {
+  EventLoop loop;
+  int turn_count = 0;
+  const auto timer = loop.add_timer(100us, [&](TimePoint) { ++turn_count; });
+  set_min_turn_interval(20ms);
+  loop.run_until([] { return false; }, read_clock() + 100ms);
+  set_min_turn_interval(0ms);
+  EXPECT_GT(turn_count, 0);
+  EXPECT_LT(turn_count, 10);
+}
+
 }  // namespace
 }  // namespace haul::runtime

@@ -33,6 +33,9 @@ class Backend {
   void send_query(const std::vector<std::string>& servers, Buffer request,
                   std::function<void(cluster::QueryAnswers)> callback);
   // True once everything received is durable.
+  [[nodiscard]] storage::StorageStatistics get_storage_statistics() const {
+    return store_->get_statistics();
+  }
   [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
   // Adds metrics, and a cause if uploads or queries cannot be served.
   void describe(admin::ServerStatus& status, MetricSet& metrics) const;

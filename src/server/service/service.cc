@@ -17,6 +17,10 @@ namespace {
 
 // How long a stop waits for the disk. Bytes that miss it were never reported as committed.
 constexpr Duration kStopTimeout = 10s;
+// With many uploads, wake-ups cost more than the work. See journal/server-cost.md.
+constexpr Duration kLoadInterval = 500ms;
+constexpr std::uint64_t kBusyUploadCount = 256;
+constexpr Duration kBusyTurnInterval = 2ms;
 constexpr Duration kSnapshotInterval = 5min;
 
 struct Configuration {
@@ -108,6 +112,11 @@ class Service final : private Task {
     });
     const auto snapshot_timer = loop_.add_timer(kSnapshotInterval, [this](TimePoint /*now*/) {
       file_pool_.submit([this] { save_truck_snapshot(); });
+    });
+    const auto load_timer = loop_.add_timer(kLoadInterval, [this](TimePoint /*now*/) {
+      const bool is_busy =
+          backend_->get_storage_statistics().active_upload_count >= kBusyUploadCount;
+      runtime::set_min_turn_interval(is_busy ? kBusyTurnInterval : 0ms);
     });
     runtime::request_short_time_slice();
     loop_.run();
