@@ -83,7 +83,7 @@ void ClusterFaults::declare_server_lost(std::size_t index) {
   const cluster::ServerEntry* server = map_service.get_map().find_server(get_server_name(index));
   if (server && server->is_member()) {
     // Too few members would remain.
-    for (std::size_t other = 0; other < started_server_count_; ++other) {
+    for (std::size_t other = 0; other < cluster_.get_server_count(); ++other) {
       if (!destroyed_servers_.contains(other)) cluster_.add_server(other);
     }
   }

@@ -43,7 +43,9 @@ void ClusterLoad::start_upload(std::size_t truck_index) {
         random_.draw_bool(0.3)) {
       name = kClipPaths.front();
     }
-    const double size = random_.draw_bool(0.03) ? 0 : draw_log_uniform(random_, 2e3, 5e5);
+    // An agent may derive the same upload id for an empty file of its own.
+    const bool is_empty = random_.draw_bool(0.03) && name != kClipPaths.front();
+    const double size = is_empty ? 0 : draw_log_uniform(random_, 2e3, 5e5);
     versions.push_back(&cluster_.create_file(truck_index, name, static_cast<std::uint64_t>(size),
                                              random_.draw_u64()));
     started_files_.push_back(versions.back());

@@ -1,6 +1,6 @@
 #include "tools/simulation/overload_run.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <numeric>
 
@@ -98,6 +98,12 @@ class OverloadRun {
     };
     const std::size_t count = count_files();
     cluster_.run_for(kMeasurementDuration);
+    std::map<std::string, std::size_t> truck_counts;
+    for (std::size_t index = 0; index < cluster_.get_shape().truck_count; ++index) {
+      const auto server = cluster_.get_truck(index).get_client()->get_status().server;
+      if (server) ++truck_counts[server->to_string()];
+    }
+    timeline_.log_event(fmt::format("trucks by entry server: {}", truck_counts));
     return count_files() - count;
   }
 
