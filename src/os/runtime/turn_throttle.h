@@ -7,20 +7,23 @@
 
 namespace haul::runtime {
 
-// A sender otherwise wakes for every ACK, and the wake-ups cost more than the work. Create it after
-// the other output tasks. See journal/agent-cost.md.
+// Create it after the other output tasks.
 class TurnThrottle final : private Task {
  public:
-  explicit TurnThrottle(EventLoop& loop)
-      : registration_(loop.add_task(*this, TaskPhase::kOutput)) {}
-
-  // The interval delays ACK processing, so it is a small part of the shortest RTT in use.
-  void set_rtt(Duration rtt) {
-    interval_ = std::min<Duration>(std::chrono::floor<std::chrono::milliseconds>(rtt / 4), 4ms);
-  }
+  // `select_interval` returns the minimum time between turns. It runs at the end of a turn, at most
+  // once in `update_interval`.
+  TurnThrottle(EventLoop& loop, Duration update_interval,
+               std::function<Duration(TimePoint now)> select_interval)
+      : update_interval_(update_interval),
+        select_interval_(std::move(select_interval)),
+        registration_(loop.add_task(*this, TaskPhase::kOutput)) {}
 
  private:
   void process(TimePoint now) override {
+    if (now >= next_update_time_) {
+      next_update_time_ = now + update_interval_;
+      interval_ = select_interval_(now);
+    }
     const bool is_frequent = now - std::exchange(last_turn_time_, now) < 2 * interval_;
     if (!is_frequent) return;
     const TimePoint end_time = read_clock();
@@ -31,7 +34,10 @@ class TurnThrottle final : private Task {
   }
   [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
 
+  Duration update_interval_;
+  std::function<Duration(TimePoint now)> select_interval_;
   Duration interval_{};
+  TimePoint next_update_time_;
   TimePoint last_turn_time_;
   EventLoop::Registration registration_;
 };

@@ -141,9 +141,12 @@ class SpoolAgent final : public Agent {
   [[nodiscard]] AgentStatus get_status() const override {
     AgentStatus status = pipeline_->get_status();
     status.links = link_statistics_.describe_links(
-        budget_, environment_.driver.get_endpoint().get_interfaces(),
-        pipeline_->get_lanes().list_paths());
+        budget_, environment_.driver.get_endpoint().get_interfaces(), list_paths());
     return status;
+  }
+
+  [[nodiscard]] std::vector<upload::LinkStatus> list_paths() const override {
+    return pipeline_->get_lanes().list_paths();
   }
 
   [[nodiscard]] tls::WallTime get_certificate_time(TimePoint now) const override {

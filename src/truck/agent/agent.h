@@ -40,6 +40,8 @@ class Agent : public Task {
 
   // Everything but `truck`.
   [[nodiscard]] virtual AgentStatus get_status() const = 0;
+  // Of every client.
+  [[nodiscard]] virtual std::vector<upload::LinkStatus> list_paths() const = 0;
   // The time against which a server's certificate is checked.
   [[nodiscard]] virtual tls::WallTime get_certificate_time(TimePoint now) const = 0;
 

@@ -1,6 +1,5 @@
 #include "truck/agent/backlog.h"
 
-#include <limits>
 #include <utility>
 
 namespace haul::agent {
@@ -12,23 +11,29 @@ std::uint64_t count_unsaved_bytes(const Backlog::Entry& entry) {
   return is_counted ? entry.file.stat.size : 0;
 }
 
-auto get_queue_position(const Backlog::Entry& entry) {
-  return std::tuple(unsigned{entry.file.failure_count}, entry.file.stat.modification_time_ns,
-                    entry.sequence);
-}
-
 }  // namespace
+
+bool Backlog::QueueOrder::operator()(Entries::iterator left, Entries::iterator right) const {
+  const auto get_key = [](Entries::iterator position) {
+    const QueuedFile& file = position->second.file;
+    return std::tie(file.failure_count, file.stat.modification_time_ns, position->first);
+  };
+  return get_key(left) < get_key(right);
+}
 
 void Backlog::put_file(const std::string& path, const QueuedFile& file, FileState state,
                        TimePoint ready_time) {
   const auto [position, is_new] = entries_.try_emplace(path);
-  if (!is_new) unlink_entry(position->second);
-  position->second = {.file = file, .timer = ready_time, .state = state};
+  if (!is_new) unlink_entry(position);
+  position->second = {.file = file, .state = state, .timer = ready_time};
   link_entry(position);
 }
 
 void Backlog::erase_file(const std::string& path) {
-  if (const auto node = entries_.extract(path)) unlink_entry(node.mapped());
+  const auto position = entries_.find(path);
+  if (position == entries_.end()) return;
+  unlink_entry(position);
+  entries_.erase(position);
 }
 
 void Backlog::erase_unobserved_files() {
@@ -40,9 +45,9 @@ void Backlog::erase_unobserved_files() {
 
 void Backlog::expire_timers(TimePoint now) {
   while (get_next_deadline() <= now) {
-    const auto position = timers_.begin()->second;
+    const auto position = *timers_.begin();
     Entry& entry = position->second;
-    unlink_entry(entry);
+    unlink_entry(position);
     entry.state = FileState::kReady;
     entry.upload_class = entry.file.get_class(now);
     entry.timer = now < entry.file.deadline ? entry.file.deadline : kNever;
@@ -51,7 +56,7 @@ void Backlog::expire_timers(TimePoint now) {
 }
 
 TimePoint Backlog::get_next_deadline() const {
-  return timers_.empty() ? kNever : timers_.begin()->first.first;
+  return timers_.empty() ? kNever : (*timers_.begin())->second.timer;
 }
 
 std::vector<QueueKey> Backlog::list_queues() const {
@@ -63,13 +68,11 @@ std::vector<QueueKey> Backlog::list_queues() const {
 
 std::pair<std::string, QueuedFile> Backlog::take_file(QueueKey key, bool takes_newest) {
   const auto& queue = queues_.at(key);
-  auto position = queue.begin();
-  if (takes_newest) {
-    position = std::prev(queue.lower_bound(
-        {std::get<0>(position->first) + 1, std::numeric_limits<std::int64_t>::min(), 0}));
-  }
-  auto node = entries_.extract(position->second);
-  unlink_entry(node.mapped());
+  auto position = *queue.begin();
+  if (takes_newest)
+    position = *std::prev(queue.lower_bound(position->second.file.failure_count + 1U));
+  unlink_entry(position);
+  auto node = entries_.extract(position);
   return {std::move(node.key()), node.mapped().file};
 }
 
@@ -80,21 +83,21 @@ const Backlog::Entry* Backlog::find_entry(const std::string& path) const {
 
 void Backlog::link_entry(Entries::iterator position) {
   Entry& entry = position->second;
-  entry.sequence = next_sequence_++;
   ++state_counts_.at(static_cast<std::size_t>(entry.state));
   unsaved_bytes_ += count_unsaved_bytes(entry);
-  if (entry.timer != kNever) timers_.emplace(std::pair(entry.timer, entry.sequence), position);
+  if (entry.timer != kNever) timers_.insert(position);
   if (entry.state != FileState::kReady) return;
-  queues_[{entry.upload_class, entry.file.is_bulk()}].emplace(get_queue_position(entry), position);
+  queues_[{entry.upload_class, entry.file.is_bulk()}].insert(position);
 }
 
-void Backlog::unlink_entry(const Entry& entry) {
+void Backlog::unlink_entry(Entries::iterator position) {
+  const Entry& entry = position->second;
   --state_counts_.at(static_cast<std::size_t>(entry.state));
   unsaved_bytes_ -= count_unsaved_bytes(entry);
-  timers_.erase({entry.timer, entry.sequence});
+  timers_.erase(position);
   if (entry.state != FileState::kReady) return;
   const auto queue = queues_.find({entry.upload_class, entry.file.is_bulk()});
-  queue->second.erase(get_queue_position(entry));
+  queue->second.erase(position);
   if (queue->second.empty()) queues_.erase(queue);
 }
 

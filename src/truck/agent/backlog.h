@@ -1,7 +1,7 @@
 // The files of the spool whose upload has not started, and their order.
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
 #include <functional>
@@ -55,12 +55,11 @@ struct QueueKey {
 class Backlog {
  public:
   struct Entry {
-    QueuedFile file;
-    TimePoint timer = kNever;
-    std::uint64_t sequence = 0;
+    [[no_unique_address]] QueuedFile file;  // The flags below fill its padding.
     FileState state = FileState::kSettling;
     UploadClass upload_class;
     bool is_observed = true;
+    TimePoint timer = kNever;
   };
   using Entries = std::map<std::string, Entry>;
 
@@ -96,19 +95,34 @@ class Backlog {
   [[nodiscard]] std::uint64_t get_unsaved_bytes() const { return unsaved_bytes_; }
 
  private:
-  // The failure count, the modification time and the sequence number.
-  using QueuePosition = std::tuple<unsigned, std::int64_t, std::uint64_t>;
+  // By failure count, modification time and path. A failure count alone is a valid key.
+  struct QueueOrder {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(Entries::iterator left, Entries::iterator right) const;
+    bool operator()(Entries::iterator left, unsigned right) const {
+      return left->second.file.failure_count < right;
+    }
+    bool operator()(unsigned left, Entries::iterator right) const {
+      return left < right->second.file.failure_count;
+    }
+  };
+
+  struct TimerOrder {
+    bool operator()(Entries::iterator left, Entries::iterator right) const {
+      return std::tie(left->second.timer, left->first) <
+             std::tie(right->second.timer, right->first);
+    }
+  };
 
   // Each keeps the queues, the timers and the totals in step with the entry.
   void link_entry(Entries::iterator position);
-  void unlink_entry(const Entry& entry);
+  void unlink_entry(Entries::iterator position);
 
   Entries entries_;
-  std::map<QueueKey, absl::btree_map<QueuePosition, Entries::iterator>> queues_;
-  absl::btree_map<std::pair<TimePoint, std::uint64_t>, Entries::iterator> timers_;
+  std::map<QueueKey, absl::btree_set<Entries::iterator, QueueOrder>> queues_;
+  absl::btree_set<Entries::iterator, TimerOrder> timers_;
   std::array<std::uint64_t, static_cast<std::size_t>(FileState::kCount)> state_counts_{};
   std::uint64_t unsaved_bytes_ = 0;
-  std::uint64_t next_sequence_ = 1;
 };
 
 }  // namespace haul::agent

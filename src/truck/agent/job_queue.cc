@@ -6,6 +6,7 @@ namespace haul::agent {
 namespace {
 
 constexpr std::size_t kMaxRunningJobCount = 4;
+constexpr std::size_t kMaxBatchSize = 16;
 
 }  // namespace
 
@@ -45,15 +46,25 @@ void JobQueue::run_job(Callback work, Callback completion) {
 
 void JobQueue::start_jobs(Group& group) {
   while (group.running_count < kMaxRunningJobCount && !group.waiting_jobs.empty()) {
-    auto job = group.waiting_jobs.extract(group.waiting_jobs.begin());
+    // Many waiting jobs are those of small files, which cost less than waking a thread.
+    const std::size_t batch_size = std::clamp<std::size_t>(
+        group.waiting_jobs.size() / (2 * kMaxRunningJobCount), 1, kMaxBatchSize);
+    const auto [first, end] = group.waiting_jobs.equal_range(group.waiting_jobs.begin()->first);
+    const auto batch = std::make_shared<std::vector<std::pair<Callback, Callback>>>();
+    for (auto job = first; job != end && batch->size() < batch_size;) {
+      batch->push_back(std::move(group.waiting_jobs.extract(job++).mapped()));
+    }
     ++group.running_count;
     group.last_start_time = now_;
-    run_job(std::move(job.mapped().first),
-            [this, &group, completion = std::move(job.mapped().second)] {
-              --group.running_count;
-              completion();
-              start_jobs(group);
-            });
+    run_job(
+        [batch] {
+          for (auto& [work, completion] : *batch) std::exchange(work, nullptr)();
+        },
+        [this, &group, batch] {
+          for (const auto& [work, completion] : *batch) completion();
+          --group.running_count;
+          start_jobs(group);
+        });
   }
 }
 

@@ -9,6 +9,8 @@ namespace {
 
 // Beyond the settle time: how long --once waits for files that are still being written.
 constexpr Duration kWriterWaitTime = 2s;
+// An update visits every transfer, so many transfers are updated less often.
+constexpr std::size_t kTransfersPerMillisecond = 128;
 
 Duration find_longest_settle_time(const RuleSet& rules) {
   Duration longest = rules.default_rule.settle_time;
@@ -61,8 +63,10 @@ Pipeline::Pipeline(SpoolContext& context, const AgentEnvironment& environment,
 void Pipeline::process(TimePoint now) {
   if (now >= next_update_time_) {
     next_update_time_ = kNever;
+    earliest_update_time_ = now + std::chrono::milliseconds(dispatcher_.get_transfer_count() /
+                                                            kTransfersPerMillisecond);
     const TimePoint deadline = dispatcher_.update_transfers();
-    next_update_time_ = std::min(next_update_time_, deadline);
+    next_update_time_ = std::min(next_update_time_, std::max(deadline, earliest_update_time_));
     if (needs_record_cleanup_ && !dispatcher_.has_unidentified_file()) {
       forget_vanished_files(last_scan_.value());
     }
@@ -266,7 +270,8 @@ bool Pipeline::is_blocked(UploadClass upload_class) const {
 }
 
 bool Pipeline::poll_drained(TimePoint now) {
-  if (get_next_deadline() <= now || !scanner_.is_idle() || !context_.remover.is_idle())
+  if (get_next_deadline() <= std::max(now, earliest_update_time_) || !scanner_.is_idle() ||
+      !context_.remover.is_idle())
     return false;
   for (const QueueKey key : backlog_.list_queues()) {
     if (!is_blocked(key.upload_class)) return false;

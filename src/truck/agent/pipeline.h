@@ -43,7 +43,9 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   }
   void handle_scan_end(const ScanResult& result) override;
 
-  void request_update() override { next_update_time_ = {}; }
+  void request_update() override {
+    next_update_time_ = std::min(next_update_time_, earliest_update_time_);
+  }
   void handle_saved_file(const std::string& name, const upload::Seal& seal) override;
   void record_error(const Error& error) override;
 
@@ -66,6 +68,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   SpaceKeeper space_keeper_;
   DirectoryPruner pruner_;
   TimePoint next_update_time_;
+  TimePoint earliest_update_time_;
 
   std::optional<ScanResult> last_scan_;
   std::vector<std::uint64_t> unclaimed_records_;  // At the start of the latest scan.

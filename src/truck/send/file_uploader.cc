@@ -78,6 +78,11 @@ Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions
       [self = uploader.get()](TimePoint, const upload::UploadEvent& event) {
         self->handle_event(event);
       });
+  uploader->throttle_.emplace(uploader->loop_, upload::TurnInterval::kUpdateInterval,
+                              [self = uploader.get()](TimePoint now) {
+                                return self->turn_interval_.update(
+                                    now, self->client_->get_status().paths);
+                              });
   return uploader;
 }
 

@@ -11,12 +11,14 @@
 #include <string>
 #include <vector>
 
+#include "os/runtime/turn_throttle.h"
 #include "os/runtime/worker_pool.h"
 #include "transport/io/client_host.h"
 #include "transport/io/name_resolver.h"
 #include "truck/send/pipe_source.h"
 #include "truck/source/file_source.h"
 #include "upload/client/client.h"
+#include "upload/client/turn_interval.h"
 
 namespace haul::send {
 
@@ -82,6 +84,8 @@ class FileUploader {
   std::unique_ptr<upload::ClientDriver> driver_;
   runtime::EventLoop::Registration driver_registration_;
   std::unique_ptr<upload::Client> client_;
+  upload::TurnInterval turn_interval_;
+  std::optional<runtime::TurnThrottle> throttle_;
   std::shared_ptr<Batch> batch_;
   std::atomic<bool> is_cancelled_ = false;
 };

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/file.h"
+#include "os/runtime/turn_throttle.h"
 #include "transport/io/client_host.h"
 #include "transport/io/name_resolver.h"
 #include "transport/tls/context.h"
@@ -15,6 +16,7 @@
 #include "truck/agent/io/link_device.h"
 #include "truck/agent/io/posix_spool.h"
 #include "truck/agent/io/state_directory.h"
+#include "upload/client/turn_interval.h"
 
 namespace haul::agent {
 namespace {
@@ -111,6 +113,9 @@ class Service final : private Task {
   void add_registrations() {
     registrations_.push_back(loop_.add_task(*this));
     registrations_.push_back(loop_.add_task(*agent_));
+    throttle_.emplace(loop_, upload::TurnInterval::kUpdateInterval, [this](TimePoint now) {
+      return turn_interval_.update(now, agent_->list_paths());
+    });
     driver_registration_ = loop_.add_task(*driver_);
     registrations_.push_back(loop_.watch_signals({SIGHUP, SIGINT, SIGTERM}, [this](int number) {
       number == SIGHUP ? reload() : void(is_stopping_ = true);
@@ -282,6 +287,8 @@ class Service final : private Task {
   std::optional<upload::ClientDriver> driver_;
   std::unique_ptr<ControlServer> control_;
   std::unique_ptr<Agent> agent_;
+  upload::TurnInterval turn_interval_;
+  std::optional<runtime::TurnThrottle> throttle_;
   runtime::EventLoop::Registration control_timer_;
   runtime::EventLoop::Registration driver_registration_;
   std::vector<runtime::EventLoop::Registration> registrations_;

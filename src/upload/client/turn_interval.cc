@@ -1,0 +1,33 @@
+#include "upload/client/turn_interval.h"
+
+namespace haul::upload {
+namespace {
+
+constexpr Duration kMaxTurnInterval = 4ms;
+// Below this many bytes per second, the wake-ups are cheap and a burst has few packets.
+constexpr double kHighRate = 4e6;
+
+}  // namespace
+
+Duration TurnInterval::update(TimePoint now, const std::vector<LinkStatus>& paths) {
+  std::map<InterfaceId, std::uint64_t> old_sent_bytes = std::exchange(sent_bytes_, {});
+  for (const LinkStatus& path : paths) sent_bytes_[path.interface_id] += path.sent_bytes;
+  const double seconds = to_seconds(now - std::exchange(update_time_, now));
+  const auto compute_rate = [&](InterfaceId id) {
+    return (static_cast<double>(sent_bytes_[id]) - static_cast<double>(old_sent_bytes[id])) /
+           seconds;
+  };
+  double total_rate = 0;
+  for (const auto& [id, byte_count] : sent_bytes_) total_rate += compute_rate(id);
+  Duration interval = total_rate >= kHighRate ? kMaxTurnInterval : Duration{};
+  for (const LinkStatus& path : paths) {
+    const double rate = compute_rate(path.interface_id);
+    if (path.state != mptcp::PathState::kActive || rate <= 0) continue;
+    const Duration delay = path.smoothed_rtt - (rate >= kHighRate ? path.min_rtt : Duration{});
+    interval = std::clamp(delay / 4, Duration{}, interval);
+  }
+  // Whole milliseconds, as the transport's timers have.
+  return std::chrono::floor<std::chrono::milliseconds>(interval);
+}
+
+}  // namespace haul::upload
