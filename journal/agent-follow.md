@@ -50,3 +50,7 @@ ordinal. No byte was wrong, but nothing can reveal that truncation. The first by
 
 On FAT, two records had one path after a restart. The unclaimed one counted as present for ever and blocked every later
 Seal. A record now stays only while a file that has no record yet matches it.
+
+One seed in tens of thousands deleted unsaved bytes, through an earlier fix. An empty log had been saved, and was written
+between the read of its head and its stat. That inspection was withheld from the source, which thus still held its proof, while
+the removal compared the file with the newer inspection. A removal now names the proven version itself.

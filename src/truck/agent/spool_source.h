@@ -59,6 +59,8 @@ class SpoolSource final : public upload::Source {
   [[nodiscard]] bool is_ready() const { return synced_.size > 0 || synced_.has_seal; }
   // The file has exactly the hashed bytes while it keeps the version of the condition.
   [[nodiscard]] bool is_proven() const;
+  // Precondition: is_proven().
+  [[nodiscard]] const FileVersion& get_proven_version() const { return condition_.version; }
   // Only a change of the file, or of an earlier instance, gives the upload more to do.
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] std::uint64_t get_read_offset() const { return read_offset_; }

@@ -293,15 +293,17 @@ void Transfer::handle_foreign_version(const Error& error) {
 
 void Transfer::start_removal() {
   const Inspection& inspection = monitor_.get_inspection();
+  // The source has not been told of an inspection that did not admit the file.
+  const FileVersion& version = source_->get_proven_version();
+  if (inspection.version != version) return;
   if (!inspection.path) return forget_file();
   if (++removal_attempt_count_ > kMaxRemovalAttemptCount) {
     return retain_file(
         {ErrorCause::kFailed, fmt::format("it cannot be checked in {}", kQuarantineName)});
   }
   phase_ = Phase::kRemoving;
-  removal_request_ =
-      context_.remover.remove_file({*inspection.path, inspection.version, monitor_.get_file()},
-                                   std::bind_front(&Transfer::handle_removal, this));
+  removal_request_ = context_.remover.remove_file({*inspection.path, version, monitor_.get_file()},
+                                                  std::bind_front(&Transfer::handle_removal, this));
 }
 
 void Transfer::handle_removal(const Expected<bool>& result) {
