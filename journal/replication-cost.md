@@ -41,3 +41,22 @@ With four connections at 2 Gbit/s the peer threads have 44% of the samples: kern
 The first run with 2,000 connections showed 46 to 96 CPU-seconds per GB at a third of the offered
 rate. Its files of 50 MB reserved more than the disk had, and the time went into refused opens. The
 benchmark now fails if an upload does.
+
+## Waiting before replication
+
+A slow truck's bytes waited 100 ms at the entry server and then up to 500 ms in each store, so each request carried 6 kB. They now wait
+up to 500 ms at the entry server, by its number of writers, and the stores commit them at once. The deadlines are rounded to four ticks per
+delay, so one frame per peer carries all writers of a tick. Last bytes, urgent files and 96 KiB never wait.
+
+Production mix at 0.9 Gbit/s, cores of all three servers, one run each on a shared host:
+
+| | CPU-seconds per GB | Ingest threads | Peer threads | Disk threads |
+|---|---|---|---|---|
+| Before | 23.8 | 0.67 | 0.56 | 0.36 |
+| After | 21.5 | 0.53 | 0.45 | 0.42 |
+
+Integer handles and frames with several messages came with the version model, and were not measured alone. With all the other changes of
+that cutover, the ingest threads went from 1.13 cores in 0.1.1 to 0.84, and the peer threads from 0.93 to 0.58.
+
+The ingest thread is still one per server. At 0.18 cores for 0.9 Gbit/s it would cap three servers near 5 Gbit/s (extrapolated), so the
+9 Gbit/s of the whole fleet needs shards by truck, which are not built.

@@ -77,6 +77,7 @@ void EntryService::open_writer(ingest::WriterId writer_id, ingest::OpenRequest r
 
 void EntryService::send_changes() {
   admission_.admit_waiting_writers();
+  resources_.writer_count = writers_.size();
   for (auto& [destination, operations] : resources_.blocked_operations) {
     while (!operations.empty() && context_.has_send_window(destination.first, destination.second)) {
       const OperationId id = operations.extract(operations.begin()).value();

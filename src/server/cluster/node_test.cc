@@ -162,6 +162,25 @@ TEST(NodeTest, FileOfAnotherTruckOvertakesAFlood) {
   EXPECT_EQ(count_completions(), 2000);
 }
 
+TEST(NodeTest, SlowWritersOfABusyServerShareFramesAndCommitWithinOneDelay) {
+  TestCluster cluster;
+  std::vector<std::pair<ingest::WriterId, TestFile>> writers;
+  for (int index = 0; index < 200; ++index) {
+    const TestFile file = make_test_file("file", 100'000, 1, std::to_string(index));
+    writers.emplace_back(cluster.open_writer(0, file), file);
+  }
+  cluster.run_for(1s);
+  const std::uint64_t frame_count = cluster.get_node(0).get_status().counters.sent_frame_count;
+  for (const auto& [writer, file] : writers) {
+    cluster.append_range(writer, file, 0, 1000);
+    cluster.run_for(1ms);
+  }
+  cluster.run_for(NodeConfig().max_append_delay + 20ms);
+  for (const auto& [writer, file] : writers)
+    EXPECT_EQ(cluster.get_log(writer).committed_offset, 1000U);
+  EXPECT_LT(cluster.get_node(0).get_status().counters.sent_frame_count - frame_count, 30U);
+}
+
 TEST(NodeTest, ReplicaThatLagsBrieflyNeedsNoRepair) {
   TestCluster cluster({.node = {.max_peer_unacknowledged_bytes = 512 * kKibibyte}});
   cluster.set_send_delay(2, 50ms);

@@ -1,6 +1,8 @@
 // The subscriptions of entry servers to this replica's copies.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "server/cluster/replica_writer.h"
 
 namespace haul::cluster {
@@ -22,7 +24,7 @@ class ReplicaWriters {
   [[nodiscard]] std::uint64_t get_buffered_bytes() const { return services_.buffered_bytes; }
 
  private:
-  using Writers = std::map<std::pair<ServerId, OperationId>, std::shared_ptr<ReplicaWriter>>;
+  using Writers = absl::btree_map<std::pair<ServerId, OperationId>, std::shared_ptr<ReplicaWriter>>;
 
   struct KeyHash {
     std::size_t operator()(const VersionKey& key) const { return absl::HashOf(key.tie_fields()); }

@@ -1,9 +1,13 @@
 #include "server/cluster/write_operation.h"
 
+#include <bit>
+
 namespace haul::cluster {
 namespace {
 
 constexpr std::uint64_t kBatchSize = 96 * kKibibyte;
+constexpr Duration kDelayPerWriter = 4ms;
+constexpr int kTicksPerDelay = 4;
 // A file up to this size, like an urgent one, does not wait behind bulk data.
 constexpr std::uint64_t kMaxControlFileSize = 256 * kKibibyte;
 // After this long without progress, a replica that is behind is needed for the quorum.
@@ -47,8 +51,8 @@ void WriteOperation::append_data(const ingest::AppendRequest& request) {
       window.get_end() == stream_.opening.expected_size || context_.config.is_single) {
     end_batch();
   } else if (batch_time_ == kNever) {
-    batch_time_ = context_.now + context_.config.max_append_delay;
-    advance_timer(context_.config.max_append_delay);
+    batch_time_ = compute_batch_time();
+    advance_timer(batch_time_ - context_.now);
   }
 }
 
@@ -63,7 +67,17 @@ void WriteOperation::close_writer() {
   start_draining();
 }
 
+// Rounded down to a tick, so that all writers' batches share their frames and syncs.
+TimePoint WriteOperation::compute_batch_time() const {
+  const Duration delay =
+      std::clamp<Duration>(kDelayPerWriter * std::bit_floor(resources_.writer_count),
+                           context_.config.min_append_delay, context_.config.max_append_delay);
+  const TimePoint time = context_.now + delay;
+  return time - time.time_since_epoch() % (delay / kTicksPerDelay + 1ns);
+}
+
 void WriteOperation::end_batch() {
+  stream_.should_flush = is_urgent_ || context_.now >= batch_time_;
   if (!is_waiting()) progress_time_ = context_.now;
   stream_.window.coalesce_chunks(stream_.batch_end);
   stream_.batch_end = stream_.window.get_end();

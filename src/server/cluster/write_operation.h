@@ -10,7 +10,8 @@ namespace haul::cluster {
 struct WriteResources {
   // Receives no call for a writer after its CompletedReply or FailedReply.
   ingest::IngestReplySink reply_sink;
-  std::uint64_t retained_bytes = 0;             // See AppendWindow.
+  std::uint64_t retained_bytes = 0;  // See AppendWindow.
+  std::size_t writer_count = 0;
   std::vector<OperationId> changed_operations;  // Each awaits a call of send_changes().
   // Each awaits that call once the replica's channel has room. The oldest goes first.
   std::map<std::pair<ServerId, Channel>, absl::btree_set<OperationId>> blocked_operations;
@@ -41,6 +42,7 @@ class WriteOperation final : public Operation {
  private:
   enum class Phase : std::uint8_t { kOpening, kAppending, kDraining };
 
+  [[nodiscard]] TimePoint compute_batch_time() const;
   void end_batch();
   void mark_changed();
   void apply_statuses();
