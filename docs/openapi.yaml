@@ -182,6 +182,7 @@ components:
         generation: {type: integer}
         completion_sequence: {type: integer, description: Orders one name's versions; 0 if partial.}
         export_key: {type: [string, "null"]}
+        replicated: {type: boolean, description: "False if only one disk has the listed size, which may then never have been committed."}
         modification_time: {type: [string, "null"], format: date-time, description: On the truck.}
         completion_time: {type: [string, "null"], format: date-time}
     Status:
