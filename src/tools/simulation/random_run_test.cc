@@ -2,6 +2,7 @@
 // seeds.
 #include <gmock/gmock.h>
 
+#include "tools/simulation/overload_run.h"
 #include "tools/simulation/random_cluster.h"
 #include "tools/simulation/random_scenario.h"
 #include "tools/simulation/summary.h"
@@ -36,6 +37,13 @@ TEST(RandomRunTest, ClusterSeedsKeepThePromises) {
     EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress cluster --seed " << seed;
     EXPECT_GT(result.observation_count, 100U);
   }
+}
+
+// The seed has a backlog of 2 kB files on three servers.
+TEST(OverloadTest, BacklogOfSmallFilesKeepsTheGoodput) {
+  const ClusterRunResult result = run_overload(108);
+  EXPECT_THAT(result.log, testing::HasSubstr("300 queued files"));
+  EXPECT_THAT(result.violations, testing::IsEmpty()) << result.log;
 }
 
 TEST(RandomRunTest, OneSeedReproducesARun) {
