@@ -47,6 +47,7 @@ std::string format_json_event(const upload::UploadEvent& event) {
     object["sha256"] = to_hex(event.seal->sha256);
     object["upload_id"] = to_hex(event.description.upload_id);
     object["completion_sequence"] = event.ordinal.value;
+    object["link_bytes"] = event.encoded_bytes;
     object["open_count"] = event.open_count;
   }
   if (event.kind == upload::EventKind::kFailed) object["error"] = event.error.message;

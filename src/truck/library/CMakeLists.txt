@@ -18,7 +18,7 @@ set_target_properties(
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/haul)
-write_basic_package_version_file(haulConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(haulConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(TARGETS haul_shared EXPORT haul)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/haul TYPE INCLUDE)
 install(EXPORT haul NAMESPACE haul:: FILE haulConfig.cmake DESTINATION ${package_directory})

@@ -43,8 +43,9 @@ struct UploadEvent {
   // kContentMismatch: the server has other bytes or another Seal under this id. kRemoved: a
   // tombstone covers the ordinal. A source's error is passed on as it is.
   Error error;
-  std::uint64_t open_count = 0;  // Handles opened so far.
-  std::uint64_t generation = 0;  // See Opened; 0 until the upload has been opened.
+  std::uint64_t open_count = 0;     // Handles opened so far.
+  std::uint64_t generation = 0;     // See Opened; 0 until the upload has been opened.
+  std::uint64_t encoded_bytes = 0;  // Its content as written to connections, with copies.
 
   // Final once there is a Seal.
   [[nodiscard]] std::uint64_t get_size() const {

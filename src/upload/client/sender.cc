@@ -299,6 +299,7 @@ RangeWriter::Result Sender::write_range(TimePoint now, ConnectionId id, Handle h
   opening->record_activity(now);
   payload_bytes_ += size;
   encoded_bytes_ += payload.size();
+  upload->encoded_bytes += payload.size();
   const std::uint64_t end_offset = range.begin + size;
   upload->sent_offset = std::max(upload->sent_offset, end_offset);
   if (end_offset == upload->available_size) update_time_ = now;

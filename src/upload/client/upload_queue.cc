@@ -204,7 +204,8 @@ void UploadQueue::queue_event(EventKind kind, const Upload& upload, const Socket
                      .server = server,
                      .error = std::move(error),
                      .open_count = upload.open_count,
-                     .generation = upload.generation});
+                     .generation = upload.generation,
+                     .encoded_bytes = upload.encoded_bytes});
 }
 
 void UploadQueue::remove_upload(Upload& upload) {

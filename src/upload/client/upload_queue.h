@@ -20,6 +20,7 @@ struct Upload {
   Ordinal ordinal;
   std::optional<Seal> seal;
 
+  std::uint64_t encoded_bytes = 0;
   std::uint64_t generation = 0;
   // Each is the highest of this attempt.
   std::uint64_t committed_offset = 0;
