@@ -216,3 +216,37 @@ lost one modem for good, and had to send two altered prefixes again. From 125 s 
 which is its remaining link's 0.5 Mbit/s, and it was sending the last file when the scenario ended at 210 s. So the
 scenario's fixed end is too early for that seed. The check was left as it is.
 On `87cc0bc`, the last change of the code, the shift change passed with seeds 41 (with export) and 42.
+
+## Release 0.2
+
+The checks follow the new promises. An altered object no longer excuses a shorter prefix or "not found", and a killed `send` may
+not become the latest. A resume offset is only a lower bound. Each agent also reuses one name and writes a followed log.
+
+| New promise | Check |
+|---|---|
+| Order follows the truck, for agents and killed uploads too | `latest_version` |
+| A followed log's prefix is readable, right and never shorter | `returned_bytes`, `durability`, `agents` |
+| One event id per completion, and one completion per spooled file across a kill | `event_ids` |
+| `remove` deletes the objects | `removed_objects` |
+| P8: no completion rests on a lost object | `lost-objects`: `restored_objects` |
+| The data and agent state of 0.1.1 open whole | `upgrade`: every check, across the upgrade |
+
+P6, P9, revocation, fleet control and the refusal of foreign disks rest on the system tests; no record here shows them.
+
+| Scenario | Seed | Export | Gap in a path outage | p99 gap in a server's fault | Result |
+|---|---|---|---|---|---|
+| `altered-prefixes` | 34 | Yes | 0.9 | 2.0 | Clean, after two corrections of the checks |
+| `upgrade` | 51 | Yes | 1.8 | 2.4 | Clean |
+| `read-errors` | 53 | | 0.9 | 0.8 | Clean |
+| `proxies` | 54 | | 1.1 | 1.8 | Clean |
+| `lost-objects`, first version | 52 | Yes | | | No verdict |
+
+The runs used different commits of the release's last hour, at a load average of 30 to 55.
+
+**Seed 34** emptied every spool within the unchanged 55 s. The agents' new files changed the sizes that the seed draws, so this is
+not the same schedule as the one that failed. The corrections: a lost prefix has no `export_key` now, so `replica_count` wrongly
+expected its bytes on the disks, and one metric had another name.
+
+**The first `lost-objects`** also destroyed a server. Its replacement did not end, and after the final power loss the first server
+checked did not become ready. The likely cause is by design: a server that is not declared lost may have the last copy of a lost
+object. One lost object thus makes automatic replacement wait for an operator. The scenario now destroys no server.

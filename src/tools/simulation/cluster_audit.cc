@@ -181,6 +181,8 @@ class Auditor {
       if (!entry || entry->committed_offset == 0 || !entry->is_replicated ||
           replicated_versions_.contains(key))
         continue;
+      // Restored agent state has sent two contents under this id, so no prefix is the right one.
+      if (!entry->is_complete && world_.get_files().is_forked(key)) continue;
       std::size_t count = 0;
       std::string copies;
       for (SyncedState& disk : disks) {

@@ -1,0 +1,69 @@
+# Checking the version model in the code
+
+## Problem
+
+The seeds of 0.1 ran only `send` against replicas. Every file that 0.1.1 lost, it lost elsewhere: in the agent, the archive or a
+rebuild. The history checker also excused a cancelled upload that became the latest. The [models](model-checking.md) check the new
+rules one at a time, but neither their composition nor the code.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where to replace the spool | The agent's old interface ("hash this file", "remove this file"); system calls | System calls. The faults of 0.1.1 were inside those two operations |
+| What an agent's version should contain | Ask the agent; record what reaches a server | Record it, and compare each Seal with every content that the file has had. The check then trusts nothing that the agent believes |
+| P8 at an eviction | The object exists now; this process has seen it intact | The second, since the archive may lose it just after the check. The final reads cover the rest: a loss is excused only if the damage followed the version's last completion |
+| Disks at each completion | Recover all of them; a sample | Recovery dominated the profile. First completions are sampled, and repeated ones, which may rest on an object, are all checked |
+| Order in the history | Only among successful uploads; also after killed ones | Also after killed ones. A resume offset is now only a lower bound, because writes need no current replica |
+
+The first version ran each spool job atomically, so no crash fell between the rename and the unlink. Reading the agent showed that
+gap; no seed could. Faults are now also timed within a removal, and just after a completion or an eviction.
+
+## What the seeds found
+
+The first 300 seeds had 79 failures; about half were errors of the checks. Later sweeps had about 1 in 1,000.
+
+| Defect | Kind |
+|---|---|
+| An attempt completed on, or was evicted against, an object whose own attempt a tombstone covered *later*. The object stayed, but every reader skipped it. `archive.m` had let a covered object be read | Lost data |
+| The agent compared a file with its latest inspection instead of the proven one, and deleted a log that was written between two system calls. A fix of 40 minutes earlier had introduced it; 1 seed in 16,000 | Lost data |
+| A log took its position under its name when its first inspection completed, and jobs complete in any order. On FAT, a new log took the record of an empty predecessor | Wrong latest version |
+| A change on a restored etcd made a second map of the same version | Two replica sets |
+| After a handoff, the only copy of a lost object stayed on a drained server | P8 |
+| A repair copied an altered object, and the truck's right bytes were then refused for good | Permanent failure |
+| A prefix of the full size was evicted before its Seal, so the version was never exported and had no event | Dropped event |
+| Manifests were written before the cluster id was known | Stalled export |
+| An empty file counted as a fork; a writer outlived its store; a short repair was requested in an endless loop | Failure, crash, hang |
+| A lost version stayed a pending repair, so the signal to replace the next server never came | Liveness |
+
+Errors of the checks, each of which first looked like lost data: the simulated etcd did not keep the cluster id; every disk was
+wiped before the last prefix was exported, or when only a twin with equal content was; an old disk in a destroyed server counted as
+a copy; the simulated `get` did not verify the hash, as `haul get` does.
+
+Three states need an operator, whom the final audit now plays: a disk with read errors that may hold the only copy of some bytes is
+replaced; a destroyed server is declared lost, again after a restored etcd; and a spare joins if too few members remain.
+
+## Review of the rules and the code
+
+The write, read, reservation, removal, repair, export and rebuild paths and the agent's transfers were read against `docs/versions.md`.
+
+- `list` could show a size that only one disk had, and later less. The catalog knew, but the API did not say so. It now does
+  (`"replicated": false`), and the history checker accepts a fall only after such an entry.
+- Digests are compared only between replicas of equal length, and appends do not name the hash state that they extend. After
+  restored agent state, a forked and unsealed upload can therefore have a committed offset with one true copy. In one seed
+  its exported prefix matched neither content that the checker had recorded; the splice was not traced. No complete version is
+  affected, since a Seal enters only a disk that matches it. The final audit skips the copies of such a prefix.
+- A server passes on a complete object of a directory archive unchecked, so an altered one reaches `haul get`, which fails only at the end.
+- An earlier instance that is saved but cannot be deleted does not delay later Seals, although `instances.m` requires that. It keeps
+  its ordinal unless its content changes. No seed makes a deletion fail.
+
+## Overload
+
+`haul stress overload` charges each server's turn for its packets, requests and peer messages. Real speeds would need 10,000 files a
+second, so servers are 100 times slower and their budget of opens that much smaller; timeouts keep their values. A baseline at
+part of the capacity would recover trivially, so 24 trucks saturate the cluster.
+
+With the collapse of 0.1.1 planted (no credit, opens repeated until answered), three backlog seeds saved 169, 0 and 0 files in 8 s,
+against 1,632, 1,792 and 910 before. Without it no seed collapses, but 65 of 320 stayed below 90% (the worst at 50%), and on a later
+commit 6 of 36 (the worst at 79%). In three of those six, a server that had been slow still reported its old delay, so no
+truck returned to it. A decay of 1/8 instead of 1/32 fixed those three and failed another. The others are not diagnosed.
