@@ -18,7 +18,7 @@ class CellCase:
     flow_count: int = 3
     modem_count: int = 3
     queue_ms: int = 100
-    upload_delay_s: int = 0
+    upload_delay_s: float = 0
     jitter_ms: int = 0
     is_volatile: bool = False
     has_policer: bool = False
@@ -36,7 +36,8 @@ CASES = {
     "queue_50_ms": CellCase(queue_ms=50),
     "queue_250_ms": CellCase(queue_ms=250),
     "queue_500_ms": CellCase(queue_ms=500),
-    "late_start": CellCase(upload_delay_s=8),
+    "late_0.5_s": CellCase(upload_delay_s=0.5),
+    "late_8_s": CellCase(upload_delay_s=8),
     "policer": CellCase(has_policer=True),
     "volatile": CellCase(is_volatile=True, queue_ms=500, jitter_ms=8),
     "beside_wifi": CellCase(modem_count=2, has_wifi=True),

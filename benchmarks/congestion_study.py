@@ -69,18 +69,24 @@ def format_ratios(label: str, results: list[Fields]) -> str:
                        for quantile in (0.9, 0.99)) + f" {statistics.mean(ratios):7.3f}")
 
 
-def print_time_study(results: list[Fields], labels: Iterable[str]) -> None:
-    print(f"{'time over ideal':<20} {'runs':>5} {'median':>7} {'p90':>7} {'p99':>7} {'mean':>7}")
-    print(format_ratios("all", results))
-    for label in labels:
-        if group := [result for result in results if result["name"].startswith(label)]:
-            print(format_ratios(label, group))
+def format_lost_time(results: list[Fields]) -> str:
     percentages: dict[str, float] = defaultdict(float)
     for result in results:
-        for cause, seconds in (result.get("lost_seconds") or {}).items():
+        for cause, seconds in result["lost_seconds"].items():
             percentages[cause] += 100 * seconds / result["ideal_seconds"] / len(results)
-    print("mean lost time, percent of the ideal:",
-          " ".join(f"{cause}={percentage:.2f}" for cause, percentage in percentages.items()))
+    return " ".join(f"{cause}={percentages[cause]:.2f}" for cause in sorted(percentages))
+
+
+def print_time_study(results: list[Fields], labels: Iterable[str]) -> None:
+    print(f"{'time over ideal':<20} {'runs':>5} {'median':>7} {'p90':>7} {'p99':>7} {'mean':>7}")
+    groups = {"all": results}
+    for label in labels:
+        if group := [result for result in results if result["name"].startswith(label)]:
+            groups[label] = group
+    for label, group in groups.items():
+        print(format_ratios(label, group))
+    for label, group in groups.items():
+        print(f"percent of the ideal lost in {label}: {format_lost_time(group)}")
     print("slowest:", " ".join(f"{result['name']}={compute_ratio(result):.2f}"
                                for result in sorted(results, key=compute_ratio)[:-7:-1]))
 
@@ -126,7 +132,7 @@ def run_file_study(simulator: Simulator, workload_paths: list[Path], seeds: rang
                 link["trace"] = str((workload_path.parent / link["trace"]).resolve())
         results = simulator.run_workloads(workload | {"seed": seed} for seed in seeds)
         times_s = [result["elapsed_seconds"] for result in results]
-        rtts_s = [statistics.median(path.get("median_rtt_seconds", 0) for path in runs)
+        rtts_s = [statistics.median(path["median_rtt_seconds"] for path in runs)
                   for runs in zip(*(result["paths"] for result in results))]
         print(f"{workload_path.stem:<34} {results[0]['ideal_seconds'] or math.inf:7.2f} "
               f"{statistics.median(times_s):7.2f} {max(times_s):7.2f} "

@@ -1,4 +1,5 @@
 // The default congestion control and scheduler: link utilization and the share of a cell.
+// tests/test_congestion.py checks the limits of that share, and roads.
 #include "tools/emulator/ideal_time.h"
 #include "tools/simulation/testing/scenario_test_fixture.h"
 
@@ -42,18 +43,20 @@ class CongestionTest : public ScenarioTest {
     }
   }
 
-  // The upload's rate over the mean competitor's, averaged over seeds.
+  // The upload's rate over the mean competitor's, as the median of ten seeds.
   double measure_share() {
-    constexpr int kSeedCount = 2;
-    double share_sum = 0;
+    constexpr int kSeedCount = 10;
+    std::vector<double> shares;
     for (int seed = 1; seed <= kSeedCount; ++seed) {
       scenario_.workload.seed = seed;
       run_to_completion();
       double competitor_bytes = 0;
       for (const std::uint64_t bytes : result_.competitor_bytes) competitor_bytes += bytes;
-      share_sum += result_.committed_bytes * result_.competitor_bytes.size() / competitor_bytes;
+      shares.push_back(result_.committed_bytes * result_.competitor_bytes.size() /
+                       competitor_bytes);
     }
-    return share_sum / kSeedCount;
+    std::ranges::sort(shares);
+    return (shares[kSeedCount / 2 - 1] + shares[kSeedCount / 2]) / 2;
   }
 
   [[nodiscard]] double get_reinjected_share() const {
@@ -119,14 +122,6 @@ TEST_F(CongestionTest, FillsACellThatOnlyItsOwnModemsUse) {
   share_cell(emulator::CompetitorAlgorithm::kReno);
   scenario_.workload.competing_flows.clear();
   EXPECT_LT(measure_time_over_ideal(), 1.12);
-}
-
-TEST_F(CongestionTest, TakesAboutOneShareOfACell) {
-  using enum emulator::CompetitorAlgorithm;
-  for (const emulator::CompetitorAlgorithm algorithm : {kReno, kCubic}) {
-    share_cell(algorithm);
-    EXPECT_NEAR(measure_share(), 1.05, 0.4) << static_cast<int>(algorithm);
-  }
 }
 
 TEST_F(CongestionTest, TakesAboutOneShareOfACellWhoseRateIsVolatile) {

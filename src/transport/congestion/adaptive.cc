@@ -52,6 +52,10 @@ class SubflowController final : public Controller {
     if (link_.controller.is_paused()) return 1;
     return static_cast<std::uint64_t>(std::ceil(link_.controller.get_window() * compute_share()));
   }
+  [[nodiscard]] std::uint64_t get_max_ack_size() const override {
+    return static_cast<std::uint64_t>(
+        std::min(link_.controller.get_max_ack_size(), static_cast<double>(get_window()) / 2));
+  }
   [[nodiscard]] double get_pacing_rate() const override {
     return link_.controller.get_pacing_rate() * compute_share();
   }

@@ -16,6 +16,11 @@ constexpr double kDelayResolution = 0.001;
 constexpr double kPolicerJitterFactor = 2.5;
 constexpr int kMinSteadyRoundCount = 4;  // Earlier losses are attributed to the probe.
 constexpr Duration kContentionLifetime = 10s;
+// Other flows refill a shallow queue within this many round trips.
+constexpr double kRefillRttCount = 50;
+// Below this share, even the delay window's headroom and brief probes are unfair, in any queue.
+constexpr double kCrowdedShare = 0.2;
+constexpr Duration kShareLifetime = 2s;
 
 }  // namespace
 
@@ -29,7 +34,7 @@ bool ContentionDetector::handle_round(TimePoint now, const Round& round) {
   if (has_policer()) return round.is_overflow();
   if (has_loss && !exceeds_queue_fraction(round.get_mean_loss_rtt(), kRandomLossQueueFraction))
     mark_uncontended();
-  if (is_contended(now)) {
+  if (now < end_time_ && has_shallow_queue()) {
     return has_full_queue_loss ||
            exceeds_queue_fraction(round.get_mean_rtt(), kRandomLossQueueFraction);
   }
@@ -38,8 +43,17 @@ bool ContentionDetector::handle_round(TimePoint now, const Round& round) {
   return had_full_queue_loss && steady_round_count_ > kMinSteadyRoundCount && has_shallow_queue();
 }
 
+void ContentionDetector::handle_share(TimePoint now, double share) {
+  crowded_end_time_ = share < kCrowdedShare ? now + kShareLifetime : TimePoint::min();
+}
+
 bool ContentionDetector::mark_contended(TimePoint now) {
-  return std::exchange(end_time_, now + kContentionLifetime) < now - kContentionLifetime;
+  const Duration lifetime =
+      has_policer()
+          ? kContentionLifetime
+          : std::min(kContentionLifetime, from_seconds(kRefillRttCount * model_.get_base_rtt()));
+  // A policer is verified again after each lifetime, which does not interrupt the contention.
+  return std::exchange(end_time_, now + lifetime) <= (has_policer() ? now - lifetime : now);
 }
 
 bool ContentionDetector::has_shallow_queue() const {

@@ -55,6 +55,8 @@ class Controller {
   virtual void handle_spurious_loss(TimePoint now) = 0;
 
   [[nodiscard]] virtual std::uint64_t get_window() const = 0;
+  // The sender requests an immediate ACK after this many bytes.
+  [[nodiscard]] virtual std::uint64_t get_max_ack_size() const { return get_window() / 2; }
   // Payload bytes per second; always positive.
   [[nodiscard]] virtual double get_pacing_rate() const = 0;
   // The payload rate that this subflow is expected to deliver, in bytes per second; positive.

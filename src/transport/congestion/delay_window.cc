@@ -1,5 +1,7 @@
 #include "transport/congestion/delay_window.h"
 
+#include <cmath>
+
 namespace haul::congestion {
 namespace {
 
@@ -19,9 +21,13 @@ constexpr double kMinTargetDelay = 0.001;
 constexpr double kTargetJitterFactor = 1.5;
 
 constexpr double kStartupProbeGain = 1.3;
-constexpr double kMaxProbeDelay = 0.025;  // Ends a probe before a long path's target is reached.
 constexpr double kMaxProbeGain = 1;
-constexpr double kProbeStepFraction = 0.7;  // Of the target delay.
+constexpr double kProbeStepFactor = 0.7;  // Of the target delay.
+
+// A link that stalled usually returns to its earlier rate, so an empty queue restores this fraction
+// of the mean rate.
+constexpr double kRestoreFraction = 0.8;
+constexpr double kMeanRateGain = 1.0 / 16;  // Per round.
 
 // A loss counts as random up to this multiple of the target delay and this burst length.
 constexpr double kRandomLossDelayFactor = 1.5;
@@ -33,7 +39,8 @@ DelayWindow::DelayWindow(const PathModel& model, double mss)
     : model_(model), probe_gain_(kStartupProbeGain) {
   const double window = std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
                                    kMaxInitialSegmentCount * mss);
-  max_rate_.reset(window / get_target_rtt());
+  assumed_rate_ = window / get_target_rtt();
+  max_rate_.reset(assumed_rate_);
 }
 
 void DelayWindow::handle_round(const Round& round) {
@@ -43,25 +50,36 @@ void DelayWindow::handle_round(const Round& round) {
       round.get_mean_rtt() - base_rtt >= get_target_delay() / 2 + model_.get_jitter()) {
     probe_gain_ = 0;
   } else if (probe_gain_ < kMaxProbeGain) {
-    probe_gain_ = std::min(2 * probe_gain_ + kProbeStepFraction * get_target_delay() / base_rtt,
-                           kMaxProbeGain);
+    probe_gain_ =
+        std::min(2 * probe_gain_ + kProbeStepFactor * get_target_delay() / base_rtt, kMaxProbeGain);
   }
+  // With an empty queue, a lower rate shows a pause of the sender and not a slower link.
+  if (probe_gain_ > 0) return;
+  mean_rate_ = round.is_overflow() ? model_.get_rate()
+                                   : std::lerp(mean_rate_, max_rate_.get_max(), kMeanRateGain);
   max_rate_.advance_slot();
 }
 
 void DelayWindow::handle_ack() {
+  // A link that is far slower than the initial window assumes needs seconds for one round.
+  if (max_rate_.get_max() == assumed_rate_ && model_.get_latest_rtt() > 2 * get_target_rtt())
+    max_rate_.reset(0);
   max_rate_.add_sample(model_.get_rate());
-  const double jitter = model_.get_jitter();
-  const double max_delay =
-      std::min(get_target_delay(), kMaxProbeDelay + kTargetJitterFactor * jitter) + jitter;
-  if (model_.get_queue_delay() > max_delay ||
-      model_.get_current_round().is_overflow(model_.get_rate() * model_.get_base_rtt())) {
+  if (model_.get_queue_delay() < get_target_delay() / 2)
+    max_rate_.add_sample(kRestoreFraction * mean_rate_);
+  if (model_.get_queue_delay() > get_target_delay() + model_.get_jitter() ||
+      model_.is_overflowing())
     probe_gain_ = 0;
-  }
 }
 
 double DelayWindow::get_target_rtt() const {
   return (1 + probe_gain_) * model_.get_base_rtt() + get_target_delay();
+}
+
+double DelayWindow::get_max_ack_size() const {
+  return model_.has_overflowed()
+             ? kPeakDelayFraction * model_.get_peak_queue_delay() * max_rate_.get_max()
+             : std::numeric_limits<double>::infinity();
 }
 
 double DelayWindow::estimate_random_loss(const AckSample& sample) const {
@@ -74,9 +92,10 @@ double DelayWindow::estimate_random_loss(const AckSample& sample) const {
 double DelayWindow::get_target_delay() const {
   const double nominal_delay = kNominalRttFraction * model_.get_base_rtt() + kNominalDelay;
   return kTargetJitterFactor * model_.get_jitter() +
-         std::clamp(kPeakDelayFraction * model_.get_peak_queue_delay(),
-                    model_.has_overflowed() ? kMinTargetDelay : nominal_delay,
-                    kMaxTargetFactor * nominal_delay);
+         std::clamp(
+             kPeakDelayFraction * model_.get_peak_queue_delay(),
+             model_.has_overflowed() || model_.is_overflowing() ? kMinTargetDelay : nominal_delay,
+             kMaxTargetFactor * nominal_delay);
 }
 
 }  // namespace haul::congestion

@@ -22,6 +22,8 @@ class DelayWindow {
   [[nodiscard]] double get_target_rtt() const;
   // The base RTTs that are added to the target while the queue is empty.
   [[nodiscard]] double get_probe_gain() const { return probe_gain_; }
+  // One ACK for more bytes would release a burst that overflows the queue.
+  [[nodiscard]] double get_max_ack_size() const;
   // The part of `sample.lost_bytes` that no full queue explains.
   [[nodiscard]] double estimate_random_loss(const AckSample& sample) const;
 
@@ -31,6 +33,8 @@ class DelayWindow {
   const PathModel& model_;
   WindowedMax<2> max_rate_;  // One slot per round.
   double probe_gain_;
+  double assumed_rate_ = 0;  // Of the initial window.
+  double mean_rate_ = 0;
 };
 
 }  // namespace haul::congestion

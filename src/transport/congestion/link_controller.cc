@@ -9,10 +9,8 @@ constexpr double kHeadroomSegmentCount = 3;  // Added to the delay windows of on
 constexpr double kPacingGain = 1.03;
 // Above this share, the loss window is reduced to the other flows' total.
 constexpr double kMaxShare = 0.65;
-// The first measurement limits the loss window to this fraction of the other flows' total.
-constexpr double kMaxInitialWindowRatio = 0.4;
-// Of the flight size: the loss window at the start of contention.
-constexpr double kContentionWindowFraction = 0.65;
+// The first measurements limit the loss window to this fraction of the other flows' total.
+constexpr double kMaxInitialWindowRatio = 0.45;
 
 }  // namespace
 
@@ -53,7 +51,8 @@ void LinkController::handle_timeout(TimePoint now) {
 
 // A busy receiver acknowledges many segments at once. They occupy the window, but not the link.
 double LinkController::get_window() const {
-  return select_window(get_delay_window()) + std::max(model_.get_ack_size() - 2 * mss_, 0.0);
+  return select_window(get_delay_window()) +
+         std::max(model_.get_ack_size() - kHeadroomSegmentCount * mss_, 0.0);
 }
 
 double LinkController::get_pacing_rate() const {
@@ -92,7 +91,9 @@ void LinkController::select_coupled_links() {
   }
 }
 
-void LinkController::update_model(const AckSample& sample) {
+void LinkController::update_model(AckSample sample) {
+  // Behind a standing queue the link limits the rate, whatever else does.
+  if (model_.get_rtt() > delay_window_.get_target_rtt()) sample.is_application_limited = false;
   if (delay_window_.get_probe_gain() > 0) contention_.handle_probe();
   if (const auto round = model_.handle_ack(sample, delay_window_.estimate_random_loss(sample))) {
     delay_window_.handle_round(*round);
@@ -107,13 +108,19 @@ void LinkController::update_model(const AckSample& sample) {
 }
 
 void LinkController::start_contention() {
-  const auto sharing_count = static_cast<double>(links_.size() - sharing_.count_separate_links());
+  // Links that may be in this queue keep the rate of the fastest of them, in total.
+  double max_rate = 0;
+  double total_rate = 0;
+  for (const LinkController* link : links_) {
+    if (!sharing_.shares_queue_with(link->interface_id_).value_or(true)) continue;
+    max_rate = std::max(max_rate, link->get_bandwidth_estimate());
+    total_rate += link->get_bandwidth_estimate();
+  }
   for (LinkController* link : coupled_links_) {
     if (!link->contention_.mark_contended(ack_time_)) continue;
     // The link may have no other flows, so the loss window starts from the flight size.
     const double flight_size = link->model_.get_rate() * link->model_.get_rtt();
-    link->loss_window_.set_window(std::max(
-        link->loss_window_.get_window(), kContentionWindowFraction * flight_size / sharing_count));
+    link->loss_window_.adopt_flight_size(flight_size * max_rate / total_rate);
   }
 }
 
@@ -132,7 +139,7 @@ double LinkController::sum_loss_windows() const {
 
 void LinkController::measure_share(const AckSample& sample) {
   if (const auto share = share_probe_.handle_ack(sample)) return limit_share(*share);
-  if (!share_probe_.is_due(ack_time_, model_.get_rtt() - delay_window_.get_target_rtt()) ||
+  if (!share_probe_.is_due(ack_time_, model_, delay_window_.get_target_rtt()) ||
       loss_window_.get_window() <= get_delay_window()) {
     return;
   }
@@ -142,19 +149,21 @@ void LinkController::measure_share(const AckSample& sample) {
 
 // No fair share exceeds one half. Without other flows, this returns the queue to its target.
 void LinkController::limit_share(double share) {
-  const double factor = (has_measured_share_ ? 1 : kMaxInitialWindowRatio) * (1 - share) / share;
-  const bool is_excessive = has_measured_share_ ? share > kMaxShare : factor < 1;
+  const bool is_initial = share_probe_.is_initial();
+  const double fair_share = (is_initial ? kMaxInitialWindowRatio : 1) * (1 - share);
+  const bool is_excessive = share > (is_initial ? fair_share : kMaxShare);
   for (LinkController* link : coupled_links_) {
-    link->has_measured_share_ = true;
-    link->share_probe_.schedule_measurement(ack_time_, is_excessive);
+    link->share_probe_.finish_measurement(ack_time_, is_excessive);
+    link->contention_.handle_share(ack_time_, share);
     if (share > kMaxShare) {
       link->contention_.mark_uncontended();
       link->loss_window_.reset_growth();
     }
     if (!is_excessive) continue;
     const double window = link->loss_window_.get_window();
-    link->loss_window_.set_window(std::clamp(
-        link->model_.get_rate() * link->delay_window_.get_target_rtt(), factor * window, window));
+    link->loss_window_.set_window(
+        std::clamp(link->model_.get_rate() * link->delay_window_.get_target_rtt(),
+                   fair_share / share * window, window));
   }
 }
 

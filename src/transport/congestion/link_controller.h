@@ -30,6 +30,7 @@ class LinkController {
   [[nodiscard]] double get_window() const;
   [[nodiscard]] double get_pacing_rate() const;
   [[nodiscard]] double get_bandwidth_estimate() const;
+  [[nodiscard]] double get_max_ack_size() const { return delay_window_.get_max_ack_size(); }
   [[nodiscard]] InterfaceId get_interface_id() const { return interface_id_; }
   [[nodiscard]] TimePoint get_ack_time() const { return ack_time_; }
   [[nodiscard]] bool is_paused() const { return share_probe_.is_paused(ack_time_); }
@@ -37,7 +38,7 @@ class LinkController {
  private:
   void compare_signatures();
   void select_coupled_links();
-  void update_model(const AckSample& sample);
+  void update_model(AckSample sample);
   void start_contention();
   void handle_loss(const AckSample& sample);
   void measure_share(const AckSample& sample);
@@ -64,7 +65,6 @@ class LinkController {
   QueueSharing sharing_;
   TimePoint ack_time_;
   TimePoint next_comparison_time_;
-  bool has_measured_share_ = false;
 };
 
 }  // namespace haul::congestion

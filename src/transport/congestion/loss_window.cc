@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "transport/congestion/cubic_function.h"
 
 namespace haul::congestion {
 namespace {
@@ -15,9 +16,6 @@ constexpr double kDecrease = 0.65;
 constexpr double kShallowQueueDecrease = 0.85;
 constexpr double kMinIncrease = 0.55;  // Segments per round trip.
 constexpr double kCubicScale = 0.4;    // C of RFC 9438.
-// CUBIC regains 0.3 W in cbrt(0.75 W) seconds (RFC 9438 section 4.2): this times W^(2/3) per
-// second.
-constexpr double kCubicGrowthFactor = 0.33;
 
 // At equal loss rates, the fair increase is proportional to this (RFC 9438 section 4.3).
 double compute_fair_increase(double decrease) { return (1 - decrease) / (1 + decrease); }
@@ -46,7 +44,9 @@ void LossWindow::increase(const AckSample& sample, const PathModel& model, doubl
 // CUBIC's concave region is replaced by its mean slope: a paced sender would take the queue that
 // other flows free when they back off.
 double LossWindow::compute_increase(double segment_count, double rtt) const {
-  const double mean_slope = kCubicGrowthFactor * std::cbrt(segment_count * segment_count);
+  // CUBIC regains its decrease in K seconds (RFC 9438 section 4.2).
+  const double cubic_decrease = (1 - CubicFunction::kDecreaseFactor) * segment_count;
+  const double mean_slope = cubic_decrease / std::cbrt(cubic_decrease / kCubicScale);
   const double convex_slope = 3 * kCubicScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
   const double increase = std::max({kMinIncrease, mean_slope * rtt, convex_slope * rtt,
                                     phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
@@ -59,7 +59,7 @@ void LossWindow::decrease(TimePoint now, const PathModel& model, double total_wi
       std::clamp(model.get_base_rtt() / model.get_rtt(), kDecrease, kShallowQueueDecrease);
   increase_scale_ = compute_fair_increase(factor) / compute_fair_increase(kDecrease);
   seconds_since_plateau_ = -std::cbrt((1 - kDecrease) * total_window / mss_ / kCubicScale);
-  window_ = std::max(phase_ == Phase::kSlowStart ? window_ / 2 : factor * window_, mss_);
+  window_ = std::max(phase_ == Phase::kAvoidance ? factor * window_ : window_ / 2, mss_);
   window_before_timeout_ = 0;
   decrease_time_ = now;
   phase_ = Phase::kAvoidance;
@@ -73,6 +73,10 @@ void LossWindow::handle_timeout(TimePoint now) {
 
 void LossWindow::undo_timeout() {
   window_ = std::max(window_, std::exchange(window_before_timeout_, 0));
+}
+
+void LossWindow::adopt_flight_size(double flight_size) {
+  set_window(std::max(window_, kDecrease * flight_size));
 }
 
 void LossWindow::set_window(double window) {

@@ -17,6 +17,8 @@ class LossWindow {
   void decrease(TimePoint now, const PathModel& model, double total_window);
   void handle_timeout(TimePoint now);
   void undo_timeout();
+  // Raises the window to what a flow with `flight_size` would have after a loss.
+  void adopt_flight_size(double flight_size);
   // Ends slow start.
   void set_window(double window);
   // The window is large enough although nothing was lost: returns to the slowest growth.

@@ -47,6 +47,7 @@ class PathModel {
   // The mean bytes per ACK in the last round.
   [[nodiscard]] double get_ack_size() const { return ack_size_; }
   [[nodiscard]] double get_rtt() const { return rtt_; }
+  [[nodiscard]] double get_latest_rtt() const { return latest_rtt_; }
   [[nodiscard]] double get_min_rtt() const { return min_rtt_; }
   // The RTT with an empty queue.
   [[nodiscard]] double get_base_rtt() const {
@@ -64,6 +65,8 @@ class PathModel {
   [[nodiscard]] double get_full_rtt() const {
     return has_overflowed() ? overflow_rtt_.get_max() : peak_rtt_;
   }
+  // Whether the loss so far already makes the current round an overflow.
+  [[nodiscard]] bool is_overflowing() const { return round_.is_overflow(rate_ * get_base_rtt()); }
   [[nodiscard]] const Round& get_current_round() const { return round_; }
 
  private:

@@ -24,11 +24,6 @@ std::optional<bool> QueueSharing::shares_queue_with(InterfaceId other) const {
   return entry == verdicts_.end() ? std::nullopt : std::optional(entry->second.shares_queue);
 }
 
-std::size_t QueueSharing::count_separate_links() const {
-  return std::ranges::count_if(verdicts_,
-                               [](const auto& entry) { return !entry.second.shares_queue; });
-}
-
 double QueueSharing::compute_base_rtt_limit() const {
   double limit = std::numeric_limits<double>::infinity();
   for (const auto& [other, verdict] : verdicts_) {

@@ -18,7 +18,6 @@ class QueueSharing {
 
   // nullopt without evidence, as behind a policer.
   [[nodiscard]] std::optional<bool> shares_queue_with(InterfaceId other) const;
-  [[nodiscard]] std::size_t count_separate_links() const;
   // What the links in the same queue imply for this link's base RTT; infinite without any.
   [[nodiscard]] double compute_base_rtt_limit() const;
 

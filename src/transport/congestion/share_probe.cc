@@ -6,10 +6,10 @@ namespace haul::congestion {
 namespace {
 
 constexpr double kMinExcessDelay = 0.06;
+constexpr int kInitialMeasurementCount = 2;
 constexpr Duration kMaxPause = 200ms;
 constexpr Duration kInterval = 1s;
 constexpr Duration kUrgentInterval = 300ms;
-constexpr double kMinShare = 0.01;
 
 }  // namespace
 
@@ -30,15 +30,21 @@ std::optional<double> ShareProbe::handle_ack(const AckSample& sample) {
   if (!is_measuring_ || sample.acked_send_time < pause_end_time_) return std::nullopt;
   is_measuring_ = false;
   if (send_gap <= 0s) return std::nullopt;
-  return std::max(1 - to_seconds(ack_gap) / to_seconds(send_gap), kMinShare);
+  return std::max(1 - to_seconds(ack_gap) / to_seconds(send_gap), 0.0);
 }
 
-void ShareProbe::schedule_measurement(TimePoint now, bool is_urgent) {
+void ShareProbe::finish_measurement(TimePoint now, bool is_urgent) {
+  ++measurement_count_;
   next_measurement_time_ = now + (is_urgent ? kUrgentInterval : kInterval);
 }
 
-bool ShareProbe::is_due(TimePoint now, double excess_delay) const {
-  return !is_measuring_ && now >= next_measurement_time_ && excess_delay > kMinExcessDelay;
+bool ShareProbe::is_initial() const { return measurement_count_ < kInitialMeasurementCount; }
+
+bool ShareProbe::is_due(TimePoint now, const PathModel& model, double target_rtt) const {
+  // A queue that was never seen empty hides part of its delay, so startup is checked at less.
+  const double min_rtt =
+      is_initial() ? model.get_base_rtt() + kMinExcessDelay / 2 : target_rtt + kMinExcessDelay;
+  return !is_measuring_ && now >= next_measurement_time_ && model.get_rtt() > min_rtt;
 }
 
 }  // namespace haul::congestion

@@ -12,12 +12,15 @@ class ShareProbe {
   // Returns the end of the pause, which every link in the queue must observe.
   TimePoint start_measurement(TimePoint now, const PathModel& model);
   void pause_until(TimePoint end_time, const PathModel& model);
-  // For each ACK with an RTT. Returns the share, above 0 and at most 1, once it is known.
+  // For each ACK with an RTT. Returns the share, from 0 to 1, once it is known.
   std::optional<double> handle_ack(const AckSample& sample);
-  void schedule_measurement(TimePoint now, bool is_urgent);
+  // Schedules the next one.
+  void finish_measurement(TimePoint now, bool is_urgent);
 
-  // `excess_delay` is the RTT above the delay window's target, in seconds.
-  [[nodiscard]] bool is_due(TimePoint now, double excess_delay) const;
+  // Whether the share still results from startup.
+  [[nodiscard]] bool is_initial() const;
+  // `target_rtt` is that of the delay window, in seconds.
+  [[nodiscard]] bool is_due(TimePoint now, const PathModel& model, double target_rtt) const;
   [[nodiscard]] bool is_paused(TimePoint now) const { return now < pause_end_time_; }
 
  private:
@@ -25,6 +28,7 @@ class ShareProbe {
   TimePoint next_measurement_time_;
   TimePoint sampled_send_time_;  // Of the last RTT sample, as is `sampled_ack_time_`.
   TimePoint sampled_ack_time_;
+  std::int64_t measurement_count_ = 0;
   bool is_measuring_ = false;
 };
 

@@ -96,8 +96,8 @@ void Transmitter::send_data_segment(Subflow& subflow, const tcp::SentSegment& da
   // leave the congestion window idle.
   subflow.unpushed_bytes += data.payload.size();
   if (data.is_retransmitted || data.get_data_range().end == state_.sender.get_written_offset() ||
-      subflow.unpushed_bytes >=
-          std::max<std::uint64_t>(sender.get_controller().get_window() / 2, 2 * sender.get_mss())) {
+      subflow.unpushed_bytes >= std::max<std::uint64_t>(sender.get_controller().get_max_ack_size(),
+                                                        2 * sender.get_mss())) {
     segment.flags |= wire::kPsh;
     subflow.unpushed_bytes = 0;
   }
