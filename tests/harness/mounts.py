@@ -17,7 +17,7 @@ def mount_file_system(testbed: Testbed, directory: Path, *arguments: object) -> 
         run_checked(["mount", *arguments, directory])
     except RuntimeError as error:
         pytest.skip(str(error))
-    testbed.callback(subprocess.run, ["umount", "--lazy", "--quiet", directory])
+    testbed.callback(lambda: subprocess.run(["umount", "--lazy", "--quiet", directory]))
     return directory
 
 
