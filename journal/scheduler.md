@@ -1,5 +1,7 @@
 # Scheduler, reinjection and mapping length
 
+The triggers for reinjection below were [replaced](reinjection.md) in 0.2.
+
 ## Problem
 
 A slow path must not delay the stream: not by filling the receive window, not at the end of a file and

@@ -80,6 +80,15 @@ TEST_F(CongestionTest, UsesALongLossyPathWithLittleReinjection) {
   EXPECT_LT(get_reinjected_share(), 0.03);
 }
 
+TEST_F(CongestionTest, ReinjectsLittleBehindAWindowClamp) {
+  get_path(0).uplink.rate_mbit = 8;
+  get_path(1).uplink.rate_mbit = 4;
+  get_path(1).rtt = 170ms;
+  add_middlebox(0, emulator::ClampWindowConfig{});
+  EXPECT_LT(measure_time_over_ideal(), 1.1);
+  EXPECT_LT(get_reinjected_share(), 0.03) << summary_;
+}
+
 TEST_F(CongestionTest, IsAsFastAsTheBestPathUnderASmallReceiveWindow) {
   scenario_.receive_buffer_size = 128 * kKibibyte;
   get_path(1).rtt = 700ms;

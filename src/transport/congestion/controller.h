@@ -61,8 +61,6 @@ class Controller {
   [[nodiscard]] virtual double get_pacing_rate() const = 0;
   // The payload rate that this subflow is expected to deliver, in bytes per second; positive.
   [[nodiscard]] virtual double get_bandwidth_estimate() const = 0;
-  // The link often stalls and then delivers what it has queued, as on a moving vehicle.
-  [[nodiscard]] virtual bool is_link_volatile() const { return false; }
 };
 
 struct PathInfo {

@@ -113,9 +113,10 @@ void Connection::complete_join(TimePoint now, Subflow& subflow) {
   subflow.liveness.record_answer(now);
   ++context_.counters[Counter::kJoinsCompleted];
   path_manager_->handle_join_completed(subflow);
-  protocol_.sender.get_reinjector().handle_subflow_joined(
+  // Late data goes first, since the rest of the subflow's first flight may overflow its queue.
+  protocol_.sender.get_reinjector().check_data(
       now, protocol_.sender.get_unacked_range(), protocol_.subflows,
-      select_usable_subflows(protocol_.subflows, is_opener()));
+      select_usable_subflows(protocol_.subflows, is_opener()), nullptr);
   raise_event();
 }
 
@@ -380,8 +381,6 @@ void Connection::handle_missing_options(TimePoint now, Subflow& subflow) {
 
 void Connection::mark_silent(TimePoint now, Subflow& subflow) {
   subflow.liveness.mark_silent(now);
-  if (!protocol_.fallback.has_fallen_back())
-    protocol_.sender.get_reinjector().handle_subflow_silent(subflow);
   raise_event();
 }
 

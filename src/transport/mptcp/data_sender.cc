@@ -140,7 +140,6 @@ FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const Subfl
     reinjector_.handle_range_sent(range);
     subflow.totals.reinjected_bytes += range.size();
   } else {
-    reinjector_.handle_new_data_sent(range.size());
     HAUL_CHECK(range.begin == sent_offset_);
     sent_offset_ = range.end;
     if (fallback.must_send_keys()) first_mapping_size_ = range.size();

@@ -268,10 +268,7 @@ void SegmentProcessor::track_liveness() {
     }
   }
   if (!arrival_.is_answer) return;
-  if (liveness.is_silent()) {
-    state_.sender.get_reinjector().handle_subflow_resumed(subflow_);
-    connection_.raise_event();
-  }
+  if (liveness.is_silent()) connection_.raise_event();
   liveness.record_answer(now_);
 }
 

@@ -56,8 +56,8 @@ TimePoint Transmitter::transmit_data(const SubflowSelection& usable) {
   if (!state_.fallback.is_confirmed()) return deadline;
 
   Reinjector& reinjector = state_.sender.get_reinjector();
-  const bool has_copies = reinjector.check_progress(now_, state_.sender.get_unacked_range(),
-                                                    state_.subflows, usable, idle_subflow);
+  const bool has_copies = reinjector.check_periodically(now_, state_.sender.get_unacked_range(),
+                                                        state_.subflows, usable, idle_subflow);
   return has_copies ? TimePoint::min() : std::min(deadline, reinjector.get_next_check_time());
 }
 

@@ -43,7 +43,7 @@ class Sender {
   // The congestion window has room, and nothing is waiting to be sent or sent again.
   [[nodiscard]] bool can_accept_data() const {
     return !scoreboard_.has_sendable() && has_window_space() && !is_fin_enqueued_ &&
-           !is_in_recovery_without_sack();
+           !has_scattered_losses();
   }
   [[nodiscard]] bool is_pacing_ready(TimePoint now) const { return next_send_time_ <= now; }
   void pause_until(TimePoint time) { next_send_time_ = std::max(next_send_time_, time); }
@@ -88,7 +88,7 @@ class Sender {
 
   [[nodiscard]] bool has_window_space() const {
     return !is_timed_out() &&
-           (get_bytes_in_flight() < controller_->get_window() || is_in_recovery_without_sack());
+           (get_bytes_in_flight() < controller_->get_window() || must_retransmit_head());
   }
   [[nodiscard]] congestion::AckSample start_sample(TimePoint now) const;
   void finish_sample(congestion::AckSample& sample);
@@ -106,10 +106,18 @@ class Sender {
   void add_rate_sample(AckResult& result);
 
   [[nodiscard]] bool has_usable_sack() const { return has_sack_ && foreign_blocks_.empty(); }
-  // The flight size is then a guess, and new data would displace the retransmissions.
-  [[nodiscard]] bool is_in_recovery_without_sack() const {
-    return !has_usable_sack() && acked_offset_ < recovery_end_offset_;
+  // Without SACK, the flight size still includes the losses that this retransmission will reveal.
+  [[nodiscard]] bool must_retransmit_head() const {
+    return !has_usable_sack() && !scoreboard_.empty() &&
+           scoreboard_[0].state == SegmentState::kLost;
   }
+  // Each hole then takes a round trip, and new data would add holes faster than that.
+  [[nodiscard]] bool has_scattered_losses() const {
+    constexpr int kMaxLossCount = 4;
+    return partial_ack_loss_count_ > kMaxLossCount && acked_offset_ < recovery_end_offset_ &&
+           !has_usable_sack();
+  }
+  void mark_missing_segments(congestion::AckSample& sample);
   [[nodiscard]] Duration get_reorder_window() const;
   void detect_losses(congestion::AckSample& sample);
   void mark_lost(SentSegment& segment, congestion::AckSample& sample);

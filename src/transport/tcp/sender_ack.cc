@@ -96,23 +96,22 @@ void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
   const bool fills_hole = scoreboard_[0].is_retransmitted;
   acked_offset_ = ack.offset;
   result.has_advanced = true;
-  std::uint64_t bytes_after_retransmission = 0;
   // A partly acknowledged segment stays whole, so that a retransmission repeats it exactly.
   while (!scoreboard_.empty() && scoreboard_[0].get_range().end <= acked_offset_) {
     const SentSegment& segment = scoreboard_[0];
     if (segment.state != SegmentState::kSacked) record_delivery(segment, result);
     result.has_cumulative_retransmission |= segment.is_retransmitted;
-    bytes_after_retransmission =
-        segment.is_retransmitted ? 0 : bytes_after_retransmission + segment.get_size();
     scoreboard_.pop_front();
   }
   sacked_.remove_below(scoreboard_.empty() ? acked_offset_ : scoreboard_[0].offset);
 
   // Duplicate ACKs have already counted the segments above the hole.
-  const std::uint64_t counted_bytes = std::min(duplicate_ack_bytes_, bytes_after_retransmission);
+  const std::uint64_t counted_bytes = std::min(duplicate_ack_bytes_, released_bytes);
   result.sample.acked_bytes -= std::min(result.sample.acked_bytes, counted_bytes);
   duplicate_ack_bytes_ =
-      acked_offset_ < recovery_end_offset_ ? duplicate_ack_bytes_ - counted_bytes : 0;
+      result.has_cumulative_retransmission
+          ? std::min(duplicate_ack_bytes_ - counted_bytes, sent_offset_ - acked_offset_)
+          : 0;
 
   if (fills_hole && released_bytes > 0) learn_sack_correction(released_bytes, result);
   if (ack.sack_blocks.empty()) foreign_blocks_.clear();
@@ -234,20 +233,45 @@ void Sender::record_arrival(TimePoint now, TimePoint send_time, std::uint64_t en
   rack_rtt_ = now - send_time;
 }
 
-// NewReno (RFC 6582), except that each further partial ACK doubles the retransmission.
+// A partial ACK answers a retransmission, so each earlier segment has either caused a duplicate ACK
+// or is lost. Which are lost is unknown; most often it is one burst, which starts at the hole.
+void Sender::mark_missing_segments(congestion::AckSample& sample) {
+  const auto is_earlier = [&](const SentSegment& segment) {
+    return segment.state == SegmentState::kInFlight && segment.send_time < rack_send_time_;
+  };
+  if (!is_earlier(scoreboard_[0])) return;
+  if (acked_offset_ >= recovery_end_offset_) partial_ack_loss_count_ = 1;
+  std::uint64_t earlier_bytes = 0;
+  for (std::size_t index = 0; index < scoreboard_.get_sent_count(); ++index) {
+    if (is_earlier(scoreboard_[index])) earlier_bytes += scoreboard_[index].get_size();
+  }
+  // Each further hole shows that the losses are scattered.
+  const std::uint64_t lost_bytes =
+      std::max<std::uint64_t>(earlier_bytes - std::min(earlier_bytes, duplicate_ack_bytes_),
+                              std::uint64_t{partial_ack_loss_count_} * get_mss());
+  partial_ack_loss_count_ = std::min(2 * partial_ack_loss_count_, 64);
+  if (has_scattered_losses()) recovery_end_offset_ = sent_offset_;
+  for (std::size_t index = 0; index < scoreboard_.get_sent_count() &&
+                              scoreboard_[index].offset < acked_offset_ + lost_bytes;
+       ++index) {
+    if (is_earlier(scoreboard_[index])) mark_lost(scoreboard_[index], sample);
+  }
+}
+
+// NewReno (RFC 6582), except that a partial ACK can retransmit many segments.
 void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
   if (scoreboard_.get_sent_count() == 0 || ack.offset != acked_offset_) return;
-  const bool is_in_recovery = acked_offset_ < recovery_end_offset_;
   std::size_t loss_count = 0;
   if (result.has_advanced) {
-    if (is_in_recovery) loss_count = partial_ack_loss_count_;
-    partial_ack_loss_count_ = std::min(2 * partial_ack_loss_count_, 64);
+    if (result.has_cumulative_retransmission && recovery_end_offset_ > 0)
+      mark_missing_segments(result.sample);
   } else if (ack.is_pure && !ack.has_signal && get_bytes_in_flight() > get_mss()) {
     duplicate_ack_bytes_ += get_mss();
     result.sample.acked_bytes += get_mss();
-    result.sample.is_application_limited = true;  // No new data is sent, so no window may grow.
+    result.sample.is_application_limited = true;  // The size is a guess, so no window may grow.
     result.sample.acked_send_time = result.sample.now - rtt_.get_smoothed();
-    if (!is_in_recovery && duplicate_ack_bytes_ >= kDuplicateAckThreshold * get_mss()) {
+    if (acked_offset_ >= recovery_end_offset_ &&
+        duplicate_ack_bytes_ >= kDuplicateAckThreshold * get_mss()) {
       loss_count = partial_ack_loss_count_ = 1;
     }
   } else if (!ack.sack_blocks.empty() && scoreboard_.get_sent_count() > 1 &&

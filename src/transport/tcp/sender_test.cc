@@ -25,6 +25,8 @@ class FixedController final : public congestion::Controller {
 // Segments are numbered from 0, and the RTT is 100 ms.
 class SenderTest : public testing::Test {
  protected:
+  explicit SenderTest(bool has_sack = true) : has_sack_(has_sack) {}
+
   static std::uint32_t get_offset(std::uint32_t number) { return 1 + number * kMss; }
 
   void enqueue_segments(int segment_count) {
@@ -53,11 +55,12 @@ class SenderTest : public testing::Test {
                               .is_pure = true});
   }
 
+  const bool has_sack_;
   const Buffer payload_ = Buffer(kMss);
   const TimePoint start_time_{10s};
   TimePoint now_ = start_time_;
   Sender sender_{now_,
-                 {.peer = {.window = UINT16_MAX, .has_sack = true}, .handshake_rtt = 100ms},
+                 {.peer = {.window = UINT16_MAX, .has_sack = has_sack_}, .handshake_rtt = 100ms},
                  kMss,
                  std::make_unique<FixedController>()};
 };
@@ -130,6 +133,29 @@ TEST_F(SenderTest, RetransmitsASmallSegmentBelowAShiftedSackBlock) {
   for (const std::uint32_t end : {81, 121})
     acknowledge(0, start_time_, {{kShift + 41, kShift + end}});
   EXPECT_THAT(run_for(10ms), ElementsAre(0));
+}
+
+// Segments 0 to 4 of 10 are lost, and the first of them has been retransmitted.
+class SenderWithoutSackTest : public SenderTest {
+ protected:
+  SenderWithoutSackTest() : SenderTest(false) {
+    acknowledge(0, start_time_);  // Opens the window, so that later ACKs are duplicates.
+    enqueue_segments(10);
+    run_for(110ms);
+    for (int index = 0; index < 5; ++index) acknowledge(0, start_time_);
+    EXPECT_THAT(run_for(100ms), ElementsAre(0));
+  }
+};
+
+TEST_F(SenderWithoutSackTest, SendsNewDataDuringRecovery) {  // RFC 6582 section 3.2, step 3.
+  EXPECT_TRUE(sender_.can_accept_data());
+  enqueue_segments(1);
+  EXPECT_THAT(run_for(5ms), ElementsAre(10));
+}
+
+TEST_F(SenderWithoutSackTest, RetransmitsTheRestOfABurstAfterOnePartialAck) {
+  acknowledge(1, start_time_ + 110ms);
+  EXPECT_THAT(run_for(50ms), ElementsAre(1, 2, 3, 4));
 }
 
 TEST(RttEstimatorTest, FirstSampleReplacesAHandshakeThatIncludedAPause) {
