@@ -190,7 +190,7 @@ Failure Handshake::describe_failure() const {
   const int reason = ERR_GET_REASON(ERR_peek_last_error());
   const std::string reason_text = take_openssl_error();
   const long verification = SSL_get_verify_result(connection_.get());
-  if (verification == X509_V_ERR_INVALID_PURPOSE && !options_.is_server) {
+  if (verification == X509_V_ERR_CERT_UNTRUSTED && !options_.is_server) {
     return {FailureKind::kHandshake,
             "the peer's certificate is not a haul server's; a captive portal may be in the way"};
   }

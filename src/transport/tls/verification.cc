@@ -39,7 +39,7 @@ int verify_certificate(X509_STORE_CTX* store, void* policy) {
   X509_STORE_CTX_set_flags(store, X509_V_FLAG_NO_CHECK_TIME);
   if (X509_verify_cert(store) != 1) {
     if (!read_identity(*X509_STORE_CTX_get0_cert(store))) {
-      X509_STORE_CTX_set_error(store, X509_V_ERR_INVALID_PURPOSE);
+      X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_UNTRUSTED);
     }
     return 0;
   }
