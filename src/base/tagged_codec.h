@@ -35,6 +35,13 @@ struct protozero::buffer_customization<haul::Buffer> {
   // An exact reservation would defeat the vector's geometric growth.
   static void reserve_additional(haul::Buffer* /*buffer*/, std::size_t /*size*/) {}
   static void erase_range(haul::Buffer* buffer, std::size_t from, std::size_t to) {
+    // Protozero erases the unused bytes of an embedded message's length. A long message keeps them
+    // as a padded varint, so that it is not moved once for each level of nesting.
+    constexpr std::size_t kMaxMovedSize = 4096;
+    if (buffer->size() - to > kMaxMovedSize) {
+      for (std::size_t index = from; index < to; ++index) (*buffer)[index - 1] |= 0x80U;
+      return;
+    }
     buffer->erase(buffer->begin() + from, buffer->begin() + to);
   }
   static char* at_pos(haul::Buffer* buffer, std::size_t index) {

@@ -61,5 +61,23 @@ TEST(TaggedCodecTest, RejectsInvalidInput) {
   EXPECT_EQ(decode_tagged<ExtendedRange>(Buffer{0x32, 0x02, 1, 2}), std::nullopt);  // Short array.
 }
 
+struct Blobs {
+  struct Blob {
+    Buffer bytes;
+    HAUL_FIELDS(bytes)
+    bool operator==(const Blob&) const = default;
+  };
+  std::vector<Blob> blobs;
+  HAUL_FIELDS(blobs)
+  bool operator==(const Blobs&) const = default;
+};
+
+TEST(TaggedLengthTest, ReadsCanonicalAndPaddedLengths) {
+  Blobs expected;
+  for (const std::size_t size : {0, 4093, 4094, 20'000, 3'000'000, 1})
+    expected.blobs.push_back({Buffer(size, 7)});
+  EXPECT_TRUE(decode_tagged<Blobs>(Bytes(encode_tagged(expected))) == expected);
+}
+
 }  // namespace
 }  // namespace haul

@@ -57,6 +57,7 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
       journal_bytes_(recovered.journal_bytes),
       memory_table_(std::move(recovered.memory_table)),
       tables_(std::move(recovered.tables)) {
+  for (const auto& [key, value] : memory_table_) memory_key_hashes_.insert(absl::HashOf(key));
   if (recovered.loss) {
     handle_loss(*recovered.loss);
     return;
@@ -67,9 +68,9 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
   if (recovered.last_payload.empty()) {
     recovered.last_payload = encode(JournalRecord{.sequence = ++durable_sequence_});
   }
-  const auto payload = std::make_shared<const Buffer>(std::move(recovered.last_payload));
-  unwritten_ = {.record = {.sequence = durable_sequence_}, .payload = payload};
-  handle_record_written(journal_->append_record(*payload));
+  unwritten_ = {std::make_shared<UnwrittenRecord::Content>(UnwrittenRecord::Content{
+      {.sequence = durable_sequence_}, std::move(recovered.last_payload)})};
+  handle_record_written(journal_->append_record(unwritten_->content->payload));
   replenish_reserve();
 }
 
@@ -90,8 +91,10 @@ void Index::find(const std::string& key, Callback<std::optional<Buffer>> callbac
   if (has_lost_records_ && failure_) {
     return jobs_.post_result(std::move(callback), make_unexpected(*failure_));
   }
+  const std::size_t key_hash = absl::HashOf(key);
   for (const MemoryTable* table :
-       {&std::as_const(memory_table_), frozen_ ? &frozen_->entries : nullptr}) {
+       {memory_key_hashes_.contains(key_hash) ? &std::as_const(memory_table_) : nullptr,
+        frozen_ && frozen_->key_hashes.contains(key_hash) ? &frozen_->entries : nullptr}) {
     if (table == nullptr) continue;
     if (const auto entry = table->find(key); entry != table->end()) {
       return jobs_.post_result(std::move(callback), entry->second.bytes);
@@ -231,8 +234,9 @@ void Index::seal_record() {
     record.entries.push_back({key, {record.sequence, std::move(bytes)}});
   }
   pending_changes_.clear();
-  auto payload = std::make_shared<const Buffer>(encode(record));
-  unwritten_ = {std::move(record), std::move(payload), std::exchange(pending_callbacks_, {})};
+  unwritten_ = {
+      std::make_shared<UnwrittenRecord::Content>(UnwrittenRecord::Content{std::move(record)}),
+      std::exchange(pending_callbacks_, {})};
 }
 
 void Index::write_record() {
@@ -243,9 +247,10 @@ void Index::write_record() {
   }
   is_writing_ = true;
   jobs_.submit(
-      [&file_system = file_system_, journal = journal_, payload = unwritten_->payload,
+      [&file_system = file_system_, journal = journal_, content = unwritten_->content,
        required_names = std::move(required_names)] {
-        Expected<> result = journal->append_record(*payload);
+        if (content->payload.empty()) content->payload = encode(content->record);
+        Expected<> result = journal->append_record(content->payload);
         return std::pair(std::move(result), find_missing_files(file_system, required_names));
       },
       [this](const auto& outcome) {
@@ -296,9 +301,10 @@ void Index::handle_record_written(const Expected<>& result) {
   write_retry_time_ = {};
   UnwrittenRecord written = std::move(*unwritten_);
   unwritten_.reset();
-  durable_sequence_ = written.record.sequence;
-  journal_bytes_ += 2 * get_frame_size(written.payload->size());
-  for (IndexEntry& entry : written.record.entries) {
+  durable_sequence_ = written.content->record.sequence;
+  journal_bytes_ += 2 * get_frame_size(written.content->payload.size());
+  for (IndexEntry& entry : written.content->record.entries) {
+    memory_key_hashes_.insert(absl::HashOf(entry.key));
     memory_table_.insert_or_assign(std::move(entry.key), std::move(entry.value));
   }
   for (const auto& callback : written.callbacks) callback();
@@ -321,7 +327,8 @@ void Index::preallocate_journal() {
 
 void Index::freeze_memory_table() {
   frozen_ = std::make_shared<const FrozenTable>(
-      FrozenTable{std::exchange(memory_table_, {}), durable_sequence_, journal_->take_journals()});
+      FrozenTable{std::exchange(memory_table_, {}), std::exchange(memory_key_hashes_, {}),
+                  durable_sequence_, journal_->take_journals()});
   pending_callbacks_.emplace_back([] {});  // Starts the next journal.
   journal_bytes_ = 0;
   is_flush_requested_ = false;

@@ -2,6 +2,8 @@
 // that are merged in the background (a log-structured merge tree).
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "server/storage/callback.h"
 #include "server/storage/disk_error_log.h"
 #include "server/storage/index_recovery.h"
@@ -60,14 +62,21 @@ class Index {
   }
 
  private:
+  // Of the keys of a MemoryTable. Most lookups are for new keys, and a tree has many cache misses.
+  using KeyHashes = absl::flat_hash_set<std::size_t>;
   struct UnwrittenRecord {
-    JournalRecord record;
-    std::shared_ptr<const Buffer> payload;
+    // The job that writes it encodes it first, unless it has a payload.
+    struct Content {
+      JournalRecord record;
+      Buffer payload;
+    };
+    std::shared_ptr<Content> content;
     std::vector<std::function<void()>> callbacks;
   };
   // A full table in memory, until a file replaces it and its journals.
   struct FrozenTable {
     MemoryTable entries;
+    KeyHashes key_hashes;
     std::uint64_t last_sequence = 0;
     std::vector<std::uint64_t> journal_numbers;
   };
@@ -114,6 +123,7 @@ class Index {
   std::shared_ptr<JournalWriter> journal_;  // A job uses it while is_writing_.
   std::uint64_t journal_bytes_;
   MemoryTable memory_table_;
+  KeyHashes memory_key_hashes_;
   std::shared_ptr<const FrozenTable> frozen_;
   TableList tables_;
   TableList damaged_tables_;
