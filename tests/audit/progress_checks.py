@@ -95,7 +95,10 @@ def check_agents(record: list[Entry]) -> Iterator[str]:
 def is_altered_read(record: list[Entry], answer: Entry) -> bool:
     """Whether `answer` is that of a read of a version whose object the scenario has damaged."""
     return answer["kind"] == "get" and any(
-        get_identity(alteration) == get_identity(answer) and alteration["time"] < answer["end"]
+        alteration["time"] < answer["end"]
+        # A read of the latest version names it only in its error.
+        and (get_identity(alteration) == get_identity(answer)
+             or not answer["sha256"] and alteration["sha256"] in answer["error"])
         for alteration in select_entries(record, "alteration"))
 
 

@@ -166,6 +166,8 @@ class Auditor {
       return !entry || std::ranges::any_of(disks, [&](SyncedState& disk) {
         const storage::UploadState state =
             disk.find_record(key).value_or(storage::UploadRecord{}).state;
+        if (state.is_complete() && state.archived_attempt < state.completions.back().attempt)
+          return false;
         return std::ranges::any_of(state.exports, [&](const storage::ExportRecord& object) {
           return !state.is_covered(object.attempt) && object.size >= entry->committed_offset &&
                  object.is_partial != entry->is_complete;

@@ -8,11 +8,13 @@ namespace {
 using exporter::Callback;
 
 constexpr std::size_t kListPageSize = 20;
+// Fewer bytes could be the prefix of another file.
+constexpr std::size_t kMinAlteredSize = 16;
 
 bool is_data_key(const std::string& key) { return !key.starts_with(".haul/"); }
 
 void flip_bit(Buffer& content, RandomSource& random) {
-  if (content.empty()) return content.push_back(0);
+  if (content.empty()) content.resize(kMinAlteredSize);
   content[random.draw_below(content.size())] ^= 1U;
 }
 

@@ -72,7 +72,8 @@ void SpoolWriters::change_clip(const std::string& path) {
 void SpoolWriters::change_log() {
   if (!spool_.get_files().contains(kLogPath)) spool_.create_file(kLogPath, {});
   const auto make_rotated_path = [this] {
-    return fmt::format("{}.{}", kLogPath, spool_.get_instances().size());
+    return fmt::format("{}.{}-{}", kLogPath, spool_.get_boot_count(),
+                       spool_.get_instances().size());
   };
   const double kind = random_.draw_fraction();
   if (kind < 0.7 || spool_.get_files().at(kLogPath)->content.empty()) {
