@@ -241,4 +241,6 @@ components:
               name: {type: string}
               state: {type: string}
               sent_bytes: {type: integer}
+              kind: {type: string, description: "subflow, plain, unusable, or empty if unknown."}
+              bytes_per_second: {type: integer}
         fallbacks: {type: object, additionalProperties: {type: integer}, description: By cause.}

@@ -136,7 +136,9 @@ std::string format_server_json(const Json& status) {
 std::string format_truck_row(const Json& truck, tls::UnixTime now) {
   std::vector<std::string> links;
   for (const Json& link : truck.at("links")) {
-    links.push_back(fmt::format("{} {} {}", format_field(link, "name"), format_field(link, "state"),
+    const char* state_key = link.value("kind", "") == "plain" ? "kind" : "state";
+    links.push_back(fmt::format("{} {} {}", format_field(link, "name"),
+                                format_field(link, state_key),
                                 format_size_field(link, "sent_bytes")));
   }
   const std::string dropped_files =

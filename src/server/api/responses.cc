@@ -109,8 +109,11 @@ Json make_truck_json(const TruckStatus& truck) {
               {"links", Json::array()},
               {"fallbacks", Json::object()}};
   for (const upload::LinkReport& link : report.links) {
-    object["links"].push_back(
-        {{"name", link.name}, {"state", link.state}, {"sent_bytes", link.sent_bytes}});
+    object["links"].push_back({{"name", link.name},
+                               {"state", link.state},
+                               {"sent_bytes", link.sent_bytes},
+                               {"kind", link.kind},
+                               {"bytes_per_second", link.bytes_per_second}});
   }
   for (const auto& [cause, count] : report.fallbacks) object["fallbacks"][cause] = count;
   return object;

@@ -33,6 +33,8 @@ Json summarize_path(const emulator::PathConfig& config, const PathResult& path) 
   const emulator::DirectionStatistics& uplink = path.network.uplink;
   return {{"name", config.name},
           {"state", to_string(path.transport.state)},
+          {"kind", to_string(path.transport.kind)},
+          {"cause", path.transport.cause},
           {"sent_bytes", path.transport.sent_bytes},
           {"delivered_bytes", path.transport.delivered_bytes},
           {"retransmitted_bytes", path.transport.retransmitted_bytes},
@@ -144,10 +146,10 @@ std::string format_summary(const Scenario& scenario, const UploadResult& result)
       result.client_counters.opened_connection_count);
   for (const Json& path : summary["paths"]) {
     text += fmt::format(
-        "  {:<10} {:<10} sent {:8.3f} MB, retransmitted {:6.3f} MB, reinjected {:6.3f} MB\n",
-        get_text(path, "name"), get_text(path, "state"), get_number(path, "sent_bytes") * 1e-6,
-        get_number(path, "retransmitted_bytes") * 1e-6,
-        get_number(path, "reinjected_bytes") * 1e-6);
+        "  {:<10} {:<10} sent {:8.3f} MB, retransmitted {:6.3f} MB, reinjected {:6.3f} MB{}{}\n",
+        get_text(path, "name"), get_text(path, "kind"), get_number(path, "sent_bytes") * 1e-6,
+        get_number(path, "retransmitted_bytes") * 1e-6, get_number(path, "reinjected_bytes") * 1e-6,
+        get_text(path, "cause").empty() ? "" : "; ", get_text(path, "cause"));
   }
   for (const Json& flow : summary["competitors"]) {
     text += fmt::format("  competing {} flow on {}: {:.2f} Mbit/s\n",

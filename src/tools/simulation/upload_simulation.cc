@@ -219,7 +219,7 @@ void UploadSimulation::collect_result() {
   }
   if (const upload::Client* client = truck_.get_client()) {
     const upload::ClientStatus status = client->get_status();
-    for (const mptcp::PathStatus& path : status.paths) {
+    for (const upload::LinkStatus& path : status.paths) {
       result_.paths.at(path.interface_id).transport = path;
     }
     result_.client_counters = status.counters;

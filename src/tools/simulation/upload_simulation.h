@@ -17,7 +17,7 @@ namespace haul::simulation {
 enum class UploadOutcome : std::uint8_t { kCompleted, kFailed, kTimedOut };
 
 struct PathResult {
-  mptcp::PathStatus transport;
+  upload::LinkStatus transport;
   emulator::PathStatistics network;
   Duration median_rtt{};  // For other traffic on the path during the upload, without jitter.
 };

@@ -220,8 +220,8 @@ class SpoolAgent final : public Agent {
                                .dropped_bytes = status.dropped_bytes};
     for (const LinkStatus& link : status.links) {
       if (report.links.size() == upload::kMaxReportEntryCount) break;
-      report.links.push_back(
-          {link.name.substr(0, upload::kMaxReportLabelSize), link.state, sent_bytes_[link.name]});
+      report.links.push_back({link.name.substr(0, upload::kMaxReportLabelSize), link.state,
+                              sent_bytes_[link.name], link.kind, link.bytes_per_second});
     }
     return report;
   }

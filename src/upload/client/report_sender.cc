@@ -13,7 +13,9 @@ std::vector<LinkReport> report_links(const mptcp::Endpoint& endpoint, const Clie
     const auto path =
         std::ranges::find(status.paths, interface.id, &mptcp::PathStatus::interface_id);
     if (path == status.paths.end()) continue;
-    links.push_back({interface.name, std::string(mptcp::to_string(path->state)), path->sent_bytes});
+    links.push_back({interface.name, std::string(mptcp::to_string(path->state)), path->sent_bytes,
+                     std::string(to_string(path->kind)),
+                     static_cast<std::uint64_t>(path->bytes_per_second)});
   }
   return links;
 }

@@ -130,10 +130,12 @@ void ServerConnections::handle_failure(TimePoint now, const Member& member) {
     link->has_failed_handshake = !connection.is_welcomed();
     if (kind == Kind::kRewrite) link->isolation_end_time = now + kIsolationTime;
   } else if (!member.link_id) {
-    // Any link may have caused the failure. On connections of their own, it harms no other.
     const bool has_server_restarted =
         connection.get_stream().get_failure() == mptcp::StreamFailure::kUnknownToPeer;
-    if (!has_server_restarted || !connection.is_welcomed()) delay_multipath(now);
+    const bool had_worked =
+        connection.get_welcome_time() <= (has_server_restarted ? now : now - kSettleTime);
+    // Any link may be the cause. On a connection of its own, it harms no other.
+    if (kind == Kind::kRewrite || !had_worked) delay_multipath(now);
   }
 }
 
@@ -142,7 +144,7 @@ void ServerConnections::delay_multipath(TimePoint now) {
   multipath_time_ = now + kMultipathBackoff.get_delay(multipath_failure_count_++);
 }
 
-// The error is permanent only if it is so on every link: a captive portal has a wrong certificate.
+// The error is permanent only if it is so on every link.
 void ServerConnections::check_reachability() {
   if (failure_ || links_.empty() || !std::ranges::all_of(links_, &Link::has_failed_handshake) ||
       std::ranges::any_of(members_, [](const Member& member) {

@@ -61,7 +61,7 @@ Expected<> validate_truck_report(const TruckReport& report) {
   const std::size_t entry_count = std::max(report.links.size(), report.fallbacks.size());
   std::size_t label_size = 0;
   for (const LinkReport& link : report.links) {
-    label_size = std::max({label_size, link.name.size(), link.state.size()});
+    label_size = std::max({label_size, link.name.size(), link.state.size(), link.kind.size()});
   }
   for (const FallbackReport& fallback : report.fallbacks) {
     label_size = std::max(label_size, fallback.cause.size());

@@ -17,8 +17,10 @@ struct LinkReport {
   std::string name;
   std::string state;  // mptcp::to_string(PathState).
   std::uint64_t sent_bytes = 0;
+  std::string kind;  // to_string(LinkKind); may be empty.
+  std::uint64_t bytes_per_second = 0;
 
-  HAUL_FIELDS(name, state, sent_bytes)
+  HAUL_FIELDS(name, state, sent_bytes, kind, bytes_per_second)
   bool operator==(const LinkReport&) const = default;
 };
 
