@@ -97,8 +97,17 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
   }
   // A race that has fallen back keeps its other interfaces, for their spare handshakes.
   const bool has_raced = !member.link_id || connection.get_status().paths.size() > 1;
-  connection.set_interface_policy(
-      make_policy(now, has_raced ? std::nullopt : member.link_id, connection.is_connecting()));
+  mptcp::InterfacePolicy policy =
+      make_policy(now, has_raced ? std::nullopt : member.link_id, connection.is_connecting());
+  // A spare that passes the options only stands in until its link has joined.
+  const Connection* multipath = find_multipath_connection();
+  if (find_link(member.link_id) != nullptr && member.link_id &&
+      connection.get_status().is_multipath && multipath != nullptr &&
+      multipath->get_path_state(*member.link_id) != PathState::kStripsOptions &&
+      multipath->has_path()) {
+    policy.overrides[*member.link_id] = InterfaceUse::kBackup;
+  }
+  connection.set_interface_policy(std::move(policy));
   if (connection.is_welcomed())
     welcome_time_ = std::max(welcome_time_, connection.get_welcome_time());
   if (connection.is_welcomed() && !connection.is_stalled(now)) {

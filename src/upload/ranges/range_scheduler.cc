@@ -37,15 +37,20 @@ double RangeScheduler::Connection::predict_new_delay(std::uint64_t size) const {
 
 // Receipts pause while TCP repairs a loss, so unacknowledged bytes count only behind a proxy that
 // has recently been full. It would otherwise take a round trip's worth at its own rate.
-bool RangeScheduler::Connection::check_proxy_limit() {
+bool RangeScheduler::Connection::check_proxy_limit(TimePoint now) {
   if (!state.acked_offset) return false;
-  const std::uint64_t max_position = receipted_bytes + rate.get_recent_bytes() + kProxyAllowance;
+  const std::uint64_t window =
+      rate.get_recent_bytes() +
+      std::clamp(rate.get_recent_bytes(), kProxyAllowance / 4, kProxyAllowance);
   const std::size_t acked_count = sent_ranges.find_partition_point(
       [this](const SentRange& sent) { return sent.stream_offset <= state.acked_offset; });
-  if (acked_count > 0 && sent_ranges[acked_count - 1].end_position >= max_position) {
-    proxy_limit_position = sent_bytes + kProxyAllowance + rate.get_recent_bytes();
+  // On a long path, a lost receipt delays the next ones for so long that it looks like a proxy.
+  const bool is_evident = state.min_rtt < kPrefixTimeout || receipt_time == now;
+  if (is_evident && acked_count > 0 &&
+      sent_ranges[acked_count - 1].end_position >= receipted_bytes + window) {
+    proxy_limit_position = sent_bytes + window;
   }
-  return receipted_bytes < proxy_limit_position && sent_bytes >= max_position;
+  return receipted_bytes < proxy_limit_position && sent_bytes >= receipted_bytes + window;
 }
 
 OutgoingStream& RangeScheduler::add_stream(Handle handle, StreamRank rank) {
@@ -133,7 +138,7 @@ void RangeScheduler::track_first_flight(TimePoint now) {
 void RangeScheduler::fill_connection(TimePoint now, Connection& connection, RangeWriter& writer) {
   const ConnectionId id = connection.state.id;
   while (true) {
-    connection.limit = connection.check_proxy_limit() ? SendLimit::kProxy : SendLimit::kNetwork;
+    connection.limit = connection.check_proxy_limit(now) ? SendLimit::kProxy : SendLimit::kNetwork;
     if (!connection.is_usable() || connection.limit == SendLimit::kProxy || !writer.has_room(id)) {
       return;
     }

@@ -126,7 +126,7 @@ class RangeScheduler {
     // The same for `size` further bytes. Optimistic until the first receipt.
     [[nodiscard]] double predict_new_delay(std::uint64_t size) const;
     // Returns true if a proxy holds too many bytes.
-    bool check_proxy_limit();
+    bool check_proxy_limit(TimePoint now);
   };
   struct Assignment {
     Stream* stream = nullptr;  // Null if there is none.

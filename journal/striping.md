@@ -1,0 +1,75 @@
+# Striping one upload over a pool of connections
+
+Release 0.1.1 sent an upload over one connection, so a link that strips options could not help: three equal
+ones took 50 s against an ideal of 17. Choosing that connection took five roles, patched seed by seed
+(`upload-takeover.md`, `upload-path-selection.md`, `upload-rewriting-path.md`), and a captive portal could stop it.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where to reassemble | On the packet thread that got the `Open`; on the ingest thread | The ingest thread. A truck's connections arrive on different packet threads, and its credits need one owner. 1.5 GB over loopback, two runs each: server 4.2 and 4.3 CPU-seconds before, 4.3 and 4.4 after |
+| Handles | Per connection; per pool | Per pool, with an idempotent `Open`. Any message can be repeated on any connection, so a copy of a small file needs no second reassembler |
+| Further connections | Offer multipath; plain TCP | Plain. The link has already failed to join, and a second multipath connection would need rules for merging |
+| A rewriting link | Digests in `RecordFailure` and a 4 MiB send history; one connection per link | The second failure names the link by itself. `middlebox_payload_swap_words`: 16.1 s before, 15.7 after |
+| Credit | Fixed; by demand; half of what is free | Half of what is free converges on equal shares without counting uploads |
+| Opens beyond the credit | Queue them; refuse them | Refuse, after the new `OpenCredit`, so the queue stays on the truck |
+| Connections per truck | Always limited; only on a crowded server | Crowded only, since `haul load` may use one identity |
+
+The code that chooses connections had 1,831 lines and 44 named constants. The pool has about 1,400 and 19; the
+scheduler adds about 780 and 9. Together that is more lines than before.
+
+## What the strict P2 check found
+
+| Step | Failing seeds | Cause and change |
+|---|---|---|
+| First version | 77 of 2,000 | Mostly the ordinal behind speculative bytes; see `first-ordinal.md` |
+| With that fixed | 11 of 2,000 | |
+| Obsolete bytes count as a stall; a stalled connection is closed only once it holds nothing useful | 86 of 16,000 | Wrong guess: closing it as soon as its replacement answered discarded the only copy that was about to arrive. Over half of the 86 were MTU black holes and empty files |
+| A connection that takes over starts at 4 KiB; the transport starts at an MTU of 1,280; two corrections of the check | 23 of 16,000 | The transport's first flight of 47 to 114 kB filled a slow survivor with bytes above the gap |
+| Plain connections start the same way; behind a full proxy all unreceipted bytes count | 24 of 24,000 | A proxy took a round trip's worth at its own rate whenever it had room |
+| A larger first window on long paths; a wait before replacement on slow links; the new congestion control | 11 of the same 24,000, but 25 of 32,000 others | |
+| A spare connection carries nothing while its link is joining | 18 of those 32,000 | The copy of its range waited behind the multipath connection's own gap on the same link |
+
+The steps were measured together with other changes of the transport, not alone. The remaining pauses are a defect.
+They need a NAT rebinding or a reset during a handshake, a rate collapse or an RTT jump under a full window, or a
+survivor of 700 ms. Not tried: a second connection on a link whose own connection delivers only bytes above the gap.
+
+Tried and removed: plain SYNs from the pool beside an unanswered race after 250 ms. A server that was merely late
+then got three handshakes.
+
+## Departures from the prototype
+
+- The allowance behind a proxy is 2 to 8 KiB, not 32. At 70 kbit/s, 32 KiB are 3.7 s.
+- On a path of 200 ms or more, only a fresh receipt can show a proxy. With 5% loss, delayed receipts looked like
+  one and cost `stripped_asymmetric` about 2 s of its lost time.
+- Receipts are sent every 50 ms when striping and every 250 ms otherwise, and more often at a connection's start.
+
+## Results
+
+Real packets, median of three seeds, on a busy machine, before the last two changes above:
+
+| Workload | 0.1.1 | Pool | Target | Longest pause |
+|---|---|---|---|---|
+| `stripped_equal_links` | 50.2 | 17.18 | 17.4 | 0.17 |
+| `stripped_clean` | 25.1 | 16.02 | 16.2 | 0.14 |
+| `stripped_asymmetric` | 25.1 | **23.03** | 22.0 | 0.36 |
+| `stripped_tunnel` | 30.0 | 22.80 | 23.1 | 0.33 |
+| `stripped_depot_exit` | 35.2 | 18.17 | 18.6 | 0.30 |
+| `middlebox_strip_first_path`; `_second_path` | 17.1 | 11.68; 11.71 | 11.8 | 0.14 |
+| `middlebox_strip_mid_stream` | 15.4 | 11.86 | 12.2 | 0.11 |
+| `middlebox_strip_all_then_outage` | 29.2 | 24.56 | 25.0 | 0.30 |
+
+In the simulation, steady links send 0.1 to 0.4% twice, but `stripped_asymmetric` 3.7%. `stripped_shared_cell`
+takes 0.84 of a competitor's share (10 seeds).
+
+## Misses
+
+- **Proxies without SACK**, before the transport could recover without it: `carrier_proxy` had a median of 1.20
+  against 1.055 without the proxies, and `stripped_asymmetric` with proxies took 48 s, where 0.1.1 takes 25.
+  With SACK, three proxied links take 8.58 s for an ideal of 8.33.
+- **Very slow links.** Twenty trucks of 50 kbit/s with 5% loss delivered 19 kB each in 20 s with the first version
+  and 58 kB with the wait before replacement; 0.1.1 delivered 121 kB. The transport's first flight is 14 s of such a link.
+- **2,000 striping trucks at 64 MiB** collapsed: each of 4,000 slow connections holds a 16 KiB chunk of the receive
+  buffer for an incomplete record, and the server reset 13,686 connections in 12 s. Reassembly held under 50 kB
+  whenever it was sampled. With the default memory they commit 0.37 Gbit/s, with a longest gap of 2.4 s.
