@@ -95,8 +95,7 @@ void Fleet::open_connections() {
         .idle_timeout = std::nullopt};
     std::ranges::rotate(config.servers,
                         config.servers.begin() + random_.draw_below(config.servers.size()));
-    trucks_.push_back(
-        std::make_unique<Truck>(truck_context_, network_.add_host(), std::move(config)));
+    trucks_.push_back(std::make_unique<Truck>(truck_context_, network_.add_host(), config));
     connecting_trucks_.push_back(trucks_.back().get());
   }
 }

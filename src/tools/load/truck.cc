@@ -16,10 +16,11 @@ constexpr std::uint64_t kBusyQueueBytes = 4 * kMebibyte;
 
 }  // namespace
 
-Truck::Truck(TruckContext& context, upload::ClientDriver& driver, upload::ClientConfig config)
+Truck::Truck(TruckContext& context, upload::ClientDriver& driver,
+             const upload::ClientConfig& config)
     : context_(context),
       name_(config.tls_context->get_credentials()->get_identity().name),
-      client_(driver, std::move(config), std::bind_front(&Truck::handle_event, this)) {}
+      client_(driver, config, std::bind_front(&Truck::handle_event, this)) {}
 
 Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
   const Options& options = context_.options;

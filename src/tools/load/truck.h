@@ -23,7 +23,7 @@ struct TruckContext {
 
 class Truck {
  public:
-  Truck(TruckContext& context, upload::ClientDriver& driver, upload::ClientConfig config);
+  Truck(TruckContext& context, upload::ClientDriver& driver, const upload::ClientConfig& config);
 
   [[nodiscard]] mptcp::Stream* get_stream() const { return client_.get_active_stream(); }
   // The client's side of the handshake ends before the server has verified its certificate.
