@@ -18,9 +18,6 @@ constexpr int kMinSteadyRoundCount = 4;  // Earlier losses are attributed to the
 constexpr Duration kContentionLifetime = 10s;
 // Other flows refill a shallow queue within this many round trips.
 constexpr double kRefillRttCount = 50;
-// Below this share, even the delay window's headroom and brief probes are unfair, in any queue.
-constexpr double kCrowdedShare = 0.2;
-constexpr Duration kShareLifetime = 2s;
 
 }  // namespace
 
@@ -34,17 +31,13 @@ bool ContentionDetector::handle_round(TimePoint now, const Round& round) {
   if (has_policer()) return round.is_overflow();
   if (has_loss && !exceeds_queue_fraction(round.get_mean_loss_rtt(), kRandomLossQueueFraction))
     mark_uncontended();
-  if (now < end_time_ && has_shallow_queue()) {
+  if (is_contended(now)) {
     return has_full_queue_loss ||
            exceeds_queue_fraction(round.get_mean_rtt(), kRandomLossQueueFraction);
   }
   // An overflow after a fall of the link's rate begins with light loss too, so the decision waits
   // for one round.
   return had_full_queue_loss && steady_round_count_ > kMinSteadyRoundCount && has_shallow_queue();
-}
-
-void ContentionDetector::handle_share(TimePoint now, double share) {
-  crowded_end_time_ = share < kCrowdedShare ? now + kShareLifetime : TimePoint::min();
 }
 
 bool ContentionDetector::mark_contended(TimePoint now) {

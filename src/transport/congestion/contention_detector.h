@@ -15,15 +15,13 @@ class ContentionDetector {
 
   // Returns true if `round` starts or prolongs contention. A random loss ends it.
   bool handle_round(TimePoint now, const Round& round);
-  // For each result of a ShareProbe.
-  void handle_share(TimePoint now, double share);
   void handle_probe() { steady_round_count_ = 0; }
   // Returns true if the link was not contended.
   bool mark_contended(TimePoint now);
   void mark_uncontended() { end_time_ = TimePoint::min(); }
 
   [[nodiscard]] bool is_contended(TimePoint now) const {
-    return now < crowded_end_time_ || (now < end_time_ && has_shallow_queue());
+    return now < end_time_ && has_shallow_queue();
   }
 
  private:
@@ -33,7 +31,6 @@ class ContentionDetector {
 
   const PathModel& model_;
   TimePoint end_time_ = TimePoint::min();
-  TimePoint crowded_end_time_ = TimePoint::min();
   std::int64_t steady_round_count_ = 0;  // Since the last probe or overflow.
   bool had_full_queue_loss_ = false;     // In the previous round.
 };

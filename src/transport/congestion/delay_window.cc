@@ -1,7 +1,5 @@
 #include "transport/congestion/delay_window.h"
 
-#include <cmath>
-
 namespace haul::congestion {
 namespace {
 
@@ -23,11 +21,6 @@ constexpr double kTargetJitterFactor = 1.5;
 constexpr double kStartupProbeGain = 1.3;
 constexpr double kMaxProbeGain = 1;
 constexpr double kProbeStepFactor = 0.7;  // Of the target delay.
-
-// A link that stalled usually returns to its earlier rate, so an empty queue restores this fraction
-// of the mean rate.
-constexpr double kRestoreFraction = 0.8;
-constexpr double kMeanRateGain = 1.0 / 16;  // Per round.
 
 // A loss counts as random up to this multiple of the target delay and this burst length.
 constexpr double kRandomLossDelayFactor = 1.5;
@@ -54,10 +47,7 @@ void DelayWindow::handle_round(const Round& round) {
         std::min(2 * probe_gain_ + kProbeStepFactor * get_target_delay() / base_rtt, kMaxProbeGain);
   }
   // With an empty queue, a lower rate shows a pause of the sender and not a slower link.
-  if (probe_gain_ > 0) return;
-  mean_rate_ = round.is_overflow() ? model_.get_rate()
-                                   : std::lerp(mean_rate_, max_rate_.get_max(), kMeanRateGain);
-  max_rate_.advance_slot();
+  if (probe_gain_ == 0) max_rate_.advance_slot();
 }
 
 void DelayWindow::handle_ack() {
@@ -65,8 +55,6 @@ void DelayWindow::handle_ack() {
   if (max_rate_.get_max() == assumed_rate_ && model_.get_latest_rtt() > 2 * get_target_rtt())
     max_rate_.reset(0);
   max_rate_.add_sample(model_.get_rate());
-  if (model_.get_queue_delay() < get_target_delay() / 2)
-    max_rate_.add_sample(kRestoreFraction * mean_rate_);
   if (model_.get_queue_delay() > get_target_delay() + model_.get_jitter() ||
       model_.is_overflowing())
     probe_gain_ = 0;

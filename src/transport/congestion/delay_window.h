@@ -34,7 +34,6 @@ class DelayWindow {
   WindowedMax<2> max_rate_;  // One slot per round.
   double probe_gain_;
   double assumed_rate_ = 0;  // Of the initial window.
-  double mean_rate_ = 0;
 };
 
 }  // namespace haul::congestion

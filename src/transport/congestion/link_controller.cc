@@ -154,7 +154,6 @@ void LinkController::limit_share(double share) {
   const bool is_excessive = share > (is_initial ? fair_share : kMaxShare);
   for (LinkController* link : coupled_links_) {
     link->share_probe_.finish_measurement(ack_time_, is_excessive);
-    link->contention_.handle_share(ack_time_, share);
     if (share > kMaxShare) {
       link->contention_.mark_uncontended();
       link->loss_window_.reset_growth();
