@@ -61,7 +61,8 @@ TEST_F(SourceTest, AnEpochCostsTheFirstFileOneRoundTripAndNoRepeatedByte) {
 TEST_F(SourceTest, AnEpochIsRequestedUntilAServerGrantsIt) {
   start_hosts({make_path(10, 50ms)}, 2);
   for (const ServerHost& host : servers_) {
-    host.ingest->reservation_failure = {{ErrorCause::kUnavailable, "one current replica"}};
+    host.ingest->reservation_failure =
+        ingest::FailedReply{{ErrorCause::kUnavailable, "one current replica"}};
   }
   std::optional<std::uint64_t> result;
   client_->reserve_epoch(

@@ -19,7 +19,7 @@ constexpr Duration kRateHorizon = 200ms;
 // What a proxy may hold, beyond the bytes that were receipted within that horizon.
 constexpr std::uint64_t kProxyAllowance = 8 * kKibibyte;
 // Until it has been measured, a connection that takes over is limited to this and twice its
-// receipts. So is one that may have a proxy, unless its round trips make that expensive.
+// receipts. So is one that may have a proxy.
 constexpr std::uint64_t kInitialWindow = 4 * kKibibyte;
 constexpr std::uint64_t kMeasuredSize = 32 * kKibibyte;
 
@@ -295,7 +295,7 @@ bool RangeScheduler::is_initial_window_full(const Connection& connection) const 
   // retry.
   const std::uint64_t factor = 1 + 2 * (connection.state.min_rtt / kPrefixTimeout);
   return connection.sent_bytes >= factor * kInitialWindow + 2 * connection.receipted_bytes &&
-         (is_taking_over(connection) || (connection.state.acked_offset && factor == 1));
+         (is_taking_over(connection) || connection.state.acked_offset);
 }
 
 bool RangeScheduler::is_held_back(const Connection& connection) const {

@@ -38,6 +38,7 @@ class Transfer final : private RangeWriter {
         events_.extract(events_.begin()).mapped()();
       if (get_prefix_size() == size_) return true;
       std::vector<ConnectionState> states;
+      states.reserve(links.size());
       for (const auto& [id, link] : links) states.push_back(link.state);
       scheduler_.update_connections(now_, states);
       scheduler_.assign_ranges(now_, *this);

@@ -1,10 +1,17 @@
 #include "upload/server/pool_table.h"
 
 #include <map>
+#include <queue>
 
 #include "upload/server/server_pool.h"
 
 namespace haul::upload {
+namespace {
+
+// A pool keeps its handles for this long, which saves its next connection a round trip.
+constexpr Duration kLingerTime = 1s;
+
+}  // namespace
 
 class PoolTable::Implementation {
  public:
@@ -25,13 +32,17 @@ class PoolTable::Implementation {
       const auto writer = context_.writers.find(reply.writer_id);
       if (writer != context_.writers.end()) writer->second.pool->handle_reply(now, reply);
     }
+    for (; get_linger_deadline() <= now; lingering_sessions_.pop()) {
+      dispatch_input(now, lingering_sessions_.front().session_id, SessionEnd{});
+    }
     close_idle_uploads(now);
     for (const auto& pool : context_.changed_pools) pool->flush_outputs(now);
     context_.changed_pools.clear();
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return inputs_.empty() && replies_.empty() ? idle_check_time_ : TimePoint{};
+    return inputs_.empty() && replies_.empty() ? std::min(idle_check_time_, get_linger_deadline())
+                                               : TimePoint{};
   }
 
   [[nodiscard]] UploadCounters get_counters() const {
@@ -47,6 +58,10 @@ class PoolTable::Implementation {
     absl::btree_map<std::uint64_t, SessionId> sessions;  // By Membership::sequence.
   };
   using Trucks = std::map<std::string, Truck>;
+  struct LingeringSession {
+    TimePoint deadline;
+    SessionId session_id = 0;
+  };
   struct Membership {
     Trucks::iterator truck;
     ServerPool* pool = nullptr;
@@ -78,7 +93,8 @@ class PoolTable::Implementation {
     dispatch_input(now, oldest_id, SessionEnd{});
   }
 
-  void dispatch_input(TimePoint, SessionId id, const SessionEnd&) {
+  void dispatch_input(TimePoint now, SessionId id, const SessionEnd& end) {
+    if (end.is_rewritten) return lingering_sessions_.push({now + kLingerTime, id});
     const auto entry = memberships_.extract(id);
     if (!entry) return;
     const Membership& membership = entry.mapped();
@@ -109,6 +125,10 @@ class PoolTable::Implementation {
     }
   }
 
+  [[nodiscard]] TimePoint get_linger_deadline() const {
+    return lingering_sessions_.empty() ? kNever : lingering_sessions_.front().deadline;
+  }
+
   void close_idle_uploads(TimePoint now) {
     if (now >= idle_check_time_) {
       idle_check_time_ = kNever;
@@ -128,6 +148,7 @@ class PoolTable::Implementation {
   std::uint64_t last_sequence_ = 0;
   std::vector<SessionInput> inputs_;
   std::vector<ingest::IngestReply> replies_;
+  std::queue<LingeringSession> lingering_sessions_;
   TimePoint idle_check_time_ = kNever;
 };
 

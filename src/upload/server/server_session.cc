@@ -412,7 +412,9 @@ void ServerSession::end_with_error(const Error& error) {
 void ServerSession::end() {
   if (std::exchange(has_ended_, true)) return;
   mark_ready();
-  if (has_pool_) shard_.input_sink({id_, SessionEnd{}});
+  const tls::Failure* failure = tls_.get_failure();
+  const bool is_rewritten = failure != nullptr && failure->kind == tls::FailureKind::kRecord;
+  if (has_pool_) shard_.input_sink({id_, SessionEnd{is_rewritten}});
   --shard_.counters.session_count;
   if (!is_authenticated_) {
     --shard_.counters.handshake_count;

@@ -32,7 +32,9 @@ struct Payload {
   std::uint32_t encoded_size = 0;  // 0 unless it arrived compressed.
 };
 
-struct SessionEnd {};
+struct SessionEnd {
+  bool is_rewritten = false;  // A path altered its bytes, so the truck is connecting again.
+};
 
 struct SessionInput {
   SessionId session_id = 0;
