@@ -10,6 +10,9 @@ constexpr std::uint64_t kInitialHashSize = 256 * kKibibyte;
 // Hashed ahead of the client. It lasts for the sync of a record on a slow card.
 constexpr std::uint64_t kHashAheadSize = 8 * kMebibyte;
 constexpr std::uint64_t kFollowedHashAheadSize = 2 * kMebibyte;
+// Compressed, gigabytes of a sparse file fit in a connection, where other files would wait behind
+// them.
+constexpr std::uint64_t kMaxUncommittedSize = 64 * kMebibyte;
 // Until this much is unread, the file can grow under its id even across a restart.
 constexpr std::uint64_t kSealAheadSize = kMebibyte;
 // Bounds how far the read offset is ahead of what the client has taken.
@@ -147,7 +150,8 @@ std::uint64_t SpoolSource::select_hash_target() const {
   const std::uint64_t window = get_record().is_followed ? kFollowedHashAheadSize : kHashAheadSize;
   // Each step costs a sync.
   const std::uint64_t target = std::min(size, reader_.get_hashed_size() + window / 4);
-  return target <= read_offset_ + window ? target : 0;
+  return target <= std::min(read_offset_ + window, committed_offset_ + kMaxUncommittedSize) ? target
+                                                                                            : 0;
 }
 
 void SpoolSource::start_hashing() {

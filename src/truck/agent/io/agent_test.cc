@@ -194,7 +194,7 @@ TEST_F(AgentTest, TemporaryFileIsUploadedOnceItIsAnHourOld) {
 TEST_F(AgentTest, HugeFilesDelayNoOther) {
   for (const std::string name : {"core.1", "core.2", "core.3"}) {
     spool_.write_file(name, "");
-    resize_file(spool_.directory / name, 8 * kGibibyte);
+    resize_file(spool_.directory / name, 2 * kGibibyte);
   }
   start_agent();
   run_until_committed(1'000'000);

@@ -1,6 +1,5 @@
 #include "truck/agent/io/service.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -307,8 +306,6 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
       lock_directory(configuration->settings.startup.spool_directory, "spool", "agent");
   HAUL_TRY(spool_lock);
   raise_descriptor_limit();
-  // Each worker would keep an arena of its own, with about 1 MiB of freed memory.
-  ::mallopt(M_ARENA_MAX, 1);
 
   Service service(source, std::move(*configuration), exits_when_drained);
   HAUL_TRY(service.start());
