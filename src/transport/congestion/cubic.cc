@@ -64,7 +64,7 @@ class CubicController final : public WindowController {
  private:
   double compute_increase(TimePoint now, double acked_segment_count) override {
     const double window = get_segment_window();
-    double increase = function_.compute_increase(now, window, acked_segment_count, min_rtt_, {});
+    double increase = function_.compute_increase(now, window, acked_segment_count, min_rtt_);
     // Before the first loss Linux grows by at least 5% per round trip.
     if (!function_.has_seen_loss()) increase = std::max(increase, window / 20);
     return increase * acked_segment_count / window;

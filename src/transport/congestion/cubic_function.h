@@ -12,24 +12,20 @@ namespace haul::congestion {
 class CubicFunction {
  public:
   static constexpr double kDecreaseFactor = 0.7;
-
-  struct Growth {
-    double cubic_scale = 0.4;
-    double reno_increase = 3 * (1 - kDecreaseFactor) / (1 + kDecreaseFactor);
-  };
+  static constexpr double kScale = 0.4;  // C.
+  static constexpr double kRenoIncrease = 3 * (1 - kDecreaseFactor) / (1 + kDecreaseFactor);
 
   // Returns the increase of `window` per round trip of length `rtt`.
-  double compute_increase(TimePoint now, double window, double acked_segment_count, Duration rtt,
-                          const Growth& growth) {
+  double compute_increase(TimePoint now, double window, double acked_segment_count, Duration rtt) {
     if (!epoch_start_time_) {
       epoch_start_time_ = now;
       reno_window_ = window;
       origin_window_ = std::max(max_window_, window);
-      origin_seconds_ = std::cbrt((origin_window_ - window) / growth.cubic_scale);
+      origin_seconds_ = std::cbrt((origin_window_ - window) / kScale);
     }
-    reno_window_ += growth.reno_increase * acked_segment_count / window;
+    reno_window_ += kRenoIncrease * acked_segment_count / window;
     const double offset = to_seconds(now - *epoch_start_time_ + rtt) - origin_seconds_;
-    const double cubic_window = origin_window_ + growth.cubic_scale * offset * offset * offset;
+    const double cubic_window = origin_window_ + kScale * offset * offset * offset;
     return std::clamp(std::max(cubic_window, reno_window_) - window, 0.01, window / 2);
   }
 
@@ -39,13 +35,6 @@ class CubicFunction {
     // Fast convergence (section 4.7).
     max_window_ = window < max_window_ ? window * (1 + kDecreaseFactor) / 2 : window;
     return window * kDecreaseFactor;
-  }
-
-  // Follows a change of the window by `factor` that had another cause.
-  void scale_windows(double factor) {
-    max_window_ *= factor;
-    origin_window_ *= factor;
-    reno_window_ *= factor;
   }
 
   // Idle time does not count toward the function (section 5.8).

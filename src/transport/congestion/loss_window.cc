@@ -15,7 +15,6 @@ constexpr double kSearchGrowth = 0.03;  // Of the window per round trip. Linux's
 constexpr double kDecrease = 0.65;
 constexpr double kShallowQueueDecrease = 0.85;
 constexpr double kMinIncrease = 0.55;  // Segments per round trip.
-constexpr double kCubicScale = 0.4;    // C of RFC 9438.
 
 // At equal loss rates, the fair increase is proportional to this (RFC 9438 section 4.3).
 double compute_fair_increase(double decrease) { return (1 - decrease) / (1 + decrease); }
@@ -46,8 +45,9 @@ void LossWindow::increase(const AckSample& sample, const PathModel& model, doubl
 double LossWindow::compute_increase(double segment_count, double rtt) const {
   // CUBIC regains its decrease in K seconds (RFC 9438 section 4.2).
   const double cubic_decrease = (1 - CubicFunction::kDecreaseFactor) * segment_count;
-  const double mean_slope = cubic_decrease / std::cbrt(cubic_decrease / kCubicScale);
-  const double convex_slope = 3 * kCubicScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
+  const double mean_slope = cubic_decrease / std::cbrt(cubic_decrease / CubicFunction::kScale);
+  const double convex_slope =
+      3 * CubicFunction::kScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
   const double increase = std::max({kMinIncrease, mean_slope * rtt, convex_slope * rtt,
                                     phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
   return increase_scale_ * std::min(increase, segment_count / 2);
@@ -58,7 +58,8 @@ void LossWindow::decrease(TimePoint now, const PathModel& model, double total_wi
   const double factor =
       std::clamp(model.get_base_rtt() / model.get_rtt(), kDecrease, kShallowQueueDecrease);
   increase_scale_ = compute_fair_increase(factor) / compute_fair_increase(kDecrease);
-  seconds_since_plateau_ = -std::cbrt((1 - kDecrease) * total_window / mss_ / kCubicScale);
+  seconds_since_plateau_ =
+      -std::cbrt((1 - kDecrease) * total_window / mss_ / CubicFunction::kScale);
   window_ = std::max(phase_ == Phase::kAvoidance ? factor * window_ : window_ / 2, mss_);
   window_before_timeout_ = 0;
   decrease_time_ = now;
