@@ -36,3 +36,39 @@ put 82% of the spool thread's time in `close`: each removal created and deleted 
 and the last close freed the directory's block with a synchronous discard. The directory now stays for up
 to a second. That took the loaded run to 2.1 s, and the idle one from 3.1 s (2.8 to 3.6) to 1.5 s (1.3 to
 1.6; this figure includes the 1 ms throttle).
+
+## One rule for `send` and the agent
+
+The throttle above doubled the agent's time on Wi-Fi with a 3 ms queue (32.5 s against 16.6), since a turn every 4 ms sends
+more than that queue holds. All figures below are from a busy machine.
+
+| Rule | CPU at 98 Mbit/s | Wake-ups per second |
+|---|---|---|
+| No throttle | 22 to 24% | 2,330 |
+| Suspended for 20 s by a loss on a fast link | 24% | 2,450 |
+| A quarter of each fast link's queue delay, at most 4 ms | 10.5 to 11.5% (0.1.1 beside it: 9.9 to 10.4%) | 250 |
+
+Loss was the wrong signal: start-up overflows a deep queue too, and a shallow one then runs almost without loss. The queue delay
+separated them at once, 27 ms against 1 ms. The throttle adds at most its own interval to that delay, so a quarter of it cannot
+sustain itself. On the shallow link, `send` took 15.8 to 15.9 s with the rule and 15.4 to 15.8 s without any throttle. Of the
+remaining time, 62% is in the kernel, mostly per packet on the TUN devices.
+
+## Small files with records
+
+100,000 files of 100 bytes, one run each; 0.1.1 took 12.8 to 27.1 s and 49 MiB.
+
+| Step | Seconds | Peak MiB |
+|---|---|---|
+| First version: three jobs per file, and every completion visits all transfers | 66 | 67 |
+| Up to 16 jobs per wake-up, and fewer updates with many transfers (not measured apart) | 17 to 22 | 70 |
+| The backlog's indexes hold only iterators | 15 | 66 |
+| One glibc arena | 16 | 55 |
+| jemalloc, which the server needs and which ignores that setting | 23 | 72 |
+
+With jemalloc, `narenas:1` or `dirty_decay_ms:0` each give 63.5 to 63.8 MiB, but one program serves the server too. A program for
+trucks alone should use glibc with one arena.
+
+## A sparse file delayed the others
+
+Once ranges were compressed, a small file did not even open within 2 s behind a sparse one, presumably because it waited behind
+gigabytes of zeros in the connection. Hashing at most 64 MiB beyond the committed offset ended that.
