@@ -49,7 +49,8 @@ def sum_metric(cluster: LocalCluster, name: str) -> int:
 def measure_backlog(cluster: LocalCluster, options: argparse.Namespace) -> Event:
     load = start_backlog(cluster, options.trucks, 300, 2000)
     start_time, start_cpu_s = time.monotonic(), read_cpu_seconds(cluster)
-    wait_until(lambda: load.read_events("summary") or time.monotonic() > start_time + options.seconds,
+    end_time = start_time + options.seconds
+    wait_until(lambda: load.read_events("summary") or time.monotonic() > end_time,
                "the end of the interval", options.seconds + 60)
     file_count = sum_metric(cluster, "cluster_completions_total")
     return {"trucks": options.trucks, "saved_file_count": file_count,

@@ -34,7 +34,9 @@ on both sides, and redirected trucks when all servers slowed at once, because ea
 lasting delay with the other's peak.
 
 The overload simulation showed goodput 20% low long after a fault of 2 s: the trucks stayed on the other two servers. A server with a
-quarter more writers than a truck's preferred one now returns four trucks a second.
+quarter more writers than a truck's preferred one now returns four trucks a second. 34 of 200 seeds still ended below 90% of
+their earlier goodput. Three that were examined had no link resets, timeouts or repairs, and saved in bursts of several seconds. In three
+others the emptied server still advertised its old delay after 18 s, so that now fades by a twelfth at each check, not a thirty-second.
 
 A server knows that its peers reach it because frames arrive only on connections that they open to its address in the map. The
 lease depends on that, which also excludes a second process with the same name.

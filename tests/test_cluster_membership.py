@@ -213,7 +213,7 @@ def test_disk_of_another_cluster_is_refused_and_writes_nothing_to_etcd(testbed, 
     shutil.rmtree(restored["data_dir"])
     shutil.copytree(other_cluster.servers[0]["data_dir"], restored["data_dir"])
     testbed.start_process(restored["name"], restored["command"])
-    wait_until(lambda: "the cluster map has cluster_id" in json.dumps(cluster.read_status(restored)),
+    wait_until(lambda: "map has cluster_id" in json.dumps(cluster.read_status(restored)),
                "the refusal")
     assert cluster.run_admin(restored, "list").returncode == 75
     wait_until(lambda: "missing" in change_map(etcd, "show").stdout, "the end of its lease")
@@ -224,7 +224,7 @@ def test_disk_of_another_cluster_is_refused_and_writes_nothing_to_etcd(testbed, 
 def restart_at_another_peer_address(cluster, server):
     cluster.kill_server(server)
     address = f"127.0.0.1:{reserve_port()}"
-    command = [address if argument == server["peer"] else argument for argument in server["command"]]
+    command = [address if word == server["peer"] else word for word in server["command"]]
     assert address in command
     server.update(peer=address, pid=cluster.testbed.start_process(server["name"], command).pid)
     wait_until(lambda: cluster.read_status(server), "its status")

@@ -10,7 +10,7 @@ constexpr Duration kStoreStallTimeout = 20s;
 // A delay counts once it has lasted for this many checks. It then fades by this fraction at each,
 // since a server that has lost its trucks looks healthy whether or not it is.
 constexpr std::size_t kDelaySampleCount = 4;
-constexpr std::uint32_t kDelayDecayDivisor = 32;
+constexpr std::uint32_t kDelayDecayDivisor = 12;
 
 std::uint32_t to_microseconds(Duration delay) {
   return static_cast<std::uint32_t>(std::min<Duration>(delay, 1min) / 1us);

@@ -113,6 +113,16 @@ TEST(SupervisionTest, StartsNoHandoffThatWouldFillADisk) {
             ErrorCause::kNoSpace);
 }
 
+TEST(SupervisionTest, AdditionWaitsForAMergeOnlyWhileNoMemberIsMissing) {
+  const ClusterMap map = drain_server(make_map(4, 1), "server-0", false).value();
+  ServerReports reports;
+  for (int index = 0; index < 5; ++index) reports[fmt::format("server-{}", index)].is_alive = true;
+  EXPECT_FALSE(plan_addition(map, reports, make_server(4, 0)));
+  reports.erase("server-1");
+  const ClusterMap next = plan_addition(map, reports, make_server(4, 0)).value();
+  EXPECT_TRUE(plan_drain(next, reports, "server-1", /*is_lost=*/true));
+}
+
 TEST(SupervisionTest, ChangesAnAddressWithoutALeaseOrAHandoff) {
   const ClusterMap map = make_map(3, 1);
   ServerEntry server = map.servers[1];

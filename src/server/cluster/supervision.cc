@@ -34,6 +34,8 @@ std::vector<std::string> list_lagging_receivers(const ClusterMap& map, const Ser
 
 Expected<> require_merged_handoff(const ClusterMap& map, const ServerReports& reports,
                                   std::string_view changed_name) {
+  // The merge may be waiting for a missing member, whose replacement needs this change.
+  if (!list_missing_servers(map, reports).empty()) return {};
   for (const std::string& name :
        list_lagging_receivers(map, reports, &ServerReport::merged_epoch)) {
     if (name == changed_name || !is_alive(reports, name)) continue;
