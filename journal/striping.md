@@ -31,6 +31,10 @@ scheduler adds about 780 and 9. Together that is more lines than before.
 | A larger first window on long paths; a wait before replacement on slow links; the new congestion control | 11 of the same 24,000, but 25 of 32,000 others | |
 | A spare connection carries nothing while its link is joining | 18 of those 32,000 | The copy of its range waited behind the multipath connection's own gap on the same link |
 
+Two later changes fixed single cases. A pool keeps its handles for 1 s after a rewritten record, since a connection
+that was just joining found them closed (seed 748). Long plain paths also start slowly, since their first flight
+overflowed a 30 ms queue; that costs `stripped_asymmetric` about 0.4 s (22.7 s, 10 simulated seeds).
+
 The steps were measured together with other changes of the transport, not alone. The remaining pauses are a defect.
 They need a NAT rebinding or a reset during a handshake, a rate collapse or an RTT jump under a full window, or a
 survivor of 700 ms. Not tried: a second connection on a link whose own connection delivers only bytes above the gap.
@@ -47,7 +51,7 @@ then got three handshakes.
 
 ## Results
 
-Real packets, median of three seeds, on a busy machine, before the last two changes above:
+Real packets, median of three seeds, on a busy machine, before the last four changes above:
 
 | Workload | 0.1.1 | Pool | Target | Longest pause |
 |---|---|---|---|---|
@@ -65,9 +69,9 @@ takes 0.84 of a competitor's share (10 seeds).
 
 ## Misses
 
-- **Proxies without SACK**, before the transport could recover without it: `carrier_proxy` had a median of 1.20
-  against 1.055 without the proxies, and `stripped_asymmetric` with proxies took 48 s, where 0.1.1 takes 25.
-  With SACK, three proxied links take 8.58 s for an ideal of 8.33.
+- **Proxies without SACK**, simulated. Before the transport could recover without it, `carrier_proxy` had a median
+  of 1.20 (24 workloads) and `stripped_asymmetric` with proxies took 48 s. Now they have 1.14, against 1.055 without
+  the proxies, and 24.5 s. `stripped_tunnel` with proxies takes 23.25 s; five other rows meet their targets.
 - **Very slow links.** Twenty trucks of 50 kbit/s with 5% loss delivered 19 kB each in 20 s with the first version
   and 58 kB with the wait before replacement; 0.1.1 delivered 121 kB. The transport's first flight is 14 s of such a link.
 - **2,000 striping trucks at 64 MiB** collapsed: each of 4,000 slow connections holds a 16 KiB chunk of the receive
