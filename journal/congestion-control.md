@@ -1,5 +1,7 @@
 # The default congestion control
 
+This is the controller of 0.1. `two-window-controller.md` replaced it.
+
 ## Problem
 
 `baseline` used LIA. It is fair, but it halves on every random loss: `lossy` (1% and 2%) did not finish

@@ -75,3 +75,49 @@ Road figures are means of 120 seeds, against 1.083.
 
 The road figure hardly responds to any constant of the controller. What remains is spread over handshakes, the round trip
 after each handover, packets that a handover drops, and the tail.
+
+## Result on unseen seeds, from 5000000
+
+Both controllers ran on the same transport and pool. The new one has 55 named constants in 1,240 lines.
+
+| Time over the ideal, 500 roads | Modes | Two windows | Target |
+|---|---|---|---|
+| Median, p90, p99 | 1.095, 1.29, 1.74 | **1.054, 1.18, 1.59: missed** | 1.04, 1.12, 1.25 |
+| `highway` | 1.083 | 1.044 | 1.05 |
+| `rural`; `depot_departure` | 1.137; 1.124 | **1.074; 1.071: missed** | 1.05 |
+| `carrier_proxy` | 1.162 | **1.092: missed** | 1.07 |
+
+| Mean percent lost | All | `highway` | `rural` | `depot_departure` | `carrier_proxy` |
+|---|---|---|---|---|---|
+| Window full | 1.9 | 1.5 | 2.2 | 3.5 | 2.1 |
+| Pacing or recovery | 0.8 | 0.6 | 1.0 | 0.9 | 1.3 |
+| Sent twice, framing | 1.6 | 0.9 | 2.3 | 1.7 | 2.2 |
+| Silent or reconnecting | 1.5 | 0.8 | 0.8 | 0.9 | 4.6 |
+| Limit on a proxy's backlog | 1.0 | | | | 5.2 |
+| Startup | 1.4 | 1.1 | 1.9 | 2.3 | 1.5 |
+| Tail | 0.6 | 0.5 | 1.0 | 0.9 | 0.5 |
+
+200 varied roads give 1.055, 1.21 and 1.75. The median RTT of other traffic on the LTE trace is 278 ms against 1,019.
+That has a price: `driving` takes 31.1 s against 29.8, and misses its 29.0. Of its lost 4.7 s in one run, 2.5 are
+bytes sent twice or framing, and 1.0 startup. `stripped_asymmetric` takes 22.6 s and misses its 22.0; 2.2 s are the tail.
+
+**Fairness is no better overall.** It looked better on the tuning seeds (3 misses in 45 cells, against at least 7). On these the modes miss 7 of 51
+cells, all too low, and the two windows 8:
+
+| Cell | Share | Limit |
+|---|---|---|
+| Standard; stripped, CUBIC | 0.78; just under 0.80 | 0.8 |
+| One BBR flow | 0.49 | 0.7 |
+| Start 8 s late; volatile, CUBIC | 0.61; 0.50 | 0.7 |
+| 20 ms queue with 8 ms of jitter: Reno, CUBIC | 1.89, 1.76 (modes: 1.05, 1.22) | 1.46, 1.37 |
+| Policer with that jitter, Reno | 1.45 | 1.44 |
+
+Seeds from 0 miss a partly different set, with 16 Reno flows (1.38) and the volatile cell beside BBR (3.32). Beside BBR in
+a deep queue the truck now takes 2.7 shares instead of 0.74; one CUBIC flow takes 3.8. On real packets and a busy host,
+the standard cell gave 1.28 (**missed**; worst run 3.61), 0.89 and 1.02.
+
+## Open
+
+- The share after startup is a prior, and most fairness misses are its slow convergence.
+- `depot_departure` loses the most to a full window. One traced run was false contention on jittery Wi-Fi; the others were not traced.
+- Three links of 17 kbit/s took 88 s for an ideal of 34, at the minimum window of two segments.
