@@ -74,3 +74,6 @@ kept the default `export_delay`, so no replica had ever taken over during a faul
 
 The scrub does not check manifests. One that the archive loses shows only if all replicas of its uploads are lost too, and a
 damaged one is reported by the rebuild. Corruption inside S3 that keeps the ETag passes a check; `get` still detects it.
+
+Open: in about one seed of 20,000, the last copy of a lost object stays on a drained server and is not returned (seed 53582 at
+commit 0d4371d). The guess that the read before its offer fails was wrong: offering after a failed read changed nothing.
