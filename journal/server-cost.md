@@ -44,3 +44,21 @@ guess and was committed before it was measured.
 **Not changed.** The server sends 0.9 packets for each that it receives, since a slow subflow's segments
 are further apart than the 50 ms for which a sender expects a delayed ACK. A longer delay must be agreed
 by both ends. The IP bypass would save about 6%, but needs `CAP_NET_ADMIN`, which the package withholds.
+
+## Saturation and scaling
+
+These ran on a busy host, after the wait had moved before replication. Cells are the runs in order; a dash
+is a run that had not finished its files after 32 s.
+
+| Three servers on one core | 0.1.1 | Now |
+|---|---|---|
+| CPU-s per GB, offered 0.54 Gbit/s | 21.2, 23.6, 20.0 | 16.2, 16.3, 16.3 |
+| Gbit/s committed, offered 0.54 | 0.38, 0.34, 0.40 | 0.49, 0.49, 0.49 |
+| Gbit/s committed, offered 0.99 | 0.40, -, - | 0.42, 0.40, - |
+
+A saturated core is a third cheaper per byte than six half-idle ones, since it batches everything and
+sends half the ACKs. That is still twice the floor of 8.
+
+400 fast trucks gave 1.9, 2.6, 4.2 and 3.7 Gbit/s with 1, 2, 4 and 6 cores for each server (one run each).
+This is no ceiling of the server: its busiest thread stayed at 0.4 cores, other programs used its cores, and
+the link dropped up to 147,000 packets a second. Unpaced generators still overflow the moderated veth.
