@@ -101,6 +101,7 @@ void FollowedTransfer::identify_file() {
   for (; number && !may_continue_record(*number); number = find_record()) {
     leave_record_to_copy(*number);
   }
+  is_matched_by_stat_ = number.has_value();
   if (number) {
     claim_record(*number);
   } else if (!file_.is_original && !identify_copy()) {
@@ -139,7 +140,6 @@ bool FollowedTransfer::identify_copy() {
                          (has_scanned_spool_ && context_.now - start_time_ >= kDefaultSettleTime);
     if (!is_left || context_.instances.is_claimed(number) || !inspection.is_closed) continue;
     context_.store.edit_record(number).is_truncated = false;
-    is_copy_ = true;
     claim_record(number);
     context_.store.edit_record(number).stat =
         make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
@@ -168,7 +168,7 @@ void FollowedTransfer::handle_rewrite() {
   if (has_confirmed_content() && !get_record().seal) rewrite_ = {get_record().number, max_size_};
   max_size_ = 0;
   // Otherwise a rotated file may merely have reused the inode number or the path of the record.
-  const bool is_same_instance = is_copy_ || has_confirmed_content();
+  const bool is_same_instance = !is_matched_by_stat_ || has_confirmed_content() || !is_in_spool();
   if ((is_rotated() && is_same_instance) ||
       (!is_rotated() && context_.instances.find_successor(get_record().number))) {
     return restart_version();

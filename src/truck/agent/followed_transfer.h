@@ -55,8 +55,8 @@ class FollowedTransfer final : public Transfer {
   // A volatile record. Inspections end in any order, so it holds the file's position under its name
   // from the observation until the file is identified.
   std::optional<std::uint64_t> provisional_number_;
-  bool is_copy_ = false;
-  std::uint64_t max_size_ = 0;  // Under the present record.
+  bool is_matched_by_stat_ = false;  // To a record that an earlier transfer left.
+  std::uint64_t max_size_ = 0;       // Under the present record.
   std::optional<Rewrite> rewrite_;
 };
 

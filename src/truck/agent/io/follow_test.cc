@@ -127,6 +127,18 @@ TEST_F(FollowTest, FirstBytesOfAnEmptyLogTakeANewOrdinal) {
   EXPECT_GT(agent_events_.back().ordinal, video_ordinal);
 }
 
+TEST_F(FollowTest, LogThatIsRewrittenAndDeletedBeforeItsFirstSyncKeepsItsPosition) {
+  start_agent();
+  run_agent(1s);
+  state_disk_.get_conditions().is_blocked = true;
+  append_line("draft");
+  spool_.write_file("engine.log", "first");
+  remove(path_);
+  append_line("second");
+  state_disk_.get_conditions().is_blocked = false;
+  expect_versions({"first", "second"});
+}
+
 struct RotationCase {
   bool copies = false;
   bool is_offline = false;
