@@ -50,7 +50,8 @@ more than that queue holds. All figures below are from a busy machine.
 
 Loss was the wrong signal: start-up overflows a deep queue too, and a shallow one then runs almost without loss. The queue delay
 separated them at once, 27 ms against 1 ms. The throttle adds at most its own interval to that delay, so a quarter of it cannot
-sustain itself. On the shallow link, `send` took 15.8 to 15.9 s with the rule and 15.4 to 15.8 s without any throttle. Of the
+sustain itself. On the shallow link, `send` took 15.8 to 15.9 s with the rule and 15.4 to 15.8 s without any throttle. A later build under
+more load took 19.6 s with it and 19.3 to 20.9 s without; the cause of that rise was not found. Of the
 remaining time, 62% is in the kernel, mostly per packet on the TUN devices.
 
 ## Small files with records

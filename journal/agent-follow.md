@@ -54,3 +54,6 @@ Seal. A record now stays only while a file that has no record yet matches it.
 One seed in tens of thousands deleted unsaved bytes, through an earlier fix. An empty log had been saved, and was written
 between the read of its head and its stat. That inspection was withheld from the source, which thus still held its proof, while
 the removal compared the file with the newer inspection. A removal now names the proven version itself.
+
+A log that was rewritten and then deleted before its first sync counted as a false match of its record, and was identified again:
+it lost its bytes or came after its successor. Only a record that was matched by its stat can be a false match.
