@@ -7,6 +7,7 @@ flood: other trucks save 100 kB files, alone and then beside 20 trucks with such
 
 import argparse
 import json
+import math
 import os
 import statistics
 import sys
@@ -21,6 +22,7 @@ from harness.processes import Event, Process, wait_until  # noqa: E402
 from harness.testbed import Testbed  # noqa: E402
 
 FLOODING_TRUCK_COUNT = 20
+MAX_FILE_RATE = 1_000_000  # The limit of `haul load`.
 
 
 def start_load(cluster: LocalCluster, truck_count: int, *arguments: object) -> Process:
@@ -33,8 +35,10 @@ def start_load(cluster: LocalCluster, truck_count: int, *arguments: object) -> P
 
 
 def start_backlog(cluster: LocalCluster, truck_count: int, file_count: int, size: int) -> Process:
-    return start_load(cluster, truck_count, "--threads", 6, "--file-size", size,
-                      "--file-rate", truck_count * file_count, "--duration", 1, "--drain", 600)
+    duration_s = math.ceil(truck_count * file_count / MAX_FILE_RATE)
+    return start_load(cluster, truck_count, "--threads", 6, "--file-size", size, "--drain", 600,
+                      "--file-rate", truck_count * file_count / duration_s,
+                      "--duration", duration_s)
 
 
 def read_cpu_seconds(cluster: LocalCluster) -> float:
