@@ -35,6 +35,9 @@ Two later changes fixed single cases. A pool keeps its handles for 1 s after a r
 that was just joining found them closed (seed 748). Long plain paths also start slowly, since their first flight
 overflowed a 30 ms queue; that costs `stripped_asymmetric` about 0.4 s (22.7 s, 10 simulated seeds).
 
+With these and the transport's new reinjector, 20 of 16,000 seeds that guided no fix fail (from 700000), all on P2.
+That is twice the rate of the table's last row, whose seeds had guided a fix; the cause of the rest is not known.
+
 The steps were measured together with other changes of the transport, not alone. The remaining pauses are a defect.
 They need a NAT rebinding or a reset during a handshake, a rate collapse or an RTT jump under a full window, or a
 survivor of 700 ms. Not tried: a second connection on a link whose own connection delivers only bytes above the gap.
