@@ -240,8 +240,10 @@ P6, P9, revocation, fleet control and the refusal of foreign disks rest on the s
 | `read-errors` | 53 | | 0.9 | 0.8 | Clean |
 | `proxies` | 54 | | 1.1 | 1.8 | Clean |
 | `lost-objects`, first version | 52 | Yes | | | No verdict |
+| `lost-objects` | 52 | Yes | 1.1 | 1.7 | No violation, once `availability` recognized a read of the latest version as one of a deleted object |
+| `shift-change` | 55 | Yes | 0.7 | 2.2 | Clean |
 
-The runs used different commits of the release's last hour, at a load average of 30 to 55.
+The runs used different commits of the release's last hour, at a load average of 30 to 100.
 
 **Seed 34** emptied every spool within the unchanged 55 s. The agents' new files changed the sizes that the seed draws, so this is
 not the same schedule as the one that failed. The corrections: a lost prefix has no `export_key` now, so `replica_count` wrongly

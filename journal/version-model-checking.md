@@ -43,6 +43,32 @@ a copy; the simulated `get` did not verify the hash, as `haul get` does.
 Three states need an operator, whom the final audit now plays: a disk with read errors that may hold the only copy of some bytes is
 replaced; a destroyed server is declared lost, again after a restored etcd; and a spare joins if too few members remain.
 
+## 50,000 fresh seeds
+
+Seeds 2,000,000 to 2,049,999, on a build just after f2bcfe1, had at least 17 failures; one of eight machines was not seen to finish.
+
+| Seeds | Failure | State |
+|---|---|---|
+| 1 | An older instance of a log became the latest | Fixed afterwards; the sweep was not repeated |
+| 9 | A merge after a restored etcd made a destroyed server a member again while another was lost, and the operator's commands did not end that | Open; uploads stop |
+| 1 | An agent never uploaded one file, without an error | Open |
+| 1 | A seed ran for over 300 s; one sample was in the scan of a reservation | Open |
+| 1 | A former replica kept the last intact copy and did not return it | Open |
+| 1 | A saved file that was restored from an interrupted deletion was uploaded again under another name | Open |
+| 3 | Errors of the simulation, judged from their logs | Corrected |
+
+## Planted faults
+
+| Patch | Named tests | Of 100 seeds |
+|---|---|---|
+| `order_by_arrival`; `reservation_ignores_attempts`; `later_instance_keeps_ordinal` | 1; 1; 1 | 12; 27; 8 |
+| `completion_trusts_export_record`; `eviction_without_check` | 1; 6 | 3; 49 |
+| `answer_during_rebuild`; `rebuild_forgets_tombstone`; `rebuild_forgets_repeated_completion` | 1; 1; 1 | 13; 5; 54 |
+| `deletion_ignores_stat`; `drop_old_replica_early` | 1; 1 | 29; 7 |
+| `commit_after_one_sync`; `answer_before_catch_up` | 29; 30 | 81; 100 |
+| `tombstone_covers_next_attempt` | 1 | None in 700: the covered attempt is simply repeated unless the tombstone is late |
+| `ignored_incarnation` | 1 | Not run |
+
 ## Review of the rules and the code
 
 The write, read, reservation, removal, repair, export and rebuild paths and the agent's transfers were read against `docs/versions.md`.

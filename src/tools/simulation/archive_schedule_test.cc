@@ -86,9 +86,10 @@ TEST_F(ArchiveScheduleTest, AgentLosesItsStateAfterARebuild) {
 }
 
 TEST_F(ArchiveScheduleTest, TruckSendsTheBytesAgainAfterTheArchiveLostOrAlteredThem) {
-  for (const auto damage : {&SimulatedArchive::lose_object, &SimulatedArchive::alter_object}) {
+  for (const bool is_lost : {true, false}) {
     ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
-    (archive_.*damage)(archive_.list_data_keys().at(0));
+    const std::string key = archive_.list_data_keys().at(0);
+    is_lost ? archive_.lose_object(key) : archive_.alter_object(key);
     ASSERT_TRUE(upload_file(file_x_));
     expect_latest(third_, file_x_);
   }
