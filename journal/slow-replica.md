@@ -111,3 +111,15 @@ that waits for all three replicas fails it by 2,400% ([review](code-review.md)).
 added RTT, from a p99 of 11 to 13 ms, and this release by 10%, 13% and 17%, from 9 to 10 ms. That host has
 one disk for all three servers and no network between them, which hides some of their independent delays:
 on the two better clusters of virtual machines, the rise without the link's time is still 16% to 44%, or 5 to 12 ms.
+
+## Zeros outlived the data
+
+An export test once found 380 KiB allocated in a data segment a minute after every copy was evicted. A replica's write
+in flight at the eviction was a wrong guess: the file's only extent was its last 95 blocks, all zeros. A small final batch had
+preallocated them, and the larger batches after it prefer other lanes. Reclaim frees only extents, so the zeros stayed
+for as long as the segment was open.
+
+A lane that is idle for 10 s now punches a hole over its zeros. The first small file after such a pause allocates blocks
+again (not measured). The hole is not synced, and a restart within the 10 s forgets the zeros: at most 1.25 MiB per lane
+then stays until its segment is removed. Sealing a segment whose extents are all garbage was considered and not built: a copy
+that also has extents in another open segment keeps the sealed file, with its zeros.

@@ -52,6 +52,12 @@ Expected<> AppendFile::preallocate(std::uint64_t size) {
   return store_bytes(file_size_, make_zero_buffer(size).get_bytes());
 }
 
+Expected<> AppendFile::free_preallocated_space() {
+  HAUL_TRY(file_->punch_hole(size_, get_preallocated_size()));
+  file_size_ = size_;
+  return {};
+}
+
 std::uint64_t AppendFile::compute_preallocation_size(std::uint64_t max_file_size) const {
   if (size_ < kMinPreallocationSize ||
       get_preallocated_size() >= std::min(size_, kMaxSmallAppendSize) ||

@@ -31,6 +31,8 @@ class AppendFile {
   // no metadata, so its sync needs no commit of the file system's journal; see
   // journal/slow-replica.md. Precondition: get_size() > 0. Fails as append_and_sync() does.
   Expected<> preallocate(std::uint64_t size);
+  // Punches a hole over the zeros that no append has used. Precondition: there are some.
+  Expected<> free_preallocated_space();
   // The size for preallocate(), so that the file ends at `max_file_size` at the latest. 0 while
   // enough zeros remain, or while the file is too short to suggest further appends.
   [[nodiscard]] std::uint64_t compute_preallocation_size(std::uint64_t max_file_size) const;

@@ -15,6 +15,8 @@ constexpr Duration kReclaimInterval = 20ms;
 constexpr Duration kReclaimRetryInterval = 5s;
 // Limits the zeros to 40 MiB per second.
 constexpr Duration kMinPreallocationInterval = 25ms;
+// A lane that is idle for this long frees its zeros, which no reclaim of a copy would free.
+constexpr Duration kPreallocationIdleTimeout = 10s;
 // Admission does not count the zeros, so they must be small beside its margin.
 constexpr std::uint64_t kMinFreeBytesToPreallocate = 512 * kMebibyte;
 
@@ -121,8 +123,7 @@ DataLog::Lane& DataLog::acquire_lane(bool prefers_preallocated) {
     }
   }
   HAUL_CHECK(best != nullptr);
-  best->is_busy = true;
-  ++busy_lane_count_;
+  mark_lane_busy(*best);
   if (!best->segment) {
     best->segment =
         std::make_shared<AppendFile>(file_system_, kSegmentPrefix, next_segment_number_++);
@@ -130,10 +131,19 @@ DataLog::Lane& DataLog::acquire_lane(bool prefers_preallocated) {
   return *best;
 }
 
+void DataLog::mark_lane_busy(Lane& lane) {
+  lane.is_busy = true;
+  lane.preallocation_expiry_time = kNever;
+  ++busy_lane_count_;
+}
+
 void DataLog::release_lane(Lane& lane, bool has_failed) {
   lane.is_busy = false;
   --busy_lane_count_;
   if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane);
+  if (lane.get_preallocated_size() > 0) {
+    lane.preallocation_expiry_time = jobs_.get_time() + kPreallocationIdleTimeout;
+  }
 }
 
 // Only while the disk has time to spare, since these bytes are then written twice.
@@ -145,9 +155,14 @@ void DataLog::preallocate_segment(Lane& lane) {
   const std::uint64_t size = lane.segment->compute_preallocation_size(max_segment_bytes_);
   if (size == 0) return;
   next_preallocation_time_ = jobs_.get_time() + kMinPreallocationInterval;
-  lane.is_busy = true;
-  ++busy_lane_count_;
+  mark_lane_busy(lane);
   jobs_.submit([segment = lane.segment, size] { return segment->preallocate(size); },
+               [this, &lane](const Expected<>& result) { release_lane(lane, !result); });
+}
+
+void DataLog::free_preallocated_space(Lane& lane) {
+  mark_lane_busy(lane);
+  jobs_.submit([segment = lane.segment] { return segment->free_preallocated_space(); },
                [this, &lane](const Expected<>& result) { release_lane(lane, !result); });
 }
 
@@ -245,6 +260,9 @@ void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedB
 }
 
 void DataLog::process(TimePoint now) {
+  for (Lane& lane : lanes_) {
+    if (now >= lane.preallocation_expiry_time) free_preallocated_space(lane);
+  }
   if (now >= failed_retry_time_) {
     garbage_copy_ids_.merge(failed_copy_ids_);
     failed_retry_time_ = kNever;
@@ -255,8 +273,9 @@ void DataLog::process(TimePoint now) {
 }
 
 TimePoint DataLog::get_next_deadline() const {
-  return std::min(failed_retry_time_,
-                  is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_);
+  TimePoint deadline = is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_;
+  for (const Lane& lane : lanes_) deadline = std::min(deadline, lane.preallocation_expiry_time);
+  return std::min(deadline, failed_retry_time_);
 }
 
 void DataLog::collect_garbage(const std::shared_ptr<Garbage>& garbage) {

@@ -60,6 +60,8 @@ class DataLog {
     std::shared_ptr<AppendFile> segment;
     std::shared_ptr<AlignedBuffer> buffer = std::make_shared<AlignedBuffer>();
     bool is_busy = false;
+    // When the segment's unused zeros are freed; kNever while is_busy or without zeros.
+    TimePoint preallocation_expiry_time = kNever;
 
     [[nodiscard]] std::uint64_t get_preallocated_size() const {
       return segment ? segment->get_preallocated_size() : 0;
@@ -78,8 +80,10 @@ class DataLog {
   };
 
   Lane& acquire_lane(bool prefers_preallocated);
+  void mark_lane_busy(Lane& lane);
   void release_lane(Lane& lane, bool has_failed);
   void preallocate_segment(Lane& lane);
+  void free_preallocated_space(Lane& lane);
   void seal_segment(Lane& lane);
   void set_extent_count(std::uint64_t segment_number, std::uint64_t count);
   [[nodiscard]] bool is_segment_open(std::uint64_t segment_number) const;

@@ -58,6 +58,27 @@ TEST(PreallocationTest, WritesNoZerosForLargeBatchesOrOnANearlyFullDisk) {
   EXPECT_EQ(sum_file_sizes(full_harness, kSegmentPrefix), kWarmUpFileCount * 5 * kDiskBlockSize);
 }
 
+TEST(PreallocationTest, FreesTheZerosOfAnIdleSegmentAndKeepsItsData) {
+  StoreHarness harness(1, kConfig);
+  std::size_t file_count = 0;
+  for (int round = 0; round < 2; ++round) {
+    upload_small_files(harness, file_count, file_count + kWarmUpFileCount);
+    file_count += kWarmUpFileCount;
+    harness.run_for(1s);
+    const std::uint64_t zero_count =
+        sum_file_sizes(harness, kSegmentPrefix) - file_count * 5 * kDiskBlockSize;
+    ASSERT_GT(zero_count, 0U);
+    const std::uint64_t used_bytes = harness.get_disk().get_used_bytes();
+    harness.run_for(15s);
+    EXPECT_EQ(harness.get_disk().get_used_bytes(), used_bytes - zero_count) << round;
+  }
+  harness.restart_after_power_loss();
+  for (std::size_t index = 0; index < file_count; ++index) {
+    const TestFile file = make_small_file(index);
+    EXPECT_TRUE(is_content(harness.read_file(file), file)) << index;
+  }
+}
+
 // Another program has filled the disk, and the remaining space holds records but not the zeros.
 TEST(PreallocationTest, RemovesFilesOnADiskWithoutSpaceForZeros) {
   constexpr std::size_t kFileCount = 80;
