@@ -31,7 +31,8 @@ std::optional<Duration> MergeDetector::measure_pair_spacing(Transmission& previo
 }
 
 void MergeDetector::handle_delivery(TimePoint now, const SentSegment& segment, std::uint16_t mss) {
-  if (segment.get_size() + kMaxSizeShortfall >= mss) large_delivery_time_ = now;
+  if (segment.get_size() + kMaxSizeShortfall >= std::min<std::uint64_t>(mss, lost_size_))
+    large_delivery_time_ = now;
   const std::optional<Duration> spacing = measure_pair_spacing(last_delivery_, segment, mss);
   if (!spacing || (*spacing > delivered_spacing_ && now < spacing_expiry_time_)) return;
   delivered_spacing_ = *spacing;
@@ -41,8 +42,10 @@ void MergeDetector::handle_delivery(TimePoint now, const SentSegment& segment, s
 
 void MergeDetector::handle_loss(TimePoint now, const SentSegment& segment, std::uint16_t mss) {
   if (segment.retransmission_count == 0 || segment.get_size() > mss) return;
+  const std::uint64_t first_size = last_loss_.range.size();
   const std::optional<Duration> spacing = measure_pair_spacing(last_loss_, segment, mss);
   if (!spacing) return;
+  lost_size_ = std::max<std::uint64_t>(first_size, segment.get_size());
   last_loss_ = {};
   if (lost_pair_count_ == 0) first_loss_time_ = now;
   if (segment.retransmission_count >= kRepeatedLossCount) {

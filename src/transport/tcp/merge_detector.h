@@ -36,8 +36,9 @@ class MergeDetector {
   Duration lost_spacing_{};
   Duration delivered_spacing_{};
   TimePoint spacing_expiry_time_;
-  TimePoint large_delivery_time_;
-  TimePoint first_loss_time_;  // Of the pairs in `lost_pair_count_`.
+  std::uint64_t lost_size_ = 0;    // Of the larger segment of the latest lost pair.
+  TimePoint large_delivery_time_;  // Of a segment of that size.
+  TimePoint first_loss_time_;      // Of the pairs in `lost_pair_count_`.
   std::uint8_t lost_pair_count_ = 0;
 };
 
