@@ -19,7 +19,7 @@ The longer pauses are the price of fewer copies.
 
 ## Ablations
 
-Each was measured during tuning, when the mean over the 200 roads was 1.060.
+Measured during tuning, when the mean over the 200 roads was 1.060.
 
 | Change | Result |
 |---|---|
@@ -28,3 +28,4 @@ Each was measured during tuning, when the mean over the 200 roads was 1.060.
 | Copying starts at a budget of 20 KiB in place of 10 | Mean 1.060; simulation tests fail |
 | The budget is not filled when a subflow falls silent | Pauses of 0.37 s in `tunnel` and 0.36 s in `nat_rebind`, in place of 0.20 s |
 | A silent subflow's data is lost after 4 s in place of 1.5 s | Mean 1.059 |
+| A subflow that lags by 3 s keeps its data | After a collapse to 50 kbit/s at an RTT of 700 ms, the DATA_ACK crawls until 15 s in place of 8.5 s |

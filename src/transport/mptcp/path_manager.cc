@@ -134,6 +134,7 @@ PathState PathManager::get_path_state(const Path& path) const {
   for (const auto& subflow : connection_.get_subflows()) {
     if (!path.carries(*subflow)) continue;
     if (subflow->is_working()) return PathState::kActive;
+    if (subflow->is_option_probe_sent) return PathState::kStripsOptions;
     is_silent = is_silent || subflow->liveness.is_silent();
   }
   if (is_silent) return PathState::kSilent;

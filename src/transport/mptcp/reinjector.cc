@@ -16,6 +16,8 @@ constexpr double kMaxBudget = 20 * kKibibyte;
 constexpr std::uint64_t kBlockingSize = 20 * kKibibyte;
 // A subflow that has been silent for this long is not expected to deliver its data.
 constexpr Duration kFailureSilence = 1500ms;
+// Nor is one whose RTT exceeds the lowest by this much, after its link's rate has collapsed.
+constexpr Duration kFailureDelay = 3s;
 // How much longer than its subflow's lowest RTT a segment may take before it is overdue.
 constexpr Duration kMaxQueueDelay = 300ms;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
@@ -154,7 +156,10 @@ bool Reinjector::check_data(TimePoint now, DataRange unacked, const Subflows& su
     // A silent subflow does not repair a copy of its data that has lost its mapping.
     is_held = is_held || ((subflow.is_working() || !has_usable_carrier) &&
                           subflow.holds_offset(unacked.begin));
-    const bool has_failed = subflow.liveness.get_silence_start_time() <= now - kFailureSilence;
+    const bool has_failed =
+        subflow.liveness.get_silence_start_time() <= now - kFailureSilence ||
+        (!usable.empty() &&
+         subflow.get_smoothed_rtt() > usable.front()->get_smoothed_rtt() + kFailureDelay);
     if (may_copy || has_failed)
       late_sets[index] = find_late_data(now, subflow, usable, unacked.begin);
     (has_failed ? abandoned : late_).add(late_sets[index]);
