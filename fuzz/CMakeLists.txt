@@ -17,7 +17,7 @@ foreach(source IN LISTS fuzzer_sources)
   # A fuzzer links the layers whose headers it includes.
   file(STRINGS ${source} layers REGEX "^#include \"[a-z_]+/")
   list(TRANSFORM layers REPLACE "^#include \"([a-z_/]+)/.*" "haul_\\1")
-  list(TRANSFORM layers REPLACE "/testing$" "")
+  list(TRANSFORM layers REPLACE "/(testing|middlebox)$" "")
   list(TRANSFORM layers REPLACE "/" "_")
   target_link_libraries(${fuzzer} PRIVATE ${layers})
 endforeach()
