@@ -89,6 +89,18 @@ DataRangeSet find_late_data(TimePoint now, const Subflow& holder, const SubflowS
   return late;
 }
 
+// While the stream waits for a copy, a pause in that copy's recovery would add to the first delay.
+void mark_urgent_recoveries(const Subflows& subflows, const SubflowSelection& usable,
+                            DataOffset acked_offset) {
+  const auto is_carrier = [&](const Subflow* subflow) {
+    return subflow->carried.find(acked_offset).has_value();
+  };
+  const bool is_copied = std::ranges::count_if(usable, is_carrier) > 1;
+  for (const auto& subflow : subflows) {
+    subflow->get_sender().set_recovery_urgent(is_copied && is_carrier(subflow.get()));
+  }
+}
+
 std::optional<DataRange> select_from_queue(DataRangeSet& queue, const Subflow& subflow,
                                            const SubflowSelection& usable, bool is_stalled) {
   while (!queue.empty()) {
@@ -164,6 +176,7 @@ bool Reinjector::check_data(TimePoint now, DataRange unacked, const Subflows& su
       late_sets[index] = find_late_data(now, subflow, usable, unacked.begin);
     (has_failed ? abandoned : late_).add(late_sets[index]);
   }
+  mark_urgent_recoveries(subflows, usable, unacked.begin);
   // One timely copy is enough.
   for (std::size_t index = 0; index < subflows.size(); ++index) {
     if (!subflows[index]->is_working() || (late_.empty() && abandoned.empty())) continue;

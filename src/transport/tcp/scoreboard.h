@@ -64,6 +64,7 @@ class Scoreboard {
 
   [[nodiscard]] std::uint64_t get_bytes_in_flight() const { return bytes_in_flight_; }
   [[nodiscard]] std::size_t get_sent_count() const { return segments_.size() - unsent_count_; }
+  [[nodiscard]] bool has_lost() const { return lost_count_ > 0; }
   [[nodiscard]] bool has_sendable() const { return lost_count_ > 0 || unsent_count_ > 0; }
 
   void append(SentSegment segment);

@@ -58,6 +58,7 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   segment.is_application_limited = application_limited_until_ != 0;
   controller_->handle_send(now, segment.get_size(), bytes_in_flight);
   scoreboard_.mark_sent(segment, now);
+  retransmission_credit_ -= std::min<std::uint64_t>(retransmission_credit_, segment.get_size());
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
   if (!is_probe && !mtu_prober_.needs_successor(segment.get_size())) {
     const Duration credit =

@@ -62,6 +62,8 @@ class Sender {
   const SentSegment* poll_segment(TimePoint now);
   // The congestion window is unused for lack of data, so rate samples understate the path.
   void mark_application_limited();
+  // If true, retransmissions continue while the flight drains to a reduced window (RFC 6937).
+  void set_recovery_urgent(bool is_urgent) { is_recovery_urgent_ = is_urgent; }
   // Sends an in-flight segment of the scoreboard again, without a congestion signal.
   void request_retransmission(SentSegment& segment) {
     scoreboard_.set_state(segment, SegmentState::kLost);
@@ -88,7 +90,8 @@ class Sender {
 
   [[nodiscard]] bool has_window_space() const {
     return !is_timed_out() &&
-           (get_bytes_in_flight() < controller_->get_window() || must_retransmit_head());
+           (get_bytes_in_flight() < controller_->get_window() || must_retransmit_head() ||
+            (scoreboard_.has_lost() && retransmission_credit_ >= get_mss()));
   }
   [[nodiscard]] congestion::AckSample start_sample(TimePoint now) const;
   void finish_sample(congestion::AckSample& sample);
@@ -154,7 +157,9 @@ class Sender {
   TimePoint timeout_deadline_ = kNever;
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint last_echo_time_ = TimePoint::min();
-  std::uint64_t recovery_end_offset_ = 0;         // In recovery while acked_offset_ is below it.
+  std::uint64_t recovery_end_offset_ = 0;    // In recovery while acked_offset_ is below it.
+  std::uint64_t retransmission_credit_ = 0;  // Half of the bytes SACKed in an urgent recovery.
+  bool is_recovery_urgent_ = false;
   TimePoint first_retransmission_time_ = kNever;  // Of an episode that may still be spurious.
 
   // Without usable SACK blocks, each duplicate ACK stands for one delivered segment.

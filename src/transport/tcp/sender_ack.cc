@@ -298,6 +298,10 @@ void Sender::add_rate_sample(AckResult& result) {
   congestion::AckSample& sample = result.sample;
   if (sample.acked_bytes == 0) return;
   delivery_.delivered_bytes += sample.acked_bytes;
+  retransmission_credit_ =
+      is_recovery_urgent_ && scoreboard_.has_lost() && has_usable_sack() && !result.has_advanced
+          ? retransmission_credit_ + sample.acked_bytes / 2
+          : 0;
   delivery_.delivery_time = sample.now;
   if (delivery_.delivered_bytes > application_limited_until_) application_limited_until_ = 0;
   if (!result.newest_snapshot) return;
