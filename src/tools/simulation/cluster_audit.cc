@@ -10,7 +10,8 @@ namespace haul::simulation {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
-constexpr Duration kQueryTimeout = 60s;
+// From the first request, or from the replacement of a disk for which the query may have waited.
+constexpr Duration kQueryTimeout = 30s;
 constexpr Duration kReplacementDelay = 20s;
 // A flipped bit in a file that nobody reads is found by the next pass of the scrub.
 constexpr Duration kRepairTimeout = 15min;
@@ -73,7 +74,7 @@ class Auditor {
   bool require_answer(const std::string& description, const Query& query,
                       bool may_be_damaged = false) {
     Error error;
-    const bool is_answered = wait_until(kQueryTimeout, [&] {
+    const auto try_query = [&] {
       auto outcome = std::make_shared<std::optional<history::Outcome>>();
       query([outcome](history::Outcome value) { *outcome = value; });
       error = {ErrorCause::kTimeout, "no answer"};
@@ -82,7 +83,12 @@ class Auditor {
       return *outcome != history::Outcome::kUnknown ||
              (may_be_damaged &&
               (error.cause == ErrorCause::kDamaged || cluster_.get_damaged_server()));
-    });
+    };
+    const TimePoint started_at = world_.get_time();
+    const bool is_answered =
+        wait_until(kQueryTimeout, try_query) ||
+        (disk_replaced_at_ > started_at &&
+         wait_until(disk_replaced_at_ + kQueryTimeout - world_.get_time(), try_query));
     if (!is_answered) report_timeout(description + " fails: " + error.message);
     return is_answered;
   }
@@ -147,6 +153,7 @@ class Auditor {
     }
     cluster_.crash_server(*index, CrashKind::kWipe);
     HAUL_CHECK(cluster_.start_server(*index).has_value());
+    disk_replaced_at_ = world_.get_time();
   }
 
   std::deque<SyncedState> read_disks() {
@@ -245,6 +252,7 @@ class Auditor {
   World& world_;
   const DurabilityChecker& checker_ = cluster_.get_durability_checker();
   std::set<upload::VersionKey> replicated_versions_;
+  TimePoint disk_replaced_at_;
 };
 
 }  // namespace

@@ -48,24 +48,32 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
                                         get_server_name(server_index),
                                         record.copy.get_stored_size(), describe_key(key), cause));
   };
+  // Replicas of a fork may differ only until a Seal selects one content.
+  const bool is_forked = world_.get_files().is_forked(key);
+  const std::optional<upload::Seal> seal = find_seal(record);
+  const bool is_unsealed_fork = is_forked && !seal;
+  const FileLibrary sealed_content =
+      is_forked && seal ? world_.get_files().select_sealed_content(key, *seal) : FileLibrary();
+  const FileLibrary& files = is_forked ? sealed_content : world_.get_files();
+  const SimulatedServer& server = cluster_.get_server(server_index);
+  const auto read_copy = [&] { return SyncedState(server.get_disk()).find_prefix(files, key); };
+  const auto objects = cluster_.get_archive().find_objects(key, record.copy.get_intact_size());
+  if (reason == storage::DropReason::kEvicted ||
+      (reason == storage::DropReason::kHandedOff && !objects.empty())) {
+    std::uint64_t& evicted_size = evicted_sizes_[key][server_index];
+    evicted_size = std::max(evicted_size, record.copy.get_stored_size());
+  }
   switch (reason) {
     case storage::DropReason::kEvicted: {
-      const std::uint64_t reader_id = cluster_.get_server(server_index).get_process_id();
-      if (world_.get_files().is_forked(key) ||
-          std::ranges::any_of(
-              cluster_.get_archive().find_objects(key, record.copy.get_intact_size()),
-              [&](const ArchivedObject* object) {
-                return object->reader_ids.contains(reader_id);
-              })) {
-        return;
-      }
+      const auto is_evidence = [&](const ArchivedObject* object) {
+        return object->reader_ids.contains(server.get_process_id()) &&
+               (files.has_bytes(key, 0, object->content) || read_copy().ends_at_wrong_bytes);
+      };
+      if (is_unsealed_fork || std::ranges::any_of(objects, is_evidence)) return;
       return report("without having seen an intact object");
     }
     case storage::DropReason::kMismatched:
-      if (world_.get_files().is_forked(key) ||
-          read_prefix(server_index, key).size < record.copy.get_stored_size()) {
-        return;
-      }
+      if (is_unsealed_fork || read_copy().size < record.copy.get_stored_size()) return;
       return report("as mismatched, but they are the truck's");
     case storage::DropReason::kRemoved:
       if (!may_be_removed(key)) report("as removed, but no operator ordered that");
@@ -108,12 +116,31 @@ bool DurabilityChecker::may_be_removed(const upload::VersionKey& key) const {
 
 bool DurabilityChecker::may_be_lost(const upload::VersionKey& key) const {
   if (cluster_.is_single_server() && cluster_.get_damaged_server()) return true;
-  const auto version = reported_versions_.find(key);
-  const TimePoint since =
-      version == reported_versions_.end() ? TimePoint() : version->second.completion_opened_at;
+  const auto found = reported_versions_.find(key);
+  const ReportedVersion version =
+      found == reported_versions_.end() ? ReportedVersion() : found->second;
+  if (!may_depend_on_object(key, version.offset)) return false;
   return std::ranges::any_of(cluster_.get_archive().find_objects(key, 0), [&](const auto* object) {
-    return object->is_damaged && object->ended_at >= since;
+    return object->is_damaged && object->ended_at >= version.completion_opened_at;
   });
+}
+
+std::optional<upload::Seal> DurabilityChecker::find_seal(const storage::UploadRecord& record) {
+  const auto found = reported_versions_.find(record.key);
+  return found != reported_versions_.end() && found->second.seal ? found->second.seal
+                                                                 : record.state.seal;
+}
+
+bool DurabilityChecker::may_depend_on_object(const upload::VersionKey& key,
+                                             std::uint64_t size) const {
+  if (!cluster_.get_shape().evicts) return false;
+  std::set<std::size_t> server_indexes = damaged_server_indexes_;
+  if (const auto found = evicted_sizes_.find(key); found != evicted_sizes_.end()) {
+    for (const auto& [server_index, evicted_size] : found->second) {
+      if (evicted_size >= size) server_indexes.insert(server_index);
+    }
+  }
+  return server_indexes.size() >= (cluster_.is_single_server() ? 1U : 2U);
 }
 
 SyncedPrefix DurabilityChecker::read_prefix(std::size_t server_index,

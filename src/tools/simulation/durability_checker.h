@@ -32,6 +32,7 @@ class DurabilityChecker {
   void check_dropped_copy(std::size_t server_index, const storage::UploadRecord& record,
                           storage::DropReason reason);
   void check_deleted_object(const ArchivedObject& object);
+  void record_disk_fault(std::size_t server_index) { damaged_server_indexes_.insert(server_index); }
 
   [[nodiscard]] const std::map<upload::VersionKey, ReportedVersion>& get_reported_versions() const {
     return reported_versions_;
@@ -39,10 +40,14 @@ class DurabilityChecker {
   // Whether an operator has begun a removal that can select the version.
   [[nodiscard]] bool may_be_removed(const upload::VersionKey& key) const;
   // Whether the promises' assumption has failed, because a fault hit what may be the only copy: an
-  // object after the version's last upload, or the disk of a single server.
+  // evicted version's object after its last upload, or the disk of a single server.
   [[nodiscard]] bool may_be_lost(const upload::VersionKey& key) const;
 
  private:
+  // The Seal that a truck was told, or else the one in `record`.
+  std::optional<upload::Seal> find_seal(const storage::UploadRecord& record);
+  // Whether a quorum of servers has freed the version in favour of an object, or had a disk fault.
+  [[nodiscard]] bool may_depend_on_object(const upload::VersionKey& key, std::uint64_t size) const;
   SyncedPrefix read_prefix(std::size_t server_index, const upload::VersionKey& key);
   // Empty if enough disks other than `excluded_index` have synced the prefix, or an object has had
   // it since `since`. Otherwise it describes what the disks have.
@@ -55,6 +60,9 @@ class DurabilityChecker {
   SeededRandom random_;
   std::function<void()> observer_;
   std::map<upload::VersionKey, ReportedVersion> reported_versions_;
+  // By version and server index, the largest copy that was freed while an object had its bytes.
+  std::map<upload::VersionKey, std::map<std::size_t, std::uint64_t>> evicted_sizes_;
+  std::set<std::size_t> damaged_server_indexes_;  // At any time of the run.
 };
 
 }  // namespace haul::simulation

@@ -45,6 +45,17 @@ bool FileLibrary::is_forked(const upload::VersionKey& key) const {
   return has_stream(key) && streams_.at(key).size() > 1;
 }
 
+FileLibrary FileLibrary::select_sealed_content(const upload::VersionKey& key,
+                                               const upload::Seal& seal) const {
+  FileLibrary library;
+  for (Buffer content : streams_.at(key)) {
+    if (content.size() < seal.size) continue;
+    content.resize(seal.size);
+    if (compute_sha256(content) == seal.sha256) library.streams_[key] = {content};
+  }
+  return library;
+}
+
 std::vector<upload::VersionKey> FileLibrary::list_keys() const {
   std::vector<upload::VersionKey> keys;
   keys.reserve(files_.size() + streams_.size());

@@ -25,6 +25,9 @@ class FileLibrary {
     return streams_.contains(key);
   }
   [[nodiscard]] bool is_forked(const upload::VersionKey& key) const;
+  // A library with only the content of `key` that matches `seal`. Precondition: has_stream(key).
+  [[nodiscard]] FileLibrary select_sealed_content(const upload::VersionKey& key,
+                                                  const upload::Seal& seal) const;
 
   [[nodiscard]] std::vector<upload::VersionKey> list_keys() const;
   // False also for an unknown version, and if `data` extends beyond the end.

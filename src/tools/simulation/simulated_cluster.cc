@@ -183,7 +183,7 @@ void SimulatedCluster::crash_server(std::size_t index, CrashKind kind) {
   if (kind == CrashKind::kPowerLoss) server.get_disk().lose_power();
   if (kind == CrashKind::kWipe) {
     server.get_disk().wipe();
-    damaged_server_ = index;
+    set_damaged_server(index);
   }
 }
 

@@ -87,7 +87,10 @@ class SimulatedCluster {
   // Wipes and restarts every running server, so that only the archive remains.
   void lose_all_disks();
   // Declares that this disk may have lost synced data, which P7 allows of one server at a time.
-  void set_damaged_server(std::optional<std::size_t> index) { damaged_server_ = index; }
+  void set_damaged_server(std::optional<std::size_t> index) {
+    damaged_server_ = index;
+    if (index) durability_checker_.record_disk_fault(*index);
+  }
   [[nodiscard]] std::optional<std::size_t> get_damaged_server() const { return damaged_server_; }
   // Both directions of the links to every other server.
   void set_peer_links(std::size_t index, LinkState state);
