@@ -57,6 +57,24 @@ Seeds 2,000,000 to 2,049,999, on a build just after f2bcfe1, had 17 failures.
 | 1 | A saved file that was restored from an interrupted deletion was uploaded again under another name | Open |
 | 3 | Errors of the simulation, judged from their logs | Corrected |
 
+## Exemptions that could hide lost data
+
+A review found three exemptions of the checks that were too wide. Stricter checks replace them:
+
+| Exemption | Stricter check |
+|---|---|
+| A forked upload skipped P8's eviction and mismatch checks, also when complete | Only an unsealed fork does. Otherwise copies and objects are compared with the content that matches the Seal |
+| A damaged object excused the loss of every replica, also without an eviction | Eviction must be on, and two servers (one without a cluster) must each have freed the reported bytes in favour of an object, or have had a disk fault at any time of the run |
+| The timeout of the final queries had risen from 30 to 60 s | 30 s. It restarts once if the audit replaces a disk, which it does only after 20 s and for which a query may wait |
+
+With them, seeds 3,000,000 to 3,009,999 had no lost data, no wrong answer and no query timeout. No planted fault has exercised
+the stricter conditions yet. One job took 100 s longer than the others; its slow seed was not identified.
+
+Two seeds, 3005768 and 3007079, never became healthy; this is open. A replica has a prefix of a complete version whose object the
+archive has damaged. Its repair fails with `kNotFound` about every 1.4 s and stays pending. That period suggests that the queue
+erases the repair and a record change requests it again, which was not traced. Both seeds pass the remaining checks if the health
+check is skipped.
+
 ## Planted faults
 
 | Patch | Named tests | Of 100 seeds |
