@@ -62,3 +62,9 @@ sends half the ACKs. That is still twice the floor of 8.
 400 fast trucks gave 1.9, 2.6, 4.2 and 3.7 Gbit/s with 1, 2, 4 and 6 cores for each server (one run each).
 This is no ceiling of the server: its busiest thread stayed at 0.4 cores, other programs used its cores, and
 the link dropped up to 147,000 packets a second. Unpaced generators still overflow the moderated veth.
+
+## jemalloc was removed again
+
+With libfaketime preloaded, jemalloc's initialization recurses into `clock_gettime` and even `haul --version` hangs, so the
+three clock tests failed. It also raised the agent's peak with 100,000 files to 72 MiB, above its 64. The figures above
+that include it no longer describe the program. Another allocator, or pooled buffers, remains to be tried.

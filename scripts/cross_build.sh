@@ -8,7 +8,7 @@ umask 022
 
 sysroot=$PWD/build/arm64-sysroot
 libraries=(libabsl-dev libboost-dev libc6-dev libcli11-dev libcurl4-openssl-dev libexpected-dev
-  libfmt-dev libgmock-dev libisal-dev libjemalloc-dev libmnl-dev libpugixml-dev librapidcheck-dev libspdlog-dev libssl-dev
+  libfmt-dev libgmock-dev libisal-dev libmnl-dev libpugixml-dev librapidcheck-dev libspdlog-dev libssl-dev
   libtomlplusplus-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev)
 truck_layers=(
   base os/config os/runtime transport/wire transport/congestion transport/tcp transport/mptcp

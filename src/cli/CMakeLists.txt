@@ -5,10 +5,3 @@ target_link_libraries(haul PRIVATE haul_admin_client haul_base haul_os_config ha
   haul_server_service haul_tools_emulator haul_tools_emulator_io haul_tools_history haul_tools_load
   haul_tools_local_cluster haul_tools_simulation haul_transport_io haul_transport_mptcp
   haul_transport_tls_authority haul_truck_agent_io haul_truck_library haul_truck_send)
-
-# A server frees most memory on another thread than the one that allocated it, which glibc does
-# slowly; see journal/server-cost.md. A sanitizer needs its own allocator.
-if(NOT HAUL_SANITIZERS)
-  find_library(JEMALLOC_LIBRARY jemalloc REQUIRED)
-  target_link_libraries(haul PRIVATE ${JEMALLOC_LIBRARY})
-endif()
