@@ -21,7 +21,8 @@ struct Damage {
 
 // A server that received five files, with a restart among them.
 UploadSimulation& get_finished_simulation() {
-  static UploadSimulation simulation(
+  // Never destroyed, because OpenSSL's exit handler would run before its destructor.
+  static UploadSimulation& simulation = *new UploadSimulation(
       {.workload = {.upload_bytes = 60'000, .paths = {{.uplink = {0.5}, .rtt = 20ms}}},
        .file_count = 5,
        .faults = {{FaultKind::kServerKill, 600ms, 700ms}}});
