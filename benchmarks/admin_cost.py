@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times `get`, `list`, `status`, a scrape and a restart of a server, on small and large inputs.
 
-Prints one line per measurement. See docs/performance.md#operator-commands.
+Prints one line per measurement. See journal/figures-0.1.1.md.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what a burst of new connections costs the uploads of a busy server. Needs root.
 
-Takes the options of server_capacity.py. See docs/performance.md#tls.
+Takes the options of server_capacity.py. See journal/figures-0.1.1.md.
 """
 
 import sys

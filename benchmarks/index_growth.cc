@@ -1,5 +1,5 @@
 // What the index costs after many uploads were stored, exported and evicted. See
-// docs/performance.md#index-growth.
+// journal/figures-0.1.1.md.
 //
 //   index_growth DIRECTORY UPLOAD_COUNT
 //

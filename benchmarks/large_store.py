@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times start-up, `list`, `get` and export of a real server with many stored uploads.
 
-Prints one JSON line. See docs/performance.md#storage-and-export-performance.
+Prints one JSON line. See journal/figures-0.1.1.md.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times how long a replica with an empty disk takes to merge the records of evicted uploads.
 
-Prints one JSON line. See docs/performance.md#index-growth.
+Prints one JSON line. See journal/figures-0.1.1.md.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs one role of the fleet benchmark on this host; see docs/performance.md#cluster-performance.
+"""Runs one role of the fleet benchmark on this host; see docs/performance.md.
 
 It starts nothing on other hosts. Hosts may be 127.0.0.N, to run every role on one machine.
 """

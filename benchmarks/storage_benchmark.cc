@@ -1,5 +1,5 @@
 // The store on a real disk, without a network. See
-// docs/performance.md#storage-and-export-performance.
+// journal/figures-0.1.1.md.
 //
 //   storage_benchmark hash
 //   storage_benchmark DIRECTORY [NAME=NUMBER...]     The names are the fields of Options.

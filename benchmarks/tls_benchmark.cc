@@ -1,4 +1,4 @@
-// The cost of TLS per byte, per handshake and per idle connection. See docs/performance.md#tls.
+// The cost of TLS per byte, per handshake and per idle connection. See journal/figures-0.1.1.md.
 #include <malloc.h>
 
 #include <algorithm>

@@ -74,3 +74,14 @@ receives now renews the allowance, once per gap. An empty file has no prefix to 
 takes four round trips with the reservation (seed 1235), so its Open now counts as its delivery. A third
 complaint was rejected: a file that times out 61 s after its own last commit while the server commits its
 neighbours (seed 2776) is the client's fault.
+
+## Where the checks are still lenient
+
+A review by a model that wrote none of the code found:
+
+- Any new connection's SYN earns the handshake time, once per path and gap, although P2 grants it only after a start or a
+  reset. At 700 ms a pause of 4.7 s can pass.
+- At 1% loss, the retry estimate excludes paths above about 220 ms, which the old list counted up to 1 s.
+- Several scripted tests became weaker with the pool: `failover_test.cc` allows 1% of copies where it allowed none;
+  `path_fault_test.cc`, `host_fault_test.cc` and `middlebox_fault_test.cc` no longer see a reconnection; two tests of
+  `client_test.cc` preload the second server; and `client_path_test.cc` lost its limits on record failures.

@@ -111,3 +111,20 @@ With the collapse of 0.1.1 planted (no credit, opens repeated until answered), t
 against 1,632, 1,792 and 910 before. Without it no seed collapses, but 65 of 320 stayed below 90% (the worst at 50%), and on a later
 commit 6 of 36 (the worst at 79%). In three of those six, a server that had been slow still reported its old delay, so no
 truck returned to it. A decay of 1/8 instead of 1/32 fixed those three and failed another. The others are not diagnosed.
+
+## Sweep of c7c7e7d
+
+47 of 49 batches of 1,021 cluster seeds from 4,000,000 finished within 300 s; the other two may hold a seed that never ends.
+None of these failures is diagnosed.
+
+| Seeds | Failure |
+|---|---|
+| 4007138, 4031358, 4043621 | An older instance of a followed log is returned as the latest |
+| 4007268, 4018820, 4036768, 4045355 | Uploads unfinished after the faults ended |
+| 4031445, 4037786 | No copy can be read after the faults ended |
+| 4001480 | A replica lacks its copy |
+| 4035133 | A restored file is completed twice |
+
+Of 100,450 plaintext stream seeds, 8003995, 8029078 and 8062820 fail explicitly although a path only strips options. Seed
+8088919 delivers altered bytes behind `swap_words`, which no DSS checksum detects, but the checker did not recognize the
+change as such a swap.
