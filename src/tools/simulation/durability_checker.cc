@@ -15,6 +15,8 @@ DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, double check_pro
 void DurabilityChecker::check_commit(const CommitReport& report) {
   ReportedVersion& version = reported_versions_[report.key];
   version.offset = std::max(version.offset, report.offset);
+  std::uint64_t& attempt_offset = version.attempt_offsets[report.ordinal];
+  attempt_offset = std::max(attempt_offset, report.offset);
   if (report.seal) {
     if (version.seal.value_or(*report.seal) != *report.seal) {
       world_.report_violation(describe_key(report.key) + " was completed with two Seals");
@@ -60,8 +62,9 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
   const auto objects = cluster_.get_archive().find_objects(key, record.copy.get_intact_size());
   if (reason == storage::DropReason::kEvicted ||
       (reason == storage::DropReason::kHandedOff && !objects.empty())) {
-    std::uint64_t& evicted_size = evicted_sizes_[key][server_index];
-    evicted_size = std::max(evicted_size, record.copy.get_stored_size());
+    evictions_[key].push_back(
+        {server_index, record.copy.get_stored_size(),
+         may_be_removed(key) ? record.state.removed_attempt.ordinal : upload::Ordinal()});
   }
   switch (reason) {
     case storage::DropReason::kEvicted: {
@@ -119,7 +122,7 @@ bool DurabilityChecker::may_be_lost(const upload::VersionKey& key) const {
   const auto found = reported_versions_.find(key);
   const ReportedVersion version =
       found == reported_versions_.end() ? ReportedVersion() : found->second;
-  if (!may_depend_on_object(key, version.offset)) return false;
+  if (!may_depend_on_object(key, version)) return false;
   return std::ranges::any_of(cluster_.get_archive().find_objects(key, 0), [&](const auto* object) {
     return object->is_damaged && object->ended_at >= version.completion_opened_at;
   });
@@ -132,12 +135,16 @@ std::optional<upload::Seal> DurabilityChecker::find_seal(const storage::UploadRe
 }
 
 bool DurabilityChecker::may_depend_on_object(const upload::VersionKey& key,
-                                             std::uint64_t size) const {
+                                             const ReportedVersion& version) const {
   if (!cluster_.get_shape().evicts) return false;
   std::set<std::size_t> server_indexes = damaged_server_indexes_;
-  if (const auto found = evicted_sizes_.find(key); found != evicted_sizes_.end()) {
-    for (const auto& [server_index, evicted_size] : found->second) {
-      if (evicted_size >= size) server_indexes.insert(server_index);
+  if (const auto found = evictions_.find(key); found != evictions_.end()) {
+    for (const Eviction& eviction : found->second) {
+      if (std::all_of(version.attempt_offsets.upper_bound(eviction.removed_ordinal),
+                      version.attempt_offsets.end(),
+                      [&](const auto& attempt) { return attempt.second <= eviction.size; })) {
+        server_indexes.insert(eviction.server_index);
+      }
     }
   }
   return server_indexes.size() >= (cluster_.is_single_server() ? 1U : 2U);

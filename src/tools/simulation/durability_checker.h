@@ -14,6 +14,7 @@ class SimulatedCluster;
 // Everything that trucks were told about one version.
 struct ReportedVersion {
   std::uint64_t offset = 0;
+  std::map<upload::Ordinal, std::uint64_t> attempt_offsets;
   std::optional<upload::Seal> seal;
   std::set<upload::Ordinal> completed_ordinals;
   TimePoint completion_opened_at;  // The latest Open that led to a completion.
@@ -44,10 +45,18 @@ class DurabilityChecker {
   [[nodiscard]] bool may_be_lost(const upload::VersionKey& key) const;
 
  private:
+  // A copy that was freed while an object had its bytes.
+  struct Eviction {
+    std::size_t server_index = 0;
+    std::uint64_t size = 0;
+    upload::Ordinal removed_ordinal;  // An operator had removed the attempts up to this one.
+  };
+
   // The Seal that a truck was told, or else the one in `record`.
   std::optional<upload::Seal> find_seal(const storage::UploadRecord& record);
   // Whether a quorum of servers has freed the version in favour of an object, or had a disk fault.
-  [[nodiscard]] bool may_depend_on_object(const upload::VersionKey& key, std::uint64_t size) const;
+  [[nodiscard]] bool may_depend_on_object(const upload::VersionKey& key,
+                                          const ReportedVersion& version) const;
   SyncedPrefix read_prefix(std::size_t server_index, const upload::VersionKey& key);
   // Empty if enough disks other than `excluded_index` have synced the prefix, or an object has had
   // it since `since`. Otherwise it describes what the disks have.
@@ -60,8 +69,7 @@ class DurabilityChecker {
   SeededRandom random_;
   std::function<void()> observer_;
   std::map<upload::VersionKey, ReportedVersion> reported_versions_;
-  // By version and server index, the largest copy that was freed while an object had its bytes.
-  std::map<upload::VersionKey, std::map<std::size_t, std::uint64_t>> evicted_sizes_;
+  std::map<upload::VersionKey, std::vector<Eviction>> evictions_;
   std::set<std::size_t> damaged_server_indexes_;  // At any time of the run.
 };
 
