@@ -110,6 +110,31 @@ def test_send_resolves_a_host_name_again_after_a_failure(testbed):
     assert sender.wait() == 0, sender.describe()
 
 
+@pytest.mark.parametrize("first_hosts", ["", "127.0.0.2 peer.test"])
+def test_pipe_resolves_a_host_name_again_until_it_reaches_the_listener(testbed, first_hosts):
+    namespace = testbed.create_namespace("host")
+    listener = start_pipe(testbed, namespace, "--network", "udp", "--listen", f"127.0.0.1:{PORT}")
+    client = start_pipe(testbed, namespace, "--network", "udp", "--server", f"peer.test:{PORT}",
+                        wrapper=make_hosts_wrapper(testbed, first_hosts))
+
+    def has_tried():
+        lines = namespace.run_command("grep", "^Udp:", "/proc/net/snmp").splitlines()
+        counters = dict(zip(*map(str.split, lines)))
+        return "cannot resolve" in client.read_stderr() or counters["NoPorts"] != "0"
+
+    client.wait_while_running(has_tried, "the first attempt")
+    make_hosts_wrapper(testbed, "127.0.0.1 peer.test")
+    transfer_megabyte(client, listener)
+
+
+def test_pipe_fails_temporarily_if_its_host_name_never_resolves(testbed):
+    client = start_pipe(testbed, testbed.create_namespace("host"), "--network", "udp", "--server",
+                        f"peer.test:{PORT}", "--timeout", "0.5",
+                        wrapper=make_hosts_wrapper(testbed, ""))
+    assert client.wait() == 75
+    assert 'cannot resolve "peer.test" within 0.5 s' in client.read_stderr()
+
+
 @pytest.mark.parametrize("prefix", ["64:ff9b::", "2001:db8:64::"])
 def test_ipv6_only_client_reaches_an_ipv4_server_through_nat64(testbed, prefix):
     """The server has the translated address itself, in place of a gateway."""

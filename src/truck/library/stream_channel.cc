@@ -73,9 +73,11 @@ Expected<> StreamChannel::close() {
   return make_unexpected(*shared_.error);
 }
 
-void StreamChannel::abort() {
+void StreamChannel::abort() { fail({ErrorCause::kFailed, "the stream was aborted"}); }
+
+void StreamChannel::fail(const Error& error) {
   const std::lock_guard lock(mutex_);
-  if (!shared_.error) shared_.error = Error{ErrorCause::kFailed, "the stream was aborted"};
+  if (!shared_.error) shared_.error = error;
   condition_.notify_all();
   wake_thread();
 }

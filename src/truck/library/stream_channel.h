@@ -24,6 +24,8 @@ class StreamChannel {
   void close_write();
   Expected<> close();
   void abort();
+  // Keeps the first error. May also run on the background thread.
+  void fail(const Error& error);
 
  private:
   struct SharedState {

@@ -2,8 +2,6 @@
 
 #include "os/runtime/log.h"
 #include "os/runtime/thread_attributes.h"
-#include "transport/io/name_resolver.h"
-#include "truck/stream/opened_stream.h"
 
 namespace haul {
 namespace {
@@ -32,24 +30,14 @@ Expected<std::shared_ptr<tls::Context>> load_tls_context(const StreamOptions& op
 
 Expected<std::shared_ptr<StreamThread>> StreamThread::connect(const std::string& server,
                                                               const StreamOptions& options) {
-  const auto addresses = runtime::parse_host_port(server).and_then(runtime::resolve_host);
-  HAUL_TRY(addresses);
-  const auto network = runtime::parse_network_kind(options.network);
-  HAUL_TRY(network);
   const auto tls_context = load_tls_context(options, tls::Role::kTruck);
   HAUL_TRY(tls_context);
   std::shared_ptr<StreamThread> self(new StreamThread);
-  auto host =
-      runtime::ClientHost::open(self->client_loop_, {*network, options.interfaces, *addresses});
-  HAUL_TRY(host);
-  self->client_host_ = std::move(*host);
-
-  mptcp::Endpoint& endpoint = self->client_host_->get_endpoint();
-  endpoint.set_server_aliases(addresses->front(), *addresses);
-  self->add_session(library::open_stream(runtime::read_clock(), endpoint,
-                                         self->client_host_->get_random(), *tls_context,
-                                         addresses->front(), options.progress_timeout));
-  self->start_thread(endpoint, get_close_timeout(options));
+  auto opener = StreamOpener::create(self->client_loop_, server, options, *tls_context);
+  HAUL_TRY(opener);
+  self->opener_ = std::move(*opener);
+  self->add_session(nullptr);
+  self->start_thread(self->opener_->get_endpoint(), get_close_timeout(options));
   return self;
 }
 
@@ -124,16 +112,28 @@ void StreamThread::accept_streams(TimePoint now) {
   }
 }
 
+bool StreamThread::run_entry(TimePoint now, Entry& entry) {
+  if (!entry.session) {
+    auto session = opener_->open_session(now);
+    if (!session) entry.channel->fail(session.error());
+    if (!session || !*session) return session.has_value();
+    entry.session = std::move(*session);
+  }
+  if (opener_ && !entry.session->is_established()) opener_->request_resolution();
+  return entry.channel->run_session(now, *entry.session);
+}
+
 void StreamThread::process(TimePoint now) {
   if (acceptor_) accept_streams(now);
-  entries_.remove_if(
-      [now](const Entry& entry) { return !entry.channel->run_session(now, *entry.session); });
+  entries_.remove_if([&](Entry& entry) { return !run_entry(now, entry); });
 }
 
 TimePoint StreamThread::get_next_deadline() const {
   TimePoint deadline = kNever;
-  for (const Entry& entry : entries_)
-    deadline = std::min(deadline, entry.session->get_next_deadline());
+  for (const Entry& entry : entries_) {
+    deadline = std::min(deadline, entry.session ? entry.session->get_next_deadline()
+                                                : opener_->get_resolution_deadline());
+  }
   return deadline;
 }
 

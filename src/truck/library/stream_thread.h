@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "haul/stream.h"
-#include "transport/io/client_host.h"
 #include "transport/io/server_host.h"
 #include "truck/library/stream_channel.h"
+#include "truck/library/stream_opener.h"
 #include "truck/stream/stream_acceptor.h"
 
 namespace haul {
@@ -35,7 +35,7 @@ class StreamThread final : private Task {
 
  private:
   struct Entry {
-    std::unique_ptr<library::StreamSession> session;
+    std::unique_ptr<library::StreamSession> session;  // Null until the host name is resolved.
     std::shared_ptr<StreamChannel> channel;
   };
 
@@ -45,11 +45,13 @@ class StreamThread final : private Task {
   // On the background thread.
   void add_session(std::unique_ptr<library::StreamSession> session);
   void accept_streams(TimePoint now);
+  // Returns false once the stream has ended.
+  bool run_entry(TimePoint now, Entry& entry);
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
   runtime::EventLoop client_loop_;
-  std::unique_ptr<runtime::ClientHost> client_host_;
+  std::unique_ptr<StreamOpener> opener_;
   std::unique_ptr<runtime::ServerHost> server_host_;
   runtime::EventLoop* loop_ = &client_loop_;
   std::optional<library::StreamAcceptor> acceptor_;
