@@ -13,13 +13,15 @@ constexpr Duration kMaxDeliveryTime = 1s;
 // 4 KiB with its headers.
 constexpr double kDeliverySize = 4400;
 constexpr double kDeliveryPacketCount = 4;
-// A path with random faults can deliver in time if it fails to with at most this probability.
-constexpr double kMaxFailureProbability = 1e-4;
+// A random fault interrupts a path unless the retries exceed kMaxDeliveryTime with at most this
+// probability. Between such faults the path works.
+constexpr double kMaxFailureProbability = 1e-3;
 // TCP, TLS and the resume offset take a round trip each, and the data half of one.
 constexpr double kHandshakeRoundTripCount = 3.5;
 constexpr double kHandshakePacketCount = 12;
-// For the transmission of the first record, and the intervals of the client's timers.
-constexpr Duration kTimerMargin = 250ms;
+// The truck's TLS messages, the Open and the first range.
+constexpr double kHandshakeSize = 2 * kDeliverySize;
+constexpr Duration kMinRetryTime = 200ms;  // The minimum retransmission timeout of Linux.
 constexpr Duration kInitialRetransmissionTimeout = 1s;  // RFC 6298 section 2.1.
 
 // What the middleboxes that are active at one time do to plain TCP.
@@ -27,6 +29,15 @@ struct Impairment {
   double bytes_per_second = HUGE_VAL;
   double rewrite_probability = 0;  // Per packet. A rewrite ends the TLS session.
 };
+
+double get_rewrite_probability(const MiddleboxBehavior& behavior) {
+  if (const auto* rewriter = std::get_if<RewritePayloadConfig>(&behavior))
+    return rewriter->probability;
+  if (const auto* resizer = std::get_if<ResizePayloadConfig>(&behavior))
+    return resizer->probability;
+  const auto* forger = std::get_if<ForgeDataAckConfig>(&behavior);
+  return forger == nullptr ? 0 : forger->probability;
+}
 
 Impairment compute_impairment(const PathConfig& path, Duration time, Duration rtt) {
   Impairment impairment;
@@ -48,34 +59,30 @@ Impairment compute_impairment(const PathConfig& path, Duration time, Duration rt
       limit_rate(to_bytes_per_second(proxy->rate_mbit.value_or(HUGE_VAL)));
     } else if (const auto* clamp = std::get_if<ClampWindowConfig>(&middlebox.behavior)) {
       limit_rate(clamp->size / to_seconds(rtt));
-    } else if (const auto* rewriter = std::get_if<RewritePayloadConfig>(&middlebox.behavior)) {
-      impairment.rewrite_probability += rewriter->probability;
-    } else if (const auto* resizer = std::get_if<ResizePayloadConfig>(&middlebox.behavior)) {
-      impairment.rewrite_probability += resizer->probability;
-    } else if (const auto* forger = std::get_if<ForgeDataAckConfig>(&middlebox.behavior)) {
-      impairment.rewrite_probability += forger->probability;
     }
+    impairment.rewrite_probability += get_rewrite_probability(middlebox.behavior);
   }
   return impairment;
 }
 
-// The retries after which a delivery has failed with at most kMaxFailureProbability.
+// The retries after which a delivery has failed with at most kMaxFailureProbability; at least 1.
 double count_retries(double first_failure_probability, double retry_failure_probability) {
-  if (first_failure_probability <= kMaxFailureProbability) return 0;
+  if (first_failure_probability <= kMaxFailureProbability) return 1;
   return std::ceil(std::log(kMaxFailureProbability / first_failure_probability) /
                    std::log(std::min(retry_failure_probability, 0.99)));
 }
 
-// The time that retransmissions and reconnections can add to a delivery.
-Duration compute_retry_time(const PathConfig& path, const Impairment& impairment, Duration rtt) {
-  const double loss = 2 * path.loss;  // Of a segment or its acknowledgement.
+Duration compute_retransmission_time(const PathConfig& path, Duration rtt) {
   const double burst_continuation = 1 - 1 / path.loss_burst_packets;
-  const double session_failure = kHandshakePacketCount * impairment.rewrite_probability;
   return from_seconds(
-      count_retries(kDeliveryPacketCount * loss, std::max(loss, burst_continuation)) *
-          to_seconds(std::max(2 * rtt, kTimerMargin)) +
-      count_retries(session_failure, session_failure) *
-          (kHandshakeRoundTripCount * to_seconds(rtt) + to_seconds(kTimerMargin)));
+      count_retries(kDeliveryPacketCount * path.loss, std::max(path.loss, burst_continuation)) *
+      to_seconds(std::max(rtt, kMinRetryTime)));
+}
+
+Duration compute_reconnection_time(const Impairment& impairment, Duration rtt) {
+  const double failure_probability = kHandshakePacketCount * impairment.rewrite_probability;
+  return from_seconds(count_retries(failure_probability, failure_probability) *
+                      (kHandshakeRoundTripCount * to_seconds(rtt) + to_seconds(kMinRetryTime)));
 }
 
 void update_start_time(TimePoint& start_time, TimePoint now, bool holds_now) {
@@ -94,7 +101,7 @@ PathCondition::PathCondition(const Scenario& scenario, std::size_t path_index,
   for (const Outage& outage : path_.outages) outages_.add_outage(outage.begin, outage.end);
   for (const Fault& fault : scenario.faults) {
     if (fault.is_interface_fault() && fault.path_index == path_index) {
-      outages_.add_outage(fault.begin, fault.end);
+      interface_outages_.add_outage(fault.begin, fault.end);
     }
   }
   // A truck learns the server's IPv6 address only over an IPv4 path.
@@ -104,43 +111,68 @@ PathCondition::PathCondition(const Scenario& scenario, std::size_t path_index,
 void PathCondition::take_sample(TimePoint now) {
   const Duration time = now.time_since_epoch();
   const std::size_t rtt_step_count = count_started_steps(path_.rtt_steps, time);
-  base_rtt_ =
+  const Duration base_rtt =
       (rtt_step_count == 0 ? path_.rtt : path_.rtt_steps[rtt_step_count - 1].rtt) + path_.jitter;
   const Duration rtt = network_.get_rtt(path_index_, time) + path_.jitter;
   const Impairment impairment = compute_impairment(path_, time, rtt);
-  is_lossy_ = path_.loss > 0 || impairment.rewrite_probability > 0;
+  const FaultCounts prior_counts = std::exchange(fault_counts_, count_faults());
+  const bool has_loss = fault_counts_.loss_count > prior_counts.loss_count;
+  const bool has_rewrite = fault_counts_.rewrite_count > prior_counts.rewrite_count;
+  const Duration retry_time = (has_loss ? compute_retransmission_time(path_, rtt) : 0s) +
+                              (has_rewrite ? compute_reconnection_time(impairment, rtt) : 0s);
 
-  const Duration transmit_begin = time + rtt - base_rtt_;
-  const Duration transmit_end =
-      time + kMaxDeliveryTime - base_rtt_ / 2 - compute_retry_time(path_, impairment, rtt);
-  const Duration transmit_time = transmit_end - transmit_begin;
-  const double capacity = transmit_time <= 0s
-                              ? 0
-                              : std::min(compute_capacity(queue_, transmit_begin, transmit_end),
-                                         impairment.bytes_per_second * to_seconds(transmit_time));
+  const Duration transmit_begin = time + rtt - base_rtt;
+  const Duration transmit_end = time + kMaxDeliveryTime - base_rtt / 2 - retry_time;
+  const double transmit_seconds = to_seconds(transmit_end - transmit_begin);
+  const double bytes_per_second =
+      transmit_seconds <= 0
+          ? 0
+          : std::min(compute_capacity(queue_, transmit_begin, transmit_end) / transmit_seconds,
+                     impairment.bytes_per_second);
+  const bool is_interface_down = interface_outages_.is_down_during(time - kSampleInterval, time);
   const bool is_working =
-      !is_interrupted(time) && rtt < kMaxDeliveryTime && capacity >= kDeliverySize;
+      !is_interface_down && !outages_.is_down_during(time - kSampleInterval, time) &&
+      fault_counts_.dropped_syn_count == prior_counts.dropped_syn_count && rtt < kMaxDeliveryTime &&
+      bytes_per_second * transmit_seconds >= kDeliverySize;
   update_start_time(working_since_, now, is_working);
   update_start_time(fast_since_, now,
                     is_working && path_.loss <= 0.01 && impairment.rewrite_probability == 0 &&
-                        capacity >= to_bytes_per_second(1) * to_seconds(transmit_time));
+                        bytes_per_second >= to_bytes_per_second(1));
+
+  // The sample intervals cover the resolution of this class and of the truck's timers.
+  handshake_duration_ =
+      2 * kSampleInterval +
+      from_seconds(kHandshakeRoundTripCount * to_seconds(std::min(rtt, kMaxDeliveryTime)) +
+                   kHandshakeSize / std::max(bytes_per_second, kDeliverySize));
+  // Handshakes advance only while the path works.
+  const bool is_connecting = now < get_handshake_end_time();
+  if (is_interface_down || (has_rewrite && !is_working) || (is_connecting && working_since_ >= now))
+    restart_handshakes(now);
+  has_handshake_loss_ |= is_connecting && has_loss;
 }
 
-// Whether the path was down, or refused a connection of any kind, since the previous sample.
-bool PathCondition::is_interrupted(Duration time) {
-  std::uint64_t dropped_syn_count = 0;
+void PathCondition::restart_handshakes(TimePoint now) {
+  handshake_end_time_ = now + handshake_duration_;
+  has_handshake_loss_ = false;
+}
+
+TimePoint PathCondition::get_handshake_end_time() const {
+  return handshake_end_time_ + (has_handshake_loss_ ? kInitialRetransmissionTimeout : 0s);
+}
+
+PathCondition::FaultCounts PathCondition::count_faults() const {
+  const PathStatistics statistics = network_.get_statistics(path_index_);
+  FaultCounts counts{.loss_count =
+                         statistics.uplink.loss_drop_count + statistics.downlink.loss_drop_count};
   for (std::size_t index = 0; index < path_.middleboxes.size(); ++index) {
-    const auto* firewall = std::get_if<DropSynConfig>(&path_.middleboxes[index].behavior);
-    if (firewall == nullptr || firewall->scope != DropSynConfig::Scope::kAll) continue;
-    dropped_syn_count += network_.get_statistics(path_index_).middlebox_action_counts[index];
+    const MiddleboxBehavior& behavior = path_.middleboxes[index].behavior;
+    const std::uint64_t action_count = statistics.middlebox_action_counts[index];
+    const auto* firewall = std::get_if<DropSynConfig>(&behavior);
+    if (firewall != nullptr && firewall->scope == DropSynConfig::Scope::kAll)
+      counts.dropped_syn_count += action_count;
+    if (get_rewrite_probability(behavior) > 0) counts.rewrite_count += action_count;
   }
-  return std::exchange(dropped_syn_count_, dropped_syn_count) != dropped_syn_count ||
-         outages_.is_down_during(time - kSampleInterval, time);
-}
-
-Duration PathCondition::get_handshake_time() const {
-  return from_seconds(kHandshakeRoundTripCount * to_seconds(base_rtt_)) + kTimerMargin +
-         (is_lossy_ ? kInitialRetransmissionTimeout : 0s);
+  return counts;
 }
 
 }  // namespace haul::simulation

@@ -20,25 +20,36 @@ class PathCondition {
 
   // Call it every kSampleInterval.
   void take_sample(TimePoint now);
+  // The path has no connection from `now` on.
+  void restart_handshakes(TimePoint now);
 
   // TimePoint::max() unless the path works now.
   [[nodiscard]] TimePoint get_working_since() const { return working_since_; }
   // The same for working at 1 Mbit/s with at most 1% loss and no rewritten byte.
   [[nodiscard]] TimePoint get_fast_since() const { return fast_since_; }
-  // From a SYN until the first bytes of a file can arrive.
-  [[nodiscard]] Duration get_handshake_time() const;
+  // When the first bytes of a file can arrive on the path's first connection.
+  [[nodiscard]] TimePoint get_handshake_end_time() const;
 
  private:
-  [[nodiscard]] bool is_interrupted(Duration time);
+  // Packets that random faults have hit since the start.
+  struct FaultCounts {
+    std::uint64_t dropped_syn_count = 0;  // Of connections of any kind.
+    std::uint64_t loss_count = 0;
+    std::uint64_t rewrite_count = 0;
+  };
+
+  [[nodiscard]] FaultCounts count_faults() const;
 
   const emulator::PathConfig& path_;
   const emulator::QueueConfig& queue_;
   std::size_t path_index_;
   const emulator::Network& network_;
   emulator::OutageSchedule outages_;
-  std::uint64_t dropped_syn_count_ = 0;
-  Duration base_rtt_{};  // With the largest jitter.
-  bool is_lossy_ = false;
+  emulator::OutageSchedule interface_outages_;  // These end the path's connections.
+  FaultCounts fault_counts_;
+  Duration handshake_duration_{};  // Without losses, if the handshakes began now.
+  TimePoint handshake_end_time_;
+  bool has_handshake_loss_ = false;
   TimePoint working_since_ = TimePoint::max();
   TimePoint fast_since_ = TimePoint::max();
 };

@@ -2,10 +2,8 @@
 #pragma once
 
 #include <map>
-#include <vector>
 
-#include "tools/simulation/path_condition.h"
-#include "tools/simulation/world.h"
+#include "tools/simulation/gap_checker.h"
 #include "upload/client/client.h"
 
 namespace haul::simulation {
@@ -31,37 +29,19 @@ class ProgressMonitor {
   [[nodiscard]] Duration get_longest_gap() const { return longest_gap_; }
   // The first gap that P2 does not allow. It does not end the run, whose time is still of interest.
   [[nodiscard]] const std::optional<std::string>& get_gap_violation() const {
-    return gap_violation_;
+    return gap_checker_.get_violation();
   }
   // Totals over all files.
   [[nodiscard]] std::uint64_t get_delivered_bytes() const;
   [[nodiscard]] std::uint64_t get_committed_bytes() const;
 
  private:
-  struct MonitoredPath {
-    std::string name;
-    PathCondition condition;
-    // The end of the handshakes of the path's last connection before the present gap, or of its
-    // first one in that gap.
-    TimePoint handshake_end_time{};
-    TimePoint connect_time = TimePoint::min();
-  };
-
-  void sample_paths();
-  void handle_client_packet(std::size_t path_index, Bytes packet);
-  [[nodiscard]] bool have_hosts_worked_since(TimePoint begin) const;
-  void check_gap();
   void check_failure(const SeededFile& file, const upload::UploadEvent& event);
 
   World& world_;
   Duration sufficient_time_;  // For the whole upload over any fast path.
-  emulator::OutageSchedule host_outages_;
-  std::vector<MonitoredPath> paths_;
-  std::optional<std::string> gap_violation_;
+  GapChecker gap_checker_;
   bool is_active_ = false;
-  std::uint16_t server_port_ = 0;
-  TimePoint reset_time_ = TimePoint::min();
-  TimePoint gap_begin_;  // The start, or the last delivery.
   std::uint64_t upload_bytes_;
   TimePoint last_commit_time_;
   std::optional<TimePoint> last_delivery_time_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tools/simulation/gap_checker.h"
 #include "tools/simulation/random_draw.h"
 #include "tools/simulation/random_scenario.h"
 #include "tools/simulation/stream_host.h"
@@ -76,16 +77,54 @@ void remove_undetectable_faults(Workload& workload) {
   }
 }
 
-// The first rewritten mapping lies within one read, since a mapping becomes readable at once.
-bool is_undetectable_rewrite(const StreamHost& reader, Bytes sent, std::size_t offset) {
+bool has_word_swapper(const Workload& workload) {
+  return std::ranges::any_of(workload.paths, [](const PathConfig& path) {
+    return std::ranges::any_of(path.middleboxes, [](const MiddleboxConfig& middlebox) {
+      const auto* rewriter = std::get_if<RewritePayloadConfig>(&middlebox.behavior);
+      return rewriter != nullptr && rewriter->mode == RewritePayloadConfig::Mode::kSwapWords;
+    });
+  });
+}
+
+// The first rewritten mapping lies within one read, since a mapping becomes readable at once. If a
+// reinjected copy overlaps it, the reader gets only its other bytes, whose sum can differ.
+bool is_undetectable_rewrite(const Workload& workload, const StreamHost& reader, Bytes sent,
+                             std::size_t offset) {
   const StreamHost::Read& read = reader.find_read(offset);
   if (!read.is_multipath) return true;
   if (read.range.end > sent.size()) return false;
   const auto compute_sum = [&](Bytes bytes) {
     return wire::compute_sum(bytes.subspan(read.range.begin, read.range.size())) % 0xffff;
   };
-  return compute_sum(reader.get_input()) == compute_sum(sent);
+  return compute_sum(reader.get_input()) == compute_sum(sent) ||
+         (has_word_swapper(workload) && is_swapped_word(sent, reader.get_input(), offset));
 }
+
+// Applies P2 to the bytes that `reader` reads.
+class ReadMonitor {
+ public:
+  ReadMonitor(World& world, const Scenario& scenario, const StreamHost& writer,
+              const StreamHost& reader)
+      : checker_(world, scenario), writer_(writer), reader_(reader) {
+    checker_.handle_start();
+  }
+
+  // Call it after every event.
+  void check_gap() {
+    if (read_size_ < writer_.get_output().size()) checker_.check_gap();
+    const std::size_t size = reader_.get_input().size();
+    if (std::exchange(read_size_, size) < size) checker_.handle_progress();
+  }
+  [[nodiscard]] const std::optional<std::string>& get_violation() const {
+    return checker_.get_violation();
+  }
+
+ private:
+  GapChecker checker_;
+  const StreamHost& writer_;
+  const StreamHost& reader_;
+  std::size_t read_size_ = 0;
+};
 
 void check_direction(World& world, const Workload& workload, bool uses_tls,
                      const StreamHost& writer, const StreamHost& reader) {
@@ -106,7 +145,7 @@ void check_direction(World& world, const Workload& workload, bool uses_tls,
        (!writer.is_multipath() &&
         has_middlebox<ProactiveAckConfig, TerminatingProxyConfig, ResizePayloadConfig>(workload)));
   if (equal_size < received.size()) {
-    if (!may_be_rewritten || !is_undetectable_rewrite(reader, sent, equal_size)) {
+    if (!may_be_rewritten || !is_undetectable_rewrite(workload, reader, sent, equal_size)) {
       report("read a wrong byte");
     }
   } else if (equal_size < sent.size()) {
@@ -119,6 +158,25 @@ void check_direction(World& world, const Workload& workload, bool uses_tls,
 }
 
 }  // namespace
+
+bool is_swapped_word(Bytes sent, Bytes received, std::size_t offset) {
+  constexpr std::size_t kMaxDistance = 1500;  // Both words are in one packet.
+  constexpr std::size_t kIntactSize = 16;
+  const std::size_t end = std::min(sent.size(), received.size());
+  const std::size_t packet_begin = offset - std::min(offset, kMaxDistance);
+  const Bytes packet =
+      sent.first(std::min(sent.size(), offset + kMaxDistance)).subspan(packet_begin);
+  // The wrong byte is the first or the second of its word.
+  for (std::size_t begin = offset - std::min<std::size_t>(offset, 1);
+       begin <= offset && begin + 2 <= end; ++begin) {
+    const std::size_t size = std::min(kIntactSize, end - begin - 2);
+    if (std::ranges::equal(sent.subspan(begin + 2, size), received.subspan(begin + 2, size)) &&
+        !std::ranges::search(packet, received.subspan(begin, 2)).empty()) {
+      return true;
+    }
+  }
+  return false;
+}
 
 StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls) {
   Scenario scenario{.workload = draw_scenario(seed).workload};
@@ -141,10 +199,14 @@ StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls) {
     host->set_write_interval(draw_log_uniform(random, 10ms, 2s));
     has_pauses = true;
   }
+  ReadMonitor monitors[] = {{world, scenario, opener, listener},
+                            {world, scenario, listener, opener}};
   listener.listen();
   opener.connect(workload);
-  const bool has_ended = world.get_scheduler().run_until(
-      TimePoint(kStreamTimeLimit), [&] { return !opener.is_running() && !listener.is_running(); });
+  const bool has_ended = world.get_scheduler().run_until(TimePoint(kStreamTimeLimit), [&] {
+    for (ReadMonitor& monitor : monitors) monitor.check_gap();
+    return !opener.is_running() && !listener.is_running();
+  });
 
   check_direction(world, workload, uses_tls, opener, listener);
   check_direction(world, workload, uses_tls, listener, opener);
@@ -155,13 +217,10 @@ StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls) {
   }
   if (only_strips && world.get_time() > TimePoint(30s))
     world.report_violation("the stream took over 30 s");
-  const Duration gap =
-      std::max(opener.measure_longest_read_gap(), listener.measure_longest_read_gap());
-  const Duration rtt = workload.paths.back().rtt + workload.paths.back().jitter;
-  // The handshakes of a new connection may add 3.5 round trips.
-  if (has_working_path && !has_pauses && gap > 2s + rtt * 7 / 2) {
-    world.report_violation(
-        fmt::format("P2: nothing was read for {:.3f} s while a path works", to_seconds(gap)));
+  for (const ReadMonitor& monitor : monitors) {
+    if (!uses_tls || has_pauses || !monitor.get_violation()) continue;
+    world.report_violation(fmt::format("{}, toward the {}", *monitor.get_violation(),
+                                       &monitor == &monitors[0] ? "listener" : "opener"));
   }
   workload.upload_bytes = opener.get_output().size();
   return {world.get_violations(), is_complete,

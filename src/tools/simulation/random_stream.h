@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
+
 namespace haul::simulation {
 
 struct StreamRunResult {
@@ -13,9 +15,13 @@ struct StreamRunResult {
   std::string log;
 };
 
+// Whether the wrong byte at `offset` of `received` lies in one isolated 16-bit word that equals
+// another word of `sent` within the distance of a packet.
+bool is_swapped_word(Bytes sent, Bytes received, std::size_t offset);
+
 // Each host must read exactly the bytes that the other wrote, or a prefix of them and an error. A
 // close without an error requires that the peer has every byte, and on paths that only strip
-// options an error is a violation too. With TLS, one such path must also keep P2. Without TLS, a
+// options an error is a violation too. With TLS, both directions must also keep P2. Without TLS, a
 // rewrite of the payload is tolerated if it preserves the DSS checksum or follows a fallback.
 StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls);
 

@@ -17,5 +17,12 @@ TEST(RandomStreamTest, SeedsGiveTheExactBytesOrAnErrorAndMostComplete) {
   }
 }
 
+TEST(RandomStreamTest, HalfOfASwapIsRecognizedButNoOtherWrongByte) {
+  const Buffer sent{1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+  EXPECT_TRUE(is_swapped_word(sent, Buffer{1, 2, 3, 4, 1, 2, 7, 8, 9, 10}, 4));
+  EXPECT_FALSE(is_swapped_word(sent, Buffer{1, 2, 3, 4, 13, 6, 7, 8, 9, 10}, 4));
+  EXPECT_FALSE(is_swapped_word(sent, Buffer{1, 2, 3, 4, 1, 2, 3, 4, 5, 6}, 4));
+}
+
 }  // namespace
 }  // namespace haul::simulation
