@@ -23,9 +23,13 @@ tests:
         alertname: HaulTruckSpoolFilling
         exp_alerts:
           - exp_labels: {truck: full, severity: warning}
-            exp_annotations: {summary: The spool of full is 90% full.}
+            exp_annotations:
+              summary: The spool of full is 90% full.
+              description: "It is over 80% full, or over 50% and full within 8 hours. Check the truck's link policy and quotas."
           - exp_labels: {truck: rising, severity: warning}
-            exp_annotations: {summary: The spool of rising is 60% full.}
+            exp_annotations:
+              summary: The spool of rising is 60% full.
+              description: "It is over 80% full, or over 50% and full within 8 hours. Check the truck's link policy and quotas."
 
   - name: dropped files alert for an hour
     interval: 5m
