@@ -30,6 +30,11 @@ struct Document {
 Expected<Duration> parse_duration(std::string_view text) {
   std::string compact(text);
   std::erase(compact, ' ');
+  if (compact.ends_with('M') && compact.find_first_not_of("0123456789.") == compact.size() - 1) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      R"({:?} may mean months or minutes; write days as "30d", minutes as "30m")",
+                      text);
+  }
   absl::AsciiStrToLower(&compact);
   // Abseil's largest unit is the hour.
   const bool is_in_days =
@@ -169,6 +174,11 @@ void Table::read(std::string_view key, SocketAddress& value) {
 void Table::read(std::string_view key, std::filesystem::path& value) {
   const auto resolve = [&](const std::string& text) -> Expected<std::filesystem::path> {
     if (text.empty()) return make_error(ErrorCause::kInvalidArgument, "the path is empty");
+    if (text == "~" || text.starts_with("~/")) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "{:?} starts with \"~\", which only a shell expands; write the full path",
+                        text);
+    }
     return state_->document.path.parent_path() / text;
   };
   value = state_->parse_string<std::filesystem::path>(state_->find_node(key), key, resolve)

@@ -62,6 +62,8 @@ TEST(ReaderTest, NamesTheFileLineAndCause) {
       {"size = '99999999999TiB'", ":1: size: 1.09951162776"},
       {"interval = 5", ":1: interval: expected a duration with a unit"},
       {"interval = 'inf'", ":1: interval: 9223372036"},
+      {"interval = '1M'", ":1: interval: \"1M\" may mean months or minutes"},
+      {"[table]\ndirectory = '~/data'", ":2: table.directory: \"~/data\" starts with"},
       {"mode = 'three'", ":1: mode: \"three\" is not one of: one, two"},
       {"table = 1", ":1: table: expected a table"},
       {"[table]\nprefixes = [\n'10.0.0.0/8',\n'10.0.0.0/33']", ":4: table.prefixes: "},

@@ -1,5 +1,6 @@
 #include "server/service/settings.h"
 
+#include <absl/strings/ascii.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -43,6 +44,11 @@ void read_access(config::Table access, Settings& settings) {
     }
   }
   settings.revoked_trucks = {names.begin(), names.end()};
+  // A name may begin or end with a space, but one that was typed by mistake must admit no truck.
+  for (const std::string& name : names) {
+    const std::string trimmed_name(absl::StripAsciiWhitespace(name));
+    if (!trimmed_name.empty()) settings.revoked_trucks.insert(trimmed_name);
+  }
 }
 
 void read_storage(config::Table table, storage::StoreConfig& store) {

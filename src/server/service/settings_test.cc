@@ -8,9 +8,9 @@
 namespace haul::server {
 namespace {
 
-Settings load_with_memory_limit(std::uint64_t limit) {
+Settings load_text(const std::string& text) {
   const std::string path = fmt::format("{}server_settings_{}.toml", testing::TempDir(), ::getpid());
-  std::ofstream(path) << fmt::format("[limits]\nmemory = {}\n", limit);
+  std::ofstream(path) << text;
   const SocketAddress address = parse_socket_address("127.0.0.1:7400").value();
   const Expected<Settings> settings = load_settings({.config_file = path,
                                                      .listen = address,
@@ -21,10 +21,17 @@ Settings load_with_memory_limit(std::uint64_t limit) {
   return settings.value();
 }
 
+TEST(ServerSettingsTest, ASpaceAroundARevokedNameAdmitsNoTruck) {
+  const Settings settings = load_text("[access]\nrevoked_trucks = [' truck-1 ']\n");
+  EXPECT_TRUE(settings.revoked_trucks.contains("truck-1"));
+  EXPECT_TRUE(settings.revoked_trucks.contains(" truck-1 "));
+}
+
 // See journal/receive-memory.md.
 TEST(ServerSettingsTest, AllBuffersTogetherStayBelowTheMemoryLimit) {
   for (const std::uint64_t limit_mib : {64, 128, 256, 320, 2048}) {
-    const Settings settings = load_with_memory_limit(limit_mib * kMebibyte);
+    const Settings settings =
+        load_text(fmt::format("[limits]\nmemory = {}\n", limit_mib * kMebibyte));
     // An unsynced payload may keep a buffer alive that is a third larger.
     const std::uint64_t buffer_bytes =
         settings.store.lane_count * storage::kLaneMemorySize +
