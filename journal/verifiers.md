@@ -75,13 +75,28 @@ takes four round trips with the reservation (seed 1235), so its Open now counts 
 complaint was rejected: a file that times out 61 s after its own last commit while the server commits its
 neighbours (seed 2776) is the client's fault.
 
-## Where the checks are still lenient
+## The exact P2 check
 
-A review by a model that wrote none of the code found:
+A review by a model that wrote none of the code found two leniencies. Any new connection's SYN earned the handshake time,
+so a pause of 4.7 s could pass at 700 ms. And at 1% loss, the retry estimate excluded every path above 220 ms. The stream's
+check added the handshakes to every gap. `GapChecker` now serves both.
 
-- Any new connection's SYN earns the handshake time, once per path and gap, although P2 grants it only after a start or a
-  reset. At 700 ms a pause of 4.7 s can pass.
-- At 1% loss, the retry estimate excludes paths above about 220 ms, which the old list counted up to 1 s.
-- Several scripted tests became weaker with the pool: `failover_test.cc` allows 1% of copies where it allowed none;
-  `path_fault_test.cc`, `host_fault_test.cc` and `middlebox_fault_test.cc` no longer see a reconnection; two tests of
-  `client_test.cc` preload the second server; and `client_path_test.cc` lost its limits on record failures.
+| Question | Options | Decision |
+|---|---|---|
+| When do handshakes earn time? | At a SYN; when the client's status loses `is_multipath`; at resets on the wire | The wire, which does not depend on what the client believes: MP_FASTCLOSE, or the RST of the last subflow |
+| A NAT or a RST ends one path's connections | Nothing; a reset of all paths; the handshakes on that path | The last. Without a connection the path cannot deliver 4 KiB, and no client could meet 2 s at 700 ms (seed 3102) |
+| How long are they? | 3.5 RTT + 250 ms, + 1 s on any lossy path | 3.5 present RTTs and the transmission time; 1 s only after an actual loss. They advance only while the path works |
+| Random loss | A probability bound for the whole run; a virtual probe with its own draws; actual losses | Actual losses: one interrupts the path if its retries, at one RTT each, do not fit. A probe's draws would excuse and blame at random |
+
+Transport seeds 1 to 10,000 then had 29 failures, where the lenient check found about 7.
+
+The scripted tests again allow no copy where a long path joins, and count sessions, so they see a reconnection. Failover is
+also timed to an empty server, on that server, since the client reports no offset twice. A rewriting link costs exactly two
+record failures; 0.1.1 needed one with its history of sent bytes, which is deleted, and up to three without.
+
+## Half of a word swap
+
+Plaintext stream seed 8088919 read one wrong 16-bit word. A trace showed the mapping 115804..117012 arriving with two words
+swapped and a valid checksum, after a reinjected copy had delivered everything below 116464. The reader thus got one of the
+two words, and the checker, which compared sums over a read, took that for a detectable rewrite. It now also accepts one
+isolated word that occurs within a packet's distance, and only where a middlebox swaps words.

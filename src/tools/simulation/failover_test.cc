@@ -37,14 +37,13 @@ TEST_F(FailoverTest, LongPathDeliversAfter3Point5RoundTripsFromTheStart) {
   }
 }
 
-TEST_F(FailoverTest, LongPathThatJoinsCostsOneHandshakeAndFewCopies) {
+TEST_F(FailoverTest, LongPathThatJoinsCostsOneHandshakeAndNoCopy) {
   get_path(1).rtt = 700ms;
   scenario_.workload.upload_bytes = 4'000'000;
   run_without_pause();
   EXPECT_EQ(result_.client_counters.opened_connection_count, 2U) << summary_;
-  EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
-  // Until the join has succeeded, the path's own connection carries ranges, which may be copied.
-  EXPECT_LT(result_.client_counters.payload_bytes, 4'040'000U) << summary_;
+  expect_session_count(2);
+  EXPECT_EQ(result_.client_counters.payload_bytes, 4'000'000U) << summary_;
 }
 
 TEST_F(FailoverTest, ShortPathThatLosesTheRaceCostsNoHandshake) {
@@ -107,7 +106,7 @@ TEST_F(FailoverTest, LongPathDeliversWhileTheOtherHasAnMtuBlackHole) {
   set_link(1, 4, 700ms, 100ms);
   get_path(0).mtu = 1400;
   EXPECT_LT(measure_longest_gap(1'000'000), 2) << summary_;
-  EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
+  expect_session_count(2);
 }
 
 TEST_F(FailoverTest, DataThatAProxyOnACollapsedLinkAcknowledgedIsCopied) {
@@ -133,7 +132,7 @@ TEST_F(FailoverTest, CopyWhoseMappingIsLostIsRepeatedWhileItsFirstPathIsSilent) 
     get_path(0).outages = {{time}};
     scenario_.workload.upload_bytes = 400'000;
     run_without_pause();
-    EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
+    expect_session_count(1);
   }
 }
 

@@ -34,7 +34,7 @@ TEST_F(JoinFaultTest, DeniedSourcePrefixNeverAttaches) {
   run_without_pause();
   EXPECT_GT(result_.server_transport_counters[Counter::kJoinRefusedSourcePrefix], 0U) << summary_;
   EXPECT_EQ(get_delivered_bytes(1), 0U) << summary_;
-  EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
+  expect_session_count(1);
 }
 
 TEST_F(JoinFaultTest, JoinBeyondTheSubflowLimitNeverAttaches) {
@@ -42,7 +42,7 @@ TEST_F(JoinFaultTest, JoinBeyondTheSubflowLimitNeverAttaches) {
   run_without_pause();
   EXPECT_GT(result_.server_transport_counters[Counter::kJoinRefusedSubflowLimit], 0U) << summary_;
   EXPECT_EQ(result_.server_transport_counters[Counter::kJoinsAccepted], 0U) << summary_;
-  EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
+  expect_session_count(2);
 }
 
 using CrashTest = ScenarioTest;

@@ -85,6 +85,15 @@ Duration compute_reconnection_time(const Impairment& impairment, Duration rtt) {
                       (kHandshakeRoundTripCount * to_seconds(rtt) + to_seconds(kMinRetryTime)));
 }
 
+// Whether a middlebox loses or begins its state per connection after `begin` and until `end`.
+bool ends_connections(const MiddleboxConfig& middlebox, Duration begin, Duration end) {
+  const auto is_within = [&](Duration time) { return time > std::max(begin, {}) && time <= end; };
+  const auto* nat = std::get_if<NatConfig>(&middlebox.behavior);
+  return (nat != nullptr && std::ranges::any_of(nat->rebind_times, is_within)) ||
+         (middlebox.has_any_type<NatConfig, TerminatingProxyConfig>() &&
+          (is_within(middlebox.from) || is_within(middlebox.until)));
+}
+
 void update_start_time(TimePoint& start_time, TimePoint now, bool holds_now) {
   start_time = holds_now ? std::min(start_time, now) : TimePoint::max();
 }
@@ -140,19 +149,30 @@ void PathCondition::take_sample(TimePoint now) {
                         bytes_per_second >= to_bytes_per_second(1));
 
   // The sample intervals cover the resolution of this class and of the truck's timers.
-  handshake_duration_ =
+  const Duration prior_duration = std::exchange(
+      handshake_duration_,
       2 * kSampleInterval +
-      from_seconds(kHandshakeRoundTripCount * to_seconds(std::min(rtt, kMaxDeliveryTime)) +
-                   kHandshakeSize / std::max(bytes_per_second, kDeliverySize));
-  // Handshakes advance only while the path works.
+          from_seconds(kHandshakeRoundTripCount * to_seconds(std::min(rtt, kMaxDeliveryTime)) +
+                       kHandshakeSize / std::max(bytes_per_second, kDeliverySize)));
+  // Handshakes advance at the present RTT, and only while the path works.
+  if (now < handshake_end_time_) {
+    const double fraction = to_seconds(handshake_end_time_ - now) / to_seconds(prior_duration);
+    handshake_end_time_ = now + from_seconds(fraction * to_seconds(handshake_duration_));
+  }
   const bool is_connecting = now < get_handshake_end_time();
-  if (is_interface_down || (has_rewrite && !is_working) || (is_connecting && working_since_ >= now))
-    restart_handshakes(now);
+  if (is_interface_down || (is_connecting && working_since_ >= now)) restart_handshakes(now);
+  // The truck learns of these one round trip later at the earliest.
+  if ((has_rewrite && !is_working) ||
+      std::ranges::any_of(path_.middleboxes, [time](const MiddleboxConfig& middlebox) {
+        return ends_connections(middlebox, time - kSampleInterval, time);
+      })) {
+    restart_handshakes(now + std::min(rtt, kMaxDeliveryTime));
+  }
   has_handshake_loss_ |= is_connecting && has_loss;
 }
 
 void PathCondition::restart_handshakes(TimePoint now) {
-  handshake_end_time_ = now + handshake_duration_;
+  handshake_end_time_ = std::max(handshake_end_time_, now + handshake_duration_);
   has_handshake_loss_ = false;
 }
 

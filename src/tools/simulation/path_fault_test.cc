@@ -114,6 +114,7 @@ TEST_F(PathFaultTest, ThreeSecondQueueClosesNoWorkingPath) {
   run_to_completion();
   EXPECT_EQ(result_.server_transport_counters[Counter::kJoinsAccepted], 1U) << summary_;
   EXPECT_TRUE(result_.is_multipath) << summary_;
+  expect_session_count(1);
 }
 
 TEST_F(PathFaultTest, RttSpikeOnTheOnlyPathKeepsItsConnection) {

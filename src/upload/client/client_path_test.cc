@@ -235,6 +235,8 @@ class RewritingPathTest : public ClientPathTest, public testing::WithParamInterf
 
 TEST_P(RewritingPathTest, IsLeftOutOfTheNextMultipathConnection) {
   upload_through(make_word_swapper(0.02));
+  // One ends the multipath connection, and one on its own connection identifies the link.
+  EXPECT_EQ(get_counters().record_failure_count, 2U);
   for (InterfaceId id = 0; id < 3; ++id) {
     EXPECT_EQ(list_link_kinds()[id] == LinkKind::kSubflow, id != GetParam()) << id;
   }

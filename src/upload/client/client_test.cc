@@ -258,6 +258,26 @@ TEST_F(ClientTest, LeavesAServerThatAnswersButDoesNotCommit) {
   EXPECT_LT(find_longest_commit_gap(), 2500ms);
 }
 
+// Below the highest committed offset, the commits of an empty server cause no event.
+class EmptyServerTest : public ClientTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(EmptyServerTest, CommitsAsSoonAfterAFailoverAsAReplica) {
+  const bool is_killed = GetParam();
+  start_two_paths(3);
+  enqueue_file("file", 3'000'000);
+  run_until(2s);
+  servers_[0].ingest->is_blocked = true;
+  if (is_killed) kill_server(0);
+  const auto& contents = servers_[1].ingest->contents;
+  ASSERT_TRUE(run_until(
+      10s, [&] { return !contents.empty() && contents.begin()->second.committed_offset > 0; }));
+  EXPECT_LT(get_time() - find_events(EventKind::kCommitted).back().time,
+            is_killed ? 1950ms : 2450ms);
+  expect_all_saved();
+}
+
+INSTANTIATE_TEST_SUITE_P(KilledOrBlocked, EmptyServerTest, testing::Bool());
+
 TEST_F(ClientTest, ChangesServersRarelyWhenNoneCommits) {
   start_two_paths(3);
   for (const ServerHost& host : servers_) host.ingest->is_blocked = true;

@@ -48,6 +48,12 @@ class ScenarioTest : public testing::Test {
     EXPECT_LE(to_seconds(result_.longest_delivery_gap), 2) << summary_;
   }
 
+  // No connection was replaced: the server saw only `expected_count` sessions, and one Open.
+  void expect_session_count(std::uint64_t expected_count) const {
+    EXPECT_EQ(result_.server_counters.authenticated_session_count, expected_count) << summary_;
+    EXPECT_EQ(result_.server_counters.opened_upload_count, 1U) << summary_;
+  }
+
   [[nodiscard]] std::uint64_t get_delivered_bytes(std::size_t path_index) const {
     return result_.paths.at(path_index).transport.delivered_bytes;
   }
