@@ -22,6 +22,8 @@ constexpr double kHandshakePacketCount = 12;
 // The truck's TLS messages, the Open and the first range.
 constexpr double kHandshakeSize = 2 * kDeliverySize;
 constexpr Duration kMinRetryTime = 200ms;  // The minimum retransmission timeout of Linux.
+// Until a SYN without options follows an unanswered one, as in RFC 8305 section 5.
+constexpr Duration kPlainSynDelay = 250ms;
 constexpr Duration kInitialRetransmissionTimeout = 1s;  // RFC 6298 section 2.1.
 
 // What the middleboxes that are active at one time do to plain TCP.
@@ -90,7 +92,7 @@ bool ends_connections(const MiddleboxConfig& middlebox, Duration begin, Duration
   const auto is_within = [&](Duration time) { return time > std::max(begin, {}) && time <= end; };
   const auto* nat = std::get_if<NatConfig>(&middlebox.behavior);
   return (nat != nullptr && std::ranges::any_of(nat->rebind_times, is_within)) ||
-         (middlebox.has_any_type<NatConfig, TerminatingProxyConfig>() &&
+         (middlebox.has_any_type<NatConfig, TerminatingProxyConfig, RewriteSequenceConfig>() &&
           (is_within(middlebox.from) || is_within(middlebox.until)));
 }
 
@@ -168,6 +170,10 @@ void PathCondition::take_sample(TimePoint now) {
       })) {
     restart_handshakes(now + std::min(rtt, kMaxDeliveryTime));
   }
+  if (is_connecting && prior_counts.dropped_multipath_syn_count == 0 &&
+      fault_counts_.dropped_multipath_syn_count > 0) {
+    restart_handshakes(now + kPlainSynDelay);
+  }
   has_handshake_loss_ |= is_connecting && has_loss;
 }
 
@@ -188,8 +194,11 @@ PathCondition::FaultCounts PathCondition::count_faults() const {
     const MiddleboxBehavior& behavior = path_.middleboxes[index].behavior;
     const std::uint64_t action_count = statistics.middlebox_action_counts[index];
     const auto* firewall = std::get_if<DropSynConfig>(&behavior);
-    if (firewall != nullptr && firewall->scope == DropSynConfig::Scope::kAll)
-      counts.dropped_syn_count += action_count;
+    if (firewall != nullptr) {
+      (firewall->scope == DropSynConfig::Scope::kAll ? counts.dropped_syn_count
+                                                     : counts.dropped_multipath_syn_count) +=
+          action_count;
+    }
     if (get_rewrite_probability(behavior) > 0) counts.rewrite_count += action_count;
   }
   return counts;

@@ -34,6 +34,7 @@ class PathCondition {
   // Packets that random faults have hit since the start.
   struct FaultCounts {
     std::uint64_t dropped_syn_count = 0;  // Of connections of any kind.
+    std::uint64_t dropped_multipath_syn_count = 0;
     std::uint64_t loss_count = 0;
     std::uint64_t rewrite_count = 0;
   };
