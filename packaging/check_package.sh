@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs /haul.deb and follows docs/deployment.md, with a server and a truck under their systemd
+# Installs both packages and follows docs/deployment.md, with a server and a truck under their systemd
 # units. It changes the system, so run it only in the virtual machine of scripts/test_package.sh.
 set -euxo pipefail
 exec > /dev/console 2>&1
@@ -84,7 +84,20 @@ systemctl restart haul-server
 check_upload with-drop-in
 check_privileges haul-server 8000003000
 
+# A truck changes to the small package. The server continues from a copy of the program.
+cp /usr/bin/haul /usr/local/bin/haul-full
+sed 's|/usr/bin/haul|/usr/local/bin/haul-full|' /usr/lib/systemd/system/haul-server.service \
+  > /etc/systemd/system/ingest.service
+haul() { haul-full "$@"; }
+dpkg -i /haul-truck.deb
 dpkg --purge haul
+systemctl start ingest
+[ "$(readlink "/proc/$(get_pid haul-agent)/exe")" = /usr/bin/haul-truck ]
+check_upload with-truck-package
+
+dpkg --purge haul-truck
+[ "$(get_pid haul-agent)" = 0 ]
+[ ! -e /etc/haul/agent.toml ]
 [ "$(get_pid haul-server)" = 0 ]
 find /var/lib/haul/export -type f | grep after-reload
 [ -e /etc/haul/credentials/key.pem ]

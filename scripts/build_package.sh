@@ -1,5 +1,5 @@
 #!/bin/bash
-# Builds the Debian package of this machine's architecture in build/package.
+# Builds the Debian packages of this machine's architecture in build/package.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Boots a minimal Debian 12 without a network in QEMU, and there runs packaging/check_package.sh on
-# the package of scripts/build_package.sh. Needs root, amd64, mmdebstrap and qemu-system-x86.
+# the packages of scripts/build_package.sh. Needs root, amd64, mmdebstrap and qemu-system-x86.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 package=$(echo "$PWD"/build/package/haul_*_amd64.deb)
@@ -19,6 +19,7 @@ if [ "$(cat "$work_directory/dependencies" 2> /dev/null)" != "$dependencies" ]; 
 fi
 
 install "$package" "$root/haul.deb"
+install build/package/haul-truck_*_amd64.deb "$root/haul-truck.deb"
 install packaging/check_package.sh "$root/"
 rm -f "$work_directory/disk.img"
 mke2fs -q -t ext4 -d "$root" "$work_directory/disk.img" 3G

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from harness import write_random_file
 from harness.monitoring import MonitoredServer
 from harness.namespaces import run_checked
 
@@ -38,3 +39,27 @@ def test_installed_tree_saves_a_file_and_describes_itself(testbed, monkeypatch):
     assert all(f"ExecStart={testbed.binary} " in unit.read_text() for unit in units)
     if shutil.which("systemd-analyze"):
         run_checked(["systemd-analyze", "verify", "--man=no", *units])
+
+
+def test_truck_program_saves_files_and_has_no_server_or_test_code(testbed):
+    program = testbed.binary.with_name("haul-truck")
+    if not program.exists():
+        pytest.skip("needs a complete build directory")
+    symbols = run_checked(["nm", "--demangle", program])
+    assert "haul::agent::" in symbols
+    assert [name for name in ("storage", "cluster", "exporter", "emulator", "simulation", "load")
+            if f"haul::{name}::" in symbols] == []
+    assert not any(name in run_checked(["ldd", program]) for name in ("libcurl", "libprometheus"))
+
+    server = testbed.start_server()
+    spool_directory = testbed.make_path("spool")
+    spool_directory.mkdir()
+    hashes = {"sent": write_random_file(testbed.directory / "sent", 100_000),
+              "queued": write_random_file(spool_directory / "queued", 200_000)}
+    options = ["--network", "udp", "--server", server.address,
+               "--credentials", testbed.get_credentials("truck")]
+    run_checked([program, "send", testbed.directory / "sent", *options])
+    run_checked([program, "agent", "--once", "--spool-dir", spool_directory,
+                 "--state-dir", testbed.make_path("state"), *options])
+    assert {name: server.fetch_sha256(name) for name in hashes} == hashes
+    assert "FILE" in run_checked([program, "config", "check", "agent", "--help"])

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "cli/command.h"
+#include "cli/config_check.h"
 #include "cli/network_options.h"
 #include "truck/agent/io/control_socket.h"
 #include "truck/agent/io/service.h"
@@ -177,6 +178,7 @@ void add_commands(Command& root) {
     arguments->source.interfaces = arguments->network.interfaces;
     return agent::run_service(arguments->source, arguments->exits_when_drained);
   });
+  add_config_check(root, "agent", "agent", agent::check_settings_file);
 }
 
 const CommandRegistration kRegistration(add_commands);

@@ -123,6 +123,9 @@ Option& Option::set_value_name(const std::string& value_name) {
 
 Command Command::add_subcommand(const std::string& name, const std::string& description,
                                 const std::string& example) {
+  const auto existing = application_->get_subcommands(
+      [&](CLI::App* subcommand) { return subcommand->get_name() == name; });
+  if (!existing.empty()) return {existing.front(), selected_action_};
   application_->require_subcommand(1);
   CLI::App* subcommand = application_->add_subcommand(name, description);
   subcommand->require_subcommand(0, 1);

@@ -50,7 +50,8 @@ class Command {
   Command(CLI::App* application, Action* selected_action)
       : application_(application), selected_action_(selected_action) {}
 
-  // `example` is a complete command line, shown at the end of --help.
+  // `example` is a complete command line, shown at the end of --help. If `name` exists, returns
+  // that subcommand, so that several files can add to it.
   Command add_subcommand(const std::string& name, const std::string& description,
                          const std::string& example);
   // `name` is "--option", or "NAME" for a positional argument.

@@ -2,6 +2,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/config_check.h"
 #include "cli/network_options.h"
 #include "server/service/service.h"
 #include "transport/mptcp/steering.h"
@@ -58,6 +59,7 @@ void add_commands(Command& root) {
           "A TOML file, reloaded on SIGHUP; it may replace any option, and options override it")
       .set_value_name("FILE");
   command.set_action([arguments] { return run_serve(*arguments); });
+  add_config_check(root, "server", "serve", server::check_settings_file);
 }
 
 const CommandRegistration kRegistration(add_commands);

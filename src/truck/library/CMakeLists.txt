@@ -1,5 +1,5 @@
 add_layer(DEPENDS haul_os_runtime haul_transport_io haul_transport_mptcp haul_transport_tls
-                  haul_truck_send haul_truck_stream
+                  haul_truck_send haul_truck_stream absl::strings
           TEST_DEPENDS haul_transport_tls_authority)
 target_include_directories(haul_truck_library PUBLIC ${PROJECT_SOURCE_DIR}/include)
 
@@ -14,12 +14,3 @@ target_include_directories(haul_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOU
 set_target_properties(
   haul_shared PROPERTIES OUTPUT_NAME haul EXPORT_NAME haul LINKER_LANGUAGE CXX
                          VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
-
-include(CMakePackageConfigHelpers)
-include(GNUInstallDirs)
-set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/haul)
-write_basic_package_version_file(haulConfigVersion.cmake COMPATIBILITY SameMajorVersion)
-install(TARGETS haul_shared EXPORT haul)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/haul TYPE INCLUDE)
-install(EXPORT haul NAMESPACE haul:: FILE haulConfig.cmake DESTINATION ${package_directory})
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/haulConfigVersion.cmake DESTINATION ${package_directory})
