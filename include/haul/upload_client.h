@@ -23,6 +23,19 @@ struct UploadOptions {
   std::vector<std::string> interfaces;
 };
 
+// As the keys of a [[rule]] of the agent.
+struct UploadPolicy {
+  enum class Links {
+    kAny,
+    kPreferUnmetered,  // Metered links carry data only while no other link works.
+    kUnmeteredOnly,
+  };
+
+  int priority = 0;  // From 0 to 9. A busy server admits a truck's highest first.
+  Links links = Links::kAny;
+  std::vector<std::string> metered_interfaces;  // Besides modems and tunnels.
+};
+
 struct UploadFile {
   std::filesystem::path path;
   std::string name;  // On the server. Empty selects the base name of `path`.
@@ -48,6 +61,9 @@ class UploadClient {
   explicit UploadClient(const UploadOptions& options);
   ~UploadClient();
 
+  // Applies to later uploads. Throws Exception for a value out of range.
+  void set_policy(const UploadPolicy& policy);
+
   // Returns once each file is complete or has an error, with the statuses in the order of `files`.
   // Reconnects and resumes by itself, and gives up after 61 s without a commit.
   std::vector<UploadStatus> upload_files(const std::vector<UploadFile>& files,
@@ -55,8 +71,8 @@ class UploadClient {
   // The same for one file, but throws its error.
   UploadStatus upload_file(const UploadFile& file, const ProgressHandler& handler = {});
 
-  // Makes a running upload call return, with a temporary error for each unfinished file.
-  // Thread-safe.
+  // Makes the running upload call return, with a temporary error for each unfinished file. If no
+  // file is unfinished, it does that to the next call. Thread-safe.
   void cancel();
 
  private:

@@ -12,7 +12,8 @@ namespace haul {
 class UploadWriter {
  public:
   // Throws Exception for invalid options or credentials.
-  UploadWriter(const UploadOptions& options, const std::string& name);
+  UploadWriter(const UploadOptions& options, const std::string& name,
+               const UploadPolicy& policy = {});
   ~UploadWriter();
 
   // Copies `bytes`. Blocks while 64 MiB are uncommitted. Throws if the upload has failed.

@@ -70,7 +70,7 @@ void SimulatedAgent::set_link_up(bool is_up) {
 }
 
 void SimulatedAgent::report_link_devices() {
-  std::vector<agent::LinkDevice> devices;
+  std::vector<LinkDevice> devices;
   for (const TruckLink& link : host_.get_config().links) {
     if (link.is_up) devices.push_back({link.name});
   }

@@ -92,11 +92,8 @@ mptcp::InterfacePolicy LinkBudget::make_policy(LinkPolicy link_policy,
   for (const NetworkInterface& interface : interfaces) {
     const std::string link = get_link(interface.name);
     if (is_exhausted(link) || (is_in_reserve(link) && !uses_reserve)) continue;
-    if (link_policy == LinkPolicy::kAny || !get_settings(link).is_metered) {
-      policy.overrides[interface.id] = mptcp::InterfaceUse::kActive;
-    } else if (link_policy == LinkPolicy::kPreferUnmetered) {
-      policy.overrides[interface.id] = mptcp::InterfaceUse::kBackup;
-    }
+    const auto use = select_interface_use(link_policy, get_settings(link).is_metered);
+    if (use != policy.default_use) policy.overrides[interface.id] = use;
   }
   return policy;
 }

@@ -7,14 +7,9 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/link_device.h"
 
 namespace haul::agent {
-
-struct LinkDevice {
-  std::string interface_name;
-  std::string hardware_id;  // Empty if the device has none.
-  bool is_modem_or_tunnel = false;
-};
 
 struct LinkBinding {
   std::string hardware_id;

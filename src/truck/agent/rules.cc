@@ -3,14 +3,8 @@
 #include <fnmatch.h>
 
 #include <algorithm>
-#include <array>
 
 namespace haul::agent {
-
-std::string_view to_string(LinkPolicy policy) {
-  constexpr std::array<std::string_view, 3> kNames{"any", "prefer_unmetered", "unmetered_only"};
-  return kNames.at(static_cast<std::size_t>(policy));
-}
 
 bool matches_pattern(const std::string& pattern, const std::string& name) {
   const std::size_t slash_index = name.rfind('/');

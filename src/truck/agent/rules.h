@@ -8,15 +8,13 @@
 #include <vector>
 
 #include "base/time.h"
+#include "upload/client/link_policy.h"
 
 namespace haul::agent {
 
-enum class LinkPolicy : std::uint8_t { kAny, kPreferUnmetered, kUnmeteredOnly };
-
-std::string_view to_string(LinkPolicy policy);
-
+using upload::LinkPolicy;
 // This priority may use the reserve of each quota.
-inline constexpr std::uint8_t kMaxPriority = 9;
+using upload::kMaxPriority;
 
 // Files of one class share a queue. Classes sort by descending priority.
 struct UploadClass {

@@ -2,12 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <filesystem>
-#include <fstream>
 #include <future>
 #include <optional>
 
-#include "transport/tls/authority/authority.h"
+#include "truck/library/testing/credential_directories.h"
 
 namespace haul {
 namespace {
@@ -15,17 +13,9 @@ namespace {
 // The parameter is true for plaintext.
 class ListenerTest : public testing::TestWithParam<bool> {
  protected:
-  ~ListenerTest() override { std::filesystem::remove_all(directory_); }
-
   StreamOptions make_options(tls::Role role) {
     if (GetParam()) return {.is_plaintext = true, .network = "udp"};
-    const std::filesystem::path path = directory_ / to_string(role);
-    std::filesystem::create_directories(path);
-    const tls::CredentialFiles files = authority_.issue(random_, role, "host", kValidity).value();
-    std::ofstream(path / tls::kKeyFileName) << files.key;
-    std::ofstream(path / tls::kCertificateFileName) << files.certificate;
-    std::ofstream(path / tls::kAuthoritiesFileName) << files.authorities;
-    return {.credentials_directory = path, .network = "udp"};
+    return {.credentials_directory = directories_.issue_credentials(role), .network = "udp"};
   }
 
   static std::vector<std::byte> read_to_end(Stream& stream) {
@@ -37,10 +27,7 @@ class ListenerTest : public testing::TestWithParam<bool> {
     return content;
   }
 
-  static constexpr tls::Validity kValidity{0, 4'000'000'000};
-  SecureRandom random_;
-  std::filesystem::path directory_ = testing::TempDir() + std::to_string(random_.draw_u64());
-  tls::Authority authority_ = tls::Authority::generate(random_, kValidity);
+  library::CredentialDirectories directories_;
   StreamOptions client_options_ = make_options(tls::Role::kTruck);
   std::optional<Listener> listener_{std::in_place, "127.0.0.1:0", make_options(tls::Role::kServer)};
   std::string address_ = listener_->get_address();

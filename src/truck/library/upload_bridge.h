@@ -15,6 +15,18 @@ inline std::unique_ptr<send::FileUploader> open_uploader(const UploadOptions& op
        .credentials_directory = options.credentials_directory}));
 }
 
+inline send::UploadPolicy convert_policy(const UploadPolicy& policy) {
+  const auto check_range = [](std::string_view name, int value, int maximum) {
+    if (value >= 0 && value <= maximum) return static_cast<std::uint8_t>(value);
+    throw Exception(Exception::Kind::kUsage,
+                    fmt::format("{}={} is outside the range 0 to {}", name, value, maximum));
+  };
+  return {check_range("priority", policy.priority, upload::kMaxPriority),
+          upload::LinkPolicy{check_range("links", static_cast<int>(policy.links),
+                                         static_cast<int>(UploadPolicy::Links::kUnmeteredOnly))},
+          policy.metered_interfaces};
+}
+
 inline UploadStatus convert_event(const upload::UploadEvent& event) {
   UploadStatus status{.name = event.description.name,
                       .size = event.get_size(),

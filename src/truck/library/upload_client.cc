@@ -13,6 +13,10 @@ UploadClient::UploadClient(const UploadOptions& options)
 
 UploadClient::~UploadClient() = default;
 
+void UploadClient::set_policy(const UploadPolicy& policy) {
+  state_->uploader->set_policy(library::convert_policy(policy));
+}
+
 std::vector<UploadStatus> UploadClient::upload_files(const std::vector<UploadFile>& files,
                                                      const ProgressHandler& handler) {
   std::vector<upload::FileSourceOptions> sources;
@@ -31,7 +35,7 @@ std::vector<UploadStatus> UploadClient::upload_files(const std::vector<UploadFil
       if (handler && !handler_exception) handler(index, statuses[index]);
     } catch (...) {
       handler_exception = std::current_exception();
-      cancel();
+      state_->uploader->abort_batch({ErrorCause::kCancelled, "the progress handler failed"});
     }
   });
   if (handler_exception) std::rethrow_exception(handler_exception);

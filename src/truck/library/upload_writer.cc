@@ -15,9 +15,11 @@ struct UploadWriter::State {
   std::jthread thread;
 };
 
-UploadWriter::UploadWriter(const UploadOptions& options, const std::string& name)
+UploadWriter::UploadWriter(const UploadOptions& options, const std::string& name,
+                           const UploadPolicy& policy)
     : state_(std::make_unique<State>()) {
   state_->uploader = library::open_uploader(options);
+  state_->uploader->set_policy(library::convert_policy(policy));
   state_->source = std::make_shared<send::PipeSource>(state_->uploader->get_loop(), name);
   state_->thread = std::jthread([&state = *state_] {
     state.uploader->upload_pipe(state.source, [&](std::size_t, const upload::UploadEvent& event) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "os/runtime/link_device.h"
 #include "transport/tls/context.h"
 #include "upload/protocol/protocol.h"
 
@@ -71,10 +72,13 @@ Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions
   uploader->driver_registration_ = uploader->loop_.add_task(*uploader->driver_);
   uploader->client_ = std::make_unique<upload::Client>(
       *uploader->driver_,
-      upload::ClientConfig{.servers = host_options.servers,
-                           .tls_context = std::make_shared<tls::Context>(*credentials),
-                           .congestion_group = *group,
-                           .read_clock = runtime::read_clock},
+      upload::ClientConfig{
+          .servers = host_options.servers,
+          .tls_context = std::make_shared<tls::Context>(*credentials),
+          .congestion_group = *group,
+          .read_clock = runtime::read_clock,
+          .is_metered = [self = uploader.get()](
+                            InterfaceId id) { return self->metered_interface_ids_.contains(id); }},
       [self = uploader.get()](TimePoint, const upload::UploadEvent& event) {
         self->handle_event(event);
       });
@@ -83,6 +87,8 @@ Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions
                                 return self->turn_interval_.update(
                                     now, self->client_->get_status().paths);
                               });
+  uploader->host_->set_interface_handler(
+      [self = uploader.get()](auto...) { self->apply_link_policy(); });
   return uploader;
 }
 
@@ -92,7 +98,6 @@ const std::vector<NetworkInterface>& FileUploader::get_interfaces() const {
 
 void FileUploader::upload_files(const std::vector<upload::FileSourceOptions>& files,
                                 EventHandler handler) {
-  is_cancelled_ = false;
   batch_ = std::make_shared<Batch>(Batch{files, std::move(handler)});
   start_hashing();
   run_batch();
@@ -113,13 +118,37 @@ void FileUploader::upload_pipe(const std::shared_ptr<PipeSource>& source,
   source->close({ErrorCause::kInvalidArgument, "the upload is complete"});
 }
 
+void FileUploader::set_policy(const UploadPolicy& policy) {
+  if (std::exchange(policy_, policy) != policy) apply_link_policy();
+}
+
+void FileUploader::apply_link_policy() {
+  const bool has_metered_links =
+      policy_.link_policy != upload::LinkPolicy::kAny || !policy_.metered_interfaces.empty();
+  mptcp::InterfacePolicy policy{select_interface_use(policy_.link_policy, /*is_metered=*/true)};
+  metered_interface_ids_.clear();
+  for (const NetworkInterface& interface : get_interfaces()) {
+    if (std::ranges::count(policy_.metered_interfaces, interface.name) > 0 ||
+        (has_metered_links && runtime::read_link_device(interface.name).is_modem_or_tunnel)) {
+      metered_interface_ids_.insert(interface.id);
+    } else {
+      policy.overrides[interface.id] = mptcp::InterfaceUse::kActive;
+    }
+  }
+  client_->set_interface_policy(policy);
+}
+
 void FileUploader::run_batch() {
   loop_.run_until([this] {
-    return is_cancelled_ || batch_->abort_error ||
-           (batch_->next_enqueue_index == batch_->files.size() && batch_->last_events.empty());
+    if (batch_->next_enqueue_index == batch_->files.size() && batch_->last_events.empty()) {
+      return true;
+    }
+    if (is_cancelled_.exchange(false)) {
+      abort_batch({ErrorCause::kCancelled, "the upload was cancelled"});
+    }
+    return batch_->abort_error.has_value();
   });
-  fail_remaining_files(
-      batch_->abort_error.value_or(Error{ErrorCause::kCancelled, "the upload was cancelled"}));
+  if (const std::optional<Error> error = batch_->abort_error) fail_remaining_files(*error);
   batch_.reset();
 }
 

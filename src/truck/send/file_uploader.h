@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,7 @@
 #include "truck/send/pipe_source.h"
 #include "truck/source/file_source.h"
 #include "upload/client/client.h"
+#include "upload/client/link_policy.h"
 #include "upload/client/turn_interval.h"
 
 namespace haul::send {
@@ -27,6 +29,15 @@ struct UploaderOptions {
   std::vector<std::string> servers;  // Each is "HOST:PORT".
   std::filesystem::path credentials_directory;
   std::string congestion_control{congestion::kDefaultAlgorithm};
+};
+
+struct UploadPolicy {
+  upload::Priority priority = 0;
+  upload::LinkPolicy link_policy = upload::LinkPolicy::kAny;
+  // Modems and tunnels are metered too, unless this is empty and `link_policy` is kAny.
+  std::vector<std::string> metered_interfaces;
+
+  bool operator==(const UploadPolicy&) const = default;
 };
 
 // Fails with ErrorCause::kInvalidArgument if two files have the same name, since one would hide the
@@ -47,8 +58,13 @@ class FileUploader {
   void upload_files(const std::vector<upload::FileSourceOptions>& files, EventHandler handler);
   // The same for one pipe, which it closes afterwards.
   void upload_pipe(const std::shared_ptr<PipeSource>& source, const EventHandler& handler);
-  // Fails the unfinished files of the running upload_files() with ErrorCause::kCancelled.
+  // Applies to later calls of the two above.
+  void set_policy(const UploadPolicy& policy);
+  // Fails the unfinished files of the running call with ErrorCause::kCancelled or, if there are
+  // none, those of the next call.
   void cancel_uploads();
+  // Fails the unfinished files of the running call only. For event handlers.
+  void abort_batch(const Error& error) { batch_->abort_error = error; }
 
   [[nodiscard]] runtime::EventLoop& get_loop() { return loop_; }
   [[nodiscard]] upload::ClientStatus get_status() const { return client_->get_status(); }
@@ -69,6 +85,7 @@ class FileUploader {
 
   FileUploader() = default;
   Expected<> start_resolver(const std::vector<std::string>& servers);
+  void apply_link_policy();
   void run_batch();
   void start_hashing();
   void enqueue_hashed_files();
@@ -86,6 +103,8 @@ class FileUploader {
   std::unique_ptr<upload::Client> client_;
   upload::TurnInterval turn_interval_;
   std::optional<runtime::TurnThrottle> throttle_;
+  UploadPolicy policy_;
+  std::set<InterfaceId> metered_interface_ids_;
   std::shared_ptr<Batch> batch_;
   std::atomic<bool> is_cancelled_ = false;
 };

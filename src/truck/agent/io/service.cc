@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/file.h"
+#include "os/runtime/link_device.h"
 #include "os/runtime/turn_throttle.h"
 #include "transport/io/client_host.h"
 #include "transport/io/name_resolver.h"
@@ -13,7 +14,6 @@
 #include "truck/agent/agent.h"
 #include "truck/agent/io/control_socket.h"
 #include "truck/agent/io/elastic_executor.h"
-#include "truck/agent/io/link_device.h"
 #include "truck/agent/io/posix_spool.h"
 #include "truck/agent/io/state_directory.h"
 #include "upload/client/turn_interval.h"
@@ -265,7 +265,7 @@ class Service final : private Task {
     std::vector<LinkDevice> devices;
     for (const NetworkInterface& interface : host_->get_endpoint().get_interfaces()) {
       if (std::ranges::count(devices, interface.name, &LinkDevice::interface_name) > 0) continue;
-      devices.push_back(read_link_device(interface.name));
+      devices.push_back(runtime::read_link_device(interface.name));
     }
     agent_->set_link_devices(std::move(devices));
   }

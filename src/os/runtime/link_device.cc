@@ -1,4 +1,4 @@
-#include "truck/agent/io/link_device.h"
+#include "os/runtime/link_device.h"
 
 #include <linux/ethtool.h>
 #include <linux/sockios.h>
@@ -12,7 +12,7 @@
 #include "base/file_descriptor.h"
 #include "base/sha256.h"
 
-namespace haul::agent {
+namespace haul::runtime {
 namespace {
 
 bool has_any_prefix(std::string_view text, std::initializer_list<std::string_view> prefixes) {
@@ -49,4 +49,4 @@ LinkDevice read_link_device(const std::string& interface_name) {
   return device;
 }
 
-}  // namespace haul::agent
+}  // namespace haul::runtime
