@@ -109,6 +109,17 @@ TEST_F(FailoverTest, LongPathDeliversWhileTheOtherHasAnMtuBlackHole) {
   expect_session_count(2);
 }
 
+TEST_F(FailoverTest, RepliesThatAProxyCoalescesFitASmallMtu) {
+  scenario_.workload.paths.pop_back();
+  set_link(0, 8, 200ms, 1s);
+  get_path(0).mtu = 1320;
+  get_path(0).outages = {{2s, 3500ms, Directions::kDownlink}};
+  add_middlebox(0, TerminatingProxyConfig{});
+  scenario_.file_count = 300;
+  measure_longest_gap(3'000'000);
+  EXPECT_EQ(result_.paths[0].network.downlink.mtu_drop_count, 0U) << summary_;
+}
+
 TEST_F(FailoverTest, DataThatAProxyOnACollapsedLinkAcknowledgedIsCopied) {
   set_link(0, 8, 50ms, 100ms);
   set_link(1, 2, 300ms, 30ms);

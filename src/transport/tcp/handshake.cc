@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "transport/tcp/mtu_prober.h"
+
 namespace haul::tcp {
 namespace {
 
@@ -47,7 +49,11 @@ wire::Segment make_syn(TimePoint now, const Offer& offer) {
                     .sequence = offer.initial_sequence,
                     .flags = wire::kSyn};
   syn.window = std::min<std::uint32_t>(offer.receive_buffer_size, UINT16_MAX);
-  syn.options.mss = get_local_mss(offer);
+  // A terminating proxy need not detect an MTU black hole toward the truck, and would then repeat
+  // one full segment for ever. The option does not limit what this end sends.
+  syn.options.mss = std::min<std::uint16_t>(
+      get_local_mss(offer),
+      MtuProber::kBaseMtu - wire::get_base_header_size(offer.local.ip.is_v4()));
   syn.options.window_scale = select_window_scale(offer);
   syn.options.is_sack_permitted = true;
   syn.options.timestamps = {.value = get_timestamp(now, offer)};
@@ -58,6 +64,7 @@ wire::Segment make_syn_ack(TimePoint now, const Offer& offer, const PeerOffer& p
   wire::Segment syn_ack = make_syn(now, offer);
   syn_ack.flags |= wire::kAck;
   syn_ack.ack = peer.initial_sequence + 1;
+  syn_ack.options.mss = get_local_mss(offer);
   syn_ack.options.is_sack_permitted = peer.has_sack;
   syn_ack.options.timestamps->echo = peer.timestamp;
   if (!peer.has_timestamps) syn_ack.options.timestamps.reset();
