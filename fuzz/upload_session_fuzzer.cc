@@ -34,7 +34,7 @@ Buffer make_frame(const Step& step) {
                                               AssignOrdinal{step.handle, {step.number}},
                                               SealUpload{step.handle, seal},
                                               Attach{step.handle, number},
-                                              ReserveEpoch{step.handle, step.number},
+                                              ReserveOrdinal{step.handle, step.number},
                                               Close{step.handle},
                                               Heartbeat{}};
   Buffer frame;

@@ -17,7 +17,7 @@ from harness import REPOSITORY_ROOT
 FIRST_SEED = int(os.environ.get("HAUL_FIRST_SEED", "1"))
 # Several batches, so that pytest can run them in parallel.
 BATCH_COUNT = 4
-SEED_COUNTS = {"transport": 3000, "cluster": 60}
+SEED_COUNTS = {"transport": 3000, "cluster": 60, "agent": 60}
 WORKLOAD_DIRECTORY = Path(os.environ.get("HAUL_WORKLOAD_DIR", REPOSITORY_ROOT / "workloads"))
 MAX_DELIVERY_GAP_S = 2
 UNDERPASS = REPOSITORY_ROOT / "workloads/underpass.json"

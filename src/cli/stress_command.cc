@@ -121,6 +121,14 @@ const CommandRegistration kRegistration([](Command& root) {
     return stress_cluster(options->range, "haul stress cluster", simulation::run_random_cluster);
   });
 
+  Command agent = stress.add_subcommand(
+      "agent", "The same around one agent: power loss, lost or old state, and rotated logs",
+      "haul stress agent --count 1000 --jobs 8");
+  add_seed_options(agent, options->range);
+  agent.set_action([options] {
+    return stress_cluster(options->range, "haul stress agent", simulation::run_random_agent);
+  });
+
   Command overload = stress.add_subcommand(
       "overload", "Saturated servers: goodput after backlogs, slow servers and faults",
       "haul stress overload --count 100 --jobs 8");

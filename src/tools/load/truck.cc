@@ -30,8 +30,9 @@ Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
       context_.random, fmt::format("{}{}", context_.file_name_prefix, context_.file_count++), size,
       ordinal_);
   if (!std::exchange(has_requested_epoch_, true)) {
-    client_.reserve_epoch(0, [this](TimePoint, const Expected<std::uint64_t>& epoch) {
-      ordinal_.value = upload::Ordinal::create(epoch.value_or(0), 1).value_or(upload::Ordinal{});
+    client_.reserve_ordinal("", 0, [this](TimePoint, const Expected<upload::Ordinal>& epoch) {
+      ordinal_.value =
+          upload::Ordinal::create(epoch ? epoch->get_epoch() : 0, 1).value_or(upload::Ordinal{});
       for (const auto& entry : std::exchange(ordinal_.ready_handlers, {})) entry.second();
     });
   }

@@ -37,6 +37,13 @@ void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
                      .instance_number = 0});
 }
 
+bool AgentChecker::may_fork(const upload::VersionKey& key) const {
+  return std::ranges::any_of(attempts_, [&](const auto& entry) {
+    const history::Upload& upload = world_.get_history().uploads[entry.second.history_index];
+    return entry.first.second == key && upload.interval.invoked_at <= fork_end_;
+  });
+}
+
 void AgentChecker::handle_open(const ingest::OpenRequest& open) {
   if (!attempts_.contains({open.ordinal, open.key})) add_attempt(open);
   if (!open.expected_sha256) return;
@@ -46,7 +53,8 @@ void AgentChecker::handle_open(const ingest::OpenRequest& open) {
 
 void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& seal) {
   for (const auto& [other_key, other] : attempts_) {
-    if (other_key.second == attempt.key && other.seal.value_or(seal) != seal && !may_fork_) {
+    if (other_key.second == attempt.key && other.seal.value_or(seal) != seal &&
+        !may_fork(attempt.key)) {
       world_.report_violation(describe_key(attempt.key) + " has two Seals");
     }
   }
@@ -68,7 +76,7 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
 void AgentChecker::handle_completion(const CommitReport& report) {
   Attempt& attempt = attempts_.at({report.ordinal, report.key});
   attempt.is_complete = attempt.seal == report.seal;
-  if (may_repeat_completions_ || attempt.instances.size() != 1 ||
+  if (attempt.instances.size() != 1 || attempt.instances.front()->appeared_at <= repetition_end_ ||
       attempt.instances.front()->change_count > 1 ||
       std::ranges::any_of(world_.get_history().removes, [&](const history::Remove& remove) {
         return remove.selector.truck == truck_ && remove.selector.name == report.key.name;
@@ -84,7 +92,7 @@ void AgentChecker::handle_completion(const CommitReport& report) {
 }
 
 void AgentChecker::handle_fork(const upload::VersionKey& key) {
-  if (!may_fork_) world_.report_violation(describe_key(key) + " was sent with two contents");
+  if (!may_fork(key)) world_.report_violation(describe_key(key) + " was sent with two contents");
 }
 
 void AgentChecker::handle_event(const upload::UploadEvent& event) {

@@ -20,10 +20,12 @@ class AgentChecker final : public StreamObserver {
   void handle_event(const upload::UploadEvent& event);
   void check_deletion(const std::string& path, const SpoolInode& inode);
 
-  // Without its state, an agent may save a file twice.
-  void allow_repeated_completions() { may_repeat_completions_ = true; }
-  // With an old state, it may also send two contents under one upload id.
-  void allow_forks() { may_fork_ = may_repeat_completions_ = true; }
+  // Without its state, an agent may save a file twice that has appeared until `end`.
+  void allow_repeated_completions(TimePoint end) {
+    repetition_end_ = std::max(repetition_end_, end);
+  }
+  // With an old state, it may also send two contents under the upload id of an existing file.
+  void allow_forks() { allow_repeated_completions(fork_end_ = world_.get_time()); }
   // In the order in which they were first opened.
   [[nodiscard]] const std::vector<upload::VersionKey>& get_keys() const { return keys_; }
 
@@ -37,14 +39,15 @@ class AgentChecker final : public StreamObserver {
   using AttemptKey = std::pair<upload::Ordinal, upload::VersionKey>;
 
   void add_attempt(const ingest::OpenRequest& open);
+  [[nodiscard]] bool may_fork(const upload::VersionKey& key) const;
 
   World& world_;
   const SimulatedSpool& spool_;
   std::string truck_;
   std::map<AttemptKey, Attempt> attempts_;
   std::vector<upload::VersionKey> keys_;
-  bool may_repeat_completions_ = false;
-  bool may_fork_ = false;
+  TimePoint repetition_end_ = TimePoint::min();
+  TimePoint fork_end_ = TimePoint::min();
 };
 
 }  // namespace haul::simulation

@@ -5,6 +5,9 @@
 namespace haul::simulation {
 namespace {
 
+// Until the agent has written its state again, on a slow disk too.
+constexpr Duration kStateRecoveryTime = 3s;
+
 void stop_agent(SimulatedAgent& agent, FaultTimeline& timeline, const std::string& description) {
   agent.kill_process();
   timeline.begin_fault(agent.get_name() + " " + description, [&agent] { agent.start_process(); });
@@ -42,11 +45,12 @@ void degrade_state_disk(SimulatedAgent& agent, FaultTimeline& timeline) {
                               {"fails syncs", {.sync_failure_probability = 0.5}},
                               {"syncs slowly", {.sync_latency = 500ms}}});
   agent.get_state_disk().get_conditions() = conditions;
+  const TimePoint end =
+      timeline.begin_fault(fmt::format("the state disk of {} {}", agent.get_name(), description),
+                           [&agent] { agent.get_state_disk().get_conditions() = {}; });
   if (conditions.write_failure_probability + conditions.sync_failure_probability > 0) {
-    agent.get_checker().allow_repeated_completions();
+    agent.get_checker().allow_repeated_completions(end + kStateRecoveryTime);
   }
-  timeline.begin_fault(fmt::format("the state disk of {} {}", agent.get_name(), description),
-                       [&agent] { agent.get_state_disk().get_conditions() = {}; });
 }
 
 void cut_modem(SimulatedAgent& agent, FaultTimeline& timeline) {
@@ -60,7 +64,7 @@ void cut_modem(SimulatedAgent& agent, FaultTimeline& timeline) {
 void wipe_state(SimulatedAgent& agent, FaultTimeline& timeline) {
   stop_agent(agent, timeline, "loses its state");
   agent.get_state_disk().wipe();
-  agent.get_checker().allow_repeated_completions();
+  agent.get_checker().allow_repeated_completions(timeline.get_time());
 }
 
 std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline) {
@@ -73,6 +77,20 @@ std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTim
     }
   }
   return faults;
+}
+
+void schedule_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline, TimePoint end) {
+  RandomSource& random = timeline.get_random();
+  std::vector<FaultInjector> faults;
+  while (faults.empty()) {
+    faults = list_agent_faults(cluster, timeline);
+    std::erase_if(faults, [&](const FaultInjector&) { return random.draw_bool(0.5); });
+  }
+  const Duration max_interval = draw_log_uniform(random, 1s, 10s);
+  for (TimePoint time = timeline.get_time();
+       (time += draw_log_uniform(random, 30ms, max_interval)) < end;) {
+    cluster.get_world().get_scheduler().call_at(time, faults[random.draw_below(faults.size())]);
+  }
 }
 
 }  // namespace haul::simulation

@@ -8,5 +8,7 @@ namespace haul::simulation {
 
 void wipe_state(SimulatedAgent& agent, FaultTimeline& timeline);
 std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline);
+// Injects a random subset of those faults, up to several times a second, until `end`.
+void schedule_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline, TimePoint end);
 
 }  // namespace haul::simulation

@@ -19,7 +19,8 @@ ClusterLoad::ClusterLoad(SimulatedCluster& cluster, TimePoint end)
   for (std::size_t index = 0; index < cluster.get_shape().truck_count; ++index)
     schedule_upload(index);
   for (SimulatedAgent& agent : cluster.get_agents()) {
-    spool_writers_.emplace_back(cluster.get_world(), agent.get_spool(), end);
+    spool_writers_.emplace_back(cluster.get_world(), agent.get_spool(), end,
+                                cluster.get_shape().stresses_agents);
   }
   run_query();
 }

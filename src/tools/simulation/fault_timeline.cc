@@ -9,11 +9,12 @@ void FaultTimeline::log_event(const std::string& description) {
                       description);
 }
 
-void FaultTimeline::begin_fault(const std::string& description, std::function<void()> undo) {
+TimePoint FaultTimeline::begin_fault(const std::string& description, std::function<void()> undo) {
   const Duration duration = draw_log_uniform(random_, 10ms, 10s);
   log_event(fmt::format("{}, for {:.6f} s", description, to_seconds(duration)));
   pending_undos_[++fault_count_] = std::move(undo);
   world_.get_scheduler().call_after(duration, [this, number = fault_count_] { end_fault(number); });
+  return world_.get_time() + duration;
 }
 
 void FaultTimeline::end_faults() {

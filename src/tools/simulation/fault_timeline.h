@@ -18,7 +18,9 @@ class FaultTimeline {
   SeededRandom& get_random() { return random_; }
   void log_event(const std::string& description);
   // Logs `description` with a random duration, after which `undo` runs.
-  void begin_fault(const std::string& description, std::function<void()> undo);
+  [[nodiscard]] TimePoint get_time() const { return world_.get_time(); }
+  // Returns the time at which the fault ends at the latest.
+  TimePoint begin_fault(const std::string& description, std::function<void()> undo);
   // Runs every pending `undo` now.
   void end_faults();
   [[nodiscard]] bool has_active_fault() const { return !pending_undos_.empty(); }

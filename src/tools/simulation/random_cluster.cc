@@ -72,14 +72,13 @@ std::string describe_records(SimulatedCluster& cluster) {
   return text;
 }
 
-}  // namespace
-
-ClusterRunResult run_random_cluster(std::uint64_t seed) {
-  const ClusterShape shape = draw_shape(seed);
+ClusterRunResult run_shape(const ClusterShape& shape) {
   SimulatedCluster cluster(shape);
   const ClusterLoad load(cluster, TimePoint(kFaultPhaseDuration));
   FaultTimeline timeline(cluster.get_world());
   ClusterFaults faults(cluster, timeline, TimePoint(kFaultPhaseDuration));
+  if (shape.stresses_agents)
+    schedule_agent_faults(cluster, timeline, TimePoint(kFaultPhaseDuration));
   cluster.run_for(kFaultPhaseDuration);
   faults.heal_everything();
   std::size_t observation_count = audit_cluster(cluster);
@@ -106,6 +105,19 @@ ClusterRunResult run_random_cluster(std::uint64_t seed) {
                       history.uploads.size(), history.removes.size(), history.gets.size(),
                       history.lists.size(), observation_count),
           observation_count, cluster.get_world().get_violations()};
+}
+
+}  // namespace
+
+ClusterRunResult run_random_cluster(std::uint64_t seed) { return run_shape(draw_shape(seed)); }
+
+ClusterRunResult run_random_agent(std::uint64_t seed) {
+  ClusterShape shape = draw_shape(seed);
+  shape.truck_count = 1;
+  shape.has_second_writers = false;
+  shape.agents.resize(1);
+  shape.stresses_agents = true;
+  return run_shape(shape);
 }
 
 }  // namespace haul::simulation

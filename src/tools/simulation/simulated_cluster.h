@@ -25,6 +25,7 @@ struct ClusterShape {
   bool has_second_writers = false;
   std::vector<AgentShape> agents;   // Further trucks, named agent-N.
   bool shares_first_truck = false;  // The first agent is truck-0, which also runs `send`.
+  bool stresses_agents = false;     // See run_random_agent().
   double truck_rate_mbit = 2;
   Duration truck_rtt = 20ms;
   Duration replacement_timeout = 10min;

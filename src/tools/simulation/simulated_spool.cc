@@ -71,14 +71,12 @@ std::int64_t SimulatedSpool::get_timestamp() const {
 }
 
 InodePtr SimulatedSpool::create_file(const std::string& path, Buffer content) {
-  const bool replaces_file = files_.contains(path);
   auto inode = std::make_shared<SpoolInode>();
   inode->stat = {
       .device = kDevice, .inode = ++last_inode_number_, .birth_time_ns = get_timestamp()};
   start_instance(*inode, path);
   write_file(*inode, std::move(content));
   change_entry({}, path, inode);
-  if (replaces_file) states_before_unsynced_changes_.clear();
   return inode;
 }
 
@@ -138,7 +136,6 @@ void SimulatedSpool::move_file(const std::string& old_path, const std::string& n
 void SimulatedSpool::delete_file(const std::string& path) {
   change_attributes(*files_.at(path));
   change_entry(path, {}, nullptr);
-  states_before_unsynced_changes_.clear();
 }
 
 void SimulatedSpool::close_writer(const InodePtr& inode) {

@@ -11,7 +11,7 @@ constexpr const char* kLogPath = "engine.log";
 
 }  // namespace
 
-SpoolWriters::SpoolWriters(World& world, SimulatedSpool& spool, TimePoint end)
+SpoolWriters::SpoolWriters(World& world, SimulatedSpool& spool, TimePoint end, bool has_busy_log)
     : world_(world),
       spool_(spool),
       end_(end),
@@ -21,8 +21,10 @@ SpoolWriters::SpoolWriters(World& world, SimulatedSpool& spool, TimePoint end)
   spool.get_observer().handle_access = std::bind_front(&SpoolWriters::interrupt_agent, this);
   repeat_action(draw_log_uniform(random_, 1s, 10s),
                 [this] { change_clip(kClipPaths[random_.draw_below(kClipPaths.size())]); });
-  if (random_.draw_bool(0.7))
-    repeat_action(draw_log_uniform(random_, 1s, 10s), [this] { change_log(); });
+  if (has_busy_log || random_.draw_bool(0.7)) {
+    repeat_action(draw_log_uniform(random_, 1s, 10s) / (has_busy_log ? 4 : 1),
+                  [this] { change_log(); });
+  }
   repeat_action(30s, [this] { spool_.sync_everything(); });
 }
 

@@ -12,7 +12,7 @@ inline constexpr std::array kClipPaths{"clip-1.mp4", "clip-2.mp4", "camera/clip-
 class SpoolWriters {
  public:
   // Starts no change after `end`.
-  SpoolWriters(World& world, SimulatedSpool& spool, TimePoint end);
+  SpoolWriters(World& world, SimulatedSpool& spool, TimePoint end, bool has_busy_log);
 
  private:
   using Edit = std::function<void(Buffer& content)>;

@@ -51,6 +51,23 @@ class VersionScheduleTest : public ClusterFixture {
     EXPECT_FALSE(get_agent().is_spool_empty());
     return inode;
   }
+  InodePtr rotate_open_log_and_kill() {
+    InodePtr inode = get_agent().get_spool().create_file("engine.log", Buffer(5000, 'a'));
+    ++inode->writer_count;
+    cluster_.run_for(3s);
+    get_agent().get_spool().move_file("engine.log", "engine.log.1");
+    cluster_.run_for(3s);
+    get_agent().kill_process();
+    return inode;
+  }
+  bool wait_for_completion(std::uint64_t size) {
+    return cluster_.run_until(30s, [&] {
+      return std::ranges::any_of(
+          cluster_.get_world().get_history().uploads, [&](const auto& upload) {
+            return upload.size == size && upload.outcome == Outcome::kSucceeded;
+          });
+    });
+  }
   void restart_agent_and_drain() {
     get_agent().start_process();
     EXPECT_TRUE(wait_for_uploads());
@@ -121,6 +138,115 @@ TEST_F(VersionScheduleTest, RotatedLogIsRewrittenWhileItsSuccessorUploads) {
   spool.close_writer(rotated);
   ASSERT_TRUE(wait_for_uploads());
   EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(3));
+}
+
+// The rotation is the oldest unsynced change, so some of the power losses would undo it.
+TEST_F(VersionScheduleTest, PowerLossDoesNotUndoARotationAfterTheNextLogIsSaved) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  for (std::size_t index = 0; index < 10; ++index) {
+    get_agent().kill_process();
+    spool.create_file("engine.log", Buffer(5000, 'a'));
+    spool.sync_everything();
+    spool.move_file("engine.log", "engine.log.1");
+    ++spool.get_files().at("engine.log.1")->writer_count;
+    spool.create_file("engine.log", Buffer(2000 + index, 'b'));
+    cluster_.run_for(4s);
+    get_agent().start_process();
+    ASSERT_TRUE(wait_for_completion(2000 + index));
+    get_agent().lose_power();
+    get_agent().start_process();
+    ASSERT_TRUE(wait_for_uploads());
+    expect_latest_size(first_, 2000 + index, "engine.log");
+  }
+}
+
+TEST_F(VersionScheduleTest, RestoredRecordOfARotatedLogDoesNotOvertakeALaterLog) {
+  const InodePtr rotated = rotate_open_log_and_kill();
+  const auto old_state = get_agent().get_state_disk().take_snapshot();
+  get_agent().get_state_disk().wipe();
+  get_agent().get_spool().create_file("engine.log", Buffer(2000, 'b'));
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_completion(2000) && cluster_.run_for(1s));
+  get_agent().kill_process();
+  get_agent().get_state_disk().restore_snapshot(*old_state);
+  get_agent().get_checker().allow_forks();
+  get_agent().get_spool().close_writer(rotated);
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_uploads());
+  expect_latest_size(first_, 2000, "engine.log");
+  expect_latest_size(first_, 5000, "engine.log.1");
+}
+
+TEST_F(VersionScheduleTest, RotatedLogKeepsItsNameAfterAnUnrecordedEpoch) {
+  const InodePtr rotated = rotate_open_log_and_kill();
+  const auto old_state = get_agent().get_state_disk().take_snapshot();
+  get_agent().get_state_disk().wipe();
+  get_agent().start_process();
+  cluster_.run_for(10s);
+  get_agent().kill_process();
+  get_agent().get_state_disk().restore_snapshot(*old_state);
+  get_agent().get_checker().allow_forks();
+  get_agent().get_spool().close_writer(rotated);
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_uploads());
+  expect_latest_size(first_, 5000, "engine.log");
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(1));
+}
+
+TEST_F(VersionScheduleTest, RestoredRecordOfACompletedLogIsSealedWithoutACommit) {
+  const InodePtr rotated = rotate_open_log_and_kill();
+  get_agent().start_process();
+  cluster_.run_for(3s);
+  const auto old_state = get_agent().get_state_disk().take_snapshot();
+  get_agent().get_spool().close_writer(rotated);
+  ASSERT_TRUE(wait_for_completion(5000));
+  get_agent().kill_process();
+  get_agent().get_state_disk().restore_snapshot(*old_state);
+  get_agent().get_checker().allow_forks();
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_uploads());
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(1));
+}
+
+// The agent's own removal puts the file in quarantine, as here, if a writer interrupts it.
+TEST_F(VersionScheduleTest, SavedFileReturnsFromQuarantineAfterItsSuccessorHasARecord) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  const InodePtr saved = spool_file(Buffer(1000, 'a'));
+  ASSERT_TRUE(wait_for_completion(1000));
+  ++saved->writer_count;
+  cluster_.run_for(1s);
+  spool.get_observer().handle_change =
+      [notify = spool.get_observer().handle_change](const std::string& path) {
+        if (path != "clip.1") notify(path);
+      };
+  ASSERT_TRUE(spool.create_directory(".haul-removing/") &&
+              spool.rename_file("clip", ".haul-removing/clip", false));
+  spool.close_writer(saved);
+  spool_file(Buffer(2000, 'b'));
+  ASSERT_TRUE(wait_for_uploads(2min));
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(2));
+  expect_latest_size(first_, 2000);
+}
+
+// Without state the Seal exists at once, and an empty file gives the client no other reason to
+// poll.
+TEST_F(VersionScheduleTest, SealIsSentOnceTheRecordOfTheReplacedFileIsErased) {
+  get_agent().kill_process();
+  get_agent().get_state_disk().get_conditions().write_failure_probability = 1;
+  get_agent().start_process();
+  for (int index = 0; index < 20; ++index) {
+    spool_file(Buffer(1000, 'a'));
+    get_agent().set_link_up(false);
+    cluster_.run_for(1s);
+    const InodePtr replaced = get_agent().get_spool().get_files().at("clip");
+    replaced->writer_count = 2;
+    get_agent().get_spool().change_attributes(*replaced);
+    get_agent().get_spool().close_writer(replaced);
+    cluster_.run_for(1s);
+    get_agent().set_link_up(true);
+    spool_file({});
+    ASSERT_TRUE(wait_for_uploads()) << "index=" << index;
+  }
 }
 
 // C3c

@@ -181,10 +181,10 @@ class SpoolAgent final : public Agent {
   // An idle agent reserves its epoch too, so that a later outage of replicas does not stop it.
   void reserve_epoch(upload::Client& client) {
     if (!instances_.should_reserve_epoch()) return;
-    client.reserve_epoch(instances_.get_recorded_epoch(),
-                         [this](TimePoint, const Expected<std::uint64_t>& epoch) {
-                           if (epoch) instances_.set_epoch(*epoch);
-                         });
+    client.reserve_ordinal("", instances_.get_recorded_epoch(),
+                           [this](TimePoint, const Expected<upload::Ordinal>& ordinal) {
+                             if (ordinal) instances_.set_epoch(ordinal->get_epoch());
+                           });
   }
 
   void update_report(TimePoint now) {

@@ -11,6 +11,15 @@ bool has_identity(const FileRecord& record, const FileStat& stat) {
   return record.stat.inode == stat.inode && record.stat.birth_time_ns == stat.birth_time_ns;
 }
 
+bool has_saved_stat(const FileRecord& record, const FileStat& stat) {
+  const FileTraits traits{.has_persistent_inode = record.stat.inode != 0};
+  return record.is_complete && is_unmodified(record.stat, make_persistent_stat(stat, traits));
+}
+
+bool is_order_unchecked(const FileRecord& record) {
+  return record.last_checked_epoch && !record.is_superseded;
+}
+
 }  // namespace
 
 FileStat make_persistent_stat(FileStat stat, FileTraits traits) {
@@ -36,6 +45,7 @@ bool is_rotated_path(std::string_view path, std::string_view name) {
 InstanceTable::InstanceTable(StateStore& store) : store_(store) {
   for (const auto& [number, record] : store_.get_state().records) {
     add_to_indexes(record);
+    loaded_numbers_.insert(number);
     next_number_ = number + 1;
   }
   for (const auto& [number, record] : store_.get_state().records) {
@@ -62,7 +72,8 @@ void InstanceTable::erase_record(std::uint64_t number) {
   numbers_by_path_.erase({get_record(number).path, number});
   numbers_by_name_.at(name).erase(number);
   followed_numbers_.erase(number);
-  unremovable_numbers_.erase(number);
+  loaded_numbers_.erase(number);
+  unsynced_confirmations_.erase(number);
   claims_.erase(number);
   store_.erase_record(number);
   notify_users(name);
@@ -86,7 +97,9 @@ void InstanceTable::reset_record(std::uint64_t number) {
             .name = record.name,
             .path = record.path,
             .stat = record.stat,
-            .is_followed = record.is_followed};
+            .is_followed = record.is_followed,
+            .is_superseded = record.is_superseded,
+            .last_checked_epoch = record.last_checked_epoch};
   store_.set_volatile(number, false);
   discard_ordinal(number);
 }
@@ -110,15 +123,16 @@ std::optional<std::uint64_t> InstanceTable::find_record(const std::string& path,
   };
   for (const std::uint64_t number : list_records_at(path)) {
     const FileRecord& record = get_record(number);
-    if (is_available(record) && (record.stat.inode == 0 || has_identity(record, stat)))
-      return number;
+    // Without inodes, a saved file may be in quarantine while another has its path.
+    const bool is_match = record.stat.inode != 0 ? has_identity(record, stat)
+                                                 : !record.is_complete || record.is_followed ||
+                                                       has_saved_stat(record, stat);
+    if (is_available(record) && is_match) return number;
   }
   // A saved file returns from quarantine with a suffix if another file has taken its path.
   for (const std::uint64_t number : list_records_at(path.substr(0, path.rfind('.')))) {
     const FileRecord& record = get_record(number);
-    const FileTraits traits{.has_persistent_inode = record.stat.inode != 0};
-    if (is_available(record) && record.is_complete && absl::ascii_isdigit(path.back()) &&
-        is_unmodified(record.stat, make_persistent_stat(stat, traits))) {
+    if (is_available(record) && absl::ascii_isdigit(path.back()) && has_saved_stat(record, stat)) {
       return number;
     }
   }
@@ -152,8 +166,12 @@ upload::Ordinal InstanceTable::get_ordinal(std::uint64_t number) {
   const FileRecord& record = get_record(number);
   if (record.ordinal.is_assigned()) return record.ordinal;
   for (const std::uint64_t other : numbers_by_name_.at(record.name)) {
-    if (other > number || needs_epoch()) break;
-    if (get_record(other).ordinal.is_assigned()) continue;
+    const FileRecord& instance = get_record(other);
+    if (other > number || epoch_ == 0 || is_order_unchecked(instance) ||
+        unsynced_confirmations_.contains(other)) {
+      break;
+    }
+    if (instance.ordinal.is_assigned() || instance.is_superseded) continue;
     store_.edit_record(other).ordinal = upload::Ordinal::create(epoch_, ++counter_).value();
     if (counter_ == upload::Ordinal::kMaxCounter) epoch_ = 0;
   }
@@ -167,32 +185,72 @@ void InstanceTable::discard_ordinal(std::uint64_t number) {
     FileRecord& record = store_.edit_record(*later);
     record.ordinal = {};
     record.is_complete = false;
-    unremovable_numbers_.erase(*later);
+    if (get_record(number).is_superseded) break;
   }
   notify_users(name);
 }
 
 bool InstanceTable::may_seal(std::uint64_t number) const {
   const std::set<std::uint64_t>& numbers = numbers_by_name_.at(get_record(number).name);
-  return std::all_of(numbers.begin(), numbers.find(number), [this](std::uint64_t earlier) {
-    return unremovable_numbers_.contains(earlier);
-  });
+  return std::all_of(numbers.begin(), numbers.find(number),
+                     [this](std::uint64_t earlier) { return get_record(earlier).is_superseded; });
 }
 
-void InstanceTable::mark_unremovable(std::uint64_t number) {
-  unremovable_numbers_.insert(number);
+void InstanceTable::mark_superseded(std::uint64_t number) {
+  store_.edit_record(number).is_superseded = true;
   notify_users(get_record(number).name);
 }
 
+void InstanceTable::confirm_order(std::uint64_t number) {
+  loaded_numbers_.erase(number);
+  if (!get_record(number).is_superseded && !get_record(number).last_checked_epoch) return;
+  FileRecord& record = store_.edit_record(number);
+  record.is_superseded = false;
+  record.last_checked_epoch.reset();
+  // Otherwise the next run would take an attempt of this one for that of an unknown run.
+  unsynced_confirmations_[number] = store_.request_sync([this, number](const Expected<>&) {
+    unsynced_confirmations_.erase(number);
+    notify_users(get_record(number).name);
+  });
+}
+
+bool InstanceTable::needs_order_check(const std::string& name) const {
+  const auto numbers = numbers_by_name_.find(name);
+  return numbers != numbers_by_name_.end() &&
+         std::ranges::any_of(numbers->second, [this](std::uint64_t number) {
+           return is_order_unchecked(get_record(number));
+         });
+}
+
+void InstanceTable::check_order(const std::string& name, std::uint64_t highest_epoch) {
+  if (!needs_order_check(name)) return;
+  for (const std::uint64_t number : numbers_by_name_.at(name)) {
+    const FileRecord& record = get_record(number);
+    if (!is_order_unchecked(record)) continue;
+    highest_epoch > record.last_checked_epoch ? mark_superseded(number) : confirm_order(number);
+  }
+}
+
 bool InstanceTable::should_reserve_epoch() const {
-  return needs_epoch() || counter_ > upload::Ordinal::kMaxCounter / 2;
+  return !epoch_sync_request_ && (epoch_ == 0 || counter_ > upload::Ordinal::kMaxCounter / 2);
 }
 
 void InstanceTable::set_epoch(std::uint64_t epoch) {
-  if (epoch <= get_recorded_epoch() || epoch > upload::Ordinal::kMaxEpoch) return;
-  store_.edit_truck_state().epoch = epoch_ = epoch;
-  counter_ = 0;
-  for (const auto& [number, change_handler] : claims_) change_handler();
+  const std::uint64_t recorded_epoch = get_recorded_epoch();
+  if (epoch <= recorded_epoch || epoch > upload::Ordinal::kMaxEpoch) return;
+  for (const std::uint64_t number : std::exchange(loaded_numbers_, {})) {
+    // A skipped epoch belongs to a lost reply, or to a run that this state does not know.
+    if (epoch > recorded_epoch + 1 && !get_record(number).last_checked_epoch) {
+      store_.edit_record(number).last_checked_epoch = recorded_epoch;
+    }
+  }
+  store_.edit_truck_state().epoch = epoch;
+  epoch_sync_request_ = store_.request_sync([this, epoch](const Expected<>&) {
+    epoch_sync_request_.reset();
+    epoch_ = epoch;
+    counter_ = 0;
+    for (const auto& [number, change_handler] : claims_) change_handler();
+  });
 }
 
 std::vector<std::uint64_t> InstanceTable::list_records_at(const std::string& path) const {

@@ -47,15 +47,23 @@ class InstanceTable {
   // Of the followed files of which `path` could be a rotated copy, oldest first.
   [[nodiscard]] std::vector<std::uint64_t> list_copy_sources(const std::string& path) const;
 
-  // Assigns one if the instance has none, unless needs_epoch().
+  // Assigns one if the instance has none. The result is unassigned for a superseded instance,
+  // before the epoch is durable, and until the order of every earlier instance is confirmed.
   upload::Ordinal get_ordinal(std::uint64_t number);
   // The instance, and every later one of its name, will take a new ordinal.
   void discard_ordinal(std::uint64_t number);
-  // No earlier instance of the name is left, except for those that could not be removed.
+  // No earlier instance of the name is left, except for superseded ones.
   [[nodiscard]] bool may_seal(std::uint64_t number) const;
-  void mark_unremovable(std::uint64_t number);
+  // See FileRecord::is_superseded. Its user erases the record once it has no ordinal.
+  void mark_superseded(std::uint64_t number);
 
-  [[nodiscard]] bool needs_epoch() const { return epoch_ == 0; }
+  // In this run, the file has had its name and its recorded bytes, so no instance was later.
+  void confirm_order(std::uint64_t number);
+  // An instance waits for check_order().
+  [[nodiscard]] bool needs_order_check(const std::string& name) const;
+  // `highest_epoch` is that of the highest attempt that the servers know under `name`.
+  void check_order(const std::string& name, std::uint64_t highest_epoch);
+
   // Also true well before the counter overflows, so that uploads need not wait.
   [[nodiscard]] bool should_reserve_epoch() const;
   [[nodiscard]] std::uint64_t get_recorded_epoch() const { return store_.get_state().truck.epoch; }
@@ -72,10 +80,13 @@ class InstanceTable {
   std::map<std::string, std::set<std::uint64_t>> numbers_by_name_;
   std::set<std::pair<std::string, std::uint64_t>> numbers_by_path_;
   std::set<std::uint64_t> followed_numbers_;
-  std::set<std::uint64_t> unremovable_numbers_;
+  // The records of earlier runs whose order is unconfirmed, until this run has an epoch.
+  std::set<std::uint64_t> loaded_numbers_;
+  std::map<std::uint64_t, StateStore::SyncRequest> unsynced_confirmations_;
   std::map<std::uint64_t, std::function<void()>> claims_;
   std::uint64_t next_number_ = 1;
-  std::uint64_t epoch_ = 0;
+  StateStore::SyncRequest epoch_sync_request_;
+  std::uint64_t epoch_ = 0;  // 0 while there is none.
   std::uint64_t counter_ = 0;
 };
 

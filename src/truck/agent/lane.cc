@@ -29,7 +29,7 @@ Lane::Lane(upload::ClientDriver& driver, const upload::ClientConfig& config,
 
 void Lane::start_upload(const std::shared_ptr<upload::Source>& source, upload::Priority priority,
                         UploadHandler handler) {
-  reserve_epoch();
+  start_reservation(source->get_description().name);
   const upload::UploadId id = client_.enqueue_upload(source, priority);
   uploads_[id] = {source.get(), std::move(handler)};
 }
@@ -46,24 +46,34 @@ void Lane::set_interface_policy(const mptcp::InterfacePolicy& policy) {
   if (std::exchange(interface_policy_, policy) != policy) client_.set_interface_policy(policy);
 }
 
-void Lane::reserve_epoch() {
-  if (is_reserving_epoch_ || !instances_.should_reserve_epoch()) return;
-  is_reserving_epoch_ = true;
-  client_.reserve_epoch(
-      instances_.get_recorded_epoch(),
-      [this](TimePoint, const Expected<std::uint64_t>& epoch) { handle_epoch(epoch); });
+void Lane::start_reservation(const std::string& name) {
+  const bool needs_epoch = instances_.should_reserve_epoch();
+  if (is_reserving_ || (!needs_epoch && !instances_.needs_order_check(name))) return;
+  is_reserving_ = true;
+  const std::string reserved_name = needs_epoch ? "" : name;
+  client_.reserve_ordinal(
+      reserved_name, instances_.get_recorded_epoch(),
+      [this, reserved_name](TimePoint, const Expected<upload::Ordinal>& ordinal) {
+        handle_reservation(reserved_name, ordinal);
+      });
 }
 
 bool Lane::is_failing() const { return failure_count_ >= kMaxConsecutiveFailureCount; }
 
-void Lane::handle_epoch(const Expected<std::uint64_t>& epoch) {
-  is_reserving_epoch_ = false;
-  if (epoch) return instances_.set_epoch(*epoch);
-  error_handler_(epoch.error());
+void Lane::handle_reservation(const std::string& name, const Expected<upload::Ordinal>& ordinal) {
+  is_reserving_ = false;
+  if (ordinal) {
+    name.empty() ? instances_.set_epoch(ordinal->get_epoch())
+                 : instances_.check_order(name, ordinal->get_epoch());
+    for (const auto& [id, upload] : uploads_)
+      start_reservation(upload.source->get_description().name);
+    return;
+  }
+  error_handler_(ordinal.error());
   for (const auto& [id, upload] : std::exchange(uploads_, {})) {
     client_.cancel_upload(id);
     ++failure_count_;
-    upload.handler({.kind = upload::EventKind::kFailed, .error = epoch.error()}, false);
+    upload.handler({.kind = upload::EventKind::kFailed, .error = ordinal.error()}, false);
   }
 }
 

@@ -28,8 +28,6 @@ class Lane {
   void cancel_upload(const upload::Source& source);
   void set_interface_policy(const mptcp::InterfacePolicy& policy);
   void clear_failures() { failure_count_ = 0; }
-  // Asks a server for an epoch, if the agent needs one.
-  void reserve_epoch();
 
   [[nodiscard]] upload::Client& get_client() { return client_; }
   [[nodiscard]] const upload::Client& get_client() const { return client_; }
@@ -47,7 +45,10 @@ class Lane {
   };
 
   void handle_event(TimePoint now, const upload::UploadEvent& event);
-  void handle_epoch(const Expected<std::uint64_t>& epoch);
+  // Asks a server for what the upload `name` needs before it can take an ordinal, one at a time.
+  void start_reservation(const std::string& name);
+  // `name` is empty for an epoch.
+  void handle_reservation(const std::string& name, const Expected<upload::Ordinal>& ordinal);
   void report_outage(TimePoint now, const Error& error);
 
   InstanceTable& instances_;
@@ -57,7 +58,7 @@ class Lane {
   mptcp::InterfacePolicy interface_policy_;
   upload::Client client_;
   std::map<upload::UploadId, Upload> uploads_;
-  bool is_reserving_epoch_ = false;
+  bool is_reserving_ = false;
   std::optional<Error> outage_error_;
   TimePoint next_outage_log_time_;
   std::size_t failure_count_ = 0;  // Since the last commit.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "truck/agent/queue_status.h"
+#include "truck/agent/spool_path.h"
 
 namespace haul::agent {
 namespace {
@@ -145,6 +146,8 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
     return;
   }
   apply_age(path, file);
+  // It normally ends within the settle time.
+  context_.remover.request_sync(get_directory(path), stat.device, context_.now);
   if (follows && dispatcher_.follow_file(path, file)) return;
   backlog_.put_file(path, file, get_settling_state(file, context_.now), compute_ready_time(file));
   request_update();

@@ -12,6 +12,7 @@ void Remover::set_file_system(std::shared_ptr<SpoolFileSystem> file_system, bool
 Remover::Request Remover::remove_file(Removal removal, Handler handler) {
   auto request = std::make_shared<Handler>(std::move(handler));
   add_to_batch(get_directory(removal.path), [&](Batch& batch) {
+    batch.device = removal.version.stat.device;
     batch.removals.push_back(std::move(removal));
     batch.removal_handlers.push_back(request);
   });
@@ -20,7 +21,10 @@ Remover::Request Remover::remove_file(Removal removal, Handler handler) {
 
 Remover::Request Remover::restore_quarantine(const std::string& directory, Handler handler) {
   auto request = std::make_shared<Handler>(std::move(handler));
-  add_to_batch(directory, [&](Batch& batch) { batch.restore_handlers.push_back(request); });
+  add_to_batch(directory, [&](Batch& batch) {
+    batch.searches_directory = true;
+    batch.end_handlers.push_back(request);
+  });
   return request;
 }
 
@@ -30,28 +34,48 @@ void Remover::retire_record(std::uint64_t number) {
                [&](Batch& batch) { batch.retired_records.push_back(number); });
 }
 
+void Remover::request_sync(const std::string& directory, std::uint64_t device, TimePoint now) {
+  add_to_batch(directory, [&](Batch& batch) {
+    batch.device = device;
+    batch.first_sync_request_time = std::min(batch.first_sync_request_time, now);
+  });
+}
+
+Remover::Request Remover::wait_for_sync(const std::string& directory, TimePoint time,
+                                        Handler handler) {
+  const auto entry = batches_.find(directory);
+  if (entry == batches_.end()) return nullptr;
+  for (Batch* batch : {&entry->second.next, &entry->second.running}) {
+    if (time < batch->first_sync_request_time) continue;
+    auto request = std::make_shared<Handler>(std::move(handler));
+    batch->end_handlers.push_back(request);
+    return request;
+  }
+  return nullptr;
+}
+
 void Remover::add_to_batch(const std::string& directory, const std::function<void(Batch&)>& add) {
-  const auto [entry, is_idle] = next_batches_.try_emplace(directory);
-  add(entry->second);
+  const auto [entry, is_idle] = batches_.try_emplace(directory);
+  add(entry->second.next);
   if (is_idle) start_batch(directory);
 }
 
 void Remover::start_batch(const std::string& directory) {
-  Batch batch = std::exchange(next_batches_.at(directory), {});
-  if (batch.removals.empty() && batch.restore_handlers.empty() && batch.retired_records.empty()) {
-    next_batches_.erase(directory);
+  Batch& batch = batches_.at(directory).running = std::exchange(batches_.at(directory).next, {});
+  if (batch.removals.empty() && !batch.searches_directory && batch.retired_records.empty() &&
+      batch.first_sync_request_time == kNever) {
+    batches_.erase(directory);
     return;
   }
-  const std::uint64_t device = batch.removals.empty() ? 0 : batch.removals[0].version.stat.device;
   const auto report = std::make_shared<RemovalReport>();
   auto job = [report, file_system = file_system_, directory,
               removals = std::exchange(batch.removals, {}), detects_writers = detects_writers_,
-              searches_directory = !batch.restore_handlers.empty()] {
+              searches_directory = batch.searches_directory] {
     *report = remove_files(*file_system, directory, removals, detects_writers, searches_directory);
   };
-  jobs_.make_executor(JobPurpose::kRemove, device, 0)(
-      std::move(job), [this, report, directory, batch = std::move(batch)] {
-        finish_batch(batch, *report);
+  jobs_.make_executor(JobPurpose::kRemove, batch.device, 0)(
+      std::move(job), [this, report, directory] {
+        finish_batch(std::exchange(batches_.at(directory).running, {}), *report);
         start_batch(directory);
       });
 }
@@ -63,9 +87,10 @@ void Remover::finish_batch(const Batch& batch, const RemovalReport& report) {
       (*handler)(report.results[index]);
     }
   }
+  if (report.has_restored_file) ++restoration_count_;
   Expected<bool> restoration = report.has_restored_file;
   if (report.restore_error) restoration = make_unexpected(*report.restore_error);
-  for (const auto& request : batch.restore_handlers) {
+  for (const auto& request : batch.end_handlers) {
     if (const Request handler = request.lock()) (*handler)(restoration);
   }
 }

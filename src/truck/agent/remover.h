@@ -1,4 +1,4 @@
-// Removes files and their records, in one batch at a time per directory.
+// Removes files and their records, and syncs directories, in one batch at a time per directory.
 #pragma once
 
 #include "truck/agent/instance_table.h"
@@ -21,18 +21,32 @@ class Remover {
 
   // The result is false if the file has another version or a writer.
   [[nodiscard]] Request remove_file(Removal removal, Handler handler);
-  // The result is whether a file has left the quarantine of `directory`.
+  // Returns the files in the quarantine of `directory` to their names.
   [[nodiscard]] Request restore_quarantine(const std::string& directory, Handler handler);
   // Erases an unclaimed record whose file is gone, once a power loss cannot bring the file back.
   void retire_record(std::uint64_t number);
-  [[nodiscard]] bool is_idle() const { return next_batches_.empty(); }
+  // Makes the entries durable that `directory` has at `now`.
+  void request_sync(const std::string& directory, std::uint64_t device, TimePoint now);
+  // Returns null if the syncs that were requested until `time` have ended.
+  [[nodiscard]] Request wait_for_sync(const std::string& directory, TimePoint time,
+                                      Handler handler);
+  // Rises whenever a batch has returned a file from a quarantine.
+  [[nodiscard]] std::uint64_t get_restoration_count() const { return restoration_count_; }
+  [[nodiscard]] bool is_idle() const { return batches_.empty(); }
 
  private:
   struct Batch {
     std::vector<Removal> removals;
     std::vector<std::weak_ptr<Handler>> removal_handlers;
-    std::vector<std::weak_ptr<Handler>> restore_handlers;
+    std::vector<std::weak_ptr<Handler>> end_handlers;
+    bool searches_directory = false;
     std::vector<std::uint64_t> retired_records;
+    TimePoint first_sync_request_time = kNever;
+    std::uint64_t device = 0;
+  };
+  struct Batches {
+    Batch running;
+    Batch next;
   };
 
   void add_to_batch(const std::string& directory, const std::function<void(Batch&)>& add);
@@ -43,7 +57,8 @@ class Remover {
   InstanceTable& instances_;
   std::shared_ptr<SpoolFileSystem> file_system_;
   bool detects_writers_ = true;
-  std::map<std::string, Batch> next_batches_;  // Of each directory in which a batch is running.
+  std::uint64_t restoration_count_ = 0;
+  std::map<std::string, Batches> batches_;  // Of each directory in which a batch is running.
 };
 
 }  // namespace haul::agent

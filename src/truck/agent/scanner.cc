@@ -105,6 +105,7 @@ void Scanner::start_job(const std::string& directory) {
   DirectoryWork& work = directories_.at(directory);
   work.job_start_time = context_.now;
   if (!std::exchange(work.needs_listing, false)) return observe_files(directory, work);
+  work.restoration_count = context_.remover.get_restoration_count();
   jobs_.submit_job([file_system = context_.config.file_system,
                     directory] { return file_system->list_directory(directory); },
                    std::bind_front(&Scanner::handle_listing, this, directory));
@@ -157,7 +158,11 @@ void Scanner::restore_quarantine(const std::string& directory) {
   directories_.at(directory).restore_request = context_.remover.restore_quarantine(
       directory, [this, directory](const Expected<bool>& result) {
         if (!result) record_error(directory, result.error());
-        if (result == true) request_listing(directory);
+        // An earlier batch may have restored the files.
+        if (directories_.at(directory).restoration_count !=
+            context_.remover.get_restoration_count()) {
+          request_listing(directory);
+        }
         finish_job(directory);
       });
 }

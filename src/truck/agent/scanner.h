@@ -46,6 +46,7 @@ class Scanner final : public Task {
     std::set<std::string> changed_names;
     std::vector<std::string> listed_names;
     std::optional<TimePoint> job_start_time;
+    std::uint64_t restoration_count = 0;  // The remover's, before the latest listing.
     Remover::Request restore_request;
   };
   using Directories = std::map<std::string, DirectoryWork>;

@@ -106,6 +106,8 @@ void SpoolSource::advance() {
     ordinal_ = ordinal;
     notify_handlers();
   }
+  const bool may_seal = context_.instances.may_seal(record_number_);
+  if (std::exchange(may_seal_, may_seal) != may_seal) notify_handlers();
   if (!condition_.may_read) return;
   if (!is_hashing_) start_hashing();
   if (!is_syncing_ && !unconfirmed_state_ && !needs_verification_) update_record();
@@ -139,8 +141,11 @@ bool SpoolSource::is_ready_to_seal() const {
   const std::uint64_t size = condition_.version.stat.size;
   if (!condition_.is_finished || reader_.get_hashed_size() < size) return false;
   if (derives_id_ || is_seal_irrevocable_) return true;
+  // After a commit, the attempt is visible to InstanceTable::check_order() even if its Seal is
+  // late.
+  const bool waits_for_commit = (has_grown_ || get_record().is_followed) && !has_stored_seal_;
   return context_.instances.may_seal(record_number_) &&
-         (has_grown_ ? committed_offset_ : read_offset_ + kSealAheadSize) >= size;
+         (waits_for_commit ? committed_offset_ : read_offset_ + kSealAheadSize) >= size;
 }
 
 std::uint64_t SpoolSource::select_hash_target() const {
@@ -317,6 +322,10 @@ Expected<bool> SpoolSource::check_prefix(const Sha256State& state) {
        {ErrorCause::kContentMismatch,
         fmt::format("the file does not start with the server's {} bytes", state.byte_count)});
   return false;
+}
+
+void SpoolSource::handle_stored_seal() {
+  if (!std::exchange(has_stored_seal_, true)) advance();
 }
 
 bool SpoolSource::check_reachable(std::uint64_t offset) {

@@ -73,6 +73,7 @@ class SpoolSource final : public upload::Source {
   Expected<std::optional<upload::Seal>> poll_seal() override;
   Expected<Bytes> read(std::uint64_t offset) override;
   Expected<bool> check_prefix(const Sha256State& state) override;
+  void handle_stored_seal() override;
   void release_before(std::uint64_t offset) override { reader_.release_before(offset); }
   void release_buffers() override { reader_.release_before(read_offset_); }
   void set_ready_handler(const std::function<void()>& handler) override {
@@ -116,6 +117,8 @@ class SpoolSource final : public upload::Source {
   bool derives_id_;
   bool is_seal_irrevocable_;
   bool has_grown_ = false;
+  bool has_stored_seal_ = false;
+  bool may_seal_ = true;  // As the handlers were last told.
   std::optional<SourceFailure> failure_;
 
   upload::HashingReader reader_;

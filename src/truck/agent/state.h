@@ -31,9 +31,14 @@ struct FileRecord {
   Buffer head;  // The first bytes of a followed file, by which its copy is recognized.
   // The followed file has lost the hashed bytes, so only a copy can continue the instance.
   bool is_truncated = false;
+  // A later instance of the name may have completed, so this one takes no further ordinal.
+  bool is_superseded = false;
+  // A run with a higher epoch may have lacked this record, and completed a later instance.
+  std::optional<std::uint64_t> last_checked_epoch;
 
   HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
-              resume_state, seal, is_complete, is_followed, head, is_truncated)
+              resume_state, seal, is_complete, is_followed, head, is_truncated, is_superseded,
+              last_checked_epoch)
   bool operator==(const FileRecord&) const = default;
 };
 

@@ -91,6 +91,8 @@ TEST_F(StateStoreTest, InstancesOfANameKeepTheirOrderWhenOneLosesItsOrdinal) {
   const std::uint64_t second = instances.create_record("log");
   EXPECT_FALSE(instances.get_ordinal(second).is_assigned());
   instances.set_epoch(1);
+  EXPECT_FALSE(instances.get_ordinal(second).is_assigned());
+  ASSERT_EQ(sync_store(), true);
   const upload::Ordinal old_ordinal = instances.get_ordinal(second);
   EXPECT_LT(instances.get_ordinal(first), old_ordinal);
   instances.discard_ordinal(first);
@@ -99,6 +101,20 @@ TEST_F(StateStoreTest, InstancesOfANameKeepTheirOrderWhenOneLosesItsOrdinal) {
   EXPECT_FALSE(instances.may_seal(second));
   instances.erase_record(first);
   EXPECT_TRUE(instances.may_seal(second));
+}
+
+TEST_F(StateStoreTest, SupersededInstanceDelaysNoSealAndTakesNoFurtherOrdinal) {
+  InstanceTable instances(*store_);
+  const std::uint64_t first = instances.create_record("log");
+  const std::uint64_t second = instances.create_record("log");
+  instances.set_epoch(1);
+  ASSERT_EQ(sync_store(), true);
+  const upload::Ordinal ordinal = instances.get_ordinal(second);
+  instances.mark_superseded(first);
+  EXPECT_TRUE(instances.may_seal(second));
+  instances.reset_record(first);
+  EXPECT_FALSE(instances.get_ordinal(first).is_assigned());
+  EXPECT_EQ(instances.get_ordinal(second), ordinal);
 }
 
 TEST_F(StateStoreTest, SavedFileIsRecognizedUnderTheSuffixOfItsRestoration) {
@@ -116,6 +132,7 @@ TEST_F(StateStoreTest, AnotherEpochIsRequestedBeforeTheCounterOverflows) {
   InstanceTable instances(*store_);
   const std::uint64_t number = instances.create_record("log");
   instances.set_epoch(1);
+  ASSERT_EQ(sync_store(), true);
   for (std::uint64_t count = 0; count < upload::Ordinal::kMaxCounter; ++count) {
     ASSERT_EQ(instances.should_reserve_epoch(), count > upload::Ordinal::kMaxCounter / 2);
     ASSERT_EQ(instances.get_ordinal(number).get_epoch(), 1);
@@ -123,6 +140,7 @@ TEST_F(StateStoreTest, AnotherEpochIsRequestedBeforeTheCounterOverflows) {
   }
   EXPECT_FALSE(instances.get_ordinal(number).is_assigned());
   instances.set_epoch(2);
+  ASSERT_EQ(sync_store(), true);
   EXPECT_EQ(instances.get_ordinal(number), upload::Ordinal::create(2, 1));
 }
 

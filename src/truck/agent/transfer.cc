@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "truck/agent/backoff.h"
+#include "truck/agent/spool_path.h"
 
 namespace haul::agent {
 namespace {
@@ -24,7 +25,12 @@ Transfer::Transfer(SpoolContext& context, TransferObserver& observer, const std:
       monitor_(context,
                context.jobs.make_executor(JobPurpose::kRead, file.stat.device,
                                           file.rule->upload_class.priority),
-               path, file) {}
+               path, file),
+      directory_sync_request_(context.remover.wait_for_sync(
+          get_directory(path), file.observation_time, [this](const Expected<bool>&) {
+            directory_sync_request_.reset();
+            schedule_inspection({});
+          })) {}
 
 Transfer::~Transfer() { release_record(); }
 
@@ -34,6 +40,7 @@ void Transfer::update(Lane* lane) {
     source_->advance();
     if (source_->get_failure()) handle_source_failure();
   }
+  if (has_record()) check_order();
   // An earlier instance has taken a new ordinal, so this one must complete again.
   if (phase_ == Phase::kSaved && !is_saved()) phase_ = Phase::kUploading;
   if (phase_ == Phase::kSaved && source_->is_proven() && !monitor_.is_inspecting()) start_removal();
@@ -52,6 +59,17 @@ void Transfer::update(Lane* lane) {
   deadline_ = may_inspect ? inspection_time_ : kNever;
   for (const TimePoint time : {retry_time_, file_.deadline}) {
     if (time > now) deadline_ = std::min(deadline_, time);
+  }
+}
+
+void Transfer::check_order() {
+  const FileRecord& record = get_record();
+  if (has_confirmed_content() && monitor_.get_inspection().path == record.name) {
+    context_.instances.confirm_order(record.number);
+  } else if (record.is_superseded && !record.ordinal.is_assigned()) {
+    // The next observation makes the file a new instance, named after its present path.
+    finish({});
+    context_.instances.erase_record(record.number);
   }
 }
 
@@ -136,6 +154,7 @@ void Transfer::handle_inspection(const Expected<>& result) {
   file_.stat = inspection.version.stat;
   file_.observation_time = monitor_.get_version_time();
   file_.modification_time = monitor_.get_modification_time();
+  if (directory_sync_request_) return;
   const bool may_read = admit_file();
   if (outcome_) return;
   if (inspection.is_closed && !(is_finished() && inspection.is_stable)) {
@@ -176,7 +195,7 @@ void Transfer::initialize_record(std::uint64_t number) {
   for (const std::uint64_t earlier : instances.list_unclaimed_predecessors(number)) {
     // The file has replaced that one. Only a scan can tell whether a followed file has moved.
     const FileRecord& record = instances.get_record(earlier);
-    if (!record.is_followed && record.path == get_path()) context_.remover.retire_record(earlier);
+    if (!record.is_followed && record.path == get_path()) retire_record(earlier);
   }
 }
 
@@ -321,7 +340,7 @@ void Transfer::retain_file(const Error& error) {
                                                        get_path(), error.message)};
   if (file_.failure_count == 0) spdlog::error("{}", failure.message);
   observer_.record_error(failure);
-  if (is_saved()) context_.instances.mark_unremovable(get_record().number);
+  if (is_saved()) context_.instances.mark_superseded(get_record().number);
   finish({FileState::kRetained, draw_retry_time()});
 }
 
@@ -329,7 +348,13 @@ void Transfer::forget_file() {
   const std::optional<std::uint64_t> number = record_number_;
   finish({});
   if (!number) return;
-  was_removed_ ? context_.instances.erase_record(*number) : context_.remover.retire_record(*number);
+  was_removed_ ? context_.instances.erase_record(*number) : retire_record(*number);
+}
+
+// A saved file may return from quarantine under another path, so its record is left to a scan.
+void Transfer::retire_record(std::uint64_t number) {
+  context_.instances.get_record(number).is_complete ? context_.instances.mark_superseded(number)
+                                                    : context_.remover.retire_record(number);
 }
 
 void Transfer::fail(const Error& error) { finish({FileState::kFailed, report_failure(error)}); }

@@ -96,6 +96,7 @@ class Transfer {
  private:
   enum class Phase : std::uint8_t { kUploading, kSyncingCompletion, kSaved, kRemoving };
 
+  void check_order();
   void handle_inspection(const Expected<>& result);
   [[nodiscard]] FileCondition make_condition() const;
   void handle_source_failure();
@@ -110,6 +111,8 @@ class Transfer {
   void retain_file(const Error& error);
   // It is no longer in the spool.
   void forget_file();
+  // The file of the unclaimed record has left its path.
+  void retire_record(std::uint64_t number);
   TimePoint draw_retry_time();
 
   std::optional<std::uint64_t> record_number_;
@@ -126,6 +129,8 @@ class Transfer {
   TimePoint last_inspection_time_;  // Its start.
   TimePoint deadline_;
   StateStore::SyncRequest sync_request_;
+  // Until it ends, a power loss could give the file's path back to an earlier file.
+  Remover::Request directory_sync_request_;
   Remover::Request removal_request_;
   std::optional<TransferOutcome> outcome_;
 };

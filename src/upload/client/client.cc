@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "upload/client/epoch_reservation.h"
 #include "upload/client/report_sender.h"
+#include "upload/client/reservation.h"
 #include "upload/client/sender.h"
 
 namespace haul::upload {
@@ -61,9 +61,9 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
   [[nodiscard]] const ConnectionPool& get_pool() const { return pool_; }
 
-  void reserve_epoch(std::uint64_t recorded_epoch, EpochHandler handler) {
-    epoch_reservation_ = std::make_unique<EpochReservation>(recorded_epoch);
-    epoch_handler_ = std::move(handler);
+  void reserve_ordinal(std::string name, std::uint64_t recorded_epoch, ReservationHandler handler) {
+    reservation_ = std::make_unique<Reservation>(std::move(name), recorded_epoch);
+    reservation_handler_ = std::move(handler);
     request_processing();
   }
 
@@ -114,17 +114,17 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     for (const ReceivedMessage& message : pool_.receive_messages(now)) {
       sender_.handle_message(now, message);
       const auto* reply = std::get_if<UploadReply>(&message.body);
-      if (reply == nullptr || !epoch_reservation_) continue;
-      if (auto epoch = epoch_reservation_->handle_reply(now, pool_, *reply)) {
-        finish_epoch_reservation(now, *std::move(epoch));
+      if (reply == nullptr || !reservation_) continue;
+      if (auto ordinal = reservation_->handle_reply(now, pool_, *reply)) {
+        finish_reservation(now, *ordinal);
       }
     }
     if (was_silent && pool_.get_last_message_time() == now) queue_.extend_deadline(now);
   }
 
-  void finish_epoch_reservation(TimePoint now, Expected<std::uint64_t> epoch) {
-    epoch_reservation_.reset();
-    std::exchange(epoch_handler_, nullptr)(now, std::move(epoch));
+  void finish_reservation(TimePoint now, const Expected<Ordinal>& ordinal) {
+    reservation_.reset();
+    std::exchange(reservation_handler_, nullptr)(now, ordinal);
   }
 
   void check_deadline(TimePoint now) {
@@ -145,7 +145,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
 
   void supervise_pool(TimePoint now) {
-    const bool is_busy = !queue_.get_pending_uploads().empty() || epoch_reservation_;
+    const bool is_busy = !queue_.get_pending_uploads().empty() || reservation_;
     if (is_busy != std::exchange(was_busy_, is_busy)) {
       close_time_ = is_busy || !idle_timeout_ ? kNever : now + *idle_timeout_;
     }
@@ -159,13 +159,13 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     pool_.supervise_connections(now, is_busy);
     if (const std::optional<Error> refusal = pool_.take_refusal()) {
       queue_.fail_pending_uploads(*refusal);
-      if (epoch_reservation_) finish_epoch_reservation(now, make_unexpected(*refusal));
+      if (reservation_) finish_reservation(now, make_unexpected(*refusal));
     }
   }
 
   void send_messages(TimePoint now) {
-    if (epoch_reservation_) {
-      epoch_reservation_->send_request(now, pool_, [this] { return sender_.allocate_handle(); });
+    if (reservation_) {
+      reservation_->send_request(now, pool_, [this] { return sender_.allocate_handle(); });
     }
     LinkClaims& claims = driver_.get_link_claims();
     absl::InlinedVector<ConnectionState, 4> states;
@@ -195,8 +195,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   UploadQueue queue_;
   ConnectionPool pool_;
   Sender sender_;
-  std::unique_ptr<EpochReservation> epoch_reservation_;
-  EpochHandler epoch_handler_;
+  std::unique_ptr<Reservation> reservation_;
+  ReservationHandler reservation_handler_;
   ClientDriver::Timer timer_;
   ReportSender reports_{driver_.get_endpoint(), [this] { return get_status(); }};
   TimePoint last_process_time_;
@@ -220,8 +220,9 @@ void Client::set_priority(UploadId id, Priority priority) {
 
 void Client::cancel_upload(UploadId id) { implementation_->modify_queue().cancel_upload(id); }
 
-void Client::reserve_epoch(std::uint64_t recorded_epoch, EpochHandler handler) {
-  implementation_->reserve_epoch(recorded_epoch, std::move(handler));
+void Client::reserve_ordinal(std::string name, std::uint64_t recorded_epoch,
+                             ReservationHandler handler) {
+  implementation_->reserve_ordinal(std::move(name), recorded_epoch, std::move(handler));
 }
 
 void Client::set_interface_policy(mptcp::InterfacePolicy policy) {

@@ -61,7 +61,7 @@ struct UploadEvent {
 // Runs inside ClientDriver::process(). May call any method of any client, but not destroy this one.
 using EventHandler = std::function<void(TimePoint now, const UploadEvent& event)>;
 // The same rules apply.
-using EpochHandler = std::function<void(TimePoint now, Expected<std::uint64_t> epoch)>;
+using ReservationHandler = std::function<void(TimePoint now, const Expected<Ordinal>& ordinal)>;
 
 struct ClientConfig {
   // Tried in order, until a server names this truck's replicas. May be empty until set_servers().
@@ -113,9 +113,10 @@ class Client {
   void set_priority(UploadId id, Priority priority);
   // No further event names `id`. The server keeps the committed prefix. Ignores an unknown id.
   void cancel_upload(UploadId id);
-  // Reserves an epoch above `recorded_epoch`, and retries until a server grants one or refuses
-  // permanently. Replaces an unanswered request, whose handler is then never called.
-  void reserve_epoch(std::uint64_t recorded_epoch, EpochHandler handler);
+  // Reserves the next ordinal of `name`, or an epoch above `recorded_epoch` if `name` is empty.
+  // Retries until a server grants it or refuses permanently. Replaces an unanswered request, whose
+  // handler is then never called.
+  void reserve_ordinal(std::string name, std::uint64_t recorded_epoch, ReservationHandler handler);
 
   void set_interface_policy(mptcp::InterfacePolicy policy);
   // Replaces ClientConfig::servers, as after a host name has been resolved.

@@ -113,6 +113,7 @@ Expected<std::optional<Opened>> Opening::check_opening(Upload& upload) {
 
 // A sealed version has no hash state. The source produces its own Seal once it has been read.
 Expected<> Opening::read_prefix(Upload& upload) const {
+  upload.source->handle_stored_seal();
   while (upload.sent_offset < std::min(opened_.resume_offset, upload.available_size)) {
     const Expected<Bytes> block = upload.source->read(upload.sent_offset);
     HAUL_TRY(block);

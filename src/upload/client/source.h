@@ -57,6 +57,8 @@ class Source {
   // state. Fails with ErrorCause::kContentMismatch. Called for every Opened with a prefix.
   virtual Expected<bool> check_prefix(const Sha256State& state) = 0;
 
+  // A server has a Seal for this id, so no offset is reported until the source has given its own.
+  virtual void handle_stored_seal() {}
   // A read at `offset` is expected soon. Precondition: offset < get_available_size().
   virtual void prefetch(std::uint64_t /*offset*/) {}
   // The server has received the bytes below `offset`; only its failure makes them needed again.

@@ -48,9 +48,9 @@ TEST_F(SourceTest, WithAnOrdinalTheFirstFileNeedsThreeRoundTripsAndTheNextOne) {
 TEST_F(SourceTest, AnEpochCostsTheFirstFileOneRoundTripAndNoRepeatedByte) {
   start_hosts({make_path(100, 500ms)});
   const auto source = enqueue_growing(std::make_shared<GrowingSource>("file", Ordinal{}), 20'000);
-  client_->reserve_epoch(6, [&](TimePoint, const Expected<std::uint64_t>& epoch) {
+  client_->reserve_ordinal("", 6, [&](TimePoint, const Expected<Ordinal>& epoch) {
     EXPECT_TRUE(servers_[0].ingest->contents.empty());
-    source->set_ordinal(Ordinal::create(epoch.value(), 1).value());
+    source->set_ordinal(Ordinal::create(epoch.value().get_epoch(), 1).value());
   });
   expect_all_saved();
   EXPECT_LT(get_time(), 2400ms);
@@ -65,8 +65,9 @@ TEST_F(SourceTest, AnEpochIsRequestedUntilAServerGrantsIt) {
         ingest::FailedReply{{ErrorCause::kUnavailable, "one current replica"}};
   }
   std::optional<std::uint64_t> result;
-  client_->reserve_epoch(
-      0, [&](TimePoint, const Expected<std::uint64_t>& epoch) { result = epoch.value(); });
+  client_->reserve_ordinal("", 0, [&](TimePoint, const Expected<Ordinal>& epoch) {
+    result = epoch.value().get_epoch();
+  });
   run_until(100s);
   EXPECT_FALSE(result);
   servers_[1].ingest->reservation_failure.reset();

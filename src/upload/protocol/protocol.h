@@ -52,11 +52,13 @@ struct AbandonConnection {
   HAUL_FIELDS(connection_id)
 };
 
-// Opens `handle` for a reservation of an epoch above `recorded_epoch`, unless it is open.
-struct ReserveEpoch {
+// Opens `handle` for a reservation, unless it is open: of the next ordinal of `name`, or of an
+// epoch above `recorded_epoch` if `name` is empty.
+struct ReserveOrdinal {
   Handle handle = 0;
   std::uint64_t recorded_epoch = 0;
-  HAUL_FIELDS(handle, recorded_epoch)
+  std::string name;
+  HAUL_FIELDS(handle, recorded_epoch, name)
 };
 
 // Opens `handle` unless it is open, and attaches this connection to it. The server seals nothing
@@ -132,8 +134,8 @@ struct StreamReport {
   HAUL_FIELDS(stream_id, is_known, position, receipt, rejected, is_aborted)
 };
 
-using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveEpoch, Open, AssignOrdinal, Attach,
-                                   SealUpload, Close, TruckReport, Heartbeat, StreamReport,
+using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveOrdinal, Open, AssignOrdinal,
+                                   Attach, SealUpload, Close, TruckReport, Heartbeat, StreamReport,
                                    AbandonConnection, UnknownAlternative>;
 
 // The last message of a server that ends the session. It has the encoding of base/codec.h in every
@@ -189,7 +191,7 @@ struct OpenCredit {
   HAUL_FIELDS(handle_count)
 };
 
-// For ReserveEpoch, the ordinal is (epoch, 0, 0), and this closes the handle.
+// Closes the handle of a ReserveOrdinal. An epoch is the ordinal (epoch, 0, 0).
 struct Reserved {
   Handle handle = 0;
   Ordinal ordinal;

@@ -67,14 +67,19 @@ void ServerPool::handle_message(TimePoint now, SessionId id, const Payload& payl
   finish_step(*entry);
 }
 
-void ServerPool::handle_message(TimePoint now, SessionId id, const ReserveEpoch& reserve) {
+void ServerPool::handle_message(TimePoint now, SessionId id, const ReserveOrdinal& reserve) {
   const bool is_new = find_entry(reserve.handle) == nullptr;
   Entry* entry = find_or_add_entry(now, id, reserve.handle);
   if (entry == nullptr) return;
   attach_session(*entry, id, true);
   if (!is_new) return;
-  context_.requests.emplace_back(ingest::ReserveRequest{truck_->name, {}, reserve.recorded_epoch});
-  finish_step(*entry);
+  const Expected<> result =
+      reserve.name.empty() ? Expected<>() : validate_upload_name(reserve.name);
+  if (result) {
+    context_.requests.emplace_back(
+        ingest::ReserveRequest{truck_->name, reserve.name, reserve.recorded_epoch});
+  }
+  finish_step(*entry, result);
 }
 
 void ServerPool::handle_message(TimePoint now, SessionId id, const Open& open) {

@@ -62,7 +62,7 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
 
   // Precondition: the session was added.
   void handle_message(TimePoint now, SessionId id, const Payload& payload);
-  void handle_message(TimePoint now, SessionId id, const ReserveEpoch& reserve);
+  void handle_message(TimePoint now, SessionId id, const ReserveOrdinal& reserve);
   void handle_message(TimePoint now, SessionId id, const Open& open);
   void handle_message(TimePoint now, SessionId id, const AssignOrdinal& assignment);
   void handle_message(TimePoint now, SessionId id, const Attach& attach);

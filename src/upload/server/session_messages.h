@@ -38,8 +38,8 @@ struct SessionEnd {
 
 struct SessionInput {
   SessionId session_id = 0;
-  std::variant<SessionStart, Payload, ReserveEpoch, Open, AssignOrdinal, Attach, SealUpload, Close,
-               AbandonConnection, SessionEnd>
+  std::variant<SessionStart, Payload, ReserveOrdinal, Open, AssignOrdinal, Attach, SealUpload,
+               Close, AbandonConnection, SessionEnd>
       body;
 };
 

@@ -58,9 +58,9 @@ class ClusterFixture : public testing::Test {
     cluster_.run_until(20s, [&] { return outcome->has_value(); });
     return outcome->value_or(Outcome::kUnknown);
   }
-  Outcome get_latest(std::size_t server_index) {
+  Outcome get_latest(std::size_t server_index, const std::string& name = "clip") {
     return await_outcome([&](auto done) {
-      cluster_.get_operator().get_file(cluster_.get_server(server_index), {{"truck-0", "clip"}},
+      cluster_.get_operator().get_file(cluster_.get_server(server_index), {{"truck-0", name}},
                                        done);
     });
   }
@@ -75,8 +75,9 @@ class ClusterFixture : public testing::Test {
     EXPECT_THAT(cluster_.get_world().get_history().gets.back().matching_upload_ids,
                 testing::ElementsAre(to_hex(file.get_key().upload_id)));
   }
-  void expect_latest_size(std::size_t server_index, std::uint64_t size) {
-    ASSERT_EQ(get_latest(server_index), Outcome::kSucceeded);
+  void expect_latest_size(std::size_t server_index, std::uint64_t size,
+                          const std::string& name = "clip") {
+    ASSERT_EQ(get_latest(server_index, name), Outcome::kSucceeded);
     EXPECT_EQ(cluster_.get_world().get_history().gets.back().returned_size, size);
   }
   bool wait_for_eviction() {

@@ -1,4 +1,4 @@
-#include "upload/client/epoch_reservation.h"
+#include "upload/client/reservation.h"
 
 #include <algorithm>
 
@@ -9,8 +9,8 @@ constexpr Duration kRetryDelay = 500ms;
 
 }  // namespace
 
-void EpochReservation::send_request(TimePoint now, ConnectionPool& pool,
-                                    const std::function<Handle()>& allocate_handle) {
+void Reservation::send_request(TimePoint now, ConnectionPool& pool,
+                               const std::function<Handle()>& allocate_handle) {
   if (now < retry_time_) return;
   if (handle_ == 0) handle_ = allocate_handle();
   std::erase_if(connection_ids_,
@@ -18,15 +18,14 @@ void EpochReservation::send_request(TimePoint now, ConnectionPool& pool,
   for (Connection* connection : pool.get_connections()) {
     if (std::ranges::count(connection_ids_, connection->get_id()) > 0) continue;
     connection_ids_.push_back(connection->get_id());
-    connection->queue_message(ReserveEpoch{handle_, recorded_epoch_});
+    connection->queue_message(ReserveOrdinal{handle_, recorded_epoch_, name_});
   }
 }
 
-std::optional<Expected<std::uint64_t>> EpochReservation::handle_reply(TimePoint now,
-                                                                      ConnectionPool& pool,
-                                                                      const UploadReply& reply) {
+std::optional<Expected<Ordinal>> Reservation::handle_reply(TimePoint now, ConnectionPool& pool,
+                                                           const UploadReply& reply) {
   if (get_handle(reply) != handle_) return std::nullopt;
-  if (const auto* reserved = std::get_if<Reserved>(&reply)) return reserved->ordinal.get_epoch();
+  if (const auto* reserved = std::get_if<Reserved>(&reply)) return reserved->ordinal;
   const auto* failed = std::get_if<Failed>(&reply);
   if (failed == nullptr) return std::nullopt;
   const Error error{failed->cause, failed->message};

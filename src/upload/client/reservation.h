@@ -1,4 +1,4 @@
-// A client's request for an epoch, repeated until a server answers it.
+// A client's request for an ordinal, repeated until a server answers it.
 #pragma once
 
 #include <optional>
@@ -8,18 +8,20 @@
 
 namespace haul::upload {
 
-class EpochReservation {
+class Reservation {
  public:
-  explicit EpochReservation(std::uint64_t recorded_epoch) : recorded_epoch_(recorded_epoch) {}
+  Reservation(std::string name, std::uint64_t recorded_epoch)
+      : name_(std::move(name)), recorded_epoch_(recorded_epoch) {}
 
   // Sends the request on each connection that has not carried it.
   void send_request(TimePoint now, ConnectionPool& pool,
                     const std::function<Handle()>& allocate_handle);
   // Returns the result if `reply` ends the reservation.
-  std::optional<Expected<std::uint64_t>> handle_reply(TimePoint now, ConnectionPool& pool,
-                                                      const UploadReply& reply);
+  std::optional<Expected<Ordinal>> handle_reply(TimePoint now, ConnectionPool& pool,
+                                                const UploadReply& reply);
 
  private:
+  std::string name_;
   std::uint64_t recorded_epoch_;
   Handle handle_ = 0;  // 0 while no request is unanswered.
   std::vector<ConnectionId> connection_ids_;
