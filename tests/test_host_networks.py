@@ -1,5 +1,6 @@
 """Hosts with firewalls, several addresses, host names, NAT64 and other programs' connections."""
 
+import re
 import subprocess
 import sys
 
@@ -51,6 +52,51 @@ def test_raw_ip_modems_work_behind_a_rejecting_firewall_and_strict_rp_filter(tes
         listener = start_pipe(testbed, server, "--listen", address)
         transfer_megabyte(start_pipe(testbed, truck, "--server", address, "--interface", interface),
                           listener)
+
+
+def start_udp_pipe_under_strict_rp_filter(testbed, wrapper=()):
+    """The kernel routes to the server through eth0, so it drops the replies on eth1."""
+    topology = Topology(testbed, link_count=2)
+    topology.client.set_sysctls({"net.ipv4.conf.all.rp_filter": 1})
+    address = format_address(SERVER_V4)
+    listener = start_pipe(testbed, topology.server, "--network", "udp", "--listen", address)
+    client = start_pipe(testbed, topology.client, "--network", "udp", "--server", address,
+                        wrapper=wrapper)
+    return topology, Transfer(client, listener)
+
+
+def test_udp_network_uses_every_link_under_strict_rp_filter(testbed):
+    topology, transfer = start_udp_pipe_under_strict_rp_filter(testbed)
+    transfer.send_bytes(100_000)
+    add_chain(topology.router, "forward", "iifname client0 drop;")
+    transfer.send_bytes(1_000_000)
+    transfer.finish()
+    assert "rp_filter" not in transfer.client.read_stderr()
+
+
+def test_unprivileged_udp_client_names_the_rp_filter_that_drops_its_replies(testbed):
+    _, transfer = start_udp_pipe_under_strict_rp_filter(
+        testbed, ["setpriv", "--bounding-set", "-net_raw"])
+    transfer.send_bytes(100_000)
+    transfer.client.wait_while_running(
+        lambda: "net.ipv4.conf.eth1.rp_filter=2" in transfer.client.read_stderr(), "the warning")
+    transfer.finish()
+
+
+def test_server_with_the_bypass_works_behind_a_rejecting_firewall(testbed):
+    topology = Topology(testbed)
+    add_chain(topology.server, "input", REJECT_RULES)
+    listener = topology.start_haul_listener()
+    transfer_megabyte(topology.start_haul_client(), listener)
+
+
+def test_udp_server_names_the_firewall_rule_that_it_needs(testbed):
+    topology = Topology(testbed)
+    listener = start_pipe(testbed, topology.server, "--network", "udp",
+                          "--listen", format_address(SERVER_V4))
+    [rule] = re.findall("`(.*)`", listener.read_stderr())
+    add_chain(topology.server, "input", f"{rule}; {REJECT_RULES} reject;")
+    transfer_megabyte(topology.start_haul_client("--network", "udp"), listener)
 
 
 def test_server_without_the_bypass_names_the_firewall_rule_that_it_needs(testbed):

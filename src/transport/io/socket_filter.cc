@@ -65,6 +65,12 @@ void emit_prefix_test(Assembler& assembler, const IpPrefix& prefix, Assembler::L
   assembler.bind_label(mismatch);
 }
 
+void emit_fragment_rejection(Assembler& assembler) {
+  assembler.emit(BPF_LD | BPF_H | BPF_ABS, 6);
+  assembler.emit_if(BPF_JSET, 0x3fff);  // The more-fragments flag and the fragment offset.
+  assembler.emit_return(0);
+}
+
 // Sets X to the offset of the TCP header.
 void emit_load_tcp_offset(Assembler& assembler) {
   assembler.emit(BPF_LDX | BPF_IMM, kIpv6HeaderSize);
@@ -122,11 +128,7 @@ SocketFilter build_destination_filter(bool is_v4, const std::vector<IpPrefix>& d
   }
   assembler.emit_unless(BPF_JEQ, IPPROTO_TCP);
   assembler.emit_return(0);
-  if (is_v4) {
-    assembler.emit(BPF_LD | BPF_H | BPF_ABS, 6);
-    assembler.emit_if(BPF_JSET, 0x3fff);  // The more-fragments flag and the fragment offset.
-    assembler.emit_return(0);
-  }
+  if (is_v4) emit_fragment_rejection(assembler);
 
   Assembler::Label address_match;
   std::size_t address_count = 0;
@@ -149,6 +151,24 @@ SocketFilter build_destination_filter(bool is_v4, const std::vector<IpPrefix>& d
     assembler.emit_return(kAcceptPacket);
   }
   assembler.emit_return(ports.empty() ? kAcceptPacket : 0);
+  return assembler.take_program();
+}
+
+SocketFilter build_udp_filter(int link_index, const SocketAddress& destination) {
+  Assembler assembler;
+  const auto require_field = [&](std::uint16_t mode, std::uint32_t offset, std::uint32_t value) {
+    assembler.emit(BPF_LD | mode, offset);
+    assembler.emit_unless(BPF_JEQ, value);
+    assembler.emit_return(0);
+  };
+  require_field(BPF_W | BPF_ABS, SKF_AD_OFF + SKF_AD_IFINDEX, link_index);
+  require_field(BPF_B | BPF_ABS, 9, IPPROTO_UDP);
+  require_field(BPF_W | BPF_ABS, 16,
+                load_big_endian<std::uint32_t>(destination.ip.get_bytes().data()));
+  emit_fragment_rejection(assembler);
+  assembler.emit(BPF_LDX | BPF_B | BPF_MSH, 0);
+  require_field(BPF_H | BPF_IND, 2, destination.port);
+  assembler.emit_return(kAcceptPacket);
   return assembler.take_program();
 }
 

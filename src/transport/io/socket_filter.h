@@ -28,6 +28,9 @@ SocketFilter build_destination_filter(bool is_v4, const std::vector<IpPrefix>& d
                                       const std::vector<std::uint16_t>& ports,
                                       bool accepts_icmp = false);
 
+// Accepts unfragmented UDP packets that arrive on a link for an IPv4 `destination`.
+SocketFilter build_udp_filter(int link_index, const SocketAddress& destination);
+
 // Returns the shard that mptcp::select_shard() selects. Where any shard will do, the result depends
 // only on the sequence number, so a retransmitted SYN reaches the same shard.
 SocketFilter build_steering_program(std::uint32_t shard_count);

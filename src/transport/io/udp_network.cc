@@ -4,10 +4,13 @@
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
 
+#include "os/runtime/log.h"
 #include "os/runtime/receive_batch.h"
 #include "os/runtime/send_batch.h"
 #include "os/runtime/socket.h"
+#include "transport/io/packet_socket.h"
 #include "transport/io/path_table.h"
+#include "transport/io/reverse_path.h"
 #include "transport/io/socket_filter.h"
 
 namespace haul::runtime {
@@ -15,6 +18,7 @@ namespace {
 
 constexpr int kClientBufferSize = 4 * kMebibyte;
 constexpr int kServerBufferSize = 16 * kMebibyte;
+constexpr Duration kReplyTimeout = 1s;  // Until a warning names the reverse-path filter.
 
 std::size_t get_outer_header_size(bool is_v4) { return is_v4 ? 28 : 48; }
 
@@ -38,6 +42,20 @@ void deliver_datagrams(mmsghdr& message, const Route& route, const PacketHandler
       ReceiveBatch::find_control_value<int>(message, SOL_UDP, UDP_GRO).value_or(data.size());
   while (!data.empty()) {
     const std::size_t size = std::min(segment_size, data.size());
+    handler(route, data.first(size), wire::ChecksumMode::kVerify);
+    data = data.subspan(size);
+  }
+}
+
+// The same for an IPv4 packet from a packet socket, which reports no segment size. The datagrams of
+// an aggregate are therefore delimited by the lengths in their own IP headers.
+void deliver_encapsulated_packets(Bytes packet, const Route& route, const PacketHandler& handler) {
+  Bytes data =
+      packet.subspan(std::min(packet.size(), std::size_t{packet[0] & 0x0fU} * 4 + sizeof(udphdr)));
+  while (data.size() >= wire::get_base_header_size(/*is_v4=*/true)) {
+    const std::size_t size = is_v4_packet(data) ? load_big_endian<std::uint16_t>(&data[2])
+                                                : load_big_endian<std::uint16_t>(&data[4]) + 40;
+    if (size == 0 || size > data.size()) return;
     handler(route, data.first(size), wire::ChecksumMode::kVerify);
     data = data.subspan(size);
   }
@@ -72,7 +90,9 @@ class UdpClientNetwork final : public ClientNetwork {
   }
 
   MutableBytes reserve_packet(const Route& route, std::size_t size) override {
-    reserved_batch_ = &paths_.find_path(route.interface_id)->socket.send_batch;
+    Path& path = *paths_.find_path(route.interface_id);
+    if (path.may_lose_replies) warn_about_missing_replies(path);
+    reserved_batch_ = &path.socket.send_batch;
     return reserved_batch_->reserve_packet(size);
   }
   void commit_packet() override {
@@ -92,6 +112,14 @@ class UdpClientNetwork final : public ClientNetwork {
     LocalInterface local;
     UdpSocket socket;
     SendErrors& send_errors;
+    FileDescriptor diverted_input;  // If valid, `socket.watch` watches this.
+    bool may_lose_replies = false;  // To the reverse-path filter, until one arrives.
+    TimePoint first_send_time = kNever;
+
+    ~Path() {
+      socket.watch.reset();
+      if (diverted_input.is_valid()) close_in_background(std::move(diverted_input));
+    }
   };
 
   Expected<std::unique_ptr<Path>> open_path(const LocalInterface& local) {
@@ -101,14 +129,40 @@ class UdpClientNetwork final : public ClientNetwork {
     HAUL_TRY(bind_socket(*socket, {local.interface.address, 0}));
     auto path = std::unique_ptr<Path>(
         new Path{local, UdpSocket(std::move(*socket)), get_send_errors(local.interface.name)});
-    path->socket.watch = loop_.watch_descriptor(
-        path->socket.descriptor.get(), EPOLLIN, [this, &path = *path](std::uint32_t) {
-          receive_batch_.drain_messages(
-              path.socket.descriptor, kMaxClientMessagesPerTurn, [&](mmsghdr& message) {
-                deliver_datagrams(message, {.interface_id = path.local.interface.id}, handler_);
-              });
+    if (local.link_type != LinkType::kLoopback && local.interface.address.is_v4() &&
+        has_strict_reverse_path_filter(local.interface.name)) {
+      auto input = divert_udp_input(path->socket.descriptor, local.link_index);
+      path->may_lose_replies = !input;
+      if (input) path->diverted_input = std::move(*input);
+    }
+    const FileDescriptor& input =
+        path->diverted_input.is_valid() ? path->diverted_input : path->socket.descriptor;
+    path->socket.watch =
+        loop_.watch_descriptor(input.get(), EPOLLIN, [this, &input, &path = *path](std::uint32_t) {
+          receive_batch_.drain_messages(input, kMaxClientMessagesPerTurn,
+                                        [&](mmsghdr& message) { deliver_message(path, message); });
         });
     return path;
+  }
+
+  void deliver_message(Path& path, mmsghdr& message) {
+    const Route route{.interface_id = path.local.interface.id};
+    path.may_lose_replies = false;
+    if (path.diverted_input.is_valid()) {
+      deliver_encapsulated_packets(ReceiveBatch::get_data(message), route, handler_);
+    } else {
+      deliver_datagrams(message, route, handler_);
+    }
+  }
+
+  void warn_about_missing_replies(Path& path) const {
+    path.first_send_time = std::min(path.first_send_time, loop_.get_time());
+    if (loop_.get_time() - path.first_send_time < kReplyTimeout) return;
+    path.may_lose_replies = false;
+    get_logger()->warn(
+        "no reply arrives on {0}, whose strict rp_filter may drop them: set "
+        "net.ipv4.conf.{0}.rp_filter=2, or grant CAP_NET_RAW",
+        path.local.interface.name);
   }
 
   EventLoop& loop_;
@@ -220,6 +274,12 @@ Expected<ShardNetworks> open_udp_server_networks(std::vector<SocketAddress>& add
       network->add_socket(std::move(*socket));
     }
     networks.push_back(std::move(network));
+  }
+  for (const SocketAddress& address : addresses) {
+    if (parse_ip_prefix(address.ip.is_v4() ? "127.0.0.0/8" : "::1/128")->contains(address.ip))
+      continue;
+    get_logger()->info("a firewall on this host needs the rule `udp dport {} accept`",
+                       address.port);
   }
   return networks;
 }
