@@ -1,5 +1,6 @@
 #include "server/service/service.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -22,6 +23,8 @@ constexpr Duration kLoadInterval = 500ms;
 constexpr std::uint64_t kBusyUploadCount = 256;
 constexpr Duration kBusyTurnInterval = 2ms;
 constexpr Duration kSnapshotInterval = 5min;
+// Each malloc arena keeps some megabytes that its threads have freed.
+constexpr std::uint64_t kMemoryPerArena = 64 * kMebibyte;
 
 struct Configuration {
   Settings settings;
@@ -46,6 +49,8 @@ runtime::ServerHostOptions make_host_options(const Settings& settings) {
   options.listen.stream.receive_buffer_size = startup.receive_buffer_size;
   options.listen.join_policy = settings.join_policy;
   options.listen.max_connection_count = startup.divide_among_shards(startup.max_connection_count);
+  options.listen.max_pending_handshake_count = startup.divide_among_shards(
+      startup.get_tcp_handshake_memory() / mptcp::kPendingHandshakeMemorySize);
   return options;
 }
 
@@ -368,6 +373,8 @@ Expected<> run_service(const SettingsSource& source) {
   auto configuration = load_configuration(source);
   HAUL_TRY(configuration);
   config::apply_log_config(configuration->settings.log);
+  ::mallopt(M_ARENA_MAX,
+            static_cast<int>(configuration->settings.startup.memory_limit / kMemoryPerArena));
   Service service(source, std::move(*configuration));
   HAUL_TRY(service.start());
   service.run();

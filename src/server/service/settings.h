@@ -50,10 +50,13 @@ struct StartupSettings {
   [[nodiscard]] std::uint64_t get_shared_memory() const {
     return memory_limit - get_batch_memory();
   }
-  [[nodiscard]] std::uint64_t get_receive_memory() const { return get_shared_memory() / 3; }
+  [[nodiscard]] std::uint64_t get_receive_memory() const { return get_shared_memory() / 4; }
   // For ranges that arrive ahead of their upload's prefix.
-  [[nodiscard]] std::uint64_t get_reassembly_memory() const { return get_receive_memory() / 4; }
-  [[nodiscard]] std::uint64_t get_unsynced_memory() const { return get_receive_memory() / 2; }
+  [[nodiscard]] std::uint64_t get_reassembly_memory() const { return get_shared_memory() / 12; }
+  [[nodiscard]] std::uint64_t get_unsynced_memory() const { return get_shared_memory() / 6; }
+  [[nodiscard]] std::uint64_t get_tls_handshake_memory() const { return get_shared_memory() / 12; }
+  // For SYNs and joins that await their third ACK.
+  [[nodiscard]] std::uint64_t get_tcp_handshake_memory() const { return get_shared_memory() / 24; }
   [[nodiscard]] std::uint64_t divide_among_shards(std::uint64_t limit) const {
     return (limit + thread_count - 1) / thread_count;
   }

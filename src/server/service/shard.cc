@@ -13,7 +13,9 @@ upload::ServerConfig make_upload_config(std::uint32_t index, const StartupSettin
   return {.tls_context = std::move(tls_context),
           .shard_index = index,
           .max_unreleased_bytes = startup.get_unsynced_memory() / startup.thread_count,
-          .max_handshake_count = startup.divide_among_shards(startup.max_handshake_count)};
+          .max_handshake_count = startup.divide_among_shards(startup.max_handshake_count),
+          .max_active_handshake_count = startup.divide_among_shards(
+              startup.get_tls_handshake_memory() / upload::kHandshakeMemorySize)};
 }
 
 }  // namespace

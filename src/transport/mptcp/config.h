@@ -44,6 +44,9 @@ struct JoinPolicy {
   std::vector<IpPrefix> denied_prefixes;
 };
 
+// What a listener may allocate for each of ListenOptions::max_pending_handshake_count.
+inline constexpr std::size_t kPendingHandshakeMemorySize = 768;
+
 struct ListenOptions {
   // Segments to any of these are accepted; an unspecified IP address or port 0 matches all. The
   // others are announced to each client with ADD_ADDR.

@@ -88,11 +88,13 @@ class Endpoint::Implementation {
   // journal/receive-memory.md.
   void free_receive_memory() {
     std::vector<Connection*> holders;
+    std::size_t used_size = 0;  // Without what readers will consume by themselves.
     for (const auto& connection : context.connections) {
-      if (connection->get_incomplete_data_size() > 0) holders.push_back(connection.get());
+      const std::size_t size = connection->get_incomplete_data_size();
+      if (size > 0) holders.push_back(connection.get());
+      used_size += size;
     }
     std::ranges::sort(holders, {}, &Connection::get_progress_number);
-    std::size_t used_size = context.memory.used;
     for (std::size_t index = 0;
          index + 1 < holders.size() && used_size > context.memory.limit / 4 * 3; ++index) {
       used_size -= holders[index]->get_incomplete_data_size();

@@ -48,7 +48,8 @@ TEST(ReceiveBufferTest, WindowsOfManyBusyConnectionsFitTheBudget) {
 TEST(ReceiveBufferProperty, DeliversTheFirstCopyOfEachByteInOrder) {
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     SeededRandom random(seed);
-    MemoryBudget budget{.limit = kGibibyte};
+    // Always, sometimes and never under pressure.
+    MemoryBudget budget{.limit = std::array<std::size_t, 3>{0, 200'000, kGibibyte}[seed % 3]};
     ReceiveBuffer buffer(kMebibyte, budget);
     std::vector<int> model(40'000, -1);
     auto ranges = draw_partition(random, model.size(), 20'000);

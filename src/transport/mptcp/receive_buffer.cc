@@ -67,29 +67,59 @@ void ReceiveBuffer::insert(std::uint64_t offset, Bytes data) {
 void ReceiveBuffer::store(std::uint64_t offset, Bytes data) {
   set_empty(false);
   while (!data.empty()) {
-    const std::size_t index = offset / kChunkSize - read_offset_ / kChunkSize;
-    while (chunks_.size() <= index) chunks_.push_back(nullptr);
-    if (!chunks_[index]) {
-      if (budget_.free_chunks.empty()) {
-        budget_.free_chunks.push_back(std::make_unique_for_overwrite<Chunk>());
-      }
-      chunks_[index] = std::move(budget_.free_chunks.back());
-      budget_.free_chunks.pop_back();
-      budget_.used += kChunkSize;
-      ++chunk_count_;
-    }
-    const MutableBytes target = MutableBytes(*chunks_[index]).subspan(offset % kChunkSize);
-    const std::size_t size = std::min(data.size(), target.size());
-    std::memmove(target.data(), data.data(), size);  // g++ inlines memcpy here as a slow rep movsq.
+    const std::size_t position = offset % kChunkSize;
+    const std::size_t size = std::min(data.size(), kChunkSize - position);
+    const Chunk& chunk =
+        extend_chunk(offset / kChunkSize - read_offset_ / kChunkSize, position, position + size);
+    // g++ inlines memcpy here as a slow rep movsq.
+    std::memmove(&chunk.bytes[position - chunk.begin], data.data(), size);
     offset += size;
     data = data.subspan(size);
+  }
+}
+
+ReceiveBuffer::Chunk& ReceiveBuffer::extend_chunk(std::size_t index, std::uint32_t begin,
+                                                  std::uint32_t end) {
+  while (chunks_.size() <= index) chunks_.push_back({});
+  Chunk& chunk = chunks_[index];
+  if (chunk.begin <= begin && end <= chunk.end) return chunk;
+  if (!budget_.is_under_pressure()) {
+    resize_chunk(chunk, 0, kChunkSize);
+  } else if (chunk.bytes) {
+    resize_chunk(chunk, std::min(begin, chunk.begin), std::max(end, chunk.end));
+  } else {
+    resize_chunk(chunk, begin, end);
+  }
+  return chunk;
+}
+
+void ReceiveBuffer::resize_chunk(Chunk& chunk, std::uint32_t begin, std::uint32_t end) {
+  Chunk previous = std::exchange(chunk, {nullptr, begin, end});
+  auto& free_chunks = budget_.free_chunks;
+  if (chunk.get_size() == kChunkSize && !free_chunks.empty()) {
+    chunk.bytes = std::move(free_chunks.back());
+    free_chunks.pop_back();
+  } else if (chunk.get_size() > 0) {
+    chunk.bytes = std::make_unique_for_overwrite<std::uint8_t[]>(chunk.get_size());
+  }
+  const std::uint32_t kept_begin = std::max(begin, previous.begin);
+  if (const std::uint32_t kept_end = std::min(end, previous.end); kept_begin < kept_end) {
+    std::memmove(&chunk.bytes[kept_begin - begin], &previous.bytes[kept_begin - previous.begin],
+                 kept_end - kept_begin);
+  }
+  held_size_ += chunk.get_size() - previous.get_size();
+  budget_.used += chunk.get_size() - previous.get_size();
+  if (previous.get_size() == kChunkSize && free_chunks.size() < kMaxFreeChunkCount) {
+    free_chunks.push_back(std::move(previous.bytes));
   }
 }
 
 Bytes ReceiveBuffer::peek(std::size_t offset) const {
   if (offset >= get_readable_size()) return {};
   const std::size_t position = read_offset_ % kChunkSize + offset;
-  const Bytes rest = Bytes(*chunks_[position / kChunkSize]).subspan(position % kChunkSize);
+  const Chunk& chunk = chunks_[position / kChunkSize];
+  const Bytes rest =
+      Bytes(chunk.bytes.get(), chunk.get_size()).subspan(position % kChunkSize - chunk.begin);
   return rest.first(std::min(rest.size(), get_readable_size() - offset));
 }
 
@@ -104,17 +134,24 @@ void ReceiveBuffer::consume(std::size_t size) {
     if (!chunks_.empty()) release_first_chunk();
     chunks_.clear();
     set_empty(true);
+  } else if (budget_.is_under_pressure()) {
+    trim_first_chunk();
   }
 }
 
+void ReceiveBuffer::trim_first_chunk() {
+  Chunk& chunk = chunks_.front();
+  const std::uint64_t end_offset =
+      out_of_order_.empty() ? received_offset_ : out_of_order_.get_ranges().back().end;
+  const std::uint32_t read_position = read_offset_ % kChunkSize;
+  const std::uint32_t end =
+      std::min<std::uint64_t>(chunk.end, read_position + end_offset - read_offset_);
+  const std::uint32_t begin = std::min(std::max(chunk.begin, read_position), end);
+  if (4 * (end - begin) < 3 * chunk.get_size()) resize_chunk(chunk, begin, end);
+}
+
 void ReceiveBuffer::release_first_chunk() {
-  if (chunks_.front()) {
-    budget_.used -= kChunkSize;
-    --chunk_count_;
-    if (budget_.free_chunks.size() < kMaxFreeChunkCount) {
-      budget_.free_chunks.push_back(std::move(chunks_.front()));
-    }
-  }
+  resize_chunk(chunks_.front(), 0, 0);
   chunks_.pop_front();
 }
 

@@ -1,7 +1,6 @@
 // Reassembles a stream by data offset, and computes the connection's receive window.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -13,7 +12,6 @@
 namespace haul::mptcp {
 
 inline constexpr std::size_t kChunkSize = 16 * kKibibyte;
-using Chunk = std::array<std::uint8_t, kChunkSize>;
 
 // Shared by all connections of an endpoint.
 struct MemoryBudget {
@@ -23,8 +21,12 @@ struct MemoryBudget {
   std::size_t nonempty_buffer_count = 0;
   std::uint64_t progress_count = 0;  // Orders ReceiveBuffer::get_progress_number().
   bool is_exhausted = false;         // Data that a reader waits for was dropped.
-  // Not counted in `used`. The last one is reused first, while it is still in the cache.
-  std::vector<std::unique_ptr<Chunk>> free_chunks;
+  // Of kChunkSize bytes, and not counted in `used`. The last one is reused first, while it is still
+  // in the cache.
+  std::vector<std::unique_ptr<std::uint8_t[]>> free_chunks;
+
+  // Buffers then allocate only the bytes that they hold, at the cost of copying them as they grow.
+  [[nodiscard]] bool is_under_pressure() const { return used > limit / 8; }
 };
 
 class ReceiveBuffer {
@@ -37,7 +39,7 @@ class ReceiveBuffer {
   [[nodiscard]] std::uint64_t get_read_offset() const { return read_offset_; }
   [[nodiscard]] std::uint64_t get_received_offset() const { return received_offset_; }
   [[nodiscard]] std::size_t get_readable_size() const { return received_offset_ - read_offset_; }
-  [[nodiscard]] std::size_t get_held_size() const { return chunk_count_ * kChunkSize; }
+  [[nodiscard]] std::size_t get_held_size() const { return held_size_; }
   // Lowest for the buffer that has held data for the longest time without a read.
   [[nodiscard]] std::uint64_t get_progress_number() const { return progress_number_; }
 
@@ -55,20 +57,34 @@ class ReceiveBuffer {
   [[nodiscard]] bool is_window_update_due() const;
 
  private:
+  // The positions `begin` to `end` of an aligned interval of kChunkSize stream bytes.
+  struct Chunk {
+    std::unique_ptr<std::uint8_t[]> bytes;
+    std::uint32_t begin = 0;
+    std::uint32_t end = 0;
+
+    [[nodiscard]] std::size_t get_size() const { return end - begin; }
+  };
+
   void store(std::uint64_t offset, Bytes data);
+  // Makes the chunk at `index` cover the positions `begin` to `end`.
+  Chunk& extend_chunk(std::size_t index, std::uint32_t begin, std::uint32_t end);
+  // Keeps the bytes that lie within the new bounds.
+  void resize_chunk(Chunk& chunk, std::uint32_t begin, std::uint32_t end);
+  void trim_first_chunk();
   void release_first_chunk();
   void set_empty(bool is_empty);
   [[nodiscard]] std::uint64_t get_possible_window_end() const;
 
   MemoryBudget& budget_;
   std::size_t capacity_;
-  RingQueue<std::unique_ptr<Chunk>> chunks_;  // From the chunk of read_offset_; null where unused.
+  RingQueue<Chunk> chunks_;  // From the chunk of read_offset_; empty where unused.
   tcp::RangeSet out_of_order_;
   std::uint64_t read_offset_ = 0;
   std::uint64_t received_offset_ = 0;
   std::uint64_t window_end_;
   std::uint64_t progress_number_ = 0;
-  std::uint32_t chunk_count_ = 0;
+  std::uint32_t held_size_ = 0;
   bool is_empty_ = true;
 };
 

@@ -25,5 +25,22 @@ TEST(ReceiveMemoryTest, WindowsOfLongRunningConnectionsFitTheBudget) {
   EXPECT_GT(window_sum, budget.limit / 4);
 }
 
+TEST(ReceiveMemoryTest, IncompleteRecordsOfManySlowConnectionsFitTheBudget) {
+  constexpr std::size_t kRecordSize = 1060;
+  MemoryBudget budget{.limit = 11 * kMebibyte};
+  std::vector<std::unique_ptr<ReceiveBuffer>> buffers(6000);
+  for (auto& buffer : buffers) buffer = std::make_unique<ReceiveBuffer>(32 * kMebibyte, budget);
+  const Buffer segment(1400);
+  for (std::uint64_t offset = 0; offset < 2 * kChunkSize; offset += segment.size()) {
+    for (const auto& buffer : buffers) {
+      ASSERT_TRUE(buffer->has_memory(/*is_in_order=*/true)) << offset;
+      buffer->insert(offset, segment);
+      buffer->consume(buffer->get_readable_size() / kRecordSize * kRecordSize);
+    }
+  }
+  buffers.clear();
+  EXPECT_EQ(budget.used, 0U);
+}
+
 }  // namespace
 }  // namespace haul::mptcp

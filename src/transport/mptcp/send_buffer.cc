@@ -7,16 +7,18 @@ namespace {
 
 // No segment spans two blocks, so each block ends in a short segment: 0.03% of a large block.
 constexpr std::size_t kMaxBlockSize = 120 * kKibibyte;
-constexpr std::size_t kMinBlockSize = 1024;
+constexpr std::size_t kMinBlockSize = 256;
 
 }  // namespace
 
 void SendBuffer::append(Bytes data) {
   while (!data.empty()) {
-    if (blocks_.empty() || blocks_.back().size == blocks_.back().capacity) {
-      const std::size_t previous_capacity = blocks_.empty() ? 0 : blocks_.back().capacity;
+    // A short message is not split, since it would take two segments.
+    const std::size_t required_size = data.size() <= kMinBlockSize ? data.size() : 1;
+    if (blocks_.empty() || blocks_.back().size + required_size > blocks_.back().capacity) {
+      const std::size_t held_size = end_offset_ - std::min(discarded_offset_, end_offset_);
       const auto capacity = static_cast<std::uint32_t>(
-          std::clamp(2 * std::max(previous_capacity, data.size()), kMinBlockSize, kMaxBlockSize));
+          std::clamp(2 * std::max(held_size, data.size()), kMinBlockSize, kMaxBlockSize));
       blocks_.push_back({.data = std::shared_ptr<std::uint8_t[]>(new std::uint8_t[capacity]),
                          .offset = end_offset_,
                          .capacity = capacity});
@@ -40,6 +42,7 @@ SharedBytes SendBuffer::get_slice(std::uint64_t offset, std::size_t max_size) co
 }
 
 void SendBuffer::discard_below(std::uint64_t offset) {
+  discarded_offset_ = offset;
   while (!blocks_.empty() && blocks_.front().offset + blocks_.front().size <= offset) {
     blocks_.pop_front();
   }

@@ -29,6 +29,7 @@ class SendBuffer {
   };
 
   RingQueue<Block> blocks_;
+  std::uint64_t discarded_offset_ = 0;
   std::uint64_t end_offset_ = 0;
 };
 

@@ -15,6 +15,9 @@ class Context;
 
 namespace haul::upload {
 
+// What OpenSSL holds from a ClientHello to the end of the handshake.
+inline constexpr std::size_t kHandshakeMemorySize = 48 * kKibibyte;
+
 struct ServerConfig {
   std::shared_ptr<tls::Context> tls_context;
   std::uint32_t shard_index = 0;  // The top 8 bits of each SessionId or WriterId.
@@ -24,6 +27,8 @@ struct ServerConfig {
   std::size_t max_unreleased_bytes = 256 * kMebibyte;
   // Beyond these a new connection is reset, or a new upload fails with a temporary error.
   std::size_t max_handshake_count = 16'384;
+  // Handshakes that hold kHandshakeMemorySize. Further connections wait with their ClientHello.
+  std::size_t max_active_handshake_count = 4096;
   // Handshake computations that await the TLS executor; about 2 s of work for one core.
   std::size_t max_queued_handshake_step_count = 4096;
   std::size_t max_open_upload_count = 262'144;

@@ -74,8 +74,7 @@ void ServerSession::handle_stream_event(TimePoint, mptcp::Stream& stream) {
 void ServerSession::process(TimePoint now) {
   is_ready_ = false;
   if (has_ended_) return;
-  tls_.process();
-  if (tls_.is_established() && !is_authenticated_) finish_handshake();
+  is_authenticated_ ? tls_.process() : advance_handshake(now);
   bool has_input = is_authenticated_;
   while (has_input && !has_ended_ && !is_blocked()) has_input = read_records(now);
   if (has_input) block_time_ = std::min(block_time_, now);
@@ -90,7 +89,15 @@ void ServerSession::process(TimePoint now) {
   if (tls_.has_peer_finished() || (is_lost && !has_input)) end();
 }
 
+void ServerSession::advance_handshake(TimePoint now) {
+  if (stream_->get_readable_size() > 0 && !shard_.handshake_slots.acquire_slot(id_)) return;
+  tls_.process();
+  if (tls_.is_established()) return finish_handshake();
+  if (stream_->get_status().read_offset > 0) shard_.handshake_slots.start_timeout(now, id_);
+}
+
 void ServerSession::finish_handshake() {
+  shard_.handshake_slots.release_slot(id_);
   is_authenticated_ = true;
   is_multipath_ = stream_->get_status().is_multipath;
   --shard_.counters.handshake_count;
@@ -417,6 +424,7 @@ void ServerSession::end() {
   if (has_pool_) shard_.input_sink({id_, SessionEnd{is_rewritten}});
   --shard_.counters.session_count;
   if (!is_authenticated_) {
+    shard_.handshake_slots.release_slot(id_);
     --shard_.counters.handshake_count;
     ++shard_.counters.failed_handshake_count;
   } else if (shard_.hooks.handle_session_change) {

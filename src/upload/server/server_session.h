@@ -6,6 +6,7 @@
 
 #include "transport/tls/session.h"
 #include "upload/ranges/receipt_builder.h"
+#include "upload/server/handshake_slots.h"
 #include "upload/server/server_config.h"
 #include "upload/server/session_messages.h"
 
@@ -17,6 +18,7 @@ struct Shard {
   SessionInputSink input_sink;
   ServerHooks hooks;
   SessionCounters counters;
+  HandshakeSlots handshake_slots{config.max_active_handshake_count};
   std::vector<SessionId> ready_sessions;  // Each needs a call of ServerSession::process().
 
   [[nodiscard]] bool is_memory_exhausted() const {
@@ -54,6 +56,7 @@ class ServerSession final : private mptcp::StreamObserver {
   using Inputs = std::vector<SessionInput>;
 
   void handle_stream_event(TimePoint now, mptcp::Stream& stream) override;
+  void advance_handshake(TimePoint now);
   void finish_handshake();
   [[nodiscard]] Expected<> check_peer() const;
   [[nodiscard]] bool is_blocked() const;

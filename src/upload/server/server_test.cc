@@ -310,6 +310,24 @@ TEST_F(ServerTest, LimitsTheNumberAndTheDurationOfHandshakes) {
   EXPECT_THAT(error_, HasSubstr("did not finish within 30 s"));
 }
 
+TEST_F(ServerTest, StalledHandshakesYieldTheirMemoryToAWaitingTruck) {
+  server_config_.max_active_handshake_count = 2;
+  start_one_path();
+  std::vector<mptcp::StreamPtr> streams;
+  for (int count = 0; count < 20; ++count) {
+    streams.push_back(endpoint_.connect(now_, {.server = servers_[0].address}));
+    streams.back()->write(Buffer{22});
+  }
+  run_until(500ms);
+  const Connection& session = open_session();
+  run_until(1900ms);
+  EXPECT_FALSE(session.is_welcomed());
+  run_until(2300ms);
+  EXPECT_TRUE(session.is_welcomed());
+  EXPECT_THAT(error_, HasSubstr("stalled for 2 s while others waited"));
+  EXPECT_EQ(get_counters().handshake_count, 18U);
+}
+
 class PayloadBufferTest : public ServerTest {
  protected:
   // The server reads ten Data messages at once, of which `stored_count` have an open handle.

@@ -47,6 +47,7 @@ class SessionTable::Implementation {
     for (const SessionOutput& output : outputs_) dispatch_output(output);
     outputs_.clear();
     expire_timers(now);
+    admit_handshakes(now);
     // Sessions that waited for memory get it first, in the order in which they began to wait.
     for (std::size_t count = memory_waiters_.size(); count > 0 && !shard_.is_memory_exhausted();
          --count) {
@@ -60,7 +61,8 @@ class SessionTable::Implementation {
 
   [[nodiscard]] TimePoint get_next_deadline() const {
     if (!outputs_.empty() || !shard_.ready_sessions.empty()) return TimePoint{};
-    TimePoint deadline = get_first_deadline(handshake_timers_);
+    TimePoint deadline =
+        std::min(get_first_deadline(handshake_timers_), shard_.handshake_slots.get_next_deadline());
     for (const auto& [interval, timers] : progress_timers_) {
       deadline = std::min(deadline, get_first_deadline(timers));
     }
@@ -106,6 +108,20 @@ class SessionTable::Implementation {
       while (ServerSession* session = pop_expired_timer(now, timers)) {
         session->handle_progress_timer();
       }
+    }
+  }
+
+  void admit_handshakes(TimePoint now) {
+    while (true) {
+      if (const auto holder_id = shard_.handshake_slots.find_expired_holder(now)) {
+        find_session(*holder_id)
+            ->end_with_error({ErrorCause::kTimeout,
+                              fmt::format("the TLS handshake stalled for {} s while others waited",
+                                          to_seconds(HandshakeSlots::kContendedTimeout))});
+      }
+      const std::optional<SessionId> id = shard_.handshake_slots.admit_waiting_session();
+      if (!id) return;
+      find_session(*id)->mark_ready();
     }
   }
 

@@ -1,0 +1,41 @@
+// Bounds the TLS handshakes that hold memory at once. See journal/receive-memory.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "base/time.h"
+#include "upload/server/session_messages.h"
+
+namespace haul::upload {
+
+class HandshakeSlots {
+ public:
+  // While others wait, a handshake keeps its slot for this long after the server's reply: two
+  // round trips of the slowest working path.
+  static constexpr Duration kContendedTimeout = 2s;
+
+  explicit HandshakeSlots(std::size_t capacity) : capacity_(capacity) {}
+
+  // Returns true if the session has a slot; otherwise it waits.
+  bool acquire_slot(SessionId id);
+  // Starts the timeout of a slot's holder, unless it has started: further bytes do not extend it.
+  void start_timeout(TimePoint now, SessionId id);
+  // Also ends a wait.
+  void release_slot(SessionId id);
+  // Gives a free slot to the newest waiting session, since an old one may be about to give up.
+  std::optional<SessionId> admit_waiting_session();
+  // The holder that must give its slot to a waiting session.
+  [[nodiscard]] std::optional<SessionId> find_expired_holder(TimePoint now) const;
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  std::size_t capacity_;
+  absl::btree_map<SessionId, TimePoint> holders_;  // With their deadlines.
+  absl::btree_set<std::pair<TimePoint, SessionId>> deadlines_;
+  absl::btree_set<SessionId> waiting_sessions_;
+};
+
+}  // namespace haul::upload
