@@ -87,12 +87,17 @@ Duration compute_reconnection_time(const Impairment& impairment, Duration rtt) {
                       (kHandshakeRoundTripCount * to_seconds(rtt) + to_seconds(kMinRetryTime)));
 }
 
+bool has_connection_state(const MiddleboxConfig& middlebox) {
+  return middlebox.has_any_type<NatConfig, TerminatingProxyConfig, RewriteSequenceConfig,
+                                CaptivePortalConfig>();
+}
+
 // Whether a middlebox loses or begins its state per connection after `begin` and until `end`.
 bool ends_connections(const MiddleboxConfig& middlebox, Duration begin, Duration end) {
   const auto is_within = [&](Duration time) { return time > std::max(begin, {}) && time <= end; };
   const auto* nat = std::get_if<NatConfig>(&middlebox.behavior);
   return (nat != nullptr && std::ranges::any_of(nat->rebind_times, is_within)) ||
-         (middlebox.has_any_type<NatConfig, TerminatingProxyConfig, RewriteSequenceConfig>() &&
+         (has_connection_state(middlebox) &&
           (is_within(middlebox.from) || is_within(middlebox.until)));
 }
 
@@ -162,9 +167,13 @@ void PathCondition::take_sample(TimePoint now) {
     handshake_end_time_ = now + from_seconds(fraction * to_seconds(handshake_duration_));
   }
   const bool is_connecting = now < get_handshake_end_time();
-  if (is_interface_down || (is_connecting && working_since_ >= now)) restart_handshakes(now);
+  // Only a repeated SYN finds a path that returns without a connection.
+  if (is_interface_down || (is_connecting && !is_working))
+    restart_handshakes(now + kSampleInterval +
+                       (is_interface_down ? 0s : kInitialRetransmissionTimeout));
   // The truck learns of these one round trip later at the earliest.
   if ((has_rewrite && !is_working) ||
+      fault_counts_.activation_count > prior_counts.activation_count ||
       std::ranges::any_of(path_.middleboxes, [time](const MiddleboxConfig& middlebox) {
         return ends_connections(middlebox, time - kSampleInterval, time);
       })) {
@@ -198,6 +207,10 @@ PathCondition::FaultCounts PathCondition::count_faults() const {
       (firewall->scope == DropSynConfig::Scope::kAll ? counts.dropped_syn_count
                                                      : counts.dropped_multipath_syn_count) +=
           action_count;
+    }
+    if (has_connection_state(path_.middleboxes[index]) &&
+        path_.middleboxes[index].skipped_packet_count > 0 && action_count > 0) {
+      ++counts.activation_count;
     }
     if (get_rewrite_probability(behavior) > 0) counts.rewrite_count += action_count;
   }

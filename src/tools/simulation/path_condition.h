@@ -35,6 +35,7 @@ class PathCondition {
   struct FaultCounts {
     std::uint64_t dropped_syn_count = 0;  // Of connections of any kind.
     std::uint64_t dropped_multipath_syn_count = 0;
+    std::uint64_t activation_count = 0;  // Of stateful middleboxes that first skip packets.
     std::uint64_t loss_count = 0;
     std::uint64_t rewrite_count = 0;
   };
