@@ -23,4 +23,5 @@ as a partial version. Release 0.1.1 had a confirmation round trip for this (`aba
    trip: `small_file` takes 0.09 s in the simulation, not 0.08.
 
 The agent has its ordinals without asking, so its small files take one round trip (`source_test.cc`).
-The first addition rests on the argument above and on the cluster seeds; it is not in the models.
+The first addition is checked in `models/first_ordinal.m` (5,700 states). Storing under any other unconfirmed
+ordinal undoes a removal there, and sealing under the unconfirmed first one gives a file two events.

@@ -115,7 +115,7 @@ truck returned to it. A decay of 1/8 instead of 1/32 fixed those three and faile
 ## Sweep of c7c7e7d
 
 47 of 49 batches of 1,021 cluster seeds from 4,000,000 finished within 300 s; the other two may hold a seed that never ends.
-None of these failures is diagnosed.
+[instance-order.md](instance-order.md) has the causes of those in the agent.
 
 | Seeds | Failure |
 |---|---|
