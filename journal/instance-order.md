@@ -37,7 +37,7 @@ attempt look like a stranger's. A followed log is sealed only after a commit, so
 the reservation sees. That does not cover an empty log, or a file that is not followed: their Seal travels with the Open. It
 would have to be delayed across a loss and a restoration of the state; no seed has done that.
 
-Waiting for the commit stalled 18 of about 5,000 seeds. A server that already has the Seal reports no offset until the source
+Waiting for the commit stalled 8 of the first 2,000 seeds. A server that already has the Seal reports no offset until the source
 gives its own. Files that had grown had the same deadlock before, unseen.
 
 A saved file that cannot be removed, or that lies in quarantine, delays no later Seal. It could formerly take a new ordinal

@@ -1,16 +1,20 @@
 """Hosts with firewalls, several addresses, host names, NAT64 and other programs' connections."""
 
 import re
+import shutil
 import subprocess
 import sys
 
 import pytest
 
+from harness.files import write_random_file
+from harness.namespaces import SEARCH_PATH
 from harness.processes import wait_until
 from harness.streams import PORT, SERVER_V4, SERVER_V6, Topology, Transfer, format_address
 
 pytestmark = pytest.mark.privileged
 
+PUBLIC_V4 = "100.64.0.7"
 REJECT_RULES = "ct state established,related accept; meta l4proto tcp reject with tcp reset;"
 
 
@@ -34,6 +38,26 @@ def make_hosts_wrapper(testbed, hosts):
     (testbed.directory / "nsswitch.conf").write_text("hosts: files\n")
     return ["sh", "-ec", 'for name in hosts nsswitch.conf; do mount --bind "$0/$name" "/etc/$name"'
             '; done; exec "$@"', testbed.directory]
+
+
+def start_nat64_gateway(testbed, router, prefix):
+    """Tayga translates to PUBLIC_V4, since RFC 6052 excludes private addresses."""
+    config_path = testbed.make_path("tayga.conf")
+    config_path.write_text("tun-device nat64\nipv4-addr 10.64.0.1\nipv6-addr 2001:db8:3::1\n"
+                           f"prefix {prefix}/96\ndynamic-pool 10.64.0.0/24\n")
+    command = [shutil.which("tayga", path=SEARCH_PATH), "--config", config_path]
+    router.run_command(*command, "--mktun")
+    router.run_ip("link set nat64 up")
+    for destination in (f"{prefix}/96", "10.64.0.0/24"):
+        router.run_ip(f"route add {destination} dev nat64")
+    forward_to_server(router, PUBLIC_V4)
+    testbed.start_process("tayga", [*command, "--nodetach"], router)
+
+
+def forward_to_server(router, address):
+    router.run_command(
+        "nft", "table ip nat { chain prerouting { type nat hook prerouting priority 0; "
+               f"ip daddr {address} dnat to {SERVER_V4}; }}; }}")
 
 
 def transfer_megabyte(client, listener):
@@ -135,9 +159,7 @@ def test_source_address_is_that_of_the_kernels_route(testbed, host):
 
 def test_host_name_with_a_dead_address_and_a_public_one_behind_nat(testbed):
     topology = Topology(testbed)
-    topology.router.run_command(
-        "nft", "table ip nat { chain prerouting { type nat hook prerouting priority 0; "
-               f"ip daddr 203.0.113.7 dnat to {SERVER_V4}; }}; }}")
+    forward_to_server(topology.router, "203.0.113.7")
     listener = topology.start_haul_listener()
     wrapper = make_hosts_wrapper(testbed, "203.0.113.6 ingest.test\n203.0.113.7 ingest.test")
     transfer_megabyte(start_pipe(testbed, topology.client, "--server", f"ingest.test:{PORT}",
@@ -182,16 +204,23 @@ def test_pipe_fails_temporarily_if_its_host_name_never_resolves(testbed):
 
 
 @pytest.mark.parametrize("prefix", ["64:ff9b::", "2001:db8:64::"])
-def test_ipv6_only_client_reaches_an_ipv4_server_through_nat64(testbed, prefix):
-    """The server has the translated address itself, in place of a gateway."""
-    topology = Topology(testbed, link_count=1, has_ipv6=True)
-    topology.client.run_ip("-4 address flush dev eth0")
-    topology.server.run_ip(f"address add {prefix}{SERVER_V4}/128 dev eth0")
-    topology.router.run_ip(f"route add {prefix}/96 via {SERVER_V6}")
-    listener = topology.start_haul_listener(prefix + SERVER_V4)
-    wrapper = make_hosts_wrapper(testbed, "2001:db8:64::192.0.0.170 ipv4only.arpa.")
-    transfer_megabyte(start_pipe(testbed, topology.client, "--server", format_address(SERVER_V4),
-                                 wrapper=wrapper), listener)
+def test_ipv6_only_truck_reaches_an_ipv4_server_through_nat64(testbed, prefix, network):
+    topology = Topology(testbed, link_count=2, has_ipv6=True)
+    for index in range(2):
+        topology.client.run_ip(f"-4 address flush dev eth{index}")
+    topology.server.run_ip("-6 address flush dev eth0")
+    start_nat64_gateway(testbed, topology.router, prefix)
+    server = testbed.start_server(network=network, namespace=topology.server, host=SERVER_V4)
+    path = testbed.make_path("clip")
+    expected = write_random_file(path, 5_000_000, 1)
+    # Only a prefix other than the well-known one needs the discovery of RFC 7050.
+    hosts = "" if prefix == "64:ff9b::" else f"{prefix}192.0.0.170 ipv4only.arpa."
+    sender = testbed.start_process("send", [
+        *make_hosts_wrapper(testbed, hosts), testbed.binary, "send", path, "--network", network,
+        "--server", server.address.replace(SERVER_V4, PUBLIC_V4),
+        "--credentials", testbed.get_credentials("truck")], topology.client)
+    assert sender.wait() == 0, sender.describe()
+    assert server.fetch_sha256(path.name) == expected
 
 
 def test_server_does_not_reset_a_service_on_another_pair_of_its_addresses_and_ports(testbed):
