@@ -252,3 +252,14 @@ expected its bytes on the disks, and one metric had another name.
 **The first `lost-objects`** also destroyed a server. Its replacement did not end, and after the final power loss the first server
 checked did not become ready. The likely cause is by design: a server that is not declared lost may have the last copy of a lost
 object. One lost object thus makes automatic replacement wait for an operator. The scenario now destroys no server.
+
+### Seed 34, settled
+
+Both earlier explanations were wrong. The run above passed only because the scenario had stopped altering the agents' prefixes,
+whose keys no longer have a hash. With those found by content, seed 34 failed again, with the current draws and with those of
+0.1.1: `truck-15` ended with three and four files in its spool, after sending at 0.5 Mbit/s.
+
+That truck had not lost a modem; it never had one. The emulator's `nat` translates to 100.64.0.0/24, and the audit's carrier
+namespace routed only 10.0.0.0/24 back, so no reply ever reached `modem1` of five trucks. Their path outage and both NAT
+rebindings tested nothing, in every run since the first. The route now exists, and `links` fails if an agent never uses one of
+its modems. The 55 s limit, the seed and the other checks are unchanged, and the schedule of 0.1.1 passes.

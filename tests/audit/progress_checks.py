@@ -92,12 +92,22 @@ def check_agents(record: list[Entry]) -> Iterator[str]:
             yield f"{truck} did not resume within {MAX_AGENT_RESUME_S} s"
 
 
+def check_links(record: list[Entry]) -> Iterator[str]:
+    """Each agent uses both of its modems, whatever their middleboxes."""
+    for truck in sorted({spool["truck"] for spool in select_entries(record, "spool")}):
+        lines = [log["line"] for log in select_entries(record, "agent_log", truck=truck)]
+        for link in ("modem1", "modem2"):
+            if not any(f'link "{link}" state=active' in line for line in lines):
+                yield f"{truck} never used {link}"
+
+
 def is_altered_read(record: list[Entry], answer: Entry) -> bool:
     """Whether `answer` is that of a read of a version whose object the scenario has damaged."""
     return answer["kind"] == "get" and any(
         alteration["time"] < answer["end"]
         # A read of the latest version names it only in its error.
         and (get_identity(alteration) == get_identity(answer)
+             or answer.get("only_sha256") == alteration["sha256"]
              or not answer["sha256"] and alteration["sha256"] in answer["error"])
         for alteration in select_entries(record, "alteration"))
 

@@ -86,6 +86,12 @@ def attach_forged_join(record: list[Entry]) -> None:
     select_entries(record, "load")[0]["summary"]["attached_forged_join_count"] += 1
 
 
+def delete_entries(kind: str) -> Tampering:
+    def delete_from_record(record: list[Entry]) -> None:
+        record[:] = [entry for entry in record if entry["kind"] != kind]
+    return delete_from_record
+
+
 TAMPERINGS: dict[Check, Tampering] = {
     data_checks.check_returned_bytes: update_last_entry(
         "get", {"exit_code": 0, "is_partial": True}, output_sha256="00"),
@@ -104,18 +110,13 @@ TAMPERINGS: dict[Check, Tampering] = {
     progress_checks.check_deadline: delay_failure,
     progress_checks.check_send_results: update_last_entry("send", {"exit_code": 75}, exit_code=0),
     progress_checks.check_agents: update_last_entry("spool", {}, end=None),
+    progress_checks.check_links: delete_entries("agent_log"),
     progress_checks.check_availability: update_last_entry("list", {}, exit_code=75),
     progress_checks.check_forged_joins: attach_forged_join,
     progress_checks.check_replacement: update_last_entry(
         "map", {}, states={"ingest-0": "draining"}),
     progress_checks.check_process_exits: update_last_entry("exit", {}, exit_code=-6),
 }
-
-
-def delete_entries(kind: str) -> Tampering:
-    def delete_from_record(record: list[Entry]) -> None:
-        record[:] = [entry for entry in record if entry["kind"] != kind]
-    return delete_from_record
 
 
 def alter_failed_reads(record: list[Entry]) -> None:

@@ -14,6 +14,8 @@ from audit.record import Entry, Recorder, generate_content
 from harness import Process
 from harness.deployment import MASQUERADE_RULES
 
+MODEM_PREFIX = "10.0.0.0/24"
+EMULATED_NAT_PREFIX = "100.64.0.0/24"
 PATH_OUTAGE = {"at_s": 8, "for_s": 8}
 # The first file is still in progress during the path outage and the first server fault.
 FIRST_FILE_DURATION_S = 30
@@ -56,7 +58,8 @@ class Truck:
              "middleboxes": first, "outages": [PATH_OUTAGE]},
             {"name": "modem2", "rate_mbit": 0.5 * rate_mbit, "rtt_ms": 80, "middleboxes": second},
         ]}, self.namespace, carrier)
-        carrier.run_ip("route add 10.0.0.0/24 dev core")
+        for prefix in (MODEM_PREFIX, EMULATED_NAT_PREFIX):
+            carrier.run_ip(f"route add {prefix} dev core")
         addresses = [server.listen for server in self.generator.sample(cluster.servers, 4)]
         self.arguments = ["--server", ",".join(addresses),
                           "--credentials", self.testbed.get_credentials("truck", self.name)]

@@ -116,19 +116,24 @@ class AlteredPrefixScenario(Scenario):
             # The delay lets the exporter finish its own verification of a new object.
             time.sleep(2)
             for path in paths:
-                sha256 = path.name.partition("@")[2][:64]
-                # The key of an agent's prefix has its upload id instead.
-                if "." in sha256 or int(sha256, 16) % 2:
-                    continue
-                [file] = select_entries(self.recorder.entries, "file", sha256=sha256)
-                if sha256 not in altered_hashes:
-                    altered_hashes.add(sha256)
-                    self._record_alteration(file)
                 with contextlib.suppress(FileNotFoundError), path.open("r+b") as stream:
-                    offset = int(sha256, 16) // 2 % path.stat().st_size
+                    content = stream.read()
+                    file = self._find_file(path.relative_to(directory).parts[0], content)
+                    if not file or int(file["sha256"], 16) % 2:
+                        continue
+                    if file["sha256"] not in altered_hashes:
+                        altered_hashes.add(file["sha256"])
+                        self._record_alteration(file)
+                    offset = int(file["sha256"], 16) // 2 % len(content)
                     stream.seek(offset)
-                    stream.write(bytes([generate_content(file["seed"], offset + 1)[-1] ^ 1]))
+                    stream.write(bytes([content[offset] ^ 1]))
             paths = list(directory.glob("truck-*/**/*@*-of-*." + "[0-9a-f]" * 32))
+
+    def _find_file(self, truck: str, prefix: bytes) -> Entry | None:
+        """By its content, since the key of an agent's prefix has no hash. None once altered."""
+        return next((file for file in select_entries(self.recorder.entries, "file", truck=truck)
+                     if generate_content(file["seed"], 1) == prefix[:1]
+                     and generate_content(file["seed"], len(prefix)) == prefix), None)
 
 
 class ReadErrorScenario(Scenario):
