@@ -99,6 +99,11 @@ Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
   for (std::size_t index = 0; index < pieces.size(); ++index) {
     BatchPiece& piece = pieces[index];
     if (!piece.has_diverged) continue;
+    // No extent will refer to the remaining bytes, so no removal would free them.
+    const Bytes rejected = contents[index].subspan(piece.size);
+    std::ranges::fill(
+        buffer.get_bytes().subspan(rejected.data() - buffer.get_bytes().data(), rejected.size()),
+        0);
     piece.extents = make_extents(contents[index].first(piece.size), piece.extents.front());
   }
   return segment.append_and_sync(buffer.get_bytes().first(batch_size));

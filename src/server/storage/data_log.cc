@@ -72,19 +72,25 @@ DataLog::DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const St
 Expected<> DataLog::load() {
   if (index_.has_lost_records()) return {};  // The directory stays as it is.
   HAUL_TRY(load_values<SegmentUsage>(index_, KeyKind::kSegment, [&](const auto& key, auto usage) {
-    extent_counts_[parse_last_number(key)] = usage.extent_count;
+    usages_[parse_last_number(key)] = usage;
   }));
   HAUL_TRY(load_values<Buffer>(index_, KeyKind::kGarbage, [&](const auto& key, const Buffer&) {
     reclaim_copy(parse_last_number(key));
   }));
   const auto names = file_system_.list_files();
   HAUL_TRY(names);
-  if (!extent_counts_.empty()) next_segment_number_ = extent_counts_.rbegin()->first + 1;
+  if (!usages_.empty()) next_segment_number_ = usages_.rbegin()->first + 1;
+  // Until the index has written a record, a later recovery may still find more records.
+  const bool is_index_final = index_.is_idle();
   for (const std::uint64_t number : find_file_numbers(*names, kSegmentPrefix)) {
     next_segment_number_ = std::max(next_segment_number_, number + 1);
-    // Until the index has written a record, a later recovery may still find more records.
-    if (!extent_counts_.contains(number) && index_.is_idle()) {
+    if (!is_index_final) continue;
+    const auto usage = usages_.find(number);
+    if (usage == usages_.end()) {
       file_system_.remove_file(make_file_name(kSegmentPrefix, number));
+    } else if (usage->second.tail_position != 0 &&
+               punch_tail(file_system_, number, usage->second.tail_position)) {
+      set_usage(number, {usage->second.extent_count});
     }
   }
   return {};
@@ -140,7 +146,7 @@ void DataLog::mark_lane_busy(Lane& lane) {
 void DataLog::release_lane(Lane& lane, bool has_failed) {
   lane.is_busy = false;
   --busy_lane_count_;
-  if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane);
+  if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane, has_failed);
   if (lane.get_preallocated_size() > 0) {
     lane.preallocation_expiry_time = jobs_.get_time() + kPreallocationIdleTimeout;
   }
@@ -166,9 +172,10 @@ void DataLog::free_preallocated_space(Lane& lane) {
                [this, &lane](const Expected<>& result) { release_lane(lane, !result); });
 }
 
-void DataLog::seal_segment(Lane& lane) {
+void DataLog::seal_segment(Lane& lane, bool has_failed) {
   const std::uint64_t number = std::exchange(lane.segment, nullptr)->get_number();
-  if (!extent_counts_.contains(number)) set_extent_count(number, 0);
+  const SegmentUsage usage = usages_[number];
+  set_usage(number, {usage.extent_count, has_failed ? usage.tail_position : 0});
   if (const auto deferred = deferred_copy_ids_.extract(number)) {
     garbage_copy_ids_.insert(deferred.mapped().begin(), deferred.mapped().end());
   }
@@ -179,7 +186,11 @@ void DataLog::add_extents(std::uint64_t copy_id, std::uint64_t offset,
   if (extents.empty()) return;
   put_extents(index_, copy_id, offset, extents);
   const std::uint64_t number = extents.front().segment_number;
-  set_extent_count(number, extent_counts_[number] + extents.size());
+  // A start frees everything after tail_position, so it must never move backwards.
+  HAUL_CHECK(extents.front().position >= usages_[number].tail_position);
+  const std::uint64_t end_position = extents.back().position + round_up(extents.back().size);
+  set_usage(number, {usages_[number].extent_count + extents.size(),
+                     is_segment_open(number) ? end_position : 0});
 }
 
 void DataLog::replace_extents(std::uint64_t copy_id, const ExtentRange& old_range,
@@ -193,13 +204,13 @@ void DataLog::replace_extents(std::uint64_t copy_id, const ExtentRange& old_rang
   });
 }
 
-void DataLog::set_extent_count(std::uint64_t segment_number, std::uint64_t count) {
+void DataLog::set_usage(std::uint64_t segment_number, SegmentUsage usage) {
   const std::string key = make_key(KeyKind::kSegment, {segment_number});
-  if (count > 0) {
-    extent_counts_[segment_number] = count;
-    return index_.put(key, encode_tagged(SegmentUsage{count}));
+  if (usage.extent_count > 0) {
+    usages_[segment_number] = usage;
+    return index_.put(key, encode_tagged(usage));
   }
-  extent_counts_.erase(segment_number);
+  usages_.erase(segment_number);
   index_.erase(key);
   if (is_segment_open(segment_number)) return;
   // Only garbage refers to the file, so removing it before the index is durable loses nothing.
@@ -353,7 +364,8 @@ void DataLog::erase_garbage(const Garbage& garbage,
     garbage_copy_ids_.erase(copy.copy_id);
   }
   for (const auto& [number, count] : freed_counts) {
-    set_extent_count(number, extent_counts_[number] - count);
+    const SegmentUsage usage = usages_[number];
+    set_usage(number, {usage.extent_count - count, usage.tail_position});
   }
 }
 

@@ -6,7 +6,7 @@
 #include <absl/container/btree_set.h>
 
 #include "server/storage/data_batch.h"
-#include "server/storage/index.h"
+#include "server/storage/schema.h"
 #include "server/storage/store_config.h"
 
 namespace haul::storage {
@@ -22,7 +22,7 @@ struct ExtentRange {
 class DataLog {
  public:
   DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config);
-  // Blocks; call it once, first. Removes the segments that no extent refers to.
+  // Blocks; call it once, first. Frees the segments and tails that no extent refers to.
   Expected<> load();
 
   [[nodiscard]] bool has_free_lane() const { return busy_lane_count_ < lanes_.size(); }
@@ -44,7 +44,7 @@ class DataLog {
 
   // For a segment that the caller writes, and then passes to one of the next two functions.
   std::uint64_t allocate_segment_number() { return next_segment_number_++; }
-  void discard_segment(std::uint64_t segment_number) { set_extent_count(segment_number, 0); }
+  void discard_segment(std::uint64_t segment_number) { set_usage(segment_number, {}); }
   // Both ranges hold the same bytes. The old extents become the dropped copy `unused_copy_id`.
   void replace_extents(std::uint64_t copy_id, const ExtentRange& old_range,
                        const ExtentRange& new_range, std::uint64_t unused_copy_id);
@@ -84,8 +84,8 @@ class DataLog {
   void release_lane(Lane& lane, bool has_failed);
   void preallocate_segment(Lane& lane);
   void free_preallocated_space(Lane& lane);
-  void seal_segment(Lane& lane);
-  void set_extent_count(std::uint64_t segment_number, std::uint64_t count);
+  void seal_segment(Lane& lane, bool has_failed);
+  void set_usage(std::uint64_t segment_number, SegmentUsage usage);
   [[nodiscard]] bool is_segment_open(std::uint64_t segment_number) const;
   void collect_garbage(const std::shared_ptr<Garbage>& garbage);
   void free_garbage(const std::shared_ptr<Garbage>& garbage);
@@ -100,7 +100,7 @@ class DataLog {
   std::size_t busy_lane_count_ = 0;
   std::uint64_t next_segment_number_ = 1;
   TimePoint next_preallocation_time_;
-  absl::btree_map<std::uint64_t, std::uint64_t> extent_counts_;  // By segment; never 0.
+  absl::btree_map<std::uint64_t, SegmentUsage> usages_;  // Of the segments with extents.
   absl::btree_set<std::uint64_t> garbage_copy_ids_;
   // By open segment. Only its lane may sync a segment, since a sync can consume a write error, so
   // the holes of these copies are not durable yet and are punched again after it is sealed.

@@ -105,6 +105,17 @@ Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents) {
   return {};
 }
 
+Expected<> punch_tail(FileSystem& file_system, std::uint64_t segment_number,
+                      std::uint64_t position) {
+  const auto file = file_system.open_file(make_file_name(kSegmentPrefix, segment_number));
+  HAUL_TRY(file);
+  const Expected<std::uint64_t> size = (*file)->get_size();
+  HAUL_TRY(size);
+  if (*size <= position) return {};
+  HAUL_TRY((*file)->punch_hole(position, round_up(*size - position)));
+  return (*file)->sync();
+}
+
 Expected<> sync_segment(FileSystem& file_system, std::uint64_t segment_number) {
   const auto file = file_system.open_file(make_file_name(kSegmentPrefix, segment_number));
   if (!file && file.error().cause == ErrorCause::kNotFound) return {};

@@ -22,5 +22,8 @@ Expected<std::vector<Extent>> copy_extents(FileSystem& file_system, std::uint64_
 Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents);
 // Makes the holes of a sealed segment durable. A missing segment is not an error.
 Expected<> sync_segment(FileSystem& file_system, std::uint64_t segment_number);
+// Durably frees the segment from `position` to its end.
+Expected<> punch_tail(FileSystem& file_system, std::uint64_t segment_number,
+                      std::uint64_t position);
 
 }  // namespace haul::storage

@@ -374,20 +374,27 @@ void Index::start_due_merge() {
     newer_entry_count += entry_count;
     --first_index;
   }
-  if (tables_.size() - first_index >= kMergeWidth) merge_tables(first_index, tables_.size());
+  if (tables_.size() - first_index >= kMergeWidth) return merge_tables(first_index, tables_.size());
+  const std::size_t index = std::ranges::find(tables_, rewrite_.table) - tables_.begin();
+  if (index == tables_.size()) {
+    rewrite_ = {};
+  } else if (index >= unmergeable_table_count_) {
+    merge_tables(index, index + 1, rewrite_.is_dropped);
+  }
 }
 
-void Index::merge_tables(std::size_t first_index, std::size_t end_index) {
+void Index::merge_tables(std::size_t first_index, std::size_t end_index,
+                         EntryPredicate is_dropped) {
   const auto first = static_cast<std::ptrdiff_t>(first_index);
   const auto end = static_cast<std::ptrdiff_t>(end_index);
   merging_tables_.assign(tables_.begin() + first, tables_.begin() + end);
   jobs_.submit(
       [context = table_context_, name = make_file_name(kTablePrefix, next_table_number_++),
-       inputs = merging_tables_,
+       inputs = merging_tables_, is_dropped = std::move(is_dropped),
        older_tables = TableList(tables_.begin(), tables_.begin() + first)] {
         TableResult table = write_table(context, name, {}, inputs, older_tables,
                                         inputs.front()->get_summary().first_sequence,
-                                        inputs.back()->get_summary().last_sequence);
+                                        inputs.back()->get_summary().last_sequence, is_dropped);
         if (!table) return table;
         for (const auto& input : inputs) context.file_system->remove_file(input->get_name());
         // A damaged input that reappeared would prevent a start.

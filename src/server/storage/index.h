@@ -42,6 +42,15 @@ class Index {
   // Replaces the journals by a table from memory, verifies the other files and rewrites those with
   // a damaged copy. `callback` receives the count of verified bytes.
   void scrub_files(std::function<void(std::uint64_t)> callback);
+  // Replaces the journals by a table.
+  void request_flush() { is_flush_requested_ = true; }
+  // Replaces `table`, unless a merge does, by one without the entries that `is_dropped` selects in
+  // a job. Each of those must have a newer entry in another table.
+  void request_rewrite(std::shared_ptr<const IndexTable> table, EntryPredicate is_dropped) {
+    rewrite_ = {std::move(table), std::move(is_dropped)};
+  }
+  [[nodiscard]] bool is_rewrite_pending() const { return rewrite_.table != nullptr; }
+  [[nodiscard]] const TableList& get_tables() const { return tables_; }
 
   void process(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -80,6 +89,10 @@ class Index {
     std::uint64_t last_sequence = 0;
     std::vector<std::uint64_t> journal_numbers;
   };
+  struct Rewrite {
+    std::shared_ptr<const IndexTable> table;
+    EntryPredicate is_dropped;
+  };
 
   [[nodiscard]] bool has_pending_changes() const {
     return !pending_changes_.empty() || !pending_callbacks_.empty();
@@ -95,7 +108,8 @@ class Index {
   void flush_frozen_table();
   void start_due_merge();
   // Replaces the tables from `first_index` to before `end_index` by one.
-  void merge_tables(std::size_t first_index, std::size_t end_index);
+  void merge_tables(std::size_t first_index, std::size_t end_index,
+                    EntryPredicate is_dropped = nullptr);
   void delay_maintenance(const Error& cause);
   [[nodiscard]] std::vector<IndexEntry> collect_memory_entries(const KeyRange& range,
                                                                std::size_t limit) const;
@@ -127,6 +141,7 @@ class Index {
   std::shared_ptr<const FrozenTable> frozen_;
   TableList tables_;
   TableList damaged_tables_;
+  Rewrite rewrite_;
   std::optional<Error> damage_;
   std::size_t unmergeable_table_count_ = 0;  // The oldest ones, among which damage_ lies.
   bool is_flush_requested_ = false;

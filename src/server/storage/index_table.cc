@@ -358,7 +358,7 @@ Expected<> merge_entries(std::vector<IndexEntry> newest_entries, const TableList
 Expected<std::shared_ptr<const IndexTable>> write_table(
     const TableContext& context, const std::string& name, const MemoryTable& memory_table,
     const TableList& tables, const TableList& older_tables, std::uint64_t first_sequence,
-    std::uint64_t last_sequence) {
+    std::uint64_t last_sequence, const EntryPredicate& is_dropped) {
   std::vector<IndexEntry> newest_entries;
   newest_entries.reserve(memory_table.size());
   for (const auto& [key, value] : memory_table) newest_entries.push_back({key, value});
@@ -369,6 +369,7 @@ Expected<std::shared_ptr<const IndexTable>> write_table(
         TableWriter writer(output, context, summary, slots);
         Expected<> write_result;
         HAUL_TRY(merge_entries(std::move(newest_entries), tables, {}, [&](IndexEntry& entry) {
+          if (is_dropped && is_dropped(entry)) return true;
           const auto may_contain_key = [&](const auto& table) {
             return table->may_contain(entry.key, /*may_block=*/true);
           };

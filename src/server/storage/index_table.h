@@ -66,6 +66,7 @@ class IndexTable {
 };
 
 using TableList = std::vector<std::shared_ptr<const IndexTable>>;  // Oldest first.
+using EntryPredicate = std::function<bool(const IndexEntry&)>;
 
 // Calls `visitor`, in key order and until it returns false, with the newest version of each key in
 // `range`, erased ones included. `newest_entries` is sorted, within `range`, and newer than
@@ -75,10 +76,10 @@ Expected<> merge_entries(std::vector<IndexEntry> newest_entries, const TableList
 
 // Durably writes the merge of `memory_table` and `tables`, which hold the journal records from
 // `first_sequence` to `last_sequence`. An erased key is dropped unless one of `older_tables`, which
-// hold all earlier records, may contain it.
+// hold all earlier records, may contain it. So is each entry that `is_dropped` selects.
 Expected<std::shared_ptr<const IndexTable>> write_table(
     const TableContext& context, const std::string& name, const MemoryTable& memory_table,
     const TableList& tables, const TableList& older_tables, std::uint64_t first_sequence,
-    std::uint64_t last_sequence);
+    std::uint64_t last_sequence, const EntryPredicate& is_dropped = nullptr);
 
 }  // namespace haul::storage

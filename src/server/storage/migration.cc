@@ -117,8 +117,8 @@ class Migration {
       case KeyKind::kExtent:
         return format1::decode_value<Extent>(entry).map(encode_tagged<Extent>).map(keep_key);
       case KeyKind::kSegment:
-        return format1::decode_value<SegmentUsage>(entry)
-            .map(encode_tagged<SegmentUsage>)
+        return format1::decode_value<std::uint64_t>(entry)
+            .map([](std::uint64_t count) { return encode_tagged(SegmentUsage{count}); })
             .map(keep_key);
       case KeyKind::kGarbage:
         keep_key({});

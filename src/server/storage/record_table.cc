@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace haul::storage {
+namespace {
+
+bool is_deleted(const StoredRecord& stored) {
+  return stored.record.state.is_removed() || !stored.is_member(RecordSet::kAll);
+}
+
+}  // namespace
 
 Expected<> RecordTable::load() {
   HAUL_TRY(load_values<StoreTotals>(index_, KeyKind::kTotals,
@@ -87,6 +94,10 @@ void RecordTable::write_record(const StoredRecord& old_value, const StoredRecord
   }
   if (old_value.copy_id != 0 && old_value.copy_id != new_value.copy_id) {
     index_.put(make_key(KeyKind::kGarbage, {old_value.copy_id}), {});
+  }
+  if (is_deleted(new_value) && !is_deleted(old_value)) {
+    index_.put(make_purge_key(index_.get_durable_sequence(), make_key(KeyKind::kRecord, key)), {});
+    index_.call_when_durable([this] { is_purge_requested_ = true; });
   }
 
   totals_.count_record(old_value, kSubtract);

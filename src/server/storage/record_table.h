@@ -23,6 +23,8 @@ class RecordTable {
   // Call it before Index::process(), so that the totals are atomic with the records.
   void write_totals();
   std::uint64_t allocate_copy_id();
+  // True if the index may have entries of KeyKind::kPurge that it lacked at the last call.
+  bool take_purge_request() { return std::exchange(is_purge_requested_, false); }
 
   [[nodiscard]] const StoreTotals& get_totals() const { return totals_; }
   [[nodiscard]] TruckUsage get_truck_usage(const std::string& truck) const;
@@ -34,6 +36,7 @@ class RecordTable {
   Index& index_;
   StoreTotals totals_;
   bool has_changed_totals_ = false;
+  bool is_purge_requested_ = true;
   absl::flat_hash_map<std::string, TruckUsage> truck_usages_;
   absl::btree_set<std::string> changed_trucks_;
 };

@@ -129,6 +129,14 @@ Expected<StoredRecord> decode_record(upload::VersionKey key, Bytes bytes) {
   return stored;
 }
 
+std::string make_purge_key(std::uint64_t sequence, const std::string& record_key) {
+  return make_key(KeyKind::kPurge, {sequence}) + record_key;
+}
+
+std::string parse_purge_key(const std::string& key) {
+  return key.substr(std::min(key.size(), sizeof(KeyKind) + sizeof(std::uint64_t)));
+}
+
 std::uint64_t parse_last_number(const std::string& key) {
   if (key.size() <= sizeof(std::uint64_t)) return 0;
   return load_big_endian<std::uint64_t>(to_bytes(key).last<sizeof(std::uint64_t)>().data());

@@ -14,6 +14,7 @@ enum class KeyKind : char {
   kDamaged = 'd',
   kExtent = 'x',      // Copy id and the offset in the copy at which the extent ends: Extent.
   kGarbage = 'g',     // Copy id of a dropped copy whose extents still exist: nothing.
+  kPurge = 'e',       // See make_purge_key(): nothing.
   kSegment = 's',     // Segment number: SegmentUsage.
   kTruckUsage = 't',  // Truck: TruckUsage.
   kTotals = 'n',      // Nothing: StoreTotals.
@@ -46,8 +47,10 @@ struct Extent {
 
 struct SegmentUsage {
   std::uint64_t extent_count = 0;
+  // The end of the last extent, while the file may have unindexed bytes after it; otherwise 0.
+  std::uint64_t tail_position = 0;
 
-  HAUL_FIELDS(extent_count)
+  HAUL_FIELDS(extent_count, tail_position)
 };
 
 // Adds a record to a sum, or, wrapping around, subtracts it.
@@ -88,6 +91,10 @@ std::string make_key(KeyKind kind, std::initializer_list<std::uint64_t> numbers)
 // Sorts as VersionKey does.
 std::string make_key(KeyKind kind, const upload::VersionKey& version_key);
 std::optional<upload::VersionKey> parse_version_key(const std::string& key);
+// Marks the earlier values of `record_key` for IndexPurger. `sequence` tells two deletions apart.
+std::string make_purge_key(std::uint64_t sequence, const std::string& record_key);
+// Returns the record key.
+std::string parse_purge_key(const std::string& key);
 // The number at the end of a key; 0 if the key is too short.
 std::uint64_t parse_last_number(const std::string& key);
 KeyRange make_scan_range(const ScanQuery& query);

@@ -1,6 +1,7 @@
 #include "server/storage/store.h"
 
 #include "server/storage/batch_committer.h"
+#include "server/storage/index_purger.h"
 #include "server/storage/metadata_table.h"
 #include "server/storage/migration.h"
 #include "server/storage/record_editor.h"
@@ -38,6 +39,7 @@ class DiskStore final : public Store {
       jobs_.run_callbacks(now);
       writers_.process(now);
       scrubber_.process(now);
+      purger_.process(now);
       while (uploads_.has_woken_uploads()) advance_upload(uploads_.take_woken_upload(), now);
     } while (has_immediate_work());
     committer_.process(now);
@@ -50,7 +52,7 @@ class DiskStore final : public Store {
     if (has_immediate_work()) return TimePoint{};
     return std::min({index_.get_next_deadline(), writers_.get_next_deadline(),
                      committer_.get_next_deadline(), data_log_.get_next_deadline(),
-                     scrubber_.get_next_deadline()});
+                     scrubber_.get_next_deadline(), purger_.get_next_deadline()});
   }
 
   void find_record(upload::VersionKey key, Callback<UploadRecord> callback) override {
@@ -236,6 +238,7 @@ class DiskStore final : public Store {
   CopyRepair repair_{parts_, file_system_, uploads_, writers_};
   CopyReader reader_{parts_, uploads_, repair_};
   Scrubber scrubber_{parts_, metadata_, reader_, repair_};
+  IndexPurger purger_{parts_};
 };
 
 }  // namespace

@@ -1,0 +1,23 @@
+# Erasure
+
+An erased truck must leave no file content on any disk. `remove` freed a copy's extents, so the guess was that erasure is only
+a loop. Reading the store for every write of file bytes found three places that no removal reached.
+
+| Place | Amount | Fix |
+|---|---|---|
+| The hash state of each commit, in journals and superseded table entries | Up to 63 bytes per commit, so much of a slowly followed log | `IndexPurger` |
+| A batch that was synced but not indexed before a crash | One batch per lane and crash, until its whole segment is free | The index records each open segment's end, and a start frees the rest |
+| The part of a batch after a failed base hash state | The rest of that piece | It is zeroed before the write |
+
+Options for the first:
+
+1. Store no partial block, and read it from the segment when a record loads. Scans and the exporter use the state without
+   I/O, and what is already stored would stay.
+2. Merge every table after a removal. An index may have 200 GB.
+3. **Chosen:** a durable marker per deleted record. After 5 s the journal becomes a table, and only the tables that hold a
+   superseded prefix state of a marked key are rewritten. Those are the uploads in progress at a table's end, so old tables are
+   rarely affected. A rewrite drops all such entries, so a mass erasure rewrites each table about once. Commits cost nothing more.
+
+A former replica never sees the tombstone, so erasing a record after a handoff sets a marker too.
+
+Not covered: what a crash left in a segment before this change, and file systems without holes. Both go with their segment.
