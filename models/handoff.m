@@ -1,16 +1,21 @@
 -- A handoff that another interrupts or cancels, for one partition and one write. The replica sets are
 -- {0, 1, 2}, then {0, 1, 3}, then that with SECOND_LEAVING replaced by SECOND_JOINING.
 -- The write stays deliverable for ever under the map that it names, and its acknowledgements are used
--- after any delay. RESTARTED may restart on an old or empty disk, and with an older map.
+-- after any delay. RESTARTED may restart on an old or empty disk, and with an older map, which a restored
+-- etcd confirms. A map's members are its replicas, and OTHER_MEMBER_COUNT servers of other partitions.
 const
   SECOND_LEAVING: 3;
   SECOND_JOINING: 2;
   RESTARTED: 0;
+  OTHER_MEMBER_COUNT: 0;
   MERGE_EVERY_SET: true;      -- false: only the set before the latest change
   PAIR_SOURCES: true;         -- two sources count only if each names the other's incarnation
   SOURCES_RECOVERED: true;    -- and each is recovered, unless the third is merged too
   RECHECK_INCARNATIONS: true; -- a merge makes a server confirm an incarnation that its source contradicts
   GAINER_RECOVERS: true;      -- false: a restarted new replica trusts a restored etcd that it never acknowledged
+  CONFIRM_BY_MAJORITY: true;  -- a stale replica commits only once most members have shown its map; false: etcd suffices
+  FENCE_EARLIER_MAPS: true;   -- a new replica is current only once no earlier map can have a majority, even with an old disk
+  MERGE_AFTER_FENCE: true;    -- and only by merges that began after that
 
 type
   Server: 0..(SECOND_JOINING = 4 ? 4 : 3);
@@ -21,8 +26,12 @@ var
   servers: array [Server] of record
     map: MapVersion;
     has_write, is_current, was_current, knows_restart: boolean;
+    is_fenced, has_merged_earlier_sets: boolean;
     merges: array [Server] of record reply: Reply; is_recovered, is_current_gainer: boolean; end;
   end;
+  other_maps: array [1..2] of MapVersion;
+  forgotten_map: MapVersion;      -- that RESTARTED had
+  confirmed_map: 0..3;            -- the lowest one that a majority could show RESTARTED after its restart
   write_map: MapVersion;
   acks: array [Server] of Reply;
 
@@ -74,6 +83,28 @@ begin
        | servers[s].merges[t].reply = servers[s].merges[u].reply) end end;
 end;
 
+-- The members of `map` that have reached `version`. With `counts_forgotten`, RESTARTED may have forgotten it since.
+function count_members(map: MapVersion; version: 0..3; counts_forgotten: boolean): 0..5;
+var count: 0..5;
+begin
+  count := 0;
+  for t: Server do
+    if is_member(t, map) & (servers[t].map >= version | counts_forgotten & t = RESTARTED & forgotten_map >= version)
+    then count := count + 1; end;
+  end;
+  for o: 1..2 do if o <= OTHER_MEMBER_COUNT & other_maps[o] >= version then count := count + 1; end; end;
+  return count;
+end;
+
+function is_majority(count: 0..6): boolean; begin return 2 * count > 3 + OTHER_MEMBER_COUNT; end;
+
+function may_commit(s: Server): boolean;
+begin
+  if servers[s].is_current then return true; end;
+  if is_gaining(s) then return servers[s].has_merged_earlier_sets; end;
+  return has_merged_all(s, servers[s].map) | s = RESTARTED & servers[s].map >= confirmed_map;
+end;
+
 function is_committed(): boolean;
 begin
   return exists s: Server do exists t: Server do s < t & acks[s] != NO_REPLY & acks[t] != NO_REPLY
@@ -82,25 +113,43 @@ end;
 
 ruleset map: MapVersion do
   startstate begin
-    clear servers; clear acks; write_map := map;
+    clear servers; clear acks; clear other_maps; forgotten_map := 0; confirmed_map := 3; write_map := map;
     for s: Server do servers[s].is_current := is_member(s, 0); servers[s].was_current := is_member(s, 0); end;
   end;
 
   rule "restart with this map and without the write"
     !servers[RESTARTED].knows_restart & map <= servers[RESTARTED].map
-  ==> begin clear servers[RESTARTED]; servers[RESTARTED].map := map; servers[RESTARTED].knows_restart := true; end;
+  ==> begin
+    forgotten_map := servers[RESTARTED].map;
+    clear servers[RESTARTED]; servers[RESTARTED].map := map; servers[RESTARTED].knows_restart := true;
+    for m: MapVersion do
+      if m >= map & m < confirmed_map
+        & (!CONFIRM_BY_MAJORITY | is_majority(3 + OTHER_MEMBER_COUNT - count_members(0, m + 1, false))
+                                  & is_majority(3 + OTHER_MEMBER_COUNT - count_members(m, m + 1, false)))
+      then confirmed_map := m; end;
+    end;
+  end;
+
+  ruleset o: 1..2 do
+    rule "another member adopts a later map" o <= OTHER_MEMBER_COUNT & map > other_maps[o] & (o = 1 | map <= other_maps[1])
+    ==> begin other_maps[o] := map; end;
+  end;
 end;
 
 ruleset s: Server do alias server: servers[s] do
   ruleset map: MapVersion do
     rule "adopt a later map" map > server.map ==> begin
-      server.map := map; clear server.merges;
+      server.map := map; clear server.merges; server.is_fenced := false; server.has_merged_earlier_sets := false;
       server.is_current := server.is_current & is_member(s, map) & !is_gaining(s);
     end;
   end;
 
-  rule "acknowledge the write"
-    server.map = write_map & is_member(s, write_map) & (server.is_current | !is_gaining(s) & has_merged_all(s, write_map))
+  rule "observe the fence"
+    FENCE_EARLIER_MAPS & is_gaining(s) & !server.is_current & !server.is_fenced
+    & !is_majority(3 + OTHER_MEMBER_COUNT - count_members(0, server.map, true) + 1)
+  ==> begin server.is_fenced := true; if MERGE_AFTER_FENCE then clear server.merges; end; end;
+
+  rule "acknowledge the write" server.map = write_map & is_member(s, write_map) & may_commit(s)
   ==> begin server.has_write := true; if !is_committed() then acks[s] := get_reply(s); end; end;
 
   ruleset source: Server do
@@ -117,7 +166,13 @@ ruleset s: Server do alias server: servers[s] do
       server.merges[source].is_current_gainer := servers[source].is_current & is_gaining(source);
       if is_recovered(s) & (!is_gaining(s) ? has_merged_all(s, server.map) : has_merged_current_gainer(s)
            | forall m: MapVersion do is_earlier(m, server.map) -> has_merged_commits(s, m) end)
-      then server.is_current := true; server.was_current := true; clear server.merges; end;
+      then
+        server.has_merged_earlier_sets := true;
+        if !is_gaining(s) | has_merged_current_gainer(s) | server.is_fenced | !FENCE_EARLIER_MAPS then
+          server.is_current := true; server.was_current := true;
+          clear server.merges; server.is_fenced := false; server.has_merged_earlier_sets := false;
+        end;
+      end;
     end;
   end;
 end; end;

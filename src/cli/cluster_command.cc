@@ -22,6 +22,7 @@ struct MapOptions {
   cluster_runtime::EtcdConfig etcd;
   cluster::ServerEntry server;
   std::string map_file;
+  std::string lost_name;
   double timeout_seconds = 86'400;
   bool is_lost = false;
   bool is_json = false;
@@ -166,9 +167,14 @@ void add_addition_command(Command& parent) {
   command.add_option("--peer", &options->server.peer_address, "Its address for servers").require();
   command.add_option("--aliases", &options->server.aliases, "Its further addresses for trucks");
   command.add_option("--zone", &options->server.zone, "Its failure domain");
+  command
+      .add_option("--replace-lost", &options->lost_name,
+                  "Also drain this member, whose disk is gone, as `remove --lost` does")
+      .set_value_name("NAME");
   command.set_action([options] {
     MapRegistry registry(options->etcd);
-    return finish_change(registry, *options, start_addition(registry, options->server),
+    return finish_change(registry, *options,
+                         start_addition(registry, options->server, options->lost_name),
                          cluster::ServerState::kActive);
   });
 }

@@ -123,6 +123,19 @@ TEST_P(ArchiveTest, FetchesNoEvictedPrefixForTheSakeOfLaterBytesThatNobodyHas) {
   EXPECT_EQ(status.counters.repaired_byte_count + status.pending_repair_count, 0U);
 }
 
+TEST_P(ArchiveTest, ScrubDoesNotRepeatTheRepairOfBytesThatNobodyHas) {
+  ASSERT_EQ(cluster_.upload_prefix(0, file_, 200'000).committed_offset, 200'000U);
+  UploadState state = cluster_.find_record(0, file_).state;
+  state.add_synced_size(300'000);
+  cluster_.get_node(0).commit_state(file_.key, state, [](const Expected<>&) {});
+  cluster_.run_for(10s);
+  cluster_.get_store(0).mark_unprocessed(file_.key, [](const Expected<>&) {});
+  cluster_.get_store(0).mark_processed(cluster_.find_record(0, file_), [](const Expected<>&) {});
+  EXPECT_FALSE(cluster_.run_until(
+      [&node = cluster_.get_node(0)] { return node.get_status().pending_repair_count > 0; }, 5s));
+  EXPECT_EQ(cluster_.get_node(0).get_status().counters.unrepairable_count, 1U);
+}
+
 TEST_P(ArchiveTest, RepairsACompleteVersionThatOnlyTheObjectOfAPrefixHolds) {
   evict_prefix();
   const TestFile sealed = make_test_file("file", 200'000);

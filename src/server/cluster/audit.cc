@@ -18,6 +18,18 @@ void Audit::handle_map_change() {
   if (finished_epoch_ != epoch) finished_epoch_ = catch_up_state_.is_gaining() ? 0 : epoch;
 }
 
+// A write or a repair that began under an earlier map may become durable behind the scan.
+void Audit::handle_record(const storage::UploadRecord& record) {
+  if (context_.placement && rescan_time_ == kNever && record.state != UploadState() &&
+      !is_replica(record.key)) {
+    schedule_rescan();
+  }
+}
+
+bool Audit::is_replica(const VersionKey& key) const {
+  return context_.placement->get_replicas(key.truck).contains(context_.self);
+}
+
 void Audit::advance_scan() {
   if (!context_.placement) return;
   const bool is_handoff_merged =
@@ -58,7 +70,7 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
   }
   const bool has_handoff = context_.placement->get_map().find_handoff_server() != nullptr;
   for (const storage::UploadRecord& record : page->records) {
-    if (context_.placement->get_replicas(record.key.truck).contains(context_.self)) {
+    if (is_replica(record.key)) {
       if (copies_.needs_repair(record)) {
         repairs_.request_repair(record.key, RepairQueue::Priority::kAudit);
       }
@@ -104,9 +116,12 @@ void Audit::offer_copy(const storage::UploadRecord& record) {
 
 void Audit::erase_record(const VersionKey& key) {
   if (scan_->map_version != context_.get_map_version()) return finish_page_item();
-  context_.counters.released_upload_count += storage::is_reservation_key(key) ? 0 : 1;
-  context_.store.erase_record(
-      key, context_.defer_callback([this](const Expected<>&) { finish_page_item(); }));
+  HAUL_CHECK(!is_replica(key) && context_.placement->get_map().find_handoff_server() == nullptr);
+  context_.store.erase_record(key, context_.defer_callback([this, key](const Expected<>& result) {
+    if (!result) return postpone_release();
+    context_.counters.released_upload_count += storage::is_reservation_key(key) ? 0 : 1;
+    finish_page_item();
+  }));
 }
 
 void Audit::postpone_release() {

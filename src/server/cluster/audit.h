@@ -13,6 +13,8 @@ class Audit {
       : context_(context), catch_up_state_(catch_up_state), copies_(copies), repairs_(repairs) {}
 
   void handle_map_change();
+  // The store's observer.
+  void handle_record(const storage::UploadRecord& record);
   // Call it a few times a second.
   void advance_scan();
 
@@ -31,6 +33,7 @@ class Audit {
     std::size_t pending_count = 0;  // Store calls and checks for the present page.
   };
 
+  [[nodiscard]] bool is_replica(const VersionKey& key) const;
   void read_page();
   void handle_page(const Expected<storage::ScanPage>& page);
   void release_copy(const storage::UploadRecord& record);

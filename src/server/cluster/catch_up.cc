@@ -23,6 +23,7 @@ class CatchUp::MergeOperation final : public Operation {
   void send_requests() override {
     // A new pass has its own id, so no reply from the previous pass can reach it.
     if (std::exchange(has_started_, true)) return start_next_pass();
+    had_fence_ = owner_.state_.has_fence();
     request_.cursor = owner_.metadata_.get_cursor(peer_);
     request_page();
   }
@@ -67,6 +68,7 @@ class CatchUp::MergeOperation final : public Operation {
       owner_.peers_.at(peer_).merge_time = start_time_;
       owner_.metadata_.set_cursor(peer_, {source_.incarnation, source_.change_sequence},
                                   change_count_);
+      if (had_fence_ != owner_.state_.has_fence()) return start_next_pass();
       if (owner_.state_.needs_merge(peer_)) recheck_incarnations();
       owner_.state_.note_merge(peer_, std::move(source_));
     }
@@ -102,6 +104,7 @@ class CatchUp::MergeOperation final : public Operation {
   std::size_t change_count_ = 0;
   std::uint32_t refusal_count_ = 0;
   bool has_started_ = false;
+  bool had_fence_ = false;  // At the start.
   bool is_awaited_ = false;
   bool is_at_end_ = false;
 };

@@ -9,6 +9,7 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
   const ClusterMap& map = placement_->get_map();
   HAUL_CHECK(!previous || previous->get_map().version < map.version);
   partitions_.resize(map.partition_count);
+  map_holders_ = MapHolders(placement_);
   own_partitions_.clear();
   peers_.clear();
   stale_count_ = 0;
@@ -18,6 +19,7 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
     const ReplicaSet& replicas = placement_->get_partitions()[index];
     Partition& partition = partitions_[index];
     const bool was_current = std::exchange(partition.is_current, false);
+    partition.has_merged_earlier_sets = false;
     if (!replicas.contains(self_)) continue;
     own_partitions_.push_back(index);
     const bool is_gaining = replicas.is_gaining(self_);
@@ -40,6 +42,19 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
   return {restarted_peers.begin(), restarted_peers.end()};
 }
 
+void CatchUpState::note_map_holder(ServerId server) {
+  const bool had_fence = has_fence();
+  map_holders_.add_holder(server);
+  had_majority_ |= map_holders_.has_majority();
+  if (had_fence || !has_fence()) return;
+  // Until now, a merged source could return to an earlier map and commit there.
+  for (auto& [id, peer] : peers_) {
+    if (std::ranges::any_of(peer.partitions, std::bind_front(&CatchUpState::is_stale_gain, this))) {
+      peer.merge.reset();
+    }
+  }
+}
+
 void CatchUpState::note_witness(ServerId peer) {
   witnessed_epochs_.try_emplace(peer, placement_->get_map().epoch);
 }
@@ -58,12 +73,16 @@ void CatchUpState::update_partition(PartitionIndex index) {
   if (!replicas.is_gaining(self_)) {
     // It has missed the handoff that gave it the partition, or has just started.
     if (!has_merged_all(replicas, replicas.servers)) return;
-  } else if (!has_merged_current_gainer(index) &&
-             !std::ranges::all_of(replicas.earlier_sets, [&](const EarlierSet& earlier) {
-               return has_merged_commits(index, earlier);
-             })) {
-    return;
+  } else if (!has_merged_current_gainer(index)) {
+    if (!std::ranges::all_of(replicas.earlier_sets, [&](const EarlierSet& earlier) {
+          return has_merged_commits(index, earlier);
+        })) {
+      return;
+    }
+    partitions_[index].has_merged_earlier_sets = true;
+    if (!has_fence()) return;
   }
+  HAUL_CHECK(stale_count_ > 0 && replicas.contains(self_));
   partitions_[index] = {.is_current = true, .current_epoch = placement_->get_map().epoch};
   --stale_count_;
   lacks_history_ |= std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
@@ -153,11 +172,12 @@ bool CatchUpState::are_paired(ServerId first, ServerId second) const {
 }
 
 bool CatchUpState::may_commit(PartitionIndex partition) const {
-  if (is_current(partition)) return true;
+  if (is_current(partition) || partitions_[partition].has_merged_earlier_sets) return true;
   const ReplicaSet& replicas = placement_->get_partitions()[partition];
-  // A disk that was wiped may have forgotten that it refused this map; one other replica has not.
+  // An old disk may have forgotten that it refused this map. One other replica has not, nor has one
+  // member of each majority. The source of maps covers a server that was wrongly declared lost.
   return replicas.contains(self_) && !replicas.is_gaining(self_) &&
-         (is_map_confirmed_ || has_merged_all(replicas, replicas.servers));
+         ((is_map_confirmed_ && had_majority_) || has_merged_all(replicas, replicas.servers));
 }
 
 bool CatchUpState::needs_merge(ServerId peer) const {
@@ -186,10 +206,13 @@ void CatchUpState::describe_partitions(ServerId peer, SourceStanding& source) co
   }
 }
 
+bool CatchUpState::is_stale_gain(PartitionIndex index) const {
+  return !is_current(index) && placement_->get_partitions()[index].is_gaining(self_);
+}
+
 bool CatchUpState::has_stale_gained_partition() const {
-  return stale_count_ > 0 && std::ranges::any_of(own_partitions_, [&](PartitionIndex index) {
-           return !is_current(index) && placement_->get_partitions()[index].is_gaining(self_);
-         });
+  return stale_count_ > 0 &&
+         std::ranges::any_of(own_partitions_, std::bind_front(&CatchUpState::is_stale_gain, this));
 }
 
 }  // namespace haul::cluster

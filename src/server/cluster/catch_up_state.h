@@ -2,14 +2,15 @@
 //
 // A server is *recovered* once it knows everything that it ever acknowledged, which it cannot
 // assume after a start: its disk may be empty or old. A replica is *current* once it is recovered
-// and, if it is gaining, knows every commit of the partition's earlier sets. This keeps the
-// invariant behind every read: at most one current replica is unaware of any one commit.
+// and, if it is gaining, knows every commit that the partition's earlier sets can ever make. This
+// keeps the invariant behind every read: at most one current replica is unaware of any one commit.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <vector>
 
+#include "server/cluster/map_holders.h"
 #include "server/cluster/messages.h"
 
 namespace haul::cluster {
@@ -21,12 +22,15 @@ class CatchUpState {
   // Forgets the merges under the previous map. Returns the peers whose changes must be merged from
   // the beginning, because earlier merges left out a partition that this server is gaining.
   std::vector<ServerId> adopt_placement(std::shared_ptr<const Placement> placement);
-  // This disk has history, and its map was the latest one at some time after this server started.
+  // This disk has history, and the source of maps has shown its map after this server started.
   void confirm_map() { is_map_confirmed_ = true; }
+  // `server` has stored the present map.
+  void note_map_holder(ServerId server);
+  [[nodiscard]] bool has_fence() const { return map_holders_.has_fence(); }
   // `peer` was caught up under the present map at some time after this server started.
   void note_witness(ServerId peer);
-  [[nodiscard]] bool has_witness(ServerId peer) const { return witnessed_epochs_.contains(peer); }
-  // All of `peer`'s changes are merged and durable, from a pass that began under the present map.
+  // All of `peer`'s changes are merged and durable, from a pass that began under the present map
+  // and the present value of has_fence().
   void note_merge(ServerId peer, SourceStanding source);
 
   [[nodiscard]] bool is_current(PartitionIndex partition) const {
@@ -54,6 +58,7 @@ class CatchUpState {
  private:
   struct Partition {
     bool is_current = false;
+    bool has_merged_earlier_sets = false;  // Under the present map, perhaps before the fence.
     // The latest epoch under which it was current; 0 if never. If set, the server is recovered.
     std::uint64_t current_epoch = 0;
   };
@@ -64,6 +69,7 @@ class CatchUpState {
   };
 
   void update_partition(PartitionIndex index);
+  [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
   [[nodiscard]] const SourceStanding* find_merge(ServerId peer) const;
   [[nodiscard]] bool has_merged_all(const ReplicaSet& replicas, const ServerList& servers) const;
   [[nodiscard]] bool has_merged_current_gainer(PartitionIndex index) const;
@@ -75,6 +81,8 @@ class CatchUpState {
   ServerId self_;
   std::shared_ptr<const Placement> placement_;
   bool is_map_confirmed_ = false;
+  MapHolders map_holders_;
+  bool had_majority_ = false;                           // For any map since this server started.
   std::map<ServerId, std::uint64_t> witnessed_epochs_;  // The lowest of each peer.
   std::vector<Partition> partitions_;
   std::vector<PartitionIndex> own_partitions_;

@@ -131,7 +131,7 @@ class Context {
   catalog::Archive* archive = nullptr;
   std::vector<PeerMessage> local_messages;  // From this server to itself.
   // Former replicas that have offered the only copy of some version. Reads ask them last.
-  std::map<PartitionIndex, ServerId> offering_servers;
+  std::map<PartitionIndex, std::set<ServerId>> offering_servers;
   // One that falls silent stays here until it sends again, since its rebuild is then incomplete.
   std::set<ServerId> rebuilding_peers;
   std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.

@@ -228,6 +228,21 @@ TEST_F(HandoffTest, FormerReplicaReturnsItsCopyIfTheArchiveHasLostTheObject) {
   expect_placed_files({0, 1, 2, 3});
 }
 
+TEST_F(HandoffTest, FormerReplicaReleasesARecordThatArrivesAfterItsScan) {
+  const TestFile& file = files_.front();
+  const std::size_t former = cluster_.get_replicas(file.key.truck)[0];
+  const UploadState state = cluster_.find_record(former, file).state;
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(former).name, false).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.run_for(1min);
+  cluster_.get_store(former).merge_state(file.key, state, [](const auto&) {});
+  cluster_.run_for(1s);
+  ASSERT_TRUE(cluster_.find_record(former, file).state.is_live());
+  cluster_.run_for(35s);
+  EXPECT_FALSE(cluster_.find_record(former, file).state.is_live());
+}
+
 TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {
   const TestFile file = make_test_file("large", 2'000'000);
   const std::size_t entry = cluster_.get_replicas("truck")[0];
@@ -257,7 +272,7 @@ TEST_F(HandoffTest, AppendsThatAMapChangeDroppedAreSentAgainAtOnce) {
       [&] { return cluster_.get_log(writer).committed_offset == 7'000'000; }, 300ms));
 }
 
-TEST_F(HandoffTest, OldMapCannotCommitEvenWithAReplicaThatForgotTheNewOne) {
+TEST_F(HandoffTest, OldMapCannotCommitEvenIfAReplicaAndEtcdForgotTheNewOne) {
   const TestFile file = make_test_file("stale", 200'000);
   const std::vector<std::size_t> replicas = cluster_.get_replicas("truck");
   const std::size_t stale = replicas[0];
@@ -265,6 +280,7 @@ TEST_F(HandoffTest, OldMapCannotCommitEvenWithAReplicaThatForgotTheNewOne) {
   ASSERT_EQ(cluster_.upload_prefix(stale, file, 100'000).committed_offset, 100'000U);
   cluster_.run_for(1s);
   const auto image = cluster_.get_disk(restored).take_snapshot();
+  const ClusterMap old_map = cluster_.get_map();
   cluster_.isolate_servers({stale});
   cluster_.publish_map(
       drain_server(cluster_.get_map(), cluster_.make_entry(stale).name, false).value(), {stale});
@@ -275,6 +291,7 @@ TEST_F(HandoffTest, OldMapCannotCommitEvenWithAReplicaThatForgotTheNewOne) {
   cluster_.cut_power(restored);
   cluster_.get_disk(restored).restore_snapshot(*image);
   cluster_.start_server(restored, /*knows_map=*/false);
+  ASSERT_TRUE(cluster_.get_node(restored).update_map(old_map));
   const ingest::WriterId writer = cluster_.open_writer(stale, file);
   cluster_.append_range(writer, file, 100'000, 150'000);
   cluster_.run_for(10s);
@@ -293,6 +310,76 @@ TEST_F(HandoffTest, RefusesAMapThatContradictsTheStoredOne) {
   map.servers[0].zone = "";
   ++map.servers[0].listen_address.port;
   EXPECT_TRUE(cluster_.get_node(0).update_map(map));
+}
+
+TEST(FormerReplicasTest, EachReturnsItsOwnLastCopyOfOnePartition) {
+  const auto archive = std::make_shared<TestArchiveContent>();
+  TestCluster cluster({.server_count = 5, .archive = archive});
+  const std::vector<std::size_t> formers = cluster.get_replicas("truck");
+  const std::array files{make_test_file("a", 20'000, 1), make_test_file("b", 20'000, 2)};
+  ClusterMap map = cluster.get_map();
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    ASSERT_TRUE(cluster.upload_file(0, files[index]).is_completed);
+    cluster.run_for(1s);
+    cluster.export_prefix(files[index], 20'000, /*should_evict=*/true, formers[index]);
+    map = drain_server(map, cluster.make_entry(formers[index]).name, false).value();
+  }
+  archive->objects.clear();
+  cluster.publish_map(map);
+  ASSERT_TRUE(cluster.run_handoff());
+  cluster.run_for(40s);
+  for (const TestFile& file : files) {
+    for (const std::size_t index : cluster.get_replicas("truck")) {
+      EXPECT_TRUE(is_content(cluster.read_local_copy(index, file), file)) << file.key.name;
+    }
+  }
+}
+
+// Two of three members are a majority, so all three must refuse a map before it is fenced.
+class FenceTest : public ::testing::Test {
+ protected:
+  TestCluster cluster_{{.server_count = 3, .spare_count = 1}};
+};
+
+TEST_F(FenceTest, NoQueryMissesWhatAnOldDiskCommitsWithAMemberThatMissedTheHandoff) {
+  cluster_.run_for(1s);
+  const auto image = cluster_.get_disk(1).take_snapshot();
+  const ClusterMap old_map = cluster_.get_map();
+  cluster_.isolate_servers({0});
+  cluster_.publish_map(add_server(old_map, cluster_.make_entry(3)).value(), {0});
+  cluster_.run_for(5s);
+  std::vector<TestFile> files;
+  for (std::size_t index = 0; index < 8; ++index) {
+    const std::string truck = fmt::format("truck-{}", index);
+    ASSERT_TRUE(cluster_.upload_file(3, make_test_file("early", 2'000, 1, truck)).is_completed);
+    files.push_back(make_test_file("late", 2'000, 1, truck));
+  }
+
+  cluster_.isolate_servers({0, 1});
+  cluster_.cut_power(1);
+  cluster_.get_disk(1).restore_snapshot(*image);
+  cluster_.start_server(1, /*knows_map=*/false);
+  ASSERT_TRUE(cluster_.get_node(1).update_map(old_map));
+  for (const TestFile& file : files) {
+    ASSERT_TRUE(cluster_.upload_file(0, file).is_completed);
+    EXPECT_TRUE(has_error(cluster_.read_file(2, file), ErrorCause::kUnavailable));
+  }
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.run_handoff());
+  for (const TestFile& file : files) EXPECT_TRUE(is_content(cluster_.read_file(2, file), file));
+}
+
+TEST_F(FenceTest, AdditionNeedsAMissingMemberToBeDeclaredLost) {
+  const TestFile file = make_test_file("file", 20'000);
+  ASSERT_TRUE(cluster_.upload_file(0, file).is_completed);
+  cluster_.cut_power(0);
+  const ServerReports reports = cluster_.collect_reports();
+  EXPECT_TRUE(has_error(plan_addition(cluster_.get_map(), reports, cluster_.make_entry(3)),
+                        ErrorCause::kUnavailable));
+  cluster_.publish_map(
+      plan_addition(cluster_.get_map(), reports, cluster_.make_entry(3), "server-0").value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  EXPECT_TRUE(is_content(cluster_.read_local_copy(3, file), file));
 }
 
 }  // namespace

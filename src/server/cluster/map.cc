@@ -269,6 +269,7 @@ ClusterMap finish_handoff(ClusterMap map) {
   map = make_successor(map);
   end_server_transitions(map);
   map.interrupted_handoffs.clear();
+  map.branch_epochs.clear();
   return map;
 }
 

@@ -71,10 +71,13 @@ struct ClusterMap {
   // of each, in the state that it had then.
   std::vector<ServerEntry> interrupted_handoffs;
   std::vector<MapRevision> history;  // Its latest ancestors, ascending. See map_history.h.
+  // After a merge of diverged maps, the epochs at which the handoffs of a branch begin; ascending.
+  std::vector<std::uint64_t> branch_epochs;
   // Only in a file or in etcd. A node keeps its id beside its map, and frames carry it apart.
   std::optional<catalog::ClusterId> cluster_id;
 
-  HAUL_FIELDS(version, epoch, partition_count, servers, interrupted_handoffs, history)
+  HAUL_FIELDS(version, epoch, partition_count, servers, interrupted_handoffs, history,
+              branch_epochs)
   [[nodiscard]] const ServerEntry* find_server(std::string_view name) const;
   // The server that joins or leaves, or null if no handoff is running.
   [[nodiscard]] const ServerEntry* find_handoff_server() const;

@@ -61,6 +61,13 @@ Expected<ClusterMap> merge_maps(const ClusterMap& target, const ClusterMap& othe
     std::ranges::find(merged.servers, transitions[0].name, &ServerEntry::name)->state =
         transitions[0].state;
     merged.interrupted_handoffs.assign(transitions.begin() + 1, transitions.end());
+    const std::uint64_t other_epoch =
+        merged.epoch - transitions.size() + list_transitions(other).size();
+    std::set<std::uint64_t> epochs{merged.epoch - target_transitions.size()};
+    for (const auto epoch : target.branch_epochs)
+      epochs.insert(epoch + merged.epoch - target.epoch);
+    for (const auto epoch : other.branch_epochs) epochs.insert(epoch + other_epoch - other.epoch);
+    merged.branch_epochs.assign(epochs.begin(), epochs.end());
   }
   if (const Expected<> validity = validate_map(merged); !validity) {
     return make_error(ErrorCause::kFailed, "cannot merge the diverged map versions {} and {}: {}",

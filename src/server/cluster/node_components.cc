@@ -22,6 +22,7 @@ Expected<> Node::Components::load_metadata() {
       merger.handle_record(record);
       writers.handle_record(record);
       repairs.handle_record(record);
+      audit.handle_record(record);
     });
   });
   context.condition.cluster_id = metadata.get_cluster_id();
@@ -64,6 +65,7 @@ void Node::Components::adopt_map(const ClusterMap& map) {
   context.placement = std::make_shared<const Placement>(map);
   context.condition.map_version = map.version;
   context.condition.map_fingerprint = context.placement->get_fingerprint();
+  context.condition.is_map_durable = false;
   for (const ServerId peer : catch_up_state.adopt_placement(context.placement)) {
     metadata.set_cursor(peer, {}, 0);
   }
@@ -93,7 +95,8 @@ void Node::Components::restart_exchanges() {
 void Node::Components::update_condition() {
   ServerCondition& condition = context.condition;
   const auto get_flags = [&] {
-    return std::tuple(condition.is_caught_up, condition.is_rebuilding, condition.is_congested);
+    return std::tuple(condition.is_caught_up, condition.is_rebuilding, condition.is_congested,
+                      condition.is_map_durable);
   };
   const auto previous_flags = get_flags();
   if (condition.cluster_id != metadata.get_cluster_id()) {
@@ -101,6 +104,8 @@ void Node::Components::update_condition() {
     if (!context.config.is_single) restart_exchanges();
   }
   if (has_read_latest_map_ && !metadata.is_blank()) catch_up_state.confirm_map();
+  condition.is_map_durable |= context.placement && metadata.is_durable();
+  if (condition.is_map_durable) catch_up_state.note_map_holder(context.self);
   condition.is_caught_up = catch_up_state.is_caught_up();
   condition.is_rebuilding = is_rebuild_requested || restoration.is_needed();
   condition.is_congested = writers.get_buffered_bytes() * (condition.is_congested ? 3 : 2) >
@@ -175,6 +180,7 @@ void Node::Components::handle_condition(ServerId sender, const ServerCondition& 
   }
   health.note_contact();
   if (context.condition.shares_map(condition)) {
+    if (condition.is_map_durable) catch_up_state.note_map_holder(sender);
     if (condition.is_caught_up) catch_up_state.note_witness(sender);
   } else if (condition.map_version == context.get_map_version()) {
     context.counters.map_conflict_count +=
@@ -243,6 +249,10 @@ std::string Node::Components::find_unready_cause() const {
   if (!context.placement) return "the cluster map is not known yet";
   if (!metadata.get_cluster_id() && (!context.config.is_single || restoration.is_needed())) {
     return identity.describe_search();
+  }
+  if (!catch_up_state.has_fence() && catch_up_state.has_stale_gained_partition()) {
+    return "catching up: too few members have stored the map of the handoff; start the missing "
+           "ones, or declare them lost";
   }
   if (!catch_up_state.is_caught_up()) {
     return fmt::format(

@@ -104,6 +104,16 @@ void list_earlier_sets(const Handoffs& handoffs, std::uint64_t epoch, PartitionI
   }
 }
 
+Membership make_membership(const Zones& zones, const std::set<ServerId>& lost_servers) {
+  Membership membership;
+  for (const auto& [zone, servers] : zones) {
+    std::ranges::copy(servers, std::back_inserter(membership.servers));
+  }
+  membership.lost_count = std::erase_if(
+      membership.servers, [&](ServerId server) { return lost_servers.contains(server); });
+  return membership;
+}
+
 }  // namespace
 
 bool ReplicaSet::is_gaining(ServerId server) const {
@@ -128,6 +138,14 @@ Placement::Placement(ClusterMap map)
     if (server.is_member()) zones[server.zone].push_back(id);
   }
   const Handoffs handoffs = list_handoffs(map_, zones);
+  memberships_.push_back(make_membership(zones, {}));
+  std::uint64_t epoch = map_.epoch;
+  for (const Zones& previous : handoffs.previous_zones) {
+    if (std::ranges::count(map_.branch_epochs, --epoch) > 0 ||
+        &previous == &handoffs.previous_zones.back()) {
+      memberships_.push_back(make_membership(previous, handoffs.lost_servers));
+    }
+  }
   partitions_.resize(map_.partition_count);
   for (PartitionIndex partition = 0; partition < map_.partition_count; ++partition) {
     ReplicaSet& replicas = partitions_[partition];

@@ -55,6 +55,11 @@ struct ReplicaSet {
   [[nodiscard]] std::vector<ServerId> list_sources() const;
 };
 
+struct Membership {
+  std::vector<ServerId> servers;
+  std::size_t lost_count = 0;  // Further members, which were declared lost afterwards.
+};
+
 // Immutable. Adding or removing one server changes at most one replica of each partition.
 class Placement {
  public:
@@ -69,12 +74,15 @@ class Placement {
   [[nodiscard]] const ReplicaSet& get_replicas(std::string_view truck) const {
     return partitions_[get_partition(truck)];
   }
+  // The present one, and then the one at which the unfinished handoffs began, on each branch.
+  [[nodiscard]] const std::vector<Membership>& get_memberships() const { return memberships_; }
 
  private:
   ClusterMap map_;
   std::uint64_t fingerprint_;
   std::map<ServerId, std::size_t> server_indexes_;
   std::vector<ReplicaSet> partitions_;
+  std::vector<Membership> memberships_;
 };
 
 }  // namespace haul::cluster

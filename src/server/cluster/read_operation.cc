@@ -23,11 +23,14 @@ class ReadOperation final : public Operation {
   void send_requests() override {
     std::vector<ServerId> servers =
         context_.placement->get_replicas(request_.key.truck).list_sources();
-    const auto offer =
+    const auto offers =
         context_.offering_servers.find(context_.placement->get_partition(request_.key.truck));
-    if (offer != context_.offering_servers.end() && !context_.is_silent(offer->second) &&
-        std::ranges::count(servers, offer->second) == 0) {
-      servers.push_back(offer->second);
+    if (offers != context_.offering_servers.end()) {
+      for (const ServerId server : offers->second) {
+        if (!context_.is_silent(server) && std::ranges::count(servers, server) == 0) {
+          servers.push_back(server);
+        }
+      }
     }
     const bool is_source = std::erase(servers, context_.self) > 0;
     if (servers.size() >= 2 && context_.random.draw_bool(0.5)) std::swap(servers[0], servers[1]);

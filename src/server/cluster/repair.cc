@@ -42,9 +42,15 @@ void RepairQueue::request_repair(const VersionKey& key, Priority priority, std::
 
 void RepairQueue::handle_record(const storage::UploadRecord& record) {
   const auto position = repairs_.find(record.key);
+  const auto concluded = concluded_records_.extract(record.key);
   if (copies_.needs_repair(record)) {
-    if (position == repairs_.end()) return request_repair(record.key, Priority::kDelayed);
-    position->second.has_new_request = true;
+    if (position != repairs_.end()) {
+      position->second.has_new_request = true;
+    } else if (concluded && concluded.mapped() == record) {
+      concluded_records_.emplace(record.key, record);
+    } else {
+      request_repair(record.key, Priority::kDelayed);
+    }
     return;
   }
   if (position == repairs_.end() || position->second.is_running ||
@@ -147,7 +153,7 @@ void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) 
 
 void RepairQueue::handle_failure(Position repair, const Error& error) {
   Repair& state = repair->second;
-  state.attempt.reset();
+  storage::UploadRecord record = std::exchange(state.attempt, nullptr)->get_record();
   if (state.retry_count >= kPersistentErrorRetryCount) state.failure = error.message;
   notify_callbacks(repair, make_unexpected(error));
   // Whoever still waits repeats the request. A requested size may not have been synced anywhere.
@@ -162,6 +168,9 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
   }
   // A damaged source may become readable again. Absent bytes return only with a change of state.
   if (is_conclusive && is_absent) {
+    if (concluded_records_.size() < kMaxPendingCount) {
+      concluded_records_[repair->first] = std::move(record);
+    }
     repairs_.erase(repair);
   } else if (state.is_from_audit && (is_damaged || error.cause == ErrorCause::kUnavailable) &&
              context_.placement->get_replicas(repair->first.truck).is_gaining(context_.self)) {

@@ -84,6 +84,9 @@ class RepairQueue {
   const LocalCopies& copies_;
   std::function<bool(const VersionKey&)> is_being_written_;
   Repairs repairs_;
+  // Those whose bytes no source had. The store also reports writes that leave a record unchanged,
+  // as in each pass of the archive's scrub, and these must not start the repair again.
+  std::map<VersionKey, storage::UploadRecord> concluded_records_;
   std::array<WaitQueue, 2> queues_;  // Indexed by is_urgent.
   // A moving average. Small copies are repaired many at a time, so that they share their syncs.
   std::uint64_t step_bytes_ = storage::kMaxReadSize;

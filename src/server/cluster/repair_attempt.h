@@ -20,6 +20,8 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   // Fetches and commits one read. The goal is what the record needs, and at least `requested_size`.
   // After a failure, the attempt takes no further step.
   void run_step(std::uint64_t requested_size, Callback<Step> callback);
+  // As of the latest step.
+  [[nodiscard]] const storage::UploadRecord& get_record() const { return record_; }
 
  private:
   [[nodiscard]] bool is_finished() const;

@@ -22,8 +22,8 @@ void ReplicaService::handle_request(const Requester& requester, SyncRequest requ
     request = {request.key};
   }
   if (request.is_offer) {
-    context_.offering_servers[context_.placement->get_partition(request.key.truck)] =
-        requester.server;
+    context_.offering_servers[context_.placement->get_partition(request.key.truck)].insert(
+        requester.server);
   }
   const auto sync =
       std::make_shared<PendingSync>(PendingSync{requester, request.key, context_.now});

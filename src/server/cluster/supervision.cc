@@ -1,8 +1,10 @@
 #include "server/cluster/supervision.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
-#include "server/cluster/placement.h"
+#include "server/cluster/map_holders.h"
 
 namespace haul::cluster {
 namespace {
@@ -45,6 +47,19 @@ Expected<> require_merged_handoff(const ClusterMap& map, const ServerReports& re
                       map.find_handoff_server()->name, name);
   }
   return {};
+}
+
+// Without a fence, the new server would answer no query for the partitions that it takes.
+Expected<> require_fence(const ClusterMap& next, const ServerReports& reports) {
+  MapHolders holders(std::make_shared<const Placement>(next));
+  for (const auto& [name, report] : reports) {
+    if (report.is_alive) holders.add_holder(compute_server_id(name));
+  }
+  if (holders.has_fence()) return {};
+  return make_error(ErrorCause::kUnavailable,
+                    "too few members are alive for an addition; start {}, even on an empty disk, "
+                    "or declare a lost one with --replace-lost",
+                    fmt::join(list_missing_servers(next, reports), " or "));
 }
 
 // Assumes that the partitions are of equal size.
@@ -129,7 +144,7 @@ std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
 }
 
 Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,
-                                   const ServerEntry& server) {
+                                   const ServerEntry& server, std::string_view lost_name) {
   const ServerEntry* existing = map.find_server(server.name);
   if (existing != nullptr && existing->zone == server.zone) {
     // A server at another address than the map's holds no lease.
@@ -143,7 +158,10 @@ Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& r
     return make_error(ErrorCause::kUnavailable,
                       "server {} has no lease in etcd; start it before adding it", server.name);
   }
-  return check_handoff(map, add_server(map, server), reports);
+  Expected<ClusterMap> next = check_handoff(map, add_server(map, server), reports);
+  if (next && !lost_name.empty()) next = drain_server(*next, lost_name, /*is_lost=*/true);
+  if (next && !map.is_leaving(server.name)) HAUL_TRY(require_fence(*next, reports));
+  return next;
 }
 
 Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,

@@ -42,9 +42,10 @@ std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
 // with kUnavailable while a working server still merges the records of the running handoff, since
 // two replicas of a partition would then be stale. A cancellation, and the declaration of a lost
 // server, need no space. For a server that the map lists at other addresses, plan_addition() only
-// changes these.
+// changes these. It fails with kUnavailable if the living members cannot fence the present map;
+// `lost_name` declares one of the others lost in the same change.
 Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,
-                                   const ServerEntry& server);
+                                   const ServerEntry& server, std::string_view lost_name = {});
 Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,
                                 std::string_view name, bool is_lost);
 

@@ -84,7 +84,7 @@ void ClusterFaults::declare_server_lost(std::size_t index) {
   if (server && server->is_member()) {
     // Too few members would remain.
     for (std::size_t other = 0; other < cluster_.get_server_count(); ++other) {
-      if (!destroyed_servers_.contains(other)) cluster_.add_server(other);
+      if (!destroyed_servers_.contains(other)) cluster_.add_server(other, get_server_name(index));
     }
   }
   cluster_.get_world().get_scheduler().call_after(5s,
@@ -308,8 +308,9 @@ void ClusterFaults::cut_map_service(std::size_t index) {
 void ClusterFaults::change_membership(std::size_t index) {
   if (started_server_count_ < cluster_.get_server_count() && random_.draw_bool(0.5) &&
       !cluster_.get_map_service().is_in_handoff()) {
-    HAUL_CHECK(cluster_.add_server(started_server_count_));
-    timeline_.log_event(get_server_name(started_server_count_++) + " joins");
+    const bool is_added = cluster_.add_server(started_server_count_);
+    timeline_.log_event(get_server_name(started_server_count_++) +
+                        (is_added ? " joins" : " starts, and its addition is refused"));
   } else if (cluster_.get_map_service().drain_server(get_server_name(index), false)) {
     timeline_.log_event(get_server_name(index) + " is drained");
   }

@@ -14,9 +14,9 @@ MapService::MapService(cluster::ClusterMap map, Duration replacement_timeout)
   for (const cluster::ServerEntry& server : map_.servers) leases_[server.name] = {};
 }
 
-bool MapService::add_server(const cluster::ServerEntry& server) {
+bool MapService::add_server(const cluster::ServerEntry& server, const std::string& lost_name) {
   leases_.try_emplace(server.name, Lease{now_});
-  return apply_change(cluster::plan_addition(map_, collect_reports(), server));
+  return apply_change(cluster::plan_addition(map_, collect_reports(), server, lost_name));
 }
 
 bool MapService::drain_server(const std::string& name, bool is_lost) {

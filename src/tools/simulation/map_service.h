@@ -17,7 +17,7 @@ class MapService {
   [[nodiscard]] const cluster::ClusterMap& get_map() const { return map_; }
   [[nodiscard]] bool is_in_handoff() const { return map_.find_handoff_server() != nullptr; }
   // Each returns false if the change is refused.
-  bool add_server(const cluster::ServerEntry& server);
+  bool add_server(const cluster::ServerEntry& server, const std::string& lost_name);
   bool drain_server(const std::string& name, bool is_lost);
   void restore_backup(cluster::ClusterMap map) { map_ = std::move(map); }
 

@@ -217,8 +217,8 @@ void SimulatedCluster::set_map_service_reachable(std::size_t index, bool is_reac
   hosts_[index].reaches_map_service = is_reachable;
 }
 
-bool SimulatedCluster::add_server(std::size_t index) {
-  return start_server(index) && map_service_.add_server(make_server_entry(index));
+bool SimulatedCluster::add_server(std::size_t index, const std::string& lost_name) {
+  return start_server(index) && map_service_.add_server(make_server_entry(index), lost_name);
 }
 
 bool SimulatedCluster::run_for(Duration duration) {

@@ -98,7 +98,7 @@ class SimulatedCluster {
   void set_reachable_by_trucks(std::size_t index, bool is_reachable);
   void set_map_service_reachable(std::size_t index, bool is_reachable);
   // Starts a spare server and adds it to the map. False if the map service refuses.
-  bool add_server(std::size_t index);
+  bool add_server(std::size_t index, const std::string& lost_name = {});
 
   // Each returns early, and false, at the first violation. run_until() is also false on timeout.
   bool run_for(Duration duration);

@@ -113,7 +113,7 @@ Json format_servers(const std::vector<ServerEntry>& servers) {
 
 Expected<ClusterMap> convert_map(const Json& object) {
   HAUL_TRY(check_keys(object, {"cluster_id", "version", "epoch", "partition_count", "servers",
-                               "interrupted_handoffs", "history"}));
+                               "interrupted_handoffs", "history", "branch_epochs"}));
   ClusterMap map;
   if (object.contains("cluster_id")) {
     const Expected<catalog::ClusterId> id =
@@ -133,6 +133,7 @@ Expected<ClusterMap> convert_map(const Json& object) {
       return make_error(ErrorCause::kInvalidArgument, "history has an invalid fingerprint");
     }
   }
+  map.branch_epochs = object.value("branch_epochs", map.branch_epochs);
   HAUL_TRY(validate_map(map));
   return map;
 }
@@ -164,6 +165,7 @@ std::string format_map(const ClusterMap& map) {
     object["history"].push_back(
         {{"version", version}, {"fingerprint", fmt::format("{:016x}", fingerprint)}});
   }
+  if (!map.branch_epochs.empty()) object["branch_epochs"] = map.branch_epochs;
   if (map.cluster_id) object["cluster_id"] = to_hex(*map.cluster_id);
   return object.dump(2) + '\n';
 }

@@ -18,6 +18,14 @@ bool has_same_servers(ClusterMap map, const ClusterMap& other) {
   return map == other;
 }
 
+Expected<> require_no_lease(const ServerReports& reports, const std::string& name) {
+  if (!is_alive(reports, name)) return {};
+  return make_error(ErrorCause::kInvalidArgument,
+                    "server {} still has a lease in etcd, so it is not lost; a lease ends 5 s "
+                    "after its server",
+                    name);
+}
+
 }  // namespace
 
 Expected<> initialize_cluster(MapRegistry& registry, const ClusterMap& map) {
@@ -36,15 +44,18 @@ Expected<> initialize_cluster(MapRegistry& registry, const ClusterMap& map) {
   return {};
 }
 
-Expected<ClusterMap> start_addition(MapRegistry& registry, const cluster::ServerEntry& server) {
+Expected<ClusterMap> start_addition(MapRegistry& registry, const cluster::ServerEntry& server,
+                                    const std::string& lost_name) {
   // A server takes its lease shortly after it is ready, or after the map has its new addresses.
   const TimePoint deadline = runtime::read_clock() + kLeaseTimeout;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     bool lacks_lease = false;
-    Expected<ClusterMap> next =
-        registry.change_map([&](const ClusterMap& map, const ServerReports& reports) {
-          lacks_lease = !is_alive(reports, server.name);
-          return plan_addition(map, reports, server);
+    Expected<ClusterMap> next = registry.change_map(
+        [&](const ClusterMap& map, const ServerReports& reports) -> Expected<ClusterMap> {
+          HAUL_TRY(require_no_lease(reports, lost_name));
+          lacks_lease =
+              !is_alive(reports, server.name) || !list_missing_servers(map, reports).empty();
+          return plan_addition(map, reports, server, lost_name);
         });
     if (next ? next->find_server(server.name)->is_member()
              : !lacks_lease || runtime::read_clock() >= deadline) {
@@ -60,12 +71,7 @@ Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
         if (server != nullptr && !server->is_member() && !(is_lost && map.is_leaving(name))) {
           return map;
         }
-        if (is_lost && is_alive(reports, name)) {
-          return make_error(ErrorCause::kInvalidArgument,
-                            "server {} still has a lease in etcd, so it is not lost; a lease ends "
-                            "5 s after its server",
-                            name);
-        }
+        if (is_lost) HAUL_TRY(require_no_lease(reports, name));
         return plan_drain(map, reports, name, is_lost);
       });
 }

@@ -11,7 +11,8 @@ Expected<> initialize_cluster(MapRegistry& registry, const cluster::ClusterMap& 
 // Each starts a handoff and returns the map that runs it. Repeating a call changes nothing.
 // The server must be running, with the same etcd.
 Expected<cluster::ClusterMap> start_addition(MapRegistry& registry,
-                                             const cluster::ServerEntry& server);
+                                             const cluster::ServerEntry& server,
+                                             const std::string& lost_name);
 Expected<cluster::ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
                                           bool is_lost);
 // The server must be drained.
