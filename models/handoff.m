@@ -26,13 +26,13 @@ var
   servers: array [Server] of record
     map: MapVersion;
     has_write, is_current, was_current, knows_restart: boolean;
-    is_fenced, has_merged_earlier_sets: boolean;
+    may_commit: boolean;  -- under write_map, although it is not current
     merges: array [Server] of record reply: Reply; is_recovered, is_current_gainer: boolean; end;
   end;
   other_maps: array [1..2] of MapVersion;
-  forgotten_map: MapVersion;      -- that RESTARTED had
-  confirmed_map: 0..3;            -- the lowest one that a majority could show RESTARTED after its restart
+  fenced_map: MapVersion;  -- no earlier one can have a majority again
   write_map: MapVersion;
+  is_write_map_confirmed: boolean;  -- to RESTARTED, after its restart
   acks: array [Server] of Reply;
 
 function is_member(s: Server; map: MapVersion): boolean;
@@ -83,26 +83,16 @@ begin
        | servers[s].merges[t].reply = servers[s].merges[u].reply) end end;
 end;
 
--- The members of `map` that have reached `version`. With `counts_forgotten`, RESTARTED may have forgotten it since.
-function count_members(map: MapVersion; version: 0..3; counts_forgotten: boolean): 0..5;
+-- RESTARTED always counts, since it may forget a later map.
+function has_majority(members_map: MapVersion; latest_map: MapVersion): boolean;
 var count: 0..5;
 begin
   count := 0;
   for t: Server do
-    if is_member(t, map) & (servers[t].map >= version | counts_forgotten & t = RESTARTED & forgotten_map >= version)
-    then count := count + 1; end;
+    if is_member(t, members_map) & (servers[t].map <= latest_map | t = RESTARTED) then count := count + 1; end;
   end;
-  for o: 1..2 do if o <= OTHER_MEMBER_COUNT & other_maps[o] >= version then count := count + 1; end; end;
-  return count;
-end;
-
-function is_majority(count: 0..6): boolean; begin return 2 * count > 3 + OTHER_MEMBER_COUNT; end;
-
-function may_commit(s: Server): boolean;
-begin
-  if servers[s].is_current then return true; end;
-  if is_gaining(s) then return servers[s].has_merged_earlier_sets; end;
-  return has_merged_all(s, servers[s].map) | s = RESTARTED & servers[s].map >= confirmed_map;
+  for o: 1..2 do if o <= OTHER_MEMBER_COUNT & other_maps[o] <= latest_map then count := count + 1; end; end;
+  return 2 * count > 3 + OTHER_MEMBER_COUNT;
 end;
 
 function is_committed(): boolean;
@@ -113,21 +103,24 @@ end;
 
 ruleset map: MapVersion do
   startstate begin
-    clear servers; clear acks; clear other_maps; forgotten_map := 0; confirmed_map := 3; write_map := map;
+    clear servers; clear acks; clear other_maps; fenced_map := FENCE_EARLIER_MAPS ? 0 : 2; write_map := map;
     for s: Server do servers[s].is_current := is_member(s, 0); servers[s].was_current := is_member(s, 0); end;
   end;
 
   rule "restart with this map and without the write"
     !servers[RESTARTED].knows_restart & map <= servers[RESTARTED].map
   ==> begin
-    forgotten_map := servers[RESTARTED].map;
     clear servers[RESTARTED]; servers[RESTARTED].map := map; servers[RESTARTED].knows_restart := true;
-    for m: MapVersion do
-      if m >= map & m < confirmed_map
-        & (!CONFIRM_BY_MAJORITY | is_majority(3 + OTHER_MEMBER_COUNT - count_members(0, m + 1, false))
-                                  & is_majority(3 + OTHER_MEMBER_COUNT - count_members(m, m + 1, false)))
-      then confirmed_map := m; end;
+    is_write_map_confirmed := exists m: MapVersion do
+      m >= map & m <= write_map & (has_majority(0, m) & has_majority(m, m) | !CONFIRM_BY_MAJORITY) end;
+  end;
+
+  rule "the new replicas observe the fence" map > fenced_map & !has_majority(0, map - 1) ==> begin
+    for s: Server do
+      if MERGE_AFTER_FENCE & is_gaining(s) & servers[s].map > fenced_map & servers[s].map <= map
+      then clear servers[s].merges; end;
     end;
+    fenced_map := map;
   end;
 
   ruleset o: 1..2 do
@@ -139,17 +132,14 @@ end;
 ruleset s: Server do alias server: servers[s] do
   ruleset map: MapVersion do
     rule "adopt a later map" map > server.map ==> begin
-      server.map := map; clear server.merges; server.is_fenced := false; server.has_merged_earlier_sets := false;
+      server.map := map; clear server.merges; server.may_commit := false;
       server.is_current := server.is_current & is_member(s, map) & !is_gaining(s);
     end;
   end;
 
-  rule "observe the fence"
-    FENCE_EARLIER_MAPS & is_gaining(s) & !server.is_current & !server.is_fenced
-    & !is_majority(3 + OTHER_MEMBER_COUNT - count_members(0, server.map, true) + 1)
-  ==> begin server.is_fenced := true; if MERGE_AFTER_FENCE then clear server.merges; end; end;
-
-  rule "acknowledge the write" server.map = write_map & is_member(s, write_map) & may_commit(s)
+  rule "acknowledge the write"
+    server.map = write_map & is_member(s, write_map) & (server.is_current | server.may_commit
+      | !is_gaining(s) & (has_merged_all(s, write_map) | s = RESTARTED & is_write_map_confirmed))
   ==> begin server.has_write := true; if !is_committed() then acks[s] := get_reply(s); end; end;
 
   ruleset source: Server do
@@ -167,10 +157,10 @@ ruleset s: Server do alias server: servers[s] do
       if is_recovered(s) & (!is_gaining(s) ? has_merged_all(s, server.map) : has_merged_current_gainer(s)
            | forall m: MapVersion do is_earlier(m, server.map) -> has_merged_commits(s, m) end)
       then
-        server.has_merged_earlier_sets := true;
-        if !is_gaining(s) | has_merged_current_gainer(s) | server.is_fenced | !FENCE_EARLIER_MAPS then
+        server.may_commit := server.map = write_map;
+        if !is_gaining(s) | has_merged_current_gainer(s) | server.map <= fenced_map then
           server.is_current := true; server.was_current := true;
-          clear server.merges; server.is_fenced := false; server.has_merged_earlier_sets := false;
+          clear server.merges; server.may_commit := false;
         end;
       end;
     end;

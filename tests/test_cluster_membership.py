@@ -24,9 +24,9 @@ def change_map(etcd, *arguments):
     return etcd.testbed.run_haul("cluster", *arguments, "--etcd", etcd.url)
 
 
-def add_server(etcd, server):
+def add_server(etcd, server, *options):
     return change_map(etcd, "add", server["name"], "--listen", server["listen"],
-                      "--peer", server["peer"])
+                      "--peer", server["peer"], *options)
 
 
 def read_states(etcd):
@@ -57,6 +57,20 @@ def test_add_drain_and_remove_move_every_copy(testbed, etcd):
     cluster.kill_server(first)
     cluster.kill_server(others[0])
     cluster.check_saved_files(spare)
+
+
+def test_addition_to_three_servers_needs_a_missing_one_declared_lost(testbed, etcd):
+    cluster = LocalCluster(testbed, 3, "--etcd", etcd.url, "--spare", 1)
+    (spare,), (lost, *others) = cluster.spares, cluster.servers
+    cluster.save_files(lost, TRUCK_COUNT)
+    cluster.kill_server(lost)
+    wait_until(lambda: "missing" in change_map(etcd, "show").stdout, "the end of the lease")
+    refusal = add_server(etcd, spare)
+    assert refusal.returncode == 75 and "--replace-lost" in refusal.stderr
+    assert add_server(etcd, spare, "--replace-lost", others[0]["name"]).returncode == 2
+    assert add_server(etcd, spare, "--replace-lost", lost["name"]).returncode == 0
+    assert read_states(etcd)[lost["name"]] == "drained"
+    cluster.wait_for_stored_bytes([*others, spare], REPLICATED_BYTES)
 
 
 def test_server_that_stays_lost_is_replaced_unless_two_are_missing(testbed, etcd):

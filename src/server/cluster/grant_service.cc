@@ -50,6 +50,7 @@ void GrantService::finish_grant(Queues::iterator queue, const std::optional<Erro
   queue->second.pop_front();
   grant.reply.standing = copies_.get_standing(queue->first.truck);
   grant.reply.is_granted &= grant.reply.standing.is_current;
+  HAUL_CHECK(!grant.reply.is_granted || grant.reply.ordinal > grant.reply.highest_ordinal);
   if (error) grant.reply.failure = Failure::from_error(*error);
   context_.send_reply(grant.requester, std::move(grant.reply));
   if (queue->second.empty()) {

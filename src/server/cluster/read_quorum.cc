@@ -74,7 +74,9 @@ std::vector<CommittedVersion> ReadQuorum::list_requirements() const {
 std::optional<CommittedVersion> ReadQuorum::find_committed_version(bool needs_bytes) const {
   for (CommittedVersion& version : list_requirements()) {
     if (!needs_bytes) version.size = 0;
+    const std::uint64_t required_size = version.size;
     if (!find_holders(version)) continue;
+    HAUL_CHECK(version.size >= required_size);
     if (needs_bytes) omit_uncommitted_completions(version);
     return std::move(version);
   }

@@ -59,6 +59,8 @@ struct VersionHistory {
   std::vector<Observation> observations;
   // At some moment of each, this was the complete version with the highest ordinal.
   std::vector<Observation> observations_as_latest;
+  // The same among all versions, complete or not.
+  std::vector<Interval> selections_with_partial;
 
   // Whether what `observation` shows may have been removed by `end`.
   [[nodiscard]] bool may_be_removed(const Observation& observation, TimePoint end) const {
@@ -102,7 +104,12 @@ class Checker {
       check_origin(version, record);
       check_durability(version, record);
       check_read_order(version, record);
-      check_upload_order(version, record);
+      for (const Observation& get : record.observations_as_latest) {
+        check_upload_order(version, record, get.interval, /*allows_partial=*/false);
+      }
+      for (const Interval& get : record.selections_with_partial) {
+        check_upload_order(version, record, get, /*allows_partial=*/true);
+      }
     }
     return std::move(result_);
   }
@@ -222,14 +229,14 @@ class Checker {
                          get.allows_partial ? "a prefix of a" : "a"));
     }
     if (candidates.size() != 1) return;  // A prefix that versions share identifies none of them.
+    VersionHistory& record = versions_[candidates[0]];
+    const bool selects_latest = !selector.sha256 && !selector.upload_id;
     if (get.allows_partial) {
+      if (selects_latest) record.selections_with_partial.push_back(get.interval);
       return observe_offset(candidates[0], get.interval, get.returned_size, nullptr);
     }
-    VersionHistory& record = versions_[candidates[0]];
     record.observations.push_back({get.interval, kComplete, kComplete, "get"});
-    if (!selector.sha256 && !selector.upload_id) {
-      record.observations_as_latest.push_back(record.observations.back());
-    }
+    if (selects_latest) record.observations_as_latest.push_back(record.observations.back());
   }
 
   void add_list(const List& list) {
@@ -356,37 +363,39 @@ class Checker {
     });
   }
 
-  // Whether each attempt of `record` that began by `end` is below each that can explain
-  // `completion`.
-  static bool is_superseded(const VersionHistory& record, TimePoint end,
-                            const VersionHistory& rival, const Observation& completion) {
-    return std::ranges::all_of(record.attempts, [&](const Upload* attempt) {
-      if (attempt->interval.invoked_at > end) return true;
-      if (completion.upload) return is_ordered_before(*attempt, *completion.upload);
-      return std::ranges::all_of(rival.attempts, [&](const Upload* rival_attempt) {
-        return rival_attempt->interval.invoked_at > completion.interval.answered_at ||
-               is_ordered_before(*attempt, *rival_attempt);
-      });
+  // Whether `attempt` is below each attempt of `rival` that can explain `completion`.
+  static bool is_superseded(const Upload& attempt, const VersionHistory& rival,
+                            const Observation& completion) {
+    if (completion.upload) return is_ordered_before(attempt, *completion.upload);
+    return std::ranges::all_of(rival.attempts, [&](const Upload* rival_attempt) {
+      return !rival_attempt->may_complete ||
+             rival_attempt->interval.invoked_at > completion.interval.answered_at ||
+             is_ordered_before(attempt, *rival_attempt);
     });
   }
 
   // An upload that ended, with any outcome, never overtakes one that began afterwards.
-  void check_upload_order(const Version& version, const VersionHistory& record) {
+  void check_upload_order(const Version& version, const VersionHistory& record, const Interval& get,
+                          bool allows_partial) {
+    const TimePoint end = get.answered_at;
+    if (!overlaps(record.uploads, TimePoint::min(), end)) return;  // See check_origin().
     visit_versions(&version.truck, &version.name, [&](const Version& other, VersionHistory& rival) {
       if (other == version) return;
-      for (const Observation& later : record.observations_as_latest) {
-        const TimePoint end = later.interval.answered_at;
-        if (!overlaps(record.uploads, TimePoint::min(), end)) continue;  // See check_origin().
-        for (const Observation& earlier : rival.observations) {
-          if (earlier.minimum != kComplete || !precedes(earlier.interval, later.interval) ||
-              rival.may_be_removed(earlier, end) || !is_superseded(record, end, rival, earlier)) {
-            continue;
-          }
-          return report(
-              Rule::kStaleVersion, version,
-              fmt::format("get at {} returned it, but {} of the later upload_id={}",
-                          describe(later.interval), describe(earlier, kComplete), other.upload_id));
+      for (const Observation& earlier : rival.observations) {
+        const auto may_be_later = [&](const Upload* attempt) {
+          return attempt->interval.invoked_at <= end && (attempt->may_complete || allows_partial) &&
+                 !is_superseded(*attempt, rival, earlier);
+        };
+        if (earlier.minimum != kComplete || !precedes(earlier.interval, get) ||
+            rival.may_be_removed(earlier, end) ||
+            std::ranges::any_of(record.attempts, may_be_later)) {
+          continue;
         }
+        return report(
+            Rule::kStaleVersion, version,
+            fmt::format(
+                "get at {} with allows_partial={} returned it, but {} of the later upload_id={}",
+                describe(get), allows_partial, describe(earlier, kComplete), other.upload_id));
       }
     });
   }

@@ -94,6 +94,23 @@ TEST_F(CheckerTest, RejectsPartialGetShorterThanCommittedOffset) {
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
 }
 
+TEST_F(CheckerTest, RejectsPartialGetOfASupersededVersion) {
+  add_prefix(0, 1, "x", 50);
+  add_upload(2, 3, "y");
+  add_get(4, 5, "x", 50).allows_partial = true;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
+}
+
+TEST_F(CheckerTest, AttemptWithoutASealMakesNoVersionTheLatest) {
+  add_upload(0, 1, "x");
+  add_upload(2, 3, "y");
+  add_upload(4, 5, "x", Outcome::kUnknown);
+  add_get(6, 7, "x");
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  history_.uploads.back().may_complete = false;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
+}
+
 TEST_F(CheckerTest, RejectsLossOfDataThatOnlyAReadShowed) {
   add_upload(0, 1, "x", Outcome::kUnknown);
   add_list(2, 3, {{make_version("x"), kSize, 70, false}});

@@ -56,6 +56,7 @@ struct Upload {
   std::vector<OffsetReport> reports;  // In the order received.
   // Only for an agent's upload: it rises with each file that appears in the spool. 0 if unknown.
   std::optional<std::uint64_t> instance_number;
+  bool may_complete = true;  // False if no server has received its Seal.
 };
 
 struct Remove {

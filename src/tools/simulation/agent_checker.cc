@@ -34,7 +34,8 @@ void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
   uploads.push_back({.interval = {instances.empty() ? TimePoint() : instances.front()->appeared_at},
                      .version = to_version(open.key),
                      .size = kUnsealedSizeBound,
-                     .instance_number = 0});
+                     .instance_number = instances.size() == 1 ? instances.front()->number : 0,
+                     .may_complete = false});
 }
 
 bool AgentChecker::may_fork(const upload::VersionKey& key) const {
@@ -68,6 +69,7 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
                     describe_key(attempt.key), seal.size));
   }
   history::Upload& upload = world_.get_history().uploads[record.history_index];
+  upload.may_complete = true;
   upload.size = seal.size;
   upload.sha256 = to_hex(seal.sha256);
   if (record.instances.size() == 1) upload.instance_number = record.instances.front()->number;

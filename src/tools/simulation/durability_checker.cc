@@ -12,7 +12,15 @@ DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, double check_pro
       check_probability_(check_probability),
       random_(world_.draw_seed()) {}
 
+void DurabilityChecker::record_open(const upload::VersionKey& key, upload::Ordinal ordinal) {
+  if (first_open_times_.try_emplace({key, ordinal}, world_.get_time()).second) {
+    log_event(key, fmt::format("ordinal={} is opened", ordinal.value));
+  }
+}
+
 void DurabilityChecker::check_commit(const CommitReport& report) {
+  log_event(report.key, fmt::format("ordinal={} is told offset={} is_complete={}",
+                                    report.ordinal.value, report.offset, report.seal.has_value()));
   ReportedVersion& version = reported_versions_[report.key];
   version.offset = std::max(version.offset, report.offset);
   std::uint64_t& attempt_offset = version.attempt_offsets[report.ordinal];
@@ -29,7 +37,10 @@ void DurabilityChecker::check_commit(const CommitReport& report) {
   // A repeated completion may rest on an old copy or on an object, so each one is checked.
   const bool is_selected = random_.draw_bool(check_probability_) ||
                            (report.seal && version.completed_ordinals.size() > 1);
-  if (!is_selected || (report.offset == 0 && !report.seal) || may_be_removed(report.key)) return;
+  if (!is_selected || (report.offset == 0 && !report.seal) ||
+      may_be_removed(report.key, report.ordinal)) {
+    return;
+  }
   // Only a completion, after which the truck deletes its file, needs a new check of the object.
   const std::string deficit = find_deficit(report.key, report.offset, report.seal.has_value(),
                                            report.seal ? report.opened_at : TimePoint(), {});
@@ -45,6 +56,8 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
   const upload::VersionKey& key = record.key;
   if (record.copy.get_stored_size() == 0) return;
   if (observer_) observer_();
+  log_event(key, fmt::format("{} frees {} bytes, reason={}", get_server_name(server_index),
+                             record.copy.get_stored_size(), static_cast<int>(reason)));
   const auto report = [&](const std::string& cause) {
     world_.report_violation(fmt::format("P8: {} freed {} bytes of {} {}",
                                         get_server_name(server_index),
@@ -79,36 +92,70 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
       if (is_unsealed_fork || read_copy().size < record.copy.get_stored_size()) return;
       return report("as mismatched, but they are the truck's");
     case storage::DropReason::kRemoved:
-      if (!may_be_removed(key)) report("as removed, but no operator ordered that");
+      if (!may_be_removed(key, record.state.latest_attempt.ordinal)) {
+        report("as removed, but no operator ordered that");
+      }
       return;
     case storage::DropReason::kHandedOff: {
       const std::uint64_t offset =
-          std::min(reported_versions_[key].offset, record.copy.get_intact_size());
-      if (offset == 0 || may_be_removed(key)) return;
-      const std::string deficit = find_deficit(key, offset, false, {}, server_index);
+          std::min(get_protected_offset(key), record.copy.get_intact_size());
+      if (offset == 0) return;
+      const std::string deficit = find_deficit(key, offset, false, TimePoint(), server_index);
       if (!deficit.empty()) report("after a handoff, but " + deficit);
     }
   }
 }
 
 void DurabilityChecker::check_deleted_object(const ArchivedObject& object) {
+  std::string violation;
   for (const upload::VersionKey& key : world_.get_files().list_keys()) {
-    if (may_be_removed(key) &&
-        std::ranges::count(cluster_.get_archive().find_objects(key, 0), &object) > 0) {
+    if (std::ranges::count(cluster_.get_archive().find_objects(key, 0), &object) == 0) continue;
+    if (!may_be_removed(key)) {
+      violation = "no operator removed " + describe_key(key);
+      continue;
+    }
+    // The version may have been sent again since.
+    const std::uint64_t offset = get_protected_offset(key);
+    const auto is_substitute = [&](const ArchivedObject* other) {
+      return other != &object && (other->is_present() || other->is_damaged);
+    };
+    if (offset == 0 ||
+        std::ranges::any_of(cluster_.get_archive().find_objects(key, offset), is_substitute) ||
+        find_deficit(key, offset, false, std::nullopt, {}).empty()) {
       return;
     }
+    violation = fmt::format("a later attempt of {} depends on it", describe_key(key));
   }
-  for (const upload::VersionKey& key : world_.get_files().list_keys()) {
-    if (std::ranges::count(cluster_.get_archive().find_objects(key, 0), &object) > 0) {
-      return world_.report_violation(fmt::format(
-          "P8: object {} was deleted, but no operator removed {}", object.key, describe_key(key)));
-    }
-  }
+  if (violation.empty()) return;
+  world_.report_violation(fmt::format("P8: object {} was deleted, but {}", object.key, violation));
 }
 
-bool DurabilityChecker::may_be_removed(const upload::VersionKey& key) const {
+std::uint64_t DurabilityChecker::get_protected_offset(const upload::VersionKey& key) {
+  std::uint64_t highest = 0;
+  for (const auto& [ordinal, offset] : reported_versions_[key].attempt_offsets) {
+    if (!may_be_removed(key, ordinal)) highest = std::max(highest, offset);
+  }
+  return highest;
+}
+
+void DurabilityChecker::log_event(const upload::VersionKey& key, const std::string& event) {
+  event_logs_[key] +=
+      fmt::format("{:10.6f} s  {}\n", to_seconds(world_.get_time().time_since_epoch()), event);
+}
+
+std::string DurabilityChecker::describe_events(const upload::VersionKey& key) const {
+  const auto found = event_logs_.find(key);
+  return found == event_logs_.end() ? "" : found->second;
+}
+
+bool DurabilityChecker::may_be_removed(const upload::VersionKey& key,
+                                       upload::Ordinal ordinal) const {
   const SeededFile* file = world_.get_files().find_file(key);
+  const auto first_open = first_open_times_.find({key, ordinal});
   return std::ranges::any_of(world_.get_history().removes, [&](const history::Remove& remove) {
+    if (first_open != first_open_times_.end() && remove.interval.answered_at < first_open->second) {
+      return false;
+    }
     const history::Selector& selector = remove.selector;
     return remove.outcome != history::Outcome::kNotFound && selector.truck == key.truck &&
            selector.name == key.name &&
@@ -140,11 +187,13 @@ bool DurabilityChecker::may_depend_on_object(const upload::VersionKey& key,
   std::set<std::size_t> server_indexes = damaged_server_indexes_;
   if (const auto found = evictions_.find(key); found != evictions_.end()) {
     for (const Eviction& eviction : found->second) {
-      if (std::all_of(version.attempt_offsets.upper_bound(eviction.removed_ordinal),
-                      version.attempt_offsets.end(),
-                      [&](const auto& attempt) { return attempt.second <= eviction.size; })) {
-        server_indexes.insert(eviction.server_index);
+      std::uint64_t offset = 0;
+      for (const auto& [ordinal, attempt_offset] : version.attempt_offsets) {
+        if (ordinal > eviction.removed_ordinal) offset = std::max(offset, attempt_offset);
       }
+      // Bytes that no truck was told of may have been on this disk alone.
+      if (offset == 0) return true;
+      if (offset <= eviction.size) server_indexes.insert(eviction.server_index);
     }
   }
   return server_indexes.size() >= (cluster_.is_single_server() ? 1U : 2U);
@@ -158,12 +207,12 @@ SyncedPrefix DurabilityChecker::read_prefix(std::size_t server_index,
 
 // A damaged server may have lost its copy after acknowledging it.
 std::string DurabilityChecker::find_deficit(const upload::VersionKey& key, std::uint64_t offset,
-                                            bool is_complete, TimePoint since,
+                                            bool is_complete, std::optional<TimePoint> since,
                                             std::optional<std::size_t> excluded_index) {
   const int required_count =
       (cluster_.is_single_server() ? 1 : 2) - (cluster_.get_damaged_server() ? 1 : 0);
   const bool has_object =
-      cluster_.get_shape().evicts &&
+      since && cluster_.get_shape().evicts &&
       std::ranges::any_of(cluster_.get_archive().find_objects(key, offset),
                           [&](const ArchivedObject* object) { return object->ended_at >= since; });
   int copy_count = has_object ? required_count : 0;

@@ -29,6 +29,7 @@ class DurabilityChecker {
   // `observer` learns of each completion and each freed copy. It must only schedule work.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 
+  void record_open(const upload::VersionKey& key, upload::Ordinal ordinal);
   void check_commit(const CommitReport& report);
   void check_dropped_copy(std::size_t server_index, const storage::UploadRecord& record,
                           storage::DropReason reason);
@@ -38,11 +39,15 @@ class DurabilityChecker {
   [[nodiscard]] const std::map<upload::VersionKey, ReportedVersion>& get_reported_versions() const {
     return reported_versions_;
   }
-  // Whether an operator has begun a removal that can select the version.
-  [[nodiscard]] bool may_be_removed(const upload::VersionKey& key) const;
+  // Whether an operator has begun a removal that can select the version, and that had not ended
+  // when the attempt with `ordinal` first reached a server.
+  [[nodiscard]] bool may_be_removed(const upload::VersionKey& key,
+                                    upload::Ordinal ordinal = {}) const;
   // Whether the promises' assumption has failed, because a fault hit what may be the only copy: an
   // evicted version's object after its last upload, or the disk of a single server.
   [[nodiscard]] bool may_be_lost(const upload::VersionKey& key) const;
+  // Its attempts, reports and freed copies, for the diagnosis of a failure.
+  [[nodiscard]] std::string describe_events(const upload::VersionKey& key) const;
 
  private:
   // A copy that was freed while an object had its bytes.
@@ -52,6 +57,9 @@ class DurabilityChecker {
     upload::Ordinal removed_ordinal;  // An operator had removed the attempts up to this one.
   };
 
+  void log_event(const upload::VersionKey& key, const std::string& event);
+  // The highest that was reported to an attempt which no removal can cover.
+  [[nodiscard]] std::uint64_t get_protected_offset(const upload::VersionKey& key);
   // The Seal that a truck was told, or else the one in `record`.
   std::optional<upload::Seal> find_seal(const storage::UploadRecord& record);
   // Whether a quorum of servers has freed the version in favour of an object, or had a disk fault.
@@ -59,9 +67,10 @@ class DurabilityChecker {
                                           const ReportedVersion& version) const;
   SyncedPrefix read_prefix(std::size_t server_index, const upload::VersionKey& key);
   // Empty if enough disks other than `excluded_index` have synced the prefix, or an object has had
-  // it since `since`. Otherwise it describes what the disks have.
+  // it since `since`, if that is given. Otherwise it describes what the disks have.
   std::string find_deficit(const upload::VersionKey& key, std::uint64_t offset, bool is_complete,
-                           TimePoint since, std::optional<std::size_t> excluded_index);
+                           std::optional<TimePoint> since,
+                           std::optional<std::size_t> excluded_index);
 
   SimulatedCluster& cluster_;
   World& world_;
@@ -70,6 +79,8 @@ class DurabilityChecker {
   std::function<void()> observer_;
   std::map<upload::VersionKey, ReportedVersion> reported_versions_;
   std::map<upload::VersionKey, std::vector<Eviction>> evictions_;
+  std::map<std::pair<upload::VersionKey, upload::Ordinal>, TimePoint> first_open_times_;
+  std::map<upload::VersionKey, std::string> event_logs_;
   std::set<std::size_t> damaged_server_indexes_;  // At any time of the run.
 };
 

@@ -63,7 +63,7 @@ std::string describe_records(SimulatedCluster& cluster) {
   }
   for (const upload::VersionKey& key : world.get_files().list_keys()) {
     if (!is_named(to_hex(key.upload_id))) continue;
-    text += describe_key(key) + "\n";
+    text += describe_key(key) + "\n" + cluster.get_durability_checker().describe_events(key);
     for (std::size_t index = 0; index < cluster.get_server_count(); ++index) {
       text += fmt::format("  {}: {}\n", get_server_name(index),
                           SyncedState(cluster.get_server(index).get_disk()).describe_record(key));

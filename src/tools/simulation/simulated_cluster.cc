@@ -75,6 +75,7 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
   SimulatedServerConfig config{.index = index,
                                .costs = shape_.costs,
                                .upload = {.open_credit_budget = shape_.open_credit_budget}};
+  config.handle_open = std::bind_front(&DurabilityChecker::record_open, &durability_checker_);
   config.handle_commit = std::bind_front(&DurabilityChecker::check_commit, &durability_checker_);
   config.handle_drop =
       std::bind_front(&DurabilityChecker::check_dropped_copy, &durability_checker_, index);

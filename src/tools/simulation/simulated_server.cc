@@ -211,6 +211,7 @@ StreamObserver* SimulatedServer::find_observer(const upload::VersionKey& key) co
 void SimulatedServer::inspect_request(const ingest::IngestRequest& request) {
   if (const auto* open = std::get_if<ingest::OpenRequest>(&request.body)) {
     process_->writers[request.writer_id] = {open->key, open->ordinal, world_.get_time()};
+    if (config_.handle_open) config_.handle_open(open->key, open->ordinal);
     if (StreamObserver* observer = find_observer(open->key)) return observer->handle_open(*open);
     const SeededFile* file = world_.get_files().find_file(open->key);
     if (file != nullptr && open->expected_size == 0 && config_.handle_delivery)

@@ -59,6 +59,7 @@ struct SimulatedServerConfig {
   std::map<std::string, StreamObserver*> stream_observers;  // By truck.
   // Called with each range that the upload server reads, after its bytes were verified.
   std::function<void(const SeededFile& file, std::uint64_t end_offset)> handle_delivery;
+  std::function<void(const upload::VersionKey& key, upload::Ordinal ordinal)> handle_open;
   // Called with each offset and completion just before the upload server learns of it.
   std::function<void(const CommitReport& report)> handle_commit;
   std::function<void(const storage::UploadRecord& record, storage::DropReason reason)> handle_drop;
