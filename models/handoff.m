@@ -8,6 +8,7 @@ const
   SECOND_JOINING: 2;
   RESTARTED: 0;
   OTHER_MEMBER_COUNT: 0;
+  STALE_MAY_COMMIT: true;     -- false omits these commits and the fence against them, for a smaller search
   MERGE_EVERY_SET: true;      -- false: only the set before the latest change
   PAIR_SOURCES: true;         -- two sources count only if each names the other's incarnation
   SOURCES_RECOVERED: true;    -- and each is recovered, unless the third is merged too
@@ -103,7 +104,8 @@ end;
 
 ruleset map: MapVersion do
   startstate begin
-    clear servers; clear acks; clear other_maps; fenced_map := FENCE_EARLIER_MAPS ? 0 : 2; write_map := map;
+    clear servers; clear acks; clear other_maps; is_write_map_confirmed := false;
+    fenced_map := STALE_MAY_COMMIT & FENCE_EARLIER_MAPS ? 0 : 2; write_map := map;
     for s: Server do servers[s].is_current := is_member(s, 0); servers[s].was_current := is_member(s, 0); end;
   end;
 
@@ -111,7 +113,7 @@ ruleset map: MapVersion do
     !servers[RESTARTED].knows_restart & map <= servers[RESTARTED].map
   ==> begin
     clear servers[RESTARTED]; servers[RESTARTED].map := map; servers[RESTARTED].knows_restart := true;
-    is_write_map_confirmed := exists m: MapVersion do
+    is_write_map_confirmed := STALE_MAY_COMMIT & exists m: MapVersion do
       m >= map & m <= write_map & (has_majority(0, m) & has_majority(m, m) | !CONFIRM_BY_MAJORITY) end;
   end;
 
