@@ -80,14 +80,20 @@ paths:
       summary: Download the version that findUpload selects
       description: >-
         After a failure in mid-response, including a wrong SHA-256 of the whole version, the body is
-        shorter than its Content-Length. To join several ranges, name the upload_id in each request
-        and compare the result with the SHA-256. HEAD works too.
+        shorter than its Content-Length. To join several ranges, name the upload_id in each request.
+        HEAD works too.
       parameters:
         - $ref: "#/components/parameters/truck"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/sha256"
         - $ref: "#/components/parameters/upload_id"
         - $ref: "#/components/parameters/partial"
+        - name: compares_sha256
+          in: query
+          schema: {type: boolean, default: false}
+          description: >-
+            The client compares the whole version with its SHA-256. Otherwise the first range of a
+            file in a directory archive waits until the server has hashed all of it.
         - {name: Range, in: header, schema: {type: string}, description: One byte range.}
         - {name: If-Range, in: header, schema: {type: string}, description: An earlier ETag.}
       responses:

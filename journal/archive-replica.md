@@ -70,10 +70,31 @@ Two seeds were faults of the audit. It took another version's object with the sa
 expected "damaged" where the last copy was on unreadable sectors, which may become readable again. The simulation had also
 kept the default `export_delay`, so no replica had ever taken over during a fault; it now draws one from 1 ms.
 
+## Manifests can be lost too
+
+The first scrub skipped them, so a lifecycle rule on `.haul/` removed the means of a rebuild without any sign.
+
+| Option | Why not |
+|---|---|
+| List the manifests and verify each against its key | Finds a damaged one, but neither a missing one nor the versions that either held |
+| Each writer keeps a list of its manifests | The list is lost with the disk, which is the case that manifests exist for |
+| Write the whole index again in each pass | Needs no check, but grows without limit unless old manifests are deleted, and no server holds all that one contains |
+
+So a version's state names its latest manifest, in 46 bytes. The scrub reads that manifest and asks the question that matters:
+would this entry restore the record? If not, it writes the committed state again. Records from before this change name none, and
+get one in the first pass. References are ordered by a revision, since sequence numbers come from different servers' clocks. A
+damaged manifest is left in place, as other versions may not have been visited yet; a rebuild still reports it.
+
+## Ranges of a file in a directory
+
+A ranged download returned bit rot with status 206: the tag of a file is its size and time, and only a reader of the whole file
+compared the Seal. A checksum list for every object would double the files and cover no existing one. The first range therefore
+hashes the file once and caches the hash state after each block, which then verifies each block as it is read. `haul get` and a
+whole download compare the Seal themselves and skip that pass, which would delay 8 GB beyond their timeout.
+
 ## Not covered
 
-The scrub does not check manifests. One that the archive loses shows only if all replicas of its uploads are lost too, and a
-damaged one is reported by the rebuild. Corruption inside S3 that keeps the ETag passes a check; `get` still detects it.
+Corruption inside S3 that keeps the ETag passes a check; `get` still detects it.
 
 Open: in about one seed of 20,000, the last copy of a lost object stays on a drained server and is not returned (seed 53582 at
 commit 0d4371d). The guess that the read before its offer fails was wrong: offering after a failed read changed nothing.

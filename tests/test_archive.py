@@ -1,6 +1,10 @@
 """The archive as a replica that can fail: losses, removals, and the index that it restores."""
 
+import hashlib
+import os
 import shutil
+import signal
+import subprocess
 
 import pytest
 
@@ -10,6 +14,7 @@ from harness.export_checks import (check_downloads, export_files, make_config, w
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.s3_stub import S3Stub, make_error
+from test_admin_api import send_request
 
 
 def remove_file(server, files, *arguments):
@@ -50,6 +55,64 @@ def test_the_scrub_reports_a_loss_until_the_object_is_restored(testbed, target, 
     target.replace_object(key, path.read_bytes())
     check_downloads(tier.servers[0], files)
     tier.wait_for_metric("archive_lost_uploads", 0)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_the_scrub_replaces_lost_manifests_before_a_rebuild(testbed, target, server_count):
+    tier = IngestTier(testbed, make_config(target, 'scrub_interval = "1s"'), server_count)
+    files = export_files(tier, {"clip": 1000})
+    target.delete_manifests()
+    wait_until(lambda: tier.sum_metric("archive_lost_manifests_total"), "the loss to be found")
+    checked_count = tier.sum_metric("archive_scrubbed_objects_total")
+    wait_until(lambda: tier.sum_metric("archive_scrubbed_objects_total") > checked_count,
+               "the next pass")
+    tier.kill()
+    for server in tier.servers:
+        shutil.rmtree(server.data_directory)
+    tier.start()
+    check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.parametrize("target", ["directory"], indirect=True)
+@pytest.mark.parametrize("size", [100_000, 9_000_000])
+def test_a_range_of_a_silently_corrupted_file_is_refused(testbed, target, size):
+    tier = IngestTier(testbed, make_config(target))
+    [path] = export_files(tier, {"clip": size})
+
+    def read_range():
+        return send_request(tier.servers[0], "/v1/upload/content",
+                            {"truck": "truck-1", "name": "clip"}, headers={"Range": "bytes=-90"})
+
+    assert read_range()[1] == path.read_bytes()[-90:]
+    object_path = target.directory / target.list_keys()[0]
+    status = object_path.stat()
+    with object_path.open("r+b") as file:
+        file.seek(size - 50)
+        file.write(b"XXXX")
+    os.utime(object_path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert read_range()[0].status == 500
+    assert tier.sum_metric("archive_lost_uploads") == 1
+
+
+def test_a_prefix_with_every_byte_gets_the_documented_key_when_it_is_sealed(testbed, s3):
+    tier = IngestTier(testbed, make_config(s3, 'partial_idle_time = "1s"', export_delay="1s"), 3)
+    client = testbed.start_haul(
+        "send", "-", "--name", "clip.bin", "--json", "--network", "udp",
+        "--server", ",".join(server.address for server in tier.servers),
+        "--credentials", testbed.get_credentials("truck"), stdin=subprocess.PIPE, bufsize=0)
+    client.popen.stdin.write(bytes(1000))
+    client.wait_for_event("committed", lambda event: event["committed_offset"] == 1000)
+    client.popen.send_signal(signal.SIGSTOP)
+    tier.kill()
+    tier.start()
+    wait_for_eviction(tier)
+    assert not list_uploads(tier.servers[0])[0]["complete"]
+    client.popen.stdin.close()
+    client.popen.send_signal(signal.SIGCONT)
+    assert client.wait() == 0
+    key = f"truck-1/clip@{hashlib.sha256(bytes(1000)).hexdigest()}.bin"
+    wait_until(lambda: list_uploads(tier.servers[0])[0]["export_key"] == key, "the documented key")
+    assert key in s3.list_keys()
 
 
 def test_the_last_replica_with_a_copy_rewrites_an_altered_object(testbed, target):

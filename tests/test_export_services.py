@@ -66,8 +66,14 @@ def test_repeats_a_failed_request_and_not_the_object(testbed, stub):
 
 
 def test_waits_for_a_completion_beyond_the_deadline_of_other_requests(testbed, stub):
-    stub.get_delay_s = lambda request: (
-        35 if request.method == "POST" and "uploadId" in request.query else 0)
+    log_delays_s = iter([3600])  # The first request for the log ends only by its deadline.
+
+    def get_delay_s(request):
+        if request.key.endswith(".txt"):
+            return next(log_delays_s, 0)
+        return 35 if request.method == "POST" and "uploadId" in request.query else 0
+
+    stub.get_delay_s = get_delay_s
     tier = IngestTier(testbed, make_config(stub))
     export_files(tier, SIZES)
     assert stub.request_counts["POST"] == 2
@@ -86,6 +92,15 @@ def test_get_tells_permanent_errors_from_temporary_ones(testbed, stub, status, c
     responses = itertools.cycle([make_error(500, "InternalError"), None])
     stub.intercept_request = lambda request: next(responses)
     check_downloads(tier.servers[0], files)
+
+
+def test_get_takes_an_invalid_range_for_a_truncated_object(testbed, s3):
+    tier = IngestTier(testbed, make_config(s3))
+    export_files(tier, {"log": 1000})
+    [key] = s3.list_keys()
+    s3.replace_object(key, b"")
+    result = tier.servers[0].run_admin("get", "--truck", "truck-1", "log")
+    assert result.returncode == 1 and "has 0 bytes, expected 1000" in result.stderr
 
 
 def test_exports_to_a_bucket_with_object_lock_and_names_what_it_cannot_delete(testbed, s3):

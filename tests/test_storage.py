@@ -14,6 +14,7 @@ from harness.monitoring import fetch_url
 from harness.namespaces import run_checked
 from harness.ports import reserve_port
 from harness.testbed import Server
+from harness.s3_stub import S3Stub, make_error
 
 
 def write_file(testbed, name, size):
@@ -249,6 +250,20 @@ def test_a_disk_without_a_free_block_is_logged_and_still_evicts(testbed):
     tier.wait_for_metric("stored_bytes", 0)
     assert tier.servers[0].fetch_sha256("file") == sha256
     assert "No space left" in tier.servers[0].process.read_stderr()
+
+
+def test_a_disk_that_fills_during_an_outage_of_s3_is_freed_after_it(testbed):
+    data_directory, stub = mount_small_disk(testbed), S3Stub(testbed)
+    tier = IngestTier(testbed, stub.get_config(), data_directory=data_directory)
+    stub.intercept_request = lambda request: make_error(503, "ServiceUnavailable")
+    tier.send_files([write_file(testbed, str(index), 900_000)[0] for index in range(10)])
+    tier.kill()
+    with pytest.raises(OSError, match="No space left"):
+        data_directory.with_name("filler").write_bytes(bytes(24 << 20))
+    stub.intercept_request = lambda request: None
+    tier.start()
+    tier.wait_for_metric("stored_bytes", 0)
+    assert len(stub.list_keys()) == 10
 
 
 def test_slow_connections_that_fill_the_receive_memory_do_not_stop_another_truck(testbed):

@@ -95,6 +95,11 @@ class S3Target:
     def delete_object(self, key: str) -> None:
         self.client.delete_object(Bucket=BUCKET, Key=PREFIX + key)
 
+    def delete_manifests(self) -> None:
+        page = self.client.list_objects_v2(Bucket=BUCKET, Prefix=f"{PREFIX}{INTERNAL_PREFIX}index/")
+        for manifest in page["Contents"]:
+            self.client.delete_object(Bucket=BUCKET, Key=manifest["Key"])
+
     def _is_ready(self) -> bool:
         try:
             self.client.list_buckets()
@@ -128,6 +133,9 @@ class DirectoryTarget:
 
     def delete_object(self, key: str) -> None:
         (self.directory / key).unlink()
+
+    def delete_manifests(self) -> None:
+        shutil.rmtree(self.directory / INTERNAL_PREFIX / "index")
 
 
 class WebhookReceiver:

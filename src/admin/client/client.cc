@@ -159,8 +159,10 @@ Expected<catalog::CatalogEntry> Client::find_version(const catalog::VersionQuery
   return entry;
 }
 
-Expected<std::string> Client::read_range(const upload::VersionKey& key, server::ByteRange range) {
-  auto bytes = connection_->send_request("GET", kContentPath, to_parameters(make_exact_query(key)),
+Expected<std::string> Client::read_range(const upload::VersionKey& key, server::ByteRange range,
+                                         bool is_seal_compared) {
+  const ContentRequest request{make_exact_query(key), is_seal_compared};
+  auto bytes = connection_->send_request("GET", kContentPath, to_parameters(request),
                                          fmt::format("{}-{}", range.begin, range.end - 1).c_str());
   if (!bytes || bytes->size() <= range.end - range.begin) return bytes;
   return make_error(ErrorCause::kProtocolViolation,

@@ -32,7 +32,8 @@ class Client {
   // The entry has no times.
   Expected<catalog::CatalogEntry> find_version(const catalog::VersionQuery& query);
   // Returns the start of `range`: at least one byte. Precondition: `range` is committed.
-  Expected<std::string> read_range(const upload::VersionKey& key, server::ByteRange range);
+  Expected<std::string> read_range(const upload::VersionKey& key, server::ByteRange range,
+                                   bool is_seal_compared = false);
   Expected<catalog::RemoveResult> remove_versions(const catalog::RemoveQuery& query);
   // Fails with the cause if the server is not ready.
   Expected<> check_readiness();

@@ -20,10 +20,11 @@ constexpr Duration kFollowRetryTimeout = 60s;
 // A server that fails in mid-response can only close the connection. The request for the remainder
 // then returns the cause.
 Expected<std::string> fetch_range(Client& client, const upload::VersionKey& key,
-                                  server::ByteRange range) {
-  Expected<std::string> bytes = client.read_range(key, range);
+                                  server::ByteRange range, bool is_seal_compared) {
+  Expected<std::string> bytes = client.read_range(key, range, is_seal_compared);
   while (bytes && range.begin + bytes->size() < range.end) {
-    const auto remainder = client.read_range(key, {range.begin + bytes->size(), range.end});
+    const auto remainder =
+        client.read_range(key, {range.begin + bytes->size(), range.end}, is_seal_compared);
     HAUL_TRY(remainder);
     *bytes += *remainder;
   }
@@ -32,7 +33,7 @@ Expected<std::string> fetch_range(Client& client, const upload::VersionKey& key,
 
 // Passes the committed bytes from `offset` to `consume`.
 Expected<> fetch_bytes(Client& client, const CatalogEntry& entry, std::uint64_t offset,
-                       const BlockConsumer& consume) {
+                       bool is_seal_compared, const BlockConsumer& consume) {
   // Range N uses connection N modulo kConcurrentRangeCount, and the first is that of `client`.
   std::deque<Client> other_clients;
   std::deque<std::future<Expected<std::string>>> ranges;
@@ -45,7 +46,7 @@ Expected<> fetch_bytes(Client& client, const CatalogEntry& entry, std::uint64_t 
     if (index > other_clients.size()) other_clients.push_back(client);
     ranges.push_back(std::async(std::launch::async, fetch_range,
                                 std::ref(index == 0 ? client : other_clients[index - 1]), entry.key,
-                                range));
+                                range, is_seal_compared));
   };
   for (std::size_t index = 0; index < kConcurrentRangeCount; ++index) start_range();
   while (!ranges.empty()) {
@@ -65,21 +66,6 @@ Expected<> check_digest(const CatalogEntry& entry, const Sha256State& hash) {
   }
   return make_error(ErrorCause::kDamaged, "the stored bytes have the SHA-256 {}, expected {}",
                     to_hex(hash.compute_digest()), to_hex(*entry.sha256));
-}
-
-// The server verifies a prefix, unless the upload has been completed and evicted meanwhile. The
-// bytes may then come from the complete object, which only its SHA-256 verifies.
-Expected<> verify_download(Client& client, const CatalogEntry& entry, Sha256State hash) {
-  if (entry.is_complete()) return check_digest(entry, hash);
-  const auto latest = client.find_version(make_exact_query(entry.key));
-  HAUL_TRY(latest);
-  if (latest->is_complete() && !latest->export_key.empty()) {
-    HAUL_TRY(fetch_bytes(client, *latest, hash.byte_count, [&](Bytes bytes) -> Expected<> {
-      hash.update(bytes);
-      return {};
-    }));
-  }
-  return check_digest(*latest, hash);
 }
 
 // The current entry of `key`. A truck abandons an upload whose file was rewritten, so the
@@ -104,11 +90,12 @@ Expected<> download_version(Client& client, const catalog::VersionQuery& query,
   const auto entry = client.find_version(query);
   HAUL_TRY(entry);
   Sha256State hash;
-  Expected<> result = fetch_bytes(client, *entry, 0, [&](Bytes bytes) -> Expected<> {
-    hash.update(bytes);
-    if (hash.byte_count == entry->committed_offset) HAUL_TRY(verify_download(client, *entry, hash));
-    return consume(bytes);
-  });
+  Expected<> result =
+      fetch_bytes(client, *entry, 0, entry->is_complete(), [&](Bytes bytes) -> Expected<> {
+        hash.update(bytes);
+        HAUL_TRY(check_digest(*entry, hash));
+        return consume(bytes);
+      });
   if (result || (result.error().cause != ErrorCause::kNotFound && !result.error().is_temporary())) {
     return result;
   }
@@ -138,7 +125,8 @@ Expected<> follow_version(Client& client, const catalog::VersionFilter& filter,
   };
   for (;; entry = poll_version(client, filter, key)) {
     Expected<> result = entry.and_then([&](const CatalogEntry& current) {
-      return fetch_bytes(client, current, hash.byte_count, consume_verified);
+      return fetch_bytes(client, current, hash.byte_count, /*is_seal_compared=*/false,
+                         consume_verified);
     });
     if (result && entry->is_complete()) return check_digest(*entry, hash);
     const auto now = std::chrono::steady_clock::now();

@@ -129,6 +129,16 @@ Expected<catalog::VersionQuery> parse_version_query(QueryParameters parameters) 
   return query;
 }
 
+Expected<ContentRequest> parse_content_request(QueryParameters parameters) {
+  ContentRequest request;
+  ParameterReader reader(std::move(parameters));
+  reader.read_filter(request.query.filter);
+  reader.read_optional("partial", request.query.allow_partial, parse_flag);
+  reader.read_optional("compares_sha256", request.is_seal_compared, parse_flag);
+  HAUL_TRY(reader.finish_reading());
+  return request;
+}
+
 Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
   catalog::RemoveQuery query;
   ParameterReader reader(std::move(parameters));
@@ -160,6 +170,12 @@ QueryParameters to_parameters(const ListRequest& request) {
 QueryParameters to_parameters(const catalog::VersionQuery& query) {
   QueryParameters parameters = make_filter_parameters(query.filter);
   if (query.allow_partial) parameters.emplace("partial", "true");
+  return parameters;
+}
+
+QueryParameters to_parameters(const ContentRequest& request) {
+  QueryParameters parameters = to_parameters(request.query);
+  if (request.is_seal_compared) parameters.emplace("compares_sha256", "true");
   return parameters;
 }
 

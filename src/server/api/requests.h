@@ -27,6 +27,11 @@ struct ListRequest {
   [[nodiscard]] bool is_in_time_range(const catalog::CatalogEntry& entry) const;
 };
 
+struct ContentRequest {
+  catalog::VersionQuery query;
+  bool is_seal_compared = false;  // As in CatalogEntry.
+};
+
 struct TrucksRequest {
   std::string cursor;
   std::set<std::string> skipped_servers;
@@ -37,11 +42,13 @@ Expected<> parse_status_request(QueryParameters parameters);
 Expected<TrucksRequest> parse_trucks_request(QueryParameters parameters);
 Expected<ListRequest> parse_list_request(QueryParameters parameters);
 Expected<catalog::VersionQuery> parse_version_query(QueryParameters parameters);
+Expected<ContentRequest> parse_content_request(QueryParameters parameters);
 Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters);
 
 QueryParameters to_parameters(const TrucksRequest& request);
 QueryParameters to_parameters(const ListRequest& request);
 QueryParameters to_parameters(const catalog::VersionQuery& query);
+QueryParameters to_parameters(const ContentRequest& request);
 QueryParameters to_parameters(const catalog::RemoveQuery& query);
 
 std::string format_cursor(const upload::VersionKey& key);

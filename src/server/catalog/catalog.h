@@ -24,6 +24,8 @@ struct CatalogEntry {
   // False only in a list, if one disk alone has the bytes and no other can take them now. They may
   // then never have been committed.
   bool is_replicated = true;
+  // Set by a reader that compares all bytes with `sha256`. See Archive::read_object().
+  bool is_seal_compared = false;
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   bool operator==(const CatalogEntry&) const = default;

@@ -28,9 +28,11 @@ class Archive {
   virtual void check_object(upload::VersionKey key, storage::ExportRecord object,
                             Callback<> callback) = 0;
   // Returns between 1 and kMaxReadSize bytes at `offset`, which is below object.size. Fails as
-  // check_object() does.
+  // check_object() does. With `is_seal_compared`, the caller hashes the whole version, which spares
+  // a target without checksums a second read of it.
   virtual void read_object(upload::VersionKey key, storage::ExportRecord object,
-                           std::uint64_t offset, Callback<SharedBytes> callback) = 0;
+                           std::uint64_t offset, bool is_seal_compared,
+                           Callback<SharedBytes> callback) = 0;
   // Called after the commit of a tombstone. Writes its manifest, reads the versions again, and
   // deletes the objects that no tombstone keeps. Returns the keys of those that one does.
   virtual void delete_objects(upload::VersionKey key,

@@ -70,9 +70,12 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
     if (data.error().cause != ErrorCause::kDamaged) data.error().cause = ErrorCause::kUnavailable;
     callback(std::move(data));
   };
-  context_.post_event([this, request = std::move(request), trim_data = std::move(trim_data)] {
-    read_from_replicas(context_, request, ReadPurpose::kQuery, {}, trim_data);
-  });
+  const ReadPurpose purpose =
+      entry.is_seal_compared ? ReadPurpose::kSealComparedQuery : ReadPurpose::kQuery;
+  context_.post_event(
+      [this, purpose, request = std::move(request), trim_data = std::move(trim_data)] {
+        read_from_replicas(context_, request, purpose, {}, trim_data);
+      });
 }
 
 void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::ListPage> callback) {

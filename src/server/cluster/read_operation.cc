@@ -34,7 +34,7 @@ class ReadOperation final : public Operation {
     }
     const bool is_source = std::erase(servers, context_.self) > 0;
     if (servers.size() >= 2 && context_.random.draw_bool(0.5)) std::swap(servers[0], servers[1]);
-    if (is_source && purpose_ == ReadPurpose::kQuery)
+    if (is_source && purpose_ != ReadPurpose::kRepair)
       servers.insert(servers.begin(), context_.self);
     std::ranges::stable_partition(servers, [&](ServerId id) { return !context_.is_silent(id); });
     sources_.clear();
@@ -65,7 +65,7 @@ class ReadOperation final : public Operation {
     }
     start_timer(kSilentHedgeDelay);
     for (Source& source : sources_) {
-      if (purpose_ == ReadPurpose::kQuery && source.failure && source.failure->is_temporary() &&
+      if (purpose_ != ReadPurpose::kRepair && source.failure && source.failure->is_temporary() &&
           !source.is_awaited) {
         ask_server(source);
       }
@@ -122,7 +122,7 @@ class ReadOperation final : public Operation {
                                         object.status != storage::ObjectStatus::kDeleted;
           return object.size > request_.offset &&
                  (!state_.is_covered(object.attempt) || has_sealed_bytes) &&
-                 (purpose_ == ReadPurpose::kQuery ||
+                 (purpose_ != ReadPurpose::kRepair ||
                   object.status == storage::ObjectStatus::kVerified);
         });
     return other != state_.exports.end() ? &*other : nullptr;
@@ -147,7 +147,7 @@ class ReadOperation final : public Operation {
           }));
     }
     context_.archive->read_object(
-        request_.key, *object, request_.offset,
+        request_.key, *object, request_.offset, purpose_ == ReadPurpose::kSealComparedQuery,
         context_.defer_callback([&context = context_, id = get_id()](Expected<SharedBytes> data) {
           if (auto* operation = context.find_operation<ReadOperation>(id)) {
             operation->handle_archive_data(std::move(data));

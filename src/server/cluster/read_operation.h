@@ -7,6 +7,7 @@ namespace haul::cluster {
 
 enum class ReadPurpose : std::uint8_t {
   kQuery,
+  kSealComparedQuery,  // See CatalogEntry::is_seal_compared.
   kRepair,  // Skips this disk, and fails as soon as no source that answers can supply the bytes.
 };
 

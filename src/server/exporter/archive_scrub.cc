@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/tagged_codec.h"
+#include "server/exporter/manifest_check.h"
 #include "server/exporter/object_check.h"
 #include "server/exporter/object_inspection.h"
 #include "server/exporter/version_purge.h"
@@ -115,10 +116,11 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
   if (context_.may_evict() && record.copy.get_stored_size() > 0 && !state.exports.empty()) {
     context_.store.mark_unprocessed(record.key, track_request<void>());
   }
-  if (progress_.is_requeueing || (state.exports.empty() && !state.is_removed())) return;
+  if (progress_.is_requeueing || (state.exports.empty() && !state.removed_attempt.is_set())) return;
   // A target that is not external may be this server's alone.
   const bool is_first_replica = context_.coordinator.get_replica_rank(record.key.truck) <= 0U;
   if (!is_first_replica && context_.external_check) return;
+  if (context_.external_check) scrub_manifest(record, now);
   if (state.is_removed()) {
     if (state.kept_attempt >= state.removed_attempt) return;
     charge_request(0, now);
@@ -130,6 +132,16 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
     if (state.is_covered(object.attempt) || (object.is_partial && state.is_complete())) continue;
     check_object(record.key, object, now);
   }
+}
+
+void ArchiveScrub::scrub_manifest(const storage::UploadRecord& record, TimePoint now) {
+  charge_request(0, now);
+  check_manifest(
+      context_, manifests_, {record.key, record.state},
+      [this, callback = track_request<std::uint64_t>()](const Expected<std::uint64_t>& read_size) {
+        step_time_ += compute_read_time(read_size.value_or(0));
+        callback(read_size);
+      });
 }
 
 void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
@@ -151,12 +163,15 @@ void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::Ex
                  });
 }
 
+Duration ArchiveScrub::compute_read_time(std::uint64_t byte_count) const {
+  return from_seconds(static_cast<double>(byte_count) /
+                      static_cast<double>(context_.config.scrub_bytes_per_second));
+}
+
 void ArchiveScrub::charge_request(std::uint64_t byte_count, TimePoint now) {
-  const ExportConfig& config = context_.config;
-  step_time_ = std::max(step_time_, now) +
-               from_seconds(std::max(1.0 / static_cast<double>(config.scrub_objects_per_second),
-                                     static_cast<double>(byte_count) /
-                                         static_cast<double>(config.scrub_bytes_per_second)));
+  const Duration request_time =
+      from_seconds(1.0 / static_cast<double>(context_.config.scrub_objects_per_second));
+  step_time_ = std::max(step_time_, now) + std::max(request_time, compute_read_time(byte_count));
 }
 
 }  // namespace haul::exporter

@@ -1,5 +1,6 @@
-// Passes over the whole index at a limited rate: checks the objects of live versions, and repeats
-// the purge of removed ones, since a late write may have recreated an object.
+// Passes over the whole index at a limited rate: checks each version's manifest and the objects of
+// live versions, and repeats the purge of removed ones, since a late write may have recreated an
+// object.
 #pragma once
 
 #include "server/exporter/manifest_writer.h"
@@ -33,8 +34,10 @@ class ArchiveScrub final : public Task {
   void finish_page(TimePoint now);
   void save_progress();
   void scrub_record(const storage::UploadRecord& record, TimePoint now);
+  void scrub_manifest(const storage::UploadRecord& record, TimePoint now);
   void check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
                     TimePoint now);
+  [[nodiscard]] Duration compute_read_time(std::uint64_t byte_count) const;
   void charge_request(std::uint64_t byte_count, TimePoint now);
   template <typename Value>
   Callback<Value> track_request();

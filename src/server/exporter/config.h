@@ -75,7 +75,7 @@ struct ExportConfig {
   std::uint64_t part_bytes = 16 * kMebibyte;  // S3 requires at least 5 MiB.
   // Between the end of one pass of the archive scrub and the start of the next.
   Duration scrub_interval = 7 * 24h;
-  std::uint64_t scrub_objects_per_second = 20;
+  std::uint64_t scrub_objects_per_second = 40;            // Manifests included.
   std::uint64_t scrub_bytes_per_second = 20 * kMebibyte;  // Where a check reads the object.
   // Restores the records of all exported uploads from the target at every start. Off because it
   // reads all manifests, which a server without an index does by itself. Turn it on after restoring

@@ -80,9 +80,10 @@ class StoreExporter final : public Exporter {
   }
 
   void read_object(upload::VersionKey key, storage::ExportRecord object, std::uint64_t offset,
-                   Callback<SharedBytes> callback) override {
+                   bool is_seal_compared, Callback<SharedBytes> callback) override {
     if (!context_.target) return post_result(callback, make_missing_target_error(object.key));
-    read_recorded_object(context_, std::move(key), std::move(object), offset, std::move(callback));
+    read_recorded_object(context_, is_seal_compared ? nullptr : &reader_, std::move(key),
+                         std::move(object), offset, std::move(callback));
   }
 
   void delete_objects(upload::VersionKey key,
@@ -158,6 +159,7 @@ class StoreExporter final : public Exporter {
   Context context_;
   RetryTimer identity_timer_;  // Only reports: the coordinator repeats read_cluster_id().
   ArchiveMonitor monitor_{context_};
+  VerifiedReader reader_{context_};
   IndexRebuild rebuild_;
   ManifestWriter manifests_{context_};
   ArchiveScrub scrub_;

@@ -24,12 +24,18 @@ TEST_F(RebuildTest, RestoresVersionsRemovalsAndDeliveries) {
   webhook_->select_fault = [](const auto&) { return make_fault(ErrorCause::kUnavailable); };
   export_file(make_test_file("undelivered", 100));
   const nlohmann::json undelivered_event = webhook_->refused_events.at(0);
-  const std::vector expected_states{get_record(first).state, get_record(second).state};
+  // The rebuilt state names the later manifest that records the event's delivery.
+  const auto get_states = [&] {
+    std::vector states{get_record(first).state, get_record(second).state};
+    for (storage::UploadState& state : states) EXPECT_TRUE(std::exchange(state.manifest, {}));
+    return states;
+  };
+  const std::vector expected_states = get_states();
 
   replace_disk();
   restore_index();
   run_for(1min);
-  EXPECT_EQ((std::vector{get_record(first).state, get_record(second).state}), expected_states);
+  EXPECT_EQ(get_states(), expected_states);
   EXPECT_TRUE(get_record(removed).state.is_removed());
   EXPECT_THAT(webhook_->accepted_events, ElementsAre(undelivered_event));
 }
@@ -56,6 +62,68 @@ TEST_F(RebuildTest, ReportsADamagedManifestAndRestoresTheOthers) {
   restore_index();
   EXPECT_TRUE(get_record(file).state.is_complete());
   EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("1 manifests are damaged"));
+}
+
+class ManifestScrubTest : public ExporterFixture, public ::testing::WithParamInterface<bool> {
+ protected:
+  std::vector<std::string> list_manifest_keys() const {
+    std::vector<std::string> keys;
+    for (const auto& [key, object] : bucket_.objects) {
+      if (key.starts_with(kManifestDirectory)) keys.push_back(key);
+    }
+    return keys;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsAltered, ManifestScrubTest, ::testing::Bool());
+
+TEST_P(ManifestScrubTest, WritesTheManifestsOfObjectsPrefixesAndTombstonesAgain) {
+  const TestFile complete = export_file(make_test_file("complete", 100));
+  const TestFile removed = export_file(make_test_file("removed", 100));
+  const TestFile kept = export_file(make_test_file("kept", 100));
+  const TestFile partial = make_test_file("partial", 100);
+  EXPECT_TRUE(remove_file(removed) && remove_file(kept, /*keeps_objects=*/true));
+  harness_->upload_prefix(partial, 50);
+  run_for(2min);
+  for (const std::string& key : list_manifest_keys()) {
+    bucket_.objects.erase(key);
+    if (GetParam()) bucket_.replace_object(key, {1});
+  }
+  run_for(config_.scrub_interval);
+  EXPECT_EQ(exporter_->get_statistics().lost_manifest_entry_count, 4U);
+  const std::vector<std::string> keys_after_repair = list_manifest_keys();
+  run_for(2 * config_.scrub_interval);
+  EXPECT_EQ(list_manifest_keys(), keys_after_repair);
+
+  replace_disk();
+  restore_index();
+  EXPECT_TRUE(is_content(read_object(complete), complete));
+  EXPECT_TRUE(is_prefix(read_object(partial), partial, 50));
+  EXPECT_TRUE(get_record(removed).state.is_removed() && get_record(kept).state.is_removed());
+  run_for(2 * config_.scrub_interval);
+  EXPECT_EQ(exporter_->get_statistics().lost_manifest_entry_count, 0U);
+  EXPECT_THAT(webhook_->accepted_events, IsEmpty());
+}
+
+TEST_F(RebuildTest, TheScrubWritesAManifestForARecordThatNamesNone) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  storage::UploadState state = get_record(file).state;
+  state.manifest.reset();
+  std::erase_if(bucket_.objects,
+                [](const auto& object) { return object.first.starts_with(kManifestDirectory); });
+  replace_disk();
+  coordinator_->commit_state(file.key, state, [](const Expected<>&) {});
+  run_for(config_.scrub_interval + 1min);
+  replace_disk();
+  restore_index();
+  EXPECT_TRUE(get_record(file).state.is_complete());
+}
+
+TEST_F(RebuildTest, TheScrubDoesNotTakeAnOutageForALostManifest) {
+  export_file(make_test_file("log", 100));
+  fail_requests(std::string(kManifestDirectory));
+  run_for(2 * config_.scrub_interval);
+  EXPECT_EQ(exporter_->get_statistics().lost_manifest_entry_count, 0U);
 }
 
 // Buckets outlive releases, so these bytes must stay readable.

@@ -61,13 +61,17 @@ std::uint64_t get_manifest_sequence(std::string_view key) {
 
 Expected<std::vector<catalog::Version>> parse_manifest(const std::string& key, Bytes manifest) {
   std::optional<Manifest> decoded;
-  if (key.ends_with(to_hex(compute_sha256(manifest)))) {
+  const Sha256Digest sha256 = compute_sha256(manifest);
+  if (key.ends_with(to_hex(sha256))) {
     decoded = key.starts_with(kFormat1ManifestDirectory) ? decode_format1(manifest)
                                                          : decode_tagged<Manifest>(manifest);
   }
   if (!decoded) return make_error(ErrorCause::kDamaged, "manifest {} is damaged", key);
   std::vector<catalog::Version> versions;
   for (ManifestEntry& entry : decoded->entries) {
+    if (auto& reference = entry.state.manifest; reference && reference->sequence == 0) {
+      reference = {reference->revision, get_manifest_sequence(key), sha256};
+    }
     versions.push_back({std::move(entry.key), storage::merge_states(entry.state, {})});
   }
   return versions;

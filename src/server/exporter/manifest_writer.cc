@@ -2,7 +2,6 @@
 
 #include "server/exporter/manifest.h"
 #include "server/exporter/object_write.h"
-#include "server/exporter/operation.h"
 
 namespace haul::exporter {
 namespace {
@@ -13,7 +12,7 @@ constexpr Duration kManifestInterval = 100ms;
 
 }  // namespace
 
-void ManifestWriter::write_entry(catalog::Version version, Callback<> callback) {
+void ManifestWriter::write_entry(catalog::Version version, EntryCallback callback) {
   // A webhook that is configured later must not receive the whole archive after a rebuild.
   for (storage::Completion& completion : version.state.completions) {
     completion.is_notified |= context_.event_sender == nullptr;
@@ -21,8 +20,10 @@ void ManifestWriter::write_entry(catalog::Version version, Callback<> callback) 
   if (batches_.empty() || batches_.back().manifest.size() > kMaxManifestSize / 2) {
     batches_.emplace_back();
   }
+  const std::uint32_t revision = version.state.manifest ? version.state.manifest->revision + 1 : 1;
+  version.state.manifest = {revision};
   append_manifest_entry(batches_.back().manifest, version);
-  batches_.back().callbacks.push_back(std::move(callback));
+  batches_.back().callbacks.emplace_back(revision, std::move(callback));
 }
 
 TimePoint ManifestWriter::get_next_deadline() const {
@@ -44,9 +45,13 @@ void ManifestWriter::process(TimePoint now) {
   const std::string key =
       make_manifest_key({*context_.coordinator.get_cluster_id()}, last_sequence_, payload.sha256);
   store_metadata(context_, key, payload,
-                 [this, key, callbacks = std::move(batch.callbacks)](const auto& result) {
+                 [this, key, sha256 = payload.sha256,
+                  callbacks = std::move(batch.callbacks)](const auto& result) {
                    is_writing_ = false;
-                   for (const Callback<>& callback : callbacks) callback(get_outcome(result));
+                   for (const auto& [revision, callback] : callbacks) {
+                     const storage::ManifestReference reference{revision, last_sequence_, sha256};
+                     callback(result.map([&](const StoredObject&) { return reference; }));
+                   }
                    // If this is lost, the next start only reads the manifest again.
                    if (!result || !context_.is_index_complete) return;
                    context_.store.put_metadata(kLastManifestKey, {key.begin(), key.end()},

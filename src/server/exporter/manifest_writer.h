@@ -13,8 +13,11 @@ class ManifestWriter final : public Task {
  public:
   explicit ManifestWriter(Context& context) : context_(context) {}
 
-  // Succeeds once the archive has a verified manifest with `version`. Requires a cluster id.
-  void write_entry(catalog::Version version, Callback<> callback);
+  using EntryCallback = Callback<storage::ManifestReference>;
+
+  // Succeeds once the archive has a verified manifest with `version`. The scrub checks that
+  // manifest if the caller commits the reference. Requires a cluster id.
+  void write_entry(catalog::Version version, EntryCallback callback);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -22,7 +25,7 @@ class ManifestWriter final : public Task {
  private:
   struct Batch {
     Buffer manifest;
-    std::vector<Callback<>> callbacks;
+    std::vector<std::pair<std::uint32_t, EntryCallback>> callbacks;  // With each revision.
   };
 
   Context& context_;

@@ -86,32 +86,37 @@ class ObjectCheck final : public Operation<ExportRecord> {
 // settled by a check of the whole object.
 class ObjectRead final : public Operation<SharedBytes> {
  public:
-  ObjectRead(Context& context, upload::VersionKey key, ExportRecord object, std::uint64_t offset,
-             ResultCallback callback)
+  ObjectRead(Context& context, VerifiedReader* reader, upload::VersionKey key, ExportRecord object,
+             std::uint64_t offset, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
+        reader_(reader),
         key_(std::move(key)),
         object_(std::move(object)),
         offset_(offset) {}
 
   void start() {
     if (object_.status != ObjectStatus::kVerified) return check_object();
-    read_checked_range(context_, object_, offset_,
-                       bind_step([this](const Expected<ObjectRange>& range) {
-                         if (!range && !is_defect(range.error()))
-                           return finish(make_unexpected(range.error()));
-                         // A migrated record has no tag. Its reader compares the whole object with
-                         // the Seal.
-                         if (range && (object_.tag.empty() || range->info.tag == object_.tag)) {
-                           return finish(range->bytes);
-                         }
-                         if (!range)
-                           object_.tag.clear();  // The defect counts even if the tag is unchanged.
-                         check_object();
-                       }));
+    const auto callback =
+        bind_step([this](const Expected<ObjectRange>& range) { handle_range(range); });
+    // A migrated record has no tag.
+    const bool is_tag_proof = context_.target->has_reliable_tags() && !object_.tag.empty();
+    if (reader_ != nullptr && !is_tag_proof && !object_.is_partial && object_.sha256) {
+      return reader_->read_range(object_, offset_, callback);
+    }
+    read_checked_range(context_, object_, offset_, callback);
   }
 
  private:
+  void handle_range(const Expected<ObjectRange>& range) {
+    if (!range && !is_defect(range.error())) return finish(make_unexpected(range.error()));
+    if (range && (object_.tag.empty() || range->info.tag == object_.tag)) {
+      return finish(range->bytes);
+    }
+    if (!range) object_.tag.clear();  // The defect counts even if the tag is unchanged.
+    check_object();
+  }
+
   void check_object() {
     if (std::exchange(is_checked_, true)) {
       return finish(
@@ -124,6 +129,7 @@ class ObjectRead final : public Operation<SharedBytes> {
   }
 
   Context& context_;
+  VerifiedReader* reader_;
   upload::VersionKey key_;
   ExportRecord object_;
   std::uint64_t offset_;
@@ -137,9 +143,10 @@ void check_recorded_object(Context& context, upload::VersionKey key, ExportRecor
   start_operation<ObjectCheck>(context, std::move(key), std::move(object), std::move(callback));
 }
 
-void read_recorded_object(Context& context, upload::VersionKey key, ExportRecord object,
-                          std::uint64_t offset, Callback<SharedBytes> callback) {
-  start_operation<ObjectRead>(context, std::move(key), std::move(object), offset,
+void read_recorded_object(Context& context, VerifiedReader* reader, upload::VersionKey key,
+                          ExportRecord object, std::uint64_t offset,
+                          Callback<SharedBytes> callback) {
+  start_operation<ObjectRead>(context, reader, std::move(key), std::move(object), offset,
                               std::move(callback));
 }
 

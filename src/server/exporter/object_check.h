@@ -2,7 +2,7 @@
 // and commits what has changed.
 #pragma once
 
-#include "server/exporter/context.h"
+#include "server/exporter/verified_reader.h"
 
 namespace haul::exporter {
 
@@ -12,8 +12,9 @@ namespace haul::exporter {
 void check_recorded_object(Context& context, upload::VersionKey key, storage::ExportRecord object,
                            Callback<storage::ExportRecord> callback);
 
-// As catalog::Archive::read_object().
-void read_recorded_object(Context& context, upload::VersionKey key, storage::ExportRecord object,
-                          std::uint64_t offset, Callback<SharedBytes> callback);
+// As catalog::Archive::read_object(). `reader` is null if the caller compares the Seal.
+void read_recorded_object(Context& context, VerifiedReader* reader, upload::VersionKey key,
+                          storage::ExportRecord object, std::uint64_t offset,
+                          Callback<SharedBytes> callback);
 
 }  // namespace haul::exporter

@@ -93,6 +93,22 @@ TEST_P(ObjectCheckTest, ReturnsNoByteOfADamagedPrefixOrWithADamagedList) {
   }
 }
 
+TEST_P(ObjectCheckTest, ReturnsNoByteOfADamagedCompleteObject) {
+  for (const std::size_t size : {std::size_t{100}, 2 * storage::kMaxReadSize + 10}) {
+    for (const bool was_read : {false, true}) {
+      file_ = export_file(make_test_file(fmt::format("{}-{}", size, was_read), size));
+      EXPECT_TRUE(!was_read || is_content(read_object(file_), file_));
+      damage_object(make_content_key(file_));
+      const auto block = harness_->wait_for_result<SharedBytes>(
+          std::bind_front(&Exporter::read_object, exporter_.get(), file_.key,
+                          get_record(file_).state.exports.at(0), 10, /*is_seal_compared=*/false));
+      ASSERT_FALSE(block);
+      EXPECT_EQ(block.error().cause, ErrorCause::kDamaged);
+      EXPECT_EQ(get_status(), ObjectStatus::kLost);
+    }
+  }
+}
+
 using ObjectReadTest = ExporterFixture;
 
 TEST_F(ObjectReadTest, AcceptsANewTagOnlyWithTheSameBytes) {

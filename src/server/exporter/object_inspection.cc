@@ -5,8 +5,6 @@
 namespace haul::exporter {
 namespace {
 
-constexpr std::uint64_t kMaxRangeSize = 8 * kMebibyte;
-
 class ObjectInspection final : public Operation<Inspection> {
  public:
   ObjectInspection(Context& context, ExpectedObject object, ResultCallback callback)
@@ -32,8 +30,8 @@ class ObjectInspection final : public Operation<Inspection> {
 
   void request_range(const Sha256State& hash) {
     if (hash.byte_count == object_.size) return compare_digest(hash.compute_digest());
-    const std::uint64_t length =
-        std::min({object_.size - hash.byte_count, context_.config.part_bytes, kMaxRangeSize});
+    const std::uint64_t length = std::min<std::uint64_t>(
+        {object_.size - hash.byte_count, context_.config.part_bytes, storage::kMaxReadSize});
     if (object_.is_metadata) return read_range(hash, object_.size - hash.byte_count, nullptr);
     context_.memory.request_lease(length, bind_step([this, hash, length](const MemoryLease& lease) {
                                     read_range(hash, length, lease);
@@ -41,22 +39,24 @@ class ObjectInspection final : public Operation<Inspection> {
   }
 
   void read_range(const Sha256State& hash, std::size_t length, const MemoryLease& lease) {
-    context_.target->get_object(
-        object_.key, hash.byte_count, length,
-        bind_step([this, hash, lease](const Expected<ObjectRange>& range) {
-          if (!range) return handle_error(range.error());
-          if (range->info.tag != tag_) return report_change();
-          context_.jobs.submit(
-              [next_hash = hash, bytes = range->bytes]() mutable {
-                next_hash.update(std::exchange(bytes, {}).view);
-                return next_hash;
-              },
-              bind_step([this, lease](const Sha256State& next) { request_range(next); }));
-        }));
+    context_.target->get_object(object_.key, hash.byte_count, length,
+                                bind_step([this, hash, lease](const Expected<ObjectRange>& range) {
+                                  if (!range) return handle_error(range.error());
+                                  if (range->info.tag != tag_) return report_change();
+                                  context_.jobs.submit(
+                                      [next_hash = hash, bytes = range->bytes]() mutable {
+                                        next_hash.update(std::exchange(bytes, {}).view);
+                                        return next_hash;
+                                      },
+                                      bind_step([this, lease](const Sha256State& next) {
+                                        block_hashes_.push_back(next);
+                                        request_range(next);
+                                      }));
+                                }));
   }
 
   void compare_digest(const Sha256Digest& digest) {
-    if (digest == object_.sha256) return finish(Inspection{tag_});
+    if (digest == object_.sha256) return finish(Inspection{tag_, "", std::move(block_hashes_)});
     report_defect(
         fmt::format("has SHA-256 {}, expected {}", to_hex(digest), to_hex(*object_.sha256)));
   }
@@ -77,6 +77,7 @@ class ObjectInspection final : public Operation<Inspection> {
   Context& context_;
   ExpectedObject object_;
   std::string tag_;
+  std::vector<Sha256State> block_hashes_;
 };
 
 }  // namespace

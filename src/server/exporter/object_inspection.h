@@ -17,6 +17,8 @@ struct ExpectedObject {
 struct Inspection {
   std::string tag;     // Empty if the object is missing.
   std::string defect;  // Continues "the object ...". Empty if it is intact.
+  // If the object was read: the state at the end of each block of at most kMaxReadSize bytes.
+  std::vector<Sha256State> block_hashes;
 
   [[nodiscard]] bool is_intact() const { return defect.empty(); }
 };

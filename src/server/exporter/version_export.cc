@@ -94,7 +94,10 @@ class VersionExport final : public Operation<> {
     object_->attempt = state.latest_attempt;
     state = storage::merge_states(state, {.exports = {*object_}});
     if (state.is_complete()) state.archived_attempt = state.completions.back().attempt;
-    manifests_.write_entry(version_, bind_success_step([this] { commit_record(); }));
+    manifests_.write_entry(version_, bind_success_step([this](storage::ManifestReference manifest) {
+                             version_.state.manifest = manifest;
+                             commit_record();
+                           }));
   }
 
   void commit_record() {

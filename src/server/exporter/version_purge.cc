@@ -60,7 +60,11 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     }
     plan_ = plan_deletion(layout_, committed_, partial_keys_);
     if (get_state().purged_attempt >= get_state().removed_attempt) return delete_next_object();
-    manifests_.write_entry(committed_.version, bind_success_step([this] { delete_next_object(); }));
+    manifests_.write_entry(committed_.version,
+                           bind_success_step([this](storage::ManifestReference manifest) {
+                             changes_.manifest = manifest;
+                             delete_next_object();
+                           }));
   }
 
   // One locked object does not keep the others.

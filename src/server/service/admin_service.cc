@@ -139,13 +139,15 @@ Expected<> AdminService::find_upload(const Exchange& exchange) {
 }
 
 Expected<> AdminService::get_content(const Exchange& exchange) {
-  const auto query = admin::parse_version_query(exchange.parameters);
-  HAUL_TRY(query);
-  catalog_.find_version(*query, [this, exchange](Expected<catalog::CatalogEntry> entry) {
-    if (!entry) return exchange.respond(admin::make_error_response(entry.error()));
-    respond_with_content(exchange.request, std::move(*entry),
-                         std::bind_front(&AdminService::read_block, this), exchange.respond);
-  });
+  const auto request = admin::parse_content_request(exchange.parameters);
+  HAUL_TRY(request);
+  catalog_.find_version(
+      request->query, [this, exchange, request](Expected<catalog::CatalogEntry> entry) {
+        if (!entry) return exchange.respond(admin::make_error_response(entry.error()));
+        entry->is_seal_compared = request->is_seal_compared;
+        respond_with_content(exchange.request, std::move(*entry),
+                             std::bind_front(&AdminService::read_block, this), exchange.respond);
+      });
   return {};
 }
 

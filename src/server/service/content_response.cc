@@ -13,6 +13,7 @@ class ContentStream : public std::enable_shared_from_this<ContentStream> {
   ContentStream(catalog::CatalogEntry entry, ByteRange range, BlockReader read_block)
       : entry_(std::move(entry)), remaining_(range), read_block_(std::move(read_block)) {
     if (entry_.sha256 && range == ByteRange{0, entry_.size}) hash_.emplace();
+    entry_.is_seal_compared |= hash_.has_value();
   }
 
   void read_next_block(BlockCallback callback) {

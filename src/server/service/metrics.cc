@@ -218,6 +218,9 @@ void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet&
               statistics.scrubbed_object_count);
   metrics.add("archive_lost_objects_total", "Objects that this server found missing or altered.",
               statistics.lost_object_count);
+  metrics.add("archive_lost_manifests_total",
+              "Uploads whose manifest this server found missing or altered.",
+              statistics.lost_manifest_entry_count);
   metrics.add("webhook_events_total", "Completion events delivered.",
               statistics.webhook_event_count);
   metrics.add("webhook_failures_total", "Failed attempts to deliver an event.",

@@ -148,7 +148,8 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
       .exports = concatenate_lists(left.exports, right.exports),
       .reserved_ordinal = std::max(left.reserved_ordinal, right.reserved_ordinal),
       .archived_attempt = std::max(left.archived_attempt, right.archived_attempt),
-      .purged_attempt = std::max(left.purged_attempt, right.purged_attempt)};
+      .purged_attempt = std::max(left.purged_attempt, right.purged_attempt),
+      .manifest = std::max(left.manifest, right.manifest)};
   for (const UploadState* state : {&left, &right}) {
     if (state->latest_attempt != merged.latest_attempt) continue;
     merged.expected_size = std::max(merged.expected_size, state->expected_size);

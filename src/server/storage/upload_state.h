@@ -71,6 +71,16 @@ struct ExportRecord {
   auto operator<=>(const ExportRecord&) const = default;
 };
 
+// Names a manifest in the archive. Of two references, the higher one remains.
+struct ManifestReference {
+  std::uint32_t revision = 0;  // Rises with each manifest of the version.
+  std::uint64_t sequence = 0;  // Zero inside the manifest that it names.
+  Sha256Digest sha256{};
+
+  HAUL_FIELDS(revision, sequence, sha256)
+  auto operator<=>(const ManifestReference&) const = default;
+};
+
 struct UploadState {
   Attempt latest_attempt;   // The highest one that was opened.
   Attempt removed_attempt;  // The tombstone. It covers the attempts up to this one.
@@ -94,6 +104,7 @@ struct UploadState {
 
   Attempt archived_attempt;  // The highest completion that a manifest in the archive has.
   Attempt purged_attempt;    // The tombstone whose manifest is written and objects are deleted.
+  std::optional<ManifestReference> manifest;  // The latest that restores the version.
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // Some attempt is uncovered.
@@ -121,7 +132,7 @@ struct UploadState {
 
   HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
-              reserved_ordinal, archived_attempt, purged_attempt)
+              reserved_ordinal, archived_attempt, purged_attempt, manifest)
   bool operator==(const UploadState&) const = default;
 };
 

@@ -15,13 +15,14 @@ void TestArchive::check_object(upload::VersionKey key, storage::ExportRecord obj
     return stored.first == object.key && object.sha256 &&
            compute_sha256(stored.second.view) != object.sha256;
   });
-  read_object(std::move(key), std::move(object), 0, [&](const Expected<SharedBytes>& data) {
+  read_object(std::move(key), std::move(object), 0, false, [&](const Expected<SharedBytes>& data) {
     callback(data.map([](const SharedBytes&) {}));
   });
 }
 
 void TestArchive::read_object(upload::VersionKey key, storage::ExportRecord object,
-                              std::uint64_t offset, Callback<SharedBytes> callback) {
+                              std::uint64_t offset, bool /*is_seal_compared*/,
+                              Callback<SharedBytes> callback) {
   callback(check_availability().and_then([&]() -> Expected<SharedBytes> {
     const auto stored = content_.objects.find(object.key);
     if (stored != content_.objects.end()) return stored->second.slice(offset);

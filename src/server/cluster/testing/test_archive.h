@@ -24,7 +24,7 @@ class TestArchive final : public catalog::Archive {
   void check_object(upload::VersionKey key, storage::ExportRecord object,
                     storage::Callback<> callback) override;
   void read_object(upload::VersionKey key, storage::ExportRecord object, std::uint64_t offset,
-                   storage::Callback<SharedBytes> callback) override;
+                   bool is_seal_compared, storage::Callback<SharedBytes> callback) override;
   void delete_objects(upload::VersionKey key,
                       storage::Callback<std::vector<std::string>> callback) override;
   void read_cluster_id(storage::Callback<std::optional<catalog::ClusterId>> callback) override;

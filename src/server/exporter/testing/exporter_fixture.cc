@@ -98,7 +98,8 @@ Expected<Buffer> ExporterFixture::read_object(const TestFile& file) {
   Buffer content;
   while (content.size() < object.size) {
     const auto bytes = harness_->wait_for_result<SharedBytes>(
-        std::bind_front(&Exporter::read_object, exporter_.get(), file.key, object, content.size()));
+        std::bind_front(&Exporter::read_object, exporter_.get(), file.key, object, content.size(),
+                        /*is_seal_compared=*/false));
     HAUL_TRY(bytes);
     content.insert(content.end(), bytes->view.begin(), bytes->view.end());
   }
