@@ -2,6 +2,7 @@
 """Measures `haul serve` as packaged, or its kernel peer, over a veth link. Needs root.
 
 The main scenario is `production`: three replicas, and many slow trucks beside a few fast ones.
+A third of their links cannot join, so most trucks stripe, and a quarter of their files compress.
 The server and the softirq of its packets (RPS) run on --cores processors, and its CPU time is all
 non-idle time of those processors. The machine should therefore run nothing else.
 Each scenario prints one JSON line per run. A run fails if a file does, or is read back wrong.
@@ -21,11 +22,12 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 from capacity.bench import Bench, read_packaged_capabilities  # noqa: E402
 from harness.namespaces import find_missing_kernel_mptcp  # noqa: E402
 from harness.processes import Event, Process  # noqa: E402
-from harness.testbed import Testbed, get_default_binary  # noqa: E402
+from harness.testbed import Testbed  # noqa: E402
 
 KEEPALIVE_SETTLING_S = 5  # A connection sends frequent keepalives after its last data.
 OVERLOAD_METRICS = "handshakes_total|repaired_bytes|discarded|_drop|for_memory"
 PRODUCTION_FILE_S = 16  # The time that each truck of the mix takes for one file.
+PRODUCTION_ARGUMENTS = ("--stripped-fraction", 0.33, "--compressible-fraction", 0.25)
 
 
 def read_kilobytes(path: str, field: str) -> float:
@@ -56,6 +58,7 @@ def measure_production(bench: Bench) -> Event:
     bench.start_haul_server()
     loads = []
     offered_mbit = 0.0
+    mix_arguments = () if bench.options.plain else PRODUCTION_ARGUMENTS
     for index, truck_class in enumerate(bench.options.mix.split(",")):
         count, mbit = map(float, truck_class.split("x"))
         count = round(count * bench.options.scale)
@@ -65,7 +68,7 @@ def measure_production(bench: Bench) -> Event:
             "--truck-prefix", f"class{index}-", "--truck-mbit", mbit,
             "--file-size", int(mbit * 125_000 * PRODUCTION_FILE_S),
             "--duration", bench.get_load_duration() + 4, *bench.options.load_arguments.split(),
-            prefix=f"10.{64 + index}.0.0/16"))
+            *mix_arguments, prefix=f"10.{64 + index}.0.0/16"))
     result = describe_throughput(*bench.measure_interval(loads, "committed_bytes"))
     result["server"] = bench.sum_metrics(OVERLOAD_METRICS)
     check_loads(loads)
@@ -227,7 +230,8 @@ PEER_SCENARIOS = ("throughput", "joins", "memory")
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
-    parser.add_argument("--systems", default="haul", help="haul, peer or both, run alternately")
+    parser.add_argument("--systems", default="haul",
+                        help="to run alternately: haul, peer, or the path of another build")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--cores", type=int, help="of all servers (default: one for each)")
     parser.add_argument("--first-cpu", type=int, help="of the server (default: it gets the last)")
@@ -241,12 +245,14 @@ def parse_arguments() -> argparse.Namespace:
                         help="seconds before it; the peer's 400 connections need 10")
     parser.add_argument("--mix", default="1000x0.5,100x2,20x10", help="production: COUNTxMBIT,...")
     parser.add_argument("--scale", type=float, default=1, help="production: multiplies the counts")
+    parser.add_argument("--plain", action="store_true",
+                        help="production: every link joins and no file compresses")
     parser.add_argument("--load-arguments", default="", help="production: more for `haul load`")
     parser.add_argument("--file-size", type=int, default=100_000, help="small-files: in bytes")
     parser.add_argument("--moderation-us", type=int, default=0,
                         help="the interval of emulated interrupt moderation (default: none)")
     parser.add_argument("--load-threads", type=int, default=4)
-    parser.add_argument("--server-binary", type=Path, default=get_default_binary())
+    parser.add_argument("--server-binary", type=Path, help="default: the generator's")
     parser.add_argument("--capabilities", default=read_packaged_capabilities(),
                         help="of the servers (default: %(default)s, as packaged)")
     parser.add_argument("--network", choices=("packet", "udp"), default="packet")
@@ -273,8 +279,9 @@ def main() -> None:
     options = parse_arguments()
     for system in options.systems.split(",") * options.runs:
         options.is_peer = system == "peer"
+        binary = None if system in ("haul", "peer") else Path(system).resolve()
         with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-            with Testbed(Path(directory)) as testbed:
+            with Testbed(Path(directory), binary) as testbed:
                 result = SCENARIOS[options.scenario](Bench(testbed, options))
         result = {name: round(value, 3) if isinstance(value, float) else value
                   for name, value in result.items()}

@@ -103,7 +103,7 @@ class Bench:
         limits = ["setpriv", ",+".join(["--bounding-set=-all", *options.capabilities.split(",")])]
         for member, port in zip(members, self.ports):
             process = self.start_on(
-                True, "serve", *limits, options.server_binary, "serve",
+                True, "serve", *limits, options.server_binary or self.testbed.binary, "serve",
                 "--listen", member["listen"], "--admin-listen", f"{SERVER_HOST}:{port + 1}",
                 "--network", options.network, "--metrics-listen", f"127.0.0.1:{port + 3}",
                 "--data-dir", self.testbed.make_path("data"),
@@ -116,7 +116,7 @@ class Bench:
                    thread_count: int | None = None) -> Process:
         """Returns when all connections are open."""
         load = self.start_on(
-            False, "load", get_default_binary(), "load", "--json",
+            False, "load", self.testbed.binary, "load", "--json",
             "--network", self.options.network,
             "--server", ",".join(f"{SERVER_HOST}:{port}" for port in self.ports),
             "--source-prefix", prefix, "--ca-dir", self.testbed.authority_directory,

@@ -247,6 +247,10 @@ void add_schedule_options(Command& command, LoadArguments& arguments) {
   command.add_option("--size-scale", &options.size_scale, "Factor on the sizes of the mix")
       .set_range(1e-4, 100);
   command
+      .add_option("--compressible-fraction", &options.compressible_fraction,
+                  "Fraction of the files that compress like engine logs")
+      .set_range(0, 1);
+  command
       .add_option("--reconnect-at", &arguments.reconnect_seconds,
                   "Second at which every connection is reset")
       .set_range(0, kMaxSeconds);

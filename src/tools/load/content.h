@@ -22,11 +22,12 @@ struct SharedOrdinal {
   std::map<const upload::Source*, std::function<void()>> ready_handlers;
 };
 
-// Every file is a prefix of one of a few endless sequences, which repeat a random pool from
-// different offsets. The hash state is stored at intervals along each sequence. Thread-safe.
+// Every file is a prefix of one of a few endless sequences, which repeat a pool from different
+// offsets: one of random bytes, or one that compresses like an engine log. The hash state is stored
+// at intervals along each sequence. Thread-safe.
 class Content {
  public:
-  Content(RandomSource& random, std::uint64_t max_file_size);
+  Content(RandomSource& random, std::uint64_t max_file_size, double compressible_fraction);
 
   // The content must outlive the source. Precondition: size <= max_file_size.
   [[nodiscard]] std::shared_ptr<upload::Source> create_source(RandomSource& random,
@@ -38,7 +39,9 @@ class Content {
  private:
   void hash_until(std::size_t sequence_index, std::uint64_t end_offset, Sha256State& state) const;
 
-  Buffer pool_;
+  double compressible_fraction_;
+  Buffer random_pool_;
+  Buffer log_pool_;
   std::vector<std::vector<Sha256State>> checkpoints_;  // By sequence.
 };
 

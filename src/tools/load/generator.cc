@@ -156,7 +156,8 @@ Expected<Statistics> generate_load(Options options, const ProgressHandlers& hand
   SecureRandom random;
   const bool has_files = options.file_rate > 0 || options.busy_connection_count > 0;
   const auto max_drawn_size = static_cast<std::uint64_t>(kMaxDrawnFileSize * options.size_scale);
-  const Content content(random, has_files ? options.file_size.value_or(max_drawn_size) : 0);
+  const Content content(random, has_files ? options.file_size.value_or(max_drawn_size) : 0,
+                        options.compressible_fraction);
 
   const TimePoint connect_time = runtime::read_clock();
   FleetThreads threads;

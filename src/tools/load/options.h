@@ -50,6 +50,7 @@ struct Options {
   std::uint64_t busy_connection_count = 0;
   std::optional<std::uint64_t> file_size;  // Empty draws sizes from the fleet's mix.
   double size_scale = 1;                   // Multiplies the sizes of the mix.
+  double compressible_fraction = 0;        // Of the files.
 
   // Times from the start of the interval.
   std::optional<Duration> reconnect_time;  // Every connection is reset.
