@@ -8,3 +8,4 @@
 | A firewall's refusal showed only as a timeout after 61 s | | Counts by errno, and one warning for each |
 | Several addresses of one server | Rotate after unanswered SYNs; try all at once | At once, at most four. Rotation would try a dead address when a path returns, which costs up to 3 s |
 | NAT64 | Only RFC 7050; only the well-known prefix | Both at once. The system has one resolver, which may belong to another carrier |
+| Strict `rp_filter` dropped `udp` replies on every link but the routed one | A connected socket (the filter runs before any socket lookup); a routing rule (needs `CAP_NET_ADMIN`, and changes the host); a packet socket | The packet socket, where the link is strict and the process has `CAP_NET_RAW`. Otherwise one warning after 1 s without a reply |

@@ -61,3 +61,32 @@ trucks opened 7,500 more connections.
 A connection whose reader could consume is never reset, so waiting for the disk costs no connection.
 Out-of-order and unread data now stop at half of the budget instead of three quarters, which doubles the
 room for incomplete records. Another truck's 5 MiB took 10.3 s before and 0.9 s after (one run each).
+
+## 2,000 striping trucks at 64 MiB
+
+Each truck has three links of 0.1 Mbit/s; two cannot join, and one of those stalls. Every connection held a 16 KiB
+chunk for part of a 1 KiB record, the server reset them, and their reconnections each took 48 KiB of OpenSSL state
+outside the limit. One run for each step, on a busy host:
+
+| Step | Growth, MB | Resets for memory | Longest commit gap, s |
+|---|---|---|---|
+| Before | 297 | 16,260 | 14.0, the whole run |
+| Chunks shrink under pressure; handshakes take slots | 215 | 0, then 5,403 in one burst | 4.1 |
+| Send blocks sized by the bytes held; two handshake threads | 174 | 0, then 4,261 after a pause | |
+| One malloc arena in place of the thread limit; resets count only incomplete records | 110 | 0 | 3.8 |
+
+- **Chunks.** Above an eighth of the budget, a chunk covers only the bytes that it holds and is copied as it grows.
+  Fixed chunks of 1 KiB were not built: they would cut every large record into 16 pieces for AES-GCM, at any load.
+- **Handshakes.** A twelfth of the limit gives 78 slots, or 200 to 500 handshakes a second. Refusing the rest would
+  let stalled handshakes lock trucks out for 30 s, so connections wait, a stalled holder yields after 2 s, and the
+  newest waiter goes first, since a truck gives up after 5 s. The tables of SYNs and joins have a share too.
+- **Resets.** A burst of complete records also exhausts the budget, and the rule then reset thousands of connections
+  that held a few hundred bytes each.
+- **Arenas.** The first guess was the 16 handshake threads. `malloc_stats` showed 19 arenas of disk threads with 70 MB
+  and almost nothing in use. The server now allows one arena for each 64 MiB of the limit.
+- **Replies.** A send block doubled while any byte was unacknowledged, so steady receipts grew it to 120 KiB. A stalled
+  connection also collected 16 KiB of receipts (20 MB of a heap profile); it now gets 512 bytes.
+
+With two links, 4,000 connections, the process grows by 92 MB against a limit of 67. About 31 MB of it is the state of
+connections and open uploads, which the limit does not cover. Charging that state would refuse the 200,000 connections
+that the default must hold.

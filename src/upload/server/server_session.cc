@@ -19,6 +19,8 @@ constexpr std::uint32_t kMinLargeDataSize = 1024;
 // the second.
 constexpr std::uint64_t kMaxUnackedProgressBytes = 16 * kKibibyte;
 constexpr std::uint64_t kMaxUnackedReplyBytes = 2 * kMebibyte;
+// The same for a connection that delivers nothing, beside others that carry the same news.
+constexpr std::uint64_t kMaxUnackedStalledBytes = 512;
 // On average; two reports may follow each other at once.
 constexpr Duration kMinReportInterval = 1s;
 constexpr Duration kRouteInterval = 1s;
@@ -324,7 +326,12 @@ void ServerSession::send_progress(TimePoint now) {
   const bool has_unread_records =
       tls_.get_readable_size_bound() > 0 || !unparsed_plaintext_.view.empty();
   const bool is_repeated = has_handles_ || has_unread_records;
-  const bool is_withheld = output_.empty() && unacked_bytes > kMaxUnackedProgressBytes;
+  const bool is_stalled =
+      is_striped_ && status.received_offset == reported_offset_ &&
+      std::exchange(acked_offset_, status.acked_offset) == status.acked_offset &&
+      unacked_bytes > kMaxUnackedStalledBytes;
+  const bool is_withheld =
+      is_stalled || (output_.empty() && unacked_bytes > kMaxUnackedProgressBytes);
   needs_progress_timer_ |= is_repeated || is_withheld;
   if (is_withheld || !has_hello_) return;
 

@@ -91,6 +91,7 @@ class ServerSession final : private mptcp::StreamObserver {
   SharedBytes unparsed_plaintext_;  // Waits because the ranges before it expanded to a limit.
   std::uint64_t unreleased_bytes_ = 0;
   std::uint64_t reported_offset_ = 0;
+  std::uint64_t acked_offset_ = 0;
   std::uint64_t route_digest_ = 0;
   TimePoint next_route_time_ = TimePoint::min();
   TimePoint repeat_time_ = kNever;             // From when a promised Progress message is due.
