@@ -11,6 +11,9 @@ constexpr Duration kProbeInterval = 100ms;
 constexpr Duration kServerTimeout = 2s;
 // Per server and 10 ms of round-trip time: enough to keep its handshake threads busy.
 constexpr std::size_t kMaxConnectingCount = 64;
+// One thread computes the handshakes of all its trucks. With more at once, they would wait for
+// each other long enough to suspect their servers and open further connections.
+constexpr std::size_t kMaxThreadConnectingCount = 64;
 
 mptcp::InterfacePolicy enable_first_paths(std::size_t path_count) {
   mptcp::InterfacePolicy policy;
@@ -79,9 +82,9 @@ void Fleet::process(TimePoint now) {
 void Fleet::open_connections() {
   std::erase_if(connecting_trucks_, std::mem_fn(&Truck::has_server_answered));
   const std::size_t max_connecting_count =
-      std::max<std::size_t>(get_share(kMaxConnectingCount * options_.servers.size() *
-                                      (1 + options_.round_trip_time / 10ms)),
-                            1);
+      std::clamp<std::size_t>(get_share(kMaxConnectingCount * options_.servers.size() *
+                                        (1 + options_.round_trip_time / 10ms)),
+                              1, kMaxThreadConnectingCount);
   while (connecting_trucks_.size() < max_connecting_count &&
          trucks_.size() < get_share(options_.connection_count)) {
     const std::size_t index = trucks_.size();
