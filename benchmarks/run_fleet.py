@@ -14,6 +14,7 @@ from typing import NoReturn
 
 from fleet import monitor, report
 from fleet.plan import METRICS_PORT, SINK_PORT, Plan, resolve_address
+from fleet.real_agent import RealAgent
 from fleet.sink import Sink
 
 DEFAULT_BINARY = Path(__file__).resolve().parents[1] / "build/release/haul"
@@ -44,9 +45,12 @@ def build_parser() -> argparse.ArgumentParser:
     serve = roles.add_parser("serve", help="run one server")
     sink = roles.add_parser("sink", help="run one export target; prints JSON lines")
     load = roles.add_parser("load", help="run one generator; prints JSON lines")
-    for role in (etcd, serve, sink, load):
+    agent = roles.add_parser("agent", help="run one real agent; prints JSON lines")
+    for option, default_s in (("--duration", 60), ("--rotation-interval", 15), ("--drain", 120)):
+        agent.add_argument(option, type=float, default=default_s, metavar="SECONDS")
+    for role in (etcd, serve, sink, load, agent):
         role.add_argument("index", type=int)
-    for role in (etcd, serve):
+    for role in (etcd, serve, agent):
         role.add_argument("--data-dir", type=Path, required=True)
     serve.add_argument("--export", action="store_true", help="export to the sinks, and evict")
     serve.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="TOML")
@@ -79,6 +83,9 @@ def run_planned_role(plan: Plan, arguments: argparse.Namespace) -> None:
     elif arguments.role == "load":
         execute_command(plan.build_load_command(arguments.index, server_count,
                                                 arguments.output_dir) + arguments.options)
+    elif arguments.role == "agent":
+        RealAgent(plan, arguments.index, server_count, arguments.data_dir).run_workload(
+            arguments.duration, arguments.rotation_interval, arguments.drain)
     elif arguments.role == "sink":
         address = socket.gethostbyname(plan.sinks[arguments.index]), SINK_PORT
         peers = [resolve_address(host, SINK_PORT) for host in plan.sinks]

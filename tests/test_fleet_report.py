@@ -55,6 +55,9 @@ def test_the_time_on_the_link_does_not_hide_a_rise(tmp_path):
 SHA256 = "ab" * 32
 HEALTHY_RUN = {
     "connected": {},
+    "agent": {},
+    "request": {"saved_s": 1, "is_intact": True},
+    "followed_log": {"version_count": 1, "is_intact": True},
     "summary": {f"{name}_count": 0 for name in (
         "live_connection", "reopened_connection", "failed_file", "accepted_join", "refused_join",
         "unanswered_join", "forged_join", "attached_forged_join", "verified_file")
@@ -72,6 +75,8 @@ HEALTHY_RUN = {
     ({"saved": None}, "have no record"),
     ({"saved": {"name": "load/1"}}, "not in the archive"),
     ({"object": {"is_intact": False}}, "wrong SHA-256"),
+    ({"request": {"is_intact": False}}, "no intact clip"),
+    ({"followed_log": None}, "no intact log"),
     ({"object": None}, "not read back")])
 def test_report_fails_on_each_planted_fault(tmp_path, changes, expected_failure):
     (tmp_path / "run.jsonl").write_text("".join(

@@ -47,8 +47,11 @@ class Plan:
         self._run_haul("credentials", "init", "--dir", self.directory / "ca")
         identities = [("server", get_server_name(index)) for index in range(len(self.servers))]
         for role, name in [*identities, ("operator", "operator")]:
-            self._run_haul("credentials", "issue", "--dir", self.directory / "ca", "--role", role,
-                           "--name", name, "--output", self.directory / name)
+            self.issue_credentials(role, name, self.directory / name)
+
+    def issue_credentials(self, role: str, name: str, output_directory: Path) -> None:
+        self._run_haul("credentials", "issue", "--dir", self.directory / "ca", "--role", role,
+                       "--name", name, "--output", output_directory)
 
     def list_addresses(self, port: int, server_count: int) -> list[str]:
         return [resolve_address(host, port) for host in self.servers[:server_count]]

@@ -176,6 +176,10 @@ def list_failures(events: dict[str, list[Event]]) -> list[str]:
         "forged joins attached": sum_field("attached_forged_join_count"),
         "files were not saved": sum(file["saved_s"] is None for file in events["file"]),
         "saved files have no record": sum_field("saved_file_count") - len(saved_files),
+        "requests returned no intact clip": sum(not event["is_intact"]
+                                                for event in events["request"]),
+        "agents have no intact log": len(events["agent"]) - sum(
+            event["is_intact"] for event in events["followed_log"]),
         "objects have a wrong SHA-256": sum(not event["is_intact"] for event in events["object"])}
     if events["object"]:
         counts["saved files are not in the archive"] = count_unexported_files(saved_files,
@@ -202,6 +206,11 @@ def print_report(directory: Path, faults: Sequence[Fault],
         sizes = {event["key"]: event["size"] for event in events["object"]}
         print(f"the sinks received {len(sizes)} objects ({sum(sizes.values()) / 1e9:.1f} GB) in "
               f"{len(events['object'])} exports")
+    if events["agent"]:
+        print(f"{len(events['agent'])} real agents:",
+              sum(event["version_count"] for event in events["followed_log"]), "log versions,",
+              f"{len(events['request'])} requests, saved after",
+              format_quantiles([event["saved_s"] for event in events["request"]]), "s")
     failures = list_failures(events)
     for failure in failures:
         print("FAILED:", failure)
