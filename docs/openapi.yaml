@@ -5,6 +5,7 @@ info:
   description: >-
     Every server of a cluster gives the same answers. Later releases may add fields to responses.
     A parameter that is unknown or repeated is refused. Query values are percent-encoded bytes.
+    A certificate with the role viewer gets status 403 for every method but GET and HEAD.
 servers:
   - url: https://haul-server:7401
     description: The name in every server certificate. Connect it to a server's admin_listen address.

@@ -1,36 +1,19 @@
 """The admin API from Python and curl, checked against docs/openapi.yaml."""
 
 import hashlib
-import http.client
 import json
 import random
 import socket
 import ssl
 import subprocess
-from urllib.parse import urlencode
 
-import jsonschema
 import pytest
-import yaml
 
-from harness import REPOSITORY_ROOT
+from harness.admin_api import SPECIFICATION, call_api, send_request
 from harness.monitoring import MonitoredServer, start_monitored_cluster
 
 NAME = "a b&c=%2F+ü.bin"
 FILE = {"truck": "truck-1", "name": NAME}
-
-
-def forbid_undocumented_fields(node):
-    if isinstance(node, dict):
-        for child in node.values():
-            forbid_undocumented_fields(child)
-        if "properties" in node:
-            node["additionalProperties"] = False
-    return node
-
-
-SPECIFICATION = forbid_undocumented_fields(
-    yaml.safe_load((REPOSITORY_ROOT / "docs/openapi.yaml").read_text()))
 
 
 @pytest.fixture
@@ -44,34 +27,6 @@ def save_content(server, size):
     path.write_bytes(content)
     assert server.start_send(path).wait() == 0
     return content
-
-
-def send_request(server, path, parameters=None, method="GET", headers=None, role="operator"):
-    """Returns the response and its body."""
-    context = ssl.create_default_context(cafile=server.testbed.authority_directory / "ca.pem")
-    if role:
-        credentials = server.testbed.get_credentials(role)
-        context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
-    context.check_hostname = False
-    connection = http.client.HTTPSConnection(server.admin_address, context=context, timeout=60)
-    try:
-        connection.request(method, f"{path}?{urlencode(parameters or {})}", headers=headers or {})
-        response = connection.getresponse()
-        return response, response.read()
-    finally:
-        connection.close()
-
-
-def call_api(server, path, parameters=None, method="GET", expected_status=200):
-    """Returns the JSON response, after validating it against the specification."""
-    response, body = send_request(server, path, parameters, method)
-    assert response.status == expected_status, body
-    responses = SPECIFICATION["paths"][path][method.lower()]["responses"]
-    description = responses.get(str(response.status),
-                                SPECIFICATION["components"]["responses"]["Error"])
-    schema = description["content"][response.headers["Content-Type"]]["schema"]
-    jsonschema.validate(json.loads(body), schema | {"components": SPECIFICATION["components"]})
-    return json.loads(body)
 
 
 def test_responses_of_a_cluster_match_the_specification(testbed):

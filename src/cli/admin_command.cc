@@ -106,13 +106,12 @@ void add_commands(Command& root) {
         .require();
     command
         .add_option("--credentials", &arguments->credentials_directory,
-                    "Credentials with the role operator")
+                    "Credentials with the role operator, or viewer for reading")
         .set_value_name("DIR")
         .require();
     command.set_action([arguments, run]() -> Expected<> {
       HAUL_TRY(attribute_error("--admin", runtime::parse_host_port(arguments->admin_endpoint)));
-      const auto credentials =
-          tls::Credentials::load(arguments->credentials_directory, tls::Role::kOperator);
+      const auto credentials = admin::load_credentials(arguments->credentials_directory);
       HAUL_TRY(credentials);
       admin::Client client(arguments->admin_endpoint, *credentials);
       return run(client, *arguments);

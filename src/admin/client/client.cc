@@ -125,6 +125,11 @@ class Client::Connection {
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
 };
 
+Expected<tls::CredentialsPtr> load_credentials(const std::filesystem::path& directory) {
+  auto viewer = tls::Credentials::load(directory, tls::Role::kViewer);
+  return viewer ? viewer : tls::Credentials::load(directory, tls::Role::kOperator);
+}
+
 catalog::VersionQuery make_exact_query(const upload::VersionKey& key) {
   return {.filter = {.truck = key.truck, .name = key.name, .upload_id = key.upload_id},
           .allow_partial = true};

@@ -45,6 +45,9 @@ class Client {
   std::unique_ptr<Connection> connection_;
 };
 
+// Fails with kInvalidArgument unless they have the role operator or viewer.
+Expected<tls::CredentialsPtr> load_credentials(const std::filesystem::path& directory);
+
 // Selects the version with `key`, complete or not.
 catalog::VersionQuery make_exact_query(const upload::VersionKey& key);
 

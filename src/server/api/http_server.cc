@@ -47,7 +47,8 @@ struct Environment {
   void set_credentials(tls::CredentialsPtr new_credentials) {
     credentials = std::move(new_credentials);
     ssl_context.emplace(asio::ssl::context::tls_server);
-    credentials->configure_ssl_context(*ssl_context->native_handle(), {tls::Role::kOperator});
+    credentials->configure_ssl_context(*ssl_context->native_handle(),
+                                       {tls::Role::kOperator, tls::Role::kViewer});
   }
 };
 
@@ -272,7 +273,7 @@ class HttpServer::Implementation {
 HttpServer::HttpServer(tls::CredentialsPtr credentials, HttpHandler handler)
     : implementation_(std::make_unique<Implementation>()) {
   implementation_->environment.handler = std::move(handler);
-  implementation_->environment.set_credentials(std::move(credentials));
+  if (credentials) implementation_->environment.set_credentials(std::move(credentials));
 }
 
 HttpServer::~HttpServer() { stop(); }

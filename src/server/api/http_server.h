@@ -21,7 +21,8 @@ class HttpServer {
   // Every responder must be destroyed first.
   ~HttpServer();
 
-  // Call before start(). Returns the bound address. With TLS, clients need the operator role.
+  // Call before start(). Returns the bound address. TLS needs credentials, and admits operators and
+  // viewers.
   Expected<SocketAddress> listen(const SocketAddress& address, bool uses_tls);
   void start();
   // The handler is not called afterwards.

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/api/content_response.h"
 #include "server/api/requests.h"
 #include "server/api/responses.h"
-#include "server/service/content_response.h"
 #include "server/service/metrics.h"
 
 namespace haul::server {
@@ -54,10 +54,26 @@ void AdminService::handle_request(HttpRequest request, HttpResponder respond) {
     if (route.method == request.method) selected_route = &route;
   }
   if (selected_route == nullptr) return respond(make_routing_error(request, allowed_methods));
+  if (request.method == "GET" && request.path != admin::kContentPath) {
+    return dispatch_request(*selected_route, std::move(request), std::move(respond));
+  }
+  access_log_.record_request(
+      request, std::move(respond),
+      std::bind_front(&AdminService::dispatch_request, this, *selected_route, request));
+}
+
+void AdminService::dispatch_request(const Route& route, HttpRequest request,
+                                    HttpResponder respond) {
+  if (route.method != "GET" && !(request.client && request.client->role == tls::Role::kOperator)) {
+    return respond(admin::make_error_response(
+        {ErrorCause::kPermissionDenied,
+         fmt::format("{} {} needs the role operator; a viewer may only read", route.method,
+                     route.path)}));
+  }
   auto parameters = parse_query(request.query);
   if (!parameters) return respond(admin::make_error_response(parameters.error()));
   post_callback_(
-      [this, handle = selected_route->handle,
+      [this, handle = route.handle,
        exchange = Exchange{std::move(request), std::move(*parameters), std::move(respond)}] {
         const Expected<> result = (this->*handle)(exchange);
         if (!result) exchange.respond(admin::make_error_response(result.error()));

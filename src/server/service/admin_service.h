@@ -4,6 +4,7 @@
 #include "os/runtime/worker_pool.h"
 #include "server/api/http_message.h"
 #include "server/catalog/catalog.h"
+#include "server/service/access_log.h"
 #include "server/service/fleet_view.h"
 
 namespace haul::server {
@@ -16,8 +17,12 @@ class AdminService {
   using CallbackPoster = std::function<void(runtime::Callback)>;
 
   // `catalog` and `fleet` must outlive the service.
-  AdminService(catalog::Catalog& catalog, const FleetView& fleet, CallbackPoster post_callback)
-      : catalog_(catalog), fleet_(fleet), post_callback_(std::move(post_callback)) {}
+  AdminService(catalog::Catalog& catalog, const FleetView& fleet, CallbackPoster post_callback,
+               std::filesystem::path access_log_path)
+      : catalog_(catalog),
+        fleet_(fleet),
+        post_callback_(std::move(post_callback)),
+        access_log_(std::move(access_log_path)) {}
 
   // Thread-safe.
   void handle_request(HttpRequest request, HttpResponder respond);
@@ -29,13 +34,15 @@ class AdminService {
     HttpResponder respond;
   };
   struct Route {
-    std::string_view method;  // Only a method other than GET changes anything.
+    // Only a method other than GET may change anything. It needs the operator role, and is logged.
+    std::string_view method;
     std::string_view path;
     // Responds, unless it returns an error.
     Expected<> (AdminService::*handle)(const Exchange&);
     bool needs_certificate = true;
   };
   static std::span<const Route> get_routes();
+  void dispatch_request(const Route& route, HttpRequest request, HttpResponder respond);
 
   Expected<> check_health(const Exchange& exchange);
   Expected<> check_readiness(const Exchange& exchange);
@@ -54,6 +61,7 @@ class AdminService {
   catalog::Catalog& catalog_;
   const FleetView& fleet_;
   CallbackPoster post_callback_;
+  AccessLog access_log_;  // The workers' responders use it.
   runtime::WorkerPool worker_pool_{2, "haul-admin"};
 };
 

@@ -100,7 +100,8 @@ class AdminTest : public testing::Test {
                    {.list_names = [] { return std::vector<std::string>{}; }}};
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),
                    std::bind_front(&AdminService::handle_request, &service_)};
-  AdminService service_{catalog_, fleet_, [](runtime::Callback callback) { callback(); }};
+  AdminService service_{catalog_, fleet_, [](runtime::Callback callback) { callback(); },
+                        testing::TempDir() + "haul_admin_test_access.log"};
   std::string output_;
   admin::OutputWriter write_ = [this](std::string_view text) {
     output_ += text;

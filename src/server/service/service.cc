@@ -89,7 +89,8 @@ class Service final : private Task {
     fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this), peers);
     backend_->set_query_handler(std::bind_front(&Service::answer_query, this));
     admin_.emplace(backend_->get_catalog(), *fleet_,
-                   std::bind_front(&runtime::EventLoop::post, &loop_));
+                   std::bind_front(&runtime::EventLoop::post, &loop_),
+                   settings.startup.data_directory / "access.log");
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
     if (!host) return attribute_error("listen", host.error());

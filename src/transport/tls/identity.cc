@@ -19,16 +19,18 @@ std::string_view to_string(Role role) {
       return "server";
     case Role::kOperator:
       return "operator";
+    case Role::kViewer:
+      return "viewer";
   }
   return "unknown";
 }
 
 Expected<Role> parse_role(std::string_view text) {
-  for (const Role role : {Role::kTruck, Role::kServer, Role::kOperator}) {
+  for (const Role role : {Role::kTruck, Role::kServer, Role::kOperator, Role::kViewer}) {
     if (text == to_string(role)) return role;
   }
-  return make_error(ErrorCause::kInvalidArgument, "role '{}' is not truck, server or operator",
-                    text);
+  return make_error(ErrorCause::kInvalidArgument,
+                    "role '{}' is not truck, server, operator or viewer", text);
 }
 
 std::string format_unix_time(UnixTime time) {

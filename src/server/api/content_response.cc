@@ -1,4 +1,4 @@
-#include "server/service/content_response.h"
+#include "server/api/content_response.h"
 
 #include "server/api/responses.h"
 
