@@ -46,11 +46,13 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
 
 upload::ServerHooks Shard::make_hooks(const Environment& environment) {
   TruckRegistry& trucks = environment.trucks;
-  return {
-      .find_route = std::bind_front(&Backend::find_route, &environment.backend),
-      .handle_session_change = std::bind_front(&TruckRegistry::record_connection_change, &trucks),
-      .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
-      .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
+  return {.find_route = std::bind_front(&Backend::find_route, &environment.backend),
+          .handle_session_change =
+              [&trucks](const tls::Identity& truck, bool is_open) {
+                trucks.record_connection_change(truck.name, is_open);
+              },
+          .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
+          .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
 }
 
 void Shard::log_session_error(const SocketAddress& address, const std::string& truck,

@@ -58,18 +58,31 @@ Expected<> validate_upload_name(const std::string& name) {
 }
 
 Expected<> validate_truck_report(const TruckReport& report) {
-  const std::size_t entry_count = std::max(report.links.size(), report.fallbacks.size());
-  std::size_t label_size = 0;
+  const std::size_t entry_count =
+      std::max({report.links.size(), report.fallbacks.size(), report.documents.size()});
+  std::size_t label_size = report.agent_version.size();
+  std::size_t text_size = std::max(report.oldest_file_name.size(), report.last_error.size());
   for (const LinkReport& link : report.links) {
-    label_size = std::max({label_size, link.name.size(), link.state.size(), link.kind.size()});
+    label_size = std::max({label_size, link.name.size(), link.state.size(), link.kind.size(),
+                           link.quota_state.size()});
   }
   for (const FallbackReport& fallback : report.fallbacks) {
     label_size = std::max(label_size, fallback.cause.size());
   }
-  if (entry_count <= kMaxReportEntryCount && label_size <= kMaxReportLabelSize) return {};
-  return make_error(ErrorCause::kLimitExceeded,
-                    "truck report is too large: entry_count={} (limit {}) label_size={} (limit {})",
-                    entry_count, kMaxReportEntryCount, label_size, kMaxReportLabelSize);
+  for (const DocumentReport& document : report.documents) {
+    label_size = std::max(label_size, document.state.size());
+    text_size = std::max(text_size, document.error.size());
+  }
+  for (const auto& [name, value, limit] :
+       {std::tuple("entry_count", entry_count, kMaxReportEntryCount),
+        {"request_count", report.requests.size(), kMaxOpenRequestCount},
+        {"label_size", label_size, kMaxReportLabelSize},
+        {"text_size", text_size, kMaxReportTextSize}}) {
+    if (value <= limit) continue;
+    return make_error(ErrorCause::kProtocolViolation, "truck report is too large: {}={} (limit {})",
+                      name, value, limit);
+  }
+  return {};
 }
 
 void append_frame(Buffer& output, const ClientMessage& message) { encode_frame(output, message); }

@@ -136,7 +136,7 @@ struct StreamReport {
 
 using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveOrdinal, Open, AssignOrdinal,
                                    Attach, SealUpload, Close, TruckReport, Heartbeat, StreamReport,
-                                   AbandonConnection, UnknownAlternative>;
+                                   AbandonConnection, Subscribe, DocumentPart, UnknownAlternative>;
 
 // The last message of a server that ends the session. It has the encoding of base/codec.h in every
 // version.
@@ -248,9 +248,9 @@ struct RecordFailure {
   HAUL_FIELDS(stream_offset)
 };
 
-using ServerMessage =
-    std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure, Receipt,
-                 Rejected, UploadReply, OpenCredit, Data, StreamReport, UnknownAlternative>;
+using ServerMessage = std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure,
+                                   Receipt, Rejected, UploadReply, OpenCredit, Data, StreamReport,
+                                   DocumentPart, DocumentReceived, UnknownAlternative>;
 
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);

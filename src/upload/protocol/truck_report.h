@@ -5,13 +5,14 @@
 #include <string>
 #include <vector>
 
-#include "base/codec.h"
+#include "upload/protocol/documents.h"
 
 namespace haul::upload {
 
 // The server closes a session whose report exceeds one of these.
 inline constexpr std::size_t kMaxReportEntryCount = 16;
 inline constexpr std::size_t kMaxReportLabelSize = 64;
+inline constexpr std::size_t kMaxReportTextSize = 256;  // Of a file name or an error.
 
 struct LinkReport {
   std::string name;
@@ -19,8 +20,12 @@ struct LinkReport {
   std::uint64_t sent_bytes = 0;
   std::string kind;  // to_string(LinkKind); may be empty.
   std::uint64_t bytes_per_second = 0;
+  std::uint64_t month_bytes = 0;  // Billed in the current billing month, across restarts.
+  std::optional<std::uint64_t> monthly_quota_bytes;
+  std::string quota_state;  // "unmetered", "available", "reserve" or "exhausted"; may be empty.
 
-  HAUL_FIELDS(name, state, sent_bytes, kind, bytes_per_second)
+  HAUL_FIELDS(name, state, sent_bytes, kind, bytes_per_second, month_bytes, monthly_quota_bytes,
+              quota_state)
   bool operator==(const LinkReport&) const = default;
 };
 
@@ -30,6 +35,29 @@ struct FallbackReport {
 
   HAUL_FIELDS(cause, count)
   bool operator==(const FallbackReport&) const = default;
+};
+
+// What became of the last document of one kind that the truck received.
+struct DocumentReport {
+  DocumentVersion document;
+  std::string state;                  // "applied", "trial", "rejected" or "rolled_back".
+  std::uint64_t applied_version = 0;  // The one in effect; 0 if none is.
+  std::string error;
+
+  HAUL_FIELDS(document, state, applied_version, error)
+  bool operator==(const DocumentReport&) const = default;
+};
+
+// Reported for each request of the truck's RequestList.
+struct RequestReport {
+  std::uint64_t id = 0;
+  std::uint64_t matched_file_count = 0;  // The saved ones included.
+  std::uint64_t matched_bytes = 0;
+  std::uint64_t saved_file_count = 0;
+  bool is_done = false;  // No matching file waits any longer.
+
+  HAUL_FIELDS(id, matched_file_count, matched_bytes, saved_file_count, is_done)
+  bool operator==(const RequestReport&) const = default;
 };
 
 // Totals count from the start of the truck's process. All strings are untrusted text.
@@ -43,9 +71,18 @@ struct TruckReport {
   // Unsaved files that the agent has deleted for free space, since its state was created.
   std::uint64_t dropped_file_count = 0;
   std::uint64_t dropped_bytes = 0;
+  // Only an agent sets the following.
+  std::string agent_version;
+  std::string oldest_file_name;  // Of the backlog; empty if there is none.
+  std::int64_t oldest_file_unix_seconds = 0;
+  std::string last_error;
+  std::int64_t last_error_unix_seconds = 0;
+  std::vector<DocumentReport> documents;
+  std::vector<RequestReport> requests;  // At most kMaxOpenRequestCount.
 
   HAUL_FIELDS(backlog_file_count, backlog_bytes, spool_used_bytes, spool_capacity_bytes, links,
-              fallbacks, dropped_file_count, dropped_bytes)
+              fallbacks, dropped_file_count, dropped_bytes, agent_version, oldest_file_name,
+              oldest_file_unix_seconds, last_error, last_error_unix_seconds, documents, requests)
   bool operator==(const TruckReport&) const = default;
 };
 

@@ -11,7 +11,8 @@
 
 namespace haul::tls {
 class Context;
-}
+struct Identity;
+}  // namespace haul::tls
 
 namespace haul::upload {
 
@@ -43,6 +44,8 @@ struct ServerConfig {
   std::size_t crowded_session_count = 200'000;
   // An upload that neither grows nor waits for storage for this long is closed.
   Duration idle_upload_timeout = 70s;
+  // For the incomplete documents from trucks.
+  std::size_t max_document_bytes = 8 * kMebibyte;
 };
 
 // Each may be null. They run on the thread of the SessionTable and must not call it.
@@ -53,7 +56,12 @@ struct ServerHooks {
   // revocation check.
   std::function<bool(const std::string& truck)> is_truck_revoked;
   // An authenticated session started or ended. A truck may have several.
-  std::function<void(const std::string& truck, bool is_open)> handle_session_change;
+  std::function<void(const tls::Identity& truck, bool is_open)> handle_session_change;
+  std::function<void(const std::string& truck)> handle_heartbeat;
+  // The current documents for a truck. See SessionTable::send_documents().
+  std::function<std::vector<TruckDocumentPtr>(const std::string& truck)> list_documents;
+  // Returns false if the truck must send it again later.
+  std::function<bool(const std::string& truck, TruckDocument document)> accept_document;
   // A truck sends one at the start of each session; one session yields at most one a second.
   std::function<void(const std::string& truck, const TruckReport& report)> handle_truck_report;
   // A session ended by an error, such as a refused certificate. `truck` is empty if unknown.

@@ -80,6 +80,8 @@ void ServerSession::process(TimePoint now) {
   bool has_input = is_authenticated_;
   while (has_input && !has_ended_ && !is_blocked()) has_input = read_records(now);
   if (has_input) block_time_ = std::min(block_time_, now);
+  if (delayed_report_) deliver_report(now);
+  if (documents_ && !has_ended_) documents_->send_documents(output_);
   if (!has_ended_ && (is_progress_due_ || !output_.empty())) send_progress(now);
   if (has_ended_) return;
   flush_messages();
@@ -105,7 +107,7 @@ void ServerSession::finish_handshake() {
   --shard_.counters.handshake_count;
   ++shard_.counters.authenticated_session_count;
   const auto& handle_change = shard_.hooks.handle_session_change;
-  if (handle_change) handle_change(tls_.get_peer().name, true);
+  if (handle_change) handle_change(tls_.get_peer(), true);
   check_revocation();
 }
 
@@ -223,7 +225,13 @@ Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, I
       inputs.push_back({id_, SessionStart{tls_.get_peer().name, body.pool_id, body.connection_id}});
     } else if constexpr (std::same_as<Body, TruckReport>) {
       return handle_truck_report(now, body);
+    } else if constexpr (std::same_as<Body, Subscribe>) {
+      shard_.subscriptions.emplace(tls_.get_peer().name, id_);
+      get_documents().handle_subscription(body);
+    } else if constexpr (std::same_as<Body, DocumentPart>) {
+      return get_documents().handle_part(body, shard_.config.max_document_bytes, output_);
     } else if constexpr (std::same_as<Body, Heartbeat>) {
+      if (shard_.hooks.handle_heartbeat) shard_.hooks.handle_heartbeat(tls_.get_peer().name);
       is_progress_due_ = true;
       return check_peer();
     } else if constexpr (!std::same_as<Body, UnknownAlternative> &&
@@ -270,10 +278,33 @@ Expected<> ServerSession::handle_data(const Data& data) {
 
 Expected<> ServerSession::handle_truck_report(TimePoint now, const TruckReport& report) {
   HAUL_TRY(validate_truck_report(report));
-  if (now < next_report_time_ || !shard_.hooks.handle_truck_report) return {};
-  next_report_time_ = std::max(next_report_time_, now - kMinReportInterval) + kMinReportInterval;
-  shard_.hooks.handle_truck_report(tls_.get_peer().name, report);
+  if (!shard_.hooks.handle_truck_report) return {};
+  delayed_report_ = std::make_unique<TruckReport>(report);
+  deliver_report(now);
   return {};
+}
+
+// Above the rate limit the latest report waits, since it may be the last for an hour.
+void ServerSession::deliver_report(TimePoint now) {
+  if (now < next_report_time_) {
+    needs_progress_timer_ = true;
+    return;
+  }
+  next_report_time_ = std::max(next_report_time_, now - kMinReportInterval) + kMinReportInterval;
+  shard_.hooks.handle_truck_report(tls_.get_peer().name, *std::exchange(delayed_report_, nullptr));
+}
+
+DocumentExchange& ServerSession::get_documents() {
+  if (!documents_) {
+    documents_ = std::make_unique<DocumentExchange>(shard_.hooks, tls_.get_peer().name,
+                                                    shard_.document_bytes);
+  }
+  return *documents_;
+}
+
+void ServerSession::mark_documents_changed() {
+  documents_->mark_changed();
+  mark_ready();
 }
 
 void ServerSession::handle_output(const SessionOutput& output) {
@@ -429,13 +460,15 @@ void ServerSession::end() {
   const tls::Failure* failure = tls_.get_failure();
   const bool is_rewritten = failure != nullptr && failure->kind == tls::FailureKind::kRecord;
   if (has_pool_) shard_.input_sink({id_, SessionEnd{is_rewritten}});
+  if (documents_) shard_.subscriptions.erase({tls_.get_peer().name, id_});
+  if (delayed_report_) deliver_report(next_report_time_);
   --shard_.counters.session_count;
   if (!is_authenticated_) {
     shard_.handshake_slots.release_slot(id_);
     --shard_.counters.handshake_count;
     ++shard_.counters.failed_handshake_count;
   } else if (shard_.hooks.handle_session_change) {
-    shard_.hooks.handle_session_change(tls_.get_peer().name, false);
+    shard_.hooks.handle_session_change(tls_.get_peer(), false);
   }
 }
 

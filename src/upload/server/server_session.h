@@ -2,10 +2,12 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "transport/tls/session.h"
 #include "upload/ranges/receipt_builder.h"
+#include "upload/server/document_exchange.h"
 #include "upload/server/handshake_slots.h"
 #include "upload/server/server_config.h"
 #include "upload/server/session_messages.h"
@@ -20,6 +22,8 @@ struct Shard {
   SessionCounters counters;
   HandshakeSlots handshake_slots{config.max_active_handshake_count};
   std::vector<SessionId> ready_sessions;  // Each needs a call of ServerSession::process().
+  std::set<std::pair<std::string, SessionId>> subscriptions;  // With the name of each truck.
+  std::size_t document_bytes = 0;
 
   [[nodiscard]] bool is_memory_exhausted() const {
     return counters.unreleased_bytes >= config.max_unreleased_bytes;
@@ -41,6 +45,8 @@ class ServerSession final : private mptcp::StreamObserver {
   // Once per wait: the owner must call end_memory_wait() when the shard has memory again.
   bool take_memory_wait();
   void end_memory_wait();
+
+  void mark_documents_changed();
 
   // Ends the session if its truck or certificate is no longer accepted.
   void check_revocation();
@@ -70,7 +76,9 @@ class ServerSession final : private mptcp::StreamObserver {
   Expected<> handle_hello(TimePoint now, const Hello& hello);
   Expected<> handle_data(const Data& data);
   Expected<> handle_truck_report(TimePoint now, const TruckReport& report);
+  DocumentExchange& get_documents();
   void handle_tls_failure(const tls::Failure& failure);
+  void deliver_report(TimePoint now);
   void send_route(TimePoint now);
   // Adds the receipt and a Progress message to the output.
   void send_progress(TimePoint now);
@@ -86,6 +94,8 @@ class ServerSession final : private mptcp::StreamObserver {
   FrameReader<ClientMessage> frame_reader_;
   Buffer output_;
   ReceiptBuilder receipts_;
+  std::unique_ptr<DocumentExchange> documents_;
+  std::unique_ptr<TruckReport> delayed_report_;
   Data pending_data_;               // What is left of the current Data payload.
   Buffer partial_frame_;            // Of a compressed payload.
   SharedBytes unparsed_plaintext_;  // Waits because the ranges before it expanded to a limit.

@@ -10,6 +10,10 @@
 namespace haul::upload {
 namespace {
 
+// A document for the whole fleet goes to 3,200 sessions a second, so that it delays no upload.
+constexpr std::size_t kDocumentBatchSize = 16;
+constexpr Duration kDocumentBatchInterval = 5ms;
+
 // Timers of one duration expire in the order in which they were started.
 struct Timer {
   TimePoint deadline;
@@ -48,6 +52,7 @@ class SessionTable::Implementation {
     outputs_.clear();
     expire_timers(now);
     admit_handshakes(now);
+    if (now >= broadcast_time_) continue_broadcast(now);
     // Sessions that waited for memory get it first, in the order in which they began to wait.
     for (std::size_t count = memory_waiters_.size(); count > 0 && !shard_.is_memory_exhausted();
          --count) {
@@ -63,6 +68,7 @@ class SessionTable::Implementation {
     if (!outputs_.empty() || !shard_.ready_sessions.empty()) return TimePoint{};
     TimePoint deadline =
         std::min(get_first_deadline(handshake_timers_), shard_.handshake_slots.get_next_deadline());
+    deadline = std::min(deadline, broadcast_time_);
     for (const auto& [interval, timers] : progress_timers_) {
       deadline = std::min(deadline, get_first_deadline(timers));
     }
@@ -74,9 +80,30 @@ class SessionTable::Implementation {
     for (const auto& [id, session] : sessions_) visitor(*session);
   }
 
+  void send_documents(const std::string& truck) {
+    if (truck.empty()) {
+      broadcast_cursor_ = {};
+      broadcast_time_ = {};
+    }
+    for (auto entry = shard_.subscriptions.lower_bound({truck, 0});
+         entry != shard_.subscriptions.end() && entry->first == truck; ++entry) {
+      find_session(entry->second)->mark_documents_changed();
+    }
+  }
+
   Shard& get_shard() { return shard_; }
 
  private:
+  void continue_broadcast(TimePoint now) {
+    auto entry = shard_.subscriptions.upper_bound(broadcast_cursor_);
+    for (std::size_t count = 0; count < kDocumentBatchSize && entry != shard_.subscriptions.end();
+         ++count, ++entry) {
+      find_session(entry->second)->mark_documents_changed();
+      broadcast_cursor_ = *entry;
+    }
+    broadcast_time_ = entry == shard_.subscriptions.end() ? kNever : now + kDocumentBatchInterval;
+  }
+
   ServerSession* find_session(SessionId id) {
     const auto session = sessions_.find(id);
     return session == sessions_.end() ? nullptr : session->second.get();
@@ -146,6 +173,8 @@ class SessionTable::Implementation {
   TimerQueue handshake_timers_;
   std::map<Duration, TimerQueue> progress_timers_;
   std::deque<SessionId> memory_waiters_;
+  std::pair<std::string, SessionId> broadcast_cursor_;
+  TimePoint broadcast_time_ = kNever;
 };
 
 SessionTable::SessionTable(ServerConfig config, SessionInputSink input_sink, ServerHooks hooks)
@@ -165,6 +194,10 @@ void SessionTable::handle_output(SessionOutput output) {
 void SessionTable::process(TimePoint now) { implementation_->process(now); }
 
 TimePoint SessionTable::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+void SessionTable::send_documents(const std::string& truck) {
+  implementation_->send_documents(truck);
+}
 
 void SessionTable::close_revoked_sessions() {
   implementation_->visit_sessions([](ServerSession& session) { session.check_revocation(); });

@@ -25,6 +25,8 @@ class SessionTable final : public Task {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
+  // Brings the subscribed sessions of `truck`, or of all trucks if it is empty, up to date.
+  void send_documents(const std::string& truck);
   // Ends each session whose truck or certificate is now revoked, with a permanent error.
   void close_revoked_sessions();
   // For a graceful stop: ends every session, so that trucks reconnect at once.

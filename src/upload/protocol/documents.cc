@@ -1,0 +1,53 @@
+#include "upload/protocol/documents.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace haul::upload {
+
+bool supersedes_version(const DocumentVersion& document, std::uint64_t held_version) {
+  return document.kind == DocumentKind::kRequests ? document.version != held_version
+                                                  : document.version > held_version;
+}
+
+Expected<> validate_request_pattern(const std::string& pattern) {
+  if (pattern.empty() || pattern.size() > kMaxRequestPatternSize) {
+    return make_error(ErrorCause::kInvalidArgument, "the pattern has {} bytes, expected 1 to {}",
+                      pattern.size(), kMaxRequestPatternSize);
+  }
+  if (pattern.starts_with('/') || pattern.find('\0') != std::string::npos ||
+      fmt::format("/{}/", pattern).find("/../") != std::string::npos) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the pattern must be relative to the spool directory, without \"..\" or NUL");
+  }
+  return {};
+}
+
+std::vector<DocumentPart> split_document(const TruckDocument& document) {
+  std::vector<DocumentPart> parts;
+  const std::size_t size = document.content.size();
+  for (std::size_t offset = 0; offset < size || parts.empty(); offset += kMaxDocumentPartSize) {
+    const Bytes bytes =
+        Bytes(document.content).subspan(offset, std::min(size - offset, kMaxDocumentPartSize));
+    parts.push_back({document.id, size, offset, {bytes.begin(), bytes.end()}});
+  }
+  return parts;
+}
+
+Expected<std::optional<TruckDocument>> DocumentAssembler::add_part(const DocumentPart& part) {
+  if (part.offset == 0) document_ = {part.document};
+  Buffer& content = document_.content;
+  if (part.document != document_.id || part.offset != content.size() ||
+      part.size > kMaxTruckDocumentSize || part.offset + part.bytes.size() > part.size) {
+    return make_error(ErrorCause::kProtocolViolation,
+                      "DocumentPart offset={} length={} size={} does not continue {} bytes of a "
+                      "document of at most {}",
+                      part.offset, part.bytes.size(), part.size, content.size(),
+                      kMaxTruckDocumentSize);
+  }
+  content.insert(content.end(), part.bytes.begin(), part.bytes.end());
+  if (content.size() < part.size) return std::nullopt;
+  return std::exchange(document_, {});
+}
+
+}  // namespace haul::upload

@@ -1,0 +1,124 @@
+// The versioned documents that servers and a truck exchange. See docs/fleet.md.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "base/error.h"
+
+namespace haul::upload {
+
+inline constexpr std::size_t kMaxDocumentPartSize = 4 * kKibibyte;
+inline constexpr std::size_t kMaxTruckDocumentSize = kMebibyte;
+inline constexpr std::size_t kMaxConfigurationSize = 32 * kKibibyte;
+inline constexpr std::size_t kMaxOpenRequestCount = 64;  // Of one truck.
+inline constexpr std::size_t kMaxRequestPatternSize = 1024;
+// Of a SpoolListing before its compression.
+inline constexpr std::size_t kMaxListingEntryCount = 100'000;
+inline constexpr std::size_t kMaxListingSize = 16 * kMebibyte;
+
+// The values are sent in messages. A receiver ignores a kind that it does not know.
+enum class DocumentKind : std::uint8_t {
+  kFleetConfiguration = 1,  // TOML.
+  kTruckConfiguration = 2,  // TOML, which overrides the fleet's.
+  kCertificate = 3,         // PEM, for the truck's existing key.
+  kRequests = 4,            // RequestList. Its version is a hash, and 0 for an empty list.
+  kListingOrder = 5,        // Empty. Asks for a new SpoolListing.
+  kSpoolListing = 6,        // The only one from a truck: one zstd frame of a SpoolListing.
+};
+
+struct DocumentVersion {
+  DocumentKind kind{};
+  std::uint64_t version = 0;  // 0: none.
+  HAUL_FIELDS(kind, version)
+  bool operator==(const DocumentVersion&) const = default;
+};
+
+// From a truck. On this connection, the server then sends every document that supersedes what the
+// truck holds, now and after each change.
+struct Subscribe {
+  std::vector<DocumentVersion> held;
+  HAUL_FIELDS(held)
+};
+
+// The parts of a document follow each other on one connection. An empty document has one.
+struct DocumentPart {
+  DocumentVersion document;
+  std::uint64_t size = 0;
+  std::uint64_t offset = 0;
+  Buffer bytes;
+  HAUL_FIELDS(document, size, offset, bytes)
+};
+
+// The server has accepted a document from the truck, which otherwise sends it again later.
+struct DocumentReceived {
+  DocumentVersion document;
+  HAUL_FIELDS(document)
+};
+
+struct TruckDocument {
+  DocumentVersion id;
+  Buffer content;
+  bool operator==(const TruckDocument&) const = default;
+};
+
+using TruckDocumentPtr = std::shared_ptr<const TruckDocument>;
+
+struct FileRequest {
+  std::uint64_t id = 0;
+  std::string pattern;  // As a rule's, relative to the spool.
+  // Of the modification time, since 1970. The upper bound is exclusive.
+  std::optional<std::int64_t> since_ns;
+  std::optional<std::int64_t> until_ns;
+  HAUL_FIELDS(id, pattern, since_ns, until_ns)
+  bool operator==(const FileRequest&) const = default;
+};
+
+// Every open request. One that is absent is finished, cancelled or expired; it returns if the
+// server had only not yet heard of it.
+struct RequestList {
+  std::vector<FileRequest> requests;
+  HAUL_FIELDS(requests)
+};
+
+struct SpoolEntry {
+  std::string name;
+  std::uint64_t size = 0;
+  std::int64_t modification_unix_seconds = 0;
+  std::string state;  // "queued", "uploading", "on_request", "open" or "failed".
+  HAUL_FIELDS(name, size, modification_unix_seconds, state)
+  bool operator==(const SpoolEntry&) const = default;
+};
+
+struct SpoolListing {
+  std::vector<SpoolEntry> entries;
+  std::uint64_t omitted_count = 0;  // Files beyond the limits.
+  std::uint64_t order_version = 0;  // Of the last kListingOrder that the truck had received.
+  HAUL_FIELDS(entries, omitted_count, order_version)
+};
+
+// True if a truck that holds `held_version` of the same kind needs `document`.
+bool supersedes_version(const DocumentVersion& document, std::uint64_t held_version);
+
+// Refuses an empty, overlong or absolute pattern, and one with a NUL or a ".." component.
+Expected<> validate_request_pattern(const std::string& pattern);
+
+std::vector<DocumentPart> split_document(const TruckDocument& document);
+
+// Joins the parts that arrive on one connection.
+class DocumentAssembler {
+ public:
+  // Returns the document with its last part. A part at offset 0 discards an incomplete document.
+  // Fails with kProtocolViolation on any other gap, and above kMaxTruckDocumentSize.
+  Expected<std::optional<TruckDocument>> add_part(const DocumentPart& part);
+  [[nodiscard]] std::size_t get_buffered_size() const { return document_.content.size(); }
+
+ private:
+  TruckDocument document_;
+};
+
+}  // namespace haul::upload

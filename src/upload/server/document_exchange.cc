@@ -1,0 +1,42 @@
+#include "upload/server/document_exchange.h"
+
+namespace haul::upload {
+
+void DocumentExchange::handle_subscription(const Subscribe& subscription) {
+  held_versions_.clear();
+  for (const auto& [kind, version] : subscription.held) held_versions_[kind] = version;
+  mark_changed();
+}
+
+void DocumentExchange::send_documents(Buffer& output) {
+  if (!std::exchange(is_changed_, false) || !hooks_.list_documents) return;
+  for (const TruckDocumentPtr& document : hooks_.list_documents(truck_)) {
+    std::uint64_t& held_version = held_versions_[document->id.kind];
+    if (!supersedes_version(document->id, held_version)) continue;
+    held_version = document->id.version;
+    for (DocumentPart& part : split_document(*document)) {
+      append_frame(output, ServerMessage(std::move(part)));
+    }
+  }
+}
+
+Expected<> DocumentExchange::handle_part(const DocumentPart& part, std::size_t max_buffered_bytes,
+                                         Buffer& output) {
+  is_discarding_ = (is_discarding_ && part.offset > 0) ||
+                   (part.size > part.bytes.size() && buffered_bytes_ >= max_buffered_bytes);
+  buffered_bytes_ -= assembler_.get_buffered_size();
+  if (is_discarding_) {
+    assembler_ = {};
+    return {};
+  }
+  auto document = assembler_.add_part(part);
+  buffered_bytes_ += assembler_.get_buffered_size();
+  HAUL_TRY(document);
+  if (*document && hooks_.accept_document &&
+      hooks_.accept_document(truck_, std::move(**document))) {
+    append_frame(output, ServerMessage(DocumentReceived{part.document}));
+  }
+  return {};
+}
+
+}  // namespace haul::upload

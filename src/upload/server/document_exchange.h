@@ -1,0 +1,37 @@
+// The documents that one subscribed session sends to its truck, and receives from it.
+#pragma once
+
+#include <map>
+
+#include "upload/server/server_config.h"
+
+namespace haul::upload {
+
+class DocumentExchange {
+ public:
+  // `buffered_bytes` counts the incomplete documents of all sessions of a shard. It and `hooks`
+  // must outlive this object.
+  DocumentExchange(const ServerHooks& hooks, std::string truck, std::size_t& buffered_bytes)
+      : hooks_(hooks), truck_(std::move(truck)), buffered_bytes_(buffered_bytes) {}
+  DocumentExchange(const DocumentExchange&) = delete;
+  DocumentExchange& operator=(const DocumentExchange&) = delete;
+  ~DocumentExchange() { buffered_bytes_ -= assembler_.get_buffered_size(); }
+
+  void handle_subscription(const Subscribe& subscription);
+  void mark_changed() { is_changed_ = true; }
+  // After either of those calls, appends the frames of each document that the truck lacks.
+  void send_documents(Buffer& output);
+  // Above `max_buffered_bytes` the document is discarded, and so not acknowledged.
+  Expected<> handle_part(const DocumentPart& part, std::size_t max_buffered_bytes, Buffer& output);
+
+ private:
+  const ServerHooks& hooks_;
+  std::string truck_;
+  std::size_t& buffered_bytes_;
+  std::map<DocumentKind, std::uint64_t> held_versions_;
+  DocumentAssembler assembler_;
+  bool is_changed_ = false;
+  bool is_discarding_ = false;
+};
+
+}  // namespace haul::upload
