@@ -45,7 +45,7 @@ struct JoinPolicy {
 };
 
 // What a listener may allocate for each of ListenOptions::max_pending_handshake_count.
-inline constexpr std::size_t kPendingHandshakeMemorySize = 768;
+inline constexpr std::size_t kPendingHandshakeMemorySize = 1024;
 
 struct ListenOptions {
   // Segments to any of these are accepted; an unspecified IP address or port 0 matches all. The

@@ -1,7 +1,9 @@
 // See journal/receive-memory.md.
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "transport/mptcp/receive_buffer.h"
+#include "transport/mptcp/testing/transfer.h"
 
 namespace haul::mptcp {
 namespace {
@@ -40,6 +42,35 @@ TEST(ReceiveMemoryTest, IncompleteRecordsOfManySlowConnectionsFitTheBudget) {
   }
   buffers.clear();
   EXPECT_EQ(budget.used, 0U);
+}
+
+std::size_t get_allocated_size() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+// A count just above a power of two leaves the tables emptiest.
+TEST(ReceiveMemoryTest, FloodOfSynsAndJoinsFitsTheHandshakeMemory) {
+  constexpr std::size_t kHandshakeCount = 2049;
+  testing::Transfer transfer(R"([{"name": "a"}])", 1000);
+  transfer.closes_stream = false;
+  transfer.listen_options.max_pending_handshake_count = kHandshakeCount;
+  transfer.run_until_time(1s);
+  transfer.downlink_filter = [](std::size_t, wire::Segment& segment) {
+    return !segment.has_flag(wire::kSyn);
+  };
+  const PathStatus path = transfer.get_path(0);
+  const wire::MpJoinSyn join{.token = transfer.client_stream->get_status().remote_token};
+  const std::size_t max_size = get_allocated_size() + kHandshakeCount * kPendingHandshakeMemorySize;
+  for (std::uint32_t index = 0; index < 40'000; ++index) {
+    wire::Segment syn{.source = {IpAddress::from_v4(index + 1), 5000},
+                      .destination = path.remote_address,
+                      .flags = wire::kSyn};
+    if (index % 2 == 1) syn.options.mp_join_syn = join;
+    transfer.inject_to_server(0, syn);
+    if (index % 50 != 0) continue;
+    transfer.run_until_time(transfer.get_elapsed_time() + 10ms);
+    ASSERT_LE(get_allocated_size(), max_size) << index;
+  }
+  EXPECT_GT(transfer.get_server_count(Counter::kSynCookiesSent), 0U);
+  EXPECT_GT(transfer.get_server_count(Counter::kJoinsExpired), 0U);
 }
 
 }  // namespace
