@@ -26,6 +26,12 @@ paths:
             The lowest modification_time, or completion_time of a version without one: RFC 3339, a
             UTC date or seconds since 1970.
         - {name: until, in: query, schema: {type: string}, description: The exclusive upper bound.}
+        - name: hidden
+          in: query
+          schema: {type: boolean, default: false}
+          description: >-
+            For erasure. Adds versions without a commit, and removed ones whose objects may remain.
+            An offset may then never have been committed.
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
         - $ref: "#/components/parameters/cursor"
       responses:
@@ -64,6 +70,8 @@ paths:
       description: Needs sha256 or upload_id. After status 503, repeat the request to finish it.
       parameters:
         - {name: keep_exported, in: query, schema: {type: boolean, default: false}}
+        - {name: hidden, in: query, schema: {type: boolean}, description: Also match removed versions.}
+        - {name: completion_sequence, in: query, schema: {type: integer}, description: Only while it has this one.}
       responses:
         "200":
           description: The removal is durable.
@@ -186,6 +194,7 @@ components:
         sha256: {type: [string, "null"], description: Null until the truck has hashed the file.}
         committed_offset: {type: integer}
         complete: {type: boolean}
+        removed: {const: true, description: Only in a list with hidden.}
         generation: {type: integer}
         completion_sequence: {type: integer, description: Orders one name's versions; 0 if partial.}
         export_key: {type: [string, "null"]}

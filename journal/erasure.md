@@ -21,3 +21,16 @@ Options for the first:
 A former replica never sees the tombstone, so erasing a record after a handoff sets a marker too.
 
 Not covered: what a crash left in a segment before this change, and file systems without holes. Both go with their segment.
+
+## The command
+
+`haul erase` lists and removes from the client, 16 versions at a time. A job on a server would need durable state and a
+takeover; the loop needs neither, because repeating it continues it. For that the list gained `hidden`: an ordinary list
+omits a version whose tombstone is committed but whose objects remain, so a second run reported success with nothing to do.
+
+Age is judged by the completion time. The first idea, the modification time that `list --until` uses, would erase yesterday's
+files of a truck that booted in 1970.
+
+A server that is killed during an export leaves multipart parts or a temporary file, which only a lifecycle rule or a day's age
+removed. Deleting an object now deletes these too, for one more S3 request per key. Those of a prefix that was never recorded
+have no derivable key, and still wait for that day.

@@ -1,20 +1,15 @@
 // haul get, haul remove, haul list and haul status
-#include <cstdio>
 #include <memory>
 
 #include "admin/client/download.h"
 #include "admin/client/report.h"
-#include "base/file_descriptor.h"
 #include "base/text.h"
-#include "cli/command.h"
-#include "transport/io/name_resolver.h"
+#include "cli/admin_options.h"
 
 namespace haul::cli {
 namespace {
 
 struct Arguments {
-  std::string admin_endpoint;
-  std::string credentials_directory;
   std::optional<std::string> truck;
   std::optional<std::string> sha256;
   std::optional<std::string> upload_id;
@@ -27,30 +22,6 @@ struct Arguments {
   bool allow_partial = false;
   bool is_json = false;
 };
-
-Expected<> write_output(std::string_view text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) == text.size() && std::fflush(stdout) == 0) {
-    return {};
-  }
-  return make_system_error(ErrorCause::kFailed, "cannot write to stdout");
-}
-
-template <typename Value>
-Expected<Value> attribute_error(std::string_view option, Expected<Value> result) {
-  if (result) return result;
-  return make_error(result.error().cause, "{}: {}", option, result.error().message);
-}
-
-// Leaves `target` empty if the option was not given.
-template <typename Value>
-Expected<> parse_option(std::string_view option, const std::optional<std::string>& text,
-                        Expected<Value> (*parse)(std::string_view), std::optional<Value>& target) {
-  if (!text) return {};
-  const Expected<Value> value = attribute_error(option, parse(*text));
-  HAUL_TRY(value);
-  target = *value;
-  return {};
-}
 
 Expected<catalog::VersionFilter> make_filter(const Arguments& arguments) {
   catalog::VersionFilter filter{.truck = *arguments.truck, .name = arguments.name};
@@ -101,21 +72,8 @@ void add_commands(Command& root) {
     Command command = root.add_subcommand(
         name, description,
         fmt::format("haul {} --admin 127.0.0.1:7401 --credentials operator{}", name, options));
-    command.add_option("--admin", &arguments->admin_endpoint, "A server's --admin-listen address")
-        .set_value_name("HOST:PORT")
-        .require();
-    command
-        .add_option("--credentials", &arguments->credentials_directory,
-                    "Credentials with the role operator, or viewer for reading")
-        .set_value_name("DIR")
-        .require();
-    command.set_action([arguments, run]() -> Expected<> {
-      HAUL_TRY(attribute_error("--admin", runtime::parse_host_port(arguments->admin_endpoint)));
-      const auto credentials = admin::load_credentials(arguments->credentials_directory);
-      HAUL_TRY(credentials);
-      admin::Client client(arguments->admin_endpoint, *credentials);
-      return run(client, *arguments);
-    });
+    set_admin_action(command,
+                     [arguments, run](admin::Client& client) { return run(client, *arguments); });
     return command;
   };
   const auto add_upload_options = [&](Command& command) {

@@ -149,6 +149,8 @@ class S3Stub:
         if request.key == WEBHOOK_PATH:
             self.events.append(json.loads(request.body))
             return Response()
+        if not request.key and "uploads" in request.query:
+            return Response(body=b"<ListMultipartUploadsResult/>")
         if not request.key:
             return self._list_objects(request.query)
         if "uploads" in request.query:

@@ -1,5 +1,6 @@
 #include "admin/client/client.h"
 
+#include <absl/strings/escaping.h>
 #include <curl/curl.h>
 
 #include <algorithm>
@@ -20,7 +21,17 @@ constexpr long kHttpPartialContent = 206;
 Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
   const auto upload_id = parse_upload_id(upload.at("upload_id").get<std::string>());
   HAUL_TRY(upload_id);
-  entry.key.upload_id = *upload_id;
+  entry.key = {upload.at("truck"), upload.at("name"), *upload_id};
+  if (upload.contains("name_hex")) {
+    entry.key.name = absl::HexStringToBytes(upload.at("name_hex").get<std::string>());
+  }
+  const auto read_time = [&](const char* name) {
+    if (upload.at(name).is_null()) return absl::UnixEpoch();
+    return parse_time(upload.at(name).get<std::string>()).value_or(absl::UnixEpoch());
+  };
+  entry.modification_time_ns = absl::ToUnixNanos(read_time("modification_time"));
+  entry.completion_unix_seconds = absl::ToUnixSeconds(read_time("completion_time"));
+  entry.is_removed = upload.contains("removed");
   if (!upload.at("sha256").is_null()) {
     const auto sha256 = parse_sha256(upload.at("sha256").get<std::string>());
     HAUL_TRY(sha256);
@@ -157,8 +168,23 @@ Expected<> Client::read_json(const Expected<std::string>& response, const Respon
   }
 }
 
+Expected<catalog::ListPage> Client::list_versions(const catalog::ListQuery& query) {
+  catalog::ListPage page;
+  const auto read_page = [&](const Json& response) -> Expected<> {
+    for (const Json& upload : response.at("uploads")) {
+      HAUL_TRY(read_entry(upload, page.entries.emplace_back()));
+    }
+    const Json& cursor = response.at("next_cursor");
+    if (cursor.is_null()) return {};
+    return parse_cursor(cursor.get<std::string>()).map([&](auto key) { page.next = key; });
+  };
+  HAUL_TRY(
+      read_json(send_request("GET", kUploadsPath, to_parameters(ListRequest{query})), read_page));
+  return page;
+}
+
 Expected<catalog::CatalogEntry> Client::find_version(const catalog::VersionQuery& query) {
-  catalog::CatalogEntry entry{.key = {query.filter.truck, query.filter.name}};
+  catalog::CatalogEntry entry;
   HAUL_TRY(read_json(send_request("GET", kUploadPath, to_parameters(query)),
                      [&](const Json& upload) { return read_entry(upload, entry); }));
   return entry;

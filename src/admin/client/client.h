@@ -29,7 +29,10 @@ class Client {
   // Passes the JSON of `response`, a result of send_request(), to `read`.
   static Expected<> read_json(const Expected<std::string>& response, const ResponseReader& read);
 
-  // The entry has no times.
+  [[nodiscard]] const std::string& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] const tls::Identity& get_identity() const { return credentials_->get_identity(); }
+
+  Expected<catalog::ListPage> list_versions(const catalog::ListQuery& query);
   Expected<catalog::CatalogEntry> find_version(const catalog::VersionQuery& query);
   // Returns the start of `range`: at least one byte. Precondition: `range` is committed.
   Expected<std::string> read_range(const upload::VersionKey& key, server::ByteRange range,

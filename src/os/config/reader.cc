@@ -27,27 +27,6 @@ struct Document {
   std::set<std::pair<std::uint32_t, std::string>> errors;  // By line.
 };
 
-Expected<Duration> parse_duration(std::string_view text) {
-  std::string compact(text);
-  std::erase(compact, ' ');
-  if (compact.ends_with('M') && compact.find_first_not_of("0123456789.") == compact.size() - 1) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      R"({:?} may mean months or minutes; write days as "30d", minutes as "30m")",
-                      text);
-  }
-  absl::AsciiStrToLower(&compact);
-  // Abseil's largest unit is the hour.
-  const bool is_in_days =
-      compact.ends_with('d') && compact.find_first_not_of("0123456789.") == compact.size() - 1;
-  if (is_in_days) compact.back() = 'h';
-  absl::Duration duration;
-  if (absl::ParseDuration(compact, &duration)) {
-    return absl::ToChronoNanoseconds(is_in_days ? duration * 24 : duration);
-  }
-  return make_error(ErrorCause::kInvalidArgument,
-                    R"({:?} is not a duration such as "500ms", "90s" or "7d")", text);
-}
-
 Expected<double> parse_byte_count(std::string_view text) {
   static constexpr std::array<std::pair<std::string_view, double>, 10> kUnits{{{"", 1},
                                                                                {"B", 1},
@@ -282,6 +261,27 @@ void Table::require_key(std::string_view key) {
 
 void Table::report_error(std::string_view key, std::string_view cause) {
   state_->add_error(state_->find_node(key), key, cause);
+}
+
+Expected<Duration> parse_duration(std::string_view text) {
+  std::string compact(text);
+  std::erase(compact, ' ');
+  if (compact.ends_with('M') && compact.find_first_not_of("0123456789.") == compact.size() - 1) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      R"({:?} may mean months or minutes; write days as "30d", minutes as "30m")",
+                      text);
+  }
+  absl::AsciiStrToLower(&compact);
+  // Abseil's largest unit is the hour.
+  const bool is_in_days =
+      compact.ends_with('d') && compact.find_first_not_of("0123456789.") == compact.size() - 1;
+  if (is_in_days) compact.back() = 'h';
+  absl::Duration duration;
+  if (absl::ParseDuration(compact, &duration)) {
+    return absl::ToChronoNanoseconds(is_in_days ? duration * 24 : duration);
+  }
+  return make_error(ErrorCause::kInvalidArgument,
+                    R"({:?} is not a duration such as "500ms", "90s" or "7d")", text);
 }
 
 Expected<> read_config_file(const std::filesystem::path& path, const RootReader& read_root) {

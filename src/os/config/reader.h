@@ -91,4 +91,7 @@ Expected<> read_config_file(const std::filesystem::path& path, const RootReader&
 Expected<> read_config_text(std::string_view text, const std::filesystem::path& path,
                             const RootReader& read_root);
 
+// Reads text such as "500ms", "1h30m" or "7d". Fails with kInvalidArgument.
+Expected<Duration> parse_duration(std::string_view text);
+
 }  // namespace haul::config

@@ -22,6 +22,11 @@ Expected<bool> parse_flag(std::string_view text) {
   return make_error(ErrorCause::kInvalidArgument, "{:?} is neither true nor false", text);
 }
 
+Expected<std::uint64_t> parse_unsigned(std::string_view text) {
+  if (std::uint64_t value = 0; absl::SimpleAtoi(std::string(text), &value)) return value;
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is not an unsigned integer", text);
+}
+
 Expected<std::uint32_t> parse_limit(std::string_view text) {
   std::uint32_t limit = 0;
   if (absl::SimpleAtoi(std::string(text), &limit) && limit >= 1 && limit <= storage::kMaxPageSize) {
@@ -114,6 +119,7 @@ Expected<ListRequest> parse_list_request(QueryParameters parameters) {
   reader.read_optional("prefix", request.query.name_prefix, parse_text);
   reader.read_optional("cursor", request.query.after, parse_cursor);
   reader.read_optional("limit", request.query.limit, parse_limit);
+  reader.read_optional("hidden", request.query.includes_hidden, parse_flag);
   reader.read_optional("since", request.since, parse_time);
   reader.read_optional("until", request.until, parse_time);
   HAUL_TRY(reader.finish_reading());
@@ -144,6 +150,8 @@ Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
   ParameterReader reader(std::move(parameters));
   reader.read_filter(query.filter);
   reader.read_optional("keep_exported", query.keep_exported, parse_flag);
+  reader.read_optional("hidden", query.includes_hidden, parse_flag);
+  reader.read_optional("completion_sequence", query.completion_sequence, parse_unsigned);
   HAUL_TRY(reader.finish_reading());
   if (query.filter.sha256 || query.filter.upload_id) return query;
   return make_error(ErrorCause::kInvalidArgument,
@@ -160,6 +168,7 @@ QueryParameters to_parameters(const ListRequest& request) {
   const catalog::ListQuery& query = request.query;
   QueryParameters parameters{{"prefix", query.name_prefix}, {"limit", std::to_string(query.limit)}};
   if (query.truck) parameters.emplace("truck", *query.truck);
+  if (query.includes_hidden) parameters.emplace("hidden", "true");
   if (query.after) parameters.emplace("cursor", format_cursor(*query.after));
   for (const auto& [name, time] : {std::pair("since", request.since), {"until", request.until}}) {
     if (time) parameters.emplace(name, absl::FormatTime(*time, absl::UTCTimeZone()));
@@ -182,6 +191,10 @@ QueryParameters to_parameters(const ContentRequest& request) {
 QueryParameters to_parameters(const catalog::RemoveQuery& query) {
   QueryParameters parameters = make_filter_parameters(query.filter);
   if (query.keep_exported) parameters.emplace("keep_exported", "true");
+  if (query.includes_hidden) parameters.emplace("hidden", "true");
+  if (query.completion_sequence) {
+    parameters.emplace("completion_sequence", std::to_string(*query.completion_sequence));
+  }
   return parameters;
 }
 

@@ -69,6 +69,7 @@ Json make_upload_json(const catalog::CatalogEntry& entry) {
   object["sha256"] = to_text_or_null(entry.sha256 ? to_hex(*entry.sha256) : "");
   object["committed_offset"] = entry.committed_offset;
   object["complete"] = entry.is_complete();
+  if (entry.is_removed) object["removed"] = true;
   object["replicated"] = entry.is_replicated;
   object["generation"] = entry.generation;
   object["completion_sequence"] = entry.completion_sequence;

@@ -26,6 +26,7 @@ struct CatalogEntry {
   bool is_replicated = true;
   // Set by a reader that compares all bytes with `sha256`. See Archive::read_object().
   bool is_seal_compared = false;
+  bool is_removed = false;  // Only with ListQuery::includes_hidden.
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   bool operator==(const CatalogEntry&) const = default;
@@ -49,6 +50,9 @@ struct VersionQuery {
 struct RemoveQuery {
   VersionFilter filter;
   bool keep_exported = false;
+  // Also repeats the deletion for a version that is already removed, and returns its kept keys.
+  bool includes_hidden = false;
+  std::optional<std::uint64_t> completion_sequence;  // If set, a version must still have it.
 };
 
 struct RemoveResult {
@@ -60,6 +64,9 @@ struct ListQuery {
   std::string name_prefix;
   std::optional<upload::VersionKey> after;  // ListPage::next of the previous page.
   std::uint32_t limit = storage::kMaxPageSize;
+  // Lists all that may hold bytes: also versions without a commit, and removed ones whose objects
+  // may remain. It reads and replicates no bytes, so an offset may never have been committed.
+  bool includes_hidden = false;
 };
 
 // In VersionKey order. A page may be short or empty although more follow.

@@ -24,6 +24,27 @@ std::vector<CatalogEntry> make_entries(const Versions& versions) {
   return entries;
 }
 
+std::vector<CatalogEntry> make_entries_with_hidden(const Versions& versions, bool has_archive) {
+  std::vector<CatalogEntry> entries;
+  for (const ListedVersion& version : versions) {
+    const UploadState& state = version.committed.state;
+    const bool may_have_objects =
+        (has_archive &&
+         (state.kept_attempt.is_set() || state.purged_attempt < state.removed_attempt)) ||
+        std::ranges::any_of(state.exports, [](const storage::ExportRecord& object) {
+          return object.status != storage::ObjectStatus::kDeleted;
+        });
+    if (!state.is_live() && !may_have_objects) continue;
+    CatalogEntry& entry = entries.emplace_back(
+        catalog::make_catalog_entry(version.key, state, state.get_known_size()));
+    entry.is_removed = state.is_removed();
+    if (entry.is_removed && !state.completions.empty()) {
+      entry.completion_unix_seconds = state.completions.back().unix_seconds;
+    }
+  }
+  return entries;
+}
+
 Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& query,
                                                  const Versions& versions) {
   Expected<CatalogEntry> entry = select_version(query, make_entries(versions));
@@ -80,12 +101,19 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
 
 void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::ListPage> callback) {
   context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    const bool includes_hidden = query.includes_hidden;
     list_page(
         context_, {query.truck, std::nullopt, query.name_prefix, query.after, query.limit},
-        [](const VersionKey&, const UploadState&) { return SyncGoal::kBytes; },
-        [callback](const Expected<VersionPage>& page) {
-          callback(page.map([](const VersionPage& listed) {
-            return catalog::ListPage{make_entries(listed.versions), listed.next};
+        [includes_hidden](const VersionKey&, const UploadState&) {
+          return includes_hidden ? SyncGoal::kState : SyncGoal::kBytes;
+        },
+        [this, includes_hidden, callback](const Expected<VersionPage>& page) {
+          callback(page.map([&](const VersionPage& listed) {
+            return catalog::ListPage{
+                includes_hidden
+                    ? make_entries_with_hidden(listed.versions, context_.archive != nullptr)
+                    : make_entries(listed.versions),
+                listed.next};
           }));
         });
   });

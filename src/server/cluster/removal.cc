@@ -37,7 +37,10 @@ class Removal : public std::enable_shared_from_this<Removal> {
     // A version that is already removed remains if an earlier call failed to delete its objects.
     std::erase_if(versions_, [&](const ListedVersion& version) {
       const UploadState& state = version.committed.state;
-      return !state.is_live() && !version.write_back_failure &&
+      const std::uint64_t sequence =
+          catalog::make_catalog_entry(version.key, state, 0).completion_sequence;
+      if (query_.completion_sequence.value_or(sequence) != sequence) return true;
+      return !query_.includes_hidden && !state.is_live() && !version.write_back_failure &&
              (query_.keep_exported || !has_deletable_object(state));
     });
     if (versions_.empty()) {
@@ -72,8 +75,14 @@ class Removal : public std::enable_shared_from_this<Removal> {
   }
 
   void delete_objects(std::size_t index) {
-    if (index == versions_.size() || context_.archive == nullptr)
-      return callback_(std::move(result_));
+    if (index == versions_.size()) return callback_(std::move(result_));
+    if (context_.archive == nullptr) {
+      for (const storage::ExportRecord& object : versions_[index].committed.state.exports) {
+        if (object.status != storage::ObjectStatus::kDeleted)
+          result_.kept_keys.push_back(object.key);
+      }
+      return delete_objects(index + 1);
+    }
     context_.archive->delete_objects(
         versions_[index].key,
         context_.defer_callback([self = shared_from_this(),

@@ -89,8 +89,8 @@ class Target {
   // ErrorCause::kDamaged if it has no byte at `offset`. Precondition: length > 0.
   virtual void get_object(std::string key, std::uint64_t offset, std::size_t length,
                           Callback<ObjectRange> callback) = 0;
-  // Deletes its noncurrent versions too. Succeeds if the object does not exist, and fails with
-  // ErrorCause::kPermissionDenied if it is locked.
+  // Deletes its noncurrent versions and unfinished writes too. Succeeds if the object does not
+  // exist, and fails with ErrorCause::kPermissionDenied if it is locked.
   virtual void delete_object(std::string key, Callback<> callback) = 0;
   // The keys that start with `prefix` and are greater than `after`.
   virtual void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) = 0;

@@ -74,7 +74,8 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     context_.target->delete_object(
         key, bind_step([this, key](const Expected<>& result) {
           if (!result) {
-            failure_ = result.error();
+            failure_ = {result.error().cause,
+                        (failure_ ? failure_->message + "; " : "") + result.error().message};
             if (failure_->is_temporary()) return commit_changes();
           } else if (const storage::ExportRecord* object = find_export_record(get_state(), key)) {
             changes_.exports.push_back(*object);

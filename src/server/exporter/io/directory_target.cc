@@ -52,7 +52,7 @@ class DirectoryTarget final : public Target, private Task {
 
   void put_object(ObjectHeader header, Payload payload, Callback<WriteResult> callback) override {
     submit_request(payload.size, std::move(callback), [=, this]() -> Expected<WriteResult> {
-      const Expected<std::string> path = objects_.create_temporary_file();
+      const Expected<std::string> path = objects_.create_temporary_file(header.key);
       HAUL_TRY(path);
       auto result = ObjectDirectory::write_payload(*path, 0, payload).and_then([&] {
         return objects_.publish_file(*path, header);
@@ -62,8 +62,9 @@ class DirectoryTarget final : public Target, private Task {
     });
   }
 
-  void start_multipart(ObjectHeader /*header*/, Callback<std::string> callback) override {
-    submit_request(0, std::move(callback), [this] { return objects_.create_temporary_file(); });
+  void start_multipart(ObjectHeader header, Callback<std::string> callback) override {
+    submit_request(0, std::move(callback),
+                   [=, this] { return objects_.create_temporary_file(header.key); });
   }
 
   void put_part(MultipartUpload upload, std::size_t part_index, Payload payload,

@@ -40,6 +40,10 @@ Expected<ObjectInfo> read_object_info(const FileDescriptor& file, const fs::path
       fmt::format("{:x}-{:x}.{:x}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec)};
 }
 
+std::string make_temporary_prefix(const std::string& key) {
+  return to_hex(compute_sha256(to_bytes(key)));
+}
+
 // Fails with EEXIST if `new_path` exists. NFS lacks RENAME_NOREPLACE, and some SMB and FUSE mounts
 // also lack hard links; there only the caller's earlier comparison of tags applies.
 bool rename_without_replacing(const char* old_path, const char* new_path) {
@@ -61,9 +65,9 @@ Expected<> ObjectDirectory::create_subdirectories(const fs::path& relative_path)
   return {};
 }
 
-Expected<std::string> ObjectDirectory::create_temporary_file() const {
+Expected<std::string> ObjectDirectory::create_temporary_file(const std::string& key) const {
   HAUL_TRY(create_subdirectories(kTemporaryDirectory));
-  std::string path = root_ / kTemporaryDirectory / "XXXXXX";
+  std::string path = root_ / kTemporaryDirectory / (make_temporary_prefix(key) + "XXXXXX");
   const FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
   if (!file.is_valid() || ::fchmod(file.get(), 0644) != 0) return make_path_error("create", path);
   return path;
@@ -149,6 +153,15 @@ Expected<ObjectRange> ObjectDirectory::get_object(const std::string& key, std::u
 }
 
 Expected<> ObjectDirectory::delete_object(const std::string& key) const {
+  const std::string temporary_prefix = make_temporary_prefix(key);
+  std::error_code list_error;
+  for (fs::directory_iterator entry(root_ / kTemporaryDirectory, list_error), end;
+       !list_error && entry != end; entry.increment(list_error)) {
+    if (entry->path().filename().native().starts_with(temporary_prefix) &&
+        ::unlink(entry->path().c_str()) != 0 && errno != ENOENT) {
+      return make_path_error("delete", entry->path());
+    }
+  }
   if (::unlink((root_ / key).c_str()) != 0) {
     if (errno == ENOENT) return {};
     return make_path_error("delete", root_ / key);

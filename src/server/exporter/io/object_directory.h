@@ -15,7 +15,7 @@ class ObjectDirectory {
   explicit ObjectDirectory(std::filesystem::path root) : root_(std::move(root)) {}
 
   // Returns its path.
-  [[nodiscard]] Expected<std::string> create_temporary_file() const;
+  [[nodiscard]] Expected<std::string> create_temporary_file(const std::string& key) const;
   // Syncs the bytes.
   static Expected<> write_payload(const std::string& temporary_path, std::uint64_t offset,
                                   const Payload& payload);

@@ -78,10 +78,43 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   bool may_have_more_versions_ = false;
 };
 
+// Aborts one multipart upload of `key` at a time. A killed server leaves their parts behind.
+void abort_uploads(S3Client& client, const std::string& key, const Callback<>& callback) {
+  const auto handle_list = [&client, key, callback](const Expected<HttpResponse>& response) {
+    if (!response) return callback(make_unexpected(response.error()));
+    pugi::xml_document document;
+    const bool is_well_formed = document.load_buffer(response->body.data(), response->body.size());
+    const pugi::xml_node result = document.child("ListMultipartUploadsResult");
+    if (!is_well_formed || !result) {
+      return callback(make_error(ErrorCause::kUnavailable,
+                                 "the S3 response for '{}' has no valid ListMultipartUploadsResult",
+                                 key));
+    }
+    const pugi::xml_node upload = result.child("Upload");
+    if (upload.child_value("Key") != client.get_prefix() + key) return callback({});
+    client.send_request({key, {{"uploadId", upload.child_value("UploadId")}}, {.method = "DELETE"}},
+                        [&client, key, callback](const Expected<HttpResponse>& aborted) {
+                          if (aborted) return abort_uploads(client, key, callback);
+                          // After kNotFound it may have been completed, so the whole deletion must
+                          // be repeated.
+                          Error error = aborted.error();
+                          if (error.cause == ErrorCause::kNotFound)
+                            error.cause = ErrorCause::kUnavailable;
+                          callback(make_unexpected(std::move(error)));
+                        });
+  };
+  client.send_request({.query = {{"prefix", client.get_prefix() + key}, {"uploads", ""}},
+                       .http = {.method = "GET"}},
+                      handle_list);
+}
+
 }  // namespace
 
 void delete_all_versions(S3Client& client, const std::string& key, const Callback<>& callback) {
-  std::make_shared<ObjectDeletion>(client, key, callback)->delete_current_version();
+  const auto delete_parts = [&client, key, callback](const Expected<>& result) {
+    result ? abort_uploads(client, key, callback) : callback(result);
+  };
+  std::make_shared<ObjectDeletion>(client, key, delete_parts)->delete_current_version();
 }
 
 }  // namespace haul::exporter

@@ -1,0 +1,187 @@
+#include "admin/client/erasure.h"
+
+#include <atomic>
+#include <deque>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/text.h"
+
+namespace haul::admin {
+namespace {
+
+using catalog::CatalogEntry;
+
+constexpr std::size_t kConnectionCount = 16;
+// After this many temporary failures in a row, the server or its archive is probably down.
+constexpr int kMaxConsecutiveFailureCount = 16;
+// 2001. An earlier modification time comes from a clock that was not set.
+constexpr std::int64_t kMinModificationTimeNs = 978'307'200'000'000'000;
+
+struct Removal {
+  CatalogEntry entry;
+  std::optional<Expected<catalog::RemoveResult>> result;  // Empty if it was not attempted.
+};
+
+std::optional<absl::Time> get_save_time(const CatalogEntry& entry) {
+  if (entry.completion_unix_seconds != 0) {
+    return absl::FromUnixSeconds(entry.completion_unix_seconds);
+  }
+  if (entry.is_complete() || entry.modification_time_ns < kMinModificationTimeNs) return {};
+  return absl::FromUnixNanos(entry.modification_time_ns);
+}
+
+class Erasure {
+ public:
+  Erasure(Client& client, const ErasureRequest& request, const OutputWriter& write)
+      : client_(client), request_(request), write_(write) {}
+
+  Expected<> erase_pages() {
+    catalog::ListQuery query{
+        .truck = request_.truck, .name_prefix = request_.name_prefix, .includes_hidden = true};
+    do {
+      Expected<catalog::ListPage> page = client_.list_versions(query);
+      HAUL_TRY(page);
+      std::vector<Removal> removals = select_versions(std::move(page->entries));
+      run_removals(removals);
+      std::string text;
+      for (const auto& [entry, result] : removals) {
+        if (result) text += record_result(entry, *result);
+      }
+      HAUL_TRY(write_(text));
+      query.after = std::move(page->next);
+    } while (query.after && !is_stopped_);
+    HAUL_TRY(write_(format_summary()));
+    if (!failure_) return {};
+    return make_error(failure_->cause, "the erasure is incomplete; run it again to continue: {}",
+                      failure_->message);
+  }
+
+ private:
+  std::vector<Removal> select_versions(std::vector<CatalogEntry> entries) {
+    std::vector<Removal> removals;
+    for (CatalogEntry& entry : entries) {
+      if (request_.saved_before) {
+        const std::optional<absl::Time> time = get_save_time(entry);
+        if (!time && !entry.is_removed) ++undated_count_;
+        if (!time || *time >= *request_.saved_before) continue;
+      }
+      removals.push_back({std::move(entry)});
+    }
+    return removals;
+  }
+
+  void run_removals(std::vector<Removal>& removals) {
+    while (clients_.size() < std::min(kConnectionCount, removals.size())) {
+      clients_.push_back(client_);
+    }
+    std::atomic<std::size_t> next_index = 0;
+    std::vector<std::jthread> threads;
+    threads.reserve(clients_.size());
+    for (Client& client : clients_) {
+      threads.emplace_back([&] {
+        for (std::size_t index = 0; !is_stopped_ && (index = next_index++) < removals.size();) {
+          removals[index].result = remove_version(client, removals[index].entry);
+        }
+      });
+    }
+  }
+
+  std::optional<Expected<catalog::RemoveResult>> remove_version(Client& client,
+                                                                const CatalogEntry& entry) {
+    if (request_.is_dry_run) return catalog::RemoveResult{};
+    catalog::RemoveQuery query{.filter = make_exact_query(entry.key).filter,
+                               .includes_hidden = true};
+    // A version that was saved again since the list is no longer old.
+    if (request_.saved_before) query.completion_sequence = entry.completion_sequence;
+    Expected<catalog::RemoveResult> result = client.remove_versions(query);
+    if (result || !result.error().is_temporary()) {
+      consecutive_failure_count_ = 0;
+    } else if (++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) {
+      is_stopped_ = true;
+    }
+    if (!result && result.error().cause == ErrorCause::kNotFound) return std::nullopt;
+    return result;
+  }
+
+  // Returns its output.
+  std::string record_result(const CatalogEntry& entry,
+                            const Expected<catalog::RemoveResult>& result) {
+    std::string_view event = request_.is_dry_run ? "selected" : "erased";
+    if (result) {
+      ++version_count_;
+      byte_count_ += entry.committed_offset;
+      kept_object_count_ += result->kept_keys.size();
+    } else {
+      event = "failed";
+      ++failure_count_;
+      if (!failure_ || result.error().is_temporary()) failure_ = result.error();
+    }
+    const upload::VersionKey& key = entry.key;
+    const std::vector<std::string> kept_keys = result.value_or(catalog::RemoveResult{}).kept_keys;
+    if (request_.is_json) {
+      Json line{{"event", event},
+                {"truck", key.truck},
+                {"name", key.name},
+                {"upload_id", to_hex(key.upload_id)},
+                {"committed_offset", entry.committed_offset},
+                {"kept_export_keys", kept_keys}};
+      if (!result) line["error"] = result.error().message;
+      return dump_json(line) + '\n';
+    }
+    std::string text = fmt::format(
+        "{:8}  {}  {}  {:>9}  {}\n", event, escape_unprintable(key.truck), to_hex(key.upload_id),
+        entry.is_removed ? "removed"
+                         : format_byte_count(static_cast<double>(entry.committed_offset)),
+        escape_unprintable(key.name));
+    if (!result) text += fmt::format("  {}\n", escape_unprintable(result.error().message));
+    for (const std::string& kept_key : kept_keys) {
+      text += fmt::format("  kept the exported object {}\n", escape_unprintable(kept_key));
+    }
+    return text;
+  }
+
+  [[nodiscard]] std::string format_summary() const {
+    if (request_.is_json) {
+      return dump_json(Json{{"event", "summary"},
+                            {"version_count", version_count_},
+                            {"byte_count", byte_count_},
+                            {"failure_count", failure_count_},
+                            {"kept_object_count", kept_object_count_},
+                            {"undated_count", undated_count_}}) +
+             '\n';
+    }
+    std::string text =
+        fmt::format("{} {} versions, {}", request_.is_dry_run ? "would erase" : "erased",
+                    version_count_, format_byte_count(static_cast<double>(byte_count_)));
+    for (const auto& [count, description] :
+         {std::pair(failure_count_, "failed"),
+          {kept_object_count_, "exported objects are kept by an earlier removal"},
+          {undated_count_, "versions have no known age and were not selected"}}) {
+      if (count > 0) text += fmt::format("; {} {}", count, description);
+    }
+    return text + '\n';
+  }
+
+  Client& client_;
+  const ErasureRequest& request_;
+  const OutputWriter& write_;
+  std::deque<Client> clients_;
+  std::atomic<int> consecutive_failure_count_ = 0;
+  std::atomic<bool> is_stopped_ = false;
+  std::uint64_t version_count_ = 0;
+  std::uint64_t byte_count_ = 0;
+  std::uint64_t failure_count_ = 0;
+  std::uint64_t kept_object_count_ = 0;
+  std::uint64_t undated_count_ = 0;
+  std::optional<Error> failure_;  // A temporary one if there is any.
+};
+
+}  // namespace
+
+Expected<> erase_versions(Client& client, const ErasureRequest& request,
+                          const OutputWriter& write) {
+  return Erasure(client, request, write).erase_pages();
+}
+
+}  // namespace haul::admin
