@@ -44,3 +44,18 @@ Deleting a reserve file on ENOSPC gives its blocks to whichever program is filli
 reserve, 4 MiB of written zeros, is instead renamed to be the next journal, and `index-format` is
 overwritten in place, one copy after the other. Neither step allocates a block on ext4 or XFS. The
 simulated disk had refused such overwrites, and now models them.
+
+## A marker outside the directory
+
+`/etc/fstab` knows nothing of mount units, ZFS or a directory that was deleted between two starts. A single server then said "not
+found" for saved files, and saved new ones where the next mount would hide them. Only state outside the directory can tell.
+
+| Location | Fault |
+|---|---|
+| The parent directory | It is on the missing disk if that is mounted at `/var/lib/haul`. |
+| `~/.local/state` | It outlives a deployment, so a new one at the same path would be refused. |
+| **`state_dir`, by default the credentials directory** (chosen) | It must be writable; the unit supplies `/var/lib/haul-server`. |
+
+The marker has the store id, the mount point and the cluster id. A missing mount, or another store under a single server, makes
+the store fail every call. An empty directory stays usable, since replacing a disk is a documented procedure. If neither peers nor
+the archive give it the old cluster id, it has lost files, and `get` answers "unavailable" in place of "not found".

@@ -192,6 +192,55 @@ def test_nothing_is_saved_or_denied_after_the_data_directory_is_deleted(testbed)
     assert not client.read_events("committed")
 
 
+def wait_for_marker(testbed):
+    return wait_until(lambda: next(testbed.directory.rglob(".data-directory-" + "?" * 16), None),
+                      "the marker")
+
+
+def test_a_directory_that_was_deleted_or_replaced_between_two_starts_denies_no_file(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    tier.send_files([write_file(testbed, "first", 1000)[0]])
+    marker_path = wait_for_marker(testbed)
+    tier.kill()
+    old_directory = server.data_directory.rename(testbed.make_path("old"))
+    tier.start()
+    result = server.run_admin("get", "--truck", "truck-1", "first")
+    assert result.returncode == 75
+    assert "was deleted or replaced" in result.stderr
+    assert f"rm {marker_path}" in server.run_admin("status").stdout
+
+    tier.kill()
+    marker_path.unlink()
+    tier.start()
+    assert server.run_admin("get", "--truck", "truck-1", "first").returncode == 3
+    tier.send_files([write_file(testbed, "second", 1000)[0]])
+    wait_for_marker(testbed)
+    tier.kill()
+    shutil.rmtree(server.data_directory)
+    old_directory.rename(server.data_directory)
+    server.start()
+    result = server.run_admin("get", "--truck", "truck-1", "second")
+    assert result.returncode == 75
+    assert "holds another store" in result.stderr
+
+
+@pytest.mark.privileged
+def test_a_disk_that_is_no_longer_mounted_is_noticed_without_fstab(testbed):
+    disk = testbed.make_path("disk")
+    disk.mkdir()
+    server = Server(testbed, data_directory=disk / "data")
+    process = testbed.start_process("serve", [
+        "unshare", "--mount", "sh", "-c", f'mount -t tmpfs haul-test {disk} && exec "$@"', "sh",
+        testbed.binary, "serve", *server.arguments])
+    wait_for_marker(testbed)
+    process.kill()
+    server.start()
+    status = server.run_admin("status")
+    assert f"was on {disk}, which is not mounted" in status.stdout
+    assert not list(server.data_directory.glob("index-*"))
+
+
 def test_a_truncated_journal_gives_no_answer_until_the_loss_is_accepted(testbed):
     tier = IngestTier(testbed, "")
     server = tier.servers[0]

@@ -35,6 +35,10 @@ void add_commands(Command& root) {
   command.add_option("--data-dir", &source.data_directory, "Where uploads are stored")
       .set_value_name("DIR");
   command
+      .add_option("--state-dir", &source.state_directory,
+                  "Where the data directory's identity is recorded (default: the credentials)")
+      .set_value_name("DIR");
+  command
       .add_option("--credentials", &source.credentials_directory,
                   "Credentials with the role server")
       .set_value_name("DIR");

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "server/catalog/coordinator.h"
 
 namespace haul::cluster {
 
@@ -13,6 +14,10 @@ struct NodeConfig {
   std::string name;          // As in the cluster map and in the server's certificate.
   bool is_single = false;    // A replica set of one, without a map.
   bool has_webhook = false;  // Each completion waits for its event.
+  // That of the data that the directory held before. Under another id, no file is called absent,
+  // and `loss_message` says why.
+  std::optional<catalog::ClusterId> previous_cluster_id;
+  std::string loss_message;
   // Limits background repair. Repair that a client waits for is not limited.
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
   // One peer's changes are merged per interval, so this traffic is linear in the server count.
@@ -32,6 +37,9 @@ struct NodeConfig {
   // The second replica exports after this delay if the first has not, and the third after twice it.
   Duration export_delay = 120s;
 
+  [[nodiscard]] bool has_lost_data(const std::optional<catalog::ClusterId>& cluster_id) const {
+    return previous_cluster_id && cluster_id && previous_cluster_id != cluster_id;
+  }
   bool operator==(const NodeConfig&) const = default;
 };
 

@@ -1,11 +1,15 @@
 #include "server/service/backend.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "os/runtime/thread_disk.h"
 
 namespace haul::server {
 namespace {
+
+constexpr Duration kMarkerPollInterval = 10ms;
 
 void describe_cluster(const cluster_runtime::ServiceStatus& cluster, admin::ServerStatus& status,
                       MetricSet& metrics) {
@@ -45,13 +49,23 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   auto disk = runtime::open_thread_disk(loop, settings.startup.data_directory);
   HAUL_TRY(disk);
   backend->disk_ = std::move(*disk);
-  auto store = storage::Store::open(settings.store, *backend->disk_, backend->random_,
+  auto marker =
+      DirectoryMarker::load(settings.startup.state_directory, settings.startup.data_directory,
+                            backend->disk_->get_file_system());
+  HAUL_TRY(marker);
+  backend->marker_ = *marker;
+  storage::StoreConfig store_config = settings.store;
+  store_config.directory_fault = marker->find_mismatch(!settings.cluster.is_enabled());
+  auto store = storage::Store::open(store_config, *backend->disk_, backend->random_,
                                     runtime::read_clock(), tls::read_system_clock().seconds);
   HAUL_TRY(store);
   backend->store_ = std::move(*store);
   backend->store_task_ = loop.add_task(*backend->store_);
   cluster_runtime::ServiceConfig cluster_config = settings.cluster;
   cluster_config.node.has_webhook = settings.startup.export_config.webhook.has_value();
+  cluster_config.node.previous_cluster_id = marker->get_cluster_id();
+  cluster_config.node.loss_message = marker->describe_loss();
+  backend->node_config_ = cluster_config.node;
   backend->is_single_ = !cluster_config.is_enabled();
   auto cluster =
       cluster_runtime::Service::start(cluster_config, loop, *backend->store_, credentials);
@@ -60,7 +74,24 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   backend->cluster_->get_node().set_reply_sink(std::move(reply_sink));
   if (settings.startup.export_config.is_enabled())
     HAUL_TRY(backend->start_exporter(loop, settings));
+  backend->marker_timer_ = loop.add_timer(
+      kMarkerPollInterval, [self = backend.get()](TimePoint /*now*/) { self->save_marker(); });
   return backend;
+}
+
+void Backend::save_marker() {
+  const std::optional<catalog::ClusterId> cluster_id = cluster_->get_node().get_cluster_id();
+  if (!cluster_id) return;
+  disk_->submit(
+      [marker = marker_, store_id = store_->get_store_id(), id = *cluster_id] {
+        const Expected<> result = marker.save_marker(store_id, id);
+        if (result) return;
+        spdlog::warn(
+            "a missing data directory will look like a new one, so set a writable state_dir: {}",
+            result.error().message);
+      },
+      [] {});
+  marker_timer_.reset();
 }
 
 Expected<> Backend::start_exporter(runtime::EventLoop& loop, const Settings& settings) {
@@ -118,6 +149,9 @@ void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {
   metrics.add("cluster_lost_uploads_total",
               "Uploads that resumed below an offset that their truck was told.",
               cluster.node.counters.lost_upload_count);
+  if (node_config_.has_lost_data(cluster_->get_node().get_cluster_id())) {
+    status.warnings.push_back(node_config_.loss_message);
+  }
   if (!is_single_) describe_cluster(cluster, status, metrics);
   if (exporter_) describe_export(exporter_->get_statistics(), status, metrics);
 }

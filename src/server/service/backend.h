@@ -7,6 +7,7 @@
 #include "server/cluster/io/service.h"
 #include "server/exporter/exporter.h"
 #include "server/exporter/io/destinations.h"
+#include "server/service/directory_marker.h"
 #include "server/service/metrics.h"
 #include "server/service/settings.h"
 #include "server/storage/store.h"
@@ -43,12 +44,16 @@ class Backend {
  private:
   Backend() = default;
   Expected<> start_exporter(runtime::EventLoop& loop, const Settings& settings);
+  void save_marker();
 
   SecureRandom random_;
+  DirectoryMarker marker_;
+  cluster::NodeConfig node_config_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<storage::Store> store_;
   runtime::EventLoop::Registration store_task_;
   std::unique_ptr<cluster_runtime::Service> cluster_;
+  runtime::EventLoop::Registration marker_timer_;  // Until the cluster id is known.
   bool is_single_ = false;
   exporter::Destinations destinations_;
   std::unique_ptr<Executor> export_executor_;

@@ -20,6 +20,7 @@ void read_startup(config::Table root, StartupSettings& startup) {
   root.read("admin_listen", startup.admin_listen);
   root.read("metrics_listen", startup.metrics_listen);
   root.read("data_dir", startup.data_directory);
+  root.read("state_dir", startup.state_directory);
   root.read_choice("network", startup.network, runtime::list_network_kinds());
   root.read("threads", startup.thread_count, 1, mptcp::kMaxShardCount);
   root.read("handshake_threads", startup.handshake_thread_count, 1, 256);
@@ -161,6 +162,8 @@ Expected<Settings> load_settings(const SettingsSource& source) {
   apply_override(source.metrics_listen, startup.metrics_listen);
   apply_override(source.data_directory, startup.data_directory);
   apply_override(source.credentials_directory, settings->credentials_directory);
+  apply_override(source.state_directory, startup.state_directory);
+  if (startup.state_directory.empty()) startup.state_directory = settings->credentials_directory;
   apply_override(source.network, startup.network);
   apply_override(source.thread_count, startup.thread_count);
   apply_override(source.receive_buffer_size, startup.receive_buffer_size);

@@ -32,6 +32,7 @@ struct StartupSettings {
   std::optional<SocketAddress> admin_listen;
   std::optional<SocketAddress> metrics_listen;
   std::filesystem::path data_directory;
+  std::filesystem::path state_directory;  // For the DirectoryMarker.
   runtime::NetworkKind network = runtime::NetworkKind::kPacket;
   std::uint64_t thread_count = get_default_thread_count();
   std::uint64_t handshake_thread_count = get_default_handshake_thread_count();
@@ -82,6 +83,7 @@ struct SettingsSource {
   std::optional<SocketAddress> admin_listen;
   std::optional<SocketAddress> metrics_listen;
   std::optional<std::string> data_directory;
+  std::optional<std::string> state_directory;
   std::optional<std::string> credentials_directory;
   std::optional<runtime::NetworkKind> network;
   std::optional<std::uint64_t> thread_count;

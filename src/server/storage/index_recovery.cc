@@ -158,6 +158,7 @@ Expected<RecoveredIndex> read_index(FileSystem& file_system, const StoreConfig& 
 
 Expected<RecoveredIndex> recover_index(FileSystem& file_system, const StoreConfig& config,
                                        RandomSource& random) {
+  if (config.directory_fault) return RecoveredIndex{.loss = config.directory_fault};
   Expected<DirectoryFormat> format = read_format_file(file_system);
   if (!format && format.error().cause == ErrorCause::kNotFound) {
     const auto names = file_system.list_files();

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/time.h"
 
 namespace haul::storage {
@@ -14,6 +16,9 @@ inline constexpr std::uint64_t kLaneMemorySize = 20 * kMebibyte;
 inline constexpr std::uint64_t kServerReserveSize = 4 * kMebibyte;
 
 struct StoreConfig {
+  // If set, the store leaves the directory as it is, and every call fails with this.
+  std::optional<Error> directory_fault;
+
   // Admission. These may change while the store runs.
   std::uint64_t max_upload_bytes = 1024 * kGibibyte;
   std::uint64_t truck_quota_bytes = 0;  // Stored and reserved bytes of one truck; 0: no limit.

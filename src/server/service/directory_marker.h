@@ -1,0 +1,48 @@
+// Records, outside the data directory, which data that directory holds. Nothing inside it can show
+// that it is empty or foreign because its disk is not mounted, or because it was deleted or
+// replaced.
+#pragma once
+
+#include <filesystem>
+
+#include "base/disk.h"
+#include "server/catalog/coordinator.h"
+
+namespace haul::server {
+
+class DirectoryMarker {
+ public:
+  // Blocks. `file_system` is the data directory, before its store is opened.
+  static Expected<DirectoryMarker> load(const std::filesystem::path& state_directory,
+                                        const std::filesystem::path& data_directory,
+                                        FileSystem& file_system);
+
+  // Why the directory must be neither read nor written. A cluster checks its members' directories
+  // by their names and its cluster id.
+  [[nodiscard]] std::optional<Error> find_mismatch(bool is_single_server) const;
+  // Set if the directory has a new store. One that ends up with another id was not refilled by its
+  // peers or its archive, so it cannot tell that a file is absent.
+  [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const;
+  [[nodiscard]] std::string describe_loss() const;
+  // Blocks. Does nothing if get_cluster_id() is another id.
+  [[nodiscard]] Expected<> save_marker(std::uint64_t store_id,
+                                       const catalog::ClusterId& cluster_id) const;
+
+ private:
+  struct Content {
+    std::uint64_t store_id = 0;  // 0 for an empty directory.
+    std::string mount_point;
+    std::optional<catalog::ClusterId> cluster_id;
+    HAUL_FIELDS(store_id, mount_point, cluster_id)
+    bool operator==(const Content&) const = default;
+  };
+
+  [[nodiscard]] std::string describe_fault(std::string_view fault) const;
+
+  std::filesystem::path path_;
+  std::filesystem::path data_directory_;
+  Content recorded_;
+  Content actual_;
+};
+
+}  // namespace haul::server
