@@ -27,6 +27,9 @@ struct CatalogEntry {
   // Set by a reader that compares all bytes with `sha256`. See Archive::read_object().
   bool is_seal_compared = false;
   bool is_removed = false;  // Only with ListQuery::includes_hidden.
+  // From find_version(), for an incomplete version: the hash of what read_data() has returned from
+  // offset 0. Its replicas can differ, and a read fails where it would change to another content.
+  std::shared_ptr<Sha256State> read_state;
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   bool operator==(const CatalogEntry&) const = default;

@@ -9,6 +9,7 @@
 #include "base/tagged_codec.h"
 #include "server/catalog/coordinator.h"
 #include "server/cluster/placement.h"
+#include "server/storage/copy.h"
 
 namespace haul::cluster {
 
@@ -73,12 +74,6 @@ struct WriteOpening {
   HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns)
 };
 
-struct WriteChunk {
-  SharedBytes data;
-  std::optional<Sha256State> base_state;
-  HAUL_FIELDS(data, base_state)
-};
-
 struct WriteSeal {
   upload::Seal seal;
   std::int64_t modification_time_ns = 0;
@@ -92,15 +87,17 @@ struct WriteRequest {
   std::uint64_t request_number = 0;
   std::optional<WriteOpening> opening;  // Starts the subscription, or starts it again.
   bool needs_hash_state = false;
-  std::vector<WriteChunk> chunks;  // Consecutive; they end at sent_offset.
+  std::vector<SharedBytes> chunks;  // Consecutive; they end at sent_offset.
+  // At the start of `chunks`, unless that is 0 or the end of the previous request's.
+  std::optional<Sha256State> base_state;
   std::uint64_t sent_offset = 0;
   bool should_flush = false;      // The entry server has already waited for a batch.
   std::uint64_t repair_size = 0;  // Fetch this prefix from the other replicas.
   bool is_repair_urgent = false;
   std::optional<WriteSeal> seal;
   bool is_last = false;
-  HAUL_FIELDS(request_number, opening, needs_hash_state, chunks, sent_offset, should_flush,
-              repair_size, is_repair_urgent, seal, is_last)
+  HAUL_FIELDS(request_number, opening, needs_hash_state, chunks, base_state, sent_offset,
+              should_flush, repair_size, is_repair_urgent, seal, is_last)
 };
 
 enum class AttemptPhase : std::uint8_t { kOpen = 0, kCompleted = 1, kRemoved = 2 };
@@ -111,18 +108,21 @@ struct WriteStatus {
   std::uint64_t sent_offset = 0;
   ReplicaStanding standing;
   AttemptPhase phase = AttemptPhase::kOpen;
-  std::uint64_t held_size = 0;      // Durable and intact, together with the attempt.
-  std::uint64_t accepted_size = 0;  // Where the next chunk must start.
-  std::uint64_t released_size = 0;  // The accepted prefix that has left memory.
-  std::uint64_t required_size = 0;  // See CopyStatus.
-  std::uint64_t prefix_digest = 0;  // The first 64 bits of the SHA-256 of the held bytes.
-  std::optional<Sha256State> hash_state;
+  std::uint64_t held_size = 0;              // Durable and intact, together with the attempt.
+  std::uint64_t accepted_size = 0;          // Where the next chunk must start.
+  std::uint64_t released_size = 0;          // The accepted prefix that has left memory.
+  std::uint64_t required_size = 0;          // See CopyStatus.
+  storage::PrefixDigest prefix_digest = 0;  // Of the held bytes.
+  std::optional<Sha256State> hash_state;    // The same, for `needs_hash_state`.
+  // After the last chunk that it has stored since its previous status.
+  std::optional<Sha256State> appended_state;
   std::optional<upload::Seal> seal;  // Omitted if it equals the request's.
   std::uint64_t removal_count = 0;
   bool is_repairing = false;       // It is fetching the requested repair_size.
   std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
-              required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal)
+              required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
+              appended_state)
 };
 
 // One server's durable record of a version.
@@ -253,7 +253,8 @@ struct ReadReply {
   // Without data. kNotFound means that this disk does not have the bytes.
   std::optional<Failure> failure;
   UploadState state;
-  HAUL_FIELDS(data, failure, state)
+  storage::PrefixDigest end_digest = 0;  // See storage::CopyRange.
+  HAUL_FIELDS(data, failure, state, end_digest)
 };
 
 // See Node::send_query().

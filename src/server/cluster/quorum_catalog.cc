@@ -48,6 +48,7 @@ std::vector<CatalogEntry> make_entries_with_hidden(const Versions& versions, boo
 Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& query,
                                                  const Versions& versions) {
   Expected<CatalogEntry> entry = select_version(query, make_entries(versions));
+  if (entry && !entry->is_complete()) entry->read_state = std::make_shared<Sha256State>();
   if (!entry || entry->is_replicated) return entry;
   const auto version = std::ranges::find(versions, entry->key, &ListedVersion::key);
   return make_unexpected(version->write_back_failure.value_or(Error{}));
@@ -62,6 +63,16 @@ Expected<std::vector<catalog::Version>> extract_states(Versions versions) {
   return states;
 }
 
+// Advances `state` over the bytes. Returns false if their source has another prefix.
+bool extends_prefix(Sha256State& state, const ReadResult& read) {
+  state.update(read.range.data.view);
+  const Sha256Digest sha256 = state.compute_digest();
+  if (read.object && read.object->size == state.byte_count) {
+    return read.object->sha256.value_or(sha256) == sha256;
+  }
+  return read.range.end_digest == 0 || read.range.end_digest == storage::to_prefix_digest(sha256);
+}
+
 }  // namespace
 
 void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEntry> callback) {
@@ -73,8 +84,14 @@ void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEn
                               query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
     };
     list_versions(context_, query.filter.truck, query.filter.name, select_goal,
-                  [query, callback](const Expected<Versions>& versions) {
-                    callback(versions.and_then(std::bind_front(select_replicated_version, query)));
+                  [this, query, callback](const Expected<Versions>& versions) {
+                    Expected<CatalogEntry> entry =
+                        versions.and_then(std::bind_front(select_replicated_version, query));
+                    if (!entry && entry.error().cause == ErrorCause::kNotFound &&
+                        context_.config.has_lost_data(context_.condition.cluster_id)) {
+                      entry.error() = {ErrorCause::kUnavailable, context_.config.loss_message};
+                    }
+                    callback(std::move(entry));
                   });
   });
 }
@@ -83,8 +100,15 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
                               Callback<SharedBytes> callback) {
   ReadRequest request{entry.key, offset};
   if (entry.is_complete() && entry.sha256) request.seal = {entry.size, *entry.sha256};
-  auto trim_data = [remaining_size = entry.committed_offset - offset,
-                    callback = std::move(callback)](Expected<SharedBytes> data) {
+  auto trim_data = [remaining_size = entry.committed_offset - offset, offset, key = entry.key,
+                    read_state = entry.read_state,
+                    callback = std::move(callback)](Expected<ReadResult> result) {
+    Expected<SharedBytes> data = result.map([](const ReadResult& read) { return read.range.data; });
+    if (data && read_state && read_state->byte_count == offset &&
+        !extends_prefix(*read_state, *result)) {
+      return callback(make_error(ErrorCause::kDamaged, "{} has different bytes on two replicas",
+                                 storage::describe_upload(key)));
+    }
     if (data)
       return callback(data->slice(0, std::min<std::uint64_t>(data->size(), remaining_size)));
     // Only a new find_version() can tell whether the upload was removed.

@@ -11,7 +11,7 @@ constexpr Duration kBusyHedgeDelay = 2s;
 class ReadOperation final : public Operation {
  public:
   ReadOperation(Context& context, ReadRequest request, ReadPurpose purpose, UploadState state,
-                Callback<SharedBytes> callback, std::shared_ptr<bool> is_object_checked)
+                Callback<ReadResult> callback, std::shared_ptr<bool> is_object_checked)
       : Operation(context),
         request_(std::move(request)),
         purpose_(purpose),
@@ -52,7 +52,8 @@ class ReadOperation final : public Operation {
     auto* reply = std::get_if<ReadReply>(&body);
     const auto source = std::ranges::find(sources_, sender, &Source::server);
     if (reply == nullptr || source == sources_.end()) return;
-    if (reply->data.size() > 0) return end_read(std::move(reply->data));
+    if (reply->data.size() > 0)
+      return end_read(ReadResult{{std::move(reply->data), reply->end_digest}});
     state_ = merge_states(state_, reply->state);
     source->is_awaited = false;
     source->failure = reply->failure.value_or(Failure{ErrorCause::kUnavailable}).to_error();
@@ -137,6 +138,7 @@ class ReadOperation final : public Operation {
       return;
     }
     archive_.is_awaited = true;
+    object_ = *object;
     if (is_object_checked_ && !*is_object_checked_) {
       return context_.archive->check_object(
           request_.key, *object,
@@ -163,7 +165,7 @@ class ReadOperation final : public Operation {
   }
 
   void handle_archive_data(Expected<SharedBytes> data) {
-    if (data) return end_read(std::move(data));
+    if (data) return end_read(ReadResult{{std::move(*data)}, std::move(object_)});
     archive_.is_awaited = false;
     archive_.failure = data.error();
     advance_read();
@@ -192,7 +194,7 @@ class ReadOperation final : public Operation {
   }
 
   // The callback never runs inside read_from_replicas().
-  void end_read(Expected<SharedBytes> data) {
+  void end_read(Expected<ReadResult> data) {
     finish();
     context_.defer_callback(std::move(callback_))(std::move(data));
   }
@@ -200,17 +202,18 @@ class ReadOperation final : public Operation {
   const ReadRequest request_;
   const ReadPurpose purpose_;
   UploadState state_;
-  Callback<SharedBytes> callback_;
+  Callback<ReadResult> callback_;
   std::shared_ptr<bool> is_object_checked_;
   const TimePoint expiry_time_;
   std::vector<Source> sources_;
   Source archive_;
+  storage::ExportRecord object_;  // The one that the archive was asked for.
 };
 
 }  // namespace
 
 void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
-                        UploadState state, Callback<SharedBytes> callback,
+                        UploadState state, Callback<ReadResult> callback,
                         std::shared_ptr<bool> is_object_checked) {
   context.start_operation(std::make_unique<ReadOperation>(context, std::move(request), purpose,
                                                           std::move(state), std::move(callback),

@@ -22,6 +22,10 @@ bool RepairAttempt::is_finished() const {
          (!copies_.needs_repair(record_) && record_.copy.get_intact_size() >= requested_size_);
 }
 
+bool RepairAttempt::is_forked() const {
+  return writer_failure_ && writer_failure_->cause == ErrorCause::kContentMismatch;
+}
+
 std::uint64_t RepairAttempt::get_target_size() const {
   return std::max(
       {requested_size_, record_.state.get_known_size(), record_.copy.get_stored_size()});
@@ -30,6 +34,7 @@ std::uint64_t RepairAttempt::get_target_size() const {
 void RepairAttempt::continue_step() {
   if (is_finished()) return end_step(Step{.is_finished = true});
   if (record_.copy.is_mismatched()) return drop_mismatched_copy();
+  if (is_forked()) return handle_fork();
   if (writer_failure_) return end_step(make_unexpected(*writer_failure_));
   if (!writer_) return probe_sources();
   const std::uint64_t intact_size = record_.copy.get_intact_size();
@@ -49,7 +54,7 @@ void RepairAttempt::probe_sources() {
       object->size >= get_target_size())
     return open_writer();
   read_from_replicas(context_, {key_, object->size}, ReadPurpose::kRepair, record_.state,
-                     [this](const Expected<SharedBytes>& data) {
+                     [this](const Expected<ReadResult>& data) {
                        if (data) return open_writer();
                        end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
                      });
@@ -83,18 +88,56 @@ void RepairAttempt::fetch_data() {
                             needs_verified_source_ ? record_.state.seal : std::nullopt};
   read_from_replicas(
       context_, request, ReadPurpose::kRepair, record_.state,
-      [this](const Expected<SharedBytes>& data) {
-        if (!data) return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
-        writer_->append_data(offset_, *data, std::nullopt);
-        offset_ += data->size();
-        commit_data(data->size());
+      [this](const Expected<ReadResult>& result) {
+        if (!result) return end_step(make_unexpected(result.error()), /*is_from_sources=*/true);
+        const SharedBytes& data = result->range.data;
+        if (!result->object || !result->object->is_partial) {
+          compared_object_key_.clear();
+          writer_->append_range(offset_, result->range);
+        } else if (std::exchange(compared_object_key_, result->object->key) ==
+                       result->object->key ||
+                   offset_ == 0) {
+          writer_->append_data(offset_, data, std::nullopt);
+        } else {
+          return append_object_prefix(*result->object, 0);
+        }
+        offset_ += data.size();
+        commit_data(data.size());
       },
       is_object_checked_);
 }
 
+// The object of a prefix has no digest for each range and no Seal, so the store compares it with
+// the copy from its first byte.
+void RepairAttempt::append_object_prefix(const storage::ExportRecord& object,
+                                         std::uint64_t offset) {
+  auto append_data = [this, object, offset](const Expected<SharedBytes>& data) {
+    if (!data) return end_step(make_unexpected(data.error()));
+    writer_->append_data(offset, *data, std::nullopt);
+    const std::uint64_t end_offset = offset + data->size();
+    if (end_offset <= offset_) return append_object_prefix(object, end_offset);
+    offset_ = end_offset;
+    commit_data(end_offset);
+  };
+  context_.archive->read_object(key_, object, offset, /*is_seal_compared=*/false,
+                                context_.defer_callback(append_data));
+}
+
+// With a Seal, a verified copy decides which of the two contents stays.
+void RepairAttempt::handle_fork() {
+  const Error fork{ErrorCause::kDamaged, fmt::format("{} has different bytes on two replicas",
+                                                     storage::describe_upload(key_))};
+  if (!record_.state.seal) return end_step(make_unexpected(fork), /*is_from_sources=*/true);
+  if (std::exchange(needs_verified_source_, true)) return drop_mismatched_copy();
+  writer_.reset();
+  writer_failure_.reset();
+  end_step(Step{});
+}
+
 // Only once another copy has shown that it matches the Seal.
 void RepairAttempt::drop_mismatched_copy() {
-  if (std::exchange(needs_verified_source_, true)) {
+  needs_verified_source_ = true;
+  if (std::exchange(has_dropped_copy_, true)) {
     return end_step(make_error(ErrorCause::kContentMismatch,
                                "the bytes fetched for {} do not match its SHA-256",
                                storage::describe_upload(key_)));
@@ -107,7 +150,7 @@ void RepairAttempt::drop_mismatched_copy() {
   };
   read_from_replicas(
       context_, {key_, 0, record_.state.seal}, ReadPurpose::kRepair, record_.state,
-      [this, handle_drop](const Expected<SharedBytes>& data) {
+      [this, handle_drop](const Expected<ReadResult>& data) {
         if (!data && record_.state.get_known_size() > 0) {
           return end_step(make_unexpected(data.error()), /*is_from_sources=*/true);
         }
@@ -122,6 +165,7 @@ void RepairAttempt::commit_data(std::uint64_t fetched_bytes) {
     if (!record) return end_step(make_unexpected(record.error()));
     const bool has_advanced = fetched_bytes > 0 || record->copy != record_.copy;
     record_ = std::move(*record);
+    if (is_forked()) return continue_step();
     if (is_finished() || has_advanced) return end_step(Step{is_finished(), fetched_bytes});
     end_step(make_unexpected(writer_failure_.value_or(
         Error{ErrorCause::kUnavailable, "the store has discarded the fetched bytes"})));

@@ -25,12 +25,16 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
 
  private:
   [[nodiscard]] bool is_finished() const;
+  // The store has refused fetched bytes, since they extend another prefix.
+  [[nodiscard]] bool is_forked() const;
   [[nodiscard]] std::uint64_t get_target_size() const;
   void continue_step();
   void probe_sources();
   void open_writer();
   void handle_writer_event(const storage::WriterEvent& event);
   void fetch_data();
+  void append_object_prefix(const storage::ExportRecord& object, std::uint64_t offset);
+  void handle_fork();
   void drop_mismatched_copy();
   void commit_data(std::uint64_t fetched_bytes);
   void end_step(Expected<Step> result, bool is_from_sources = false);
@@ -48,6 +52,8 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   std::shared_ptr<bool> is_object_checked_ = std::make_shared<bool>(false);
   // After a mismatch, which another unverified copy may have caused.
   bool needs_verified_source_ = false;
+  bool has_dropped_copy_ = false;
+  std::string compared_object_key_;  // The partial object whose bytes the writer last appended.
 };
 
 }  // namespace haul::cluster

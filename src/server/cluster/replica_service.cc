@@ -100,9 +100,12 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
 }
 
 void ReplicaService::handle_request(const Requester& requester, const ReadRequest& request) {
-  const auto send_data = [this, requester](const UploadState& state, Expected<SharedBytes> data) {
+  const auto send_data = [this, requester](const UploadState& state,
+                                           Expected<storage::CopyRange> data) {
     if (data) {
-      return context_.send_reply(requester, ReadReply{std::move(*data)}, Channel::kBulk);
+      return context_.send_reply(
+          requester, ReadReply{.data = std::move(data->data), .end_digest = data->end_digest},
+          Channel::kBulk);
     }
     context_.send_reply(requester,
                         ReadReply{.failure = Failure::from_error(data.error()), .state = state});
@@ -112,8 +115,9 @@ void ReplicaService::handle_request(const Requester& requester, const ReadReques
     if (!can_serve_read(*record, request)) {
       return send_data(record->state, make_unexpected(Error{ErrorCause::kNotFound}));
     }
-    context_.store.read_copy(request.key, request.offset,
-                             context_.defer_callback(std::bind_front(send_data, record->state)));
+    context_.store.read_copy_range(
+        request.key, request.offset, storage::kMaxReadSize,
+        context_.defer_callback(std::bind_front(send_data, record->state)));
   };
   context_.store.find_record(request.key, context_.defer_callback(std::move(read_copy)));
 }

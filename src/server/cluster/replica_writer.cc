@@ -127,10 +127,10 @@ void ReplicaWriter::apply_request(WriteRequest& request) {
   status_.sent_offset = request.sent_offset;
   needs_hash_state_ = request.needs_hash_state;
   std::uint64_t offset = request.sent_offset;
-  for (const WriteChunk& chunk : request.chunks) offset -= chunk.data.size();
-  for (WriteChunk& chunk : request.chunks) {
-    const std::uint64_t size = chunk.data.size();
-    append_chunk(offset, std::move(chunk));
+  for (const SharedBytes& chunk : request.chunks) offset -= chunk.size();
+  for (SharedBytes& chunk : request.chunks) {
+    const std::uint64_t size = chunk.size();
+    append_chunk(offset, std::move(chunk), std::exchange(request.base_state, {}));
     offset += size;
   }
   if (writer_ && request.should_flush) writer_->flush_data();
@@ -142,9 +142,12 @@ void ReplicaWriter::apply_request(WriteRequest& request) {
   if (request.seal && !seal_) seal_ = request.seal;
 }
 
-void ReplicaWriter::append_chunk(std::uint64_t offset, WriteChunk chunk) {
+// Bytes that are held go to the store too, which advances the base state over them.
+void ReplicaWriter::append_chunk(std::uint64_t offset, SharedBytes chunk,
+                                 const std::optional<Sha256State>& base_state) {
   const std::uint64_t accepted_size = get_accepted_size();
-  if (offset + chunk.data.size() <= accepted_size) return;
+  const bool has_all_bytes = record_.state.seal && accepted_size >= record_.state.seal->size;
+  if (has_all_bytes && offset + chunk.size() <= accepted_size) return;
   const bool is_full = services_.buffered_bytes >= context_.config.max_replica_buffered_bytes;
   context_.counters.discarded_append_count += is_full ? 1 : 0;
   if (is_full || offset > accepted_size || status_.refusal ||
@@ -153,11 +156,11 @@ void ReplicaWriter::append_chunk(std::uint64_t offset, WriteChunk chunk) {
   }
   if (!writer_) open_copy_writer();
   has_started_copy_ |= offset == 0 && accepted_size == 0 && record_.copy.is_absent();
-  appended_size_ = offset + chunk.data.size();
+  appended_size_ = std::max(appended_size_, offset + chunk.size());
   append_time_ = context_.now;
-  unreleased_bytes_ += chunk.data.size();
-  services_.buffered_bytes += chunk.data.size();
-  writer_->append_data(offset, std::move(chunk.data), chunk.base_state);
+  unreleased_bytes_ += chunk.size();
+  services_.buffered_bytes += chunk.size();
+  writer_->append_data(offset, std::move(chunk), base_state);
 }
 
 void ReplicaWriter::open_copy_writer() {
@@ -179,6 +182,7 @@ void ReplicaWriter::open_copy_writer() {
 void ReplicaWriter::handle_writer_event(const storage::WriterEvent& event) {
   if (const auto* released = std::get_if<storage::BytesReleased>(&event)) {
     unreleased_bytes_ -= released->byte_count;
+    if (released->end_state) status_.appended_state = released->end_state;
     if (appended_size_ < status_.released_size + unreleased_bytes_ + kMinReportedRelease) return;
     return mark_changed();
   }
@@ -317,11 +321,11 @@ void ReplicaWriter::describe_prefix(WriteStatus& status) const {
   if (state.latest_attempt < attempt_state_.latest_attempt || record_.copy.is_mismatched()) return;
   if (state.seal && (record_.copy.is_verified() || object_check_ == Step::kSucceeded)) {
     status.held_size = state.seal->size;
-    status.prefix_digest = load_big_endian<std::uint64_t>(state.seal->sha256.data());
+    status.prefix_digest = storage::to_prefix_digest(state.seal->sha256);
   } else if (const std::optional<Sha256State> hash_state = record_.copy.get_hash_state();
              hash_state && hash_state->byte_count > 0) {
     status.held_size = hash_state->byte_count;
-    status.prefix_digest = load_big_endian<std::uint64_t>(hash_state->compute_digest().data());
+    status.prefix_digest = storage::to_prefix_digest(hash_state->compute_digest());
     if (needs_hash_state_) status.hash_state = hash_state;
   }
 }
@@ -337,11 +341,15 @@ bool ReplicaWriter::send_status() {
   status_.released_size =
       status_.accepted_size - std::min(status_.accepted_size, unreleased_bytes_);
   WriteStatus status = status_;
+  status_.appended_state.reset();
   if (is_loaded_) status.standing = services_.copies.get_standing(partition_);
   if (sealing_ == Step::kSucceeded) status.phase = AttemptPhase::kCompleted;
   if (record_.state.is_covered(attempt_state_.latest_attempt))
     status.phase = AttemptPhase::kRemoved;
-  if (status.phase != AttemptPhase::kOpen) status.refusal.reset();
+  if (status.phase != AttemptPhase::kOpen) {
+    status.refusal.reset();
+    status.appended_state.reset();
+  }
   if (!seal_ || record_.state.seal != seal_->seal) status.seal = record_.state.seal;
   status.removal_count = record_.state.removal_count;
   describe_prefix(status);

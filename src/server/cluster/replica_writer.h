@@ -45,7 +45,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
 
   void start_attempt();
   void apply_request(WriteRequest& request);
-  void append_chunk(std::uint64_t offset, WriteChunk chunk);
+  void append_chunk(std::uint64_t offset, SharedBytes chunk,
+                    const std::optional<Sha256State>& base_state);
   void open_copy_writer();
   void handle_writer_event(const storage::WriterEvent& event);
   void refuse_writes(Error error);

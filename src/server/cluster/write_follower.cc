@@ -9,7 +9,7 @@ constexpr Duration kRepairRetryInterval = 500ms;
 
 }  // namespace
 
-bool WriteFollower::send_requests(Context& context, const WriteStream& stream) {
+bool WriteFollower::send_requests(Context& context, WriteStream& stream) {
   if (phase_ == Phase::kUnopened) sent_offset_ = std::max(sent_offset_, stream.window.get_start());
   while (phase_ <= Phase::kOpen) {
     const bool has_chunks =
@@ -21,11 +21,13 @@ bool WriteFollower::send_requests(Context& context, const WriteStream& stream) {
 
     WriteRequest request;
     std::size_t chunk_bytes = 0;
+    if (has_window && sent_offset_ != chunk_end_) {
+      request.base_state = stream.window.compute_hash_state(sent_offset_);
+    }
     while (has_window && sent_offset_ < stream.batch_end && chunk_bytes < kRequestSize) {
-      ingest::AppendRequest chunk = stream.window.get_chunk(sent_offset_);
-      sent_offset_ += chunk.data.size();
-      chunk_bytes += chunk.data.size();
-      request.chunks.push_back({std::move(chunk.data), chunk.base_state});
+      const SharedBytes& chunk = request.chunks.emplace_back(stream.window.get_chunk(sent_offset_));
+      chunk_bytes += chunk.size();
+      chunk_end_ = sent_offset_ += chunk.size();
     }
     request.should_flush = stream.should_flush && has_window && sent_offset_ >= stream.batch_end;
     if (phase_ == Phase::kUnopened) {
@@ -66,6 +68,7 @@ void WriteFollower::end_subscription(Context& context, const WriteStream& stream
 void WriteFollower::restart_subscription() {
   phase_ = Phase::kUnopened;
   has_sent_seal_ = is_paused_ = false;
+  chunk_end_ = 0;
   rewind_offset_.reset();
   repair_.reset();
 }
@@ -94,6 +97,7 @@ bool WriteFollower::handle_status(const WriteStatus& status) {
     is_paused_ = rewind_offset_ == status.accepted_size;
     rewind_offset_ = sent_offset_ = status.accepted_size;
     rewind_request_count_ = request_count_;
+    chunk_end_ = 0;
   }
   return true;
 }

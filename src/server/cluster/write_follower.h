@@ -26,7 +26,7 @@ class WriteFollower {
 
   // Sends the opening, the chunks that the send window allows, the Seal and a requested repair.
   // Returns false if chunks remain for lack of window.
-  bool send_requests(Context& context, const WriteStream& stream);
+  bool send_requests(Context& context, WriteStream& stream);
   // Has the replica fetch what it was not sent of the first `committed_size` bytes.
   void end_subscription(Context& context, const WriteStream& stream, std::uint64_t committed_size);
   // The next status describes the replica afresh, and tells where to continue.
@@ -64,6 +64,7 @@ class WriteFollower {
   std::uint64_t opening_number_ = 0;
   Phase phase_ = Phase::kUnopened;
   std::uint64_t sent_offset_ = 0;
+  std::uint64_t chunk_end_ = 0;  // Where the replica needs no base state.
   bool has_sent_seal_ = false;
   std::uint64_t rewind_request_count_ = 0;  // Statuses of earlier requests cause no rewind.
   std::optional<std::uint64_t> rewind_offset_;

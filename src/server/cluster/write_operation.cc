@@ -40,10 +40,8 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
 
 void WriteOperation::append_data(const ingest::AppendRequest& request) {
   AppendWindow& window = stream_.window;
-  if (phase_ == Phase::kOpening && window.get_end() == 0) {
-    window.restart_at(request.offset);
-    stream_.batch_end = request.offset;
-  }
+  if (is_superseded_)
+    return resources_.reply_sink({writer_id_, ingest::ReleasedReply{request.data.size()}});
   window.add_append(request);
   report_releases();
   if (window.get_end() == stream_.batch_end) return;
@@ -112,7 +110,11 @@ void WriteOperation::trim_window() {
       needed_offset = std::min(needed_offset, *offset);
     }
   }
-  stream_.window.forget_chunks(needed_offset);
+  AppendWindow& window = stream_.window;
+  if (phase_ == Phase::kDraining && needed_offset >= window.get_end()) {
+    return window.restart_at(window.get_end());
+  }
+  window.forget_chunks(needed_offset);
 }
 
 void WriteOperation::send_requests() {
@@ -148,6 +150,7 @@ void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
       phase_ != Phase::kDraining) {
     progress_time_ = std::max(progress_time_, context_.now - kRecoveryInterval);
   }
+  if (status->appended_state) stream_.window.add_hash_state(*status->appended_state);
   quorum_.set_status(rank, std::move(*status));
   apply_statuses();
   mark_changed();
@@ -175,7 +178,7 @@ void WriteOperation::apply_statuses() {
   if (phase_ == Phase::kOpening) try_open();
   if (phase_ != Phase::kAppending) return;
   report_commit();
-  if (stream_.seal && quorum_.is_completed()) {
+  if (phase_ == Phase::kAppending && stream_.seal && quorum_.is_completed()) {
     ++context_.counters.completion_count;
     start_draining();
     resources_.reply_sink({writer_id_, ingest::CompletedReply{stream_.seal->seal}});
@@ -232,8 +235,10 @@ void WriteOperation::report_open(const WriteStatus* commit) {
   if (committed_offset_ < known_committed_offset_) {
     context_.record_lost_commit(stream_.opening.key, known_committed_offset_, committed_offset_);
   }
-  if (committed_offset_ < stream_.window.get_start()) {
-    stream_.window.restart_at(committed_offset_);
+  if (AppendWindow& window = stream_.window; committed_offset_ > window.get_end()) {
+    window.restart_at(committed_offset_);
+    if (reply.resume_state) window.add_hash_state(*reply.resume_state);
+    is_superseded_ = !reply.resume_state;
     stream_.batch_end = committed_offset_;
   }
   phase_ = Phase::kAppending;
@@ -251,8 +256,21 @@ void WriteOperation::report_commit() {
     resources_.reply_sink({writer_id_, ingest::CommittedReply{committed_offset_}});
   }
   AppendWindow& window = stream_.window;
-  // Another writer may have supplied bytes beyond this one's.
-  if (committed_offset_ > window.get_end()) window.restart_at(committed_offset_);
+  const std::optional<upload::Seal> seal =
+      stream_.seal ? stream_.seal->seal : quorum_.get_highest(&WriteStatus::seal);
+  const bool is_at_end = seal && committed_offset_ >= seal->size;
+  if (committed_offset_ > window.get_end()) {
+    // Only the truck can tell whether those bytes are its own, from a new OpenedReply.
+    if (!is_at_end) {
+      return fail_writer({ErrorCause::kUnavailable, "another writer has extended the upload"},
+                         /*should_reopen=*/true);
+    }
+    window.restart_at(committed_offset_);
+    is_superseded_ = true;
+  } else if (!is_at_end && committed_offset_ > window.get_start()) {
+    // It has been reported, unless the replicas have these bytes from another writer.
+    window.compute_hash_state(committed_offset_);
+  }
   window.release_chunks(std::max(committed_offset_, quorum_.get_released_size()));
   stream_.batch_end = std::max(stream_.batch_end, window.get_start());
   report_releases();

@@ -74,6 +74,7 @@ class WriteOperation final : public Operation {
   WriteQuorum quorum_;
   std::uint64_t committed_offset_ = 0;
   bool is_changed_ = false;
+  bool is_superseded_ = false;     // Other writers have supplied all bytes up to the Seal.
   TimePoint batch_time_ = kNever;  // When the bytes beyond stream_.batch_end are due.
   TimePoint progress_time_;
 };

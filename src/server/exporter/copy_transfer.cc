@@ -21,7 +21,8 @@ class RangeRead final : public Operation<Payload> {
   void start() {
     if (payload_.size == size_) return finish(std::move(payload_));
     store_.read_copy_range(key_, offset_ + payload_.size, size_ - payload_.size,
-                           bind_success_step([this](const SharedBytes& bytes) {
+                           bind_success_step([this](const storage::CopyRange& range) {
+                             const SharedBytes& bytes = range.data;
                              const std::size_t length =
                                  std::min(bytes.size(), size_ - payload_.size);
                              payload_.chunks.push_back(bytes.slice(0, length));

@@ -14,6 +14,7 @@ struct Append {
   std::uint64_t offset = 0;
   SharedBytes data;
   std::unique_ptr<Sha256State> base_state;
+  std::optional<PrefixDigest> end_digest;  // Set for CopyWriter::append_range().
 };
 
 // What a CopyWriter refers to. It lasts until its last chunk is released.
@@ -30,12 +31,14 @@ struct Writer {
   bool is_close_requested = false;
   // The last base state, advanced over skipped bytes, until a byte of this writer is accepted.
   std::unique_ptr<Sha256State> base_state;
+  std::uint64_t accepted_end = 0;  // The offset after its last accepted byte.
 };
 
 struct PendingChunk {
   std::shared_ptr<Writer> writer;  // Null once the bytes are reported as released.
   SharedBytes data;
   std::unique_ptr<Sha256State> base_state;  // If set, the prefix that `data` must extend.
+  PrefixDigest end_digest = 0;              // If known, the prefix that it must produce.
   const Writer* source = writer.get();      // Only for comparison.
 };
 

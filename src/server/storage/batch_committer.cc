@@ -23,7 +23,13 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
       byte_counts.emplace_back(chunk->writer, 0);
     }
     byte_counts.back().second += chunk->data.size();
-    if (chunk->base_state) piece.checkpoints.push_back({piece.size, *chunk->base_state});
+    if (chunk->base_state) {
+      piece.checkpoints.push_back(
+          {piece.size, to_prefix_digest(chunk->base_state->compute_digest()), piece.size});
+    }
+    if (chunk->end_digest != 0) {
+      piece.checkpoints.push_back({piece.size + chunk->data.size(), chunk->end_digest, piece.size});
+    }
     piece.size += chunk->data.size();
     piece.chunks.push_back(std::move(chunk->data));
   }
@@ -65,8 +71,11 @@ void BatchCommitter::handle_batch_written(const std::vector<BatchMember>& member
   for (std::size_t index = 0; index < members.size(); ++index) {
     const BatchMember& member = members[index];
     const BatchPiece& piece = result.pieces[index];
-    for (const auto& [writer, byte_count] : member.writer_byte_counts) {
-      writers_.release_bytes(writer, byte_count);
+    for (const auto& source : member.writer_byte_counts) {
+      const bool has_ended_piece =
+          &source == &member.writer_byte_counts.back() && !piece.has_diverged;
+      writers_.release_bytes(source.first, source.second,
+                             has_ended_piece ? &piece.hash_state : nullptr);
     }
     if (!result.status) {
       fail_upload(*member.upload, result.status.error());

@@ -2,6 +2,10 @@
 
 namespace haul::storage {
 
+PrefixDigest to_prefix_digest(const Sha256Digest& sha256) {
+  return load_big_endian<PrefixDigest>(sha256.data());
+}
+
 std::uint64_t Copy::get_stored_size() const {
   const auto* damaged = std::get_if<DamagedCopy>(&state);
   return damaged != nullptr ? damaged->content.size : get_intact_size();

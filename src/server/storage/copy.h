@@ -22,6 +22,17 @@
 
 namespace haul::storage {
 
+// The first 64 bits of the SHA-256 of a prefix, which tell whether two copies of an unsealed
+// version hold the same bytes. 0 means unknown.
+using PrefixDigest = std::uint64_t;
+PrefixDigest to_prefix_digest(const Sha256Digest& sha256);
+
+// Consecutive bytes of a copy.
+struct CopyRange {
+  SharedBytes data;
+  PrefixDigest end_digest = 0;  // Of the prefix that ends with `data`.
+};
+
 struct NoCopy {
   HAUL_FIELDS()
   bool operator==(const NoCopy&) const = default;

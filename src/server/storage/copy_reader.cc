@@ -16,7 +16,7 @@ Error describe_read_error(const upload::VersionKey& key, const Error& error) {
 }  // namespace
 
 void CopyReader::read_copy(upload::VersionKey key, std::uint64_t offset,
-                           Callback<SharedBytes> callback, std::size_t needed_size) {
+                           Callback<CopyRange> callback, std::size_t needed_size) {
   parts_.records.find_record(
       std::move(key), [this, offset, needed_size,
                        callback = std::move(callback)](Expected<StoredRecord> found) mutable {
@@ -30,10 +30,10 @@ void CopyReader::read_copy(upload::VersionKey key, std::uint64_t offset,
         parts_.data_log.read(
             copy_id, offset,
             [this, offset, stored = std::move(*found),
-             callback = std::move(callback)](Expected<SharedBytes> bytes) {
+             callback = std::move(callback)](Expected<CopyRange> bytes) {
               if (!bytes) return handle_read_error(stored, offset, bytes.error(), callback);
               const Copy& copy = stored.record.copy;
-              if (copy.is_damaged() && copy.get_intact_size() - offset < bytes->size()) {
+              if (copy.is_damaged() && copy.get_intact_size() - offset < bytes->data.size()) {
                 repair_.request_check(stored.record.key);
               }
               callback(std::move(bytes));
@@ -43,7 +43,7 @@ void CopyReader::read_copy(upload::VersionKey key, std::uint64_t offset,
 }
 
 void CopyReader::handle_read_error(const StoredRecord& stored, std::uint64_t offset,
-                                   const Error& error, Callback<SharedBytes> callback) {
+                                   const Error& error, Callback<CopyRange> callback) {
   auto operation = [this, copy_id = stored.copy_id, offset,
                     error = describe_read_error(stored.record.key, error),
                     callback = std::move(callback)](const Expected<ActiveUpload*>& found) {
@@ -69,10 +69,10 @@ void CopyReader::check_copy(ActiveUpload& upload) {
 
 void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoint deadline) {
   parts_.data_log.read(
-      upload.stored.copy_id, offset, [=, this, &upload](const Expected<SharedBytes>& bytes) {
-        if (bytes && offset + bytes->size() < upload.unchecked_size &&
+      upload.stored.copy_id, offset, [=, this, &upload](const Expected<CopyRange>& bytes) {
+        if (bytes && offset + bytes->data.size() < upload.unchecked_size &&
             parts_.jobs.get_time() < deadline) {
-          return check_range(upload, offset + bytes->size(), deadline);
+          return check_range(upload, offset + bytes->data.size(), deadline);
         }
         upload.unchecked_size = 0;
         uploads_.resume_upload(upload);

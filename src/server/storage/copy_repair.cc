@@ -68,8 +68,8 @@ void CopyRepair::start_waiting_passes() {
 void CopyRepair::read_next_range(const Pass& pass) {
   const std::uint64_t copy_id = pass.upload->stored.copy_id;
   const std::uint64_t offset = pass.progress.intact_state.byte_count;
-  parts_.data_log.read(copy_id, offset, [=, this](Expected<SharedBytes> bytes) {
-    if (bytes) return hash_range(pass, std::move(*bytes));
+  parts_.data_log.read(copy_id, offset, [=, this](Expected<CopyRange> bytes) {
+    if (bytes) return hash_range(pass, std::move(bytes->data));
     if (!pass.uses_pending_bytes || pass.upload->pending_size == 0) return finish_pass(pass);
     parts_.data_log.find_extents(copy_id, offset, [this, pass](Expected<ExtentRange> range) {
       if (range) return replace_extents(pass, std::move(*range));

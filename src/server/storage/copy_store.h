@@ -15,7 +15,8 @@ struct WriterOpened {
 
 // Ends the writer, and may replace WriterOpened. Its unsynced bytes may be lost.
 //
-//   kCancelled                   The copy was dropped or found damaged: open again at once.
+//   kCancelled                   The copy was dropped or found damaged, or an append lacked its
+//                                base state: open again at once.
 //   kRemoved                     A tombstone covers every attempt, the writer's included.
 //   kContentMismatch             The bytes are not those of the copy, or the copy is mismatched.
 //   kLimitExceeded               The name or the size is above its limit.
@@ -28,6 +29,8 @@ struct WriterFailed {
 // every append, so it also follows the writer's failure and its destruction.
 struct BytesReleased {
   std::uint64_t byte_count = 0;
+  // If these bytes ended a batch, the hash state after them. They are not durable yet.
+  std::optional<Sha256State> end_state;
 };
 
 using WriterEvent = std::variant<WriterOpened, WriterFailed, BytesReleased>;
@@ -41,13 +44,17 @@ class CopyWriter {
   virtual ~CopyWriter() = default;
 
   // May precede WriterOpened. Bytes already held or beyond the Seal are skipped, and an append that
-  // would leave a gap is discarded. With `base_state`, the hash state at `offset`, the bytes are
-  // stored only if they extend that same prefix.
+  // would leave a gap is discarded. Bytes are stored only if they extend the writer's own prefix:
+  // `base_state` is the hash state at `offset`, and is required unless `offset` is 0 or this writer
+  // has appended every byte since its last base state or stored byte.
   //
   // Appends to a DamagedCopy repair it. They replace the extent at its intact size, if they match
   // the stored checksum. The intact size then advances to the next unusable extent or to the end.
   virtual void append_data(std::uint64_t offset, SharedBytes data,
                            const std::optional<Sha256State>& base_state) = 0;
+  // The same for bytes of another copy, which are stored only if the prefix then has
+  // `range.end_digest`, or that is unknown.
+  virtual void append_range(std::uint64_t offset, CopyRange range) = 0;
   // Commits the bytes appended so far without waiting for a batch to fill.
   virtual void flush_data() = 0;
 };
@@ -73,11 +80,14 @@ class CopyStore {
   // a damaged or mismatched copy. kNotFound if `offset` is not below the stored size; kDamaged or
   // kIo if the extent at `offset` is unusable.
   void read_copy(upload::VersionKey key, std::uint64_t offset, Callback<SharedBytes> callback) {
-    read_copy_range(std::move(key), offset, kMaxReadSize, std::move(callback));
+    read_copy_range(std::move(key), offset, kMaxReadSize,
+                    [callback = std::move(callback)](Expected<CopyRange> range) {
+                      callback(range.map([](CopyRange& found) { return std::move(found.data); }));
+                    });
   }
   // The same, but it stops after the extent that completes `needed_size` bytes, which is not 0.
   virtual void read_copy_range(upload::VersionKey key, std::uint64_t offset,
-                               std::size_t needed_size, Callback<SharedBytes> callback) = 0;
+                               std::size_t needed_size, Callback<CopyRange> callback) = 0;
   // Reads back the bytes that were stored before the version was last opened, so that a completion
   // does not rest on a copy that was damaged while it was idle. Returns the record afterwards.
   // Reads nothing for bytes that arrived through a writer that is still open.

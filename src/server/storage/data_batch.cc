@@ -1,9 +1,9 @@
 #include "server/storage/data_batch.h"
 
+#include <absl/container/inlined_vector.h>
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "server/storage/frame.h"
 #include "server/storage/parallel_sha256.h"
@@ -34,41 +34,77 @@ void copy_piece(BatchPiece& piece, MutableBytes output) {
   std::memset(end, 0, output.size() - piece.size);
 }
 
-// Round N hashes each piece up to its checkpoint N, or to its end.
-void hash_pieces(std::vector<BatchPiece>& pieces, const std::vector<Bytes>& contents) {
-  std::vector<std::size_t> indexes(pieces.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  for (std::size_t round = 0; !indexes.empty(); ++round) {
-    std::vector<HashUpdate> updates;
-    updates.reserve(indexes.size());
-    for (const std::size_t index : indexes) {
-      BatchPiece& piece = pieces[index];
-      const std::size_t begin = round == 0 ? 0 : piece.checkpoints[round - 1].position;
-      const std::size_t end =
-          round < piece.checkpoints.size() ? piece.checkpoints[round].position : piece.size;
-      if (begin == end) continue;
-      updates.push_back({&piece.hash_state, contents[index].subspan(begin, end - begin)});
+// The positions of one piece at which its hash state is needed, in ascending order.
+class HashStops {
+ public:
+  struct Stop {
+    std::uint64_t position = 0;
+    Sha256State state;
+  };
+
+  explicit HashStops(const BatchPiece& piece) : stops_{{0, piece.hash_state}} {
+    absl::InlinedVector<std::uint64_t, 4> positions{piece.size};
+    for (std::uint64_t end = kMaxExtentSize; end < piece.size; end += kMaxExtentSize) {
+      positions.push_back(end);
     }
+    for (const BatchPiece::Checkpoint& checkpoint : piece.checkpoints) {
+      positions.insert(positions.end(), {checkpoint.fallback_size, checkpoint.position});
+    }
+    std::ranges::sort(positions);
+    for (const std::uint64_t position : positions) {
+      if (position > stops_.back().position) stops_.push_back({position});
+    }
+  }
+
+  // Adds the update that leads to stop `index` from the one before it, if that stop exists.
+  void add_update(std::size_t index, Bytes content, std::vector<HashUpdate>& updates) {
+    if (index >= stops_.size()) return;
+    const Stop& previous = stops_[index - 1];
+    stops_[index].state = previous.state;
+    updates.push_back(
+        {&stops_[index].state, content.first(stops_[index].position).subspan(previous.position)});
+  }
+  [[nodiscard]] const Sha256State& get_state(std::uint64_t position) const {
+    return std::ranges::lower_bound(stops_, position, {}, &Stop::position)->state;
+  }
+  [[nodiscard]] PrefixDigest compute_digest(std::uint64_t position) const {
+    return to_prefix_digest(get_state(position).compute_digest());
+  }
+
+ private:
+  absl::InlinedVector<Stop, 2> stops_;
+};
+
+std::vector<HashStops> hash_pieces(const std::vector<BatchPiece>& pieces,
+                                   const std::vector<Bytes>& contents) {
+  std::vector<HashStops> stops(pieces.begin(), pieces.end());
+  std::vector<HashUpdate> updates;
+  for (std::size_t round = 1;; ++round) {
+    updates.clear();
+    for (std::size_t index = 0; index < stops.size(); ++index) {
+      stops[index].add_update(round, contents[index], updates);
+    }
+    if (updates.empty()) return stops;
     update_hashes(updates);
-    std::erase_if(indexes, [&](std::size_t index) {
-      BatchPiece& piece = pieces[index];
-      if (round == piece.checkpoints.size()) return true;
-      piece.has_diverged = piece.hash_state != piece.checkpoints[round].expected_state;
-      if (piece.has_diverged) piece.size = piece.checkpoints[round].position;
-      return piece.has_diverged;
-    });
   }
 }
 
-std::vector<Extent> make_extents(Bytes content, Extent location) {
-  std::vector<Extent> extents;
-  for (Bytes rest = content; !rest.empty(); rest = rest.subspan(location.size)) {
-    location.size = static_cast<std::uint32_t>(std::min(rest.size(), kMaxExtentSize));
-    location.crc32c = compute_crc32c(rest.first(location.size));
-    extents.push_back(location);
+// `location` is where `content` starts in the segment.
+void finish_piece(BatchPiece& piece, const HashStops& stops, Bytes content, Extent location) {
+  for (const BatchPiece::Checkpoint& checkpoint : piece.checkpoints) {
+    piece.has_diverged = stops.compute_digest(checkpoint.position) != checkpoint.expected_digest;
+    if (!piece.has_diverged) continue;
+    piece.size = checkpoint.fallback_size;
+    break;
+  }
+  piece.hash_state = stops.get_state(piece.size);
+  for (std::uint64_t begin = 0; begin < piece.size; begin += location.size) {
+    location.size = static_cast<std::uint32_t>(std::min(piece.size - begin, kMaxExtentSize));
+    location.crc32c = compute_crc32c(content.subspan(begin, location.size));
+    location.end_digest = stops.compute_digest(begin + location.size);
+    piece.extents.push_back(location);
     location.position += location.size;
   }
-  return extents;
 }
 
 }  // namespace
@@ -91,20 +127,18 @@ Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
   for (BatchPiece& piece : pieces) {
     const MutableBytes output = buffer.get_bytes().subspan(position, round_up(piece.size));
     copy_piece(piece, output);
-    piece.extents = make_extents(contents.emplace_back(output.first(piece.size)),
-                                 {segment.get_number(), segment.get_size() + position});
+    contents.emplace_back(output.first(piece.size));
     position += output.size();
   }
-  hash_pieces(pieces, contents);
+  const std::vector<HashStops> stops = hash_pieces(pieces, contents);
   for (std::size_t index = 0; index < pieces.size(); ++index) {
     BatchPiece& piece = pieces[index];
-    if (!piece.has_diverged) continue;
-    // No extent will refer to the remaining bytes, so no removal would free them.
-    const Bytes rejected = contents[index].subspan(piece.size);
-    std::ranges::fill(
-        buffer.get_bytes().subspan(rejected.data() - buffer.get_bytes().data(), rejected.size()),
-        0);
-    piece.extents = make_extents(contents[index].first(piece.size), piece.extents.front());
+    position = static_cast<std::size_t>(contents[index].data() - buffer.get_bytes().data());
+    finish_piece(piece, stops[index], contents[index],
+                 {segment.get_number(), segment.get_size() + position});
+    // No extent refers to refused bytes, so no removal would erase them.
+    std::memset(buffer.get_bytes().data() + position + piece.size, 0,
+                contents[index].size() - piece.size);
   }
   return segment.append_and_sync(buffer.get_bytes().first(batch_size));
 }

@@ -12,9 +12,11 @@ inline constexpr std::size_t kMaxExtentSize = kMebibyte;
 
 // The next bytes of one upload.
 struct BatchPiece {
+  // The piece ends at `fallback_size` unless its prefix has `expected_digest` at `position`.
   struct Checkpoint {
-    std::uint64_t position = 0;  // In the piece.
-    Sha256State expected_state;
+    std::uint64_t position = 0;
+    PrefixDigest expected_digest = 0;
+    std::uint64_t fallback_size = 0;
   };
 
   std::vector<SharedBytes> chunks;  // Emptied by write_batch().

@@ -236,12 +236,12 @@ void DataLog::find_extents(std::uint64_t copy_id, std::uint64_t offset,
       });
 }
 
-void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback,
+void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<CopyRange> callback,
                    std::size_t needed_size) {
   // An extent that was replaced during the read may already be freed, which is not damage.
-  Callback<SharedBytes> finish = [this, copy_id, offset, needed_size,
-                                  replacement_count = replacement_count_,
-                                  callback = std::move(callback)](Expected<SharedBytes> bytes) {
+  Callback<CopyRange> finish = [this, copy_id, offset, needed_size,
+                                replacement_count = replacement_count_,
+                                callback = std::move(callback)](Expected<CopyRange> bytes) {
     if (!bytes && replacement_count != replacement_count_) {
       return read(copy_id, offset, callback, needed_size);
     }
@@ -259,12 +259,15 @@ void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedB
         range->extents.resize(count);
         const auto buffer = allocate_read_buffer(range->extents);
         jobs_.submit(
-            [&file_system = file_system_, buffer, offset, range = std::move(*range)] {
+            [&file_system = file_system_, buffer, offset, range = std::move(*range)]() mutable {
               Expected<SharedBytes> bytes = read_extents(file_system, range.extents, buffer);
               if (!bytes && range.extents.size() > 1) {
-                bytes = read_extents(file_system, {range.extents.front()}, buffer);
+                range.extents.resize(1);
+                bytes = read_extents(file_system, range.extents, buffer);
               }
-              return bytes.map([&](const auto& all) { return all.slice(offset - range.offset); });
+              return bytes.map([&](const auto& all) {
+                return CopyRange{all.slice(offset - range.offset), range.extents.back().end_digest};
+              });
             },
             finish);
       });

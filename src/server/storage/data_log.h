@@ -36,7 +36,7 @@ class DataLog {
   // Returns between 1 and kMaxReadSize bytes at `offset`. Damage is ErrorCause::kDamaged, but so
   // is a copy that was dropped meanwhile. Fails only if the extent at `offset` does.
   // Reads no extent that starts `needed_size` or more bytes after `offset`.
-  void read(std::uint64_t copy_id, std::uint64_t offset, Callback<SharedBytes> callback,
+  void read(std::uint64_t copy_id, std::uint64_t offset, Callback<CopyRange> callback,
             std::size_t needed_size = kMaxReadSize);
 
   // The extents that read() would read.

@@ -10,6 +10,11 @@ namespace haul::storage {
 namespace format1 {
 namespace {
 
+struct StoredExtent {
+  Extent extent;
+  HAUL_FIELDS(extent.segment_number, extent.position, extent.size, extent.crc32c)
+};
+
 struct HashState {
   std::array<std::uint32_t, 8> words{};
   Buffer partial_block;
@@ -115,7 +120,9 @@ class Migration {
           add_record(format1::migrate_record(record), entry.value.sequence);
         });
       case KeyKind::kExtent:
-        return format1::decode_value<Extent>(entry).map(encode_tagged<Extent>).map(keep_key);
+        return format1::decode_value<format1::StoredExtent>(entry)
+            .map(encode_tagged<format1::StoredExtent>)
+            .map(keep_key);
       case KeyKind::kSegment:
         return format1::decode_value<std::uint64_t>(entry)
             .map([](std::uint64_t count) { return encode_tagged(SegmentUsage{count}); })

@@ -41,8 +41,9 @@ struct Extent {
   std::uint64_t position = 0;
   std::uint32_t size = 0;
   std::uint32_t crc32c = 0;
+  PrefixDigest end_digest = 0;  // Of the copy up to the end of this extent.
 
-  HAUL_FIELDS(segment_number, position, size, crc32c)
+  HAUL_FIELDS(segment_number, position, size, crc32c, end_digest)
 };
 
 struct SegmentUsage {

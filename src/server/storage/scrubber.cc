@@ -103,8 +103,8 @@ void Scrubber::scan_next_page() {
 // The reader records any damage.
 void Scrubber::read_next_bytes() {
   const UploadRecord& record = records_.front();
-  reader_.read_copy(record.key, offset_, [this](const Expected<SharedBytes>& bytes) {
-    const std::uint64_t byte_count = bytes ? bytes->size() : 0;
+  reader_.read_copy(record.key, offset_, [this](const Expected<CopyRange>& bytes) {
+    const std::uint64_t byte_count = bytes ? bytes->data.size() : 0;
     offset_ += byte_count;
     if (!bytes || offset_ >= records_.front().copy.get_intact_size()) {
       records_.pop_front();

@@ -111,7 +111,7 @@ class DiskStore final : public Store {
     editor_.seal_copy(std::move(key), std::move(state), std::move(callback));
   }
   void read_copy_range(upload::VersionKey key, std::uint64_t offset, std::size_t needed_size,
-                       Callback<SharedBytes> callback) override {
+                       Callback<CopyRange> callback) override {
     reader_.read_copy(std::move(key), offset, std::move(callback), needed_size);
   }
   void check_copy(upload::VersionKey key, Callback<UploadRecord> callback) override {
@@ -246,7 +246,7 @@ class DiskStore final : public Store {
 Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& disk,
                                              RandomSource& random, TimePoint now,
                                              std::int64_t unix_seconds) {
-  HAUL_TRY(migrate_directory(disk.get_file_system(), config));
+  if (!config.directory_fault) HAUL_TRY(migrate_directory(disk.get_file_system(), config));
   Expected<RecoveredIndex> recovered = recover_index(disk.get_file_system(), config, random);
   HAUL_TRY(recovered);
   const Expected<DiskSpace> space = disk.get_file_system().get_space();

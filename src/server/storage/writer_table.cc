@@ -36,6 +36,9 @@ class WriterTable::Handle final : public CopyWriter {
                        {offset, std::move(data),
                         base_state ? std::make_unique<Sha256State>(*base_state) : nullptr});
   }
+  void append_range(std::uint64_t offset, CopyRange range) override {
+    table_.append_data(writer_, {offset, std::move(range.data), nullptr, range.end_digest});
+  }
   void flush_data() override { table_.flush_data(*writer_); }
 
  private:
@@ -195,12 +198,22 @@ std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Ap
       (writer->base_state && writer->base_state->byte_count != append.offset)) {
     writer->base_state = std::move(append.base_state);
   }
+  if (append.offset == 0 && held_size > 0 && !append.end_digest) {
+    writer->base_state = std::make_unique<Sha256State>();
+  }
   if (writer->base_state) writer->base_state->update(append.data.view.first(held_size));
 
   const std::optional<upload::Seal>& seal = upload.stored.record.state.seal;
   const std::uint64_t end_offset =
       std::min(append.offset + append.data.size(), seal ? seal->size : UINT64_MAX);
   if (end_offset <= upload.received_size) return 0;
+  if (writer->accepted_end != upload.received_size && !writer->base_state && !append.end_digest) {
+    fail_writer(writer, {ErrorCause::kCancelled,
+                         fmt::format("an append to {} follows another writer's at offset={}, and "
+                                     "has no base state",
+                                     describe_upload(key), upload.received_size)});
+    return 0;
+  }
   const std::uint64_t new_size = end_offset - upload.received_size;
   if (end_offset > upload.get_copy().get_stored_size()) {  // A repair needs no further space.
     const Expected<> admitted = parts_.admission.check_limits(key, end_offset).and_then([&] {
@@ -212,7 +225,9 @@ std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Ap
     }
   }
   append.data.view = append.data.view.subspan(held_size, new_size);
-  upload.pending_chunks.push_back({writer, std::move(append.data), std::move(writer->base_state)});
+  upload.pending_chunks.push_back({writer, std::move(append.data), std::move(writer->base_state),
+                                   append.end_digest.value_or(0)});
+  writer->accepted_end = end_offset;
   upload.pending_size += new_size;
   upload.received_size = end_offset;
   upload.activity_time = kNever;
@@ -230,17 +245,19 @@ void WriterTable::flush_data(Writer& writer) {
   uploads_.wake_upload(*writer.upload);
 }
 
-void WriterTable::release_bytes(const std::shared_ptr<Writer>& writer, std::uint64_t byte_count) {
-  if (!writer) return;
+void WriterTable::release_bytes(const std::shared_ptr<Writer>& writer, std::uint64_t byte_count,
+                                const Sha256State* end_state) {
+  if (!writer || byte_count == 0) return;
   HAUL_CHECK(byte_count <= parts_.counters.buffered_bytes);
   parts_.counters.buffered_bytes -= byte_count;
   queue_release(writer, byte_count);
+  if (end_state != nullptr) releases_.back().second.end_state = *end_state;
 }
 
 void WriterTable::queue_release(const std::shared_ptr<Writer>& writer, std::uint64_t byte_count) {
   if (byte_count == 0) return;
-  if (releases_.empty() || releases_.back().first != writer) releases_.emplace_back(writer, 0);
-  releases_.back().second += byte_count;
+  if (releases_.empty() || releases_.back().first != writer) releases_.push_back({writer, {}});
+  releases_.back().second.byte_count += byte_count;
 }
 
 void WriterTable::skip_to_offset(ActiveUpload& upload, std::uint64_t offset) {
@@ -262,6 +279,9 @@ void WriterTable::skip_to_offset(ActiveUpload& upload, std::uint64_t offset) {
   }
   upload.pending_chunks.erase(upload.pending_chunks.begin(), chunk);
   upload.received_size = std::max(upload.received_size, offset);
+  if (upload.pending_size > 0) return;
+  // No batch has compared the skipped bytes with their base state.
+  for (const auto& writer : upload.writers) writer->accepted_end = 0;
 }
 
 void WriterTable::update_claim(ActiveUpload& upload) {
@@ -286,9 +306,7 @@ void WriterTable::yield_reservations(Duration min_idle_time) {
 }
 
 void WriterTable::process(TimePoint now) {
-  for (const auto& [writer, byte_count] : std::exchange(releases_, {})) {
-    writer->sink(BytesReleased{byte_count});
-  }
+  for (const auto& [writer, release] : std::exchange(releases_, {})) writer->sink(release);
   if (now < expiry_time_) return;
   const Duration timeout = parts_.config.reservation_timeout;
   yield_reservations(timeout);

@@ -23,7 +23,8 @@ class WriterTable {
   void fail_writers(ActiveUpload& upload, const Error& error);
 
   // Reports that buffered bytes have left memory. Does nothing if `writer` is null.
-  void release_bytes(const std::shared_ptr<Writer>& writer, std::uint64_t byte_count);
+  void release_bytes(const std::shared_ptr<Writer>& writer, std::uint64_t byte_count,
+                     const Sha256State* end_state = nullptr);
   // Discards the pending bytes below `offset`, and skips those that arrive later.
   void skip_to_offset(ActiveUpload& upload, std::uint64_t offset);
   // Brings the upload's claim on the disk up to date.
@@ -52,7 +53,7 @@ class WriterTable {
   StoreParts parts_;
   UploadTable& uploads_;
   std::size_t writer_count_ = 0;
-  std::vector<std::pair<std::shared_ptr<Writer>, std::uint64_t>> releases_;
+  std::vector<std::pair<std::shared_ptr<Writer>, BytesReleased>> releases_;
   TimePoint expiry_time_ = kNever;
   TimePoint next_yield_time_;
 };

@@ -40,6 +40,7 @@ class Auditor {
         })) {
       report_timeout(deficit);
     }
+    check_forked_copies();
   }
 
   bool wait_for_export() {
@@ -163,6 +164,18 @@ class Auditor {
       if (server.is_running()) disks.emplace_back(server.get_disk());
     }
     return disks;
+  }
+
+  void check_forked_copies() {
+    const FileLibrary& files = world_.get_files();
+    for (const upload::VersionKey& key : files.list_keys()) {
+      if (!files.is_forked(key)) continue;
+      for (SyncedState& disk : read_disks()) {
+        if (!disk.find_prefix(files, key).ends_at_wrong_bytes) continue;
+        world_.report_violation(fmt::format("a copy of {} mixes two contents: {}",
+                                            describe_key(key), disk.describe_record(key)));
+      }
+    }
   }
 
   // Versions may have equal content, so only their records tell whose an object is.

@@ -23,22 +23,33 @@ const SeededFile* FileLibrary::find_file(const upload::VersionKey& key) const {
   return found == files_.end() ? nullptr : &found->second;
 }
 
-bool FileLibrary::extend_stream(const upload::VersionKey& key, std::uint64_t offset, Bytes data) {
+std::size_t FileLibrary::extend_stream(const upload::VersionKey& key, std::size_t content_index,
+                                       std::uint64_t offset, Bytes data) {
   std::vector<Buffer>& contents = streams_.at(key);
-  bool is_consistent = false;
-  for (Buffer& content : contents) {
-    if (!is_compatible(content, offset, data)) continue;
-    is_consistent = true;
-    content.resize(std::max<std::uint64_t>(content.size(), offset + data.size()));
-    std::ranges::copy(data, MutableBytes(content).subspan(offset).begin());
+  if (!is_compatible(contents[content_index], offset, data)) {
+    Buffer prefix = contents[content_index];
+    prefix.resize(offset);
+    const auto fork = std::ranges::find_if(contents, [&](const Buffer& content) {
+      return is_compatible(content, 0, prefix) && is_compatible(content, offset, data);
+    });
+    content_index = static_cast<std::size_t>(fork - contents.begin());
+    if (fork == contents.end()) contents.push_back(std::move(prefix));
   }
-  if (is_consistent) return true;
-  for (Buffer content : std::vector(contents)) {
-    content.resize(offset);
-    content.insert(content.end(), data.begin(), data.end());
-    contents.push_back(std::move(content));
-  }
-  return false;
+  Buffer& content = contents[content_index];
+  content.resize(std::max<std::uint64_t>(content.size(), offset + data.size()));
+  std::ranges::copy(data, MutableBytes(content).subspan(offset).begin());
+  return content_index;
+}
+
+std::optional<std::size_t> FileLibrary::find_content(const upload::VersionKey& key,
+                                                     const Sha256State& prefix) const {
+  const std::vector<Buffer>& contents = streams_.at(key);
+  const auto found = std::ranges::find_if(contents, [&](const Buffer& content) {
+    return content.size() >= prefix.byte_count &&
+           compute_sha256(Bytes(content).first(prefix.byte_count)) == prefix.compute_digest();
+  });
+  if (found == contents.end()) return std::nullopt;
+  return found - contents.begin();
 }
 
 bool FileLibrary::is_forked(const upload::VersionKey& key) const {
@@ -69,6 +80,14 @@ bool FileLibrary::has_bytes(const upload::VersionKey& key, std::uint64_t offset,
   return has_stream(key) && std::ranges::any_of(streams_.at(key), [&](const Buffer& content) {
            return offset + data.size() <= content.size() && is_compatible(content, offset, data);
          });
+}
+
+bool ContentMatcher::match_bytes(Bytes data) {
+  if (!files_.has_stream(key_)) {
+    return files_.has_bytes(key_, std::exchange(offset_, offset_ + data.size()), data);
+  }
+  Encoder(bytes_).write_raw(data);
+  return files_.has_bytes(key_, offset_, bytes_);
 }
 
 history::Version to_version(const upload::VersionKey& key) {

@@ -18,9 +18,13 @@ class FileLibrary {
   [[nodiscard]] const SeededFile* find_file(const upload::VersionKey& key) const;
 
   void add_stream(const upload::VersionKey& key) { streams_.try_emplace(key, 1); }
-  // Returns false if `data` differs from what was sent before. The version then has both contents.
-  // Precondition: add_stream() was called.
-  bool extend_stream(const upload::VersionKey& key, std::uint64_t offset, Bytes data);
+  // Adds `data` after the first `offset` bytes of the content with this index. If that content has
+  // other bytes there, returns the index of a fork. Precondition: add_stream() was called.
+  std::size_t extend_stream(const upload::VersionKey& key, std::size_t content_index,
+                            std::uint64_t offset, Bytes data);
+  // The index of a content that starts with this prefix.
+  [[nodiscard]] std::optional<std::size_t> find_content(const upload::VersionKey& key,
+                                                        const Sha256State& prefix) const;
   [[nodiscard]] bool has_stream(const upload::VersionKey& key) const {
     return streams_.contains(key);
   }
@@ -37,6 +41,22 @@ class FileLibrary {
  private:
   std::map<upload::VersionKey, SeededFile> files_;
   std::map<upload::VersionKey, std::vector<Buffer>> streams_;
+};
+
+// Checks that consecutive ranges all belong to the same content of a version.
+class ContentMatcher {
+ public:
+  // `files` must outlive it.
+  ContentMatcher(const FileLibrary& files, upload::VersionKey key, std::uint64_t offset = 0)
+      : files_(files), key_(std::move(key)), offset_(offset) {}
+
+  bool match_bytes(Bytes data);
+
+ private:
+  const FileLibrary& files_;
+  upload::VersionKey key_;
+  std::uint64_t offset_;  // Of `bytes_`.
+  Buffer bytes_;          // Only of a stream, since it can fork.
 };
 
 history::Version to_version(const upload::VersionKey& key);

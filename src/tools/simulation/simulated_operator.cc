@@ -30,6 +30,7 @@ struct SimulatedOperator::GetState {
   Completion done;
   catalog::CatalogEntry entry;
   bool has_right_bytes = true;
+  std::unique_ptr<ContentMatcher> matcher;
   Sha256State hash_state;
 };
 
@@ -71,8 +72,9 @@ void SimulatedOperator::read_from(catalog::Catalog& catalog, const std::shared_p
       last_error_ = data.error();
       return finish_get(*state, Outcome::kUnknown);
     }
-    const FileLibrary& files = world_.get_files();
-    if (!files.has_bytes(state->entry.key, offset, data->view)) state->has_right_bytes = false;
+    if (offset == 0)
+      state->matcher = std::make_unique<ContentMatcher>(world_.get_files(), state->entry.key);
+    if (!state->matcher->match_bytes(data->view)) state->has_right_bytes = false;
     if (state->entry.is_complete()) state->hash_state.update(data->view);
     read_from(catalog, state, offset + data->size());
   });

@@ -35,6 +35,7 @@ struct SimulatedServer::Process {
   std::optional<upload::Server> server;
   std::deque<std::function<void(cluster::Node&)>> actions;
   std::map<ingest::WriterId, CommitReport> writers;
+  std::map<ingest::WriterId, std::size_t> content_indexes;  // See FileLibrary::extend_stream().
 };
 
 SimulatedServer::SimulatedServer(World& world, SimulatedServerConfig config)
@@ -221,23 +222,38 @@ void SimulatedServer::inspect_request(const ingest::IngestRequest& request) {
           fmt::format("P1: the server opened {}, which no truck sent", describe_key(open->key)));
     }
   } else if (const auto* append = std::get_if<ingest::AppendRequest>(&request.body)) {
-    inspect_append(process_->writers.at(request.writer_id).key, *append);
+    inspect_append(request.writer_id, *append);
   } else if (const auto* seal = std::get_if<ingest::SealRequest>(&request.body)) {
     const CommitReport& attempt = process_->writers.at(request.writer_id);
     if (auto* observer = find_observer(attempt.key)) observer->handle_seal(attempt, seal->seal);
   }
 }
 
-void SimulatedServer::inspect_append(const upload::VersionKey& key,
+void SimulatedServer::inspect_append(ingest::WriterId writer_id,
                                      const ingest::AppendRequest& append) {
+  const upload::VersionKey& key = process_->writers.at(writer_id).key;
   FileLibrary& files = world_.get_files();
   if (StreamObserver* observer = find_observer(key)) {
-    if (!files.extend_stream(key, append.offset, append.data.view)) observer->handle_fork(key);
+    std::size_t& content_index = process_->content_indexes[writer_id];
+    content_index = files.extend_stream(key, content_index, append.offset, append.data.view);
+    if (content_index > 0) observer->handle_fork(key);
   } else if (!files.has_bytes(key, append.offset, append.data.view)) {
     world_.report_violation(fmt::format("P1: the server read wrong bytes at offset={} size={}",
                                         append.offset, append.data.size()));
   } else if (config_.handle_delivery) {
     config_.handle_delivery(*files.find_file(key), append.offset + append.data.size());
+  }
+}
+
+void SimulatedServer::inspect_opening(ingest::WriterId writer_id,
+                                      const ingest::OpenedReply& opened) {
+  const upload::VersionKey& key = process_->writers.at(writer_id).key;
+  if (find_observer(key) == nullptr || !opened.resume_state) return;
+  if (const auto content_index = world_.get_files().find_content(key, *opened.resume_state)) {
+    process_->content_indexes.try_emplace(writer_id, *content_index);
+  } else {
+    world_.report_violation(fmt::format("the first {} bytes of {} mix two contents",
+                                        opened.resume_offset, describe_key(key)));
   }
 }
 
@@ -247,6 +263,7 @@ void SimulatedServer::inspect_reply(const ingest::IngestReply& reply) {
   CommitReport& report = writer->second;
   if (const auto* opened = std::get_if<ingest::OpenedReply>(&reply.body)) {
     report.offset = opened->committed_offset;
+    inspect_opening(reply.writer_id, *opened);
   } else if (const auto* committed = std::get_if<ingest::CommittedReply>(&reply.body)) {
     report.offset = committed->committed_offset;
   } else if (const auto* completed = std::get_if<ingest::CompletedReply>(&reply.body)) {

@@ -113,7 +113,8 @@ class SimulatedServer final : private Task {
   void handle_packet(std::size_t path_index, Bytes packet);
   [[nodiscard]] StreamObserver* find_observer(const upload::VersionKey& key) const;
   void inspect_request(const ingest::IngestRequest& request);
-  void inspect_append(const upload::VersionKey& key, const ingest::AppendRequest& append);
+  void inspect_opening(ingest::WriterId writer_id, const ingest::OpenedReply& opened);
+  void inspect_append(ingest::WriterId writer_id, const ingest::AppendRequest& append);
   void inspect_reply(const ingest::IngestReply& reply);
 
   World& world_;

@@ -36,12 +36,12 @@ SyncedPrefix SyncedState::find_prefix(const FileLibrary& files, const upload::Ve
   if (!record) return {};
   const std::uint64_t intact_size = record->copy.get_intact_size();
   std::uint64_t offset = std::min(first_offset, intact_size);
+  ContentMatcher matcher(files, key, offset);
   while (offset < intact_size) {
     const auto data =
         await_result<SharedBytes>([&](auto callback) { store_->read_copy(key, offset, callback); });
     if (!data) break;
-    if (!files.has_bytes(key, offset, data->view))
-      return {offset, record->state.is_complete(), true};
+    if (!matcher.match_bytes(data->view)) return {offset, record->state.is_complete(), true};
     offset += data->size();
   }
   return {offset, record->state.is_complete()};

@@ -3,13 +3,24 @@
 #include <algorithm>
 
 namespace haul::upload {
+namespace {
+
+// Otherwise a restored agent state can have sent other bytes under the same id.
+bool is_content_addressed(const Upload& upload) {
+  return upload.seal &&
+         upload.source->get_description().upload_id == derive_upload_id(*upload.seal);
+}
+
+}  // namespace
 
 Opening::Opening(TimePoint now, Handle handle, const Upload& upload, OutgoingStream& ranges)
     : handle_(handle),
       upload_id_(upload.id),
       ranges_(ranges),
       activity_time_(now),
-      may_have_prefix_(upload.received_offset > 0 || upload.open_count > 2 ||
+      is_content_addressed_(is_content_addressed(upload)),
+      may_have_prefix_(upload.received_offset > 0 ||
+                       upload.open_count > (is_content_addressed_ ? 2 : 1) ||
                        upload.source->get_description().is_resumed),
       has_ordinal_(upload.ordinal.is_assigned()),
       has_seal_(upload.seal) {}
@@ -26,16 +37,18 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
     return connection.queue_message(
         SealUpload{handle_, *upload.seal, description.modification_time_ns});
   }
-  connection.queue_message(Open{.handle = handle_,
-                                .name = description.name,
-                                .upload_id = description.upload_id,
-                                .ordinal = upload.ordinal,
-                                .should_reserve = !description.supplies_ordinal,
-                                .priority = upload.rank.priority,
-                                .expected_size = upload.get_size(),
-                                .modification_time_ns = description.modification_time_ns,
-                                .known_committed_offset = upload.committed_offset,
-                                .seal = upload.seal});
+  connection.queue_message(
+      Open{.handle = handle_,
+           .name = description.name,
+           .upload_id = description.upload_id,
+           .ordinal = upload.ordinal,
+           .should_reserve = !description.supplies_ordinal,
+           .priority = upload.rank.priority,
+           .expected_size = upload.get_size(),
+           .modification_time_ns = description.modification_time_ns,
+           .known_committed_offset = upload.committed_offset,
+           .seal = upload.seal,
+           .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_});
 }
 
 void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {
@@ -126,7 +139,8 @@ Expected<> Opening::read_prefix(Upload& upload) const {
 
 void Opening::update_sendable_size(const Upload& upload, std::uint64_t speculative_size) {
   // Once a server may hold a prefix, sending from 0 would probably only repeat it.
-  const bool has_start_offset = !may_have_prefix_ || ranges_.get_prefix_size() > 0;
+  const bool has_start_offset =
+      !may_have_prefix_ || (is_content_addressed_ && ranges_.get_prefix_size() > 0);
   const bool may_speculate = state_ == State::kRequested && is_speculative_ && has_start_offset;
   sendable_size_ = is_open()
                        ? upload.available_size

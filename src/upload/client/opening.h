@@ -62,6 +62,7 @@ class Opening {
   std::uint64_t sendable_size_ = 0;
   TimePoint activity_time_;
   State state_ = State::kRequested;
+  bool is_content_addressed_;
   bool may_have_prefix_;
   bool is_speculative_ = true;
   // Sent on every attached connection.

@@ -40,13 +40,13 @@ struct OpenRequest {
   std::uint64_t known_committed_offset = 0;
 };
 
-// May precede OpenedReply. Bytes already held are skipped. An append that would leave a gap is
-// discarded. ReleasedReply covers every append, stored or discarded.
+// A writer's appends are one content. They may precede OpenedReply if they start at offset 0. If
+// they continue at OpenedReply::resume_offset, the truck must have the prefix that it describes.
+// Bytes already held are skipped, and a replica with another prefix refuses the others. An append
+// that would leave a gap is discarded. ReleasedReply covers every append, stored or discarded.
 struct AppendRequest {
   std::uint64_t offset = 0;
   SharedBytes data;
-  // The hash state at `offset`. A replica with another prefix refuses the bytes.
-  std::optional<Sha256State> base_state;
 };
 
 // Follows the last append, and may precede OpenedReply.
@@ -82,7 +82,8 @@ struct OpenedReply {
 };
 
 // Sent after each commit that raises the offset, whichever writer supplied the bytes. The last one
-// may be omitted before CompletedReply.
+// may be omitted before CompletedReply. If it passes this writer's bytes before the end of the
+// version, a FailedReply with `should_reopen` follows.
 struct CommittedReply {
   std::uint64_t committed_offset = 0;
 };

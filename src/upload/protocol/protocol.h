@@ -75,8 +75,11 @@ struct Open {
   std::int64_t modification_time_ns = 0;  // Since 1970; 0 if unknown.
   std::uint64_t known_committed_offset = 0;
   std::optional<Seal> seal;  // As in SealUpload.
+  // Data may precede the truck's check of Opened::resume_state, and another process may have sent
+  // other bytes under this id. The server then refuses to skip any byte.
+  bool sends_unchecked_data = false;
   HAUL_FIELDS(handle, name, upload_id, ordinal, should_reserve, priority, expected_size,
-              modification_time_ns, known_committed_offset, seal)
+              modification_time_ns, known_committed_offset, seal, sends_unchecked_data)
 };
 
 struct AssignOrdinal {

@@ -91,6 +91,17 @@ TEST_F(ServerTest, EndsASessionThatBreaksTheProtocolAndClosesItsWriters) {
   EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
 }
 
+TEST_F(ServerTest, SkipsNoPrefixThatTheTruckHasNotChecked) {
+  start_one_path();
+  send_messages({make_open(1)});
+  send_range(1, 1, 0, "aaaa");
+  Open open = make_open(2);
+  open.sends_unchecked_data = true;
+  send_messages({open});
+  EXPECT_TRUE(find_messages<Opened>(2).empty());
+  EXPECT_TRUE(find_messages<Failed>(2).at(0).should_reopen);
+}
+
 TEST_F(ServerTest, EndsASessionWhoseFrameExpandsPastItsRange) {
   start_one_path();
   EXPECT_THAT(send_messages({Data{1, 0, 99, Codec::kZstd, kMaxEncodedRangeSize + 1}}),

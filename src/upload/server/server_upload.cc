@@ -21,6 +21,7 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
   }
   if (std::exchange(is_epoch_reservation_, false)) {
     expected_size_ = open.expected_size;
+    may_skip_prefix_ = !open.sends_unchecked_data;
     open_request_ = std::make_unique<ingest::OpenRequest>(
         ingest::OpenRequest{.key = {truck, open.name, open.upload_id},
                             .priority = open.priority,
@@ -104,6 +105,11 @@ UploadReply ServerUpload::handle_reply(const ingest::IngestReply& reply, Request
     if (!reassembler_.is_delivering() && opened->resume_offset < get_window().prefix_size) {
       return Failed{handle, ErrorCause::kUnavailable, "the resume offset is below the stored size",
                     true};
+    }
+    const std::uint64_t own_size = reassembler_.is_delivering() ? get_window().prefix_size : 0;
+    if (opened->resume_offset > own_size && !may_skip_prefix_) {
+      return Failed{handle, ErrorCause::kUnavailable,
+                    "the truck must first check the stored prefix", true};
     }
     reassembler_.start_delivery(make_append_sink(requests));
     state_ = State::kOpen;

@@ -55,6 +55,7 @@ class ServerUpload {
   bool is_epoch_reservation_ = true;
   bool is_reserving_ = true;
   bool is_seal_forwarded_ = false;
+  bool may_skip_prefix_ = true;
   std::unique_ptr<ingest::OpenRequest> open_request_;  // In kAwaitingOrdinal.
   std::optional<ingest::SealRequest> seal_;
   Ordinal ordinal_;                    // Reserved, or named by the truck.

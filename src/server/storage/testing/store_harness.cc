@@ -76,9 +76,12 @@ StoreHarness::WriterId StoreHarness::open_writer(const TestFile& file) {
 }
 
 void StoreHarness::append_range(WriterId writer_id, const TestFile& file, std::uint64_t begin,
-                                std::uint64_t end, const std::optional<Sha256State>& base_state) {
+                                std::uint64_t end, std::optional<Sha256State> base_state) {
   constexpr std::uint64_t kChunkSize = 100'000;
   logs_[writer_id].unreleased_bytes += end - begin;
+  if (begin < end && std::exchange(logs_[writer_id].appended_end, end) != begin && !base_state) {
+    base_state.emplace().update(file.content.view.first(begin));
+  }
   for (std::uint64_t offset = begin; offset < end; offset += kChunkSize) {
     writers_.at(writer_id)->append_data(
         offset, file.content.slice(offset, std::min(kChunkSize, end - offset)),

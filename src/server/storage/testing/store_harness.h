@@ -16,6 +16,7 @@ struct WriteLog {
   bool is_completed = false;
   std::optional<Error> failure;  // Of the writer, or else of its Seal.
   std::uint64_t unreleased_bytes = 0;
+  std::uint64_t appended_end = 0;
 
   [[nodiscard]] bool is_ended() const { return is_completed || failure; }
 };
@@ -50,8 +51,9 @@ class StoreHarness {
   }
 
   WriterId open_writer(const TestFile& file);
+  // Without `base_state`, it supplies one unless `begin` is the end of its previous call.
   void append_range(WriterId writer_id, const TestFile& file, std::uint64_t begin,
-                    std::uint64_t end, const std::optional<Sha256State>& base_state = std::nullopt);
+                    std::uint64_t end, std::optional<Sha256State> base_state = std::nullopt);
   // Merges file.make_complete_state() if the copy matches.
   void seal_file(WriterId writer_id, const TestFile& file);
   void close_writer(WriterId writer_id) { writers_.erase(writer_id); }

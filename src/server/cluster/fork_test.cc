@@ -1,0 +1,116 @@
+// Restored agent state sends two contents under one upload id. No copy and no answer mixes them.
+#include <gtest/gtest.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+class ForkTest : public ::testing::Test {
+ protected:
+  static bool is_prefix_of(const Buffer& bytes, const TestFile& file) {
+    return is_prefix(bytes, file, bytes.size());
+  }
+  [[nodiscard]] bool is_unmixed(const Expected<Buffer>& bytes) const {
+    return !bytes || is_prefix_of(*bytes, first_) || is_prefix_of(*bytes, second_);
+  }
+  // Server 0 alone stores a prefix of the second content.
+  void fork_server(TestCluster& cluster, std::uint64_t size) const {
+    cluster.isolate_servers({0});
+    cluster.upload_prefix(0, second_, size);
+    cluster.run_for(10s);
+    ASSERT_TRUE(is_prefix(cluster.read_local_copy(0, second_), second_, size));
+  }
+
+  const TestFile first_ = make_test_file("name", 100'000, 1);
+  const TestFile other_ = make_test_file("name", 100'000, 2);
+  const TestFile second_{first_.key, other_.seal, other_.content};
+};
+
+TEST_F(ForkTest, ReplicaRefusesAppendsThatExtendAnotherPrefix) {
+  TestCluster cluster;
+  fork_server(cluster, 30'000);
+  const ingest::WriterId writer_id = cluster.open_writer(1, first_);
+  cluster.append_range(writer_id, first_, 0, 20'000);
+  cluster.run_for(1s);
+  cluster.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ReadRequest>(message.body);
+  });
+  cluster.run_for(3s);
+  cluster.append_range(writer_id, first_, 20'000, 60'000);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_log(writer_id).committed_offset, 60'000U);
+  EXPECT_TRUE(is_prefix(cluster.read_local_copy(0, second_), second_, 30'000));
+}
+
+TEST_F(ForkTest, RepairExtendsNoOtherPrefixUntilASealSelectsTheContent) {
+  TestCluster cluster;
+  fork_server(cluster, 30'000);
+  cluster.upload_prefix(1, first_, 60'000);
+  cluster.isolate_servers({});
+  cluster.run_for(30s);
+  EXPECT_TRUE(is_prefix(cluster.read_local_copy(0, second_), second_, 30'000));
+  EXPECT_EQ(cluster.get_node(0).get_status().counters.unrepairable_count, 1U);
+
+  ASSERT_TRUE(cluster.upload_file(1, first_).is_completed);
+  cluster.run_for(30s);
+  EXPECT_TRUE(is_content(cluster.read_local_copy(0, first_), first_));
+}
+
+TEST_F(ForkTest, RepairComparesThePrefixWithAPartialObject) {
+  TestCluster cluster({.archive = std::make_shared<TestArchiveContent>()});
+  fork_server(cluster, 30'000);
+  cluster.upload_prefix(1, first_, 60'000);
+  cluster.isolate_servers({});
+  cluster.export_prefix(first_, 60'000, /*should_evict=*/true, 0);
+  cluster.upload_prefix(1, first_, 0);
+  cluster.run_for(30s);
+  EXPECT_TRUE(is_prefix(cluster.read_local_copy(0, second_), second_, 30'000));
+}
+
+TEST_F(ForkTest, WriterReopensWhenAnotherOnePassesIt) {
+  TestCluster cluster({.server_count = 1});
+  const ingest::WriterId writer_id = cluster.open_writer(0, first_);
+  cluster.run_for(1s);
+  cluster.upload_prefix(0, second_, 30'000);
+  cluster.append_range(writer_id, first_, 30'000, 60'000);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.get_log(writer_id).failure.value().should_reopen);
+  EXPECT_TRUE(is_prefix(cluster.read_local_copy(0, second_), second_, 30'000));
+}
+
+TEST_F(ForkTest, RandomWritersOfTwoContentsMixNoCopy) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    TestCluster cluster({.partition_count = 4, .seed = seed});
+    SeededRandom random(seed);
+    std::array<std::pair<ingest::WriterId, std::uint64_t>, 2> writers{};
+    for (int step = 0; step < 30; ++step) {
+      const std::size_t index = random.draw_below(2);
+      const TestFile& file = index == 0 ? first_ : second_;
+      auto& [writer_id, offset] = writers[index];
+      if (writer_id == 0 || cluster.get_log(writer_id).is_ended()) {
+        writers[index] = {cluster.open_writer(random.draw_below(3), file), 0};
+      }
+      if (step == 0 || random.draw_bool(0.3)) cluster.isolate_servers({random.draw_below(5)});
+      // As the truck and its session do, it goes beyond a skipped prefix only if that is its own.
+      const std::optional<ingest::OpenedReply>& opened = cluster.get_log(writer_id).opened;
+      if (opened && opened->resume_state.value().compute_digest() !=
+                        compute_sha256(file.content.view.first(opened->resume_offset))) {
+        writer_id = 0;
+        continue;
+      }
+      const std::uint64_t begin = std::exchange(offset, offset + 1 + random.draw_below(3000));
+      cluster.append_range(writer_id, file, begin, offset);
+      cluster.run_for(1ms * random.draw_below(1500));
+    }
+    cluster.isolate_servers({});
+    cluster.run_for(10s);
+    for (std::size_t index = 0; index < 3; ++index) {
+      ASSERT_TRUE(is_unmixed(cluster.read_local_copy(index, first_))) << "seed " << seed;
+      ASSERT_TRUE(is_unmixed(cluster.read_file(index, first_))) << "seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing
