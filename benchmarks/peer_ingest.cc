@@ -26,8 +26,9 @@ using SslPtr = std::unique_ptr<SSL, decltype(&SSL_free)>;
 using AlignedBuffer = std::unique_ptr<std::uint8_t[], decltype(&std::free)>;
 
 constexpr std::size_t kBlockSize = 4096;
-// As in haul, a connection commits at least once a second.
-constexpr std::size_t kCommitSize = 4 * kMebibyte;
+// As in haul, a connection commits at least once a second. With larger buffers, the peer would
+// still be faulting their pages in after the warm-up.
+constexpr std::size_t kCommitSize = kMebibyte;
 constexpr Duration kCommitInterval = 1s;
 constexpr std::size_t kDiskThreadCount = 16;
 constexpr std::size_t kSenderThreadCount = 4;
@@ -94,6 +95,7 @@ class Server {
     for (AlignedBuffer* buffer : {&upload.filling, &upload.writing}) {
       buffer->reset(static_cast<std::uint8_t*>(std::aligned_alloc(kBlockSize, kCommitSize)));
     }
+    SSL_clear_mode(upload.ssl.get(), SSL_MODE_RELEASE_BUFFERS);
     upload.commit_time = loop_.get_time();
   }
 

@@ -89,7 +89,9 @@ def measure_throughput(bench: Bench) -> Event:
             "--duration", bench.get_load_duration(), "--file-size", bench.get_file_size(),
             *(["--truck-mbit", options.truck_mbit] if options.truck_mbit else []))
     result = describe_throughput(*bench.measure_interval([reporter], "committed_bytes"))
-    check_loads([] if options.is_peer else [reporter])
+    if not options.is_peer:
+        result["server"] = bench.sum_metrics(OVERLOAD_METRICS)
+        check_loads([reporter])
     return result
 
 
