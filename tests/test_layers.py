@@ -11,7 +11,8 @@ SOURCE_ROOT = REPOSITORY_ROOT / "src"
 GROUPS = ["base", "os", "transport", "upload", "truck", "server", "admin", "tools"]
 # Layers that perform no I/O and read no clock.
 PROTOCOL_LAYERS = ["server/cluster", "server/exporter", "tools/emulator", "tools/simulation",
-                   "truck/agent", "upload/client", "upload/ranges", "upload/server"]
+                   "truck/agent", "truck/control", "upload/client", "upload/ranges",
+                   "upload/server"]
 
 
 def read_dependencies():

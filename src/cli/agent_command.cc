@@ -34,14 +34,24 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
                       {"settling_file_count", status.settling_file_count},
                       {"failed_file_count", status.failed_file_count},
                       {"retained_file_count", status.retained_file_count},
+                      {"on_request_file_count", status.on_request_file_count},
                       {"saved_file_count", status.saved_file_count},
                       {"saved_bytes", status.saved_bytes},
                       {"dropped_file_count", status.dropped_file_count},
                       {"dropped_bytes", status.dropped_bytes},
                       {"last_error", status.last_error},
                       {"last_error_age_seconds", status.last_error_age_seconds},
+                      {"control_server", status.control_server},
+                      {"documents", ordered_json::array()},
                       {"classes", ordered_json::array()},
                       {"links", ordered_json::array()}};
+  for (const upload::DocumentReport& entry : status.documents) {
+    object["documents"].push_back({{"kind", control::get_document_name(entry.document.kind)},
+                                   {"version", entry.document.version},
+                                   {"state", entry.state},
+                                   {"applied_version", entry.applied_version},
+                                   {"error", entry.error}});
+  }
   for (const agent::ClassStatus& entry : status.classes) {
     object["classes"].push_back({{"priority", entry.priority},
                                  {"links", entry.links},
@@ -86,6 +96,16 @@ void print_status(const agent::AgentStatus& status) {
   print_line(fmt::format("saved: {}, {} ({} could not be removed)",
                          format_file_count(status.saved_file_count),
                          format_byte_count(status.saved_bytes), status.retained_file_count));
+  if (status.on_request_file_count > 0) {
+    print_line("kept until requested: " + format_file_count(status.on_request_file_count));
+  }
+  print_line("control connection: " +
+             (status.control_server.empty() ? "none" : status.control_server));
+  for (const upload::DocumentReport& entry : status.documents) {
+    print_line(fmt::format("{} version {}: {}{}", control::get_document_name(entry.document.kind),
+                           entry.document.version, entry.state,
+                           entry.error.empty() ? "" : " (" + entry.error + ")"));
+  }
   if (status.dropped_file_count > 0) {
     print_line(fmt::format("deleted unsaved, for free space: {}, {}",
                            format_file_count(status.dropped_file_count),

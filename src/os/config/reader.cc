@@ -24,7 +24,7 @@ using TableStates = std::map<std::pair<const toml::table*, std::string>, Table::
 struct Document {
   std::filesystem::path path;
   TableStates* tables = nullptr;
-  std::set<std::pair<std::uint32_t, std::string>> errors;  // By line.
+  std::set<std::tuple<std::string, std::uint32_t, std::string>> errors;  // By source and line.
 };
 
 Expected<double> parse_byte_count(std::string_view text) {
@@ -68,7 +68,9 @@ struct Table::State {
 
   void add_error(const toml::node* node, std::string_view key, std::string_view cause) {
     if (node == nullptr) node = table;
-    document.errors.emplace(node == nullptr ? 1 : std::max(node->source().begin.line, 1U),
+    const bool has_source = node != nullptr && node->source().path;
+    document.errors.emplace(has_source ? *node->source().path : document.path.string(),
+                            node == nullptr ? 1 : std::max(node->source().begin.line, 1U),
                             fmt::format("{}{}: {}", prefix, key, cause));
   }
 
@@ -131,6 +133,19 @@ struct Table::State {
 };
 
 namespace {
+
+// Moves the values, which thereby keep their source lines.
+void merge_table(toml::table& base, toml::table& layer) {
+  for (auto&& [key, node] : layer) {
+    toml::table* base_table = base.get_as<toml::table>(key);
+    if (base_table != nullptr && node.is_table()) {
+      merge_table(*base_table, *node.as_table());
+    } else {
+      node.visit(
+          [&base, &name = key](auto& value) { base.insert_or_assign(name, std::move(value)); });
+    }
+  }
+}
 
 Expected<std::string> accept_string(const std::string& text) { return text; }
 
@@ -292,23 +307,30 @@ Expected<> read_config_file(const std::filesystem::path& path, const RootReader&
 
 Expected<> read_config_text(std::string_view text, const std::filesystem::path& path,
                             const RootReader& read_root) {
+  return read_config_layers({{text, path.string()}}, read_root);
+}
+
+Expected<> read_config_layers(const std::vector<ConfigLayer>& layers, const RootReader& read_root) {
   toml::table root;
-  try {
-    root = toml::parse(text);
-  } catch (const toml::parse_error& error) {
-    return make_error(ErrorCause::kInvalidArgument, "{}:{}: {}", path.string(),
-                      error.source().begin.line, error.description());
+  for (const auto& [text, source_name] : layers) {
+    try {
+      toml::table layer = toml::parse(text, source_name);
+      merge_table(root, layer);
+    } catch (const toml::parse_error& error) {
+      return make_error(ErrorCause::kInvalidArgument, "{}:{}: {}", source_name,
+                        error.source().begin.line, error.description());
+    }
   }
   TableStates tables;
-  Document document{path, &tables};
+  Document document{layers.front().source_name, &tables};
   read_root(Table(tables.try_emplace({&root, ""}, Table::State{document, &root}).first->second));
   for (auto& [key, table] : tables) table.report_unknown_keys();
   if (document.errors.empty()) return {};
 
   std::vector<std::string> lines;
-  for (const auto& [line, message] : document.errors) {
+  for (const auto& [source_name, line, message] : document.errors) {
     if (lines.size() == kMaxReportedErrorCount) break;
-    lines.push_back(fmt::format("{}:{}: {}", path.string(), line, message));
+    lines.push_back(fmt::format("{}:{}: {}", source_name, line, message));
   }
   return make_error(ErrorCause::kInvalidArgument, "{}", fmt::join(lines, "\n"));
 }

@@ -94,4 +94,13 @@ Expected<> read_config_text(std::string_view text, const std::filesystem::path& 
 // Reads text such as "500ms", "1h30m" or "7d". Fails with kInvalidArgument.
 Expected<Duration> parse_duration(std::string_view text);
 
+struct ConfigLayer {
+  std::string_view text;
+  std::string source_name;  // For errors; of the first layer, also the base of relative paths.
+};
+
+// Each of the `layers`, of which there is at least one, overrides those before it. Tables merge key
+// by key; any other value, an array of tables included, replaces the earlier one.
+Expected<> read_config_layers(const std::vector<ConfigLayer>& layers, const RootReader& read_root);
+
 }  // namespace haul::config

@@ -4,11 +4,13 @@
 
 #include <list>
 
-#include "truck/agent/check_in.h"
 #include "truck/agent/link_log.h"
 #include "truck/agent/link_statistics.h"
 #include "truck/agent/pipeline.h"
+#include "truck/agent/remote_control.h"
+#include "truck/agent/report_builder.h"
 #include "truck/agent/truck_clock.h"
+#include "upload/client/report_sender.h"
 
 namespace haul::agent {
 namespace {
@@ -26,16 +28,21 @@ class SpoolAgent final : public Agent {
         instances_(*store_),
         jobs_(environment_.spool_executor),
         remover_(jobs_, instances_),
-        context_{now,   config_, environment_.driver.get_random(), *store_, instances_,
-                 jobs_, remover_},
+        requests_(store_->get_state().requests),
+        context_{now,      config_,  environment_.driver.get_random(), *store_, instances_, jobs_,
+                 remover_, requests_},
         budget_(get_truck_state().link_usage, get_truck_state().link_bindings),
         clock_(now, get_truck_state().time_lower_bound),
-        run_time_origin_(now - std::chrono::milliseconds(get_truck_state().run_time_ms)) {
+        run_time_origin_(now - std::chrono::milliseconds(get_truck_state().run_time_ms)),
+        control_(context_, environment_, budget_, pipeline_) {
     store_->set_write_handler(std::bind_front(&SpoolAgent::refresh_truck_state, this));
   }
 
   void process(TimePoint now) override {
     context_.now = now;
+    if (is_stopping_) return store_->process(now);
+    control_.process(now);
+    if (now >= next_report_time_) control_.update_documents();
     const bool had_scanned_spool = pipeline_->has_scanned_spool();
     jobs_.process(now);
     if (now >= next_report_time_) pipeline_->maintain_spool();
@@ -47,14 +54,16 @@ class SpoolAgent final : public Agent {
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
-    return std::min({next_report_time_, jobs_.get_next_deadline(), pipeline_->get_next_deadline(),
-                     store_->get_next_deadline()});
+    if (is_stopping_) return store_->get_next_deadline();
+    return std::min({next_report_time_, control_.get_next_deadline(), jobs_.get_next_deadline(),
+                     pipeline_->get_next_deadline(), store_->get_next_deadline()});
   }
 
   void set_config(TimePoint now, AgentConfig config) override {
-    context_.now = now;
+    context_.now = std::max(context_.now, now);
     pipeline_.reset();
-    config_ = std::move(config);
+    // The control connection uses the old TLS context until it is replaced.
+    const AgentConfig old_config = std::exchange(config_, std::move(config));
     config_.client.is_metered = [this](InterfaceId id) {
       const auto& interfaces = environment_.driver.get_endpoint().get_interfaces();
       const auto interface = std::ranges::find(interfaces, id, &NetworkInterface::id);
@@ -71,12 +80,16 @@ class SpoolAgent final : public Agent {
     link_statistics_ = {};
     clock_.set_identity(config_.identity);
     budget_.set_settings(config_.links);
-    update_billing_time();
-    check_in_.emplace(now, environment_.driver, config_.client,
-                      std::bind_front(&SpoolAgent::reserve_epoch, this));
+    budget_.set_time(estimate_unix_seconds());
+    control_.restart_channel();
     pipeline_.emplace(context_, environment_, budget_, [this] { return read_clocks(); });
     update_policies();
     next_report_time_ = now;
+  }
+
+  void apply_stored_settings(TimePoint now) override {
+    context_.now = now;
+    control_.apply_stored_settings();
   }
 
   void set_servers(std::vector<SocketAddress> servers) override {
@@ -103,6 +116,8 @@ class SpoolAgent final : public Agent {
           if (handler) handler(result);
         }));
   }
+
+  void prepare_stop() override { is_stopping_ = true; }
 
   void handle_change(const std::string& path, bool is_directory) override {
     pipeline_->handle_change(path, is_directory);
@@ -142,6 +157,9 @@ class SpoolAgent final : public Agent {
     AgentStatus status = pipeline_->get_status();
     status.links = link_statistics_.describe_links(
         budget_, environment_.driver.get_endpoint().get_interfaces(), list_paths());
+    status.documents = control_.list_documents();
+    if (const auto* channel = control_.find_connected_channel())
+      status.control_server = channel->get_server().to_string();
     return status;
   }
 
@@ -153,7 +171,9 @@ class SpoolAgent final : public Agent {
     return {clock_.get_lower_bound(now), /*is_lower_bound=*/true};
   }
 
-  bool poll_drained(TimePoint now) override { return pipeline_->poll_drained(now); }
+  bool poll_drained(TimePoint now) override {
+    return pipeline_->poll_drained(now) && control_.is_idle();
+  }
   [[nodiscard]] Expected<> report_outcome() const override { return pipeline_->report_outcome(); }
 
  private:
@@ -165,8 +185,8 @@ class SpoolAgent final : public Agent {
             context_.now - run_time_origin_};
   }
 
-  void update_billing_time() {
-    budget_.set_time(read_clocks().unix_seconds.value_or(clock_.get_lower_bound(context_.now)));
+  [[nodiscard]] tls::UnixTime estimate_unix_seconds() const {
+    return read_clocks().unix_seconds.value_or(clock_.get_lower_bound(context_.now));
   }
 
   void update_policies() {
@@ -176,61 +196,42 @@ class SpoolAgent final : public Agent {
                               budget_.get_settings(budget_.get_link(interface.name)).rate_limit);
     }
     if (pipeline_->get_lanes().update_policies()) pipeline_->request_full_update();
-  }
-
-  // An idle agent reserves its epoch too, so that a later outage of replicas does not stop it.
-  void reserve_epoch(upload::Client& client) {
-    if (!instances_.should_reserve_epoch()) return;
-    client.reserve_ordinal("", instances_.get_recorded_epoch(),
-                           [this](TimePoint, const Expected<upload::Ordinal>& ordinal) {
-                             if (ordinal) instances_.set_epoch(ordinal->get_epoch());
-                           });
+    control_.update_links();
   }
 
   void update_report(TimePoint now) {
     next_report_time_ = now + kReportInterval;
+    learn_from_server();
+    const tls::UnixTime unix_seconds = estimate_unix_seconds();
+    budget_.set_time(unix_seconds);
     LaneSet& lanes = pipeline_->get_lanes();
     link_statistics_.add_sample(lanes.list_paths());
     const AgentStatus status = get_status();
     link_log_.update(status.links, config_.links);
-    const upload::TruckReport report = make_report(status);
-    lanes.set_truck_report(report);
-    const upload::Client* client = lanes.find_connected_client();
-    if (client != nullptr) {
-      check_in_->postpone(now);
-    } else if (!config_.runs_once && !list_servers().empty()) {
-      const auto& interfaces = environment_.driver.get_endpoint().get_interfaces();
-      client = check_in_->update(
-          now, report,
-          budget_.make_policy(LinkPolicy::kPreferUnmetered, interfaces, /*uses_reserve=*/true));
+    if (const std::optional<Error> error = pipeline_->take_new_error()) {
+      TruckState& truck = store_->edit_truck_state();
+      truck.last_error = error->message.substr(0, upload::kMaxReportTextSize);
+      truck.last_error_unix_seconds = unix_seconds;
     }
-    if (client != nullptr) learn_from_server(*client);
-    update_billing_time();
+    upload::TruckReport report = build_report(status, context_, *pipeline_, sent_bytes_);
+    report.fallbacks = upload::report_fallbacks(environment_.driver.get_endpoint(), {});
+    lanes.set_truck_report(report);
+    control_.send_updates(report, unix_seconds);
     update_policies();
     save_state_if_due();
   }
 
-  [[nodiscard]] upload::TruckReport make_report(const AgentStatus& status) {
-    const SpoolSpace& space = pipeline_->get_space();
-    upload::TruckReport report{.backlog_file_count = status.backlog_file_count,
-                               .backlog_bytes = status.backlog_bytes,
-                               .spool_used_bytes = space.capacity_bytes - space.free_bytes,
-                               .spool_capacity_bytes = space.capacity_bytes,
-                               .dropped_file_count = status.dropped_file_count,
-                               .dropped_bytes = status.dropped_bytes};
-    for (const LinkStatus& link : status.links) {
-      if (report.links.size() == upload::kMaxReportEntryCount) break;
-      report.links.push_back({link.name.substr(0, upload::kMaxReportLabelSize), link.state,
-                              sent_bytes_[link.name], link.kind, link.bytes_per_second});
-    }
-    return report;
-  }
-
-  void learn_from_server(const upload::Client& client) {
-    if (const auto server_time = client.get_server_unix_seconds(context_.now)) {
+  void learn_from_server() {
+    const upload::Client* client = pipeline_->get_lanes().find_connected_client();
+    const control::Channel* channel = control_.find_connected_channel();
+    if (client == nullptr && channel == nullptr) return;
+    if (const auto server_time =
+            client != nullptr ? client->get_server_unix_seconds(context_.now)
+                              : channel->get_connection()->get_server_unix_seconds(context_.now)) {
       clock_.set_server_time(context_.now, *server_time, environment_.read_system_time() / 1s);
     }
-    const std::vector<SocketAddress> servers = client.get_learned_servers();
+    const std::vector<SocketAddress> servers =
+        client != nullptr ? client->get_learned_servers() : channel->get_learned_servers();
     config_.client.learned_servers = servers;
     if (get_truck_state().learned_servers == servers &&
         get_truck_state().server_names == config_.server_names)
@@ -251,10 +252,9 @@ class SpoolAgent final : public Agent {
 
   void refresh_truck_state(TruckState& truck) {
     last_save_time_ = context_.now;
-    if (const auto* client = pipeline_->get_lanes().find_connected_client())
-      learn_from_server(*client);
+    learn_from_server();
     truck.time_lower_bound = clock_.get_lower_bound(context_.now);
-    truck.link_usage = budget_.take_snapshot();
+    truck.link_usage = budget_.take_snapshot(/*is_final=*/is_stopping_);
     truck.link_bindings = budget_.get_bindings();
     truck.run_time_ms = (context_.now - run_time_origin_) / 1ms;
   }
@@ -265,6 +265,7 @@ class SpoolAgent final : public Agent {
   InstanceTable instances_;
   JobQueue jobs_;
   Remover remover_;
+  control::RequestTable requests_;
   SpoolContext context_;
   LinkBudget budget_;
   TruckClock clock_;
@@ -275,8 +276,9 @@ class SpoolAgent final : public Agent {
   TimePoint last_save_time_;
   std::map<std::string, std::uint64_t> sent_bytes_;  // By link, in this run.
   std::list<StateStore::SyncRequest> save_requests_;
-  std::optional<CheckIn> check_in_;
+  bool is_stopping_ = false;
   std::optional<Pipeline> pipeline_;
+  RemoteControl control_;
 };
 
 }  // namespace

@@ -17,6 +17,9 @@ class Agent : public Task {
 
   // Running uploads resume at their committed offsets.
   virtual void set_config(TimePoint now, AgentConfig config) = 0;
+  // Passes the certificate and the configurations that servers have sent to
+  // AgentEnvironment::apply_settings. Call it before process(), and after the truck's files change.
+  virtual void apply_stored_settings(TimePoint now) = 0;
   // Replaces AgentConfig::client.servers.
   virtual void set_servers(std::vector<SocketAddress> servers) = 0;
   // The learned servers, and then the configured ones.
@@ -24,6 +27,9 @@ class Agent : public Task {
   virtual void set_paused(bool is_paused) = 0;
   // Calls `handler` once the pause flag, the link counts and the records are durable.
   virtual void save_state(std::function<void(const Expected<>&)> handler) = 0;
+  // From now on process() only writes the state, with the exact link counts. The caller stops the
+  // uploads.
+  virtual void prepare_stop() = 0;
 
   // `path` was created, closed after writing, renamed or deleted, or its attributes changed. Calls
   // may be late, spurious or missing; scans find the rest.

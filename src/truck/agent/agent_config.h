@@ -7,6 +7,7 @@
 #include "truck/agent/link_budget.h"
 #include "truck/agent/rules.h"
 #include "truck/agent/spool_file_system.h"
+#include "truck/control/settings_trial.h"
 #include "upload/client/client.h"
 
 namespace haul::agent {
@@ -33,7 +34,8 @@ struct AgentConfig {
   upload::ClientConfig client;            // With the congestion group that all connections share.
   std::vector<std::string> server_names;  // As configured, before their resolution.
   tls::Identity identity;                 // Its validity bounds the plausible wall times.
-  // For --once: a failed file is not tried again, and an idle agent makes no connection.
+  // For --once: a failed file is not tried again, and only an on_request rule causes a control
+  // connection.
   bool runs_once = false;
 };
 
@@ -46,6 +48,10 @@ struct AgentEnvironment {
   // The time since 1970 on the clock that dates the spool's files.
   std::function<Duration()> read_system_time;
   upload::EventHandler event_observer;  // May be null.
+  // Combines `settings` with the truck's own and calls Agent::set_config(), or fails without an
+  // effect. Without `is_state_writable`, a new agent would not remember them.
+  std::function<Expected<>(const control::RemoteSettings& settings, bool is_state_writable)>
+      apply_settings;
 };
 
 }  // namespace haul::agent

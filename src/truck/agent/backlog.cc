@@ -2,16 +2,29 @@
 
 #include <utility>
 
+#include "truck/agent/file_version.h"
+
 namespace haul::agent {
 namespace {
 
 std::uint64_t count_unsaved_bytes(const Backlog::Entry& entry) {
-  const bool is_counted =
-      entry.state != FileState::kRetained && entry.state != FileState::kTemporary;
+  const bool is_counted = entry.state != FileState::kRetained &&
+                          entry.state != FileState::kTemporary && entry.state != FileState::kHeld;
   return is_counted ? entry.file.stat.size : 0;
 }
 
 }  // namespace
+
+// A file is read only once if its stat has lasted for a timestamp granularity before the first
+// read. An urgent file does not wait for a coarse one.
+TimePoint compute_ready_time(const QueuedFile& file) {
+  const Duration granularity =
+      std::min(get_timestamp_granularity(file.stat), file.settle_time + kFineGranularity);
+  // A program that copies a file gives it the old date just before it renames it.
+  const Duration min_observation = file.is_temporary ? kDefaultSettleTime : Duration{};
+  return std::max(file.modification_time + file.settle_time,
+                  file.observation_time + std::max(granularity, min_observation));
+}
 
 bool Backlog::QueueOrder::operator()(Entries::iterator left, Entries::iterator right) const {
   const auto get_key = [](Entries::iterator position) {
@@ -25,7 +38,11 @@ void Backlog::put_file(const std::string& path, const QueuedFile& file, FileStat
                        TimePoint ready_time) {
   const auto [position, is_new] = entries_.try_emplace(path);
   if (!is_new) unlink_entry(position);
-  position->second = {.file = file, .state = state, .timer = ready_time};
+  const bool is_held =
+      file.is_held() && state != FileState::kRetained && state != FileState::kTemporary;
+  position->second = {.file = file,
+                      .state = is_held ? FileState::kHeld : state,
+                      .timer = is_held ? kNever : ready_time};
   link_entry(position);
 }
 
@@ -47,6 +64,10 @@ void Backlog::expire_timers(TimePoint now) {
   while (get_next_deadline() <= now) {
     const auto position = *timers_.begin();
     Entry& entry = position->second;
+    if (entry.state == FileState::kTemporary && entry.file.is_held()) {
+      put_file(position->first, QueuedFile(entry.file), FileState::kHeld, kNever);
+      continue;
+    }
     unlink_entry(position);
     entry.state = FileState::kReady;
     entry.upload_class = entry.file.get_class(now);

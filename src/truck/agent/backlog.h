@@ -25,13 +25,20 @@ struct QueuedFile {
   std::uint8_t failure_count = 0;
   bool is_temporary = false;  // See SpoolPolicy::temporary_patterns.
   bool is_original = false;   // It is known not to be the copy of a followed file.
+  bool is_requested = false;
 
+  [[nodiscard]] bool is_held() const { return rule->is_on_request && !is_requested; }
   [[nodiscard]] UploadClass get_class(TimePoint now) const {
+    if (is_requested)
+      return {kMaxPriority, LinkPolicy::kAny, rule->upload_class.priority < kMaxPriority};
     return {rule->upload_class.priority,
             now < deadline ? rule->upload_class.link_policy : LinkPolicy::kAny};
   }
   [[nodiscard]] bool is_bulk() const { return stat.size > kBulkFileSize; }
 };
+
+// When the file has settled.
+TimePoint compute_ready_time(const QueuedFile& file);
 
 enum class FileState : std::uint8_t {
   kSettling,
@@ -39,6 +46,7 @@ enum class FileState : std::uint8_t {
   kReady,
   kFailed,
   kRetained,  // Saved, but its removal failed.
+  kHeld,      // Waits for a request.
   kCount,
 };
 
@@ -91,7 +99,7 @@ class Backlog {
   [[nodiscard]] std::uint64_t get_file_count(FileState state) const {
     return state_counts_.at(static_cast<std::size_t>(state));
   }
-  // Without the temporary and the retained files.
+  // Without the temporary, retained and held files.
   [[nodiscard]] std::uint64_t get_unsaved_bytes() const { return unsaved_bytes_; }
 
  private:

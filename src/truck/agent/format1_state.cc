@@ -18,10 +18,18 @@ struct Format1Envelope {
   HAUL_FIELDS(format_version, sequence, state, checksum)
 };
 
+struct Format1LinkUsage {
+  std::string link;
+  std::int64_t month = 0;
+  std::uint64_t byte_count = 0;
+
+  HAUL_FIELDS(link, month, byte_count)
+};
+
 struct Format1State {
   bool is_paused = false;
   std::int64_t time_lower_bound = 0;
-  std::vector<LinkUsage> link_usage;
+  std::vector<Format1LinkUsage> link_usage;
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage)
 };
@@ -53,7 +61,10 @@ std::optional<TruckState> read_format1_state(FileSystem& file_system) {
       sequence = envelope->sequence;
       truck->is_paused = state->is_paused;
       truck->time_lower_bound = state->time_lower_bound;
-      truck->link_usage = state->link_usage;
+      truck->link_usage.clear();
+      for (const auto& [link, month, byte_count] : state->link_usage) {
+        truck->link_usage.push_back({link, month, byte_count});
+      }
     }
   }
   return truck;

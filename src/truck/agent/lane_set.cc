@@ -60,7 +60,8 @@ std::vector<upload::LinkStatus> LaneSet::list_paths() const {
 
 // While no link is in its reserve, the highest priority shares the open connections of the others.
 LaneSet::Key LaneSet::get_key(UploadClass upload_class) const {
-  return {upload_class.link_policy, has_link_in_reserve_ && upload_class.priority == kMaxPriority};
+  return {upload_class.link_policy,
+          has_link_in_reserve_ && upload_class.priority == kMaxPriority && !upload_class.is_raised};
 }
 
 mptcp::InterfacePolicy LaneSet::make_policy(Key key) const {

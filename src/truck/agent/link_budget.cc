@@ -7,14 +7,18 @@ namespace {
 
 // Earlier months are kept in case the clock has jumped ahead and returns.
 constexpr std::size_t kMaxMonthCount = 4;
-constexpr std::uint64_t kUnsavedShareDivisor = 200;
-constexpr std::uint64_t kMaxUnsavedBytes = 512 * kKibibyte;
+// An allowance follows the traffic, so that little of it is unused at a power loss. It is renewed
+// when half of it is used, which leaves the other half for the duration of the write.
+constexpr std::uint64_t kMinAllowance = 8 * kKibibyte;
+constexpr std::uint64_t kMaxGrownAllowance = 768 * kKibibyte;
+constexpr std::uint64_t kAllowanceGrowth = 4;
 
 }  // namespace
 
 LinkBudget::LinkBudget(const std::vector<LinkUsage>& usage, std::vector<LinkBinding> bindings)
     : bindings_(std::move(bindings)) {
-  for (const LinkUsage& entry : usage) monthly_bytes_[entry.link][entry.month] = entry.byte_count;
+  for (const LinkUsage& entry : usage)
+    monthly_bytes_[entry.link][entry.month] = entry.byte_count + entry.allowance_bytes;
 }
 
 void LinkBudget::set_settings(LinkSettingsMap settings) {
@@ -107,23 +111,50 @@ std::set<std::string> LinkBudget::list_links() const {
   return links;
 }
 
+bool LinkBudget::is_billed(const std::string& link) const {
+  const LinkSettings settings = get_settings(link);
+  return settings.is_metered || settings.monthly_quota;
+}
+
 bool LinkBudget::needs_saving() const {
   return std::ranges::any_of(unsaved_bytes_, [this](const auto& entry) {
     const auto& [link, unsaved_bytes] = entry;
-    const LinkSettings settings = get_settings(link);
-    const std::uint64_t used_bytes = get_used_bytes(link);
-    if (is_exhausted(link) && used_bytes - unsaved_bytes < settings.monthly_quota) return true;
-    return (settings.is_metered || settings.monthly_quota) &&
-           unsaved_bytes > std::min(used_bytes / kUnsavedShareDivisor, kMaxUnsavedBytes);
+    return is_billed(link) &&
+           (!allowances_.contains(link) || 2 * unsaved_bytes >= allowances_.at(link));
   });
 }
 
-std::vector<LinkUsage> LinkBudget::take_snapshot() {
-  unsaved_bytes_.clear();
+bool LinkBudget::has_unsaved_bytes() const {
+  return !unsaved_bytes_.empty() || std::ranges::any_of(allowances_, [](const auto& entry) {
+    return entry.second > kMinAllowance;
+  });
+}
+
+std::uint64_t LinkBudget::compute_allowance(const std::string& link) {
+  const std::uint64_t recent_bytes = unsaved_bytes_[link];
+  // Writes for other reasons can follow each other closely, and then tell little about the rate.
+  const std::uint64_t decayed_allowance =
+      recent_bytes < kMinAllowance / 8 ? 0 : allowances_[link] / 2;
+  const std::uint64_t allowance =
+      std::max({kMinAllowance, decayed_allowance, recent_bytes + recent_bytes / 2,
+                std::min(kAllowanceGrowth * recent_bytes, kMaxGrownAllowance)});
+  const std::uint64_t quota = get_settings(link).monthly_quota.value_or(UINT64_MAX);
+  return std::min(allowance, quota - std::min(quota, get_used_bytes(link)));
+}
+
+std::vector<LinkUsage> LinkBudget::take_snapshot(bool is_final) {
   std::vector<LinkUsage> usage;
+  std::map<std::string, std::uint64_t> allowances;
   for (const auto& [link, months] : monthly_bytes_) {
-    for (const auto& [month, byte_count] : months) usage.push_back({link, month, byte_count});
+    for (const auto& [month, byte_count] : months) {
+      usage.push_back({link, month, byte_count});
+      const bool is_in_use = unsaved_bytes_.contains(link) || allowances_.contains(link);
+      if (is_final || month != get_month(link) || !is_billed(link) || !is_in_use) continue;
+      usage.back().allowance_bytes = allowances[link] = compute_allowance(link);
+    }
   }
+  allowances_ = std::move(allowances);
+  unsaved_bytes_.clear();
   return usage;
 }
 

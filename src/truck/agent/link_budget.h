@@ -29,8 +29,10 @@ struct LinkUsage {
   std::string link;
   std::int64_t month = 0;  // Since January of the year 0.
   std::uint64_t byte_count = 0;
+  // What the link may carry before the next write. It counts as used if there is none.
+  std::uint64_t allowance_bytes = 0;
 
-  HAUL_FIELDS(link, month, byte_count)
+  HAUL_FIELDS(link, month, byte_count, allowance_bytes)
   bool operator==(const LinkUsage&) const = default;
 };
 
@@ -61,13 +63,15 @@ class LinkBudget {
   // The links with settings, and those that have carried bytes.
   [[nodiscard]] std::set<std::string> list_links() const;
 
-  // True if a power loss now would lose a noticeable part of a billed link's count.
+  // A billed link is about to exceed its stored allowance.
   [[nodiscard]] bool needs_saving() const;
-  [[nodiscard]] bool has_unsaved_bytes() const { return !unsaved_bytes_.empty(); }
-  // The counts to store, which are then regarded as saved.
-  std::vector<LinkUsage> take_snapshot();
+  [[nodiscard]] bool has_unsaved_bytes() const;
+  // The counts to store, which are then regarded as saved. If `is_final`, they have no allowance.
+  std::vector<LinkUsage> take_snapshot(bool is_final);
 
  private:
+  [[nodiscard]] bool is_billed(const std::string& link) const;
+  std::uint64_t compute_allowance(const std::string& link);
   [[nodiscard]] std::int64_t get_month(const std::string& link) const;
 
   LinkSettingsMap settings_;
@@ -76,6 +80,7 @@ class LinkBudget {
   std::map<std::string, std::string> links_;  // By interface name.
   std::map<std::string, std::map<std::int64_t, std::uint64_t>> monthly_bytes_;
   std::map<std::string, std::uint64_t> unsaved_bytes_;
+  std::map<std::string, std::uint64_t> allowances_;  // Of the billed links.
   std::int64_t unix_seconds_ = 0;
 };
 

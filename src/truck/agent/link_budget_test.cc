@@ -38,7 +38,7 @@ TEST(LinkBudgetTest, PolicyFollowsMeteringAndQuota) {
 TEST(LinkBudgetTest, QuotaSurvivesARestartAndEndsOnTheResetDay) {
   LinkBudget first = make_budget();
   first.add_bytes("modem", 1000);
-  LinkBudget second = make_budget(first.take_snapshot());
+  LinkBudget second = make_budget(first.take_snapshot(false));
   second.set_time(kFirstOfJanuary + 14 * kDay - 1);
   EXPECT_TRUE(second.is_exhausted("modem"));
   second.set_time(kFirstOfJanuary + 14 * kDay);
@@ -92,20 +92,40 @@ TEST(LinkBudgetTest, UnlistedModemIsMeteredOnceAnyLinkIs) {
   EXPECT_FALSE(budget.get_settings("wwan1").is_metered);
 }
 
-TEST(LinkBudgetTest, UnsavedBytesAreBoundedLateInTheMonth) {
-  LinkBudget budget = make_budget();
-  budget.add_bytes("modem", 50'000'000'000);
-  budget.take_snapshot();
-  budget.add_bytes("modem", 600'000);
-  EXPECT_TRUE(budget.needs_saving());
+// 1 MB/s, and a write that takes 60 ms.
+TEST(LinkBudgetTest, PowerLossAtASteadyRateLosesNoByteAndAddsLittle) {
+  const LinkSettingsMap settings{{"modem", {.is_metered = true}}};
+  LinkBudget budget({});
+  budget.set_settings(settings);
+  std::vector<LinkUsage> stored_usage;
+  std::vector<LinkUsage> written_usage;
+  int write_count = 0;
+  for (int step = 0, write_step = -5; step < 1000; ++step) {
+    budget.add_bytes("modem", 20'000);
+    if (step == write_step + 3) stored_usage = written_usage;
+    if (budget.needs_saving() && step >= write_step + 5) {
+      written_usage = budget.take_snapshot(false);
+      write_step = step;
+      ++write_count;
+    }
+    if (step < 10) continue;
+    const std::uint64_t used_bytes = budget.get_used_bytes("modem");
+    ASSERT_GE(LinkBudget(stored_usage).get_used_bytes("modem"), used_bytes) << "step=" << step;
+    ASSERT_LT(LinkBudget(stored_usage).get_used_bytes("modem"), used_bytes + kMebibyte);
+  }
+  EXPECT_LT(write_count, 60);
+  EXPECT_EQ(LinkBudget(budget.take_snapshot(true)).get_used_bytes("modem"), 20'000'000U);
 }
 
-TEST(LinkBudgetTest, NeedsSavingAfterHalfAPercent) {
-  LinkBudget budget = make_budget();
+TEST(LinkBudgetTest, AllowanceOfAnIdleLinkCoversItsHeartbeats) {
+  LinkBudget budget({});
+  budget.set_settings({{"modem", {.is_metered = true}}});
   budget.add_bytes("modem", 1'000'000);
-  budget.take_snapshot();
+  while (budget.has_unsaved_bytes()) budget.take_snapshot(false);
+  EXPECT_EQ(LinkBudget(budget.take_snapshot(false)).get_used_bytes("modem"),
+            1'000'000 + 8 * kKibibyte);
   budget.add_bytes("wifi", 1'000'000);
-  budget.add_bytes("modem", 5000);
+  budget.add_bytes("modem", 4000);
   EXPECT_FALSE(budget.needs_saving());
   budget.add_bytes("modem", 100);
   EXPECT_TRUE(budget.needs_saving());

@@ -21,17 +21,6 @@ Duration find_longest_settle_time(const RuleSet& rules) {
   return longest;
 }
 
-// A file is read only once if its stat has lasted for a timestamp granularity before the first
-// read. An urgent file does not wait for a coarse one.
-TimePoint compute_ready_time(const QueuedFile& file) {
-  const Duration granularity =
-      std::min(get_timestamp_granularity(file.stat), file.settle_time + kFineGranularity);
-  // A program that copies a file gives it the old date just before it renames it.
-  const Duration min_observation = file.is_temporary ? kDefaultSettleTime : Duration{};
-  return std::max(file.modification_time + file.settle_time,
-                  file.observation_time + std::max(granularity, min_observation));
-}
-
 FileState get_settling_state(const QueuedFile& file, TimePoint now) {
   return file.is_temporary && now < file.modification_time + file.settle_time
              ? FileState::kTemporary
@@ -59,7 +48,8 @@ Pipeline::Pipeline(SpoolContext& context, const AgentEnvironment& environment,
       dispatcher_(context, backlog_, lanes_, *this,
                   [this](const std::string& path) { scanner_.handle_change(path, false); }),
       space_keeper_(context, backlog_, dispatcher_),
-      pruner_(context) {}
+      pruner_(context),
+      survey_(context, backlog_, dispatcher_, read_clocks_) {}
 
 void Pipeline::process(TimePoint now) {
   if (now >= next_update_time_) {
@@ -85,7 +75,21 @@ void Pipeline::maintain_spool() {
   // The periodic scan alone would save at most one backlog of the skipped files per interval.
   const bool is_half_empty = 2 * get_file_count() <= context_.config.spool.max_file_count;
   if ((is_full_ || has_skipped_file_) && is_half_empty && scanner_.is_idle()) request_scan();
+  if (last_scan_) survey_.update(last_scan_->start_time);
   request_full_update();
+}
+
+Expected<> Pipeline::set_requests(const upload::TruckDocument& document) {
+  HAUL_TRY(survey_.set_requests(document));
+  if (context_.requests.has_open_request()) request_scan();
+  request_update();
+  return {};
+}
+
+bool Pipeline::has_unlinked_file() const {
+  return std::ranges::any_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
+    return !transfer->is_in_spool() && !transfer->is_saved();
+  });
 }
 
 void Pipeline::handle_change(const std::string& path, bool is_directory) {
@@ -133,6 +137,7 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
       .modification_time = context_.now - compute_system_age(stat, read_clocks_().system_time),
       .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
       .is_temporary = is_temporary};
+  file.is_requested = survey_.is_requested(path, file);
   InstanceTable& instances = context_.instances;
   const std::optional<std::uint64_t> number = instances.find_record(path, stat);
   if (number) instances.set_path(*number, path);
@@ -141,7 +146,7 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
                                     : !instances.list_copy_sources(path).empty();
   const bool follows = continues_log || (rule.follows && !is_temporary);
   if (get_file_count() >= policy.max_file_count && rule.upload_class.priority == 0 && !number &&
-      !follows) {
+      !follows && !file.is_requested) {
     has_skipped_file_ = true;
     return;
   }
@@ -149,7 +154,13 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
   // It normally ends within the settle time.
   context_.remover.request_sync(get_directory(path), stat.device, context_.now);
   if (follows && dispatcher_.follow_file(path, file)) return;
-  backlog_.put_file(path, file, get_settling_state(file, context_.now), compute_ready_time(file));
+  // A saved file is removed even if its request has ended.
+  const bool is_saved =
+      file.is_held() && number && instances.get_record(*number).is_complete &&
+      instances.get_record(*number).stat.modification_time_ns == stat.modification_time_ns;
+  backlog_.put_file(path, file,
+                    is_saved ? FileState::kRetained : get_settling_state(file, context_.now),
+                    compute_ready_time(file));
   request_update();
 }
 
@@ -203,6 +214,7 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
   dispatcher_.handle_scan_end();
   space_keeper_.handle_scan_end();
   pruner_.handle_scan_end(result.start_time);
+  survey_.update(result.start_time);
   needs_record_cleanup_ = true;
   request_update();
 }
@@ -235,8 +247,9 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
   }
 }
 
-void Pipeline::handle_saved_file(const std::string& name, const upload::Seal& seal) {
-  spdlog::info("saved {:?} size={} sha256={}", name, seal.size, to_hex(seal.sha256));
+void Pipeline::handle_saved_file(const Transfer& transfer, const upload::Seal& seal) {
+  spdlog::info("saved {:?} size={} sha256={}", transfer.get_name(), seal.size, to_hex(seal.sha256));
+  survey_.handle_saved_file(transfer);
   ++saved_file_count_;
   saved_bytes_ += seal.size;
   writer_deadline_ = kNever;
@@ -244,6 +257,7 @@ void Pipeline::handle_saved_file(const std::string& name, const upload::Seal& se
 
 void Pipeline::record_error(const Error& error) {
   last_error_ = error;
+  has_new_error_ = true;
   last_error_time_ = context_.now;
 }
 

@@ -5,6 +5,7 @@
 #include "truck/agent/file_ages.h"
 #include "truck/agent/scanner.h"
 #include "truck/agent/space_keeper.h"
+#include "truck/agent/spool_survey.h"
 #include "truck/agent/status.h"
 
 namespace haul::agent {
@@ -28,6 +29,18 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   [[nodiscard]] const LaneSet& get_lanes() const { return lanes_; }
   [[nodiscard]] const SpoolSpace& get_space() const { return space_keeper_.get_space(); }
   [[nodiscard]] bool has_scanned_spool() const { return last_scan_.has_value(); }
+  [[nodiscard]] const control::SpoolSummary& get_summary() const { return survey_.get_summary(); }
+  [[nodiscard]] control::SpoolWalker get_walker() const {
+    return std::bind_front(&SpoolSurvey::visit_files, &survey_);
+  }
+  // An unsaved file has left the spool, so another pipeline could not open it.
+  [[nodiscard]] bool has_unlinked_file() const;
+  // Fails if `document` is not a valid RequestList.
+  Expected<> set_requests(const upload::TruckDocument& document);
+  // The last error, if there has been one since the previous call.
+  std::optional<Error> take_new_error() {
+    return std::exchange(has_new_error_, false) ? last_error_ : std::nullopt;
+  }
   // See Agent.
   void handle_change(const std::string& path, bool is_directory);
   void request_scan() override { scanner_.request_scan(); }
@@ -46,7 +59,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   void request_update() override {
     next_update_time_ = std::min(next_update_time_, earliest_update_time_);
   }
-  void handle_saved_file(const std::string& name, const upload::Seal& seal) override;
+  void handle_saved_file(const Transfer& transfer, const upload::Seal& seal) override;
   void record_error(const Error& error) override;
 
   void add_file(const std::string& path, const FileStat& stat);
@@ -67,6 +80,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   Dispatcher dispatcher_;
   SpaceKeeper space_keeper_;
   DirectoryPruner pruner_;
+  SpoolSurvey survey_;
   TimePoint next_update_time_;
   TimePoint earliest_update_time_;
 
@@ -80,6 +94,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   std::uint64_t saved_file_count_ = 0;
   std::uint64_t saved_bytes_ = 0;
   std::optional<Error> last_error_;
+  bool has_new_error_ = false;
   TimePoint last_error_time_;
   TimePoint writer_deadline_ = kNever;
 };

@@ -24,9 +24,9 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
                      .settling_file_count = backlog.get_file_count(FileState::kSettling),
                      .failed_file_count = backlog.get_file_count(FileState::kFailed),
                      .retained_file_count = backlog.get_file_count(FileState::kRetained),
-
                      .dropped_file_count = truck.dropped_file_count,
-                     .dropped_bytes = truck.dropped_bytes};
+                     .dropped_bytes = truck.dropped_bytes,
+                     .on_request_file_count = backlog.get_file_count(FileState::kHeld)};
   status.backlog_file_count = status.settling_file_count + status.failed_file_count +
                               backlog.get_file_count(FileState::kReady);
   std::map<UploadClass, ClassStatus> classes;

@@ -8,10 +8,12 @@
 #include <vector>
 
 #include "base/time.h"
+#include "truck/control/spool_file.h"
 #include "upload/client/link_policy.h"
 
 namespace haul::agent {
 
+using control::matches_pattern;
 using upload::LinkPolicy;
 // This priority may use the reserve of each quota.
 using upload::kMaxPriority;
@@ -20,10 +22,12 @@ using upload::kMaxPriority;
 struct UploadClass {
   std::uint8_t priority = 0;
   LinkPolicy link_policy = LinkPolicy::kAny;
+  bool is_raised = false;  // The priority comes from a request, so it gives no use of a reserve.
 
   bool operator==(const UploadClass&) const = default;
   bool operator<(const UploadClass& other) const {
-    return std::pair(other.priority, link_policy) < std::pair(priority, other.link_policy);
+    return std::tie(other.priority, link_policy, is_raised) <
+           std::tie(priority, other.link_policy, other.is_raised);
   }
 };
 
@@ -42,11 +46,8 @@ struct Rule {
   Duration settle_time = kDefaultSettleTime;
   bool follows = false;        // The upload starts while the file is still written.
   bool is_expendable = false;  // The file may be deleted unsaved when the spool is short of space.
+  bool is_on_request = false;  // The file stays in the spool until a request matches it.
 };
-
-// A shell pattern. Without a slash it applies to the base name; with one, to the whole of `name`,
-// where * also matches slashes.
-bool matches_pattern(const std::string& pattern, const std::string& name);
 
 struct RuleSet {
   std::vector<Rule> rules;

@@ -31,7 +31,7 @@ void SpaceKeeper::handle_scan_end() {
 void SpaceKeeper::drop_oldest_files(std::uint64_t byte_count) {
   std::map<std::pair<std::int64_t, std::string>, FileStat> oldest_files;
   const auto add_candidate = [&](const std::string& path, const QueuedFile& file) {
-    if (!file.rule->is_expendable || file.stat.device != space_.device ||
+    if (!file.rule->is_expendable || file.is_requested || file.stat.device != space_.device ||
         skipped_paths_.contains(path)) {
       return;
     }
@@ -40,7 +40,8 @@ void SpaceKeeper::drop_oldest_files(std::uint64_t byte_count) {
   };
   for (const auto& [path, entry] : backlog_.get_entries()) {
     const bool is_finished =
-        entry.state != FileState::kSettling && entry.state != FileState::kTemporary;
+        entry.state != FileState::kSettling && entry.state != FileState::kTemporary &&
+        (entry.state != FileState::kHeld || context_.now >= compute_ready_time(entry.file));
     if (is_finished) add_candidate(path, entry.file);
   }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {

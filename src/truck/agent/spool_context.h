@@ -15,6 +15,7 @@ struct SpoolContext {
   InstanceTable& instances;
   JobQueue& jobs;
   Remover& remover;
+  control::RequestTable& requests;
 };
 
 }  // namespace haul::agent

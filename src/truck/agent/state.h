@@ -7,6 +7,8 @@
 
 #include "truck/agent/link_budget.h"
 #include "truck/agent/spool_file_system.h"
+#include "truck/control/request_table.h"
+#include "truck/control/settings_trial.h"
 #include "upload/protocol/version.h"
 
 namespace haul::agent {
@@ -67,17 +69,30 @@ struct TruckState {
   // Unsaved files that were deleted to keep the minimum of free space.
   std::uint64_t dropped_file_count = 0;
   std::uint64_t dropped_bytes = 0;
+  std::string last_error;
+  std::int64_t last_error_unix_seconds = 0;
+  std::vector<std::string> reported_exhausted_links;  // A server knows that their quota is used.
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
-              dropped_bytes)
+              dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links)
   bool operator==(const TruckState&) const = default;
+};
+
+struct DocumentState {
+  std::vector<control::SettingsSlot> settings;
+  std::uint64_t listing_order_version = 0;
+
+  HAUL_FIELDS(settings, listing_order_version)
+  bool operator==(const DocumentState&) const = default;
 };
 
 struct AgentState {
   TruckState truck;
   std::map<std::uint64_t, FileRecord> records;                 // By number.
   std::map<std::string, FirstObservation> first_observations;  // By path.
+  DocumentState documents;
+  control::RequestState requests;
 
   bool operator==(const AgentState&) const = default;
 };
@@ -89,8 +104,11 @@ struct StateUpdate {
   std::vector<std::uint64_t> erased_records;
   std::vector<FirstObservation> first_observations;
   std::vector<std::string> erased_first_observations;
+  std::optional<DocumentState> documents;
+  std::optional<control::RequestState> requests;
 
-  HAUL_FIELDS(truck, records, erased_records, first_observations, erased_first_observations)
+  HAUL_FIELDS(truck, records, erased_records, first_observations, erased_first_observations,
+              documents, requests)
 };
 
 }  // namespace haul::agent

@@ -72,6 +72,8 @@ std::optional<FramePayload> read_frame(File& file, std::uint64_t& offset) {
 
 void apply_update(AgentState& state, const StateUpdate& update) {
   state.truck = update.truck;
+  if (update.documents) state.documents = *update.documents;
+  if (update.requests) state.requests = *update.requests;
   for (const FileRecord& record : update.records) state.records[record.number] = record;
   for (const std::uint64_t number : update.erased_records) state.records.erase(number);
   for (const FirstObservation& observation : update.first_observations) {

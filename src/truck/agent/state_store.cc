@@ -50,6 +50,17 @@ void StateStore::erase_first_observation(const std::string& path) {
   state_.first_observations.erase(path);
 }
 
+void StateStore::set_documents(DocumentState documents) {
+  if (state_.documents == documents) return;
+  state_.documents = std::move(documents);
+  has_changes_ = have_documents_changed_ = true;
+}
+
+void StateStore::set_requests(const control::RequestState& requests) {
+  state_.requests = requests;
+  has_changes_ = have_requests_changed_ = true;
+}
+
 void StateStore::set_volatile(std::uint64_t number, bool is_volatile) {
   edit_record(number);
   is_volatile ? void(volatile_records_.insert(number)) : void(volatile_records_.erase(number));
@@ -88,6 +99,10 @@ StateUpdate StateStore::take_update(bool is_snapshot) {
     for (const auto& [path, entry] : state_.first_observations) changed_observations_.insert(path);
   }
   StateUpdate update{.truck = state_.truck};
+  if (std::exchange(have_documents_changed_, false) || is_snapshot)
+    update.documents = state_.documents;
+  if (std::exchange(have_requests_changed_, false) || is_snapshot)
+    update.requests = state_.requests;
   for (const std::uint64_t number : std::exchange(changed_records_, {})) {
     if (state_.records.contains(number) && !is_volatile(number)) {
       update.records.push_back(state_.records.at(number));

@@ -33,6 +33,8 @@ class StateStore final : public Task {
   void erase_record(std::uint64_t number);
   void put_first_observation(const FirstObservation& observation);
   void erase_first_observation(const std::string& path);
+  void set_documents(DocumentState documents);
+  void set_requests(const control::RequestState& requests);
   // A volatile record exists only in memory, so no later run can use its id.
   void set_volatile(std::uint64_t number, bool is_volatile);
   [[nodiscard]] bool is_volatile(std::uint64_t number) const {
@@ -61,6 +63,8 @@ class StateStore final : public Task {
   std::set<std::uint64_t> volatile_records_;
   std::set<std::uint64_t> changed_records_;
   std::set<std::string> changed_observations_;
+  bool have_documents_changed_ = false;
+  bool have_requests_changed_ = false;
   bool has_changes_ = true;
 
   std::vector<std::weak_ptr<SyncHandler>> requests_;

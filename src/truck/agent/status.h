@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/codec.h"
+#include "upload/protocol/truck_report.h"
 
 namespace haul::agent {
 
@@ -59,10 +59,14 @@ struct AgentStatus {
   // Since the state was created; see TruckState.
   std::uint64_t dropped_file_count = 0;
   std::uint64_t dropped_bytes = 0;
+  std::uint64_t on_request_file_count = 0;  // Not part of the backlog.
+  std::string control_server;               // Empty without a control connection.
+  std::vector<upload::DocumentReport> documents;
 
   HAUL_FIELDS(truck, is_paused, backlog_file_count, backlog_bytes, settling_file_count,
               failed_file_count, retained_file_count, saved_file_count, saved_bytes, last_error,
-              last_error_age_seconds, classes, links, dropped_file_count, dropped_bytes)
+              last_error_age_seconds, classes, links, dropped_file_count, dropped_bytes,
+              on_request_file_count, control_server, documents)
 };
 
 }  // namespace haul::agent

@@ -89,6 +89,13 @@ void Transfer::handle_observation(const std::string& path, const std::optional<F
   schedule_inspection({});
 }
 
+void Transfer::set_requested(bool is_requested) {
+  if (std::exchange(file_.is_requested, is_requested) == is_requested || outcome_) return;
+  if (file_.is_held() && !is_saved() && !was_removed_) return finish({FileState::kHeld, kNever});
+  stop_upload();
+  request_update();
+}
+
 bool Transfer::is_idle() const {
   if (!monitor_.get_file() || outcome_) return false;
   return source_ ? source_->is_idle() : !is_finished();
@@ -264,7 +271,7 @@ void Transfer::update_upload(Lane* lane) {
   if (lane_ != nullptr || lane == nullptr || !source_->is_ready() || is_backing_off()) return;
   lane_ = lane;
   source_->prepare_upload(get_rank());
-  lane->start_upload(source_, file_.rule->upload_class.priority,
+  lane->start_upload(source_, file_.get_class(context_.now).priority,
                      std::bind_front(&Transfer::handle_event, this));
 }
 
@@ -294,7 +301,7 @@ void Transfer::handle_final_event(const upload::UploadEvent& event) {
   if (event.ordinal != get_record().ordinal) return;
   if (!std::exchange(context_.store.edit_record(get_record().number).is_complete, true)) {
     file_.failure_count = 0;
-    observer_.handle_saved_file(get_record().name, *event.seal);
+    observer_.handle_saved_file(*this, *event.seal);
   }
   phase_ = Phase::kSyncingCompletion;
   // If the state is unwritable, the removal may be what frees the space for it.

@@ -7,6 +7,8 @@
 
 namespace haul::agent {
 
+class Transfer;
+
 class TransferObserver {
  public:
   virtual ~TransferObserver() = default;
@@ -14,7 +16,7 @@ class TransferObserver {
   virtual void request_update() = 0;
   // The end of a scan erases the records that no file has claimed.
   virtual void request_scan() = 0;
-  virtual void handle_saved_file(const std::string& name, const upload::Seal& seal) = 0;
+  virtual void handle_saved_file(const Transfer& transfer, const upload::Seal& seal) = 0;
   virtual void record_error(const Error& error) = 0;
 };
 
@@ -40,12 +42,17 @@ class Transfer {
   // `path` is the file's, or leads to it; `stat` is empty if it leads to no file.
   virtual void handle_observation(const std::string& path, const std::optional<FileStat>& stat);
   void set_policy_deadline(TimePoint deadline) { file_.deadline = deadline; }
+  // A file that only a request had released returns to the backlog without one.
+  void set_requested(bool is_requested);
   // Returns the file to the backlog, to be tried again after a backoff.
   void fail(const Error& error);
 
   [[nodiscard]] const std::optional<TransferOutcome>& get_outcome() const { return outcome_; }
   [[nodiscard]] const QueuedFile& get_file() const { return file_; }
   [[nodiscard]] const std::string& get_path() const { return monitor_.get_last_path(); }
+  [[nodiscard]] const std::string& get_name() const {
+    return has_record() ? get_record().name : get_path();
+  }
   [[nodiscard]] bool is_in_spool() const { return monitor_.get_inspection().path.has_value(); }
   // It waits for a writer, and has nothing to send.
   [[nodiscard]] virtual bool is_idle() const;

@@ -18,6 +18,13 @@ constexpr Duration kMaxRtt = 1s;                    // Of a path that counts as 
 
 }  // namespace
 
+void set_server_aliases(mptcp::Endpoint& endpoint, const PreferredServers& servers) {
+  for (std::size_t index = std::min(servers.addresses.size(), servers.aliases.size());
+       index-- > 0;) {
+    endpoint.set_server_aliases(servers.addresses[index], servers.aliases[index].addresses);
+  }
+}
+
 Connection::Connection(TimePoint now, ConnectionId id, mptcp::Endpoint& endpoint,
                        tls::Context& tls_context, const mptcp::ConnectOptions& options,
                        PoolId pool_id, mptcp::StreamObserver& observer)

@@ -29,6 +29,9 @@ struct ReceivedMessage {
   Buffer payload;  // Of Data.
 };
 
+// Tells `endpoint` the further addresses of each server.
+void set_server_aliases(mptcp::Endpoint& endpoint, const PreferredServers& servers);
+
 // The unsent bytes that a connection may hold while others could send them instead.
 std::uint32_t compute_striped_backlog(const mptcp::StreamStatus& status);
 

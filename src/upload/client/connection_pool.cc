@@ -52,11 +52,7 @@ std::vector<ReceivedMessage> ConnectionPool::receive_messages(TimePoint now) {
     const auto* preferred = std::get_if<PreferredServers>(&message.body);
     if (preferred == nullptr) return false;
     servers_.set_preferred_servers(*preferred);
-    for (std::size_t index = std::min(preferred->addresses.size(), preferred->aliases.size());
-         index-- > 0;) {
-      context_.endpoint.set_server_aliases(preferred->addresses[index],
-                                           preferred->aliases[index].addresses);
-    }
+    set_server_aliases(context_.endpoint, *preferred);
     if (preferred->should_redirect) start_move(now, MoveCause::kRedirected);
     deadline_ = now;
     return true;

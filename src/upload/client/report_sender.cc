@@ -20,6 +20,17 @@ std::vector<LinkReport> report_links(const mptcp::Endpoint& endpoint, const Clie
   return links;
 }
 
+void truncate_report(TruckReport& report) {
+  report.links.resize(std::min(report.links.size(), kMaxReportEntryCount));
+  report.fallbacks.resize(std::min(report.fallbacks.size(), kMaxReportEntryCount));
+  for (LinkReport& link : report.links) {
+    link.name = link.name.substr(0, kMaxReportLabelSize);
+    link.state = link.state.substr(0, kMaxReportLabelSize);
+  }
+}
+
+}  // namespace
+
 std::vector<FallbackReport> report_fallbacks(const mptcp::Endpoint& endpoint,
                                              const ClientCounters& counters) {
   std::vector<FallbackReport> fallbacks;
@@ -34,17 +45,6 @@ std::vector<FallbackReport> report_fallbacks(const mptcp::Endpoint& endpoint,
   }
   return fallbacks;
 }
-
-void truncate_report(TruckReport& report) {
-  report.links.resize(std::min(report.links.size(), kMaxReportEntryCount));
-  report.fallbacks.resize(std::min(report.fallbacks.size(), kMaxReportEntryCount));
-  for (LinkReport& link : report.links) {
-    link.name = link.name.substr(0, kMaxReportLabelSize);
-    link.state = link.state.substr(0, kMaxReportLabelSize);
-  }
-}
-
-}  // namespace
 
 bool ReportSender::set_truck_report(TruckReport report) {
   if (truck_report_ == report) return false;

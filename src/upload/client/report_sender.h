@@ -9,6 +9,9 @@
 
 namespace haul::upload {
 
+std::vector<FallbackReport> report_fallbacks(const mptcp::Endpoint& endpoint,
+                                             const ClientCounters& counters);
+
 class ReportSender {
  public:
   // `endpoint` must outlive this object.

@@ -25,6 +25,15 @@ std::optional<Bytes> compress_range(Bytes input, std::size_t max_size) {
   return Bytes(output).first(size);
 }
 
+Buffer compress_document(Bytes input) {
+  Buffer output(ZSTD_compressBound(input.size()));
+  const std::size_t size =
+      ZSTD_compress(output.data(), output.size(), input.data(), input.size(), kCompressionLevel);
+  HAUL_CHECK(ZSTD_isError(size) == 0);
+  output.resize(size);
+  return output;
+}
+
 Expected<SharedBytes> decompress_range(Bytes frame, std::size_t size) {
   thread_local const std::shared_ptr<ZSTD_DCtx> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   if (!to_string_view(frame).starts_with(kMagicNumber) ||

@@ -12,6 +12,9 @@ namespace haul::upload {
 // until this thread's next call.
 std::optional<Bytes> compress_range(Bytes input, std::size_t max_size);
 
+// One frame that states its content size.
+Buffer compress_document(Bytes input);
+
 // Reads untrusted input, and allocates only `size` bytes. Fails with
 // ErrorCause::kProtocolViolation unless `frame` is one frame that expands to exactly that size.
 Expected<SharedBytes> decompress_range(Bytes frame, std::size_t size);

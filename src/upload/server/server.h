@@ -24,6 +24,7 @@ class Server final : public Task {
     return std::min(sessions_.get_next_deadline(), pools_.get_next_deadline());
   }
 
+  void send_documents(const std::string& truck) { sessions_.send_documents(truck); }
   void close_revoked_sessions() { sessions_.close_revoked_sessions(); }
   void close_all_sessions() { sessions_.close_all_sessions(); }
 

@@ -47,15 +47,17 @@ class ElasticExecutor::Pool : public std::enable_shared_from_this<Pool> {
     if (loop_ != nullptr) loop_->post(std::move(completion));
   }
 
-  void stop() {
+  bool stop(Duration timeout) {
     std::unique_lock lock(mutex_);
     loop_ = nullptr;
     const std::deque<runtime::Callback> discarded_jobs = std::exchange(jobs_, {});
     job_condition_.notify_all();
     const bool has_finished =
-        idle_condition_.wait_for(lock, kStopTimeout, [this] { return running_count_ == 0; });
+        idle_condition_.wait_for(lock, timeout, [this] { return running_count_ == 0; });
     lock.unlock();
-    for (std::thread& thread : threads_) has_finished ? thread.join() : thread.detach();
+    for (std::thread& thread : std::exchange(threads_, {}))
+      has_finished ? thread.join() : thread.detach();
+    return has_finished;
   }
 
  private:
@@ -87,7 +89,9 @@ class ElasticExecutor::Pool : public std::enable_shared_from_this<Pool> {
 
 ElasticExecutor::ElasticExecutor(runtime::EventLoop& loop) : pool_(std::make_shared<Pool>(loop)) {}
 
-ElasticExecutor::~ElasticExecutor() { pool_->stop(); }
+ElasticExecutor::~ElasticExecutor() { pool_->stop(kStopTimeout); }
+
+bool ElasticExecutor::stop(Duration timeout) { return pool_->stop(timeout); }
 
 void ElasticExecutor::submit(std::function<void()> job, std::function<void()> completion) {
   pool_->add_job(

@@ -11,8 +11,10 @@ class ElasticExecutor final : public Executor {
  public:
   // Completions run on `loop`, which must outlive the executor.
   explicit ElasticExecutor(runtime::EventLoop& loop);
-  // Waits briefly for the running jobs, and abandons the threads of those that hang.
+  // Calls stop() with a brief timeout.
   ~ElasticExecutor() override;
+  // Starts no further job. Returns false if it abandons the thread of one that exceeds `timeout`.
+  bool stop(Duration timeout);
 
   void submit(std::function<void()> job, std::function<void()> completion) override;
   // The last close() of a deleted file frees its blocks, which can take seconds. The result is

@@ -12,6 +12,7 @@
 #include "transport/io/name_resolver.h"
 #include "transport/tls/context.h"
 #include "truck/agent/agent.h"
+#include "truck/agent/io/configuration.h"
 #include "truck/agent/io/control_socket.h"
 #include "truck/agent/io/elastic_executor.h"
 #include "truck/agent/io/posix_spool.h"
@@ -25,21 +26,15 @@ namespace {
 constexpr Duration kMeterInterval = 20ms;
 constexpr Duration kControlRetryInterval = 5s;
 constexpr Duration kResolveInterval = 10s;
+constexpr Duration kIdleResolveInterval = 15min;
 constexpr Duration kFinalSaveTimeout = 20s;
 
-struct Configuration {
-  Settings settings;
-  tls::CredentialsPtr credentials;
+// `network` and `interfaces` take effect only in a new Service.
+struct Launch {
+  Configuration configuration;
+  std::optional<Configuration> previous;                     // To which a failed start returns.
+  std::optional<std::pair<StartupSettings, Error>> failure;  // Of the last start that failed.
 };
-
-Expected<Configuration> load_configuration(const SettingsSource& source) {
-  Expected<Settings> settings = load_settings(source);
-  HAUL_TRY(settings);
-  const auto credentials =
-      tls::Credentials::load(settings->credentials_directory, tls::Role::kTruck);
-  HAUL_TRY(credentials);
-  return Configuration{std::move(*settings), *credentials};
-}
 
 // Each file in transfer holds a descriptor.
 void raise_descriptor_limit() {
@@ -51,8 +46,11 @@ void raise_descriptor_limit() {
 
 class Service final : private Task {
  public:
-  Service(const SettingsSource& source, Configuration configuration, bool runs_once)
-      : source_(source), configuration_(std::move(configuration)), runs_once_(runs_once) {}
+  Service(const SettingsSource& source, const Launch& launch, bool runs_once)
+      : source_(source),
+        configuration_(launch.configuration),
+        failure_(launch.failure),
+        runs_once_(runs_once) {}
 
   Expected<> start() {
     const Settings& settings = configuration_.settings;
@@ -68,12 +66,15 @@ class Service final : private Task {
       return std::chrono::system_clock::now().time_since_epoch();
     };
     auto agent = Agent::open(runtime::read_clock(),
-                             {*driver_, executor_, *state_disk_, read_system_time}, make_config());
+                             {*driver_, executor_, *state_disk_, read_system_time, nullptr,
+                              std::bind_front(&Service::apply_settings, this)},
+                             make_config());
     HAUL_TRY(agent);
     agent_ = std::move(*agent);
     update_link_devices();
     host_->set_interface_handler([this](auto...) { update_link_devices(); });
     host_->set_servers(agent_->list_servers());
+    agent_->apply_stored_settings(runtime::read_clock());
     add_registrations();
     spdlog::info("truck {:?} watches {:?}, first server {}{}",
                  configuration_.credentials->get_identity().name,
@@ -83,7 +84,7 @@ class Service final : private Task {
   }
 
   Expected<> run_until_stopped() {
-    loop_.run_until([this] { return is_stopping_; });
+    loop_.run_until([this] { return is_stopping_ || next_configuration_; });
     return {};
   }
 
@@ -92,7 +93,9 @@ class Service final : private Task {
       return make_error(ErrorCause::kUnavailable,
                         "uploads are paused; start the agent without --once and resume it");
     }
-    const auto is_done = [this] { return is_stopping_ || agent_->poll_drained(loop_.get_time()); };
+    const auto is_done = [this] {
+      return is_stopping_ || next_configuration_ || agent_->poll_drained(loop_.get_time());
+    };
     // The second scan finds the files that changed unnoticed, such as through an open descriptor.
     loop_.run_until(is_done);
     agent_->request_scan();
@@ -103,10 +106,23 @@ class Service final : private Task {
 
   void stop() {
     read_meters();
+    agent_->prepare_stop();
     bool is_saved = false;
     agent_->save_state([&](const Expected<>&) { is_saved = true; });
     driver_registration_.reset();
     loop_.run_until([&] { return is_saved; }, runtime::read_clock() + kFinalSaveTimeout);
+  }
+
+  // Call it after stop(). Returns what the next service starts with, if one is needed.
+  Expected<std::optional<Launch>> prepare_restart() {
+    if (is_stopping_ || !next_configuration_) return std::nullopt;
+    // Two removals must not share a quarantine.
+    if (!executor_.stop(kFinalSaveTimeout)) {
+      return make_error(
+          ErrorCause::kUnavailable,
+          "a file system does not respond, so the new network or interfaces need a new process");
+    }
+    return Launch{*next_configuration_, configuration_};
   }
 
  private:
@@ -152,7 +168,9 @@ class Service final : private Task {
       return entry.file_count > 0 && entry.state != "sending" && entry.state != "waiting" &&
              entry.links != to_string(LinkPolicy::kUnmeteredOnly);
     });
-    if (lacks_server) resolver_->request_refresh(kResolveInterval);
+    if (lacks_server || status.control_server.empty()) {
+      resolver_->request_refresh(lacks_server ? kResolveInterval : kIdleResolveInterval);
+    }
   }
 
   // Fails only if another agent has the state directory. A full or read-only disk may recover.
@@ -206,21 +224,43 @@ class Service final : private Task {
   }
 
   void reload() {
-    Expected<Configuration> configuration = load_configuration(source_);
-    if (configuration && configuration->settings.startup != configuration_.settings.startup) {
-      configuration =
-          make_error(ErrorCause::kInvalidArgument,
-                     "a change of spool_dir, state_dir, network or interfaces needs a restart");
+    Expected<Configuration> local = load_configuration(source_);
+    const Expected<Settings> old_settings =
+        load_settings(source_, configuration_.files.settings_text);
+    if (local && (!old_settings || local->settings.startup != old_settings->startup)) {
+      local = make_error(ErrorCause::kInvalidArgument,
+                         "a change of spool_dir, state_dir, network or interfaces needs a restart");
     }
-    if (!configuration) {
-      return spdlog::error("keeping the previous configuration: {}", configuration.error().message);
+    if (!local)
+      return spdlog::error("keeping the previous configuration: {}", local.error().message);
+    reloaded_files_ = local->files;
+    agent_->apply_stored_settings(loop_.get_time());
+    spdlog::info("reloaded the configuration");
+  }
+
+  Expected<> apply_settings(const control::RemoteSettings& remote, bool is_state_writable) {
+    next_configuration_.reset();
+    if (remote == configuration_.remote && !reloaded_files_) return {};
+    Expected<Configuration> configuration =
+        combine_configuration(source_, reloaded_files_.value_or(configuration_.files), remote);
+    HAUL_TRY(configuration);
+    const StartupSettings& startup = configuration->settings.startup;
+    if (startup != configuration_.settings.startup) {
+      if (failure_ && failure_->first == startup) return make_unexpected(failure_->second);
+      if (!is_state_writable) {
+        return make_error(ErrorCause::kUnavailable,
+                          "a change of network or interfaces needs a writable state directory");
+      }
+      next_configuration_ = std::move(*configuration);
+      return {};
     }
     configuration_ = std::move(*configuration);
+    reloaded_files_.reset();
     config::apply_log_config(configuration_.settings.log);
     start_resolver();
     agent_->set_config(loop_.get_time(), make_config());
     host_->set_servers(agent_->list_servers());
-    spdlog::info("reloaded the configuration");
+    return {};
   }
 
   void handle_command(ControlCommand command, const ControlServer::Reply& reply) {
@@ -272,6 +312,9 @@ class Service final : private Task {
 
   const SettingsSource& source_;
   Configuration configuration_;
+  std::optional<std::pair<StartupSettings, Error>> failure_;
+  std::optional<LocalFiles> reloaded_files_;  // Until they are applied.
+  std::optional<Configuration> next_configuration_;
   bool runs_once_;
   bool is_stopping_ = false;
   std::map<std::string, runtime::WireByteCounts> metered_bytes_;
@@ -307,12 +350,24 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
   HAUL_TRY(spool_lock);
   raise_descriptor_limit();
 
-  Service service(source, std::move(*configuration), exits_when_drained);
-  HAUL_TRY(service.start());
-  Expected<> result =
-      exits_when_drained ? service.run_until_drained() : service.run_until_stopped();
-  service.stop();
-  return result;
+  for (Launch launch{std::move(*configuration)};;) {
+    config::apply_log_config(launch.configuration.settings.log);
+    Service service(source, launch, exits_when_drained);
+    if (const Expected<> result = service.start(); !result) {
+      if (!launch.previous) return result;
+      launch = {*launch.previous,
+                std::nullopt,
+                {{launch.configuration.settings.startup, result.error()}}};
+      continue;
+    }
+    Expected<> result =
+        exits_when_drained ? service.run_until_drained() : service.run_until_stopped();
+    service.stop();
+    const Expected<std::optional<Launch>> next_launch = service.prepare_restart();
+    HAUL_TRY(next_launch);
+    if (!*next_launch) return result;
+    launch = **next_launch;
+  }
 }
 
 }  // namespace haul::agent

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/file.h"
 #include "os/config/required_setting.h"
 #include "transport/io/name_resolver.h"
 #include "transport/tls/credentials.h"
@@ -53,6 +54,11 @@ void read_rules(config::Table root, RuleSet& rules) {
     }
     table.read("follow", rule.follows);
     if (rule.follows) rule.settle_time = kLongSettleTime;
+    table.read("on_request", rule.is_on_request);
+    if (rule.is_on_request && (rule.follows || rule.deadline)) {
+      table.report_error("on_request",
+                         "excludes follow and deadline, which upload without a request");
+    }
     table.read("expendable", rule.is_expendable);
     table.read("settle_time", rule.settle_time, kMinSettleTime);
   }
@@ -195,10 +201,38 @@ void warn_about_unused_policies(const Settings& settings) {
   }
 }
 
-Expected<Settings> load_settings(const SettingsSource& source) {
-  Expected<Settings> settings =
-      source.config_file ? read_settings_file(*source.config_file) : Settings{};
-  HAUL_TRY(settings);
+Expected<std::string> read_settings_text(const SettingsSource& source) {
+  if (!source.config_file) return "";
+  return read_file(*source.config_file, config::kMaxFileSize).map_error([](const Error& error) {
+    return Error{ErrorCause::kInvalidArgument, error.message};
+  });
+}
+
+Expected<> check_fleet_config(std::string_view text, const std::string& source_name) {
+  Settings settings;
+  return config::read_config_text(text, source_name, [&](config::Table root) {
+    read_settings(root, settings);
+    for (auto [table, key] : {std::pair(root, "spool_dir"),
+                              {root, "state_dir"},
+                              {root, "credentials"},
+                              {root.get_table("spool"), "saved_dir"}}) {
+      if (table.has_key(key)) table.report_error(key, "only the truck's own file may name a path");
+    }
+  });
+}
+
+Expected<Settings> load_settings(const SettingsSource& source, std::string_view file_text,
+                                 const control::RemoteSettings& remote) {
+  const std::vector<config::ConfigLayer> layers{
+      {file_text, source.config_file.value_or("")},
+      {remote.fleet_configuration, "fleet configuration"},
+      {remote.truck_configuration, "truck configuration"}};
+  for (const auto& [text, source_name] : std::span(layers).subspan(1)) {
+    HAUL_TRY(check_fleet_config(text, source_name));
+  }
+  Expected<Settings> settings;
+  HAUL_TRY(config::read_config_layers(layers,
+                                      [&](config::Table root) { read_settings(root, *settings); }));
   StartupSettings& startup = settings->startup;
   if (source.spool_directory) startup.spool_directory = *source.spool_directory;
   if (source.state_directory) startup.state_directory = *source.state_directory;

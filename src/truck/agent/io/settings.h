@@ -51,8 +51,15 @@ void read_settings(config::Table root, Settings& settings);
 // A link policy does nothing without a metered link.
 void warn_about_unused_policies(const Settings& settings);
 
-// Each fails with ErrorCause::kInvalidArgument.
-Expected<Settings> load_settings(const SettingsSource& source);
+// The functions below fail with ErrorCause::kInvalidArgument.
+
+// The configuration file's content; empty if there is none.
+Expected<std::string> read_settings_text(const SettingsSource& source);
+// In rising precedence: `file_text`, the fleet's and the truck's configuration, the command line.
+Expected<Settings> load_settings(const SettingsSource& source, std::string_view file_text,
+                                 const control::RemoteSettings& remote = {});
+// Checks a configuration for the fleet or for one truck by itself. It may name no path.
+Expected<> check_fleet_config(std::string_view text, const std::string& source_name);
 Expected<std::filesystem::path> read_state_directory(const std::filesystem::path& path);
 // Requires no key, since the command line may supply it.
 Expected<> check_settings_file(const std::filesystem::path& path);

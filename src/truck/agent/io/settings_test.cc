@@ -39,6 +39,44 @@ TEST(AgentSettingsTest, ErrorNamesTheLineAndTheKey) {
   }
 }
 
+TEST(AgentSettingsTest, RemoteConfigurationsOverrideKeysAndReplaceTheRules) {
+  const Settings settings =
+      load_settings(
+          {.servers = {"option.example:1"}}, R"(
+    spool_dir = "/spool"
+    state_dir = "/state"
+    credentials = "/credentials"
+    link.wwan0 = {monthly_quota = "50GB", reset_day = 3}
+    rule = [{pattern = "*.mp4", priority = 1}, {pattern = "*.log", follow = true}])",
+          {.truck_configuration = "link.wwan0.monthly_quota = '10GB'", .fleet_configuration = R"(
+    servers = ["fleet.example:1"]
+    link.wwan0.monthly_quota = "20GB"
+    rule = [{pattern = "*.mp4", priority = 9, on_request = true}])"})
+          .value();
+  EXPECT_THAT(settings.servers, testing::ElementsAre("option.example:1"));
+  EXPECT_EQ(settings.links.at("wwan0").reserve, 1'000'000'000);
+  EXPECT_EQ(settings.links.at("wwan0").reset_day, 3);
+  ASSERT_THAT(settings.spool.rules.rules, testing::SizeIs(1));
+  EXPECT_TRUE(settings.spool.rules.rules[0].is_on_request);
+}
+
+TEST(AgentSettingsTest, RemoteConfigurationMayNameNoPath) {
+  for (const std::string key : {"spool_dir", "state_dir", "credentials", "spool.saved_dir"}) {
+    const auto result = load_settings({}, "", {.truck_configuration = "\n" + key + " = '/etc'"});
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, testing::StartsWith("truck configuration:2: " + key));
+  }
+}
+
+TEST(AgentSettingsTest, ConflictWithARemoteConfigurationNamesTheLineOfTheFile) {
+  const auto result =
+      load_settings({.config_file = "agent.toml"},
+                    "rule = [{pattern = '*', expendable = true}]\nspool.min_free_space = '1GB'",
+                    {.fleet_configuration = "rule = []"});
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, testing::StartsWith("agent.toml:2: spool.min_free_space"));
+}
+
 TEST(AgentSettingsTest, MeteredLinkMustBeAConfiguredInterface) {
   SettingsSource source{.spool_directory = "/spool",
                         .state_directory = "/state",
@@ -46,9 +84,9 @@ TEST(AgentSettingsTest, MeteredLinkMustBeAConfiguredInterface) {
                         .servers = {"ingest.example:7400"},
                         .interfaces = {"wwan0=127.0.0.2", "wlan0"},
                         .metered_links = {"wwan0"}};
-  EXPECT_TRUE(load_settings(source));
+  EXPECT_TRUE(load_settings(source, ""));
   source.metered_links = {"wwna0"};
-  EXPECT_FALSE(load_settings(source));
+  EXPECT_FALSE(load_settings(source, ""));
 }
 
 }  // namespace

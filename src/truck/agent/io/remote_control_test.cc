@@ -1,0 +1,167 @@
+// Requests, configuration and reports between a whole agent and a server, in virtual time.
+#include <fstream>
+
+#include "truck/agent/io/testing/agent_fixture.h"
+
+namespace haul::agent {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using upload::DocumentKind;
+
+class RemoteControlTest : public AgentFixture {
+ protected:
+  RemoteControlTest() {
+    server_hooks_.handle_truck_report = [this](const auto&, const upload::TruckReport& report) {
+      report_ = report;
+    };
+    server_hooks_.list_documents = [this](const auto&) { return documents_; };
+    server_hooks_.accept_document = [](auto&&...) { return true; };
+    kill_server(0);
+    start_server(0);
+    config_.links["link0"].is_metered = true;
+    config_.spool.rules.rules = {{.pattern = "*.mp4", .is_on_request = true}};
+  }
+
+  void send_requests(std::vector<upload::FileRequest> requests) {
+    documents_ = {std::make_shared<upload::TruckDocument>(
+        upload::TruckDocument{{DocumentKind::kRequests, ++version_},
+                              encode_tagged(upload::RequestList{std::move(requests)})})};
+    servers_[0].server->send_documents("truck");
+  }
+  bool wait_until_done(Duration timeout) {
+    return run_agent(timeout,
+                     [this] { return !report_.requests.empty() && report_.requests[0].is_done; });
+  }
+
+  std::vector<upload::TruckDocumentPtr> documents_;
+  std::uint64_t version_ = 0;
+  upload::TruckReport report_;
+};
+
+TEST_F(RemoteControlTest, FileOnRequestStaysUntilARequestMatchesIt) {
+  spool_.write_file("front/a.mp4", "front");
+  spool_.write_file("rear/a.mp4", "rear");
+  start_agent();
+  run_agent(1min);
+  EXPECT_THAT(get_ingest().contents, IsEmpty());
+  EXPECT_EQ(agent_->get_status().on_request_file_count, 2U);
+  EXPECT_EQ(report_.backlog_file_count, 0U);
+  send_requests({{1, "front/*"}});
+  ASSERT_TRUE(wait_until_done(5s));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, 5, 1, true}));
+  EXPECT_THAT(list_complete_versions("front/a.mp4"), ElementsAre("front"));
+  EXPECT_TRUE(spool_.has_file("rear/a.mp4"));
+}
+
+TEST_F(RemoteControlTest, RequestOvertakesTheBacklogOnAMeteredLink) {
+  config_.spool.rules.rules = {
+      {.pattern = "*.mp4", .upload_class = {0, LinkPolicy::kUnmeteredOnly}},
+      {.pattern = "backlog", .upload_class = {8}}};
+  spool_.write_file("a.mp4", generate_content(500'000));
+  spool_.write_file("backlog", generate_content(20'000'000));
+  start_agent();
+  run_agent(5s);
+  send_requests({{1, "a.mp4"}});
+  ASSERT_TRUE(wait_until_done(4s));
+  EXPECT_FALSE(spool_.has_file("a.mp4"));
+  EXPECT_TRUE(spool_.has_file("backlog"));
+}
+
+TEST_F(RemoteControlTest, CancellationStopsTheUploadAndALaterRequestResumesIt) {
+  spool_.write_file("a.mp4", generate_content(5'000'000));
+  send_requests({{1, "*"}});
+  start_agent();
+  run_until_committed(1'000'000);
+  send_requests({});
+  run_agent(20s);
+  EXPECT_EQ(agent_->get_status().on_request_file_count, 1U);
+  send_requests({{2, "*"}});
+  ASSERT_TRUE(wait_until_done(10s));
+  EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
+}
+
+TEST_F(RemoteControlTest, ProgressOfARequestSurvivesAPowerLoss) {
+  spool_.write_file("a.mp4", generate_content(1000));
+  spool_.write_file("b.mp4", generate_content(3'000'000));
+  send_requests({{1, "*"}});
+  start_agent();
+  run_until_removed("a.mp4");
+  start_agent();
+  ASSERT_TRUE(wait_until_done(15s));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 2, 3'001'000, 2, true}));
+}
+
+TEST_F(RemoteControlTest, RequestUsesNoReserveOfAQuota) {
+  config_.links["link0"] = {.is_metered = true, .monthly_quota = 1'000'000, .reserve = 1'000'000};
+  config_.spool.rules.rules.push_back(
+      {.pattern = "incident", .upload_class = {kMaxPriority}, .is_on_request = true});
+  spool_.write_file("a.mp4", "video");
+  spool_.write_file("incident", "urgent");
+  send_requests({{1, "*"}});
+  start_agent();
+  EXPECT_FALSE(wait_until_done(20s));
+  EXPECT_TRUE(spool_.has_file("a.mp4"));
+  EXPECT_FALSE(spool_.has_file("incident"));
+}
+
+TEST_F(RemoteControlTest, RequestReachesNoLinkTargetAndNoIgnoredFile) {
+  const TemporarySpool outside;
+  outside.write_file("secret.mp4", "secret");
+  std::filesystem::create_symlink(outside.directory / "secret.mp4", spool_.directory / "link.mp4");
+  std::filesystem::create_directory_symlink(outside.directory, spool_.directory / "linked");
+  ASSERT_TRUE(config_.spool.ignore_list.add_pattern("private.mp4"));
+  spool_.write_file("private.mp4", "private");
+  send_requests({{1, "*"}, {2, "linked/secret.mp4"}, {3, "[.][.]/*"}, {4, "*/secret.mp4"}});
+  start_agent();
+  ASSERT_TRUE(wait_until_done(10s));
+  EXPECT_THAT(get_ingest().contents, IsEmpty());
+}
+
+TEST_F(RemoteControlTest, RequestForAnOpenLogEndsOnceItsBytesAreCommitted) {
+  config_.spool.rules.rules = {{.pattern = "*.log",
+                                .upload_class = {0, LinkPolicy::kUnmeteredOnly},
+                                .settle_time = 1h,
+                                .follows = true}};
+  std::ofstream writer(spool_.directory / "engine.log");
+  writer << "line" << std::flush;
+  start_agent();
+  run_agent(5s);
+  send_requests({{1, "engine.log"}});
+  ASSERT_TRUE(wait_until_done(5s));
+  EXPECT_EQ(agent_events_.back().committed_offset, 4U);
+}
+
+TEST_F(RemoteControlTest, ExhaustedQuotaIsReportedAfterATunnelAndThenTheLinkIsSilent) {
+  config_.links["link0"].monthly_quota = 1'000'000;
+  start_agent();
+  run_agent(5s);
+  network_->add_outage(0, {get_time(), get_time() + 1min});
+  agent_->add_link_bytes("link0", 1'000'000, 0);
+  run_agent(100s);
+  EXPECT_EQ(report_.links.at(0).quota_state, "exhausted");
+  const std::uint64_t sent_bytes = network_->get_statistics(0).uplink.sent_byte_count;
+  start_agent();
+  run_agent(1min);
+  EXPECT_EQ(network_->get_statistics(0).uplink.sent_byte_count, sent_bytes);
+}
+
+TEST_F(RemoteControlTest, ReportNamesTheOldestFileAndTheErrorOfAnEarlierRun) {
+  config_.spool.rules.default_rule.upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
+  for (const auto& [name, age] : {std::pair("kept.mp4", 3h), {"old", 2h}, {"new", 1h}}) {
+    spool_.write_file(name, "content");
+    last_write_time(spool_.directory / name, std::filesystem::file_time_type::clock::now() - age);
+  }
+  start_agent();
+  run_agent(70s);
+  start_agent();
+  report_ = {};
+  run_agent(5s);
+  EXPECT_EQ(report_.oldest_file_name, "old");
+  EXPECT_THAT(report_.last_error, testing::HasSubstr("links=unmetered_only"));
+  EXPECT_THAT(report_.agent_version, testing::StartsWith("0."));
+}
+
+}  // namespace
+}  // namespace haul::agent

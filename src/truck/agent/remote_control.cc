@@ -1,0 +1,193 @@
+#include "truck/agent/remote_control.h"
+
+#include "base/backoff.h"
+#include "truck/agent/report_builder.h"
+
+namespace haul::agent {
+namespace {
+
+using State = control::SettingsSlot::State;
+using upload::DocumentKind;
+
+// The first upload's handshake comes first, and leaves a session ticket.
+constexpr Duration kStartDelay = 500ms;
+// What a link may carry beyond its quota, to report that.
+constexpr std::uint64_t kExhaustionReportBytes = 32 * kKibibyte;
+constexpr ExponentialBackoff kReservationBackoff{.first_delay = 2s, .max_delay = 10min};
+// How long --once waits for a connection, and then for a document.
+constexpr Duration kConnectionWaitTime = 10s;
+constexpr Duration kDocumentWaitTime = 1500ms;
+// How long new settings wait for a log that only its open descriptor can still save.
+constexpr Duration kMaxSettingsDelay = 10min;
+
+}  // namespace
+
+RemoteControl::RemoteControl(SpoolContext& context, const AgentEnvironment& environment,
+                             const LinkBudget& budget, std::optional<Pipeline>& pipeline)
+    : context_(context),
+      environment_(environment),
+      budget_(budget),
+      pipeline_(pipeline),
+      trial_(
+          context.store.get_state().documents.settings,
+          [this](const control::RemoteSettings& settings) {
+            return environment_.apply_settings(settings, context_.store.is_writable()).map([this] {
+              restart_channel();
+            });
+          }),
+      lister_(context.store.get_state().documents.listing_order_version) {}
+
+void RemoteControl::restart_channel() {
+  const AgentConfig& config = context_.config;
+  if (!channel_ && config.runs_once &&
+      std::ranges::none_of(config.spool.rules.rules, &Rule::is_on_request))
+    return;
+  channel_.emplace(
+      environment_.driver, config.client,
+      control::Channel::Handlers{[this] { handle_connection(); },
+                                 std::bind_front(&RemoteControl::handle_message, this)},
+      context_.now + kStartDelay);
+  activity_time_ = context_.now;
+  update_links();
+}
+
+void RemoteControl::apply_stored_settings() {
+  trial_.apply_stored_documents(context_.now, /*resumes_trial=*/channel_.has_value());
+  store_state();
+}
+
+void RemoteControl::update_links() {
+  if (!channel_) return;
+  const std::vector<std::string>& reported_links =
+      context_.store.get_state().truck.reported_exhausted_links;
+  std::map<InterfaceId, control::LinkCost> costs;
+  for (const NetworkInterface& interface : environment_.driver.get_endpoint().get_interfaces()) {
+    const std::string link = budget_.get_link(interface.name);
+    const LinkSettings settings = budget_.get_settings(link);
+    const std::uint64_t used_bytes = budget_.get_used_bytes(link);
+    if (!budget_.is_exhausted(link)) {
+      exhaustion_counts_.erase(link);
+      costs[interface.id] =
+          settings.is_metered ? control::LinkCost::kMetered : control::LinkCost::kUnmetered;
+    } else if (settings.monthly_quota > 0U && !trial_.has_state(State::kOnTrial) &&
+               std::ranges::count(reported_links, link) == 0 &&
+               used_bytes < exhaustion_counts_.try_emplace(link, used_bytes).first->second +
+                                kExhaustionReportBytes) {
+      costs[interface.id] = control::LinkCost::kOverQuota;
+    }
+  }
+  channel_->set_links(costs);
+}
+
+void RemoteControl::process(TimePoint now) {
+  if (channel_) channel_->process(now);
+}
+
+void RemoteControl::handle_connection() {
+  upload::Subscribe subscribe{
+      {{DocumentKind::kRequests, context_.requests.get_state().list_version},
+       {DocumentKind::kListingOrder, lister_.get_order_version()}}};
+  for (const control::SettingsSlot& slot : trial_.get_slots()) {
+    subscribe.held.push_back({slot.kind, slot.latest.version});
+  }
+  channel_->send_message(subscribe);
+  assembler_ = {};
+  reports_.handle_connection();
+  reservation_count_ = 0;
+  reservation_time_ = activity_time_ = context_.now;
+}
+
+Expected<> RemoteControl::handle_message(const upload::ServerMessage& message) {
+  if (const auto* reply = std::get_if<upload::UploadReply>(&message)) handle_reservation(*reply);
+  if (const auto* receipt = std::get_if<upload::DocumentReceived>(&message)) {
+    lister_.handle_receipt(receipt->document.version);
+  }
+  const auto* part = std::get_if<upload::DocumentPart>(&message);
+  if (part == nullptr) return {};
+  const Expected<std::optional<upload::TruckDocument>> result = assembler_.add_part(*part);
+  HAUL_TRY(result);
+  if (!*result) return {};
+  const upload::TruckDocument& document = **result;
+  activity_time_ = context_.now;
+  if (document.id.kind == DocumentKind::kRequests) {
+    HAUL_TRY(pipeline_->set_requests(document));
+  } else if (document.id.kind == DocumentKind::kListingOrder) {
+    lister_.handle_order(document.id.version);
+  } else {
+    trial_.add_document(document);
+    settings_time_ = std::min(settings_time_, context_.now);
+  }
+  store_state();
+  return {};
+}
+
+void RemoteControl::handle_reservation(const upload::UploadReply& reply) {
+  reservation_time_ = context_.now + kReservationBackoff.get_delay(reservation_count_ - 1);
+  if (const auto* reserved = std::get_if<upload::Reserved>(&reply)) {
+    context_.instances.set_epoch(reserved->ordinal.get_epoch());
+  }
+}
+
+void RemoteControl::update_documents() {
+  trial_.update(
+      context_.now, find_connected_channel() != nullptr,
+      !pipeline_->has_unlinked_file() || settings_time_ <= context_.now - kMaxSettingsDelay);
+  if (!trial_.has_state(State::kPending)) settings_time_ = kNever;
+  store_state();
+}
+
+void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t unix_seconds) {
+  if (!channel_) return;
+  const TimePoint now = context_.now;
+  const bool is_uploading = pipeline_->get_lanes().find_connected_client() != nullptr;
+  if (!std::exchange(was_uploading_, is_uploading) && is_uploading) channel_->reset_backoff();
+  record_reported_quotas();
+  if (channel_->get_connection() == nullptr) return;
+  // An idle agent reserves its epoch too, so that a later outage of replicas does not stop it.
+  if (context_.instances.should_reserve_epoch() && !is_uploading && now >= reservation_time_) {
+    reservation_time_ = kNever;
+    channel_->send_message(
+        upload::ReserveOrdinal{++reservation_count_, context_.instances.get_recorded_epoch()});
+  }
+  if (!pipeline_->has_scanned_spool()) return;
+  const bool is_metered = channel_->get_cost() != control::LinkCost::kUnmetered;
+  if (reports_.poll_report(now, report, is_metered, is_uploading)) channel_->send_message(report);
+  if (channel_->get_cost() == control::LinkCost::kOverQuota) return;
+  if (const auto listing =
+          lister_.poll_listing(now, pipeline_->get_walker(), pipeline_->get_summary().hash,
+                               is_metered, static_cast<std::uint64_t>(unix_seconds))) {
+    for (const upload::DocumentPart& part : split_document(*listing)) channel_->send_message(part);
+  }
+}
+
+void RemoteControl::record_reported_quotas() {
+  std::vector<std::string> links = context_.store.get_state().truck.reported_exhausted_links;
+  const upload::Connection* connection = channel_->get_connection();
+  if (connection != nullptr && !connection->has_unconfirmed_bytes() && reports_.get_last_report()) {
+    links = list_exhausted_links(*reports_.get_last_report());
+  }
+  std::erase_if(links, [this](const std::string& link) { return !budget_.is_exhausted(link); });
+  if (links != context_.store.get_state().truck.reported_exhausted_links) {
+    context_.store.edit_truck_state().reported_exhausted_links = links;
+  }
+}
+
+bool RemoteControl::is_idle() const {
+  if (!channel_) return true;
+  if (trial_.has_state(State::kOnTrial)) return false;
+  const upload::Connection* connection = channel_->get_connection();
+  if (connection == nullptr) return context_.now - activity_time_ >= kConnectionWaitTime;
+  const std::optional<upload::TruckReport>& report = reports_.get_last_report();
+  return context_.now - activity_time_ >= kDocumentWaitTime &&
+         !connection->has_unconfirmed_bytes() && report && report->documents == list_documents() &&
+         report->requests == context_.requests.list_reports();
+}
+
+void RemoteControl::store_state() {
+  context_.store.set_documents({trial_.get_slots(), lister_.get_order_version()});
+  if (context_.store.get_state().requests == context_.requests.get_state()) return;
+  activity_time_ = context_.now;
+  context_.store.set_requests(context_.requests.get_state());
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,69 @@
+// The agent's side of fleet control: takes documents from the servers, and sends reports and
+// listings.
+#pragma once
+
+#include "truck/agent/pipeline.h"
+#include "truck/control/channel.h"
+#include "truck/control/report_schedule.h"
+#include "truck/control/spool_lister.h"
+
+namespace haul::agent {
+
+// Outlives reloads. Performs no I/O and reads no monotonic clock.
+class RemoteControl final : public Task {
+ public:
+  // The references must outlive this object.
+  RemoteControl(SpoolContext& context, const AgentEnvironment& environment,
+                const LinkBudget& budget, std::optional<Pipeline>& pipeline);
+
+  // Call it after each change of the configuration. Replaces the connection.
+  void restart_channel();
+  // See Agent.
+  void apply_stored_settings();
+  // Call it after each change of the interfaces or of a quota's state.
+  void update_links();
+  // Call both about once a second, in this order. The first may replace the pipeline.
+  void update_documents();
+  void send_updates(const upload::TruckReport& report, std::int64_t unix_seconds);
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return channel_ ? channel_->get_next_deadline() : kNever;
+  }
+
+  // Null without a connection.
+  [[nodiscard]] const control::Channel* find_connected_channel() const {
+    return channel_ && channel_->get_connection() != nullptr ? &*channel_ : nullptr;
+  }
+  [[nodiscard]] std::vector<upload::DocumentReport> list_documents() const {
+    return trial_.list_reports();
+  }
+  // For AgentConfig::runs_once: no exchange with a server is under way.
+  [[nodiscard]] bool is_idle() const;
+
+ private:
+  void handle_connection();
+  Expected<> handle_message(const upload::ServerMessage& message);
+  void handle_reservation(const upload::UploadReply& reply);
+  void record_reported_quotas();
+  void store_state();
+
+  SpoolContext& context_;
+  const AgentEnvironment& environment_;
+  const LinkBudget& budget_;
+  std::optional<Pipeline>& pipeline_;
+  control::SettingsTrial trial_;
+  control::SpoolLister lister_;
+  control::ReportSchedule reports_;
+  upload::DocumentAssembler assembler_;
+  // By link: its count when it was found exhausted, until a server has been told.
+  std::map<std::string, std::uint64_t> exhaustion_counts_;
+  std::uint32_t reservation_count_ = 0;  // On this connection.
+  TimePoint reservation_time_;           // Of the next one.
+  TimePoint activity_time_;
+  TimePoint settings_time_ = kNever;  // Since when a document waits for its trial.
+  bool was_uploading_ = false;
+  std::optional<control::Channel> channel_;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,16 @@
+// Turns the agent's status into its report to the servers.
+#pragma once
+
+#include "truck/agent/pipeline.h"
+#include "upload/protocol/truck_report.h"
+
+namespace haul::agent {
+
+// Sets every field but `fallbacks`. `sent_bytes` is by link.
+upload::TruckReport build_report(const AgentStatus& status, const SpoolContext& context,
+                                 const Pipeline& pipeline,
+                                 const std::map<std::string, std::uint64_t>& sent_bytes);
+
+std::vector<std::string> list_exhausted_links(const upload::TruckReport& report);
+
+}  // namespace haul::agent

@@ -1,0 +1,105 @@
+#include "truck/agent/spool_survey.h"
+
+namespace haul::agent {
+namespace {
+
+using control::FileStatus;
+using control::SpoolFileView;
+
+// A visit of one file takes about a thousandth of this.
+constexpr Duration kIntervalPerFile = 100us;
+
+SpoolFileView make_view(const std::string& path, const std::string& name, const QueuedFile& file,
+                        FileStatus status) {
+  return {path,
+          name,
+          file.stat.size,
+          file.stat.modification_time_ns,
+          file.stat.birth_time_ns,
+          status,
+          file.is_requested};
+}
+
+SpoolFileView make_view(const std::string& path, const Backlog::Entry& entry) {
+  const FileStatus status = entry.file.is_held()                ? FileStatus::kOnRequest
+                            : entry.state == FileState::kReady  ? FileStatus::kQueued
+                            : entry.state == FileState::kFailed ? FileStatus::kFailed
+                                                                : FileStatus::kOpen;
+  return make_view(path, path, entry.file, status);
+}
+
+SpoolFileView make_view(const Transfer& transfer) {
+  FileStatus status = transfer.is_finished() ? FileStatus::kUploading : FileStatus::kOpen;
+  if (transfer.is_idle() && transfer.has_record() &&
+      transfer.get_committed_bytes() >= transfer.get_file().stat.size &&
+      transfer.get_file().rule->follows) {
+    status = FileStatus::kCaughtUp;
+  }
+  return make_view(transfer.get_path(), transfer.get_name(), transfer.get_file(),
+                   transfer.is_backing_off() ? FileStatus::kFailed : status);
+}
+
+}  // namespace
+
+Expected<> SpoolSurvey::set_requests(const upload::TruckDocument& document) {
+  HAUL_TRY(context_.requests.set_requests(document, read_clocks()));
+  request_time_ = context_.now;
+  next_update_time_ = {};
+  apply_requests();
+  return {};
+}
+
+bool SpoolSurvey::is_requested(const std::string& path, const QueuedFile& file) const {
+  return context_.requests.has_open_request() &&
+         context_.requests.is_requested(make_view(path, path, file, FileStatus::kQueued),
+                                        read_clocks());
+}
+
+void SpoolSurvey::handle_saved_file(const Transfer& transfer) {
+  if (!transfer.get_file().is_requested) return;
+  context_.requests.record_saved_file(make_view(transfer), read_clocks());
+  // In the same write as the file's completion.
+  context_.store.set_requests(context_.requests.get_state());
+}
+
+void SpoolSurvey::update(TimePoint scan_start_time) {
+  if (context_.now < next_update_time_) return;
+  next_update_time_ = context_.now + kIntervalPerFile * std::ssize(backlog_.get_entries());
+  const auto walker = std::bind_front(&SpoolSurvey::visit_files, this);
+  summary_ = control::summarize_spool(walker);
+  if (context_.requests.update_progress(walker, scan_start_time >= request_time_, read_clocks()))
+    apply_requests();
+}
+
+void SpoolSurvey::apply_requests() {
+  const control::Clocks clocks = read_clocks();
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    QueuedFile file = entry.file;
+    file.is_requested = context_.requests.is_requested(make_view(path, entry), clocks);
+    if (file.is_requested == entry.file.is_requested) continue;
+    const bool is_due = entry.state == FileState::kReady || entry.state == FileState::kHeld ||
+                        (entry.state == FileState::kFailed && file.is_requested);
+    backlog_.put_file(path, file, is_due ? FileState::kSettling : entry.state,
+                      is_due ? compute_ready_time(file) : entry.timer);
+  }
+  for (Transfer* transfer : dispatcher_.list_transfers()) {
+    transfer->set_requested(context_.requests.is_requested(make_view(*transfer), clocks));
+  }
+}
+
+void SpoolSurvey::visit_files(const control::FileVisitor& visitor) const {
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    if (entry.state != FileState::kRetained && entry.state != FileState::kTemporary)
+      visitor(make_view(path, entry));
+  }
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    if (!transfer->is_saved()) visitor(make_view(*transfer));
+  }
+}
+
+control::Clocks SpoolSurvey::read_clocks() const {
+  const ClockReading reading = read_clocks_();
+  return {reading.system_time, reading.run_time};
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,189 @@
+#include "truck/control/channel.h"
+
+#include <algorithm>
+
+#include "base/backoff.h"
+
+namespace haul::control {
+namespace {
+
+constexpr Duration kConnectTimeout = 2500ms;
+// Beyond a stall. With the heartbeat interval and two attempts, a lost NAT mapping costs under 45
+// s.
+constexpr Duration kStallTolerance = 8s;
+// A connection that lasts this long ends a series of failures.
+constexpr Duration kStableLifetime = 2 * kHeartbeatInterval;
+// One attempt for each replica.
+constexpr std::uint32_t kImmediateAttemptCount = 3;
+// At their maximum, unanswered SYNs and failed handshakes each cost less than the heartbeats.
+constexpr ExponentialBackoff kConnectBackoff{.first_delay = 1s, .max_delay = 30s};
+constexpr ExponentialBackoff kHandshakeBackoff{.first_delay = 1s, .max_delay = 20min};
+
+Duration compute_delay(const ExponentialBackoff& backoff, std::uint32_t failure_count) {
+  if (failure_count < kImmediateAttemptCount) return {};
+  return backoff.get_delay(failure_count / kImmediateAttemptCount - 1);
+}
+
+}  // namespace
+
+Channel::Channel(upload::ClientDriver& driver, const upload::ClientConfig& config,
+                 Handlers handlers, TimePoint start_time)
+    : driver_(driver),
+      config_(config),
+      handlers_(std::move(handlers)),
+      start_time_(start_time),
+      preferred_{.addresses = config.learned_servers} {}
+
+void Channel::set_links(const std::map<InterfaceId, LinkCost>& costs) {
+  std::erase_if(links_, [&](const auto& entry) { return !costs.contains(entry.first); });
+  for (const auto& [id, cost] : costs) {
+    links_.try_emplace(id, Link{.retry_time = start_time_}).first->second.cost = cost;
+  }
+  for (Session* session : {&current_, &attempt_}) {
+    if (!links_.contains(session->link_id)) *session = {};
+  }
+  deadline_ = {};
+}
+
+void Channel::reset_backoff() {
+  for (auto& [id, link] : links_) link.retry_time = start_time_;
+  deadline_ = {};
+}
+
+void Channel::send_message(const upload::ClientMessage& message) {
+  current_.connection->queue_message(message);
+  deadline_ = {};
+}
+
+TimePoint Channel::Session::get_expiry_time() const {
+  if (!connection) return kNever;
+  if (connection->is_connecting()) return connection->get_start_time() + kConnectTimeout;
+  const TimePoint stall_time = connection->get_stall_time();
+  return stall_time == kNever ? kNever : stall_time + kStallTolerance;
+}
+
+void Channel::process(TimePoint now) {
+  if (now < deadline_) return;
+  receive_messages(now);
+  close_if_failed(now, current_);
+  close_if_failed(now, attempt_);
+  if (!attempt_.connection) start_attempt(now);
+  deadline_ = kNever;
+  if (upload::Connection* connection = current_.connection.get()) {
+    if (now >= heartbeat_time_) connection->queue_message(upload::Heartbeat{});
+    connection->flush_messages(now);
+    if (connection->has_unconfirmed_bytes()) heartbeat_time_ = now + kHeartbeatInterval;
+    deadline_ = std::min(deadline_, heartbeat_time_);
+  }
+  deadline_ = std::min({deadline_, current_.get_expiry_time(), attempt_.get_expiry_time()});
+  for (const auto& [id, link] : links_) {
+    if (!attempt_.connection && is_candidate(link))
+      deadline_ = std::min(deadline_, link.retry_time);
+  }
+}
+
+void Channel::receive_messages(TimePoint now) {
+  std::vector<upload::ReceivedMessage> messages;
+  if (attempt_.connection) {
+    attempt_.connection->receive_messages(now, messages);
+    if (attempt_.connection->is_welcomed() && !attempt_.connection->get_failure()) {
+      if (current_.connection) close_session(now, current_);
+      current_ = std::exchange(attempt_, {});
+      preferred_.should_redirect = false;
+      heartbeat_time_ = now + kHeartbeatInterval;
+      handlers_.handle_connection();
+    } else {
+      messages.clear();
+    }
+  }
+  if (current_.connection) current_.connection->receive_messages(now, messages);
+  for (const upload::ReceivedMessage& message : messages) handle_message(message.body);
+}
+
+void Channel::handle_message(const upload::ServerMessage& message) {
+  if (const auto* preferred = std::get_if<upload::PreferredServers>(&message)) {
+    if (preferred->map_version < preferred_.map_version) return;
+    upload::set_server_aliases(driver_.get_endpoint(), *preferred);
+    preferred_ = *preferred;
+    std::erase_if(preferred_.addresses,
+                  [](const SocketAddress& address) { return address.ip.is_unspecified(); });
+  } else if (const Expected<> result = handlers_.handle_message(message); !result) {
+    current_.connection->fail(upload::ConnectionFailure::Kind::kServer, result.error());
+  }
+}
+
+void Channel::close_if_failed(TimePoint now, Session& session) {
+  if (session.connection &&
+      (session.connection->get_failure() || now >= session.get_expiry_time())) {
+    close_session(now, session);
+  }
+}
+
+// A replaced connection counts as failed too, which limits the rate of redirections.
+void Channel::close_session(TimePoint now, Session& session) {
+  Link& link = links_.at(session.link_id);
+  if (session.connection->get_welcome_time() <= now - kStableLifetime) link = {link.cost};
+  ++link.failure_count;
+  Duration delay = compute_delay(kConnectBackoff, link.failure_count);
+  if (!session.connection->is_connecting()) {
+    delay = std::max(delay, compute_delay(kHandshakeBackoff, ++link.handshake_count));
+  }
+  link.retry_time =
+      now + from_seconds(to_seconds(delay) * (1 - driver_.get_random().draw_fraction() / 4));
+  session = {};
+}
+
+bool Channel::is_candidate(const Link& link) const {
+  if (!current_.connection || link.cost < get_cost()) return true;
+  const std::vector<SocketAddress>& servers = preferred_.addresses;
+  return &link == &links_.at(current_.link_id) && !servers.empty() &&
+         (preferred_.should_redirect ? servers.front() != current_.server
+                                     : std::ranges::count(servers, current_.server) == 0);
+}
+
+void Channel::start_attempt(TimePoint now) {
+  std::optional<std::tuple<std::uint32_t, LinkCost, InterfaceId>> best;
+  for (const auto& [id, link] : links_) {
+    const std::tuple rank(link.failure_count, link.cost, id);
+    if (is_candidate(link) && now >= link.retry_time && (!best || rank < *best)) best = rank;
+  }
+  if (!best) return;
+  const auto [failure_count, cost, id] = *best;
+  const std::vector<SocketAddress> servers = list_servers(id);
+  if (servers.empty()) {
+    links_.at(id).retry_time = now + kConnectBackoff.first_delay;
+    return;
+  }
+  mptcp::ConnectOptions options{
+      .server = servers[failure_count % servers.size()],
+      .stream = config_.stream,
+      .interface_policy = {mptcp::InterfaceUse::kDisabled, {{id, mptcp::InterfaceUse::kActive}}},
+      .congestion_group = config_.congestion_group,
+      .offers_multipath = false};
+  options.stream.keepalive_interval = {};
+  attempt_ = {std::make_unique<upload::Connection>(
+                  now, 1, driver_.get_endpoint(), *config_.tls_context, options,
+                  driver_.get_random().draw_u64(), static_cast<mptcp::StreamObserver&>(*this)),
+              id, options.server};
+}
+
+std::vector<SocketAddress> Channel::list_servers(InterfaceId link_id) const {
+  std::vector<SocketAddress> servers = preferred_.addresses;
+  if (current_.connection && link_id == current_.link_id) {
+    std::erase(servers, current_.server);
+  } else {
+    std::ranges::copy_if(config_.servers, std::back_inserter(servers),
+                         [this](const SocketAddress& server) {
+                           return std::ranges::count(preferred_.addresses, server) == 0;
+                         });
+  }
+  const mptcp::Endpoint& endpoint = driver_.get_endpoint();
+  const auto& interfaces = endpoint.get_interfaces();
+  const auto interface = std::ranges::find(interfaces, link_id, &NetworkInterface::id);
+  std::erase_if(servers, [&](const SocketAddress& server) {
+    return interface == interfaces.end() || !endpoint.can_reach(*interface, server);
+  });
+  return servers;
+}
+
+}  // namespace haul::control

@@ -1,0 +1,89 @@
+// The connection over which an idle truck stays reachable. See journal/control-channel.md.
+#pragma once
+
+#include <memory>
+
+#include "upload/client/client.h"
+#include "upload/client/connection.h"
+
+namespace haul::control {
+
+// Below the 30 s after which some NATs forget a mapping.
+inline constexpr Duration kHeartbeatInterval = 28s;
+
+enum class LinkCost : std::uint8_t { kUnmetered, kMetered, kOverQuota };
+
+// One plain TCP connection, on the cheapest link that reaches a server. Performs no I/O and reads
+// no clock.
+class Channel final : public Task, private mptcp::StreamObserver {
+ public:
+  // Both run inside process(), and must not destroy the channel.
+  struct Handlers {
+    std::function<void()> handle_connection;  // A new one has replaced any earlier one.
+    std::function<Expected<>(const upload::ServerMessage&)> handle_message;
+  };
+
+  // `driver` and `config` must outlive the channel.
+  Channel(upload::ClientDriver& driver, const upload::ClientConfig& config, Handlers handlers,
+          TimePoint start_time);
+
+  // No other interface is used.
+  void set_links(const std::map<InterfaceId, LinkCost>& costs);
+  // A server is known to be reachable, so no link waits for its backoff.
+  void reset_backoff();
+  // Precondition: get_connection() is not null. The message is lost if that connection fails.
+  void send_message(const upload::ClientMessage& message);
+
+  // Null unless a server has accepted the truck.
+  [[nodiscard]] const upload::Connection* get_connection() const {
+    return current_.connection.get();
+  }
+  // Precondition for both: get_connection() is not null.
+  [[nodiscard]] const SocketAddress& get_server() const { return current_.server; }
+  [[nodiscard]] LinkCost get_cost() const { return links_.at(current_.link_id).cost; }
+  // The truck's replicas, best first.
+  [[nodiscard]] const std::vector<SocketAddress>& get_learned_servers() const {
+    return preferred_.addresses;
+  }
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override { return deadline_; }
+
+ private:
+  struct Link {
+    LinkCost cost = LinkCost::kUnmetered;
+    std::uint32_t failure_count = 0;    // Since a connection on it has lasted.
+    std::uint32_t handshake_count = 0;  // Of those failures, the ones that cost a TLS handshake.
+    TimePoint retry_time;
+  };
+  struct Session {
+    std::unique_ptr<upload::Connection> connection;
+    InterfaceId link_id = 0;
+    SocketAddress server;
+
+    [[nodiscard]] TimePoint get_expiry_time() const;
+  };
+
+  void handle_stream_event(TimePoint, mptcp::Stream&) override { deadline_ = {}; }
+  void receive_messages(TimePoint now);
+  void handle_message(const upload::ServerMessage& message);
+  void close_if_failed(TimePoint now, Session& session);
+  void close_session(TimePoint now, Session& session);
+  // A connection on `link` would be better than the current one.
+  [[nodiscard]] bool is_candidate(const Link& link) const;
+  void start_attempt(TimePoint now);
+  [[nodiscard]] std::vector<SocketAddress> list_servers(InterfaceId link_id) const;
+
+  upload::ClientDriver& driver_;
+  const upload::ClientConfig& config_;
+  Handlers handlers_;
+  TimePoint start_time_;
+  std::map<InterfaceId, Link> links_;
+  upload::PreferredServers preferred_;
+  Session current_;
+  Session attempt_;
+  TimePoint heartbeat_time_;
+  TimePoint deadline_;
+};
+
+}  // namespace haul::control

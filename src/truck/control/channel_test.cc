@@ -1,0 +1,110 @@
+#include "truck/control/channel.h"
+
+#include "upload/client/testing/upload_fixture.h"
+
+namespace haul::control {
+namespace {
+
+using upload::make_path;
+
+class ChannelTest : public upload::UploadFixture {
+ protected:
+  void start_channel(const std::map<InterfaceId, LinkCost>& costs = {{0, LinkCost::kMetered}}) {
+    channel_.emplace(driver_, client_config_,
+                     Channel::Handlers{[this] { connection_times_.push_back(get_time()); },
+                                       [](const upload::ServerMessage&) { return Expected<>(); }},
+                     now_);
+    channel_->set_links(costs);
+  }
+
+  // Returns the bytes that both hosts have sent on path 0 meanwhile.
+  std::uint64_t run_channel(Duration end_time) {
+    const auto count_bytes = [this] {
+      const emulator::PathStatistics statistics = network_->get_statistics(0);
+      return statistics.uplink.sent_byte_count + statistics.downlink.sent_byte_count;
+    };
+    const std::uint64_t start_bytes = count_bytes();
+    while (get_time() < end_time) {
+      channel_->process(now_);
+      run_until(std::min(channel_->get_next_deadline().time_since_epoch(), end_time),
+                [this] { return channel_->get_next_deadline() <= now_; });
+    }
+    return count_bytes() - start_bytes;
+  }
+
+  std::vector<Duration> connection_times_;
+  std::optional<Channel> channel_;
+};
+
+TEST_F(ChannelTest, HeartbeatsKeepANatMappingWithinTheDailyBudget) {
+  start_hosts({make_path(4, 55ms, {{emulator::NatConfig{.idle_timeout = 30s}}})});
+  start_channel();
+  run_channel(10s);
+  EXPECT_LT(24 * run_channel(1h + 10s), 750'000U);
+  EXPECT_THAT(connection_times_, testing::SizeIs(1));
+}
+
+TEST_F(ChannelTest, ReconnectsWithin45SecondsOfALostMapping) {
+  start_hosts({make_path(4, 55ms, {{emulator::NatConfig{.rebind_times = {1s}}}})});
+  start_channel();
+  run_channel(45s);
+  EXPECT_THAT(connection_times_, testing::SizeIs(2));
+}
+
+TEST_F(ChannelTest, ReachesAnotherServerWithin45SecondsDespiteADeadLink) {
+  start_hosts({make_path(4, 55ms), make_path(50, 5ms)}, 3);
+  network_->add_outage(1, {0s, 1h});
+  start_channel({{0, LinkCost::kMetered}, {1, LinkCost::kUnmetered}});
+  run_channel(4s);
+  ASSERT_THAT(connection_times_, testing::SizeIs(1));
+  kill_server(0);
+  run_channel(48s);
+  ASSERT_THAT(connection_times_, testing::SizeIs(2));
+  EXPECT_EQ(channel_->get_server(), servers_[1].address);
+}
+
+TEST_F(ChannelTest, LeavesTheMeteredLinkWhileWifiWorks) {
+  start_hosts({make_path(4, 55ms), make_path(50, 5ms)});
+  network_->add_outage(1, {0s, 10min});
+  network_->add_outage(1, {20min, 30min});
+  start_channel({{0, LinkCost::kMetered}, {1, LinkCost::kUnmetered}});
+  run_channel(11min);
+  EXPECT_EQ(run_channel(20min), 0U);
+  run_channel(20min + 45s);
+  ASSERT_THAT(connection_times_, testing::SizeIs(3));
+  EXPECT_EQ(channel_->get_cost(), LinkCost::kMetered);
+}
+
+TEST_F(ChannelTest, MovesToOneOfTheTrucksReplicas) {
+  server_hooks_.find_route = [this](auto&&...) {
+    return ingest::Route{.map_version = 1, .addresses = {servers_[1].address}};
+  };
+  start_hosts({make_path(4, 55ms)}, 2);
+  start_channel();
+  run_channel(5min);
+  ASSERT_THAT(connection_times_, testing::SizeIs(2));
+  EXPECT_EQ(channel_->get_server(), servers_[1].address);
+}
+
+TEST_F(ChannelTest, UnreachableServerCostsLessThanTheDailyBudgetAndIsFoundAgain) {
+  start_hosts({make_path(4, 55ms)});
+  kill_server(0);
+  start_channel();
+  run_channel(10min);
+  EXPECT_LT(24 * run_channel(70min), 1'000'000U);
+  start_server(0);
+  run_channel(70min + 35s);
+  EXPECT_THAT(connection_times_, testing::SizeIs(1));
+}
+
+TEST_F(ChannelTest, RevokedTruckCostsLessThanTheDailyBudget) {
+  server_hooks_.is_truck_revoked = [](const std::string&) { return true; };
+  start_hosts({make_path(4, 55ms)});
+  start_channel();
+  const std::uint64_t first_bytes = run_channel(2h);
+  EXPECT_LT(first_bytes + 22 * run_channel(3h), 1'000'000U);
+  EXPECT_THAT(connection_times_, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace haul::control

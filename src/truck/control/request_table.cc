@@ -1,0 +1,126 @@
+#include "truck/control/request_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/tagged_codec.h"
+
+namespace haul::control {
+namespace {
+
+// A server that is behind may omit a request for a while, so unlisted ones keep their progress.
+constexpr std::size_t kMaxRecordCount = 2 * upload::kMaxOpenRequestCount;
+
+bool is_match(const RequestRecord& record, const SpoolFileView& file, const Clocks& clocks) {
+  const upload::FileRequest& request = record.request;
+  const std::int64_t time_ns = file.modification_time_ns;
+  const std::int64_t creation_time_ns =
+      file.birth_time_ns == 0 ? time_ns : std::min(file.birth_time_ns, time_ns);
+  // Both clocks must agree, so that a jump of the system clock excludes no older file.
+  const Duration file_age =
+      clocks.system_time - Duration(std::max<std::int64_t>(creation_time_ns, 0));
+  const bool is_newer = creation_time_ns > record.arrival_system_time_ns && file_age >= 0s &&
+                        file_age < clocks.run_time - Duration(record.arrival_run_time_ns);
+  return record.is_open() && !is_newer && time_ns >= request.since_ns.value_or(INT64_MIN) &&
+         (!request.until_ns || time_ns < *request.until_ns) &&
+         (matches_pattern(request.pattern, file.path) ||
+          (file.name != file.path && matches_pattern(request.pattern, file.name)));
+}
+
+}  // namespace
+
+Expected<> RequestTable::set_requests(const upload::TruckDocument& document, const Clocks& clocks) {
+  const auto list = decode_tagged<upload::RequestList>(Bytes(document.content));
+  if (!list || list->requests.size() > upload::kMaxOpenRequestCount) {
+    return make_error(ErrorCause::kProtocolViolation,
+                      "the request list version={} is malformed or has more than {} requests",
+                      document.id.version, upload::kMaxOpenRequestCount);
+  }
+  for (const upload::FileRequest& request : list->requests) {
+    HAUL_TRY(upload::validate_request_pattern(request.pattern));
+  }
+  std::vector<RequestRecord>& records = state_.records;
+  state_.list_version = document.id.version;
+  for (RequestRecord& record : records) record.is_listed = false;
+  for (const upload::FileRequest& request : list->requests) {
+    const auto record = std::ranges::find(records, request, &RequestRecord::request);
+    if (record != records.end()) {
+      record->is_listed = true;
+      continue;
+    }
+    spdlog::info("received the request id={} pattern={:?}", request.id, request.pattern);
+    records.push_back({.request = request,
+                       .arrival_system_time_ns = clocks.system_time.count(),
+                       .arrival_run_time_ns = clocks.run_time.count()});
+  }
+  while (records.size() > kMaxRecordCount) {
+    records.erase(std::ranges::find(records, false, &RequestRecord::is_listed));
+  }
+  return {};
+}
+
+bool RequestTable::is_requested(const SpoolFileView& file, const Clocks& clocks) const {
+  return std::ranges::any_of(
+      state_.records, [&](const RequestRecord& record) { return is_match(record, file, clocks); });
+}
+
+void RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& clocks) {
+  for (RequestRecord& record : state_.records) {
+    if (!is_match(record, file, clocks)) continue;
+    ++record.saved_file_count;
+    record.saved_bytes += file.size;
+    Matches& matches = matches_[record.request.id];
+    if (matches.file_count > matches.saved_file_count) --matches.file_count;
+    matches.byte_count -= std::min(matches.byte_count, file.size);
+  }
+}
+
+bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
+                                   const Clocks& clocks) {
+  matches_.clear();
+  if (!has_open_request()) return false;
+  walker([&](const SpoolFileView& file) {
+    if (!file.is_requested) return;
+    for (const RequestRecord& record : state_.records) {
+      if (!is_match(record, file, clocks)) continue;
+      Matches& matches = matches_[record.request.id];
+      ++matches.file_count;
+      matches.byte_count += file.size;
+      if (file.status == FileStatus::kCaughtUp) ++matches.saved_file_count;
+    }
+  });
+  bool has_ended = false;
+  for (RequestRecord& record : state_.records) {
+    Matches& matches = matches_[record.request.id];
+    if (!is_complete || !record.is_open() || matches.saved_file_count < matches.file_count)
+      continue;
+    has_ended = record.is_done = true;
+    record.saved_file_count += matches.file_count;
+    record.saved_bytes += std::exchange(matches, {}).byte_count;
+    spdlog::info("finished the request id={} file_count={}", record.request.id,
+                 record.saved_file_count);
+  }
+  return has_ended;
+}
+
+bool RequestTable::has_open_request() const {
+  return std::ranges::any_of(state_.records, &RequestRecord::is_open);
+}
+
+std::vector<upload::RequestReport> RequestTable::list_reports() const {
+  std::vector<upload::RequestReport> reports;
+  for (const RequestRecord& record : state_.records) {
+    if (!record.is_listed) continue;
+    const auto entry = matches_.find(record.request.id);
+    const Matches matches = entry == matches_.end() ? Matches{} : entry->second;
+    reports.push_back({.id = record.request.id,
+                       .matched_file_count = record.saved_file_count + matches.file_count,
+                       .matched_bytes = record.saved_bytes + matches.byte_count,
+                       .saved_file_count = record.saved_file_count + matches.saved_file_count,
+                       .is_done = record.is_done});
+  }
+  return reports;
+}
+
+}  // namespace haul::control

@@ -1,0 +1,71 @@
+// The operator's requests for files, and their progress.
+#pragma once
+
+#include <map>
+
+#include "base/time.h"
+#include "truck/control/spool_file.h"
+#include "upload/protocol/truck_report.h"
+
+namespace haul::control {
+
+struct Clocks {
+  Duration system_time{};  // Since 1970, on the clock that dates the files. It may jump.
+  Duration run_time{};     // Monotonic, and summed over all runs.
+};
+
+struct RequestRecord {
+  upload::FileRequest request;
+  std::int64_t arrival_system_time_ns = 0;
+  std::int64_t arrival_run_time_ns = 0;
+  bool is_listed = true;  // In the latest RequestList.
+  bool is_done = false;
+  std::uint64_t saved_file_count = 0;
+  std::uint64_t saved_bytes = 0;
+
+  [[nodiscard]] bool is_open() const { return is_listed && !is_done; }
+
+  HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
+              saved_file_count, saved_bytes)
+  bool operator==(const RequestRecord&) const = default;
+};
+
+struct RequestState {
+  std::uint64_t list_version = 0;
+  std::vector<RequestRecord> records;  // In order of arrival.
+
+  HAUL_FIELDS(list_version, records)
+  bool operator==(const RequestState&) const = default;
+};
+
+// A request only selects among the files that the agent has found, so no pattern can reach outside
+// the spool. It covers the files that existed when it arrived: a camera that keeps recording cannot
+// keep it open. Performs no I/O and reads no clock.
+class RequestTable {
+ public:
+  explicit RequestTable(RequestState state) : state_(std::move(state)) {}
+
+  // Fails if `document` is not a valid RequestList.
+  Expected<> set_requests(const upload::TruckDocument& document, const Clocks& clocks);
+  [[nodiscard]] bool is_requested(const SpoolFileView& file, const Clocks& clocks) const;
+  void record_saved_file(const SpoolFileView& file, const Clocks& clocks);
+  // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
+  // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
+  bool update_progress(const SpoolWalker& walker, bool is_complete, const Clocks& clocks);
+
+  [[nodiscard]] bool has_open_request() const;
+  [[nodiscard]] const RequestState& get_state() const { return state_; }
+  [[nodiscard]] std::vector<upload::RequestReport> list_reports() const;
+
+ private:
+  struct Matches {
+    std::uint64_t file_count = 0;
+    std::uint64_t byte_count = 0;
+    std::uint64_t saved_file_count = 0;
+  };
+
+  RequestState state_;
+  std::map<std::uint64_t, Matches> matches_;  // By id: those that its record does not count.
+};
+
+}  // namespace haul::control

@@ -1,0 +1,90 @@
+#include "truck/control/request_table.h"
+
+#include <gmock/gmock.h>
+
+#include "base/tagged_codec.h"
+
+namespace haul::control {
+namespace {
+
+using upload::RequestReport;
+
+class RequestTableTest : public testing::Test {
+ protected:
+  Expected<> set_requests(std::vector<upload::FileRequest> requests) {
+    return table_.set_requests({{upload::DocumentKind::kRequests, 1},
+                                encode_tagged(upload::RequestList{std::move(requests)})},
+                               clocks_);
+  }
+  [[nodiscard]] bool is_requested(const std::string& path, Duration modification_time,
+                                  Duration birth_time = {}) const {
+    return table_.is_requested({path, path, 1, modification_time.count(), birth_time.count()},
+                               clocks_);
+  }
+  bool update_progress(const std::vector<FileStatus>& statuses, bool is_complete = true) {
+    return table_.update_progress(
+        [&](const FileVisitor& visit) {
+          for (const FileStatus status : statuses) visit({name_, name_, 10, 0, 0, status, true});
+        },
+        is_complete, clocks_);
+  }
+
+  const std::string name_ = "clip.mp4";
+  Clocks clocks_{.system_time = 100h, .run_time = 1h};
+  RequestTable table_{{}};
+};
+
+TEST_F(RequestTableTest, MatchesByPatternAndHalfOpenTimeRange) {
+  ASSERT_TRUE(set_requests({{1, "front/*.mp4", Duration(10h).count(), Duration(11h).count()}}));
+  EXPECT_TRUE(is_requested("front/a.mp4", 10h));
+  EXPECT_FALSE(is_requested("front/a.mp4", 10h - 1ns));
+  EXPECT_FALSE(is_requested("front/a.mp4", 11h));
+  EXPECT_FALSE(is_requested("rear/a.mp4", 10h));
+}
+
+TEST_F(RequestTableTest, CoversOnlyFilesThatExistedAtItsArrival) {
+  ASSERT_TRUE(set_requests({{1, "*"}}));
+  clocks_ = {100h + 2min, 1h + 2min};
+  EXPECT_FALSE(is_requested("new", 100h + 1min));
+  EXPECT_TRUE(is_requested("was being recorded", 100h + 1min, 100h - 1min));
+}
+
+TEST_F(RequestTableTest, ClockThatIsSetAfterTheArrivalExcludesNoFile) {
+  clocks_.system_time = 1min;
+  ASSERT_TRUE(set_requests({{1, "*"}}));
+  EXPECT_TRUE(is_requested("clip", 99h));
+  clocks_ = {100h, 1h + 10s};
+  EXPECT_TRUE(is_requested("clip", 99h));
+}
+
+TEST_F(RequestTableTest, EndsAfterAScanOnceNoFileWaits) {
+  ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
+  EXPECT_FALSE(update_progress({}, /*is_complete=*/false));
+  EXPECT_FALSE(update_progress({FileStatus::kFailed, FileStatus::kCaughtUp}));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 20, 1, false}));
+  table_.record_saved_file({name_, name_, 10}, clocks_);
+  EXPECT_TRUE(update_progress({FileStatus::kCaughtUp}));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 20, 2, true}));
+  EXPECT_FALSE(is_requested(name_, 1h));
+}
+
+TEST_F(RequestTableTest, RequestThatAServerOmitsKeepsItsProgress) {
+  ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
+  table_.record_saved_file({name_, name_, 10}, clocks_);
+  ASSERT_TRUE(set_requests({}));
+  EXPECT_FALSE(is_requested(name_, 1h));
+  ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 1, 10, 1, false}));
+}
+
+TEST_F(RequestTableTest, RefusesAnInvalidListAndBoundsItsRecords) {
+  EXPECT_FALSE(set_requests({{1, "../*"}}));
+  EXPECT_FALSE(set_requests({{1, "/etc/*"}}));
+  EXPECT_FALSE(
+      set_requests(std::vector<upload::FileRequest>(upload::kMaxOpenRequestCount + 1, {1, "*"})));
+  for (std::uint64_t id = 1; id < 300; ++id) ASSERT_TRUE(set_requests({{id, "*"}}));
+  EXPECT_EQ(table_.get_state().records.size(), 2 * upload::kMaxOpenRequestCount);
+}
+
+}  // namespace
+}  // namespace haul::control

@@ -1,0 +1,85 @@
+// The certificate and the configurations from the servers, each on trial until the truck has
+// connected under it.
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+#include "upload/protocol/truck_report.h"
+
+namespace haul::control {
+
+inline constexpr Duration kTrialTimeout = 30s;
+
+// An empty text overrides nothing.
+struct RemoteSettings {
+  std::string certificate;
+  std::string truck_configuration;
+  std::string fleet_configuration;
+
+  bool operator==(const RemoteSettings&) const = default;
+};
+
+// The name of the field of RemoteSettings for `kind`.
+std::string_view get_document_name(upload::DocumentKind kind);
+
+// The stored state of one kind of document.
+struct SettingsSlot {
+  // Of `latest`: pending -> on trial -> applied, rejected or rolled back. The last two can become
+  // pending again.
+  enum class State : std::uint8_t { kApplied, kPending, kOnTrial, kRejected, kRolledBack };
+  struct Text {
+    std::uint64_t version = 0;
+    std::string content;
+
+    HAUL_FIELDS(version, content)
+    bool operator==(const Text&) const = default;
+  };
+
+  upload::DocumentKind kind{};
+  Text confirmed;
+  Text latest;
+  State state = State::kApplied;
+  std::uint32_t rollback_count = 0;
+  std::string error;
+
+  HAUL_FIELDS(kind, confirmed, latest, state, rollback_count, error)
+  bool operator==(const SettingsSlot&) const = default;
+};
+
+// Tries one document at a time, so that a failure names its cause. Performs no I/O and reads no
+// clock.
+class SettingsTrial {
+ public:
+  // If it succeeds, it has closed the connection to the server. If it fails, it has changed
+  // nothing.
+  using Applier = std::function<Expected<>(const RemoteSettings& settings)>;
+
+  // `slots` is a result of get_slots() from an earlier run, or empty.
+  SettingsTrial(const std::vector<SettingsSlot>& slots, Applier applier);
+
+  // Applies the stored documents, and drops those that the truck's own files have made invalid.
+  // Call it first, and after each change of those files. An interrupted trial continues only if
+  // `resumes_trial`.
+  void apply_stored_documents(TimePoint now, bool resumes_trial);
+  // Ignores other kinds, and a version that is not above the latest.
+  void add_document(const upload::TruckDocument& document);
+  // Call it about once a second. A trial starts only if `may_start`.
+  void update(TimePoint now, bool is_connected, bool may_start);
+
+  [[nodiscard]] bool has_state(SettingsSlot::State state) const;
+  [[nodiscard]] const std::vector<SettingsSlot>& get_slots() const { return slots_; }
+  // For each kind of which a document has arrived.
+  [[nodiscard]] std::vector<upload::DocumentReport> list_reports() const;
+
+ private:
+  [[nodiscard]] RemoteSettings get_settings() const;
+  void start_trial(TimePoint now, SettingsSlot& slot);
+  void confirm_trial(SettingsSlot& slot);
+
+  Applier applier_;
+  std::vector<SettingsSlot> slots_;  // In the order of the fields of RemoteSettings.
+  TimePoint change_time_;            // When the applier last succeeded.
+};
+
+}  // namespace haul::control

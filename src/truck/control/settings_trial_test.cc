@@ -1,0 +1,126 @@
+#include "truck/control/settings_trial.h"
+
+#include <gmock/gmock.h>
+
+namespace haul::control {
+namespace {
+
+using upload::DocumentKind;
+
+// The text "invalid" is refused, and "isolating" prevents a connection unless the truck overrides
+// it.
+class SettingsTrialTest : public testing::Test {
+ protected:
+  SettingsTrialTest() { restart_agent(); }
+
+  void restart_agent(bool resumes_trial = true) {
+    const std::vector<SettingsSlot> slots =
+        trial_ ? trial_->get_slots() : std::vector<SettingsSlot>();
+    applied_ = {};
+    trial_.emplace(slots, [this](const RemoteSettings& settings) -> Expected<> {
+      if (settings.fleet_configuration == refused_text_ || settings.certificate == refused_text_) {
+        return make_error(ErrorCause::kInvalidArgument, "line 1");
+      }
+      isolation_count_ += settings.fleet_configuration == "isolating" ? 1 : 0;
+      applied_ = settings;
+      return {};
+    });
+    trial_->apply_stored_documents(now_, resumes_trial);
+  }
+
+  void send_document(std::uint64_t version, std::string_view text,
+                     DocumentKind kind = DocumentKind::kFleetConfiguration) {
+    trial_->add_document({{kind, version}, Buffer(text.begin(), text.end())});
+    run_for(2s);
+  }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end;) {
+      trial_->update(
+          now_ += 1s,
+          applied_.fleet_configuration != "isolating" || !applied_.truck_configuration.empty(),
+          true);
+    }
+  }
+
+  [[nodiscard]] std::string describe_fleet_report() const {
+    const upload::DocumentReport report = trial_->list_reports().back();
+    return fmt::format("{} {}, applied {}", report.document.version, report.state,
+                       report.applied_version);
+  }
+
+  TimePoint now_{1h};
+  std::string refused_text_ = "invalid";
+  RemoteSettings applied_;
+  int isolation_count_ = 0;
+  std::optional<SettingsTrial> trial_;
+};
+
+TEST_F(SettingsTrialTest, ConfirmedDocumentSurvivesARestartAndAnOlderVersion) {
+  send_document(2, "new");
+  restart_agent();
+  send_document(1, "old");
+  EXPECT_EQ(applied_.fleet_configuration, "new");
+  EXPECT_EQ(describe_fleet_report(), "2 applied, applied 2");
+}
+
+TEST_F(SettingsTrialTest, InvalidDocumentChangesNothing) {
+  send_document(1, "good");
+  send_document(2, "invalid");
+  EXPECT_EQ(applied_.fleet_configuration, "good");
+  EXPECT_EQ(describe_fleet_report(), "2 rejected, applied 1");
+  EXPECT_EQ(trial_->list_reports().back().error, "line 1");
+}
+
+TEST_F(SettingsTrialTest, IsolatingDocumentIsRolledBackAcrossARestartAndTriedThreeTimes) {
+  send_document(1, "good");
+  send_document(2, "isolating");
+  restart_agent();
+  EXPECT_EQ(describe_fleet_report(), "2 trial, applied 1");
+  run_for(kTrialTimeout);
+  EXPECT_EQ(applied_.fleet_configuration, "good");
+  isolation_count_ = 0;
+  run_for(2h);
+  restart_agent();
+  run_for(2h);
+  EXPECT_EQ(isolation_count_, 2);
+  EXPECT_EQ(describe_fleet_report(), "2 rolled_back, applied 1");
+}
+
+TEST_F(SettingsTrialTest, RunThatCannotConfirmATrialUsesTheConfirmedDocument) {
+  send_document(1, "good");
+  send_document(2, "isolating");
+  restart_agent(/*resumes_trial=*/false);
+  EXPECT_EQ(applied_.fleet_configuration, "good");
+}
+
+TEST_F(SettingsTrialTest, TrucksOverrideLetsARolledBackDocumentApply) {
+  send_document(1, "isolating");
+  run_for(2h);
+  send_document(1, "override", DocumentKind::kTruckConfiguration);
+  run_for(2s);
+  EXPECT_EQ(describe_fleet_report(), "1 applied, applied 1");
+}
+
+TEST_F(SettingsTrialTest, CertificateOfAReplacedKeyIsDroppedWithoutTheConfiguration) {
+  send_document(1, "certificate", DocumentKind::kCertificate);
+  send_document(1, "good");
+  refused_text_ = "certificate";
+  restart_agent();
+  EXPECT_EQ(applied_, RemoteSettings{.fleet_configuration = "good"});
+  run_for(2s);
+  EXPECT_EQ(trial_->list_reports().front().state, "rejected");
+}
+
+// The truck's own certificate may have expired, so it could not connect to try the renewed one
+// again.
+TEST_F(SettingsTrialTest, ConfigurationThatHasBecomeInvalidIsDroppedWithoutTheCertificate) {
+  send_document(1, "certificate", DocumentKind::kCertificate);
+  send_document(1, "good");
+  refused_text_ = "good";
+  restart_agent();
+  EXPECT_EQ(applied_, RemoteSettings{.certificate = "certificate"});
+}
+
+}  // namespace
+}  // namespace haul::control

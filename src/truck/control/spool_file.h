@@ -1,0 +1,46 @@
+// A file of the spool, as requests and listings see it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+namespace haul::control {
+
+enum class FileStatus : std::uint8_t {
+  kQueued,
+  kUploading,
+  kOnRequest,
+  kOpen,  // A program may still write it.
+  kFailed,
+  kCaughtUp,  // A followed log whose bytes are all committed.
+};
+
+// Valid only during a call.
+struct SpoolFileView {
+  const std::string& path;  // Relative to the spool.
+  const std::string& name;  // Of its upload; the path before any rotation.
+  std::uint64_t size = 0;
+  std::int64_t modification_time_ns = 0;
+  std::int64_t birth_time_ns = 0;  // 0 if unknown.
+  FileStatus status = FileStatus::kQueued;
+  bool is_requested = false;
+};
+
+using FileVisitor = std::function<void(const SpoolFileView& file)>;
+// Calls the visitor for each unsaved file that the agent has found in the spool.
+using SpoolWalker = std::function<void(const FileVisitor& visitor)>;
+
+struct SpoolSummary {
+  std::string oldest_path;  // Of the files that wait for a link or a server; empty if none does.
+  std::int64_t oldest_modification_time_ns = 0;
+  std::uint64_t hash = 0;  // Changes with the listing, but not with the growth of an open file.
+};
+
+SpoolSummary summarize_spool(const SpoolWalker& walker);
+
+// A shell pattern. Without a slash it applies to the base name; with one, to the whole of `name`,
+// where * also matches slashes.
+bool matches_pattern(const std::string& pattern, const std::string& name);
+
+}  // namespace haul::control
