@@ -19,13 +19,8 @@ paths:
       parameters:
         - {name: truck, in: query, schema: {type: string}}
         - {name: prefix, in: query, schema: {type: string}, description: Of the name.}
-        - name: since
-          in: query
-          schema: {type: string}
-          description: >-
-            The lowest modification_time, or completion_time of a version without one: RFC 3339, a
-            UTC date or seconds since 1970.
-        - {name: until, in: query, schema: {type: string}, description: The exclusive upper bound.}
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
         - name: hidden
           in: query
           schema: {type: boolean, default: false}
@@ -126,6 +121,7 @@ paths:
       summary: List each truck's latest report at any server, by name
       parameters:
         - $ref: "#/components/parameters/cursor"
+        - {name: truck, in: query, schema: {type: string}, description: Only this one.}
         - name: skip_server
           in: query
           schema: {type: array, items: {type: string}}
@@ -143,6 +139,143 @@ paths:
                   next_cursor: {type: [string, "null"]}
                   unreachable_servers: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spool:
+    get:
+      operationId: getSpool
+      summary: List the files on a truck, as it last reported them
+      parameters:
+        - $ref: "#/components/parameters/truck"
+        - {name: prefix, in: query, schema: {type: string}, description: Of the name.}
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+      responses:
+        "200":
+          description: The listing, by name. Status 404 if the truck has reported none.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Spool"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spool/refresh:
+    post:
+      operationId: refreshSpool
+      summary: Ask a truck for a new listing
+      parameters:
+        - $ref: "#/components/parameters/truck"
+      responses:
+        "200":
+          description: The order is durable. A listing with this order_version or a higher one answers it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [order_version]
+                properties:
+                  order_version: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/requests:
+    get:
+      operationId: listRequests
+      summary: List the requests of the last 37 days, by truck and id
+      parameters:
+        - {name: truck, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [requests, next_cursor]
+                properties:
+                  requests: {type: array, items: {$ref: "#/components/schemas/Request"}}
+                  next_cursor: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createRequest
+      summary: Ask a truck to upload the matching files first, on any link
+      parameters:
+        - $ref: "#/components/parameters/truck"
+        - {name: pattern, in: query, required: true, schema: {type: string, maxLength: 1024}}
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+      responses:
+        "200":
+          description: The request is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Request"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/request:
+    parameters:
+      - $ref: "#/components/parameters/truck"
+      - {name: id, in: query, required: true, schema: {type: string, pattern: "^[0-9a-f]{16}$"}}
+    get:
+      operationId: getRequest
+      summary: Describe one request
+      responses:
+        "200":
+          description: The request.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Request"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelRequest
+      summary: Cancel a request, unless it has ended
+      responses:
+        "200":
+          description: The request, whose state is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Request"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/configuration:
+    parameters:
+      - {name: truck, in: query, schema: {type: string}, description: "Without it, the fleet's."}
+    get:
+      operationId: getConfiguration
+      summary: Return the configuration of the fleet or of one truck
+      responses:
+        "200":
+          description: The configuration; version 0 if none was set.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Configuration"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setConfiguration
+      summary: Validate and replace that configuration
+      requestBody:
+        description: Keys of the agent's file, at most 32 KiB. An empty body overrides nothing.
+        content:
+          application/toml: {}
+      responses:
+        "200":
+          description: The configuration is durable.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Configuration"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/certificates:
+    post:
+      operationId: deliverCertificates
+      summary: Deliver renewed certificates to the trucks that they name
+      requestBody:
+        description: Truck certificates from a trusted authority, at most 64 KiB in all.
+        content:
+          application/x-pem-file: {}
+      responses:
+        "200":
+          description: The certificates are durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [certificate_count]
+                properties:
+                  certificate_count: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     operatorCertificate: {type: mutualTLS, description: A certificate with the role operator.}
@@ -156,6 +289,14 @@ components:
       in: query
       schema: {type: boolean, default: false}
       description: Also accept the committed prefix of an incomplete version.
+    since:
+      name: since
+      in: query
+      schema: {type: string}
+      description: >-
+        The lowest modification_time, or completion_time of a version without one: RFC 3339, a UTC
+        date or seconds since 1970.
+    until: {name: until, in: query, schema: {type: string}, description: The exclusive upper bound.}
     cursor: {name: cursor, in: query, schema: {type: string}, description: The last next_cursor.}
   responses:
     Content:
@@ -237,7 +378,7 @@ components:
       type: object
       required: [name, last_contact, connection_count, backlog_file_count, backlog_bytes,
                  spool_used_bytes, spool_capacity_bytes, dropped_file_count, dropped_bytes, links,
-                 fallbacks]
+                 fallbacks, agent_version, oldest_file, last_error, certificate, revoked, documents]
       properties:
         name: {type: string}
         last_contact: {type: string, format: date-time}
@@ -259,4 +400,84 @@ components:
               sent_bytes: {type: integer}
               kind: {type: string, description: "subflow, plain, unusable, or empty if unknown."}
               bytes_per_second: {type: integer}
+              month_bytes: {type: integer, description: Billed in the current billing month.}
+              monthly_quota_bytes: {type: [integer, "null"]}
+              quota_state: {type: string, description: "unmetered, available, reserve, exhausted, or empty."}
         fallbacks: {type: object, additionalProperties: {type: integer}, description: By cause.}
+        agent_version: {type: [string, "null"], description: Null if no agent has reported.}
+        oldest_file:
+          type: [object, "null"]
+          description: Of the backlog.
+          required: [name, modification_time]
+          properties:
+            name: {type: string}
+            modification_time: {type: [string, "null"], format: date-time}
+        last_error:
+          type: [object, "null"]
+          required: [message, time]
+          properties:
+            message: {type: string}
+            time: {type: [string, "null"], format: date-time}
+        certificate:
+          type: [object, "null"]
+          description: Of the truck's last handshake.
+          required: [serial, expiry_time]
+          properties:
+            serial: {type: string}
+            expiry_time: {type: string, format: date-time}
+        revoked: {type: boolean, description: "That certificate is revoked, or the truck suspended."}
+        documents:
+          type: object
+          description: By kind (fleet_configuration, truck_configuration, certificate), those that exist.
+          additionalProperties:
+            type: object
+            required: [version, state, applied_version, error]
+            properties:
+              version: {type: integer, description: The latest one.}
+              state: {type: string, description: "Of that version: pending, trial, applied, rejected or rolled_back."}
+              applied_version: {type: integer, description: "The one in effect, or 0."}
+              error: {type: [string, "null"]}
+    Spool:
+      type: object
+      required: [truck, report_time, order_version, omitted_file_count, files]
+      properties:
+        truck: {type: string}
+        report_time: {type: string, format: date-time}
+        order_version: {type: integer}
+        omitted_file_count: {type: integer, description: Files beyond the size limit of a listing.}
+        files:
+          type: array
+          items:
+            type: object
+            required: [truck, name, size, modification_time, state]
+            properties:
+              truck: {type: string}
+              name: {type: string}
+              name_hex: {type: string}
+              size: {type: integer}
+              modification_time: {type: [string, "null"], format: date-time}
+              state: {type: string, description: "queued, uploading, on_request, open or failed."}
+    Request:
+      type: object
+      required: [id, truck, pattern, since, until, operator, creation_time, expiry_time, state,
+                 matched_file_count, matched_bytes, saved_file_count]
+      properties:
+        id: {type: string}
+        truck: {type: string}
+        pattern: {type: string}
+        since: {type: [string, "null"], format: date-time}
+        until: {type: [string, "null"], format: date-time}
+        operator: {type: string}
+        creation_time: {type: string, format: date-time}
+        expiry_time: {type: string, format: date-time}
+        state: {enum: [pending, uploading, done, cancelled, expired]}
+        matched_file_count: {type: integer}
+        matched_bytes: {type: integer}
+        saved_file_count: {type: integer}
+    Configuration:
+      type: object
+      required: [truck, version, text]
+      properties:
+        truck: {type: [string, "null"]}
+        version: {type: integer}
+        text: {type: string}

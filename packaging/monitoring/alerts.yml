@@ -103,7 +103,7 @@ groups:
           summary: "{{ $labels.instance }} has an event that has waited over an hour for its delivery."
           description: "Without a warning in `haul status`, the destination is too slow. The server retries until it succeeds."
       - alert: HaulArchiveLostObjects
-        expr: haul_archive_lost_uploads > 0 or increase(haul_archive_lost_objects_total[1h]) > 0
+        expr: haul_archive_lost_uploads > 0 or increase(haul_archive_lost_objects_total[1h]) > 0 or increase(haul_archive_lost_manifests_total[1h]) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -176,8 +176,26 @@ groups:
           summary: "The spool of {{ $labels.truck }} is {{ $value | humanizePercentage }} full."
           description: "It is over 80% full, or over 50% and full within 8 hours. Check the truck's link policy and quotas."
       - alert: HaulTruckSilent
-        expr: time() - max by (truck) (haul_truck_last_contact_timestamp_seconds) > 86400 and truck:haul_backlog:bytes > 0
+        expr: time() - max by (truck) (haul_truck_last_contact_timestamp_seconds) > 86400
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.truck }} has unsaved files and no contact for a day."
-          description: "Read its last report in `haul status`."
+          summary: "{{ $labels.truck }} has had no contact for a day."
+          description: "Read its last report in `haul fleet status`. Revoking or suspending a retired truck ends the alert."
+      - alert: HaulTruckCertificateExpiring
+        expr: max by (truck) (haul_truck_certificate_expiry_timestamp_seconds and truck:haul_latest_contact:timestamp_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.truck }} expires within 30 days."
+          description: "Run `haul fleet renew`. After the expiry, the truck needs a visit."
+      - alert: HaulTruckQuotaExhausted
+        expr: max by (truck) (haul_truck_exhausted_quotas and truck:haul_latest_contact:timestamp_seconds) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.truck }} has used up the monthly quota of a link."
+          description: "`haul fleet status` names the link, and `haul fleet configure` can raise its quota."
+      - alert: HaulTruckRefusedDocument
+        expr: max by (truck) (haul_truck_refused_documents and truck:haul_latest_contact:timestamp_seconds) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.truck }} rejected or rolled back a configuration or a certificate."
+          description: "`haul fleet status` shows the cause."

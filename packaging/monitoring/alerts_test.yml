@@ -43,17 +43,38 @@ tests:
         eval_time: 3h
         exp_samples: [{labels: '{truck="recent"}', value: 1}]
 
-  - name: a silent truck matters only with a backlog
+  - name: a silent truck alerts with and without a backlog
     interval: 5m
     input_series:
       - {series: 'haul_truck_last_contact_timestamp_seconds{truck="lost"}', values: 0x300}
       - {series: 'haul_truck_backlog_bytes{truck="lost"}', values: 1x300}
-      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="parked"}', values: 0x300}
-      - {series: 'haul_truck_backlog_bytes{truck="parked"}', values: 0x300}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="drained"}', values: 0x300}
+      - {series: 'haul_truck_backlog_bytes{truck="drained"}', values: 0x300}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="online"}', values: 0+300x300}
     promql_expr_test:
       - expr: count by (truck) (ALERTS{alertname="HaulTruckSilent"})
         eval_time: 25h
-        exp_samples: [{labels: '{truck="lost"}', value: 1}]
+        exp_samples: [{labels: '{truck="lost"}', value: 1}, {labels: '{truck="drained"}', value: 1}]
+
+  - name: certificate, quota and document alerts follow the latest report
+    interval: 5m
+    input_series:
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="bad",instance="a"}', values: 0x12}
+      - {series: 'haul_truck_certificate_expiry_timestamp_seconds{truck="bad",instance="a"}', values: 86400x12}
+      - {series: 'haul_truck_exhausted_quotas{truck="bad",instance="a"}', values: 1x12}
+      - {series: 'haul_truck_refused_documents{truck="bad",instance="a"}', values: 1x12}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="fixed",instance="a"}', values: 0x12}
+      - {series: 'haul_truck_certificate_expiry_timestamp_seconds{truck="fixed",instance="a"}', values: 86400x12}
+      - {series: 'haul_truck_exhausted_quotas{truck="fixed",instance="a"}', values: 1x12}
+      - {series: 'haul_truck_refused_documents{truck="fixed",instance="a"}', values: 1x12}
+      - {series: 'haul_truck_last_contact_timestamp_seconds{truck="fixed",instance="b"}', values: 1x12}
+      - {series: 'haul_truck_certificate_expiry_timestamp_seconds{truck="fixed",instance="b"}', values: 9000000x12}
+      - {series: 'haul_truck_exhausted_quotas{truck="fixed",instance="b"}', values: 0x12}
+      - {series: 'haul_truck_refused_documents{truck="fixed",instance="b"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (truck) (ALERTS{alertstate="firing"})
+        eval_time: 1h
+        exp_samples: [{labels: '{truck="bad"}', value: 3}]
 
   - name: each server alert fires for the failing server alone
     interval: 5m

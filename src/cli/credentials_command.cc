@@ -1,4 +1,4 @@
-// haul credentials init|issue|renew|list|revoke|retire
+// haul credentials init|issue|sign|renew|list|revoke|retire
 #include <memory>
 
 #include "cli/command.h"
@@ -7,14 +7,13 @@
 namespace haul::cli {
 namespace {
 
-constexpr double kMaxDayCount = 36'500;
-
 struct Arguments {
   std::string directory;
   std::string previous_directory;
   std::string role;
   std::string name;
   std::string serial;
+  std::string request_path;
   std::string output_directory;
   std::uint64_t authority_day_count = tls::kDefaultAuthorityDayCount;
   std::uint64_t certificate_day_count = tls::kDefaultCertificateDayCount;
@@ -34,16 +33,28 @@ Expected<> run_init(const Arguments& arguments) {
   return {};
 }
 
+Expected<> print_issued(const Arguments& arguments, const Expected<tls::Identity>& identity) {
+  HAUL_TRY(identity);
+  fmt::print("issued {} to {}\n", describe_certificate(*identity), arguments.output_directory);
+  return {};
+}
+
 template <decltype(&tls::issue_credentials) WriteCredentials>
 Expected<> run_issue(const Arguments& arguments) {
   const auto role = tls::parse_role(arguments.role);
   HAUL_TRY(role);
-  const auto identity =
-      WriteCredentials(arguments.directory, *role, arguments.name, arguments.output_directory,
-                       arguments.certificate_day_count);
-  HAUL_TRY(identity);
-  fmt::print("issued {} to {}\n", describe_certificate(*identity), arguments.output_directory);
-  return {};
+  return print_issued(
+      arguments, WriteCredentials(arguments.directory, *role, arguments.name,
+                                  arguments.output_directory, arguments.certificate_day_count));
+}
+
+Expected<> run_sign(const Arguments& arguments) {
+  const auto role = tls::parse_role(arguments.role);
+  HAUL_TRY(role);
+  return print_issued(
+      arguments,
+      tls::sign_request(arguments.directory, *role, arguments.name, arguments.request_path,
+                        arguments.output_directory, arguments.certificate_day_count));
 }
 
 Expected<> run_list(const Arguments& arguments) {
@@ -99,14 +110,19 @@ void add_commands(Command& root) {
 
   Command init = add_action("init", "Create a certificate authority", "", run_init);
   init.add_option("--days", &arguments->authority_day_count, "Days until the authority expires")
-      .set_range(1, kMaxDayCount);
+      .set_range(1, tls::kMaxDayCount);
   init.add_option("--previous", &arguments->previous_directory,
                   "Start a rotation: keep trusting this authority until `haul credentials retire`")
       .set_value_name("CA_DIR");
 
   const std::string holder = " --role truck --name truck-17 --output truck-17";
+  Command sign =
+      add_action("sign", "Write a certificate for the key of a request from `haul enrol`",
+                 holder + " truck-17.csr", run_sign);
+  sign.add_option("REQUEST_FILE", &arguments->request_path, "A PKCS #10 request").require();
   for (Command command :
-       {add_action("issue", "Create the key and the certificate of one host or person", holder,
+       {sign,
+        add_action("issue", "Create the key and the certificate of one host or person", holder,
                    run_issue<tls::issue_credentials>),
         add_action("renew", "Write a new certificate for a holder's existing key", holder,
                    run_issue<tls::renew_credentials>)}) {
@@ -121,7 +137,7 @@ void add_commands(Command& root) {
     command
         .add_option("--days", &arguments->certificate_day_count,
                     "Days until the certificate expires")
-        .set_range(1, kMaxDayCount);
+        .set_range(1, tls::kMaxDayCount);
   }
 
   add_action("list", "List the issued certificates", "", run_list);

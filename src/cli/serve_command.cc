@@ -6,6 +6,7 @@
 #include "cli/network_options.h"
 #include "server/service/service.h"
 #include "transport/mptcp/steering.h"
+#include "truck/agent/io/settings.h"
 
 namespace haul::cli {
 namespace {
@@ -20,7 +21,7 @@ Expected<> run_serve(Arguments& arguments) {
   if (arguments.network.network) arguments.source.network = arguments.network.get_network_kind();
   if (arguments.receive_buffer)
     arguments.source.receive_buffer_size = arguments.receive_buffer->value;
-  return server::run_service(arguments.source);
+  return server::run_service(arguments.source, agent::check_fleet_config);
 }
 
 void add_commands(Command& root) {

@@ -47,9 +47,9 @@ def send_request(server: Server, path: str, parameters: Parameters = None, metho
 
 
 def call_api(server: Server, path: str, parameters: Parameters = None, method: str = "GET",
-             expected_status: int = 200) -> Any:
+             expected_status: int = 200, request_body: bytes | None = None) -> Any:
     """Returns the JSON response, after validating it against the specification."""
-    response, body = send_request(server, path, parameters, method)
+    response, body = send_request(server, path, parameters, method, body=request_body)
     assert response.status == expected_status, body
     responses = SPECIFICATION["paths"][path][method.lower()]["responses"]
     description = responses.get(str(response.status),

@@ -37,12 +37,12 @@ class IngestTier:
         self.config_path.write_text(config)
         self.servers = [Server(testbed, ["--config", self.config_path], thread_count=1, **options)
                         for _ in range(server_count)]
-        self._addresses = [server.address for server in self.servers]
-        self._interface_arguments = []
+        self.addresses = [server.address for server in self.servers]
+        self.interface_arguments = []
         if is_slow:
-            emulator = testbed.start_udp_emulator(SLOW_WORKLOAD, self._addresses)
-            self._addresses = emulator.servers
-            self._interface_arguments = ["--interface", emulator.get_udp_interfaces()]
+            self.emulator = testbed.start_udp_emulator(SLOW_WORKLOAD, self.addresses)
+            self.addresses = self.emulator.servers
+            self.interface_arguments = ["--interface", self.emulator.get_udp_interfaces()]
         if server_count > 1:
             self._write_map()
         self.start()
@@ -64,8 +64,8 @@ class IngestTier:
 
     def start_send(self, paths: Sequence[Path], truck: str = DEFAULT_TRUCK) -> Process:
         return self.testbed.start_haul(
-            "send", "--json", "--network", "udp", "--server", ",".join(self._addresses),
-            *self._interface_arguments,
+            "send", "--json", "--network", "udp", "--server", ",".join(self.addresses),
+            *self.interface_arguments,
             "--credentials", self.testbed.get_credentials("truck", truck), "--", *paths)
 
     def send_files(self, paths: Sequence[Path], truck: str = DEFAULT_TRUCK) -> None:
@@ -91,7 +91,7 @@ class IngestTier:
         entries = []
         for index, server in enumerate(self.servers):
             name, peer_address = f"server-{index}", f"127.0.0.1:{reserve_port()}"
-            entries.append({"name": name, "listen": self._addresses[index], "peer": peer_address})
+            entries.append({"name": name, "listen": self.addresses[index], "peer": peer_address})
             server.arguments[server.arguments.index("--credentials") + 1] = (
                 self.testbed.get_credentials("server", name))
             server.arguments += ["--peer-listen", peer_address, "--cluster-map", map_path]

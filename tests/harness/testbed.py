@@ -135,8 +135,8 @@ class Server:
                 "--credentials", self.testbed.get_credentials("operator")]
 
     def run_admin(self, command: str, *arguments: object) -> subprocess.CompletedProcess[str]:
-        """Runs `get`, `list`, `remove` or `status` as an operator."""
-        return self.testbed.run_haul(command, *self.get_admin_arguments(), *arguments,
+        """Runs a command such as "get" or "fleet status" as an operator."""
+        return self.testbed.run_haul(*command.split(), *self.get_admin_arguments(), *arguments,
                                      namespace=self.namespace)
 
     def fetch_sha256(self, name: str, *arguments: object, truck: str = DEFAULT_TRUCK) -> str:

@@ -71,10 +71,14 @@ class Client::Connection {
 
   // With `range`, such as "0-99", also returns the start of a response that ends early.
   Expected<std::string> send_request(const char* method, std::string_view path,
-                                     const QueryParameters& parameters, const char* range) {
+                                     const QueryParameters& parameters, const char* range,
+                                     const std::string& body = "") {
     set_option(
         CURLOPT_URL,
         fmt::format("https://{}{}?{}", address_, path, server::format_query(parameters)).c_str());
+    set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
+    set_option(CURLOPT_POSTFIELDS, body.data());
+    if (body.empty()) set_option(CURLOPT_HTTPGET, 1L);
     set_option(CURLOPT_CUSTOMREQUEST, method);
     set_option(CURLOPT_RANGE, range);
     response_.clear();
@@ -154,8 +158,9 @@ Client::Client(std::string endpoint, tls::CredentialsPtr credentials)
 Client::~Client() = default;
 
 Expected<std::string> Client::send_request(const char* method, std::string_view path,
-                                           const QueryParameters& parameters) {
-  return connection_->send_request(method, path, parameters, nullptr);
+                                           const QueryParameters& parameters,
+                                           const std::string& body) {
+  return connection_->send_request(method, path, parameters, nullptr, body);
 }
 
 Expected<> Client::read_json(const Expected<std::string>& response, const ResponseReader& read) {

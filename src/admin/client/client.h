@@ -25,7 +25,8 @@ class Client {
   ~Client();
 
   Expected<std::string> send_request(const char* method, std::string_view path,
-                                     const QueryParameters& parameters);
+                                     const QueryParameters& parameters,
+                                     const std::string& body = "");
   // Passes the JSON of `response`, a result of send_request(), to `read`.
   static Expected<> read_json(const Expected<std::string>& response, const ResponseReader& read);
 

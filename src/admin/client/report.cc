@@ -1,11 +1,11 @@
 #include "admin/client/report.h"
 
-#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "admin/client/json_fields.h"
 #include "base/text.h"
 
 namespace haul::admin {
@@ -16,28 +16,7 @@ constexpr std::string_view kMemberRow =
     "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
 constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>11}  {:>20}  {:>5}  {}\n";
 
-// A string or a number for a terminal; "-" if it is absent, null or empty.
-std::string format_field(const Json& object, const char* name) {
-  const auto field = object.find(name);
-  if (field == object.end() || field->is_null()) return "-";
-  const std::string text =
-      field->is_string() ? escape_unprintable(field->get<std::string>()) : dump_json(*field);
-  return text.empty() ? "-" : text;
-}
-
-std::string format_size_field(const Json& object, const char* name) {
-  return object.contains(name) ? format_byte_count(object.at(name)) : "-";
-}
-
-tls::UnixTime get_time_field(const Json& object, const char* name) {
-  return absl::ToUnixSeconds(
-      parse_time(object.at(name).get<std::string>()).value_or(absl::UnixEpoch()));
-}
-
 std::string format_upload_row(const Json& upload) {
-  const std::string name = upload.contains("name_hex")
-                               ? absl::HexStringToBytes(upload.at("name_hex").get<std::string>())
-                               : upload.at("name").get<std::string>();
   const std::string_view complete_state =
       upload.at("export_key").is_null() ? "complete" : "exported";
   const std::string_view state = upload.at("complete") ? complete_state : "partial";
@@ -48,7 +27,7 @@ std::string format_upload_row(const Json& upload) {
                      upload.at("modification_time").is_null()
                          ? "-"
                          : tls::format_unix_time(get_time_field(upload, "modification_time")),
-                     escape_unprintable(name));
+                     format_name_field(upload));
 }
 
 std::string format_age(tls::UnixTime seconds) {
@@ -160,27 +139,6 @@ std::string format_truck_row(const Json& truck, tls::UnixTime now) {
                   dropped_files));
 }
 
-// Fails if a server outside request.skipped_servers does not answer.
-Expected<> write_trucks(Client& client, TrucksRequest request,
-                        const std::function<std::string(const Json& truck)>& format_truck,
-                        const OutputWriter& write) {
-  for (bool has_next_page = true; has_next_page;) {
-    const auto response = client.send_request("GET", kTrucksPath, to_parameters(request));
-    HAUL_TRY(Client::read_json(response, [&](const Json& page) -> Expected<> {
-      if (const Json& servers = page.at("unreachable_servers"); !servers.empty()) {
-        return make_error(ErrorCause::kUnavailable, "server {:?} stopped answering",
-                          servers.front().get<std::string>());
-      }
-      has_next_page = !page.at("next_cursor").is_null();
-      if (has_next_page) request.cursor = page.at("next_cursor");
-      std::string text;
-      for (const Json& truck : page.at("trucks")) text += format_truck(truck);
-      return write(text);
-    }));
-  }
-  return {};
-}
-
 }  // namespace
 
 Expected<> write_upload_list(Client& client, const ListRequest& request, bool is_json,
@@ -189,7 +147,7 @@ Expected<> write_upload_list(Client& client, const ListRequest& request, bool is
     QueryParameters parameters = to_parameters(request);
     if (!cursor.is_null()) parameters.emplace("cursor", cursor.get<std::string>());
     return std::async(std::launch::async, &Client::send_request, &client, "GET", kUploadsPath,
-                      std::move(parameters));
+                      std::move(parameters), "");
   };
   std::string text = is_json ? ""
                              : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED",
@@ -206,6 +164,21 @@ Expected<> write_upload_list(Client& client, const ListRequest& request, bool is
   return {};
 }
 
+Expected<> visit_trucks(Client& client, TrucksRequest request,
+                        const Client::ResponseReader& read_page) {
+  for (bool has_next_page = true; has_next_page;) {
+    const auto response = client.send_request("GET", kTrucksPath, to_parameters(request));
+    HAUL_TRY(Client::read_json(response, [&](const Json& page) {
+      for (const Json& server : page.at("unreachable_servers"))
+        request.skipped_servers.insert(server);
+      has_next_page = !page.at("next_cursor").is_null();
+      if (has_next_page) request.cursor = page.at("next_cursor");
+      return read_page(page);
+    }));
+  }
+  return {};
+}
+
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write) {
   TrucksRequest request;
   tls::UnixTime now = 0;
@@ -217,11 +190,18 @@ Expected<> write_status(Client& client, bool is_json, const OutputWriter& write)
     return write(is_json ? format_server_json(status) : format_server_text(status));
   }));
   const char* separator = "";
-  const auto format_truck = [&](const Json& truck) {
-    return is_json ? std::exchange(separator, ",") + dump_json(truck)
-                   : format_truck_row(truck, now);
-  };
-  HAUL_TRY(write_trucks(client, std::move(request), format_truck, write));
+  HAUL_TRY(visit_trucks(client, std::move(request), [&](const Json& page) -> Expected<> {
+    if (const Json& servers = page.at("unreachable_servers"); !servers.empty()) {
+      return make_error(ErrorCause::kUnavailable, "server {:?} stopped answering",
+                        servers.front().get<std::string>());
+    }
+    std::string text;
+    for (const Json& truck : page.at("trucks")) {
+      text +=
+          is_json ? std::exchange(separator, ",") + dump_json(truck) : format_truck_row(truck, now);
+    }
+    return write(text);
+  }));
   return write(is_json ? "]}\n" : "");
 }
 

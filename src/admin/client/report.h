@@ -18,4 +18,8 @@ Expected<> write_upload_list(Client& client, const ListRequest& request, bool is
 // A summary and a table of trucks, or one JSON object.
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write);
 
+// Passes each page of trucks to `read_page`. A server that does not answer is not asked again.
+Expected<> visit_trucks(Client& client, TrucksRequest request,
+                        const Client::ResponseReader& read_page);
+
 }  // namespace haul::admin

@@ -61,11 +61,19 @@ struct ServerStatus {
 
 struct TruckStatus {
   std::string name;
-  tls::UnixTime last_contact_time = 0;  // Of its last handshake or report.
+  tls::UnixTime last_contact_time = 0;  // Of its last handshake, heartbeat or report.
   std::int64_t report_time_ms = 0;      // Since 1970.
   std::uint32_t connection_count = 0;
   upload::TruckReport report;
-  HAUL_FIELDS(name, last_contact_time, report_time_ms, connection_count, report)
+  std::int64_t handshake_time_ms = 0;
+  std::string certificate_serial;  // Of that handshake.
+  tls::UnixTime certificate_expiry_time = 0;
+  HAUL_FIELDS(name, last_contact_time, report_time_ms, connection_count, report, handshake_time_ms,
+              certificate_serial, certificate_expiry_time)
+
+  // The server that answers the operator adds these.
+  bool is_revoked = false;
+  std::vector<upload::DocumentVersion> latest_documents;
 };
 
 // In the order of names.

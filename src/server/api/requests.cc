@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/tagged_codec.h"
+#include "server/api/parameter_reader.h"
 
 namespace haul::admin {
 namespace {
@@ -14,8 +15,6 @@ namespace {
 // Smaller numbers are more likely a date without dashes, such as 20270108, than a time in 1970.
 constexpr std::int64_t kMinUnixSeconds = 100'000'000;
 constexpr std::int64_t kMaxUnixSeconds = 9'000'000'000;
-
-Expected<std::string> parse_text(std::string_view text) { return std::string(text); }
 
 Expected<bool> parse_flag(std::string_view text) {
   if (bool value = false; absl::SimpleAtob(std::string(text), &value)) return value;
@@ -36,48 +35,12 @@ Expected<std::uint32_t> parse_limit(std::string_view text) {
                     storage::kMaxPageSize);
 }
 
-// Consumes parameters and keeps the first error.
-class ParameterReader {
- public:
-  explicit ParameterReader(QueryParameters parameters) : parameters_(std::move(parameters)) {}
-
-  // Leaves `target` unchanged if the parameter is absent.
-  template <typename Target, typename Parser>
-  void read_optional(std::string_view name, Target& target, Parser parse) {
-    const auto parameter = parameters_.find(name);
-    if (parameter == parameters_.end()) return;
-    if (parameters_.count(name) > 1) report_error(name, "it is repeated");
-    if (auto value = parse(parameter->second)) {
-      target = std::move(*value);
-    } else {
-      report_error(name, value.error().message);
-    }
-    parameters_.erase(parameter);
-  }
-
-  void read_filter(catalog::VersionFilter& filter) {
-    for (const auto& [name, target] : {std::pair("truck", &filter.truck), {"name", &filter.name}}) {
-      if (!parameters_.contains(name)) report_error(name, "it is required");
-      read_optional(name, *target, parse_text);
-    }
-    read_optional("sha256", filter.sha256, parse_sha256);
-    read_optional("upload_id", filter.upload_id, parse_upload_id);
-  }
-
-  Expected<> finish_reading() {
-    if (!parameters_.empty()) report_error(parameters_.begin()->first, "it is unknown");
-    return result_;
-  }
-
- private:
-  void report_error(std::string_view name, std::string_view cause) {
-    if (!result_) return;
-    result_ = make_error(ErrorCause::kInvalidArgument, "parameter {:?}: {}", name, cause);
-  }
-
-  QueryParameters parameters_;
-  Expected<> result_;
-};
+void read_filter(ParameterReader& reader, catalog::VersionFilter& filter) {
+  reader.read_required("truck", filter.truck, parse_text);
+  reader.read_required("name", filter.name, parse_text);
+  reader.read_optional("sha256", filter.sha256, parse_sha256);
+  reader.read_optional("upload_id", filter.upload_id, parse_upload_id);
+}
 
 QueryParameters make_filter_parameters(const catalog::VersionFilter& filter) {
   QueryParameters parameters{{"truck", filter.truck}, {"name", filter.name}};
@@ -94,7 +57,7 @@ bool ListRequest::is_in_time_range(const catalog::CatalogEntry& entry) const {
   const absl::Time time = entry.modification_time_ns != 0
                               ? absl::FromUnixNanos(entry.modification_time_ns)
                               : absl::FromUnixSeconds(entry.completion_unix_seconds);
-  return (!since || time >= *since) && (!until || time < *until);
+  return includes_time(time);
 }
 
 Expected<> parse_status_request(QueryParameters parameters) {
@@ -108,6 +71,7 @@ Expected<TrucksRequest> parse_trucks_request(QueryParameters parameters) {
   }
   ParameterReader reader(std::move(parameters));
   reader.read_optional("cursor", request.cursor, parse_text);
+  reader.read_optional("truck", request.truck, parse_text);
   HAUL_TRY(reader.finish_reading());
   return request;
 }
@@ -129,7 +93,7 @@ Expected<ListRequest> parse_list_request(QueryParameters parameters) {
 Expected<catalog::VersionQuery> parse_version_query(QueryParameters parameters) {
   catalog::VersionQuery query;
   ParameterReader reader(std::move(parameters));
-  reader.read_filter(query.filter);
+  read_filter(reader, query.filter);
   reader.read_optional("partial", query.allow_partial, parse_flag);
   HAUL_TRY(reader.finish_reading());
   return query;
@@ -138,7 +102,7 @@ Expected<catalog::VersionQuery> parse_version_query(QueryParameters parameters) 
 Expected<ContentRequest> parse_content_request(QueryParameters parameters) {
   ContentRequest request;
   ParameterReader reader(std::move(parameters));
-  reader.read_filter(request.query.filter);
+  read_filter(reader, request.query.filter);
   reader.read_optional("partial", request.query.allow_partial, parse_flag);
   reader.read_optional("compares_sha256", request.is_seal_compared, parse_flag);
   HAUL_TRY(reader.finish_reading());
@@ -148,7 +112,7 @@ Expected<ContentRequest> parse_content_request(QueryParameters parameters) {
 Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
   catalog::RemoveQuery query;
   ParameterReader reader(std::move(parameters));
-  reader.read_filter(query.filter);
+  read_filter(reader, query.filter);
   reader.read_optional("keep_exported", query.keep_exported, parse_flag);
   reader.read_optional("hidden", query.includes_hidden, parse_flag);
   reader.read_optional("completion_sequence", query.completion_sequence, parse_unsigned);
@@ -160,6 +124,7 @@ Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
 
 QueryParameters to_parameters(const TrucksRequest& request) {
   QueryParameters parameters{{"cursor", request.cursor}};
+  if (request.truck) parameters.emplace("truck", *request.truck);
   for (const std::string& name : request.skipped_servers) parameters.emplace("skip_server", name);
   return parameters;
 }

@@ -23,6 +23,9 @@ struct ListRequest {
   std::optional<absl::Time> since;  // Inclusive.
   std::optional<absl::Time> until;  // Exclusive.
 
+  [[nodiscard]] bool includes_time(absl::Time time) const {
+    return (!since || time >= *since) && (!until || time < *until);
+  }
   // Tests the modification time, or without one the completion time.
   [[nodiscard]] bool is_in_time_range(const catalog::CatalogEntry& entry) const;
 };
@@ -35,6 +38,7 @@ struct ContentRequest {
 struct TrucksRequest {
   std::string cursor;
   std::set<std::string> skipped_servers;
+  std::optional<std::string> truck;
 };
 
 // Each fails with kInvalidArgument, also for a parameter that is unknown or repeated.

@@ -5,14 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "server/api/json_values.h"
 #include "server/api/requests.h"
 
 namespace haul::admin {
 namespace {
 
-using Json = nlohmann::ordered_json;
-
-constexpr unsigned kHttpOk = 200;
 constexpr unsigned kHttpUnavailable = 503;
 
 struct ErrorMapping {
@@ -40,30 +38,10 @@ const ErrorMapping& find_error_mapping(const Error& error) {
       {error.is_temporary() ? ErrorCause::kUnavailable : ErrorCause::kFailed});
 }
 
-server::HttpResponse serialize_response(const Json& body, unsigned status = kHttpOk) {
-  server::HttpResponse response = server::make_text_response(status, dump_json(body) + '\n');
-  response.content_type = "application/json";
-  return response;
-}
-
-Json to_text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
-
-Json to_time_or_null(absl::Time time) {
-  if (time == absl::UnixEpoch()) return {};
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", time, absl::UTCTimeZone());
-}
-
-// JSON cannot hold invalid UTF-8, which dump_json() replaces with U+FFFD.
-bool may_lose_bytes(const std::string& name) {
-  return std::ranges::any_of(name, [](unsigned char byte) { return byte >= 0x80; }) &&
-         dump_json(Json(name)).find("\uFFFD") != std::string::npos;
-}
-
 Json make_upload_json(const catalog::CatalogEntry& entry) {
   Json object;
   object["truck"] = entry.key.truck;
-  object["name"] = entry.key.name;
-  if (may_lose_bytes(entry.key.name)) object["name_hex"] = to_hex(to_bytes(entry.key.name));
+  add_name(object, entry.key.name);
   object["upload_id"] = to_hex(entry.key.upload_id);
   object["size"] = entry.size;
   object["sha256"] = to_text_or_null(entry.sha256 ? to_hex(*entry.sha256) : "");
@@ -96,6 +74,38 @@ Json make_member_json(const MemberStatus& member) {
   return object;
 }
 
+Json make_documents_json(const TruckStatus& truck) {
+  using upload::DocumentKind;
+  Json object = Json::object();
+  for (const auto& [kind, name] :
+       {std::pair(DocumentKind::kFleetConfiguration, "fleet_configuration"),
+        {DocumentKind::kTruckConfiguration, "truck_configuration"},
+        {DocumentKind::kCertificate, "certificate"}}) {
+    upload::DocumentReport report;
+    for (const upload::DocumentReport& candidate : truck.report.documents) {
+      if (candidate.document.kind == kind) report = candidate;
+    }
+    for (const upload::DocumentVersion& latest : truck.latest_documents) {
+      if (latest.kind == kind && latest.version > report.document.version) {
+        report = {latest, "pending", report.applied_version};
+      }
+    }
+    if (report.document.version == 0) continue;
+    object[name] = {{"version", report.document.version},
+                    {"state", report.state},
+                    {"applied_version", report.applied_version},
+                    {"error", to_text_or_null(report.error)}};
+  }
+  return object;
+}
+
+// Null if `text` is empty.
+Json make_dated_json(const char* text_key, const std::string& text, const char* time_key,
+                     std::int64_t unix_seconds) {
+  if (text.empty()) return {};
+  return {{text_key, text}, {time_key, to_time_or_null(absl::FromUnixSeconds(unix_seconds))}};
+}
+
 Json make_truck_json(const TruckStatus& truck) {
   const upload::TruckReport& report = truck.report;
   Json object{{"name", truck.name},
@@ -107,14 +117,28 @@ Json make_truck_json(const TruckStatus& truck) {
               {"spool_capacity_bytes", report.spool_capacity_bytes},
               {"dropped_file_count", report.dropped_file_count},
               {"dropped_bytes", report.dropped_bytes},
+              {"agent_version", to_text_or_null(report.agent_version)},
+              {"oldest_file", make_dated_json("name", report.oldest_file_name, "modification_time",
+                                              report.oldest_file_unix_seconds)},
+              {"last_error", make_dated_json("message", report.last_error, "time",
+                                             report.last_error_unix_seconds)},
+              {"certificate", make_dated_json("serial", truck.certificate_serial, "expiry_time",
+                                              truck.certificate_expiry_time)},
+              {"revoked", truck.is_revoked},
+              {"documents", make_documents_json(truck)},
               {"links", Json::array()},
               {"fallbacks", Json::object()}};
   for (const upload::LinkReport& link : report.links) {
-    object["links"].push_back({{"name", link.name},
-                               {"state", link.state},
-                               {"sent_bytes", link.sent_bytes},
-                               {"kind", link.kind},
-                               {"bytes_per_second", link.bytes_per_second}});
+    object["links"].push_back(
+        {{"name", link.name},
+         {"state", link.state},
+         {"sent_bytes", link.sent_bytes},
+         {"kind", link.kind},
+         {"bytes_per_second", link.bytes_per_second},
+         {"month_bytes", link.month_bytes},
+         {"monthly_quota_bytes",
+          link.monthly_quota_bytes ? Json(*link.monthly_quota_bytes) : Json()},
+         {"quota_state", link.quota_state}});
   }
   for (const auto& [cause, count] : report.fallbacks) object["fallbacks"][cause] = count;
   return object;

@@ -1,6 +1,7 @@
 // The JSON responses of the admin API, which docs/openapi.yaml specifies.
 #pragma once
 
+#include "server/api/fleet_protocol.h"
 #include "server/api/http_message.h"
 #include "server/api/protocol.h"
 #include "server/catalog/catalog.h"
@@ -12,6 +13,12 @@ server::HttpResponse make_json_response(const FleetPage& page);
 server::HttpResponse make_json_response(const catalog::CatalogEntry& entry);
 server::HttpResponse make_json_response(const catalog::ListPage& page);
 server::HttpResponse make_json_response(const catalog::RemoveResult& result);
+server::HttpResponse make_json_response(const RequestRecord& record);
+server::HttpResponse make_json_response(const RequestPage& page);
+server::HttpResponse make_json_response(const Configuration& configuration);
+server::HttpResponse make_json_response(const SpoolReport& report);
+server::HttpResponse make_json_response(const ListingOrder& order);
+server::HttpResponse make_json_response(const CertificateDelivery& delivery);
 server::HttpResponse make_error_response(const Error& error);
 
 // The inverse of make_error_response(). Only a body that names the cause gives kNotFound.

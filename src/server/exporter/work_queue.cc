@@ -53,14 +53,14 @@ bool WorkQueue::has_room(std::size_t record_count) const {
 
 void WorkQueue::handle_record(const storage::UploadRecord& record, TimePoint now) {
   const std::uint64_t key_hash = hash_key(record.key);
-  for (Timers* timers : {&first_sightings_, &retries_}) {
+  for (Timers* timers : {&delay_starts_, &retries_}) {
     const auto timer = timers->find(key_hash);
     if (timer != timers->end()) timer->second.scan_number = scan_number_;
   }
   if (entries_.contains(record.key)) return;
   const std::optional<Work> work = handlers_.find_work(record);
   if (!work) {
-    first_sightings_.erase(key_hash);
+    delay_starts_.erase(key_hash);
     retries_.erase(key_hash);
     return;
   }
@@ -73,11 +73,11 @@ void WorkQueue::handle_record(const storage::UploadRecord& record, TimePoint now
 TimePoint WorkQueue::find_due_time(std::uint64_t key_hash, const Work& work, TimePoint now) {
   TimePoint due_time;
   if (work.delay > Duration()) {
-    if (first_sightings_.size() >= kMaxTimerCount && !first_sightings_.contains(key_hash)) {
+    if (delay_starts_.size() >= kMaxTimerCount && !delay_starts_.contains(key_hash)) {
       return now + work.delay;
     }
-    const Timer sighting{.time = now, .scan_number = scan_number_};
-    due_time = first_sightings_.try_emplace(key_hash, sighting).first->second.time + work.delay;
+    const Timer delay_start{.time = now, .scan_number = scan_number_};
+    due_time = delay_starts_.try_emplace(key_hash, delay_start).first->second.time + work.delay;
   }
   const auto retry = retries_.find(key_hash);
   return retry == retries_.end() ? due_time : std::max(due_time, retry->second.time);
@@ -121,7 +121,7 @@ void WorkQueue::begin_scan() {
 
 void WorkQueue::end_scan() {
   previous_oldest_deferred_ = 0;
-  for (Timers* timers : {&first_sightings_, &retries_}) {
+  for (Timers* timers : {&delay_starts_, &retries_}) {
     absl::erase_if(*timers,
                    [this](const auto& timer) { return timer.second.scan_number != scan_number_; });
   }

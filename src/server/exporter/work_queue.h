@@ -107,7 +107,7 @@ class WorkQueue final : public Task {
   TimePoint quarantine_start_time_;
   std::map<std::string, std::size_t> failing_trucks_;  // With their entries in `quarantine_`.
 
-  Timers first_sightings_;
+  Timers delay_starts_;
   Timers retries_;
   TimePoint scan_time_;
   std::uint32_t scan_number_ = 0;

@@ -1,1 +1,1 @@
-add_layer(DEPENDS haul_server_api)
+add_layer(DEPENDS haul_server_api haul_upload_compression)

@@ -24,7 +24,9 @@ struct FetchRequest {
   };
   std::vector<BucketIndex> buckets;
   std::vector<KnownDocument> known;
-  HAUL_FIELDS(buckets, known)
+  // If set, only these keys count, and a recipient that is catching up does not answer.
+  std::string key_prefix;
+  HAUL_FIELDS(buckets, known, key_prefix)
 };
 
 // The reply follows the recipient's sync.

@@ -13,21 +13,40 @@ constexpr std::size_t kCatchUpPeerCount = 4;
 // A fetch request or reply ends with the bucket or the document that reaches this size.
 constexpr std::size_t kFetchBatchSize = kMebibyte;
 
-// Reports success at the last required sync, or failure after the last answer.
-struct WriteProgress {
-  std::size_t missing_sync_count = 0;
-  std::size_t missing_answer_count = 0;
-  ResultCallback callback;
+// Reports success at the answer that completes a majority, or failure after the last answer.
+class Majority {
+ public:
+  Majority(std::size_t server_count, ResultCallback callback)
+      : server_count_(server_count), callback_(std::move(callback)) {}
 
-  void record_answer(bool is_synced) {
-    --missing_answer_count;
-    if (missing_sync_count == 0) return;
-    if (is_synced && --missing_sync_count == 0) return callback({});
-    if (missing_answer_count > 0) return;
-    callback(make_error(ErrorCause::kUnavailable, "the documents lack the sync of {} more servers",
-                        missing_sync_count));
+  void record_answer(bool is_success) {
+    ++answer_count_;
+    success_count_ += is_success ? 1 : 0;
+    if (!callback_) return;
+    if (success_count_ > server_count_ / 2) return std::exchange(callback_, nullptr)({});
+    if (answer_count_ < server_count_) return;
+    callback_(make_error(ErrorCause::kUnavailable,
+                         "only {} of {} servers confirm the documents, which is no majority",
+                         success_count_, server_count_));
   }
+
+ private:
+  std::size_t server_count_;
+  ResultCallback callback_;
+  std::size_t answer_count_ = 0;
+  std::size_t success_count_ = 0;
 };
+
+// Returns the approximate number of bytes that it has added to `request`.
+std::size_t add_bucket(const DocumentTable& table, BucketIndex index, FetchRequest& request) {
+  std::size_t size = 0;
+  request.buckets.push_back(index);
+  for (const auto& [document, revision] : table.list_entries(index, request.key_prefix)) {
+    request.known.push_back({document->key, revision});
+    size += Document::kOverheadSize + document->key.size();
+  }
+  return size;
+}
 
 }  // namespace
 
@@ -67,8 +86,7 @@ void DocumentReplicator::write_documents(std::vector<Document> documents, Result
                                batch_size, kMaxDocumentBatchSize));
   }
   if (const Expected<> result = store_.merge_documents(documents); !result) return callback(result);
-  const auto progress = std::make_shared<WriteProgress>(
-      WriteProgress{peers_->empty() ? 1U : 2U, 1 + peers_->size(), std::move(callback)});
+  const auto progress = std::make_shared<Majority>(1 + peers_->size(), std::move(callback));
   store_.wait_until_saved(
       [progress](const Expected<>& result) { progress->record_answer(result.has_value()); });
   const DocumentRequest request = StoreRequest{std::move(documents)};
@@ -77,6 +95,23 @@ void DocumentReplicator::write_documents(std::vector<Document> documents, Result
       progress->record_answer(reply.has_value());
     });
   }
+}
+
+void DocumentReplicator::read_documents(const std::string& key_prefix, ResultCallback callback) {
+  if (!peers_) {
+    return callback(make_error(ErrorCause::kUnavailable, "the cluster map is not known yet"));
+  }
+  FetchRequest request{.key_prefix = key_prefix};
+  for (std::size_t index = 0; index < kBucketCount; ++index)
+    add_bucket(store_.get_table(), index, request);
+  const auto progress = std::make_shared<Majority>(1 + peers_->size(), std::move(callback));
+  for (const std::string& peer : *peers_) {
+    send_request_(peer, request, [this, progress](std::optional<DocumentReply> reply) {
+      progress->record_answer(reply && store_.merge_documents(std::move(reply->documents)) &&
+                              !reply->truncated_bucket);
+    });
+  }
+  progress->record_answer(is_caught_up_);
 }
 
 void DocumentReplicator::handle_request(DocumentRequest request,
@@ -94,7 +129,7 @@ void DocumentReplicator::handle_request(DocumentRequest request,
     respond(reply);
     if (!comparison->sender.empty()) compare_tables(comparison->sender, /*is_mutual=*/false);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
-    respond(select_missing_documents(*fetch));
+    if (fetch->key_prefix.empty() || is_caught_up_) respond(select_missing_documents(*fetch));
   } else if (auto* write = std::get_if<StoreRequest>(&request)) {
     if (!store_.merge_documents(std::move(write->documents))) return;
     store_.wait_until_saved([respond = std::move(respond)](const Expected<>& result) {
@@ -109,8 +144,8 @@ DocumentReply DocumentReplicator::select_missing_documents(const FetchRequest& r
   DocumentReply reply;
   std::size_t reply_size = 0;
   for (const BucketIndex index : std::set(request.buckets.begin(), request.buckets.end())) {
-    for (const auto& [key, entry] : store_.get_table().get_buckets()[index].entries) {
-      const auto known = known_revisions.find(key);
+    for (const auto& entry : store_.get_table().list_entries(index, request.key_prefix)) {
+      const auto known = known_revisions.find(entry.document->key);
       if (known != known_revisions.end() && known->second >= entry.revision) continue;
       if (reply_size >= kFetchBatchSize) {
         reply.truncated_bucket = index;
@@ -154,11 +189,7 @@ void DocumentReplicator::continue_fetch() {
   std::size_t request_size = 0;
   for (const BucketIndex index : fetch_->remaining_buckets) {
     if (request_size >= kFetchBatchSize) break;
-    request.buckets.push_back(index);
-    for (const auto& [key, entry] : store_.get_table().get_buckets()[index].entries) {
-      request.known.push_back({std::string(key), entry.revision});
-      request_size += Document::kOverheadSize + key.size();
-    }
+    request_size += add_bucket(store_.get_table(), index, request);
   }
   const std::size_t last_index = request.buckets.back();
   send_request_(fetch_->server, std::move(request),

@@ -30,9 +30,12 @@ class DocumentReplicator final : public Task {
 
   // Raises each version above the one that this server knows. Pass the wall clock in milliseconds
   // as the version, which orders writes at servers that have not heard of each other's. Succeeds
-  // once two servers, or a single server, have synced the documents. A write that failed may still
+  // once a majority of the servers has synced the documents. A write that failed may still
   // take effect. `callback` may run inside this call.
   void write_documents(std::vector<Document> documents, ResultCallback callback);
+  // Fetches the documents with `key_prefix` from a majority, so that the table then has every write
+  // of them that has succeeded. `callback` may run inside this call.
+  void read_documents(const std::string& key_prefix, ResultCallback callback);
   // Makes every peer fetch the documents that were merged directly into the store.
   void announce_changes();
 

@@ -28,6 +28,11 @@ Expected<> DocumentStore::merge_documents(std::vector<Document> documents) {
   return result;
 }
 
+void DocumentStore::expire_documents(std::int64_t unix_seconds) {
+  for (const BucketIndex index : table_.expire_documents(unix_seconds))
+    dirty_buckets_.insert(index);
+}
+
 void DocumentStore::wait_until_saved(ResultCallback callback) {
   next_save_callbacks_.push_back(std::move(callback));
 }

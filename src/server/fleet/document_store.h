@@ -25,6 +25,7 @@ class DocumentStore final : public Task {
 
   // Merges every document that fits, and returns the first error.
   Expected<> merge_documents(std::vector<Document> documents);
+  void expire_documents(std::int64_t unix_seconds);
   // Calls `callback` once every earlier change is durable, or a save has failed.
   void wait_until_saved(ResultCallback callback);
 

@@ -16,6 +16,7 @@ Expected<bool> DocumentTable::merge_document(const DocumentPtr& document) {
                       key.size(), document->content.size(), kMaxDocumentKeySize,
                       kMaxDocumentContentSize);
   }
+  if (document->is_expired(unix_seconds_)) return false;
   const Revision revision{document->version,
                           load_big_endian<std::uint64_t>(compute_sha256(encode(*document)).data())};
   Bucket& bucket = buckets_[compute_bucket_index(key)];
@@ -39,19 +40,45 @@ Expected<bool> DocumentTable::merge_document(const DocumentPtr& document) {
   return true;
 }
 
+std::vector<BucketIndex> DocumentTable::expire_documents(std::int64_t unix_seconds) {
+  unix_seconds_ = unix_seconds;
+  std::vector<BucketIndex> changed_buckets;
+  for (std::size_t index = 0; index < kBucketCount; ++index) {
+    Bucket& bucket = buckets_[index];
+    const std::size_t erased_count = std::erase_if(bucket.entries, [&](const auto& item) {
+      const Entry& entry = item.second;
+      if (!entry.document->is_expired(unix_seconds)) return false;
+      bucket.digest ^= entry.revision.hash;
+      size_ -= entry.document->get_size();
+      return true;
+    });
+    if (erased_count > 0) changed_buckets.push_back(index);
+  }
+  return changed_buckets;
+}
+
 DocumentPtr DocumentTable::find_document(std::string_view key) const {
   const auto& entries = buckets_[compute_bucket_index(key)].entries;
   const auto entry = entries.find(key);
   return entry == entries.end() ? nullptr : entry->second.document;
 }
 
+std::vector<DocumentTable::Entry> DocumentTable::list_entries(BucketIndex index,
+                                                              std::string_view key_prefix) const {
+  std::vector<Entry> matches;
+  const auto& entries = buckets_[index].entries;
+  for (auto entry = entries.lower_bound(key_prefix);
+       entry != entries.end() && entry->first.starts_with(key_prefix); ++entry) {
+    matches.push_back(entry->second);
+  }
+  return matches;
+}
+
 std::vector<DocumentPtr> DocumentTable::list_documents(std::string_view key_prefix) const {
   std::vector<DocumentPtr> documents;
-  for (const Bucket& bucket : buckets_) {
-    for (auto entry = bucket.entries.lower_bound(key_prefix);
-         entry != bucket.entries.end() && entry->first.starts_with(key_prefix); ++entry) {
-      documents.push_back(entry->second.document);
-    }
+  for (std::size_t index = 0; index < kBucketCount; ++index) {
+    for (Entry& entry : list_entries(index, key_prefix))
+      documents.push_back(std::move(entry.document));
   }
   return documents;
 }

@@ -26,11 +26,17 @@ struct Document {
   std::string key;  // "KIND/NAME".
   std::uint64_t version = 0;
   Buffer content;
+  // Every server then deletes it; 0 for never. Equal in all versions, or an older one could return.
+  std::int64_t expiry_unix_seconds = 0;
 
   // Approximates its memory in a table.
   [[nodiscard]] std::size_t get_size() const { return kOverheadSize + key.size() + content.size(); }
 
-  HAUL_FIELDS(key, version, content)
+  [[nodiscard]] bool is_expired(std::int64_t unix_seconds) const {
+    return expiry_unix_seconds != 0 && expiry_unix_seconds <= unix_seconds;
+  }
+
+  HAUL_FIELDS(key, version, content, expiry_unix_seconds)
   bool operator==(const Document&) const = default;
 };
 using DocumentPtr = std::shared_ptr<const Document>;
@@ -63,8 +69,14 @@ class DocumentTable {
 
   // Returns whether the table changed. Fails with kLimitExceeded.
   Expected<bool> merge_document(const DocumentPtr& document);
+  // Deletes the documents that have expired at `unix_seconds`, and ignores them in later merges.
+  // Returns the buckets that changed.
+  std::vector<BucketIndex> expire_documents(std::int64_t unix_seconds);
+  [[nodiscard]] std::size_t get_size() const { return size_; }
   // Null if absent.
   [[nodiscard]] DocumentPtr find_document(std::string_view key) const;
+  [[nodiscard]] std::vector<Entry> list_entries(BucketIndex index,
+                                                std::string_view key_prefix) const;
   // In no particular order.
   [[nodiscard]] std::vector<DocumentPtr> list_documents(std::string_view key_prefix) const;
   [[nodiscard]] const std::array<Bucket, kBucketCount>& get_buckets() const { return buckets_; }
@@ -74,6 +86,7 @@ class DocumentTable {
  private:
   std::array<Bucket, kBucketCount> buckets_;
   std::size_t size_ = 0;
+  std::int64_t unix_seconds_ = 0;
   std::size_t max_size_ = kMaxDocumentTableSize;
 };
 

@@ -9,46 +9,138 @@
 #include "server/fleet/truck_snapshot.h"
 
 namespace haul::server {
+namespace {
 
-TruckRegistry::Entry* TruckRegistry::find_or_add_entry(const std::string& truck) {
-  if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck)) return nullptr;
-  return &entries_[truck];
+// `haul send` knows nothing of the spool, so it replaces an agent's report only after this long.
+constexpr std::int64_t kAgentReportPrecedenceMs = 86'400'000;
+// A page ends with the truck that reaches this size, so that it fits a message between servers.
+constexpr std::size_t kMaxPageBytes = kMebibyte;
+
+std::int64_t rank_report(const admin::TruckStatus& truck) {
+  return truck.report_time_ms + (truck.report.agent_version.empty() ? 0 : kAgentReportPrecedenceMs);
 }
 
-void TruckRegistry::record_connection_change(const std::string& truck, bool is_open) {
+}  // namespace
+
+void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck) {
+  merged.name = std::move(truck.name);
+  merged.connection_count += truck.connection_count;
+  merged.last_contact_time = std::max(merged.last_contact_time, truck.last_contact_time);
+  if (truck.handshake_time_ms >= merged.handshake_time_ms) {
+    merged.handshake_time_ms = truck.handshake_time_ms;
+    merged.certificate_serial = std::move(truck.certificate_serial);
+    merged.certificate_expiry_time = truck.certificate_expiry_time;
+  }
+  if (rank_report(truck) < rank_report(merged)) return;
+  merged.report_time_ms = truck.report_time_ms;
+  merged.report = std::move(truck.report);
+}
+
+void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
+  if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck.name)) return;
+  Entry& entry = entries_[truck.name];
+  admin::TruckStatus merged = decode_entry(entry);
+  if (is_own_contact) {
+    // What happens now follows all that is known, although another server's clock may be ahead.
+    for (const auto time :
+         {&admin::TruckStatus::report_time_ms, &admin::TruckStatus::handshake_time_ms}) {
+      if (truck.*time != 0) truck.*time = std::max(truck.*time, merged.*time + 1);
+    }
+    if (!std::exchange(entry.is_changed, true)) changed_entries_.push_back(&entry);
+  }
+  merge_truck_status(merged, std::move(truck));
+  merged.connection_count = 0;
+  if (std::exchange(entry.encoded_status, encode_tagged(merged)) != entry.encoded_status)
+    is_saved_ = false;
+}
+
+admin::TruckStatus TruckRegistry::decode_entry(const Entry& entry) {
+  auto truck = decode_tagged<admin::TruckStatus>(Bytes(entry.encoded_status)).value();
+  truck.connection_count = entry.connection_count;
+  return truck;
+}
+
+void TruckRegistry::record_connection_change(const tls::Identity& truck, bool is_open) {
+  const std::int64_t now_ms = absl::ToUnixMillis(absl::Now());
   const std::lock_guard lock(mutex_);
-  Entry* entry = find_or_add_entry(truck);
-  if (entry == nullptr) return;
-  entry->connection_count += is_open ? 1 : -1;
   // A connection may outlive its links by minutes, so neither its existence nor its end is a
   // contact.
-  if (is_open) entry->last_contact_time = tls::read_system_clock().seconds;
+  if (is_open) {
+    merge_truck({.name = truck.name,
+                 .last_contact_time = now_ms / 1000,
+                 .handshake_time_ms = now_ms,
+                 .certificate_serial = truck.serial,
+                 .certificate_expiry_time = truck.not_after},
+                /*is_own_contact=*/true);
+  }
+  if (const auto entry = entries_.find(truck.name); entry != entries_.end()) {
+    entry->second.connection_count += is_open ? 1 : -1;
+  }
+}
+
+void TruckRegistry::record_heartbeat(const std::string& truck) {
+  const std::lock_guard lock(mutex_);
+  merge_truck({truck, tls::read_system_clock().seconds}, /*is_own_contact=*/true);
 }
 
 void TruckRegistry::record_report(const std::string& truck, const upload::TruckReport& report) {
-  Buffer encoded_report = encode_tagged(report);
+  const std::int64_t now_ms = absl::ToUnixMillis(absl::Now());
   const std::lock_guard lock(mutex_);
-  if (Entry* entry = find_or_add_entry(truck)) {
-    entry->encoded_report = std::move(encoded_report);
-    entry->report_time_ms = absl::ToUnixMillis(absl::Now());
-    entry->last_contact_time = entry->report_time_ms / 1000;
+  merge_truck({truck, now_ms / 1000, now_ms, 0, report}, /*is_own_contact=*/true);
+}
+
+void TruckRegistry::merge_trucks(std::vector<admin::TruckStatus> trucks, tls::UnixTime now) {
+  for (admin::TruckStatus& truck : trucks) {
+    if (truck.last_contact_time < now - kRetentionSeconds) continue;
+    const std::lock_guard lock(mutex_);
+    merge_truck(std::move(truck), /*is_own_contact=*/false);
   }
+}
+
+void TruckRegistry::set_access_state(fleet::AccessState access) {
+  const std::lock_guard lock(mutex_);
+  access_ = std::move(access);
+}
+
+bool TruckRegistry::is_revoked(const admin::TruckStatus& truck) const {
+  const std::lock_guard lock(mutex_);
+  return access_.suspended_trucks.contains(truck.name) ||
+         access_.revoked_serials.contains(truck.certificate_serial);
 }
 
 admin::TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_t limit) const {
   admin::TruckPage page;
   limit = std::clamp<std::size_t>(limit, 1, kPageSize);
-
   const std::lock_guard lock(mutex_);
-  auto position = entries_.upper_bound(after);
-  for (; position != entries_.end() && page.trucks.size() < limit; ++position) {
-    const auto& [name, entry] = *position;
-    page.trucks.push_back(
-        {name, entry.last_contact_time, entry.report_time_ms, entry.connection_count,
-         decode_tagged<upload::TruckReport>(Bytes(entry.encoded_report)).value()});
+  auto entry = entries_.upper_bound(after);
+  for (std::size_t size = 0;
+       entry != entries_.end() && page.trucks.size() < limit && size < kMaxPageBytes; ++entry) {
+    size += entry->second.encoded_status.size();
+    page.trucks.push_back(decode_entry(entry->second));
   }
-  if (position != entries_.end()) page.next = page.trucks.back().name;
+  if (entry != entries_.end()) page.next = page.trucks.back().name;
   return page;
+}
+
+admin::TruckPage TruckRegistry::find_truck(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(name);
+  return entry == entries_.end() ? admin::TruckPage()
+                                 : admin::TruckPage{{decode_entry(entry->second)}};
+}
+
+std::vector<admin::TruckStatus> TruckRegistry::take_changed_trucks() {
+  std::vector<admin::TruckStatus> trucks;
+  const std::lock_guard lock(mutex_);
+  for (std::size_t size = 0;
+       !changed_entries_.empty() && trucks.size() < kPageSize && size < kMaxPageBytes;
+       changed_entries_.pop_front()) {
+    Entry& entry = *changed_entries_.front();
+    entry.is_changed = false;
+    size += entry.encoded_status.size();
+    trucks.push_back(decode_entry(entry));
+  }
+  return trucks;
 }
 
 std::size_t TruckRegistry::get_truck_count() const {
@@ -60,26 +152,25 @@ Expected<> TruckRegistry::load_snapshot(const std::filesystem::path& path, tls::
   const auto content = fleet::read_checksummed_file(path);
   if (!content && content.error().cause == ErrorCause::kNotFound) return {};
   HAUL_TRY(content);
-  const auto snapshot = fleet::decode_truck_snapshot(*content);
+  auto snapshot = fleet::decode_truck_snapshot(*content);
   if (!snapshot) {
     return make_error(ErrorCause::kDamaged, "{} has an unknown format", path.string());
   }
-  const std::lock_guard lock(mutex_);
-  for (const admin::TruckStatus& truck : snapshot->trucks) {
-    if (truck.last_contact_time < now - kRetentionSeconds) continue;
-    entries_[truck.name] = {truck.last_contact_time, truck.report_time_ms, 0,
-                            encode_tagged(truck.report)};
-  }
+  merge_trucks(std::move(snapshot->trucks), now);
   return {};
 }
 
-Expected<> TruckRegistry::save_snapshot(const std::filesystem::path& path) const {
+Expected<> TruckRegistry::save_snapshot(const std::filesystem::path& path) {
+  const std::lock_guard lock(snapshot_mutex_);
+  if (is_saved_.exchange(true)) return {};
   fleet::TruckSnapshot snapshot;
   for (admin::TruckPage page{.next = ""}; page.next;) {
     page = list_trucks(*page.next);
     std::ranges::move(page.trucks, std::back_inserter(snapshot.trucks));
   }
-  return fleet::write_checksummed_file(path, fleet::encode_truck_snapshot(snapshot));
+  Expected<> result = fleet::write_checksummed_file(path, fleet::encode_truck_snapshot(snapshot));
+  if (!result) is_saved_ = false;
+  return result;
 }
 
 }  // namespace haul::server

@@ -1,48 +1,69 @@
-// The last report of each truck that contacted this server.
+// The last report of each truck that contacted this server, or whose replica it is.
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <mutex>
 #include <string>
 
 #include "server/api/protocol.h"
+#include "server/fleet/access_control.h"
 
 namespace haul::server {
+
+// Combines two servers' knowledge of one truck, in any order. Adds their connections.
+void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck);
 
 // Thread-safe.
 class TruckRegistry {
  public:
   // Trucks beyond this number are served, but not listed.
   static constexpr std::size_t kMaxTruckCount = 262'144;
-  static constexpr std::size_t kPageSize = 256;
+  static constexpr std::size_t kPageSize = 1024;
   static constexpr tls::UnixTime kRetentionSeconds = 90 * 86'400;
 
-  void record_connection_change(const std::string& truck, bool is_open);
+  void record_connection_change(const tls::Identity& truck, bool is_open);
+  void record_heartbeat(const std::string& truck);
   void record_report(const std::string& truck, const upload::TruckReport& report);
+  // From a snapshot or another server. Ignores their connections, and those silent for
+  // kRetentionSeconds.
+  void merge_trucks(std::vector<admin::TruckStatus> trucks, tls::UnixTime now);
+  void set_access_state(fleet::AccessState access);
+  [[nodiscard]] bool is_revoked(const admin::TruckStatus& truck) const;
+
   // Up to `limit` trucks, and at most kPageSize, whose names follow `after`.
   [[nodiscard]] admin::TruckPage list_trucks(const std::string& after,
                                              std::size_t limit = kPageSize) const;
+  // A page with that truck, or an empty one.
+  [[nodiscard]] admin::TruckPage find_truck(const std::string& name) const;
+  // Up to kPageSize trucks that have contacted this server since they were last returned.
+  std::vector<admin::TruckStatus> take_changed_trucks();
   [[nodiscard]] std::size_t get_truck_count() const;
 
-  // Each blocks. A snapshot keeps a silent truck visible across restarts, for kRetentionSeconds.
-  // Load it before the first truck connects; an absent file is an empty snapshot.
+  // Each blocks. A snapshot keeps a silent truck visible across restarts. An absent file is an
+  // empty snapshot. Nothing is saved unless something has changed.
   Expected<> load_snapshot(const std::filesystem::path& path, tls::UnixTime now);
-  [[nodiscard]] Expected<> save_snapshot(const std::filesystem::path& path) const;
+  Expected<> save_snapshot(const std::filesystem::path& path);
 
  private:
   struct Entry {
-    tls::UnixTime last_contact_time = 0;
-    std::int64_t report_time_ms = 0;
+    Buffer encoded_status;
     std::uint32_t connection_count = 0;
-    Buffer encoded_report;
+    bool is_changed = false;
   };
 
-  // Null if the registry is full. The caller holds the mutex.
-  Entry* find_or_add_entry(const std::string& truck);
+  // The caller holds the mutex.
+  void merge_truck(admin::TruckStatus truck, bool is_own_contact);
+  static admin::TruckStatus decode_entry(const Entry& entry);
 
   mutable std::mutex mutex_;
   std::map<std::string, Entry> entries_;
+  std::deque<Entry*> changed_entries_;
+  fleet::AccessState access_;
+  std::atomic<bool> is_saved_ = true;
+  std::mutex snapshot_mutex_;
 };
 
 }  // namespace haul::server

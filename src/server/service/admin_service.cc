@@ -30,25 +30,29 @@ HttpResponse make_routing_error(const HttpRequest& request,
 
 }  // namespace
 
-std::span<const AdminService::Route> AdminService::get_routes() {
-  static constexpr std::array kRoutes{
-      Route{"GET", "/healthz", &AdminService::check_health, false},
-      Route{"GET", "/readyz", &AdminService::check_readiness, false},
-      Route{"GET", "/metrics", &AdminService::get_metrics, false},
-      Route{"GET", admin::kStatusPath, &AdminService::get_status},
-      Route{"GET", admin::kTrucksPath, &AdminService::list_trucks},
-      Route{"GET", admin::kUploadsPath, &AdminService::list_uploads},
-      Route{"GET", admin::kUploadPath, &AdminService::find_upload},
-      Route{"GET", admin::kContentPath, &AdminService::get_content},
-      Route{"DELETE", admin::kUploadPath, &AdminService::remove_upload},
+AdminService::AdminService(catalog::Catalog& catalog, const FleetView& fleet,
+                           CallbackPoster post_callback, std::filesystem::path access_log_path)
+    : catalog_(catalog),
+      fleet_(fleet),
+      post_callback_(std::move(post_callback)),
+      access_log_(std::move(access_log_path)) {
+  routes_ = {
+      {"GET", "/healthz", std::bind_front(&AdminService::check_health, this), false},
+      {"GET", "/readyz", std::bind_front(&AdminService::check_readiness, this), false},
+      {"GET", "/metrics", std::bind_front(&AdminService::get_metrics, this), false},
+      {"GET", admin::kStatusPath, std::bind_front(&AdminService::get_status, this)},
+      {"GET", admin::kTrucksPath, std::bind_front(&AdminService::list_trucks, this)},
+      {"GET", admin::kUploadsPath, std::bind_front(&AdminService::list_uploads, this)},
+      {"GET", admin::kUploadPath, std::bind_front(&AdminService::find_upload, this)},
+      {"GET", admin::kContentPath, std::bind_front(&AdminService::get_content, this)},
+      {"DELETE", admin::kUploadPath, std::bind_front(&AdminService::remove_upload, this)},
   };
-  return kRoutes;
 }
 
 void AdminService::handle_request(HttpRequest request, HttpResponder respond) {
   const Route* selected_route = nullptr;
   std::vector<std::string_view> allowed_methods;
-  for (const Route& route : get_routes()) {
+  for (const Route& route : routes_) {
     if (route.path != request.path || (route.needs_certificate && !request.client)) continue;
     allowed_methods.push_back(route.method);
     if (route.method == request.method) selected_route = &route;
@@ -75,19 +79,9 @@ void AdminService::dispatch_request(const Route& route, HttpRequest request,
   post_callback_(
       [this, handle = route.handle,
        exchange = Exchange{std::move(request), std::move(*parameters), std::move(respond)}] {
-        const Expected<> result = (this->*handle)(exchange);
+        const Expected<> result = handle(exchange);
         if (!result) exchange.respond(admin::make_error_response(result.error()));
       });
-}
-
-template <typename Value>
-catalog::Callback<Value> AdminService::make_json_responder(HttpResponder respond) {
-  return [this, respond = std::move(respond)](Expected<Value> result) {
-    worker_pool_.submit([respond, result = std::move(result)] {
-      respond(result ? admin::make_json_response(*result)
-                     : admin::make_error_response(result.error()));
-    });
-  };
 }
 
 Expected<> AdminService::check_health(const Exchange& exchange) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "os/runtime/worker_pool.h"
-#include "server/api/http_message.h"
+#include "server/api/responses.h"
 #include "server/catalog/catalog.h"
 #include "server/service/access_log.h"
 #include "server/service/fleet_view.h"
@@ -16,18 +16,6 @@ class AdminService {
   // Runs a callback on the thread of the catalog and the fleet view. Thread-safe.
   using CallbackPoster = std::function<void(runtime::Callback)>;
 
-  // `catalog` and `fleet` must outlive the service.
-  AdminService(catalog::Catalog& catalog, const FleetView& fleet, CallbackPoster post_callback,
-               std::filesystem::path access_log_path)
-      : catalog_(catalog),
-        fleet_(fleet),
-        post_callback_(std::move(post_callback)),
-        access_log_(std::move(access_log_path)) {}
-
-  // Thread-safe.
-  void handle_request(HttpRequest request, HttpResponder respond);
-
- private:
   struct Exchange {
     HttpRequest request;
     QueryParameters parameters;
@@ -37,11 +25,33 @@ class AdminService {
     // Only a method other than GET may change anything. It needs the operator role, and is logged.
     std::string_view method;
     std::string_view path;
-    // Responds, unless it returns an error.
-    Expected<> (AdminService::*handle)(const Exchange&);
+    // Runs on the catalog's thread. Responds, unless it returns an error.
+    std::function<Expected<>(const Exchange&)> handle;
     bool needs_certificate = true;
   };
-  static std::span<const Route> get_routes();
+
+  // `catalog` and `fleet` must outlive the service.
+  AdminService(catalog::Catalog& catalog, const FleetView& fleet, CallbackPoster post_callback,
+               std::filesystem::path access_log_path);
+
+  // Only before the first request.
+  void add_route(Route route) { routes_.push_back(std::move(route)); }
+
+  // The following are thread-safe.
+  void handle_request(HttpRequest request, HttpResponder respond);
+  void run_on_worker(runtime::Callback job) { worker_pool_.submit(std::move(job)); }
+  void post_callback(runtime::Callback callback) { post_callback_(std::move(callback)); }
+  template <typename Value>
+  catalog::Callback<Value> make_json_responder(HttpResponder respond) {
+    return [this, respond = std::move(respond)](Expected<Value> result) {
+      run_on_worker([respond, result = std::move(result)] {
+        respond(result ? admin::make_json_response(*result)
+                       : admin::make_error_response(result.error()));
+      });
+    };
+  }
+
+ private:
   void dispatch_request(const Route& route, HttpRequest request, HttpResponder respond);
 
   Expected<> check_health(const Exchange& exchange);
@@ -54,13 +64,12 @@ class AdminService {
   Expected<> get_content(const Exchange& exchange);
   Expected<> remove_upload(const Exchange& exchange);
 
-  template <typename Value>
-  catalog::Callback<Value> make_json_responder(HttpResponder respond);
   void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset, BlockCallback callback);
 
   catalog::Catalog& catalog_;
   const FleetView& fleet_;
   CallbackPoster post_callback_;
+  std::vector<Route> routes_;
   AccessLog access_log_;  // The workers' responders use it.
   runtime::WorkerPool worker_pool_{2, "haul-admin"};
 };

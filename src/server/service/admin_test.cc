@@ -95,7 +95,9 @@ class AdminTest : public testing::Test {
 
   MemoryCatalog catalog_;
   TruckRegistry trucks_;
+  fleet::OrderIndex orders_;
   FleetView fleet_{trucks_,
+                   orders_,
                    [](const auto& callback) { callback({.name = "server"}); },
                    {.list_names = [] { return std::vector<std::string>{}; }}};
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),

@@ -6,8 +6,9 @@
 namespace haul::server {
 namespace {
 
-// The trucks of one page come from all servers together, and are merged on the ingest thread.
-constexpr std::size_t kMergedPageSize = 1024;
+// The trucks of one page come from all servers together, three of each, and are merged on the
+// ingest thread.
+constexpr std::size_t kMergedPageSize = 3072;
 constexpr std::size_t kMinServerPageSize = 16;
 
 admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
@@ -18,14 +19,9 @@ admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
           .free_bytes = admin::get_metric_value(status.metrics, "disk_free_bytes")};
 }
 
-// A truck's report describes the whole truck, so the latest one replaces the others.
-void merge_truck(admin::TruckStatus& merged, admin::TruckStatus truck) {
-  merged.name = std::move(truck.name);
-  merged.connection_count += truck.connection_count;
-  merged.last_contact_time = std::max(merged.last_contact_time, truck.last_contact_time);
-  if (truck.report_time_ms <= merged.report_time_ms) return;
-  merged.report_time_ms = truck.report_time_ms;
-  merged.report = std::move(truck.report);
+admin::TruckPage read_page(const TruckRegistry& trucks, const TrucksQuery& query) {
+  return query.truck ? trucks.find_truck(*query.truck)
+                     : trucks.list_trucks(query.after, query.limit);
 }
 
 // Ends where the first of the pages ends, because that server may know more trucks after it.
@@ -39,7 +35,7 @@ admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
     for (admin::TruckStatus& truck : page.trucks) {
       if (result.next && truck.name > *result.next) break;
       admin::TruckStatus& merged = trucks[truck.name];
-      merge_truck(merged, std::move(truck));
+      merge_truck_status(merged, std::move(truck));
     }
   }
   for (auto& [name, truck] : trucks) result.trucks.push_back(std::move(truck));
@@ -48,8 +44,10 @@ admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
 
 }  // namespace
 
-FleetView::FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status, Peers peers)
+FleetView::FleetView(const TruckRegistry& trucks, const fleet::OrderIndex& orders,
+                     StatusCollector collect_local_status, Peers peers)
     : trucks_(trucks),
+      orders_(orders),
       collect_local_status_(std::move(collect_local_status)),
       peers_(std::move(peers)) {}
 
@@ -81,24 +79,34 @@ void FleetView::list_trucks(const admin::TrucksRequest& request,
   std::erase_if(servers, [&](const auto& name) { return request.skipped_servers.contains(name); });
   const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + servers.size()), kMinServerPageSize,
                                          TruckRegistry::kPageSize);
-  const TrucksQuery query{request.cursor, limit};
-  if (servers.empty()) return callback({trucks_.list_trucks(query.after, limit)});
+  const TrucksQuery query{request.cursor, limit, request.truck};
+  if (servers.empty()) return callback({annotate_page(read_page(trucks_, query))});
   peers_.send_query(
       servers, encode_tagged(PeerQuery(query)),
       [this, servers, query, callback = std::move(callback)](const cluster::QueryAnswers& answers) {
-        std::vector<admin::TruckPage> pages{trucks_.list_trucks(query.after, query.limit)};
+        std::vector<admin::TruckPage> pages{read_page(trucks_, query)};
         std::vector<std::string> unreachable_servers;
         for (const std::string& server : servers) {
           auto page = decode_answer<admin::TruckPage>(answers, server);
           page ? pages.push_back(std::move(*page)) : unreachable_servers.push_back(server);
         }
-        callback({merge_pages(std::move(pages)), std::move(unreachable_servers)});
+        callback({annotate_page(merge_pages(std::move(pages))), std::move(unreachable_servers)});
       });
+}
+
+admin::TruckPage FleetView::annotate_page(admin::TruckPage page) const {
+  for (admin::TruckStatus& truck : page.trucks) {
+    truck.is_revoked = trucks_.is_revoked(truck);
+    for (const upload::TruckDocumentPtr& document : orders_.list_documents(truck.name)) {
+      truck.latest_documents.push_back(document->id);
+    }
+  }
+  return page;
 }
 
 void FleetView::answer_query(const PeerQuery& query, QueryResponder respond) const {
   if (const auto* trucks = std::get_if<TrucksQuery>(&query)) {
-    respond(encode_tagged(trucks_.list_trucks(trucks->after, trucks->limit)));
+    respond(encode_tagged(read_page(trucks_, *trucks)));
   } else if (std::holds_alternative<SummaryQuery>(query)) {
     collect_local_status_([respond = std::move(respond)](const admin::ServerStatus& status) {
       respond(encode_tagged(summarize_status(status)));

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "server/api/requests.h"
+#include "server/fleet/order_index.h"
 #include "server/fleet/truck_registry.h"
 #include "server/service/peer_query.h"
 
@@ -17,8 +18,9 @@ class FleetView {
   // Yields this server's own status, whose members have no summary.
   using StatusCollector = std::function<void(StatusCallback)>;
 
-  // `trucks` must outlive the view.
-  FleetView(const TruckRegistry& trucks, StatusCollector collect_local_status, Peers peers);
+  // `trucks` and `orders` must outlive the view.
+  FleetView(const TruckRegistry& trucks, const fleet::OrderIndex& orders,
+            StatusCollector collect_local_status, Peers peers);
 
   [[nodiscard]] const TruckRegistry& get_local_trucks() const { return trucks_; }
   void collect_local_status(StatusCallback callback) const {
@@ -31,7 +33,10 @@ class FleetView {
   void answer_query(const PeerQuery& query, QueryResponder respond) const;
 
  private:
+  [[nodiscard]] admin::TruckPage annotate_page(admin::TruckPage page) const;
+
   const TruckRegistry& trucks_;
+  const fleet::OrderIndex& orders_;
   StatusCollector collect_local_status_;
   Peers peers_;
 };

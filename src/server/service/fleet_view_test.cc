@@ -27,6 +27,7 @@ class FleetViewTest : public testing::Test {
 
   FleetView make_view(const std::string& name, const std::vector<std::string>& peers = {}) {
     return {registries_[name],
+            orders_,
             [name](const StatusCallback& callback) {
               callback({.name = name, .version = name, .members = {{"a"}, {"b"}, {"silent"}}});
             },
@@ -46,6 +47,7 @@ class FleetViewTest : public testing::Test {
   }
 
   std::map<std::string, TruckRegistry> registries_;
+  fleet::OrderIndex orders_;
 };
 
 TEST_F(FleetViewTest, ListsEachTruckOnceAcrossUnevenPages) {
@@ -64,13 +66,13 @@ TEST_F(FleetViewTest, ListsEachTruckOnceAcrossUnevenPages) {
 }
 
 TEST_F(FleetViewTest, TakesTheLatestReportEvenIfAnOlderConnectionRemains) {
-  registries_["a"].record_connection_change("truck", true);
+  registries_["a"].record_connection_change({.name = "truck"}, true);
   registries_["a"].record_report("truck", {.backlog_bytes = 1});
   std::this_thread::sleep_for(2ms);
   registries_["b"].record_report("truck", {.backlog_bytes = 2});
   EXPECT_EQ(list_all("a", {"b"}).at(0).report.backlog_bytes, 2U);
   EXPECT_EQ(list_all("b", {"a"}).at(0).report.backlog_bytes, 2U);
-  registries_["b"].record_connection_change("truck", true);
+  registries_["b"].record_connection_change({.name = "truck"}, true);
   EXPECT_EQ(list_all("b", {"a"}).at(0).connection_count, 2U);
 }
 
@@ -96,7 +98,7 @@ TEST_F(FleetViewTest, SnapshotKeepsRecentTrucksAndDetectsDamage) {
       fmt::format("{}trucks-{}", testing::TempDir(), SecureRandom().draw_u64());
   const tls::UnixTime now = tls::read_system_clock().seconds;
   EXPECT_TRUE(registries_["a"].load_snapshot(path, now));
-  registries_["a"].record_connection_change("truck", true);
+  registries_["a"].record_connection_change({.name = "truck"}, true);
   registries_["a"].record_report("truck", {.backlog_bytes = 7});
   ASSERT_TRUE(registries_["a"].save_snapshot(path));
 

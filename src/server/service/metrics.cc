@@ -83,6 +83,31 @@ struct TruckFamilies {
   Family fallbacks =
       make_family("truck_fallbacks_total", "Fallbacks and resets that the truck saw.");
 
+  Family month_bytes =
+      make_family("truck_month_bytes", "Bytes billed in the current month, by link.");
+  Family exhausted_quotas = make_family(
+      "truck_exhausted_quotas", "Links that have used up their quota, or all but its reserve.");
+  Family refused_documents =
+      make_family("truck_refused_documents",
+                  "Configurations and certificates that the truck rejected or rolled back.");
+  Family expiry = make_family("truck_certificate_expiry_timestamp_seconds",
+                              "When the certificate of the truck's last handshake expires.");
+
+  void add_agent_samples(const prometheus::ClientMetric::Label& name,
+                         const upload::TruckReport& report) {
+    for (const auto& [link, size] :
+         sum_by_label(report.links, &upload::LinkReport::name, &upload::LinkReport::month_bytes)) {
+      add_sample(month_bytes, {name, {"link", link}}, size);
+    }
+    add_sample(exhausted_quotas, {name}, std::ranges::count_if(report.links, [](const auto& link) {
+                 return link.quota_state == "reserve" || link.quota_state == "exhausted";
+               }));
+    add_sample(refused_documents, {name},
+               std::ranges::count_if(report.documents, [](const auto& document) {
+                 return document.state == "rejected" || document.state == "rolled_back";
+               }));
+  }
+
   void add_truck(const admin::TruckStatus& truck) {
     const prometheus::ClientMetric::Label name{"truck", truck.name};
     const upload::TruckReport& report = truck.report;
@@ -90,6 +115,9 @@ struct TruckFamilies {
     add_sample(contact, {name}, truck.last_contact_time);
     add_sample(files, {name}, report.backlog_file_count);
     add_sample(bytes, {name}, report.backlog_bytes);
+    if (truck.certificate_expiry_time > 0)
+      add_sample(expiry, {name}, truck.certificate_expiry_time);
+    if (!report.agent_version.empty()) add_agent_samples(name, report);
     if (report.spool_capacity_bytes > 0) {
       add_sample(used, {name}, report.spool_used_bytes);
       add_sample(capacity, {name}, report.spool_capacity_bytes);
@@ -260,10 +288,14 @@ std::string format_prometheus_text(const admin::ServerStatus& status, const Truc
   for (admin::TruckPage page{.next = ""};
        page.next && truck.contact.metric.size() < kMaxScrapedTruckCount;) {
     page = trucks.list_trucks(*page.next);
-    for (const admin::TruckStatus& entry : page.trucks) truck.add_truck(entry);
+    for (const admin::TruckStatus& entry : page.trucks) {
+      // A truck that is out of service raises no alert.
+      if (!trucks.is_revoked(entry)) truck.add_truck(entry);
+    }
   }
   for (auto* family : {&truck.contact, &truck.files, &truck.bytes, &truck.used, &truck.capacity,
-                       &truck.dropped, &truck.links, &truck.fallbacks}) {
+                       &truck.dropped, &truck.links, &truck.fallbacks, &truck.month_bytes,
+                       &truck.exhausted_quotas, &truck.refused_documents, &truck.expiry}) {
     if (!family->metric.empty()) families.push_back(std::move(*family));
   }
   return prometheus::TextSerializer().Serialize(families);

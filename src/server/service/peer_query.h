@@ -3,8 +3,10 @@
 
 #include <functional>
 
+#include "server/api/protocol.h"
 #include "server/cluster/query_operation.h"
 #include "server/fleet/document_messages.h"
+#include "server/fleet/listing_files.h"
 
 namespace haul::server {
 
@@ -17,7 +19,8 @@ struct SummaryQuery {
 struct TrucksQuery {
   std::string after;
   std::uint32_t limit = 0;
-  HAUL_FIELDS(after, limit)
+  std::optional<std::string> truck;  // Only this one.
+  HAUL_FIELDS(after, limit, truck)
 };
 
 // Answered with fleet::DocumentReply.
@@ -26,7 +29,21 @@ struct DocumentQuery {
   HAUL_FIELDS(request)
 };
 
-using PeerQuery = std::variant<SummaryQuery, TrucksQuery, DocumentQuery, UnknownAlternative>;
+// The recipient merges the trucks into its registry. The answer is empty.
+struct TruckUpdate {
+  std::vector<admin::TruckStatus> trucks;
+  HAUL_FIELDS(trucks)
+};
+
+// With a report time, the recipient stores `listing`. Otherwise it answers with the
+// fleet::StoredListing of that truck.
+struct ListingQuery {
+  fleet::StoredListing listing;
+  HAUL_FIELDS(listing)
+};
+
+using PeerQuery = std::variant<SummaryQuery, TrucksQuery, DocumentQuery, TruckUpdate, ListingQuery,
+                               UnknownAlternative>;
 using QueryResponder = std::function<void(Buffer)>;
 
 struct Peers {
@@ -35,6 +52,8 @@ struct Peers {
   std::function<void(const std::vector<std::string>& servers, Buffer request,
                      std::function<void(cluster::QueryAnswers)>)>
       send_query;
+  // Without this server.
+  std::function<std::vector<std::string>(const std::string& truck)> list_replicas;
 };
 
 template <typename Answer>

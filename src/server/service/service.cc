@@ -7,10 +7,9 @@
 
 #include "os/runtime/thread_attributes.h"
 #include "server/api/http_server.h"
-#include "server/fleet/access_control.h"
 #include "server/service/admin_service.h"
 #include "server/service/backend.h"
-#include "server/service/document_service.h"
+#include "server/service/fleet_routes.h"
 #include "server/service/shard.h"
 
 namespace haul::server {
@@ -22,7 +21,6 @@ constexpr Duration kStopTimeout = 10s;
 constexpr Duration kLoadInterval = 500ms;
 constexpr std::uint64_t kBusyUploadCount = 256;
 constexpr Duration kBusyTurnInterval = 2ms;
-constexpr Duration kSnapshotInterval = 5min;
 // Each malloc arena keeps some megabytes that its threads have freed.
 constexpr std::uint64_t kMemoryPerArena = 64 * kMebibyte;
 
@@ -58,7 +56,7 @@ tl::unexpected<Error> attribute_error(std::string_view key, const Error& error) 
   return make_error(error.cause, "{}: {}", key, error.message);
 }
 
-class Service final : private Task {
+class Service {
  public:
   Service(SettingsSource source, Configuration configuration)
       : source_(std::move(source)),
@@ -67,12 +65,12 @@ class Service final : private Task {
           admin_->handle_request(std::move(request), std::move(respond));
         }) {}
 
-  ~Service() override {
+  ~Service() {
     http_.stop();
     if (host_) host_->stop();
   }
 
-  Expected<> start() {
+  Expected<> start(AgentConfigCheck check_agent_config) {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(check_map_entry(settings, get_identity().name));
     auto backend = Backend::open(
@@ -80,17 +78,16 @@ class Service final : private Task {
         [this](ingest::IngestReply reply) { uploads_.get_pools().handle_reply(std::move(reply)); });
     HAUL_TRY(backend);
     backend_ = std::move(*backend);
-    if (const auto result = trucks_.load_snapshot(snapshot_path_, start_time_); !result) {
-      spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);
-    }
-    const Peers peers{std::bind_front(&Service::list_peers, this),
-                      std::bind_front(&Backend::send_query, backend_.get())};
-    start_documents(peers);
-    fleet_.emplace(trucks_, std::bind_front(&Service::collect_status, this), peers);
-    backend_->set_query_handler(std::bind_front(&Service::answer_query, this));
-    admin_.emplace(backend_->get_catalog(), *fleet_,
+    fleet_.emplace(loop_, *backend_, settings.startup.data_directory, get_identity().name,
+                   FleetService::Hooks{std::bind_front(&Service::collect_status, this),
+                                       [this] { apply_configuration([] {}); },
+                                       std::bind_front(&Service::send_documents, this)});
+    publish_access_lists();
+    admin_.emplace(backend_->get_catalog(), fleet_->get_view(),
                    std::bind_front(&runtime::EventLoop::post, &loop_),
                    settings.startup.data_directory / "access.log");
+    fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(),
+                          configuration_.credentials, std::move(check_agent_config));
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
     if (!host) return attribute_error("listen", host.error());
@@ -116,9 +113,6 @@ class Service final : private Task {
     const auto signals = loop_.watch_signals({SIGHUP, SIGINT, SIGTERM}, [this](int signal_number) {
       signal_number == SIGHUP ? start_reload() : loop_.stop();
     });
-    const auto snapshot_timer = loop_.add_timer(kSnapshotInterval, [this](TimePoint /*now*/) {
-      file_pool_.submit([this] { save_truck_snapshot(); });
-    });
     const auto load_timer = loop_.add_timer(kLoadInterval, [this](TimePoint /*now*/) {
       const bool is_busy =
           backend_->get_storage_statistics().active_upload_count >= kBusyUploadCount;
@@ -134,23 +128,16 @@ class Service final : private Task {
     const bool is_drained = loop_.run_until(
         [&] {
           return *are_sessions_closed && uploads_.is_idle() && backend_->is_idle() &&
-                 documents_->get_store().is_saved();
+                 fleet_->get_document_store().is_saved();
         },
         runtime::read_clock() + kStopTimeout);
     if (!is_drained) spdlog::warn("stopping with unsynced bytes, which trucks will send again");
-    if (is_drained) save_truck_snapshot();
+    if (is_drained) fleet_->save_reports();
   }
 
  private:
   [[nodiscard]] const tls::Identity& get_identity() const {
     return configuration_.credentials->get_identity();
-  }
-
-  void save_truck_snapshot() {
-    const std::lock_guard lock(snapshot_mutex_);
-    if (const auto result = trucks_.save_snapshot(snapshot_path_); !result) {
-      spdlog::warn("cannot save the list of trucks: {}", result.error().message);
-    }
   }
 
   void create_shards() {
@@ -161,7 +148,7 @@ class Service final : private Task {
         .backend = *backend_,
         .uploads = uploads_,
         .handshake_pool = handshake_pool_.emplace(settings.startup.handshake_thread_count),
-        .trucks = trucks_};
+        .fleet = *fleet_};
     for (std::uint32_t index = 0; index < host_->get_shard_count(); ++index) {
       Shard& shard = *shards_.emplace_back(
           std::make_unique<Shard>(index, environment, settings, configuration_.credentials));
@@ -180,63 +167,23 @@ class Service final : private Task {
         });
   }
 
-  void start_documents(const Peers& peers) {
-    documents_ = std::make_unique<DocumentService>(
-        loop_, configuration_.settings.startup.data_directory / "documents", get_identity().name,
-        peers,
-        [this](const fleet::Document& document) { access_->handle_document_change(document); });
-    access_.emplace(get_identity().name, documents_->get_store(), documents_->get_replicator(),
-                    [this] { apply_configuration([] {}); });
-    placement_task_ = loop_.add_task(*this);
-    access_task_ = loop_.add_task(*access_);
-    update_peers();
-    publish_access_lists();
-  }
-
-  [[nodiscard]] std::optional<std::vector<std::string>> list_peers() const {
-    std::vector<std::string> names;
-    if (!configuration_.settings.cluster.is_enabled()) return names;
-    if (!placement_) return std::nullopt;
-    for (const cluster::ServerEntry& server : placement_->get_map().servers) {
-      if (server.name != get_identity().name) names.push_back(server.name);
-    }
-    return names;
-  }
-
-  void update_peers() {
-    placement_ = backend_->get_placement();
-    if (const auto names = list_peers()) {
-      documents_->get_replicator().set_peers(*names);
-      access_->set_peers(*names);
-    }
-  }
-
-  void process(TimePoint /*now*/) override {
-    if (placement_ != backend_->get_placement()) update_peers();
-  }
-  [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
-
-  void answer_query(Bytes request, QueryResponder respond) {
-    auto query = decode_tagged<PeerQuery>(request);
-    if (!query) return;
-    if (auto* document_query = std::get_if<DocumentQuery>(&*query)) {
-      return documents_->answer_query(std::move(*document_query), std::move(respond));
-    }
-    fleet_->answer_query(*query, std::move(respond));
+  void send_documents(const std::string& truck) {
+    visit_shards([truck](Shard& shard) { shard.send_documents(truck); }, [] {});
   }
 
   void publish_access_lists() {
-    access_->set_local_lists(configuration_.credentials->get_revoked_serials(),
-                             configuration_.settings.revoked_trucks);
+    fleet_->get_access().set_local_lists(configuration_.credentials->get_revoked_serials(),
+                                         configuration_.settings.revoked_trucks);
   }
 
   // Passes the configuration, with every server's revocations, to all threads.
   void apply_configuration(std::function<void()> completion) {
-    const fleet::AccessState& access = access_->get_state();
+    const fleet::AccessState& access = fleet_->get_access().get_state();
     Configuration effective{
         configuration_.settings,
         configuration_.credentials->add_revoked_serials(access.revoked_serials)};
     effective.settings.revoked_trucks = access.suspended_trucks;
+    fleet_->get_trucks().set_access_state(access);
     backend_->apply_settings(effective.settings, effective.credentials);
     http_.set_credentials(effective.credentials);
     visit_shards(
@@ -254,14 +201,14 @@ class Service final : private Task {
         [this, statistics, callback = std::move(callback)] { callback(make_status(*statistics)); });
   }
 
-  [[nodiscard]] admin::ServerStatus make_status(const std::vector<ShardStatistics>& shards) const {
+  [[nodiscard]] admin::ServerStatus make_status(const std::vector<ShardStatistics>& shards) {
     admin::ServerStatus status{.name = get_identity().name,
                                .version = HAUL_VERSION,
                                .listen_address = host_->get_address(),
                                .time = tls::read_system_clock().seconds};
     MetricSet metrics;
     backend_->describe(status, metrics);
-    const fleet::AccessState& access = access_->get_state();
+    const fleet::AccessState& access = fleet_->get_access().get_state();
     if (status.unready_cause.empty() && !access.is_current) {
       status.unready_cause = "catching up: no other server has sent its revocations yet";
     }
@@ -270,7 +217,7 @@ class Service final : private Task {
     if (access.revoked_serials.contains(get_identity().serial)) {
       status.unready_cause = "the certificate is revoked";
     }
-    if (const auto& error = documents_->get_store().get_save_error()) {
+    if (const auto& error = fleet_->get_document_store().get_save_error()) {
       status.warnings.push_back("documents: " + error->message);
     }
     metrics.add("revoked_certificates", "Certificates that any server has revoked.",
@@ -289,7 +236,7 @@ class Service final : private Task {
     metrics.add("config_reloads_total", "Attempts to reload the configuration.", reload_count_);
     metrics.add("config_last_reload_successful", "0 if the last reload was refused.",
                 !has_reload_failed_);
-    metrics.add("trucks", "Trucks that this server lists.", trucks_.get_truck_count());
+    metrics.add("trucks", "Trucks that this server lists.", fleet_->get_trucks().get_truck_count());
     status.metrics = metrics.get_metrics();
     return status;
   }
@@ -338,9 +285,6 @@ class Service final : private Task {
   const SettingsSource source_;
   Configuration configuration_;
   const tls::UnixTime start_time_ = tls::read_system_clock().seconds;
-  const std::filesystem::path snapshot_path_ =
-      configuration_.settings.startup.data_directory / "trucks";
-  std::mutex snapshot_mutex_;
   std::uint64_t reload_count_ = 0;
   bool has_reload_failed_ = false;
   bool is_stopping_ = false;
@@ -348,7 +292,6 @@ class Service final : private Task {
   // Destroyed from the last to the first. Queued callbacks hold HTTP connections, so `http_` must
   // outlive every loop; each pool posts to loops, so they must outlive it.
   HttpServer http_;
-  TruckRegistry trucks_;
   runtime::EventLoop loop_;
   std::unique_ptr<runtime::ServerHost> host_;
   std::vector<std::unique_ptr<Shard>> shards_;
@@ -356,12 +299,8 @@ class Service final : private Task {
       loop_, configuration_.settings.startup,
       [this](ingest::IngestRequest request) { backend_->handle_request(std::move(request)); }};
   std::unique_ptr<Backend> backend_;
-  std::shared_ptr<const cluster::Placement> placement_;  // As last passed to update_peers().
-  runtime::EventLoop::Registration placement_task_;
-  std::unique_ptr<DocumentService> documents_;
-  std::optional<fleet::AccessControl> access_;
-  runtime::EventLoop::Registration access_task_;
-  std::optional<FleetView> fleet_;
+  std::optional<FleetService> fleet_;
+  std::optional<FleetRoutes> fleet_routes_;  // The workers of `admin_` use it.
   std::optional<AdminService> admin_;
   std::optional<HandshakePool> handshake_pool_;
   runtime::WorkerPool file_pool_{1, "haul-files"};
@@ -369,7 +308,7 @@ class Service final : private Task {
 
 }  // namespace
 
-Expected<> run_service(const SettingsSource& source) {
+Expected<> run_service(const SettingsSource& source, AgentConfigCheck check_agent_config) {
   runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGXFSZ});
   auto configuration = load_configuration(source);
   HAUL_TRY(configuration);
@@ -377,7 +316,7 @@ Expected<> run_service(const SettingsSource& source) {
   ::mallopt(M_ARENA_MAX,
             static_cast<int>(configuration->settings.startup.memory_limit / kMemoryPerArena));
   Service service(source, std::move(*configuration));
-  HAUL_TRY(service.start());
+  HAUL_TRY(service.start(std::move(check_agent_config)));
   service.run();
   return {};
 }

@@ -45,14 +45,17 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
 }
 
 upload::ServerHooks Shard::make_hooks(const Environment& environment) {
-  TruckRegistry& trucks = environment.trucks;
-  return {.find_route = std::bind_front(&Backend::find_route, &environment.backend),
-          .handle_session_change =
-              [&trucks](const tls::Identity& truck, bool is_open) {
-                trucks.record_connection_change(truck.name, is_open);
-              },
-          .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
-          .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
+  FleetService& fleet = environment.fleet;
+  TruckRegistry& trucks = fleet.get_trucks();
+  return {
+      .find_route = std::bind_front(&Backend::find_route, &environment.backend),
+      .handle_session_change = std::bind_front(&TruckRegistry::record_connection_change, &trucks),
+      .handle_heartbeat = std::bind_front(&TruckRegistry::record_heartbeat, &trucks),
+      .list_documents =
+          std::bind_front(&fleet::OrderIndex::list_documents, &fleet.get_order_index()),
+      .accept_document = std::bind_front(&ListingService::accept_document, &fleet.get_listings()),
+      .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
+      .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
 }
 
 void Shard::log_session_error(const SocketAddress& address, const std::string& truck,

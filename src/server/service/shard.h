@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "os/runtime/channel.h"
-#include "server/fleet/truck_registry.h"
 #include "server/service/backend.h"
+#include "server/service/fleet_service.h"
 #include "server/service/handshake_pool.h"
 #include "server/service/metrics.h"
 #include "server/service/settings.h"
@@ -27,7 +27,7 @@ class Shard {
     Backend& backend;
     UploadService& uploads;
     HandshakePool& handshake_pool;
-    TruckRegistry& trucks;
+    FleetService& fleet;
   };
 
   Shard(std::uint32_t index, const Environment& environment, const Settings& settings,
@@ -37,6 +37,7 @@ class Shard {
   // Also closes the sessions that the new settings or credentials revoke.
   void apply_settings(const Settings& settings, tls::CredentialsPtr credentials);
   void set_accepting(bool is_accepting) { endpoint_.set_accepting(is_accepting); }
+  void send_documents(const std::string& truck) { sessions_.send_documents(truck); }
   // Refuses new connections and closes the others. Their last messages reach the ingest loop before
   // anything that the caller then posts to it.
   void begin_stop();

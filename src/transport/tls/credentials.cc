@@ -151,6 +151,31 @@ CredentialsPtr Credentials::add_revoked_serials(std::set<std::string> serials) c
 
 const Identity& Credentials::get_identity() const { return material_->identity; }
 
+Expected<std::vector<std::pair<Identity, std::string>>> Credentials::verify_certificates(
+    const std::string& pem, std::string_view source_name) const {
+  const auto certificates = parse_certificates(pem, source_name);
+  HAUL_TRY(certificates);
+  std::vector<std::pair<Identity, std::string>> verified;
+  for (const CertificatePtr& certificate : *certificates) {
+    const bool is_signed = std::ranges::any_of(material_->authorities, [&](const auto& authority) {
+      return X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
+    });
+    ERR_clear_error();
+    const Expected<Identity> identity = read_identity(*certificate);
+    const Expected<> result = identity.and_then([&](const Identity& holder) -> Expected<> {
+      if (is_signed) return check_peer(holder, read_system_clock());
+      return make_error(ErrorCause::kFailed, "no authority in {} has signed it",
+                        kAuthoritiesFileName);
+    });
+    if (!result) {
+      return make_error(ErrorCause::kInvalidArgument, "{}: certificate {}: {}", source_name,
+                        verified.size() + 1, result.error().message);
+    }
+    verified.emplace_back(*identity, to_pem(*certificate));
+  }
+  return verified;
+}
+
 Expected<> Credentials::check_peer(const Identity& peer, WallTime time) const {
   if (time.seconds < material_->identity.not_before) {
     time = {.seconds = material_->identity.not_before, .is_lower_bound = true};

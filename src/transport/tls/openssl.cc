@@ -61,25 +61,6 @@ std::string format_serial(const ASN1_INTEGER* serial) {
   return fmt::format("{:02X}", fmt::join(bytes, ""));
 }
 
-// Fails unless the subject has exactly one such attribute.
-Expected<std::string> read_subject_attribute(const X509& certificate, int attribute) {
-  const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, attribute, -1);
-  unsigned char* text = nullptr;
-  int size = -1;
-  if (index >= 0 && X509_NAME_get_index_by_NID(subject, attribute, index) < 0) {
-    size =
-        ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
-  }
-  if (size < 0) {
-    return make_error(ErrorCause::kInvalidArgument, "the subject must have exactly one {}",
-                      OBJ_nid2ln(attribute));
-  }
-  std::string value(text, text + size);
-  OPENSSL_free(text);
-  return value;
-}
-
 }  // namespace
 
 std::string take_openssl_error() {
@@ -110,6 +91,20 @@ Expected<std::vector<RevocationListPtr>> parse_revocation_lists(const std::strin
   return parse_objects<RevocationListPtr, PEM_read_bio_X509_CRL>(pem, file_name, "revocation list");
 }
 
+Expected<std::vector<SigningRequestPtr>> parse_signing_requests(const std::string& pem,
+                                                                std::string_view file_name) {
+  return parse_objects<SigningRequestPtr, PEM_read_bio_X509_REQ>(pem, file_name,
+                                                                 "certificate request");
+}
+
+KeyPtr generate_key(RandomSource& random) {
+  std::array<std::uint8_t, 32> seed{};
+  random.fill_bytes(seed);
+  KeyPtr key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()));
+  HAUL_CHECK(key != nullptr);
+  return key;
+}
+
 std::string to_pem(const EVP_PKEY& key) {
   return capture_text([&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, &key, nullptr, nullptr, 0, nullptr, nullptr);
@@ -123,6 +118,10 @@ std::string to_pem(const X509& certificate) {
 std::string to_pem(const X509_CRL& revocation_list) {
   return capture_text(
       [&](BIO* output) { return PEM_write_bio_X509_CRL(output, &revocation_list); });
+}
+
+std::string to_pem(const X509_REQ& request) {
+  return capture_text([&](BIO* output) { return PEM_write_bio_X509_REQ(output, &request); });
 }
 
 UnixTime to_unix_time(const ASN1_TIME* time) {
@@ -144,11 +143,29 @@ std::uint32_t hash_name(const X509_NAME* name) {
   return X509_NAME_hash_ex(name, nullptr, nullptr, nullptr);
 }
 
+Expected<std::string> read_subject_attribute(const X509_NAME* subject, int attribute) {
+  const int index = X509_NAME_get_index_by_NID(subject, attribute, -1);
+  unsigned char* text = nullptr;
+  int size = -1;
+  if (index >= 0 && X509_NAME_get_index_by_NID(subject, attribute, index) < 0) {
+    size =
+        ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+  }
+  if (size < 0) {
+    return make_error(ErrorCause::kInvalidArgument, "the subject must have exactly one {}",
+                      OBJ_nid2ln(attribute));
+  }
+  std::string value(text, text + size);
+  OPENSSL_free(text);
+  return value;
+}
+
 Expected<Identity> read_identity(const X509& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
   const auto role =
-      read_subject_attribute(certificate, NID_organizationalUnitName).and_then(parse_role);
+      read_subject_attribute(subject, NID_organizationalUnitName).and_then(parse_role);
   HAUL_TRY(role);
-  auto name = read_subject_attribute(certificate, NID_commonName);
+  auto name = read_subject_attribute(subject, NID_commonName);
   HAUL_TRY(name);
   HAUL_TRY(validate_name(*name));
   return Identity{.role = *role,

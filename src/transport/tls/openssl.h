@@ -29,6 +29,7 @@ using BioPtr = Owned<BIO, BIO_free>;
 using KeyPtr = Owned<EVP_PKEY, EVP_PKEY_free>;
 using CertificatePtr = Owned<X509, X509_free>;
 using RevocationListPtr = Owned<X509_CRL, X509_CRL_free>;
+using SigningRequestPtr = Owned<X509_REQ, X509_REQ_free>;
 using SslPtr = Owned<SSL, SSL_free>;
 
 // Returns the reason of this thread's oldest OpenSSL error, and clears the error queue.
@@ -40,14 +41,21 @@ Expected<std::vector<CertificatePtr>> parse_certificates(const std::string& pem,
                                                          std::string_view file_name);
 Expected<std::vector<RevocationListPtr>> parse_revocation_lists(const std::string& pem,
                                                                 std::string_view file_name);
+Expected<std::vector<SigningRequestPtr>> parse_signing_requests(const std::string& pem,
+                                                                std::string_view file_name);
+
+KeyPtr generate_key(RandomSource& random);  // Ed25519.
 
 std::string to_pem(const EVP_PKEY& key);
 std::string to_pem(const X509& certificate);
 std::string to_pem(const X509_CRL& revocation_list);
+std::string to_pem(const X509_REQ& request);
 
 UnixTime to_unix_time(const ASN1_TIME* time);
 std::set<std::string> list_revoked_serials(X509_CRL& revocation_list);
 std::uint32_t hash_name(const X509_NAME* name);
+// Fails unless `subject` has exactly one such attribute.
+Expected<std::string> read_subject_attribute(const X509_NAME* subject, int attribute);
 Expected<Identity> read_identity(const X509& certificate);
 
 // While it exists, OpenSSL draws this thread's random bytes from a generator with `seed`.

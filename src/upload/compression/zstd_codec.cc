@@ -50,4 +50,11 @@ Expected<SharedBytes> decompress_range(Bytes frame, std::size_t size) {
                     ZSTD_isError(result) != 0 ? ZSTD_getErrorName(result) : "it is shorter");
 }
 
+Expected<SharedBytes> decompress_frame(Bytes frame, std::size_t max_size) {
+  const std::uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size <= max_size) return decompress_range(frame, size);
+  return make_error(ErrorCause::kProtocolViolation, "a zstd frame states no size of at most {}",
+                    max_size);
+}
+
 }  // namespace haul::upload

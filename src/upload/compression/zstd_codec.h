@@ -18,5 +18,7 @@ Buffer compress_document(Bytes input);
 // Reads untrusted input, and allocates only `size` bytes. Fails with
 // ErrorCause::kProtocolViolation unless `frame` is one frame that expands to exactly that size.
 Expected<SharedBytes> decompress_range(Bytes frame, std::size_t size);
+// The same for a frame that states its own size, which must not exceed `max_size`.
+Expected<SharedBytes> decompress_frame(Bytes frame, std::size_t max_size);
 
 }  // namespace haul::upload

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "base/sha256.h"
+#include "base/text.h"
 #include "transport/tls/openssl.h"
 
 namespace haul::tls {
@@ -15,14 +16,6 @@ namespace {
 
 using NumberPtr = Owned<BIGNUM, BN_free>;
 using TimePtr = Owned<ASN1_TIME, ASN1_TIME_free>;
-
-KeyPtr generate_key(RandomSource& random) {
-  std::array<std::uint8_t, 32> seed{};
-  random.fill_bytes(seed);
-  KeyPtr key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()));
-  HAUL_CHECK(key != nullptr);
-  return key;
-}
 
 void add_subject_attribute(X509& certificate, int attribute, std::string_view value) {
   HAUL_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), attribute,
@@ -142,6 +135,30 @@ Expected<std::string> Authority::renew(RandomSource& random, const std::string& 
   HAUL_TRY(identity);
   return material_->certify_key(random, *X509_get0_pubkey(parsed->front().get()), identity->role,
                                 identity->name, validity);
+}
+
+Expected<std::string> Authority::sign_request(RandomSource& random, const std::string& request,
+                                              Role role, const std::string& name,
+                                              Validity validity) const {
+  HAUL_TRY(validate_name(name));
+  const auto requests = parse_signing_requests(request, "the request");
+  HAUL_TRY(requests);
+  X509_REQ* parsed = requests->size() == 1 ? requests->front().get() : nullptr;
+  EVP_PKEY* key = X509_REQ_get0_pubkey(parsed);
+  if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519 ||
+      X509_REQ_verify(parsed, key) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCause::kInvalidArgument,
+                      "expected one certificate request that its Ed25519 key has signed");
+  }
+  const auto requested_name =
+      read_subject_attribute(X509_REQ_get_subject_name(parsed), NID_commonName);
+  HAUL_TRY(requested_name);
+  if (*requested_name != name) {
+    return make_error(ErrorCause::kInvalidArgument, "the request has the name '{}', expected '{}'",
+                      escape_unprintable(*requested_name), name);
+  }
+  return material_->certify_key(random, *key, role, name, validity);
 }
 
 std::string Authority::sign_revocations(const std::set<std::string>& serials, UnixTime now) const {

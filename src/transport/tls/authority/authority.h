@@ -41,6 +41,10 @@ class Authority {
   // A new certificate for the key, the role and the name of `certificate`, which is PEM text.
   [[nodiscard]] Expected<std::string> renew(RandomSource& random, const std::string& certificate,
                                             Validity validity) const;
+  // A certificate for the key of `request`, a PKCS #10 request in PEM text that must name `name`.
+  [[nodiscard]] Expected<std::string> sign_request(RandomSource& random, const std::string& request,
+                                                   Role role, const std::string& name,
+                                                   Validity validity) const;
   // A PEM revocation list of the certificates with these serial numbers.
   [[nodiscard]] std::string sign_revocations(const std::set<std::string>& serials,
                                              UnixTime now) const;

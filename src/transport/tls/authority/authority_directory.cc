@@ -174,6 +174,46 @@ Expected<> write_revocations(const fs::path& directory, const Authority& authori
                                kPublicMode);
 }
 
+// `history` has the certificates of one truck, the newest last.
+Expected<> renew_truck(const fs::path& directory, const LoadedAuthority& loaded,
+                       const FleetRenewal& renewal, const std::vector<IssuedCertificate>& history,
+                       FleetRenewalResult& result) {
+  const IssuedCertificate& newest = history.back();
+  const std::string& name = newest.identity.name;
+  const auto serial = renewal.presented_serials.find(name);
+  const auto presented = std::ranges::find_if(history, [&](const IssuedCertificate& certificate) {
+    return serial != renewal.presented_serials.end() &&
+           certificate.identity.serial == serial->second;
+  });
+  const bool is_known = presented != history.end();
+  const IssuedCertificate& installed =
+      is_known ? *presented
+               : *std::ranges::find(history, newest.public_key, &IssuedCertificate::public_key);
+  const bool is_due =
+      newest.identity.not_after < compute_validity(renewal.expiry_day_count).not_after;
+  if (newest.is_revoked || (!is_due && &installed == &newest)) return {};
+  if (installed.public_key != newest.public_key) {
+    result.skipped_trucks[name] = "it does not use the newest key that was issued to it";
+  } else if (installed.has_previous_issuer && (is_known || newest.has_previous_issuer)) {
+    result.skipped_trucks[name] = "it needs the ca.pem of the new authority";
+  } else if ((is_known ? installed : newest).identity.not_after < read_system_clock().seconds) {
+    result.skipped_trucks[name] = "its certificate has expired, so it cannot connect";
+  } else if (!is_due) {
+    result.undelivered.push_back(newest);
+  } else {
+    SecureRandom random;
+    auto renewed = loaded.authority.renew(random, newest.pem, compute_validity(renewal.day_count))
+                       .and_then([](const std::string& pem) {
+                         return parse_certificate(pem, kCertificateFileName);
+                       });
+    HAUL_TRY(renewed);
+    HAUL_TRY(record_certificate(directory, *renewed));
+    result.undelivered.push_back(std::move(*renewed));
+    ++result.renewed_count;
+  }
+  return {};
+}
+
 struct Inheritance {
   std::string authorities;
   std::set<std::string> revoked_serials;
@@ -288,6 +328,46 @@ Expected<Identity> renew_credentials(const fs::path& directory, Role role, const
   const auto pem = loaded->authority.renew(random, current->pem, compute_validity(day_count));
   HAUL_TRY(pem);
   return write_credentials(directory, *loaded, {}, *pem, output_directory);
+}
+
+Expected<Identity> sign_request(const fs::path& directory, Role role, const std::string& name,
+                                const fs::path& request_path, const fs::path& output_directory,
+                                std::uint64_t day_count) {
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  HAUL_TRY(inspect_output(output_directory, role, name));
+  const auto request = read_file(request_path, kMaxCredentialFileSize);
+  if (!request) return make_error(ErrorCause::kInvalidArgument, "{}", request.error().message);
+  SecureRandom random;
+  const auto pem =
+      loaded->authority.sign_request(random, *request, role, name, compute_validity(day_count));
+  if (!pem)
+    return make_error(pem.error().cause, "{}: {}", request_path.string(), pem.error().message);
+  return write_credentials(directory, *loaded, {}, *pem, output_directory);
+}
+
+Expected<FleetRenewalResult> renew_truck_certificates(const fs::path& directory,
+                                                      const FleetRenewal& renewal) {
+  // A concurrent revocation would miss the new certificates.
+  const FileDescriptor lock = wait_for_directory_lock(directory);
+  const auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  auto certificates = find_certificates(directory, *loaded, renewal.truck);
+  HAUL_TRY(certificates);
+  std::map<std::string, std::vector<IssuedCertificate>> histories;
+  for (IssuedCertificate& certificate : *certificates) {
+    if (certificate.identity.role != Role::kTruck) continue;
+    histories[certificate.identity.name].push_back(std::move(certificate));
+  }
+  if (histories.empty() && !renewal.truck.empty()) {
+    return make_error(ErrorCause::kNotFound, "{} issued no certificate to truck '{}'",
+                      directory.string(), renewal.truck);
+  }
+  FleetRenewalResult result;
+  for (const auto& [name, history] : histories) {
+    HAUL_TRY(renew_truck(directory, *loaded, renewal, history, result));
+  }
+  return result;
 }
 
 Expected<std::vector<IssuedCertificate>> list_certificates(const fs::path& directory) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@ namespace haul::tls {
 
 inline constexpr std::uint64_t kDefaultAuthorityDayCount = 7300;
 inline constexpr std::uint64_t kDefaultCertificateDayCount = 825;
+inline constexpr std::uint64_t kMaxDayCount = 36'500;
 
 // Creates the directory if needed. Never replaces an existing authority.
 Expected<> initialize_authority(const std::filesystem::path& directory,
@@ -40,6 +42,12 @@ Expected<Identity> renew_credentials(const std::filesystem::path& directory, Rol
                                      const std::filesystem::path& output_directory,
                                      std::uint64_t day_count);
 
+// The same for the key of the PKCS #10 request in `request_path`.
+Expected<Identity> sign_request(const std::filesystem::path& directory, Role role,
+                                const std::string& name, const std::filesystem::path& request_path,
+                                const std::filesystem::path& output_directory,
+                                std::uint64_t day_count);
+
 struct IssuedCertificate {
   Identity identity;
   std::string pem;
@@ -51,6 +59,24 @@ struct IssuedCertificate {
 
 // Every certificate issued from the directory, ordered by role, name and time of issue.
 Expected<std::vector<IssuedCertificate>> list_certificates(const std::filesystem::path& directory);
+
+struct FleetRenewal {
+  std::string truck;                                     // Empty for all.
+  std::map<std::string, std::string> presented_serials;  // By truck, as far as they are known.
+  std::uint64_t expiry_day_count = 0;                    // Renews those that expire this soon.
+  std::uint64_t day_count = kDefaultCertificateDayCount;
+};
+
+struct FleetRenewalResult {
+  // Each that its truck has not presented yet, those of earlier runs included.
+  std::vector<IssuedCertificate> undelivered;
+  std::size_t renewed_count = 0;
+  std::map<std::string, std::string> skipped_trucks;  // With the cause.
+};
+
+// Renews the newest key of each truck, unless it is revoked.
+Expected<FleetRenewalResult> renew_truck_certificates(const std::filesystem::path& directory,
+                                                      const FleetRenewal& renewal);
 
 // Adds to the directory's crl.pem every certificate issued so far that has `name` and `serial`,
 // where an empty argument matches all, and the others for the same keys, and returns them. Fails

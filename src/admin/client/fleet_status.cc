@@ -1,0 +1,89 @@
+#include "admin/client/fleet_status.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "admin/client/json_fields.h"
+#include "base/text.h"
+
+namespace haul::admin {
+namespace {
+
+constexpr std::string_view kFleetRow = "{:16}  {:20}  {:7}  {:25}  {:25}  {:11}  {}\n";
+
+std::string format_configuration(const Json& documents, const char* kind) {
+  const auto document = documents.find(kind);
+  if (document == documents.end()) return "-";
+  return fmt::format("{} {}", format_field(*document, "version"), format_field(*document, "state"));
+}
+
+std::string format_link_usage(const Json& link) {
+  std::string text =
+      fmt::format("{} {}", format_field(link, "name"), format_size_field(link, "month_bytes"));
+  if (link.at("monthly_quota_bytes").is_null()) return text;
+  return fmt::format("{} of {}", text, format_size_field(link, "monthly_quota_bytes"));
+}
+
+// Indented lines below the truck's row.
+std::string format_problems(const Json& truck) {
+  std::string text;
+  for (const Json& link : truck.at("links")) {
+    if (link.at("quota_state") != "reserve" && link.at("quota_state") != "exhausted") continue;
+    text += fmt::format("  quota of {}: {}\n", format_field(link, "name"),
+                        format_field(link, "quota_state"));
+  }
+  for (const auto& item : truck.at("documents").items()) {
+    if (item.value().at("error").is_null()) continue;
+    text += fmt::format("  {} {}: {}\n", escape_unprintable(item.key()),
+                        format_field(item.value(), "state"), format_field(item.value(), "error"));
+  }
+  if (const Json& file = truck.at("oldest_file"); !file.is_null()) {
+    text += fmt::format("  oldest waiting file, from {}: {}\n",
+                        format_field(file, "modification_time"), format_field(file, "name"));
+  }
+  if (const Json& error = truck.at("last_error"); !error.is_null()) {
+    text += fmt::format("  last error, at {}: {}\n", format_field(error, "time"),
+                        format_field(error, "message"));
+  }
+  return text;
+}
+
+std::string format_fleet_row(const Json& truck) {
+  std::vector<std::string> links;
+  std::ranges::transform(truck.at("links"), std::back_inserter(links), format_link_usage);
+  const std::string expiry_time = format_field(truck.at("certificate"), "expiry_time");
+  return fmt::format(kFleetRow, format_field(truck, "name"), format_field(truck, "last_contact"),
+                     format_field(truck, "agent_version"),
+                     format_configuration(truck.at("documents"), "fleet_configuration"),
+                     format_configuration(truck.at("documents"), "truck_configuration"),
+                     truck.at("revoked") ? "revoked" : expiry_time.substr(0, expiry_time.find('T')),
+                     fmt::join(links, ", ")) +
+         format_problems(truck);
+}
+
+}  // namespace
+
+Expected<> write_fleet_status(Client& client, const std::optional<std::string>& truck, bool is_json,
+                              const OutputWriter& write) {
+  std::string text =
+      is_json ? ""
+              : fmt::format(kFleetRow, "TRUCK", "LAST CONTACT", "AGENT", "FLEET CONFIGURATION",
+                            "TRUCK CONFIGURATION", "CERTIFICATE", "THIS MONTH");
+  return visit_trucks(client, {.truck = truck}, [&](const Json& page) -> Expected<> {
+    const Json& unreachable_servers = page.at("unreachable_servers");
+    if (!unreachable_servers.empty()) {
+      fmt::print(stderr, "the servers {} do not answer\n", dump_json(unreachable_servers));
+    }
+    if (truck && page.at("trucks").empty()) {
+      return make_error(
+          unreachable_servers.empty() ? ErrorCause::kNotFound : ErrorCause::kUnavailable,
+          "no server that answers has heard from truck '{}'", *truck);
+    }
+    for (const Json& entry : page.at("trucks"))
+      text += is_json ? dump_json(entry) + '\n' : format_fleet_row(entry);
+    return write(std::exchange(text, {}));
+  });
+}
+
+}  // namespace haul::admin

@@ -1,0 +1,13 @@
+// The output of `haul fleet status`.
+#pragma once
+
+#include "admin/client/report.h"
+
+namespace haul::admin {
+
+// One row for each truck, or for `truck` alone: its versions, certificate, billed bytes and
+// problems.
+Expected<> write_fleet_status(Client& client, const std::optional<std::string>& truck, bool is_json,
+                              const OutputWriter& write);
+
+}  // namespace haul::admin

@@ -1,0 +1,27 @@
+// The operator's side of listing a truck's spool and requesting its files.
+#pragma once
+
+#include "admin/client/report.h"
+
+namespace haul::admin {
+
+// With `should_refresh`, first waits for a new listing from the truck.
+Expected<> write_spool_list(Client& client, const ListRequest& request, bool should_refresh,
+                            bool is_json, const OutputWriter& write);
+
+struct RequestOutput {
+  bool is_json = false;
+  OutputWriter write;
+};
+
+// `parameters` are those of the API's operation. With `should_wait`, writes each change until the
+// request ends, and fails unless it has saved at least one file, and all that matched.
+Expected<> create_request(Client& client, const QueryParameters& parameters, bool should_wait,
+                          const RequestOutput& output);
+// Fails if the request had already ended in another way.
+Expected<> cancel_request(Client& client, const QueryParameters& parameters,
+                          const RequestOutput& output);
+Expected<> write_request_list(Client& client, QueryParameters parameters,
+                              const RequestOutput& output);
+
+}  // namespace haul::admin

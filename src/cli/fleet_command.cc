@@ -1,0 +1,213 @@
+// haul request, and haul fleet requests|cancel|configure|configuration|renew|status
+#include <memory>
+#include <nlohmann/json.hpp>
+
+#include "admin/client/fleet_status.h"
+#include "admin/client/retrieval.h"
+#include "base/file.h"
+#include "cli/admin_options.h"
+#include "server/api/fleet_requests.h"
+#include "transport/tls/authority/authority_directory.h"
+#include "truck/agent/io/settings.h"
+
+namespace haul::cli {
+namespace {
+
+using admin::Client;
+using admin::Json;
+
+// With one more certificate, a request stays below the server's limit of 64 KiB.
+constexpr std::size_t kCertificateBatchSize = 60 * kKibibyte;
+
+struct Arguments {
+  std::optional<std::string> truck;
+  std::optional<std::string> pattern;
+  std::optional<std::string> since;
+  std::optional<std::string> until;
+  std::optional<std::string> request_id;
+  std::string configuration_path;
+  std::string authority_directory;
+  std::uint64_t expiry_day_count = 90;
+  std::uint64_t day_count = tls::kDefaultCertificateDayCount;
+  bool should_wait = false;
+  bool is_json = false;
+
+  // Of the options that were given.
+  [[nodiscard]] admin::QueryParameters make_parameters() const {
+    admin::QueryParameters parameters;
+    for (const auto& [name, value] : {std::pair("truck", truck),
+                                      {"pattern", pattern},
+                                      {"since", since},
+                                      {"until", until},
+                                      {"id", request_id}}) {
+      if (value) parameters.emplace(name, *value);
+    }
+    return parameters;
+  }
+};
+
+Expected<> run_request(Client& client, const Arguments& arguments) {
+  return admin::create_request(client, arguments.make_parameters(), arguments.should_wait,
+                               {arguments.is_json, write_output});
+}
+
+Expected<> run_requests(Client& client, const Arguments& arguments) {
+  return admin::write_request_list(client, arguments.make_parameters(),
+                                   {arguments.is_json, write_output});
+}
+
+Expected<> run_cancel(Client& client, const Arguments& arguments) {
+  return admin::cancel_request(client, arguments.make_parameters(),
+                               {arguments.is_json, write_output});
+}
+
+Expected<> run_configure(Client& client, const Arguments& arguments) {
+  const auto text = read_file(arguments.configuration_path, upload::kMaxConfigurationSize);
+  if (!text) return make_error(ErrorCause::kInvalidArgument, "{}", text.error().message);
+  // The server checks it too, but cannot name the file.
+  HAUL_TRY(agent::check_fleet_config(*text, arguments.configuration_path));
+  const auto response =
+      client.send_request("PUT", admin::kConfigurationPath, arguments.make_parameters(), *text);
+  return Client::read_json(response, [](const Json& configuration) {
+    return write_output(
+        fmt::format("stored version {}; `haul fleet status` shows which trucks have applied it\n",
+                    configuration.at("version").get<std::uint64_t>()));
+  });
+}
+
+Expected<> run_configuration(Client& client, const Arguments& arguments) {
+  const auto response =
+      client.send_request("GET", admin::kConfigurationPath, arguments.make_parameters());
+  return Client::read_json(response, [](const Json& configuration) {
+    return write_output(configuration.at("text").get<std::string>());
+  });
+}
+
+Expected<> deliver_certificates(Client& client,
+                                const std::vector<tls::IssuedCertificate>& certificates) {
+  std::string batch;
+  for (const tls::IssuedCertificate& certificate : certificates) {
+    batch += certificate.pem;
+    if (batch.size() < kCertificateBatchSize && &certificate != &certificates.back()) continue;
+    HAUL_TRY(client.send_request("POST", admin::kCertificatesPath, {}, std::exchange(batch, {})));
+  }
+  return {};
+}
+
+Expected<> run_renew(Client& client, const Arguments& arguments) {
+  if (arguments.truck) HAUL_TRY(tls::validate_name(*arguments.truck));
+  tls::FleetRenewal renewal{
+      arguments.truck.value_or(""), {}, arguments.expiry_day_count, arguments.day_count};
+  HAUL_TRY(
+      admin::visit_trucks(client, {.truck = arguments.truck}, [&](const Json& page) -> Expected<> {
+        for (const Json& truck : page.at("trucks")) {
+          const Json& certificate = truck.at("certificate");
+          if (!certificate.is_null())
+            renewal.presented_serials[truck.at("name")] = certificate.at("serial");
+        }
+        return {};
+      }));
+  const auto result = tls::renew_truck_certificates(arguments.authority_directory, renewal);
+  HAUL_TRY(result);
+  HAUL_TRY(deliver_certificates(client, result->undelivered));
+  std::string text = fmt::format("renewed {} certificates; {} wait for their trucks\n",
+                                 result->renewed_count, result->undelivered.size());
+  for (const auto& [truck, cause] : result->skipped_trucks)
+    text += fmt::format("skipped '{}': {}\n", truck, cause);
+  HAUL_TRY(write_output(text));
+  if (result->skipped_trucks.empty()) return {};
+  return make_error(
+      ErrorCause::kFailed,
+      "{} trucks cannot be renewed over the air; install their credentials on them, or revoke them",
+      result->skipped_trucks.size());
+}
+
+Expected<> run_fleet_status(Client& client, const Arguments& arguments) {
+  return admin::write_fleet_status(client, arguments.truck, arguments.is_json, write_output);
+}
+
+void add_commands(Command& root) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto make_example = [](const std::string& command, const std::string& options) {
+    return fmt::format("haul {} --admin 127.0.0.1:7401 --credentials operator{}", command, options);
+  };
+  const auto set_action = [&](Command command, decltype(&run_request) run) {
+    set_admin_action(command, [arguments, run](Client& client) { return run(client, *arguments); });
+    return command;
+  };
+  const auto add_truck_option = [&](Command& command, const std::string& description) {
+    return command.add_option("--truck", &arguments->truck, description).set_value_name("NAME");
+  };
+
+  Command request = set_action(
+      root.add_subcommand("request", "Ask a truck to upload the matching files first, on any link",
+                          make_example("request", " --truck truck-17 --wait 'camera/*.mp4'")),
+      run_request);
+  add_truck_option(request, "The truck that has the files").require();
+  request
+      .add_option("PATTERN", &arguments->pattern,
+                  "As in a [[rule]]: relative to the spool directory")
+      .require();
+  request
+      .add_option("--since", &arguments->since,
+                  "Only files modified at or after this time, such as 2027-01-08T14:02:00Z")
+      .set_value_name("TIME");
+  request.add_option("--until", &arguments->until, "Only files modified before this time")
+      .set_value_name("TIME");
+  request.add_option("--wait", &arguments->should_wait,
+                     "Wait until the files are saved; exit with 3 if none matches");
+
+  Command group = root.add_subcommand("fleet", "Configure and inspect the trucks from the office",
+                                      make_example("fleet status", ""));
+  const auto add_action = [&](const std::string& name, const std::string& description,
+                              const std::string& options, decltype(&run_request) run) {
+    return set_action(
+        group.add_subcommand(name, description, make_example("fleet " + name, options)), run);
+  };
+  Command status =
+      add_action("status", "Show each truck's versions, certificate, billed bytes and errors", "",
+                 run_fleet_status);
+  Command requests =
+      add_action("requests", "List the requests for files, and their states", "", run_requests);
+
+  Command cancel =
+      add_action("cancel", "Cancel a request for files", " --truck truck-17 ID", run_cancel);
+  add_truck_option(cancel, "The truck of the request").require();
+  cancel.add_option("ID", &arguments->request_id, "From `haul request` or `haul fleet requests`")
+      .require();
+
+  Command configure =
+      add_action("configure", "Replace the configuration that overrides the trucks' files",
+                 " fleet.toml", run_configure);
+  configure
+      .add_option("FILE", &arguments->configuration_path,
+                  "Keys of the agent's file; an empty one overrides nothing")
+      .require();
+  Command configuration = add_action(
+      "configuration", "Print what `haul fleet configure` last stored", "", run_configuration);
+
+  Command renew =
+      add_action("renew", "Renew the trucks' certificates that expire soon, over the air",
+                 " --dir ca", run_renew);
+  renew.add_option("--dir", &arguments->authority_directory, "The CA directory")
+      .set_value_name("CA_DIR")
+      .require();
+  renew
+      .add_option("--within-days", &arguments->expiry_day_count,
+                  "Renew those that expire within this many days")
+      .set_range(1, tls::kMaxDayCount);
+  renew.add_option("--days", &arguments->day_count, "Days until the new certificates expire")
+      .set_range(1, tls::kMaxDayCount);
+
+  for (Command command : {status, requests, renew}) add_truck_option(command, "Only this truck");
+  for (Command command : {configure, configuration})
+    add_truck_option(command, "The configuration of this truck, which overrides the fleet's");
+  for (Command command : {request, status, requests, cancel}) {
+    command.add_option("--json", &arguments->is_json, "Print one JSON object per line");
+  }
+}
+
+const CommandRegistration kRegistration(add_commands);
+
+}  // namespace
+}  // namespace haul::cli

@@ -1,0 +1,52 @@
+// Reads the query parameters of one request.
+#pragma once
+
+#include "server/api/http_message.h"
+
+namespace haul::admin {
+
+using server::QueryParameters;
+
+inline Expected<std::string> parse_text(std::string_view text) { return std::string(text); }
+
+// Consumes parameters and keeps the first error.
+class ParameterReader {
+ public:
+  explicit ParameterReader(QueryParameters parameters) : parameters_(std::move(parameters)) {}
+
+  // Leaves `target` unchanged if the parameter is absent.
+  template <typename Target, typename Parser>
+  void read_optional(std::string_view name, Target& target, Parser parse) {
+    const auto parameter = parameters_.find(name);
+    if (parameter == parameters_.end()) return;
+    if (parameters_.count(name) > 1) report_error(name, "it is repeated");
+    if (auto value = parse(parameter->second)) {
+      target = std::move(*value);
+    } else {
+      report_error(name, value.error().message);
+    }
+    parameters_.erase(parameter);
+  }
+
+  template <typename Target, typename Parser>
+  void read_required(std::string_view name, Target& target, Parser parse) {
+    if (!parameters_.contains(name)) report_error(name, "it is required");
+    read_optional(name, target, parse);
+  }
+
+  Expected<> finish_reading() {
+    if (!parameters_.empty()) report_error(parameters_.begin()->first, "it is unknown");
+    return result_;
+  }
+
+ private:
+  void report_error(std::string_view name, std::string_view cause) {
+    if (!result_) return;
+    result_ = make_error(ErrorCause::kInvalidArgument, "parameter {:?}: {}", name, cause);
+  }
+
+  QueryParameters parameters_;
+  Expected<> result_;
+};
+
+}  // namespace haul::admin

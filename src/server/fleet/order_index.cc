@@ -1,0 +1,70 @@
+#include "server/fleet/order_index.h"
+
+#include "base/sha256.h"
+#include "base/tagged_codec.h"
+
+namespace haul::fleet {
+
+using upload::DocumentKind;
+using upload::TruckDocument;
+
+std::optional<std::string> OrderIndex::update_document(const Document& document,
+                                                       std::int64_t unix_seconds) {
+  const std::lock_guard lock(mutex_);
+  if (const std::optional<OrderKey> key = parse_order_key(document.key)) {
+    documents_[key->truck][key->kind] = std::make_shared<TruckDocument>(
+        TruckDocument{{key->kind, document.version}, document.content});
+    return key->truck;
+  }
+  const std::optional<admin::RequestRecord> record = parse_request_document(document);
+  if (!record) return std::nullopt;
+  OpenRequests& requests = requests_[record->truck];
+  const bool has_changed = record->is_open(unix_seconds)
+                               ? requests.emplace(record->request.id, *record).second
+                               : requests.erase(record->request.id) > 0;
+  if (!has_changed) return std::nullopt;
+  publish_requests(record->truck);
+  return record->truck;
+}
+
+std::vector<std::string> OrderIndex::expire_requests(std::int64_t unix_seconds) {
+  const std::lock_guard lock(mutex_);
+  std::vector<std::string> trucks;
+  const auto is_expired = [&](const auto& entry) { return !entry.second.is_open(unix_seconds); };
+  for (auto& [truck, requests] : requests_) {
+    if (std::erase_if(requests, is_expired) == 0) continue;
+    publish_requests(truck);
+    trucks.push_back(truck);
+  }
+  return trucks;
+}
+
+// Concurrent operators can exceed the limit. The later requests then wait for the earlier ones.
+void OrderIndex::publish_requests(const std::string& truck) {
+  upload::RequestList list;
+  for (const auto& [id, record] : requests_[truck]) {
+    if (list.requests.size() < upload::kMaxOpenRequestCount)
+      list.requests.push_back(record.request);
+  }
+  Buffer content = encode_tagged(list);
+  const std::uint64_t version =
+      list.requests.empty() ? 0 : load_big_endian<std::uint64_t>(compute_sha256(content).data());
+  documents_[truck][DocumentKind::kRequests] = std::make_shared<TruckDocument>(
+      TruckDocument{{DocumentKind::kRequests, version}, std::move(content)});
+}
+
+std::vector<upload::TruckDocumentPtr> OrderIndex::list_documents(const std::string& truck) const {
+  static const auto kNoRequests =
+      std::make_shared<const TruckDocument>(TruckDocument{{DocumentKind::kRequests}});
+  std::vector<upload::TruckDocumentPtr> documents{kNoRequests};
+  const std::lock_guard lock(mutex_);
+  for (const auto owner : {documents_.find(""), documents_.find(truck)}) {
+    if (owner == documents_.end()) continue;
+    for (const auto& [kind, document] : owner->second) {
+      (kind == DocumentKind::kRequests ? documents.front() : documents.emplace_back()) = document;
+    }
+  }
+  return documents;
+}
+
+}  // namespace haul::fleet

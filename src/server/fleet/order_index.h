@@ -1,0 +1,32 @@
+// The documents that each truck must receive, for the packet threads.
+#pragma once
+
+#include <mutex>
+
+#include "server/fleet/order_documents.h"
+
+namespace haul::fleet {
+
+// Thread-safe.
+class OrderIndex {
+ public:
+  // Call it for each document of the table, and after each change. Returns the truck whose
+  // documents have changed, which is empty for all.
+  std::optional<std::string> update_document(const Document& document, std::int64_t unix_seconds);
+  // Returns the trucks whose documents have changed.
+  std::vector<std::string> expire_requests(std::int64_t unix_seconds);
+  [[nodiscard]] std::vector<upload::TruckDocumentPtr> list_documents(
+      const std::string& truck) const;
+
+ private:
+  using OpenRequests = std::map<std::uint64_t, admin::RequestRecord>;  // The oldest first.
+
+  void publish_requests(const std::string& truck);
+
+  mutable std::mutex mutex_;
+  // By truck. Those of the fleet are under the empty name.
+  std::map<std::string, std::map<upload::DocumentKind, upload::TruckDocumentPtr>> documents_;
+  std::map<std::string, OpenRequests> requests_;
+};
+
+}  // namespace haul::fleet

@@ -1,0 +1,191 @@
+#include "server/fleet/order_service.h"
+
+namespace haul::fleet {
+namespace {
+
+using admin::RequestRecord;
+using admin::RequestState;
+using upload::DocumentKind;
+
+constexpr std::int64_t kRequestLifetimeSeconds = 30 * 86'400;
+// An id is the time in milliseconds and then this many random bits, so ids sort by creation.
+constexpr int kRequestIdRandomBitCount = 20;
+constexpr std::size_t kRequestPageSize = 1000;
+// The rest of the table is left to revocations and to the progress of requests.
+constexpr std::size_t kMaxOrderTableSize = kMaxDocumentTableSize / 4 * 3;
+// So many of the largest requests stay below kMaxDocumentBatchSize.
+constexpr std::size_t kProgressBatchCount = 1000;
+
+OrderKey make_configuration_key(const std::string& truck) {
+  return {truck.empty() ? DocumentKind::kFleetConfiguration : DocumentKind::kTruckConfiguration,
+          truck};
+}
+
+// Passes `value` to `callback` after a success.
+template <typename Value>
+ResultCallback bind_value(Callback<Value> callback, Value value) {
+  return [callback = std::move(callback), value = std::move(value)](const Expected<>& result) {
+    callback(result.map([&] { return value; }));
+  };
+}
+
+}  // namespace
+
+void OrderService::create_request(RequestRecord record, Callback<RequestRecord> callback) {
+  const absl::Time now = read_clock_();
+  record.creation_unix_seconds = absl::ToUnixSeconds(now);
+  record.expiry_unix_seconds = record.creation_unix_seconds + kRequestLifetimeSeconds;
+  record.request.id =
+      (static_cast<std::uint64_t>(absl::ToUnixMillis(now)) << kRequestIdRandomBitCount) +
+      random_.draw_below(1 << kRequestIdRandomBitCount);
+  const std::size_t open_count = std::ranges::count_if(
+      table_.list_documents(make_request_prefix(record.truck)), [&](const DocumentPtr& document) {
+        const std::optional<RequestRecord> other = parse_request_document(*document);
+        return other && other->is_open(record.creation_unix_seconds);
+      });
+  if (open_count >= upload::kMaxOpenRequestCount) {
+    return callback(make_error(ErrorCause::kLimitExceeded,
+                               "truck {:?} has {} open requests, which is the limit; cancel some",
+                               record.truck, open_count));
+  }
+  write_orders({make_request_document(record)}, bind_value(std::move(callback), record));
+}
+
+void OrderService::find_request(const admin::RequestKey& key, Callback<RequestRecord> callback) {
+  const std::string document_key = make_request_key(key.truck, key.id);
+  replicator_.read_documents(
+      document_key,
+      [this, key, document_key, callback = std::move(callback)](const Expected<>& result) {
+        if (!result) return callback(make_unexpected(result.error()));
+        if (const auto record = read_request(table_.find_document(document_key)))
+          return callback(*record);
+        callback(make_error(ErrorCause::kNotFound, "truck {:?} has no request {:016x}", key.truck,
+                            key.id));
+      });
+}
+
+void OrderService::cancel_request(const admin::RequestKey& key, Callback<RequestRecord> callback) {
+  find_request(key, [this, callback = std::move(callback)](Expected<RequestRecord> record) {
+    if (!record) return callback(std::move(record));
+    if (record->state <= RequestState::kUploading) record->state = RequestState::kCancelled;
+    // An earlier cancellation may have reached only this server, so it is written again.
+    replicator_.write_documents({make_request_document(*record)}, bind_value(callback, *record));
+  });
+}
+
+void OrderService::list_requests(const admin::RequestsQuery& query,
+                                 Callback<admin::RequestPage> callback) {
+  // Comparing all requests would cost megabytes for each server and page. An unused key still shows
+  // that this server is in touch with a majority.
+  replicator_.read_documents(
+      query.truck.empty() ? make_request_prefix("") + "/" : make_request_prefix(query.truck),
+      [this, query, callback = std::move(callback)](const Expected<>& result) {
+        callback(result.map([&] { return read_request_page(query); }));
+      });
+}
+
+admin::RequestPage OrderService::read_request_page(const admin::RequestsQuery& query) const {
+  std::vector<DocumentPtr> documents = table_.list_documents(make_request_prefix(query.truck));
+  std::erase_if(documents,
+                [&](const DocumentPtr& document) { return document->key <= query.cursor; });
+  const std::size_t count = std::min(documents.size(), kRequestPageSize);
+  std::ranges::partial_sort(documents, documents.begin() + count, {}, &Document::key);
+  admin::RequestPage page{.next = count < documents.size() ? documents[count - 1]->key : ""};
+  for (const DocumentPtr& document : std::span(documents).first(count)) {
+    if (auto record = read_request(document)) page.requests.push_back(std::move(*record));
+  }
+  return page;
+}
+
+void OrderService::record_progress(const std::vector<admin::TruckStatus>& trucks) {
+  std::vector<Document> documents;
+  // After a failure, anti-entropy delivers the documents.
+  const auto write_batch = [&] {
+    replicator_.write_documents(std::exchange(documents, {}), [](const Expected<>&) {});
+  };
+  for (const admin::TruckStatus& truck : trucks) {
+    for (const upload::RequestReport& progress : truck.report.requests) {
+      auto record = read_request(table_.find_document(make_request_key(truck.name, progress.id)));
+      if (!record || record->state > RequestState::kUploading || record->progress == progress)
+        continue;
+      record->progress = progress;
+      record->state = progress.is_done ? RequestState::kDone : RequestState::kUploading;
+      documents.push_back(make_request_document(*record));
+      if (documents.size() == kProgressBatchCount) write_batch();
+    }
+  }
+  if (!documents.empty()) write_batch();
+}
+
+void OrderService::set_configuration(const std::string& truck, const std::string& text,
+                                     Callback<admin::Configuration> callback) {
+  // The read makes the version higher than every earlier one, whatever the clocks say.
+  find_configuration(truck, [this, truck, text, callback = std::move(callback)](
+                                const Expected<admin::Configuration>& previous) {
+    if (!previous) return callback(previous);
+    const Document document = make_order(make_configuration_key(truck), text);
+    write_orders({document},
+                 bind_value(callback, admin::Configuration{truck, document.version, text}));
+  });
+}
+
+void OrderService::find_configuration(const std::string& truck,
+                                      Callback<admin::Configuration> callback) {
+  const std::string key = format_order_key(make_configuration_key(truck));
+  replicator_.read_documents(
+      key, [this, truck, key, callback = std::move(callback)](const Expected<>& result) {
+        callback(result.map([&]() -> admin::Configuration {
+          const DocumentPtr document = table_.find_document(key);
+          if (!document) return {truck};
+          return {truck, document->version, std::string(to_string_view(document->content))};
+        }));
+      });
+}
+
+void OrderService::deliver_certificates(const std::map<std::string, std::string>& certificates,
+                                        Callback<admin::CertificateDelivery> callback) {
+  std::vector<Document> documents;
+  documents.reserve(certificates.size());
+  for (const auto& [truck, pem] : certificates) {
+    documents.push_back(make_order({DocumentKind::kCertificate, truck}, pem));
+  }
+  write_orders(std::move(documents),
+               bind_value(std::move(callback), admin::CertificateDelivery{certificates.size()}));
+}
+
+void OrderService::order_listing(const std::string& truck, Callback<admin::ListingOrder> callback) {
+  const Document document = make_order({DocumentKind::kListingOrder, truck}, "");
+  write_orders({document}, bind_value(std::move(callback), admin::ListingOrder{document.version}));
+}
+
+std::optional<RequestRecord> OrderService::read_request(const DocumentPtr& document) const {
+  std::optional<RequestRecord> record = document ? parse_request_document(*document) : std::nullopt;
+  if (record) record->state = record->get_state(read_unix_seconds());
+  return record;
+}
+
+// A truck accepts only a higher version. The time provides one even after the loss of all disks.
+Document OrderService::make_order(const OrderKey& key, const std::string& content) const {
+  Document document{.key = format_order_key(key), .content = {content.begin(), content.end()}};
+  const DocumentPtr previous = table_.find_document(document.key);
+  document.version = std::max<std::uint64_t>(absl::ToUnixMillis(read_clock_()),
+                                             previous ? previous->version + 1 : 1);
+  return document;
+}
+
+void OrderService::write_orders(std::vector<Document> documents, ResultCallback callback) {
+  std::size_t size = table_.get_size();
+  for (const Document& document : documents) {
+    const DocumentPtr previous = table_.find_document(document.key);
+    size += document.get_size() - (previous ? previous->get_size() : 0);
+  }
+  if (size > std::max(kMaxOrderTableSize, table_.get_size())) {
+    return callback(
+        make_error(ErrorCause::kLimitExceeded,
+                   "requests, configurations and certificates would take {} bytes; the limit is {}",
+                   size, kMaxOrderTableSize));
+  }
+  replicator_.write_documents(std::move(documents), std::move(callback));
+}
+
+}  // namespace haul::fleet

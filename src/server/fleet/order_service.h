@@ -1,0 +1,62 @@
+// Creates, reads and ends the orders of operators to trucks.
+#pragma once
+
+#include "server/api/fleet_requests.h"
+#include "server/api/protocol.h"
+#include "server/fleet/document_replicator.h"
+#include "server/fleet/order_documents.h"
+
+namespace haul::fleet {
+
+using catalog::Callback;
+
+// Sans-I/O. A success is durable on a majority of the servers, and a read has every order that
+// succeeded before it. An order that failed with a temporary error may still take effect. A
+// callback may run inside the call.
+class OrderService {
+ public:
+  using WallClock = std::function<absl::Time()>;
+
+  // The arguments must outlive the service.
+  OrderService(const DocumentTable& table, DocumentReplicator& replicator, RandomSource& random,
+               WallClock read_clock)
+      : table_(table),
+        replicator_(replicator),
+        random_(random),
+        read_clock_(std::move(read_clock)) {}
+
+  // Assigns the id and the times.
+  void create_request(admin::RequestRecord record, Callback<admin::RequestRecord> callback);
+  void find_request(const admin::RequestKey& key, Callback<admin::RequestRecord> callback);
+  void cancel_request(const admin::RequestKey& key, Callback<admin::RequestRecord> callback);
+  // The list of all trucks' requests may lag behind by one exchange between servers.
+  void list_requests(const admin::RequestsQuery& query, Callback<admin::RequestPage> callback);
+  // Records what each truck has reported about its own open requests.
+  void record_progress(const std::vector<admin::TruckStatus>& trucks);
+
+  // `truck` is empty for the fleet. Precondition: `text` is valid.
+  void set_configuration(const std::string& truck, const std::string& text,
+                         Callback<admin::Configuration> callback);
+  void find_configuration(const std::string& truck, Callback<admin::Configuration> callback);
+  // PEM text by truck.
+  void deliver_certificates(const std::map<std::string, std::string>& certificates,
+                            Callback<admin::CertificateDelivery> callback);
+  void order_listing(const std::string& truck, Callback<admin::ListingOrder> callback);
+
+ private:
+  [[nodiscard]] std::int64_t read_unix_seconds() const {
+    return absl::ToUnixSeconds(read_clock_());
+  }
+  // Its state is kExpired if its time has passed. Empty if `document` is null.
+  [[nodiscard]] std::optional<admin::RequestRecord> read_request(const DocumentPtr& document) const;
+  [[nodiscard]] admin::RequestPage read_request_page(const admin::RequestsQuery& query) const;
+  [[nodiscard]] Document make_order(const OrderKey& key, const std::string& content) const;
+  void write_orders(std::vector<Document> documents, ResultCallback callback);
+
+  const DocumentTable& table_;
+  DocumentReplicator& replicator_;
+  RandomSource& random_;
+  WallClock read_clock_;
+};
+
+}  // namespace haul::fleet

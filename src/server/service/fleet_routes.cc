@@ -1,0 +1,146 @@
+#include "server/service/fleet_routes.h"
+
+namespace haul::server {
+namespace {
+
+Expected<admin::SpoolReport> filter_listing(const admin::ListRequest& request,
+                                            const fleet::StoredListing& listing) {
+  Expected<admin::SpoolReport> report = fleet::decode_listing(listing);
+  HAUL_TRY(report);
+  std::erase_if(report->listing.entries, [&](const upload::SpoolEntry& entry) {
+    return !entry.name.starts_with(request.query.name_prefix) ||
+           !request.includes_time(absl::FromUnixSeconds(entry.modification_unix_seconds));
+  });
+  return report;
+}
+
+// Returns PEM text by truck.
+Expected<std::map<std::string, std::string>> verify_truck_certificates(
+    const tls::Credentials& credentials, const std::string& pem) {
+  const auto certificates = credentials.verify_certificates(pem, "the request body");
+  HAUL_TRY(certificates);
+  std::map<std::string, std::string> pems;
+  for (const auto& [identity, certificate_pem] : *certificates) {
+    if (identity.role != tls::Role::kTruck ||
+        !pems.emplace(identity.name, certificate_pem).second) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "the certificate of {} {:?} is repeated or not for a truck",
+                        to_string(identity.role), identity.name);
+    }
+  }
+  return pems;
+}
+
+}  // namespace
+
+FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders, ListingService& listings,
+                         const tls::CredentialsPtr& credentials,
+                         AgentConfigCheck check_agent_config)
+    : admin_(admin),
+      orders_(orders),
+      listings_(listings),
+      credentials_(credentials),
+      check_agent_config_(std::move(check_agent_config)) {
+  const auto add_route = [this](std::string_view method, std::string_view path, auto handle) {
+    admin_.add_route({method, path, std::bind_front(handle, this)});
+  };
+  add_route("GET", admin::kSpoolPath, &FleetRoutes::get_spool);
+  add_route("POST", admin::kSpoolRefreshPath, &FleetRoutes::refresh_spool);
+  add_route("GET", admin::kRequestsPath, &FleetRoutes::list_requests);
+  add_route("POST", admin::kRequestsPath, &FleetRoutes::create_request);
+  add_route("GET", admin::kRequestPath, &FleetRoutes::get_request);
+  add_route("DELETE", admin::kRequestPath, &FleetRoutes::cancel_request);
+  add_route("GET", admin::kConfigurationPath, &FleetRoutes::get_configuration);
+  add_route("PUT", admin::kConfigurationPath, &FleetRoutes::set_configuration);
+  add_route("POST", admin::kCertificatesPath, &FleetRoutes::deliver_certificates);
+}
+
+Expected<> FleetRoutes::get_spool(const Exchange& exchange) {
+  const auto request = admin::parse_spool_query(exchange.parameters);
+  HAUL_TRY(request);
+  listings_.find_listing(
+      *request->query.truck, [this, request = *request,
+                              respond = exchange.respond](Expected<fleet::StoredListing> listing) {
+        admin_.run_on_worker([=, listing = std::move(listing)] {
+          const auto report = listing.and_then(std::bind_front(filter_listing, request));
+          respond(report ? admin::make_json_response(*report)
+                         : admin::make_error_response(report.error()));
+        });
+      });
+  return {};
+}
+
+Expected<> FleetRoutes::refresh_spool(const Exchange& exchange) {
+  const auto truck = admin::parse_truck_parameter(exchange.parameters, /*is_required=*/true);
+  HAUL_TRY(truck);
+  orders_.order_listing(*truck, admin_.make_json_responder<admin::ListingOrder>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::list_requests(const Exchange& exchange) {
+  const auto query = admin::parse_requests_query(exchange.parameters);
+  HAUL_TRY(query);
+  orders_.list_requests(*query, admin_.make_json_responder<admin::RequestPage>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::create_request(const Exchange& exchange) {
+  auto record = admin::parse_new_request(exchange.parameters);
+  HAUL_TRY(record);
+  record->operator_name = exchange.request.client->name;
+  orders_.create_request(*record,
+                         admin_.make_json_responder<admin::RequestRecord>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::get_request(const Exchange& exchange) {
+  const auto key = admin::parse_request_key(exchange.parameters);
+  HAUL_TRY(key);
+  orders_.find_request(*key, admin_.make_json_responder<admin::RequestRecord>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::cancel_request(const Exchange& exchange) {
+  const auto key = admin::parse_request_key(exchange.parameters);
+  HAUL_TRY(key);
+  orders_.cancel_request(*key, admin_.make_json_responder<admin::RequestRecord>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::get_configuration(const Exchange& exchange) {
+  const auto truck = admin::parse_truck_parameter(exchange.parameters, /*is_required=*/false);
+  HAUL_TRY(truck);
+  orders_.find_configuration(*truck,
+                             admin_.make_json_responder<admin::Configuration>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::set_configuration(const Exchange& exchange) {
+  const auto truck = admin::parse_truck_parameter(exchange.parameters, /*is_required=*/false);
+  HAUL_TRY(truck);
+  const std::string& text = exchange.request.body;
+  if (text.size() > upload::kMaxConfigurationSize) {
+    return make_error(ErrorCause::kLimitExceeded, "the configuration has {} bytes; the limit is {}",
+                      text.size(), upload::kMaxConfigurationSize);
+  }
+  HAUL_TRY(check_agent_config_(text, "the request body"));
+  orders_.set_configuration(*truck, text,
+                            admin_.make_json_responder<admin::Configuration>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::deliver_certificates(const Exchange& exchange) {
+  HAUL_TRY(admin::parse_status_request(exchange.parameters));
+  admin_.run_on_worker([this, exchange, credentials = credentials_] {
+    auto certificates = verify_truck_certificates(*credentials, exchange.request.body);
+    if (!certificates) return exchange.respond(admin::make_error_response(certificates.error()));
+    admin_.post_callback(
+        [this, respond = exchange.respond, certificates = std::move(*certificates)] {
+          orders_.deliver_certificates(
+              certificates, admin_.make_json_responder<admin::CertificateDelivery>(respond));
+        });
+  });
+  return {};
+}
+
+}  // namespace haul::server

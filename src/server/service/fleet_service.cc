@@ -1,0 +1,102 @@
+#include "server/service/fleet_service.h"
+
+#include <absl/time/clock.h>
+
+namespace haul::server {
+namespace {
+
+constexpr Duration kExpiryInterval = 1min;
+
+}  // namespace
+
+FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
+                           const std::filesystem::path& data_directory, std::string server_name,
+                           Hooks hooks)
+    : backend_(backend),
+      server_name_(std::move(server_name)),
+      hooks_(std::move(hooks)),
+      peers_{std::bind_front(&FleetService::list_peers, this),
+             std::bind_front(&Backend::send_query, &backend),
+             std::bind_front(&FleetService::list_replicas, this)},
+      documents_(loop, data_directory / "documents", server_name_, peers_,
+                 std::bind_front(&FleetService::handle_document_change, this)),
+      access_(server_name_, documents_.get_store(), documents_.get_replicator(),
+              hooks_.handle_access_change),
+      orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_, absl::Now),
+      listings_(loop, data_directory / "listings", peers_),
+      reports_(loop, data_directory / "trucks", peers_, trucks_, orders_),
+      view_(trucks_, order_index_, hooks_.collect_status, peers_),
+      placement_task_(loop.add_task(*this)),
+      access_task_(loop.add_task(access_)),
+      expiry_timer_(loop.add_timer(kExpiryInterval, [this](TimePoint) { expire_orders(); })) {
+  const tls::UnixTime now = tls::read_system_clock().seconds;
+  documents_.get_store().expire_documents(now);
+  for (const fleet::DocumentPtr& document : documents_.get_store().get_table().list_documents("")) {
+    order_index_.update_document(*document, now);
+  }
+  backend_.set_query_handler(std::bind_front(&FleetService::answer_query, this));
+  update_peers();
+}
+
+void FleetService::process(TimePoint /*now*/) {
+  if (placement_ != backend_.get_placement()) update_peers();
+}
+
+std::optional<std::vector<std::string>> FleetService::list_peers() const {
+  std::vector<std::string> names;
+  if (backend_.is_single()) return names;
+  if (!placement_) return std::nullopt;
+  for (const cluster::ServerEntry& server : placement_->get_map().servers) {
+    if (server.name != server_name_) names.push_back(server.name);
+  }
+  return names;
+}
+
+std::vector<std::string> FleetService::list_replicas(const std::string& truck) const {
+  std::vector<std::string> names;
+  if (!placement_) return names;
+  for (const cluster::ServerId id : placement_->get_replicas(truck).servers) {
+    const std::string& name = placement_->find_server(id)->name;
+    if (name != server_name_) names.push_back(name);
+  }
+  return names;
+}
+
+void FleetService::update_peers() {
+  placement_ = backend_.get_placement();
+  if (const auto names = list_peers()) {
+    documents_.get_replicator().set_peers(*names);
+    access_.set_peers(*names);
+  }
+}
+
+void FleetService::answer_query(Bytes request, QueryResponder respond) {
+  auto query = decode_tagged<PeerQuery>(request);
+  if (!query) return;
+  if (auto* document_query = std::get_if<DocumentQuery>(&*query)) {
+    documents_.answer_query(std::move(*document_query), std::move(respond));
+  } else if (auto* listing_query = std::get_if<ListingQuery>(&*query)) {
+    listings_.answer_query(std::move(*listing_query), std::move(respond));
+  } else if (auto* update = std::get_if<TruckUpdate>(&*query)) {
+    trucks_.merge_trucks(std::move(update->trucks), tls::read_system_clock().seconds);
+    respond({});
+  } else {
+    view_.answer_query(*query, std::move(respond));
+  }
+}
+
+void FleetService::handle_document_change(const fleet::Document& document) {
+  access_.handle_document_change(document);
+  if (const auto truck = order_index_.update_document(document, tls::read_system_clock().seconds)) {
+    hooks_.handle_order_change(*truck);
+  }
+}
+
+void FleetService::expire_orders() {
+  const tls::UnixTime now = tls::read_system_clock().seconds;
+  documents_.get_store().expire_documents(now);
+  for (const std::string& truck : order_index_.expire_requests(now))
+    hooks_.handle_order_change(truck);
+}
+
+}  // namespace haul::server

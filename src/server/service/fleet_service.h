@@ -1,0 +1,67 @@
+// Everything that a server knows about trucks apart from their uploads, and orders from them.
+#pragma once
+
+#include "server/service/backend.h"
+#include "server/service/document_service.h"
+#include "server/service/fleet_view.h"
+#include "server/service/listing_service.h"
+#include "server/service/report_service.h"
+
+namespace haul::server {
+
+// Use it on the thread of `loop`, which must not run after its destruction.
+class FleetService final : private Task {
+ public:
+  struct Hooks {
+    FleetView::StatusCollector collect_status;
+    std::function<void()> handle_access_change;
+    // `truck` is empty for all.
+    std::function<void(const std::string& truck)> handle_order_change;
+  };
+
+  // Blocks while it reads its files. `loop` and `backend` must outlive it.
+  FleetService(runtime::EventLoop& loop, Backend& backend,
+               const std::filesystem::path& data_directory, std::string server_name, Hooks hooks);
+
+  [[nodiscard]] fleet::AccessControl& get_access() { return access_; }
+  [[nodiscard]] const fleet::DocumentStore& get_document_store() { return documents_.get_store(); }
+  [[nodiscard]] fleet::OrderService& get_orders() { return orders_; }
+  [[nodiscard]] ListingService& get_listings() { return listings_; }
+  [[nodiscard]] const FleetView& get_view() const { return view_; }
+  // These two are thread-safe.
+  [[nodiscard]] TruckRegistry& get_trucks() { return trucks_; }
+  [[nodiscard]] const fleet::OrderIndex& get_order_index() const { return order_index_; }
+
+  // Blocks.
+  void save_reports() { reports_.save_snapshot(); }
+
+ private:
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
+  [[nodiscard]] std::optional<std::vector<std::string>> list_peers() const;
+  [[nodiscard]] std::vector<std::string> list_replicas(const std::string& truck) const;
+  void update_peers();
+  void answer_query(Bytes request, QueryResponder respond);
+  void handle_document_change(const fleet::Document& document);
+  void expire_orders();
+
+  Backend& backend_;
+  std::string server_name_;
+  Hooks hooks_;
+  Peers peers_;
+  std::shared_ptr<const cluster::Placement> placement_;  // As of the last update_peers().
+  SecureRandom random_;
+  TruckRegistry trucks_;
+  fleet::OrderIndex order_index_;
+  DocumentService documents_;
+  fleet::AccessControl access_;
+  fleet::OrderService orders_;
+  ListingService listings_;
+  ReportService reports_;
+  FleetView view_;
+  runtime::EventLoop::Registration placement_task_;
+  runtime::EventLoop::Registration access_task_;
+  runtime::EventLoop::Registration expiry_timer_;
+};
+
+}  // namespace haul::server

@@ -1,0 +1,38 @@
+// Keeps each truck's last spool listing on the disks of its replicas.
+#pragma once
+
+#include <atomic>
+
+#include "os/runtime/worker_pool.h"
+#include "server/service/peer_query.h"
+
+namespace haul::server {
+
+// Use it on the thread of `loop`, which must outlive it and must not run after its destruction.
+class ListingService {
+ public:
+  using ListingCallback = std::function<void(Expected<fleet::StoredListing>)>;
+
+  ListingService(runtime::EventLoop& loop, std::filesystem::path directory, Peers peers)
+      : loop_(loop), directory_(std::move(directory)), peers_(std::move(peers)) {}
+
+  // Thread-safe. As upload::ServerHooks::accept_document.
+  bool accept_document(const std::string& truck, upload::TruckDocument document);
+  // The latest that any replica has. Fails with kNotFound if the truck has reported none.
+  void find_listing(const std::string& truck, ListingCallback callback);
+  void answer_query(ListingQuery query, QueryResponder respond);
+
+ private:
+  // Returns false if too many bytes wait for the disk.
+  bool start_save(fleet::StoredListing listing);
+  void start_load(const std::string& truck, ListingCallback callback);
+
+  runtime::EventLoop& loop_;
+  std::filesystem::path directory_;
+  Peers peers_;
+  std::atomic<std::size_t> unsaved_bytes_ = 0;
+  bool has_save_failed_ = false;  // Only the worker uses it.
+  runtime::WorkerPool file_pool_{1, "haul-listings"};
+};
+
+}  // namespace haul::server

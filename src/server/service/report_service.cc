@@ -1,0 +1,63 @@
+#include "server/service/report_service.h"
+
+#include <spdlog/spdlog.h>
+
+namespace haul::server {
+namespace {
+
+constexpr Duration kChangeInterval = 200ms;
+// Unchanged trucks are sent in turn, for a replica that is new or has missed an update.
+constexpr Duration kPageInterval = 2s;
+constexpr std::size_t kRepeatedTruckCount = 64;
+constexpr Duration kSnapshotInterval = 10s;
+
+}  // namespace
+
+ReportService::ReportService(runtime::EventLoop& loop, std::filesystem::path snapshot_path,
+                             Peers peers, TruckRegistry& trucks, fleet::OrderService& orders)
+    : snapshot_path_(std::move(snapshot_path)),
+      peers_(std::move(peers)),
+      trucks_(trucks),
+      orders_(orders),
+      change_timer_(loop.add_timer(kChangeInterval, [this](TimePoint) { forward_changes(); })),
+      page_timer_(loop.add_timer(kPageInterval, [this](TimePoint) { forward_next_page(); })),
+      snapshot_timer_(loop.add_timer(kSnapshotInterval, [this](TimePoint) {
+        file_pool_.submit([this] { save_snapshot(); });
+      })) {
+  if (const auto result = trucks_.load_snapshot(snapshot_path_, tls::read_system_clock().seconds);
+      !result) {
+    spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);
+  }
+}
+
+void ReportService::save_snapshot() {
+  if (const auto result = trucks_.save_snapshot(snapshot_path_); !result) {
+    spdlog::warn("cannot save the list of trucks: {}", result.error().message);
+  }
+}
+
+void ReportService::forward_changes() {
+  const std::vector<admin::TruckStatus> trucks = trucks_.take_changed_trucks();
+  orders_.record_progress(trucks);
+  forward_trucks(trucks);
+}
+
+void ReportService::forward_next_page() {
+  const admin::TruckPage page = trucks_.list_trucks(page_cursor_, kRepeatedTruckCount);
+  page_cursor_ = page.next.value_or("");
+  forward_trucks(page.trucks);
+}
+
+void ReportService::forward_trucks(const std::vector<admin::TruckStatus>& trucks) const {
+  std::map<std::string, TruckUpdate> updates;
+  for (const admin::TruckStatus& truck : trucks) {
+    for (const std::string& server : peers_.list_replicas(truck.name))
+      updates[server].trucks.push_back(truck);
+  }
+  for (auto& [server, update] : updates) {
+    peers_.send_query({server}, encode_tagged(PeerQuery(std::move(update))),
+                      [](const cluster::QueryAnswers&) {});
+  }
+}
+
+}  // namespace haul::server

@@ -1,0 +1,37 @@
+// Makes the trucks' reports outlive this server: copies them to each truck's replicas and to disk.
+#pragma once
+
+#include "os/runtime/worker_pool.h"
+#include "server/fleet/order_service.h"
+#include "server/fleet/truck_registry.h"
+#include "server/service/peer_query.h"
+
+namespace haul::server {
+
+// Use it on the thread of `loop`. The arguments must outlive it.
+class ReportService {
+ public:
+  // Blocks while it reads the snapshot.
+  ReportService(runtime::EventLoop& loop, std::filesystem::path snapshot_path, Peers peers,
+                TruckRegistry& trucks, fleet::OrderService& orders);
+
+  // Blocks. Thread-safe.
+  void save_snapshot();
+
+ private:
+  void forward_changes();
+  void forward_next_page();
+  void forward_trucks(const std::vector<admin::TruckStatus>& trucks) const;
+
+  std::filesystem::path snapshot_path_;
+  Peers peers_;
+  TruckRegistry& trucks_;
+  fleet::OrderService& orders_;
+  std::string page_cursor_;
+  runtime::EventLoop::Registration change_timer_;
+  runtime::EventLoop::Registration page_timer_;
+  runtime::EventLoop::Registration snapshot_timer_;
+  runtime::WorkerPool file_pool_{1, "haul-reports"};
+};
+
+}  // namespace haul::server
