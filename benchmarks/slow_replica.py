@@ -69,7 +69,7 @@ def compare_intervals(testbed: Testbed, library: Path, fault_count: int) -> None
         time.sleep(start_unix_s + fault.end_s - time.time())
         batch_count = cluster.read_metric(server, "commit_batches_total") - first_batch_count
         flag_path.unlink()
-        # Four lanes with 100 ms per sync.
+        # Four segment writers with 100 ms per sync.
         assert batch_count < 50 * SLOW_S, f"{library} did not slow down {server['name']}"
     for generator in generators:
         assert generator.wait() == 0, generator.describe()

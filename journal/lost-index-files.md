@@ -59,3 +59,9 @@ found" for saved files, and saved new ones where the next mount would hide them.
 The marker has the store id, the mount point and the cluster id. A missing mount, or another store under a single server, makes
 the store fail every call. An empty directory stays usable, since replacing a disk is a documented procedure. If neither peers nor
 the archive give it the old cluster id, it has lost files, and `get` answers "unavailable" in place of "not found".
+
+## Segments that are truncated under a running upload
+
+Bytes of a writer that is still open are not read back, so an upload whose earlier segment had been truncated or deleted
+completed. Reading them back would double the disk traffic. One job now compares the sizes of the segments that the upload used,
+and only a difference starts the read. Every append also checks its file's size first, since it would turn a truncation into a hole.

@@ -14,7 +14,7 @@
 namespace haul::runtime {
 namespace {
 
-// Enough for the store's data lanes, its journal and its maintenance, with threads left for reads.
+// Enough for the store's batches, its journal and its maintenance, with threads left for reads.
 constexpr std::size_t kDiskThreadCount = 16;
 
 tl::unexpected<Error> make_disk_error(std::string_view operation,

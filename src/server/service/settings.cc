@@ -65,8 +65,8 @@ void apply_memory_limit(Settings& settings) {
   const auto limit_to_share = [&](std::uint64_t& byte_count, std::uint64_t divisor) {
     byte_count = std::min(byte_count, startup.get_shared_memory() / divisor);
   };
-  settings.store.lane_count =
-      std::max<std::uint32_t>(startup.get_batch_memory() / storage::kLaneMemorySize, 1);
+  settings.store.segment_writer_count =
+      std::max<std::uint32_t>(startup.get_batch_memory() / storage::kBatchBufferSize, 1);
   // The store must start writing before the sessions stop reading.
   settings.store.max_buffered_bytes =
       std::min(settings.store.max_buffered_bytes, startup.get_unsynced_memory() / 2);

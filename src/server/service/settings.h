@@ -45,8 +45,8 @@ struct StartupSettings {
   // How `memory_limit` is divided: first the store's batch buffers, and then shares of the rest.
   // The remainder covers allocator overhead and per-upload state.
   [[nodiscard]] std::uint64_t get_batch_memory() const {
-    return std::clamp(memory_limit / 4, storage::kLaneMemorySize,
-                      storage::StoreConfig{}.lane_count * storage::kLaneMemorySize);
+    return std::clamp(memory_limit / 4, storage::kBatchBufferSize,
+                      storage::StoreConfig{}.segment_writer_count * storage::kBatchBufferSize);
   }
   [[nodiscard]] std::uint64_t get_shared_memory() const {
     return memory_limit - get_batch_memory();

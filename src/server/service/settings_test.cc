@@ -34,7 +34,7 @@ TEST(ServerSettingsTest, AllBuffersTogetherStayBelowTheMemoryLimit) {
         load_text(fmt::format("[limits]\nmemory = {}\n", limit_mib * kMebibyte));
     // An unsynced payload may keep a buffer alive that is a third larger.
     const std::uint64_t buffer_bytes =
-        settings.store.lane_count * storage::kLaneMemorySize +
+        settings.store.segment_writer_count * storage::kBatchBufferSize +
         settings.startup.get_receive_memory() + settings.startup.get_unsynced_memory() * 4 / 3 +
         settings.store.index_cache_bytes + 2 * settings.store.journal_bytes +
         settings.cluster.node.max_replica_buffered_bytes +

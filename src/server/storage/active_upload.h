@@ -5,6 +5,7 @@
 
 #include "server/storage/admission.h"
 #include "server/storage/copy_store.h"
+#include "server/storage/data_log.h"
 
 namespace haul::storage {
 
@@ -78,12 +79,17 @@ struct ActiveUpload {
 
   // This much was stored before the upload became active, and has not been read back since.
   std::uint64_t unchecked_size = 0;
+  // For the later bytes: the size that each of their segments must have, by its number.
+  SegmentSizes unchecked_segments;
   // A damaged copy's repair continues once received_size reaches this.
   std::uint64_t repair_size = 0;
 
   [[nodiscard]] const upload::VersionKey& get_key() const { return stored.record.key; }
   [[nodiscard]] const Copy& get_copy() const { return stored.record.copy; }
   [[nodiscard]] std::uint64_t get_pending_offset() const { return received_size - pending_size; }
+  [[nodiscard]] bool needs_check() const {
+    return unchecked_size > 0 || !unchecked_segments.empty();
+  }
   // UINT64_MAX without a Seal.
   [[nodiscard]] std::uint64_t get_seal_size() const {
     return stored.record.state.seal ? stored.record.state.seal->size : queued_seal_size;

@@ -69,8 +69,10 @@ std::uint64_t AppendFile::compute_preallocation_size(std::uint64_t max_file_size
 
 Expected<> AppendFile::store_bytes(std::uint64_t offset, Bytes data) {
   HAUL_CHECK(!has_failed_);
+  // A write would hide a truncation behind a hole.
+  Expected<> result = file_ ? check_size() : Expected<>();
   file_size_ = std::max(file_size_, offset + data.size());
-  Expected<> result = write_and_sync(offset, data);
+  if (result) result = write_and_sync(offset, data);
   if (result) return result;
   has_failed_ = true;
   // Best effort: a write that ran out of space would otherwise keep the disk full.

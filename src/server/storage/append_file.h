@@ -20,8 +20,6 @@ class AppendFile {
 
   // Before the first append: renames a file of zeros, so that appends need no free space.
   Expected<> adopt_file(const std::string& name);
-  // Fails with ErrorCause::kDamaged if another program has truncated the file.
-  Expected<> check_size();
 
   // Returns once `data` is durable. After a failure the file's unsynced content is undefined, so
   // the caller must continue in a new file; an empty one is removed.
@@ -43,6 +41,8 @@ class AppendFile {
   [[nodiscard]] std::uint64_t get_file_size() const { return std::max(file_size_, sparse_size_); }
 
  private:
+  // Fails with ErrorCause::kDamaged if another program has truncated the file.
+  Expected<> check_size();
   Expected<> write_and_sync(std::uint64_t offset, Bytes data);
   Expected<> store_bytes(std::uint64_t offset, Bytes data);
 

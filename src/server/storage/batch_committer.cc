@@ -1,6 +1,21 @@
 #include "server/storage/batch_committer.h"
 
 namespace haul::storage {
+namespace {
+
+// The write of `piece` has just checked its own segment, which suffices for a completion now.
+void update_unchecked_segments(ActiveUpload& upload, const BatchPiece& piece) {
+  const Extent& last = piece.extents.back();
+  SegmentSizes& sizes = upload.unchecked_segments;
+  std::erase_if(sizes, [&](const auto& segment) { return segment.first == last.segment_number; });
+  const bool is_check_due = upload.pending_size == 0 && !upload.operations.empty() &&
+                            upload.operations.front().needs_check;
+  if (!is_check_due && piece.hash_state.byte_count < upload.get_seal_size()) {
+    sizes.emplace_back(last.segment_number, last.position + last.size);
+  }
+}
+
+}  // namespace
 
 void BatchCommitter::process(TimePoint now) {
   while (get_next_deadline() <= now) {
@@ -9,7 +24,7 @@ void BatchCommitter::process(TimePoint now) {
 }
 
 TimePoint BatchCommitter::get_next_deadline() const {
-  if (!parts_.data_log.has_free_lane()) return kNever;
+  if (!parts_.data_log.has_free_writer()) return kNever;
   return parts_.scheduler.get_next_deadline(parts_.counters.buffered_bytes);
 }
 
@@ -94,6 +109,7 @@ void BatchCommitter::record_piece(ActiveUpload& upload, const BatchPiece& piece)
   HAUL_CHECK(piece.hash_state.byte_count == offset + piece.size);
   if (stored.copy_id == 0) stored.copy_id = parts_.records.allocate_copy_id();
   parts_.data_log.add_extents(stored.copy_id, offset, piece.extents);
+  update_unchecked_segments(upload, piece);
   parts_.counters.committed_byte_count += piece.size;
   record.copy.state = PrefixCopy{piece.hash_state};
   if (const auto writer_state = std::exchange(upload.writer_state, {})) {

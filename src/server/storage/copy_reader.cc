@@ -62,8 +62,15 @@ void CopyReader::handle_read_error(const StoredRecord& stored, std::uint64_t off
 }
 
 void CopyReader::check_copy(ActiveUpload& upload) {
-  if (upload.unchecked_size == 0) return;
+  if (!upload.needs_check()) return;
   upload.is_busy = true;
+  if (!upload.unchecked_segments.empty()) {
+    return parts_.data_log.check_segments(
+        std::exchange(upload.unchecked_segments, {}), [this, &upload](bool is_intact) {
+          if (!is_intact) upload.unchecked_size = upload.get_copy().get_intact_size();
+          uploads_.resume_upload(upload);
+        });
+  }
   check_range(upload, 0, parts_.jobs.get_time() + kMaxCheckDuration);
 }
 

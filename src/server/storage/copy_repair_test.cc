@@ -10,7 +10,7 @@ constexpr std::uint64_t kExtentSize = 100 * kDiskBlockSize;
 
 class CopyRepairTest : public ::testing::Test, public StoreHarness {
  protected:
-  CopyRepairTest() : StoreHarness(1, {.scrub_bytes_per_second = 0, .lane_count = 1}) {}
+  CopyRepairTest() : StoreHarness(1, {.scrub_bytes_per_second = 0, .segment_writer_count = 1}) {}
 
   void upload_extents(std::uint64_t count) {
     for (std::uint64_t index = 1; index <= count; ++index)

@@ -90,7 +90,7 @@ class CopyStore {
                                std::size_t needed_size, Callback<CopyRange> callback) = 0;
   // Reads back the bytes that were stored before the version was last opened, so that a completion
   // does not rest on a copy that was damaged while it was idle. Returns the record afterwards.
-  // Reads nothing for bytes that arrived through a writer that is still open.
+  // Of bytes that arrived through a writer that is still open, it checks only the files' sizes.
   virtual void check_copy(upload::VersionKey key, Callback<UploadRecord> callback) = 0;
   // Call it before checking the exported object. A writer of the version that is open at any later
   // time voids it, and so do check_copy() and seal_copy(), since a completion may then rest on this

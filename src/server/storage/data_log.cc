@@ -15,7 +15,7 @@ constexpr Duration kReclaimInterval = 20ms;
 constexpr Duration kReclaimRetryInterval = 5s;
 // Limits the zeros to 40 MiB per second.
 constexpr Duration kMinPreallocationInterval = 25ms;
-// A lane that is idle for this long frees its zeros, which no reclaim of a copy would free.
+// A writer that is idle for this long frees its zeros, which no reclaim of a copy would free.
 constexpr Duration kPreallocationIdleTimeout = 10s;
 // Admission does not count the zeros, so they must be small beside its margin.
 constexpr std::uint64_t kMinFreeBytesToPreallocate = 512 * kMebibyte;
@@ -67,7 +67,7 @@ DataLog::DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const St
       file_system_(file_system),
       index_(index),
       max_segment_bytes_(config.segment_bytes),
-      lanes_(std::max(config.lane_count, 1U)) {}
+      writers_(std::max(config.segment_writer_count, 1U)) {}
 
 Expected<> DataLog::load() {
   if (index_.has_lost_records()) return {};  // The directory stays as it is.
@@ -99,37 +99,37 @@ Expected<> DataLog::load() {
 void DataLog::write(std::vector<BatchPiece> pieces, bool is_urgent,
                     std::function<void(BatchResult)> callback) {
   const bool prefers_preallocated = is_urgent && compute_batch_size(pieces) <= kMaxSmallAppendSize;
-  Lane& lane = acquire_lane(prefers_preallocated);
+  SegmentWriter& writer = acquire_writer(prefers_preallocated);
   jobs_.submit(
-      [&file_system = file_system_, segment = lane.segment, buffer = lane.buffer,
+      [&file_system = file_system_, segment = writer.segment, buffer = writer.buffer,
        pieces = std::move(pieces)]() mutable {
         Expected<> status = write_batch(pieces, *buffer, *segment);
         BatchResult result{std::move(pieces), std::move(status)};
         if (const auto space = file_system.get_space()) result.space = *space;
         return result;
       },
-      [this, &lane, prefers_preallocated, callback = std::move(callback)](BatchResult result) {
+      [this, &writer, prefers_preallocated, callback = std::move(callback)](BatchResult result) {
         const bool has_failed = !result.status;
         const bool has_space =
             result.space && result.space->free_bytes >= kMinFreeBytesToPreallocate;
         callback(std::move(result));
-        release_lane(lane, has_failed);
-        if (prefers_preallocated && has_space) preallocate_segment(lane);
+        release_writer(writer, has_failed);
+        if (prefers_preallocated && has_space) preallocate_segment(writer);
       });
 }
 
-DataLog::Lane& DataLog::acquire_lane(bool prefers_preallocated) {
-  Lane* best = nullptr;
-  for (Lane& lane : lanes_) {
-    if (lane.is_busy) continue;
+DataLog::SegmentWriter& DataLog::acquire_writer(bool prefers_preallocated) {
+  SegmentWriter* best = nullptr;
+  for (SegmentWriter& writer : writers_) {
+    if (writer.is_busy) continue;
     if (best == nullptr ||
-        (prefers_preallocated ? lane.get_preallocated_size() > best->get_preallocated_size()
-                              : lane.get_preallocated_size() < best->get_preallocated_size())) {
-      best = &lane;
+        (prefers_preallocated ? writer.get_preallocated_size() > best->get_preallocated_size()
+                              : writer.get_preallocated_size() < best->get_preallocated_size())) {
+      best = &writer;
     }
   }
   HAUL_CHECK(best != nullptr);
-  mark_lane_busy(*best);
+  mark_writer_busy(*best);
   if (!best->segment) {
     best->segment =
         std::make_shared<AppendFile>(file_system_, kSegmentPrefix, next_segment_number_++);
@@ -137,43 +137,43 @@ DataLog::Lane& DataLog::acquire_lane(bool prefers_preallocated) {
   return *best;
 }
 
-void DataLog::mark_lane_busy(Lane& lane) {
-  lane.is_busy = true;
-  lane.preallocation_expiry_time = kNever;
-  ++busy_lane_count_;
+void DataLog::mark_writer_busy(SegmentWriter& writer) {
+  writer.is_busy = true;
+  writer.preallocation_expiry_time = kNever;
+  ++busy_writer_count_;
 }
 
-void DataLog::release_lane(Lane& lane, bool has_failed) {
-  lane.is_busy = false;
-  --busy_lane_count_;
-  if (has_failed || lane.segment->get_size() >= max_segment_bytes_) seal_segment(lane, has_failed);
-  if (lane.get_preallocated_size() > 0) {
-    lane.preallocation_expiry_time = jobs_.get_time() + kPreallocationIdleTimeout;
+void DataLog::release_writer(SegmentWriter& writer, bool has_failed) {
+  writer.is_busy = false;
+  --busy_writer_count_;
+  if (has_failed || writer.segment->get_size() >= max_segment_bytes_) seal_segment(writer, has_failed);
+  if (writer.get_preallocated_size() > 0) {
+    writer.preallocation_expiry_time = jobs_.get_time() + kPreallocationIdleTimeout;
   }
 }
 
 // Only while the disk has time to spare, since these bytes are then written twice.
-void DataLog::preallocate_segment(Lane& lane) {
-  if (!lane.segment || 2 * busy_lane_count_ >= lanes_.size() ||
+void DataLog::preallocate_segment(SegmentWriter& writer) {
+  if (!writer.segment || 2 * busy_writer_count_ >= writers_.size() ||
       jobs_.get_time() < next_preallocation_time_) {
     return;
   }
-  const std::uint64_t size = lane.segment->compute_preallocation_size(max_segment_bytes_);
+  const std::uint64_t size = writer.segment->compute_preallocation_size(max_segment_bytes_);
   if (size == 0) return;
   next_preallocation_time_ = jobs_.get_time() + kMinPreallocationInterval;
-  mark_lane_busy(lane);
-  jobs_.submit([segment = lane.segment, size] { return segment->preallocate(size); },
-               [this, &lane](const Expected<>& result) { release_lane(lane, !result); });
+  mark_writer_busy(writer);
+  jobs_.submit([segment = writer.segment, size] { return segment->preallocate(size); },
+               [this, &writer](const Expected<>& result) { release_writer(writer, !result); });
 }
 
-void DataLog::free_preallocated_space(Lane& lane) {
-  mark_lane_busy(lane);
-  jobs_.submit([segment = lane.segment] { return segment->free_preallocated_space(); },
-               [this, &lane](const Expected<>& result) { release_lane(lane, !result); });
+void DataLog::free_preallocated_space(SegmentWriter& writer) {
+  mark_writer_busy(writer);
+  jobs_.submit([segment = writer.segment] { return segment->free_preallocated_space(); },
+               [this, &writer](const Expected<>& result) { release_writer(writer, !result); });
 }
 
-void DataLog::seal_segment(Lane& lane, bool has_failed) {
-  const std::uint64_t number = std::exchange(lane.segment, nullptr)->get_number();
+void DataLog::seal_segment(SegmentWriter& writer, bool has_failed) {
+  const std::uint64_t number = std::exchange(writer.segment, nullptr)->get_number();
   const SegmentUsage usage = usages_[number];
   set_usage(number, {usage.extent_count, has_failed ? usage.tail_position : 0});
   if (const auto deferred = deferred_copy_ids_.extract(number)) {
@@ -222,9 +222,20 @@ void DataLog::set_usage(std::uint64_t segment_number, SegmentUsage usage) {
 }
 
 bool DataLog::is_segment_open(std::uint64_t segment_number) const {
-  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
-    return lane.segment && lane.segment->get_number() == segment_number;
+  return std::ranges::any_of(writers_, [&](const SegmentWriter& writer) {
+    return writer.segment && writer.segment->get_number() == segment_number;
   });
+}
+
+void DataLog::check_segments(SegmentSizes sizes, std::function<void(bool)> callback) {
+  jobs_.submit(
+      [&file_system = file_system_, sizes = std::move(sizes)] {
+        return std::ranges::all_of(sizes, [&](const auto& segment) {
+          const auto file = file_system.open_file(make_file_name(kSegmentPrefix, segment.first));
+          return file && (*file)->get_size().value_or(0) >= segment.second;
+        });
+      },
+      std::move(callback));
 }
 
 void DataLog::find_extents(std::uint64_t copy_id, std::uint64_t offset,
@@ -274,8 +285,8 @@ void DataLog::read(std::uint64_t copy_id, std::uint64_t offset, Callback<CopyRan
 }
 
 void DataLog::process(TimePoint now) {
-  for (Lane& lane : lanes_) {
-    if (now >= lane.preallocation_expiry_time) free_preallocated_space(lane);
+  for (SegmentWriter& writer : writers_) {
+    if (now >= writer.preallocation_expiry_time) free_preallocated_space(writer);
   }
   if (now >= failed_retry_time_) {
     garbage_copy_ids_.merge(failed_copy_ids_);
@@ -288,7 +299,7 @@ void DataLog::process(TimePoint now) {
 
 TimePoint DataLog::get_next_deadline() const {
   TimePoint deadline = is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_;
-  for (const Lane& lane : lanes_) deadline = std::min(deadline, lane.preallocation_expiry_time);
+  for (const SegmentWriter& writer : writers_) deadline = std::min(deadline, writer.preallocation_expiry_time);
   return std::min(deadline, failed_retry_time_);
 }
 

@@ -1,4 +1,4 @@
-// The segment files that hold upload data. Each lane appends batches to a segment of its own, so a
+// The segment files that hold upload data. Each writer appends batches to a segment of its own, so a
 // failed sync affects exactly one batch. The space of dropped copies is freed in the background.
 #pragma once
 
@@ -19,14 +19,17 @@ struct ExtentRange {
   [[nodiscard]] std::uint64_t get_end_offset() const;
 };
 
+// Pairs of a segment's number and its size.
+using SegmentSizes = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
+
 class DataLog {
  public:
   DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config);
   // Blocks; call it once, first. Frees the segments and tails that no extent refers to.
   Expected<> load();
 
-  [[nodiscard]] bool has_free_lane() const { return busy_lane_count_ < lanes_.size(); }
-  // Precondition: has_free_lane(). `callback` calls add_extents() for the pieces that it keeps.
+  [[nodiscard]] bool has_free_writer() const { return busy_writer_count_ < writers_.size(); }
+  // Precondition: has_free_writer(). `callback` calls add_extents() for the pieces that it keeps.
   // A small batch that `is_urgent` prefers preallocated space.
   void write(std::vector<BatchPiece> pieces, bool is_urgent,
              std::function<void(BatchResult)> callback);
@@ -38,6 +41,9 @@ class DataLog {
   // Reads no extent that starts `needed_size` or more bytes after `offset`.
   void read(std::uint64_t copy_id, std::uint64_t offset, Callback<CopyRange> callback,
             std::size_t needed_size = kMaxReadSize);
+
+  // `callback` receives false if one of the segments is missing or shorter.
+  void check_segments(SegmentSizes sizes, std::function<void(bool)> callback);
 
   // The extents that read() would read.
   void find_extents(std::uint64_t copy_id, std::uint64_t offset, Callback<ExtentRange> callback);
@@ -56,7 +62,7 @@ class DataLog {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
-  struct Lane {
+  struct SegmentWriter {
     std::shared_ptr<AppendFile> segment;
     std::shared_ptr<AlignedBuffer> buffer = std::make_shared<AlignedBuffer>();
     bool is_busy = false;
@@ -79,12 +85,12 @@ class DataLog {
     std::size_t key_count = 0;
   };
 
-  Lane& acquire_lane(bool prefers_preallocated);
-  void mark_lane_busy(Lane& lane);
-  void release_lane(Lane& lane, bool has_failed);
-  void preallocate_segment(Lane& lane);
-  void free_preallocated_space(Lane& lane);
-  void seal_segment(Lane& lane, bool has_failed);
+  SegmentWriter& acquire_writer(bool prefers_preallocated);
+  void mark_writer_busy(SegmentWriter& writer);
+  void release_writer(SegmentWriter& writer, bool has_failed);
+  void preallocate_segment(SegmentWriter& writer);
+  void free_preallocated_space(SegmentWriter& writer);
+  void seal_segment(SegmentWriter& writer, bool has_failed);
   void set_usage(std::uint64_t segment_number, SegmentUsage usage);
   [[nodiscard]] bool is_segment_open(std::uint64_t segment_number) const;
   void collect_garbage(const std::shared_ptr<Garbage>& garbage);
@@ -96,13 +102,13 @@ class DataLog {
   FileSystem& file_system_;
   Index& index_;
   std::uint64_t max_segment_bytes_;
-  std::vector<Lane> lanes_;
-  std::size_t busy_lane_count_ = 0;
+  std::vector<SegmentWriter> writers_;
+  std::size_t busy_writer_count_ = 0;
   std::uint64_t next_segment_number_ = 1;
   TimePoint next_preallocation_time_;
   absl::btree_map<std::uint64_t, SegmentUsage> usages_;  // Of the segments with extents.
   absl::btree_set<std::uint64_t> garbage_copy_ids_;
-  // By open segment. Only its lane may sync a segment, since a sync can consume a write error, so
+  // By open segment. Only its writer may sync a segment, since a sync can consume a write error, so
   // the holes of these copies are not durable yet and are punched again after it is sealed.
   absl::btree_map<std::uint64_t, std::vector<std::uint64_t>> deferred_copy_ids_;
   // Copies in a segment that could not be freed. They wait apart, so that they delay no others.

@@ -29,7 +29,7 @@ Expected<> JournalWriter::append_record(Bytes payload) {
 
 Expected<> JournalWriter::append_frame(Bytes frame) {
   if (!file_) return start_journal(frame, /*uses_reserve=*/false);
-  Expected<> result = file_->check_size().and_then([&] { return file_->append_and_sync(frame); });
+  Expected<> result = file_->append_and_sync(frame);
   if (!result) file_.reset();
   return result;
 }
@@ -67,7 +67,7 @@ std::uint64_t JournalWriter::compute_preallocation_size() const {
 }
 
 Expected<> JournalWriter::preallocate(std::uint64_t size) {
-  Expected<> result = file_->check_size().and_then([&] { return file_->preallocate(size); });
+  Expected<> result = file_->preallocate(size);
   if (!result) file_.reset();
   return result;
 }

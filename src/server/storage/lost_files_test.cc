@@ -82,6 +82,22 @@ TEST_F(LostFilesTest, CommitsNothingAfterAnIndexFileIsDeleted) {
   }
 }
 
+TEST_F(LostFilesTest, CompletesNoUploadWhoseEarlierSegmentWasTruncatedOrDeleted) {
+  for (const bool is_deleted : {false, true}) {
+    const TestFile file = make_test_file(is_deleted ? "deleted" : "truncated", 100'000);
+    const WriterId writer_id = open_writer(file);
+    append_range(writer_id, file, 0, file.seal.size);
+    run_for(1s);
+    const std::string name = find_newest_file(kSegmentPrefix);
+    is_deleted ? void(file_system_.remove_file(name)) : resize_file(name, kDiskBlockSize);
+    seal_file(writer_id, file);
+    run_for(1s);
+    EXPECT_FALSE(get_log(writer_id).is_completed);
+    EXPECT_TRUE(find_record(file.key).copy.is_damaged());
+    restart_after_power_loss();
+  }
+}
+
 TEST_F(LostFilesTest, RefusesToOpenWithoutItsIndexAndKeepsTheData) {
   close_store();
   for (const std::string_view prefix : {kJournalPrefix, kFormatFileName}) {

@@ -197,7 +197,7 @@ class DiskStore final : public Store {
     if (copy.is_verified() || copy.is_mismatched() ||
         (copy.is_damaged() && upload.writers.empty())) {
       writers_.discard_pending_data(upload);
-    } else if (!copy.is_damaged() && upload.unchecked_size > 0 &&
+    } else if (!copy.is_damaged() && upload.needs_check() &&
                upload.received_size >= upload.get_seal_size()) {
       reader_.check_copy(upload);  // Before the copy can become verified.
       return true;
@@ -206,7 +206,7 @@ class DiskStore final : public Store {
     ActiveUpload::Operation& next = upload.operations.front();
     next.required_size = std::min(next.required_size, upload.received_size);
     if (next.required_size > copy.get_intact_size() && !copy.is_damaged()) return false;
-    if (next.needs_check && upload.unchecked_size > 0) {
+    if (next.needs_check && upload.needs_check()) {
       reader_.check_copy(upload);
       return true;
     }
