@@ -150,3 +150,14 @@ def test_waiting_ends_when_the_request_is_cancelled(testbed):
     server.start()
     call_api(server, "/v1/request", {"truck": "truck-1", "id": request["id"]}, "DELETE")
     assert waiter.wait() == 1 and "cancelled" in waiter.read_stderr()
+
+
+@pytest.mark.threaded
+def test_one_configuration_reaches_every_online_truck(testbed):
+    tier = IngestTier(testbed, "", 3)
+    testbed.start_haul("load", "--json", "--network", "udp", "--server", ",".join(tier.addresses),
+                       "--ca-dir", testbed.authority_directory, "--threads", 1, "--subscribe",
+                       "--connections", 150, "--duration", 600).wait_for_event("connected")
+    configure_trucks(tier.servers[0], ON_REQUEST)
+    wait_until(lambda: tier.servers[1].run_admin("fleet status").stdout.count(" applied ") == 150,
+               "every truck's confirmation")

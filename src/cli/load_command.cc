@@ -234,6 +234,8 @@ void add_schedule_options(Command& command, LoadArguments& arguments) {
       .set_range(0, 1e7);
   command.add_option("--late-paths", &options.adds_paths_late,
                      "Connect on one path, and let the first joins add the others");
+  command.add_option("--subscribe", &options.subscribes,
+                     "Also open each agent's idle connection, and confirm configurations");
   command.add_option("--forged-join-rate", &options.forged_join_rate, "Forged joins per second")
       .set_range(0, 1e7);
   command

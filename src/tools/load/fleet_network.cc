@@ -98,7 +98,7 @@ emulator::Workload FleetNetwork::create_links() {
   return links;
 }
 
-upload::ClientDriver& FleetNetwork::add_host() {
+TruckHost& FleetNetwork::add_host() {
   const std::size_t index = hosts_.size();
   mptcp::EndpointConfig config;
   config.local_ports.resize(ports_per_host_);
@@ -112,7 +112,7 @@ upload::ClientDriver& FleetNetwork::add_host() {
       {std::make_unique<TruckHost>(std::move(config), std::move(interfaces), create_links(),
                                    random_, static_cast<PacketSink&>(*this))});
   wake_host(index);
-  return hosts_.back().host->get_driver();
+  return *hosts_.back().host;
 }
 
 std::uint64_t FleetNetwork::count_opened_connections() const {

@@ -23,7 +23,7 @@ class FleetNetwork final : private Task, private PacketSink {
   Expected<> open(std::size_t thread_index, std::size_t host_count);
 
   // Hosts have consecutive indexes from 0.
-  upload::ClientDriver& add_host();
+  TruckHost& add_host();
   // Call it after changing the host's client from outside its turn.
   void wake_host(std::size_t host_index) { schedule_host(host_index, loop_.get_time()); }
   [[nodiscard]] JoinMonitor& get_join_monitor() { return monitor_; }

@@ -43,6 +43,7 @@ struct Options {
   double join_rate = 0;
   // Connections start with one path, and joins add the others before they replace subflows.
   bool adds_paths_late = false;
+  bool subscribes = false;  // Each truck also has an agent's connection for orders.
   double forged_join_rate = 0;
   // Files arrive as a Poisson process, at connections drawn from a Zipf distribution.
   double file_rate = 0;

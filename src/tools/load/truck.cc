@@ -16,11 +16,11 @@ constexpr std::uint64_t kBusyQueueBytes = 4 * kMebibyte;
 
 }  // namespace
 
-Truck::Truck(TruckContext& context, upload::ClientDriver& driver,
-             const upload::ClientConfig& config)
+Truck::Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig& config)
     : context_(context),
       name_(config.tls_context->get_credentials()->get_identity().name),
-      client_(driver, config, std::bind_front(&Truck::handle_event, this)) {}
+      client_(host.get_driver(), config, std::bind_front(&Truck::handle_event, this)),
+      subscriber_(context.options.subscribes ? &host.add_subscriber(config) : nullptr) {}
 
 Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
   const Options& options = context_.options;

@@ -4,7 +4,7 @@
 #include "tools/load/content.h"
 #include "tools/load/options.h"
 #include "tools/load/statistics.h"
-#include "upload/client/client.h"
+#include "tools/load/truck_host.h"
 
 namespace haul::load {
 
@@ -23,12 +23,13 @@ struct TruckContext {
 
 class Truck {
  public:
-  Truck(TruckContext& context, upload::ClientDriver& driver, const upload::ClientConfig& config);
+  Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig& config);
 
   [[nodiscard]] mptcp::Stream* get_stream() const { return client_.get_active_stream(); }
   // The client's side of the handshake ends before the server has verified its certificate.
   [[nodiscard]] bool has_server_answered() const {
-    return get_stream() != nullptr && get_status().server;
+    return get_stream() != nullptr && get_status().server &&
+           (subscriber_ == nullptr || subscriber_->is_connected());
   }
   [[nodiscard]] upload::ClientStatus get_status() const { return client_.get_status(); }
 
@@ -72,6 +73,7 @@ class Truck {
   SharedOrdinal ordinal_;
   bool has_requested_epoch_ = false;
   upload::Client client_;
+  const Subscriber* subscriber_;  // May be null.
 };
 
 }  // namespace haul::load

@@ -24,11 +24,13 @@ void TruckHost::process(TimePoint now) {
   if (links_) links_->process(now);
   endpoint_.dispatch_events(now);
   driver_.process(now);
+  if (subscriber_) subscriber_->process(now);
   endpoint_.transmit(now, links_ ? *this : output_);
 }
 
 TimePoint TruckHost::get_next_deadline() const {
   return std::min({endpoint_.get_next_deadline(), driver_.get_next_deadline(),
+                   subscriber_ ? subscriber_->get_next_deadline() : kNever,
                    links_ ? links_->get_next_deadline() : kNever});
 }
 

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "tools/emulator/network.h"
-#include "upload/client/client_driver.h"
+#include "tools/load/subscriber.h"
 
 namespace haul::load {
 
@@ -20,6 +20,9 @@ class TruckHost final : public Task, private PacketSink, private emulator::Packe
 
   [[nodiscard]] upload::ClientDriver& get_driver() { return driver_; }
   [[nodiscard]] const mptcp::Endpoint& get_endpoint() const { return endpoint_; }
+  Subscriber& add_subscriber(upload::ClientConfig config) {
+    return *(subscriber_ = std::make_unique<Subscriber>(driver_, std::move(config)));
+  }
   void receive_packet(TimePoint now, std::size_t path_index, Bytes packet);
 
   void process(TimePoint now) override;
@@ -34,6 +37,7 @@ class TruckHost final : public Task, private PacketSink, private emulator::Packe
   PacketSink& output_;
   mptcp::Endpoint endpoint_;
   upload::ClientDriver driver_;
+  std::unique_ptr<Subscriber> subscriber_;
   std::optional<emulator::Network> links_;
   TimePoint now_;
   Buffer reserved_packet_;
