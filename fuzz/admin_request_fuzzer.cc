@@ -1,5 +1,5 @@
 // Parses arbitrary bytes as the query, the Range header and the error body of the admin API.
-#include "server/api/requests.h"
+#include "server/api/fleet_requests.h"
 #include "server/api/responses.h"
 
 namespace haul::admin {
@@ -26,6 +26,9 @@ void check_input(std::string_view text) {
   check_round_trip(*parameters, parse_version_query);
   check_round_trip(*parameters, parse_remove_query);
   if (const auto request = parse_list_request(*parameters)) to_parameters(*request);
+  if (const auto request = parse_spool_query(*parameters)) to_parameters(*request);
+  if (const auto record = parse_new_request(*parameters)) make_json_response(*record);
+  if (const auto key = parse_request_key(*parameters)) HAUL_CHECK(!key->truck.empty());
 }
 
 }  // namespace

@@ -26,8 +26,8 @@ sent 69.0 MB. After a truncated reply it listed the finished buckets again, and 
 half-filled table. A reply now names the bucket at which it stopped, and a server that is fetching answers no comparison:
 26.4 MB, within 3 s at round trips of up to 60 ms. The two changes were not measured separately.
 
-Two writes of one key at servers that have not heard of each other are ordered by the callers' clocks. Nothing is deleted
-yet: requests will need an expiry time, since a table is limited to 256 MiB.
+Two writes of one key at servers that have not heard of each other are ordered by the callers' clocks. `fleet-orders.md`
+later added expiry, and replaced the two syncs by a majority.
 
 ## Revocations
 

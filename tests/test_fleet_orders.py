@@ -9,6 +9,7 @@ from harness import wait_until
 from harness.admin_api import call_api, send_request
 from harness.export_checks import write_files
 from harness.ingest_tier import IngestTier
+from harness.monitoring import MonitoredServer
 
 TRUCK = {"truck": "truck-1"}
 
@@ -166,3 +167,12 @@ def test_only_valid_truck_certificates_are_delivered(testbed, server):
     for path in (foreign / "certificate.pem", foreign / "key.pem",
                  testbed.get_credentials("server") / "certificate.pem"):
         call_api(server, "/v1/certificates", {}, "POST", 400, path.read_bytes())
+
+
+def test_a_suspended_truck_has_no_series_that_could_alert(testbed):
+    server = MonitoredServer(testbed)
+    server.save_file()
+    assert "haul_truck_certificate_expiry_timestamp_seconds" in server.fetch_path("/metrics")[1]
+    server.reload('[access]\nrevoked_trucks = ["truck-1"]\n')
+    assert 'truck="truck-1"' not in server.fetch_path("/metrics")[1]
+    assert call_api(server, "/v1/trucks")["trucks"][0]["revoked"]

@@ -60,6 +60,7 @@ DocumentReplicator::DocumentReplicator(std::string server_name, DocumentStore& s
 void DocumentReplicator::set_peers(std::vector<std::string> peers) {
   if (peers == peers_) return;
   is_caught_up_ |= peers.empty();
+  is_current_ |= peers.empty();
   peers_ = std::move(peers);
   announce_changes();
 }
@@ -111,7 +112,7 @@ void DocumentReplicator::read_documents(const std::string& key_prefix, ResultCal
                               !reply->truncated_bucket);
     });
   }
-  progress->record_answer(is_caught_up_);
+  progress->record_answer(is_current_);
 }
 
 void DocumentReplicator::handle_request(DocumentRequest request,
@@ -129,7 +130,7 @@ void DocumentReplicator::handle_request(DocumentRequest request,
     respond(reply);
     if (!comparison->sender.empty()) compare_tables(comparison->sender, /*is_mutual=*/false);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
-    if (fetch->key_prefix.empty() || is_caught_up_) respond(select_missing_documents(*fetch));
+    if (fetch->key_prefix.empty() || is_current_) respond(select_missing_documents(*fetch));
   } else if (auto* write = std::get_if<StoreRequest>(&request)) {
     if (!store_.merge_documents(std::move(write->documents))) return;
     store_.wait_until_saved([respond = std::move(respond)](const Expected<>& result) {
@@ -177,7 +178,7 @@ void DocumentReplicator::handle_bucket_digests(const std::string& server,
   if (fetch_) {
     deferred_servers_.insert(server);
   } else if (fetch.remaining_buckets.empty()) {
-    is_caught_up_ = true;
+    record_fetched_peer(server);
   } else {
     fetch_ = std::move(fetch);
     continue_fetch();
@@ -204,8 +205,15 @@ void DocumentReplicator::continue_fetch() {
                   if (is_full) deferred_servers_.clear();
                   if (!is_full && !buckets.empty()) return continue_fetch();
                   is_caught_up_ = true;
+                  if (!is_full) record_fetched_peer(fetch_->server);
                   finish_fetch();
                 });
+}
+
+void DocumentReplicator::record_fetched_peer(const std::string& server) {
+  is_caught_up_ = true;
+  fetched_peers_.insert(server);
+  is_current_ |= peers_ && fetched_peers_.size() > peers_->size() / 2;
 }
 
 void DocumentReplicator::finish_fetch() {
@@ -217,9 +225,9 @@ void DocumentReplicator::finish_fetch() {
 
 void DocumentReplicator::process(TimePoint now) {
   if (now < get_next_deadline()) return;
-  next_comparison_time_ = now + (is_caught_up_ ? kComparisonInterval : kCatchUpInterval);
+  next_comparison_time_ = now + (is_current_ ? kComparisonInterval : kCatchUpInterval);
   const std::size_t first_index = random_.draw_below(peers_->size());
-  const std::size_t peer_count = is_caught_up_ ? 1 : std::min(kCatchUpPeerCount, peers_->size());
+  const std::size_t peer_count = is_current_ ? 1 : std::min(kCatchUpPeerCount, peers_->size());
   for (std::size_t index = first_index; index < first_index + peer_count; ++index) {
     compare_tables((*peers_)[index % peers_->size()], /*is_mutual=*/true);
   }

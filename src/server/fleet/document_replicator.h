@@ -41,6 +41,9 @@ class DocumentReplicator final : public Task {
 
   // True once this server has fetched all that one peer had, or if it is alone.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  // True once it has fetched from a member of every majority, so that it has each write that it
+  // confirmed before, even if its disk is old or empty. Only then does it count for a read.
+  [[nodiscard]] bool is_current() const { return is_current_; }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -55,6 +58,7 @@ class DocumentReplicator final : public Task {
   void handle_bucket_digests(const std::string& server, const std::vector<std::uint64_t>& digests);
   void continue_fetch();
   void finish_fetch();
+  void record_fetched_peer(const std::string& server);
   [[nodiscard]] DocumentReply select_missing_documents(const FetchRequest& request) const;
 
   std::string server_name_;
@@ -65,7 +69,9 @@ class DocumentReplicator final : public Task {
   // One at a time, so that a new server does not receive each document from every peer.
   std::optional<Fetch> fetch_;
   std::set<std::string> deferred_servers_;  // Their tables differed during `fetch_`.
+  std::set<std::string> fetched_peers_;
   bool is_caught_up_ = false;
+  bool is_current_ = false;
   TimePoint next_comparison_time_;
 };
 

@@ -17,28 +17,36 @@ class OrderServiceTest : public DocumentCluster {
 
   OrderService& make_service(const std::string& server) {
     Process& process = get_process(server);
-    return services_.emplace_back(process.store->get_table(), *process.replicator, random_, [this] { return wall_time_; });
+    return services_.emplace_back(process.store->get_table(), *process.replicator, random_,
+                                  [this] { return wall_time_; });
   }
 
   template <typename Value, typename Method, typename... Arguments>
-  Expected<Value> call_service(const std::string& server, Method method, const Arguments&... arguments) {
+  Expected<Value> call_service(const std::string& server, Method method,
+                               const Arguments&... arguments) {
     std::optional<Expected<Value>> result;
-    (make_service(server).*method)(arguments..., [&](Expected<Value> value) { result = std::move(value); });
+    (make_service(server).*method)(arguments...,
+                                   [&](Expected<Value> value) { result = std::move(value); });
     while (!result) advance_time(5ms);
     wall_time_ += absl::Milliseconds(1);
     return *result;
   }
 
   Expected<RequestRecord> create_request(const std::string& truck, const std::string& pattern) {
-    return call_service<RequestRecord>("0", &OrderService::create_request, RequestRecord{truck, {.pattern = pattern}});
+    return call_service<RequestRecord>("0", &OrderService::create_request,
+                                       RequestRecord{truck, {.pattern = pattern}});
   }
 
-  Expected<RequestState> read_state(const std::string& server, const RequestRecord& record,
-                                    decltype(&OrderService::find_request) method = &OrderService::find_request) {
-    return call_service<RequestRecord>(server, method, admin::RequestKey{record.truck, record.request.id}).map(&RequestRecord::state);
+  Expected<RequestState> read_state(
+      const std::string& server, const RequestRecord& record,
+      decltype(&OrderService::find_request) method = &OrderService::find_request) {
+    return call_service<RequestRecord>(server, method,
+                                       admin::RequestKey{record.truck, record.request.id})
+        .map(&RequestRecord::state);
   }
 
-  void report_progress(const std::string& server, const std::string& truck, upload::RequestReport progress) {
+  void report_progress(const std::string& server, const std::string& truck,
+                       upload::RequestReport progress) {
     make_service(server).record_progress({{.name = truck, .report = {.requests = {progress}}}});
   }
 
@@ -49,9 +57,11 @@ class OrderServiceTest : public DocumentCluster {
       index.update_document(*document, 0);
     }
     index.expire_requests(absl::ToUnixSeconds(wall_time_));
-    const auto list = decode_tagged<upload::RequestList>(Bytes(index.list_documents(truck).at(0)->content));
+    const auto list =
+        decode_tagged<upload::RequestList>(Bytes(index.list_documents(truck).at(0)->content));
     std::vector<std::string> patterns;
-    for (const upload::FileRequest& request : list.value().requests) patterns.push_back(request.pattern);
+    for (const upload::FileRequest& request : list.value().requests)
+      patterns.push_back(request.pattern);
     return patterns;
   }
 
@@ -74,12 +84,28 @@ TEST_F(OrderServiceTest, AServerThatMissedARequestNeverDeniesIt) {
   EXPECT_EQ(create_request("truck", "*").error().cause, ErrorCause::kUnavailable);
 }
 
+TEST_F(OrderServiceTest, AWipedServerAndStaleOnesDoNotDenyARequest) {
+  set_isolated({"3", "4"});
+  const RequestRecord record = create_request("truck", "*").value();
+  set_isolated({"1", "2"});
+  hosts_["0"].disk = DocumentTable();
+  start_server("0");
+  advance_time(5s);
+  EXPECT_EQ(read_state("3", record).error().cause, ErrorCause::kUnavailable);
+  set_isolated({"1"});
+  advance_time(1s);
+  set_isolated({"1", "2"});
+  EXPECT_EQ(read_state("3", record).value(), RequestState::kPending);
+}
+
 TEST_F(OrderServiceTest, ProgressAtAnIsolatedServerDoesNotUndoACancellation) {
   const RequestRecord record = create_request("truck", "*").value();
   advance_time(1s);
   set_isolated({"4"});
-  EXPECT_EQ(read_state("1", record, &OrderService::cancel_request).value(), RequestState::kCancelled);
-  for (std::uint64_t count = 1; count < 10; ++count) report_progress("4", "truck", {record.request.id, count});
+  EXPECT_EQ(read_state("1", record, &OrderService::cancel_request).value(),
+            RequestState::kCancelled);
+  for (std::uint64_t count = 1; count < 10; ++count)
+    report_progress("4", "truck", {record.request.id, count});
   EXPECT_THAT(list_sent_patterns("4", "truck"), ElementsAre("*"));
   set_isolated({});
   advance_time(10s);
@@ -107,7 +133,8 @@ TEST_F(OrderServiceTest, ARequestExpiresAndAnOldDiskDoesNotBringItBack) {
   EXPECT_EQ(read_state("0", record).value(), RequestState::kExpired);
   EXPECT_THAT(list_sent_patterns("0", "truck"), IsEmpty());
   wall_time_ += absl::Hours(7 * 24);
-  for (const char* server : {"0", "1", "2", "3"}) get_process(server).store->expire_documents(absl::ToUnixSeconds(wall_time_));
+  for (const char* server : {"0", "1", "2", "3"})
+    get_process(server).store->expire_documents(absl::ToUnixSeconds(wall_time_));
   start_server("4");
   advance_time(5s);
   EXPECT_EQ(get_process("0").store->get_table().get_size(), 0U);
@@ -115,7 +142,8 @@ TEST_F(OrderServiceTest, ARequestExpiresAndAnOldDiskDoesNotBringItBack) {
 
 TEST_F(OrderServiceTest, LimitsTheOpenRequestsOfOneTruck) {
   const RequestRecord first = create_request("truck", "*").value();
-  for (std::size_t count = 1; count < upload::kMaxOpenRequestCount; ++count) ASSERT_TRUE(create_request("truck", "*"));
+  for (std::size_t count = 1; count < upload::kMaxOpenRequestCount; ++count)
+    ASSERT_TRUE(create_request("truck", "*"));
   EXPECT_EQ(create_request("truck", "*").error().cause, ErrorCause::kLimitExceeded);
   EXPECT_TRUE(create_request("other", "*"));
   ASSERT_TRUE(read_state("0", first, &OrderService::cancel_request));
@@ -124,12 +152,14 @@ TEST_F(OrderServiceTest, LimitsTheOpenRequestsOfOneTruck) {
 
 TEST_F(OrderServiceTest, ListsEachRequestOnceAcrossPages) {
   std::vector<Document> documents;
-  for (std::uint64_t id = 0; id < 2500; ++id) documents.push_back(make_request_document({std::to_string(id % 7), {id}}));
+  for (std::uint64_t id = 0; id < 2500; ++id)
+    documents.push_back(make_request_document({std::to_string(id % 7), {id}}));
   ASSERT_TRUE(get_process("0").store->merge_documents(documents));
   std::multiset<std::uint64_t> ids;
   admin::RequestsQuery query;
   do {
-    const auto page = call_service<admin::RequestPage>("0", &OrderService::list_requests, query).value();
+    const auto page =
+        call_service<admin::RequestPage>("0", &OrderService::list_requests, query).value();
     for (const RequestRecord& record : page.requests) ids.insert(record.request.id);
     query.cursor = page.next;
   } while (!query.cursor.empty());
@@ -139,14 +169,19 @@ TEST_F(OrderServiceTest, ListsEachRequestOnceAcrossPages) {
 
 TEST_F(OrderServiceTest, ALaterConfigurationWinsAtAStaleServerWithASlowClock) {
   const auto configure = [&](const std::string& server, const std::string& text) {
-    return call_service<admin::Configuration>(server, &OrderService::set_configuration, std::string(), text).value();
+    return call_service<admin::Configuration>(server, &OrderService::set_configuration,
+                                              std::string(), text)
+        .value();
   };
   set_isolated({"4"});
   const std::uint64_t first_version = configure("0", "first").version;
   set_isolated({});
   wall_time_ -= absl::Hours(1);
   EXPECT_GT(configure("4", "second").version, first_version);
-  EXPECT_EQ(call_service<admin::Configuration>("1", &OrderService::find_configuration, std::string())->text, "second");
+  EXPECT_EQ(
+      call_service<admin::Configuration>("1", &OrderService::find_configuration, std::string())
+          ->text,
+      "second");
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ namespace {
 
 // `haul send` knows nothing of the spool, so it replaces an agent's report only after this long.
 constexpr std::int64_t kAgentReportPrecedenceMs = 86'400'000;
+constexpr tls::UnixTime kMaxClockSkewSeconds = 3600;
 // A page ends with the truck that reaches this size, so that it fits a message between servers.
 constexpr std::size_t kMaxPageBytes = kMebibyte;
 
@@ -40,6 +41,10 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
   if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck.name)) return;
   Entry& entry = entries_[truck.name];
   admin::TruckStatus merged = decode_entry(entry);
+  // A contact from a clock that was far ahead would hide every later one, and the truck's silence.
+  const tls::UnixTime max_time = tls::read_system_clock().seconds + kMaxClockSkewSeconds;
+  if (truck.last_contact_time > max_time && !merged.name.empty()) return;
+  if (merged.last_contact_time > max_time) merged = {};
   if (is_own_contact) {
     // What happens now follows all that is known, although another server's clock may be ahead.
     for (const auto time :

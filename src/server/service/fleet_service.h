@@ -25,6 +25,7 @@ class FleetService final : private Task {
 
   [[nodiscard]] fleet::AccessControl& get_access() { return access_; }
   [[nodiscard]] const fleet::DocumentStore& get_document_store() { return documents_.get_store(); }
+  [[nodiscard]] bool has_all_orders() { return documents_.get_replicator().is_current(); }
   [[nodiscard]] fleet::OrderService& get_orders() { return orders_; }
   [[nodiscard]] ListingService& get_listings() { return listings_; }
   [[nodiscard]] const FleetView& get_view() const { return view_; }

@@ -76,6 +76,22 @@ TEST_F(FleetViewTest, TakesTheLatestReportEvenIfAnOlderConnectionRemains) {
   EXPECT_EQ(list_all("b", {"a"}).at(0).connection_count, 2U);
 }
 
+TEST_F(FleetViewTest, AReportFromSendDoesNotReplaceTheAgents) {
+  registries_["a"].record_report("truck", {.backlog_bytes = 7, .agent_version = "1"});
+  for (const char* server : {"a", "b"}) registries_[server].record_report("truck", {});
+  EXPECT_EQ(list_all("b", {"a"}).at(0).report.backlog_bytes, 7U);
+}
+
+TEST_F(FleetViewTest, AReportFromTheFutureHidesNoLaterOne) {
+  const tls::UnixTime now = tls::read_system_clock().seconds;
+  const admin::TruckStatus future{"truck", 2 * now, 2000 * now};
+  registries_["a"].merge_trucks({future}, now);
+  registries_["a"].record_report("truck", {.backlog_bytes = 7});
+  registries_["a"].merge_trucks({future}, now);
+  EXPECT_EQ(list_all("a", {}).at(0).report.backlog_bytes, 7U);
+  EXPECT_LT(list_all("a", {}).at(0).last_contact_time, future.last_contact_time);
+}
+
 TEST_F(FleetViewTest, ReportsASilentServer) {
   registries_["b"];
   const FleetView view = make_view("a", {"b", "silent"});

@@ -7,6 +7,7 @@ namespace haul::server {
 namespace {
 
 constexpr std::size_t kMaxUnsavedBytes = 8 * kMebibyte;
+constexpr std::size_t kMaxUnsavedCountPerTruck = 2;
 constexpr std::size_t kListingOverheadSize = 2 * kKibibyte;
 
 Expected<fleet::StoredListing> select_latest_listing(
@@ -36,15 +37,22 @@ bool ListingService::accept_document(const std::string& truck, upload::TruckDocu
 }
 
 bool ListingService::start_save(fleet::StoredListing listing) {
-  if (unsaved_bytes_ >= kMaxUnsavedBytes) return false;
+  const std::lock_guard lock(mutex_);
+  if (unsaved_bytes_ >= kMaxUnsavedBytes ||
+      unsaved_trucks_.count(listing.truck) >= kMaxUnsavedCountPerTruck) {
+    return false;
+  }
+  const auto entry = unsaved_trucks_.insert(listing.truck);
   const std::size_t size = listing.frame.size() + kListingOverheadSize;
   unsaved_bytes_ += size;
-  file_pool_.submit([this, size, listing = std::move(listing)] {
+  file_pool_.submit([this, size, entry, listing = std::move(listing)] {
     const Expected<> result = fleet::save_listing(directory_, listing);
     if (!std::exchange(has_save_failed_, !result) && !result) {
       spdlog::warn("cannot save a spool listing: {}", result.error().message);
     }
+    const std::lock_guard worker_lock(mutex_);
     unsaved_bytes_ -= size;
+    unsaved_trucks_.erase(entry);
   });
   return true;
 }

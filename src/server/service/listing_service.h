@@ -1,7 +1,8 @@
 // Keeps each truck's last spool listing on the disks of its replicas.
 #pragma once
 
-#include <atomic>
+#include <mutex>
+#include <set>
 
 #include "os/runtime/worker_pool.h"
 #include "server/service/peer_query.h"
@@ -23,14 +24,16 @@ class ListingService {
   void answer_query(ListingQuery query, QueryResponder respond);
 
  private:
-  // Returns false if too many bytes wait for the disk.
+  // Returns false if too many bytes, or listings of this truck, wait for the disk.
   bool start_save(fleet::StoredListing listing);
   void start_load(const std::string& truck, ListingCallback callback);
 
   runtime::EventLoop& loop_;
   std::filesystem::path directory_;
   Peers peers_;
-  std::atomic<std::size_t> unsaved_bytes_ = 0;
+  std::mutex mutex_;  // For the next two.
+  std::size_t unsaved_bytes_ = 0;
+  std::multiset<std::string> unsaved_trucks_;
   bool has_save_failed_ = false;  // Only the worker uses it.
   runtime::WorkerPool file_pool_{1, "haul-listings"};
 };

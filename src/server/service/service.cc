@@ -212,6 +212,9 @@ class Service {
     if (status.unready_cause.empty() && !access.is_current) {
       status.unready_cause = "catching up: no other server has sent its revocations yet";
     }
+    if (status.unready_cause.empty() && !fleet_->has_all_orders()) {
+      status.unready_cause = "catching up: too few servers have sent their orders to trucks";
+    }
     if (status.time > get_identity().not_after)
       status.unready_cause = "the certificate has expired";
     if (access.revoked_serials.contains(get_identity().serial)) {
