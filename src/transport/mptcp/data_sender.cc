@@ -124,27 +124,36 @@ DataSender::Selection DataSender::select_new_data(const Subflow& subflow,
 
 FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
                                     const Fallback& fallback) {
-  Selection selection = select_new_data(subflow, usable, fallback);
+  const Selection selection = select_new_data(subflow, usable, fallback);
   const auto reinjection =
       fallback.is_confirmed()
           ? reinjector_.select_range(subflow, usable, acked_offset_, selection.has_value())
           : std::nullopt;
-  if (reinjection) {
-    const tcp::Sender& sender = subflow.get_sender();
-    selection = fit_window(sender, *reinjection, sender.get_window_space());
-  }
+  if (reinjection) return enqueue_copy(now, subflow, *reinjection);
   if (!selection) return selection.error();
 
   const DataRange range = enqueue_mapping(now, subflow, *selection);
-  if (reinjection) {
-    reinjector_.handle_range_sent(range);
-    subflow.totals.reinjected_bytes += range.size();
-  } else {
-    HAUL_CHECK(range.begin == sent_offset_);
-    sent_offset_ = range.end;
-    if (fallback.must_send_keys()) first_mapping_size_ = range.size();
-  }
-  subflow.carried.add(range);
+  HAUL_CHECK(range.begin == sent_offset_);
+  sent_offset_ = range.end;
+  if (fallback.must_send_keys()) first_mapping_size_ = range.size();
+  return FillResult::kFilled;
+}
+
+bool DataSender::enqueue_overdue_copy(TimePoint now, Subflow& subflow,
+                                      const SubflowSelection& usable) {
+  const tcp::Sender& sender = subflow.get_sender();
+  if (usable.empty() || sender.get_sent_offset() < sender.get_enqueued_offset()) return false;
+  const auto range = reinjector_.select_overdue_range(subflow, usable, acked_offset_);
+  return range && enqueue_copy(now, subflow, *range) == FillResult::kFilled;
+}
+
+FillResult DataSender::enqueue_copy(TimePoint now, Subflow& subflow, DataRange range) {
+  const tcp::Sender& sender = subflow.get_sender();
+  const Selection selection = fit_window(sender, range, sender.get_window_space());
+  if (!selection) return selection.error();
+  range = enqueue_mapping(now, subflow, *selection);
+  reinjector_.handle_range_sent(range);
+  subflow.totals.reinjected_bytes += range.size();
   return FillResult::kFilled;
 }
 
@@ -159,10 +168,12 @@ DataRange DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, DataRange
   SharedBytes data = buffer_.get_slice(range.begin.value, std::min(range.size(), max_size));
   HAUL_CHECK(data.size() > 0);
   range.end = range.begin + data.size();
+  subflow.carried.add(range);
 
   const std::uint16_t sum = wire::compute_sum(data.view);
   tcp::MappingLabel label{.data_offset = range.begin,
-                          .size = static_cast<std::uint16_t>(data.size())};
+                          .size = static_cast<std::uint16_t>(data.size()),
+                          .is_copy = range.begin < sent_offset_};
   label.checksum = wire::compute_dss_checksum(
       local_key_.get_data_sequence(range.begin),
       static_cast<std::uint32_t>(sender.get_enqueued_offset()), label.size, sum);

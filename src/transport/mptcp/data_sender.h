@@ -59,6 +59,11 @@ class DataSender {
   FillResult fill_subflow(TimePoint now, Subflow& subflow, const SubflowSelection& usable,
                           const Fallback& fallback);
 
+  // For a subflow that cannot accept data. Returns true if it got a copy nevertheless.
+  bool enqueue_overdue_copy(TimePoint now, Subflow& subflow, const SubflowSelection& usable);
+  [[nodiscard]] DataRange get_blocking_range() const {
+    return {acked_offset_, acked_offset_ + Reinjector::kBlockingSize};
+  }
   Reinjector& get_reinjector() { return reinjector_; }
 
  private:
@@ -70,6 +75,7 @@ class DataSender {
   [[nodiscard]] bool is_writable() const;
   void release_data(DataOffset offset, const Subflows& subflows);
   // Returns the part of `range` that was enqueued.
+  FillResult enqueue_copy(TimePoint now, Subflow& subflow, DataRange range);
   DataRange enqueue_mapping(TimePoint now, Subflow& subflow, DataRange range);
 
   const StreamConfig& config_;

@@ -12,8 +12,6 @@ constexpr Duration kMaxCheckInterval = 100ms;
 constexpr double kBudgetRate = 50'000;
 constexpr double kMinBudget = 10 * kKibibyte;  // To start copying.
 constexpr double kMaxBudget = 20 * kKibibyte;
-// Only a copy within this distance of the DATA_ACK displaces new data.
-constexpr std::uint64_t kBlockingSize = 20 * kKibibyte;
 // A subflow that has been silent for this long is not expected to deliver its data.
 constexpr Duration kFailureSilence = 1500ms;
 // Nor is one whose RTT exceeds the lowest by this much, after its link's rate has collapsed.
@@ -250,6 +248,14 @@ std::optional<DataRange> Reinjector::select_range(const Subflow& subflow,
   const auto range = select_from_queue(late_, subflow, usable, is_stalled);
   return has_new_data && range && range->begin >= acked_offset + kBlockingSize ? std::nullopt
                                                                                : range;
+}
+
+std::optional<DataRange> Reinjector::select_overdue_range(const Subflow& subflow,
+                                                          const SubflowSelection& usable,
+                                                          DataOffset acked_offset) {
+  if (budget_ < kMaxBudget - kMinBudget / 2) return std::nullopt;
+  const auto range = select_range(subflow, usable, acked_offset, true);
+  return range && range->begin < acked_offset + kBlockingSize ? range : std::nullopt;
 }
 
 void Reinjector::handle_range_sent(DataRange range) {

@@ -13,6 +13,9 @@ namespace haul::mptcp {
 // journal/reinjection.md.
 class Reinjector {
  public:
+  // The bytes above the DATA_ACK that the peer's application awaits: more than one TLS record.
+  static constexpr std::uint64_t kBlockingSize = 20 * kKibibyte;
+
   // With `is_untrusted`, data that the subflow has acknowledged is reinjected too.
   void handle_subflow_closed(const Subflow& subflow, bool is_untrusted);
 
@@ -29,6 +32,10 @@ class Reinjector {
   // data instead.
   std::optional<DataRange> select_range(const Subflow& subflow, const SubflowSelection& usable,
                                         DataOffset acked_offset, bool has_new_data);
+  // The same for a subflow whose congestion window is full: only what has long blocked the stream.
+  std::optional<DataRange> select_overdue_range(const Subflow& subflow,
+                                                const SubflowSelection& usable,
+                                                DataOffset acked_offset);
   void handle_range_sent(DataRange range);
 
  private:

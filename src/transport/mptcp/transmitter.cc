@@ -68,10 +68,13 @@ FillResult Transmitter::transmit_subflow_data(Subflow& subflow, const SubflowSel
   const std::uint64_t reinjected_bytes = subflow.totals.reinjected_bytes;
   const std::uint16_t mss = sender.get_mss();
   FillResult result = FillResult::kFilled;
+  sender.set_blocking_range(state_.sender.get_blocking_range());
   while (result == FillResult::kFilled) {
     if (const tcp::SentSegment* data = sender.poll_segment(now_)) {
       send_data_segment(subflow, *data);
-    } else if (!sender.can_accept_data() || (!usable.empty() && !sender.is_pacing_ready(now_))) {
+    } else if (!sender.can_accept_data()) {
+      if (!state_.sender.enqueue_overdue_copy(now_, subflow, usable)) break;
+    } else if (!usable.empty() && !sender.is_pacing_ready(now_)) {
       break;
     } else {
       result = usable.empty() ? FillResult::kDeclined

@@ -18,6 +18,7 @@ struct MappingLabel {
   std::uint16_t size = 0;
   std::uint16_t offset_in_mapping = 0;
   std::uint16_t checksum = 0;
+  bool is_copy = false;  // The data had an earlier mapping.
 
   [[nodiscard]] DataRange get_range() const { return {data_offset, data_offset + size}; }
 };

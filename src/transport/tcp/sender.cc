@@ -14,6 +14,10 @@ constexpr Duration kDelayedAckAllowance = 50ms;
 constexpr Duration kMaxBackoff = 1s;
 // The first segment of a multipath connection has this many more option bytes than later ones.
 constexpr std::size_t kSplitMargin = 4;
+// The pause before a segment of the blocking range, in its transmission times at the bottleneck.
+constexpr double kBlockingPauseFactor = 1.5;
+// Up to this RTT, a further loss of such a segment costs less than the pauses.
+constexpr Duration kMaxUnpausedRtt = 100ms;
 
 }  // namespace
 
@@ -49,8 +53,12 @@ void Sender::enqueue_fin() {
 const SentSegment* Sender::poll_segment(TimePoint now) {
   const bool is_probe = std::exchange(is_probe_due_, false);
   if (!scoreboard_.has_sendable()) return nullptr;
-  if (!is_probe && (!has_window_space() || !is_pacing_ready(now))) return nullptr;
+  const std::optional<std::size_t> blocking_index = find_blocking_segment();
+  const bool is_ready = blocking_index ? get_blocking_send_time(scoreboard_[*blocking_index]) <= now
+                                       : has_window_space() && is_pacing_ready(now);
+  if (!is_probe && !is_ready) return nullptr;
 
+  last_send_time_ = now;
   SentSegment& segment = select_segment(now);
   const std::uint64_t bytes_in_flight = get_bytes_in_flight();
   if (bytes_in_flight == 0) delivery_.delivery_time = delivery_.delivered_send_time = now;
@@ -72,8 +80,35 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   return &segment;
 }
 
+std::optional<std::size_t> Sender::find_blocking_segment() const {
+  if (is_timed_out() || !scoreboard_.has_sendable()) return std::nullopt;
+  const std::size_t sent_count = scoreboard_.get_sent_count();
+  for (std::size_t index = scoreboard_.has_lost() ? 0 : sent_count; index < scoreboard_.size();
+       ++index) {
+    const SentSegment& segment = scoreboard_[index];
+    if ((segment.state == SegmentState::kLost || (index >= sent_count && segment.label.is_copy)) &&
+        segment.label.get_range().overlaps(blocking_range_)) {
+      return std::min(index, sent_count);
+    }
+  }
+  return std::nullopt;
+}
+
+// The pause doubles with each loss of the segment, since the rate estimate lags behind a collapse.
+TimePoint Sender::get_blocking_send_time(const SentSegment& segment) const {
+  const Duration pause =
+      from_seconds(kBlockingPauseFactor * (1 << std::min<int>(segment.retransmission_count, 2)) *
+                   segment.get_size() / controller_->get_bandwidth_estimate());
+  return std::max(next_send_time_,
+                  last_send_time_ + std::min(pause, (rtt_.get_smoothed() - kMaxUnpausedRtt) / 8));
+}
+
 SentSegment& Sender::select_segment(TimePoint now) {
-  SentSegment& segment = scoreboard_.get_next_sendable();
+  const auto get_next_segment = [this]() -> SentSegment& {
+    const std::optional<std::size_t> index = find_blocking_segment();
+    return index ? scoreboard_[*index] : scoreboard_.get_next_sendable();
+  };
+  SentSegment& segment = get_next_segment();
   bool must_split = false;
   if (merge_detector_.is_merging()) {
     merge_detector_ = {};
@@ -88,7 +123,7 @@ SentSegment& Sender::select_segment(TimePoint now) {
   if (!must_split) return segment;
   merge_detector_ = {};
   scoreboard_.split_segments(get_mss() - kSplitMargin);
-  return scoreboard_.get_next_sendable();
+  return get_next_segment();
 }
 
 void Sender::handle_packet_too_big(TimePoint now, std::uint64_t offset, std::uint32_t mtu) {
@@ -130,8 +165,10 @@ void Sender::restart_timer(TimePoint now) {
 TimePoint Sender::get_next_deadline(bool has_more_data) const {
   const bool is_paced =
       scoreboard_.has_sendable() ? has_window_space() : has_more_data && can_accept_data();
-  return std::min(
-      {reorder_deadline_, probe_deadline_, timeout_deadline_, is_paced ? next_send_time_ : kNever});
+  TimePoint send_time = is_paced ? next_send_time_ : kNever;
+  if (const auto index = find_blocking_segment())
+    send_time = get_blocking_send_time(scoreboard_[*index]);
+  return std::min({reorder_deadline_, probe_deadline_, timeout_deadline_, send_time});
 }
 
 void Sender::handle_timeout(TimePoint now) {

@@ -64,6 +64,9 @@ class Sender {
   void mark_application_limited();
   // If true, retransmissions continue while the flight drains to a reduced window (RFC 6937).
   void set_recovery_urgent(bool is_urgent) { is_recovery_urgent_ = is_urgent; }
+  // The data that the peer's application awaits. Its lost or copied segments go first, whatever the
+  // congestion window, but below the delivery rate, so that a full queue has room for each.
+  void set_blocking_range(DataRange range) { blocking_range_ = range; }
   // Sends an in-flight segment of the scoreboard again, without a congestion signal.
   void request_retransmission(SentSegment& segment) {
     scoreboard_.set_state(segment, SegmentState::kLost);
@@ -127,6 +130,9 @@ class Sender {
   void handle_retransmission_timeout(TimePoint now);
   void restart_timer(TimePoint now);
   SentSegment& select_segment(TimePoint now);
+  // The index of the next segment to send for the blocking range.
+  [[nodiscard]] std::optional<std::size_t> find_blocking_segment() const;
+  [[nodiscard]] TimePoint get_blocking_send_time(const SentSegment& segment) const;
 
   std::unique_ptr<congestion::Controller> controller_;
   Scoreboard scoreboard_;
@@ -142,6 +148,8 @@ class Sender {
   std::uint64_t window_end_;
   std::uint64_t max_window_;
   TimePoint next_send_time_;
+  TimePoint last_send_time_;
+  DataRange blocking_range_;
 
   DeliverySnapshot delivery_;
   std::uint64_t application_limited_until_ = 0;  // In delivered bytes; 0 if not limited.
