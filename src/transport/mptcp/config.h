@@ -13,6 +13,10 @@
 
 namespace haul::mptcp {
 
+// A new connection delivers data after 3.5 round trips. From this RTT on, one that starts only
+// after a failure has been noticed is too late for the 2 s failover limit.
+inline constexpr Duration kLongPathRtt = 300ms;
+
 struct StreamConfig {
   // Upper limits; memory is allocated only for bytes that are held.
   std::size_t receive_buffer_size = 32 * kMebibyte;
@@ -32,8 +36,8 @@ struct ConnectOptions {
   std::shared_ptr<congestion::Group> congestion_group;
   // False opens plain TCP.
   bool offers_multipath = true;
-  // A stream of the same endpoint and server. If a long path answered its SYN after another had won
-  // the race, and `interface_policy` enables that path, the new stream continues that handshake.
+  // A stream of the same endpoint and server. If its race has left a plain handshake on a path that
+  // `interface_policy` enables, the new stream continues that handshake.
   Stream* handshake_source = nullptr;
 };
 

@@ -14,12 +14,9 @@ constexpr Duration kMultipathWaitMargin = 30ms;
 // The limits of that wait: for other paths, whose SYNs left at the same time, and for a new SYN.
 constexpr Duration kMaxRaceWait = 150ms;
 constexpr Duration kMaxRetryWait = 1250ms;
-// A new connection delivers data after 3.5 round trips, so on a path with at least this RTT one
-// that starts only after a failure is too late for the 2 s failover limit.
-constexpr Duration kMinSpareRtt = 350ms;
 // After the last SYN of an attempt that lost the race, and after its answer.
 constexpr Duration kLateAttemptLifetime = 1s;
-constexpr Duration kSpareLifetime = 500ms;
+constexpr Duration kSpareLifetime = 200ms;
 
 }  // namespace
 
@@ -51,19 +48,22 @@ TimePoint FirstSubflowRace::send_syns(TimePoint now, const Path& path) {
       now < start_time_ + kBackupRaceDelay) {
     return start_time_ + kBackupRaceDelay;
   }
-  const auto run_attempt = [&](std::unique_ptr<HandshakeAttempt>& attempt, HandshakeKind kind) {
-    if (!attempt) attempt = std::make_unique<HandshakeAttempt>(context_, connection_, kind);
-    return attempt->send_due_syns(now, path, paths_.get_probe_interval());
-  };
   PathHandshakes& handshakes = handshakes_[path.index];
   if (!handshakes.attempt && now < paths_.get_retry_time(path)) return paths_.get_retry_time(path);
   if (candidate_ && !handshakes.attempt) return kNever;
-  const TimePoint deadline = run_attempt(handshakes.attempt, get_kind());
-  if (!offers_multipath_ || candidate_ ||
-      get_syn_count(path) < HandshakeAttempt::kInitialSynCount - (is_fallback_cheap() ? 1 : 0)) {
-    return deadline;
+  auto& [attempt, plain_attempt, spare] = handshakes;
+  if (!attempt) attempt = std::make_unique<HandshakeAttempt>(context_, connection_, get_kind());
+  const int prior_count = attempt->get_send_count();
+  const TimePoint deadline = attempt->send_due_syns(now, path, paths_.get_probe_interval());
+  // A plain SYN follows the other, so it is answered first only if that one was dropped.
+  if (offers_multipath_ && !candidate_ && attempt->get_send_count() > prior_count &&
+      (is_fallback_cheap() || attempt->get_send_count() >= HandshakeAttempt::kInitialSynCount)) {
+    if (!plain_attempt)
+      plain_attempt =
+          std::make_unique<HandshakeAttempt>(context_, connection_, HandshakeKind::kPlain);
+    plain_attempt->send_syns(now, path);
   }
-  return std::min(deadline, run_attempt(handshakes.plain_attempt, HandshakeKind::kPlain));
+  return deadline;
 }
 
 void FirstSubflowRace::handle_reply(TimePoint now, const Route& route,
@@ -78,6 +78,7 @@ void FirstSubflowRace::handle_reply(TimePoint now, const Route& route,
       Path& path = paths_.get_paths()[index];
       if (answer->is_refusal) return handle_refusal(now, path);
       CandidatePtr candidate = make_candidate(now, path, kind, *answer, segment);
+      if (candidate->cause) paths_.record_failure(now, path, CloseCause::kStripsOptions);
       if (is_decided()) return keep_spare(now, std::move(candidate));
       if (candidate->remote_key) return establish_connection(now, std::move(candidate));
       return handle_plain_candidate(now, kind, std::move(candidate));
@@ -121,37 +122,34 @@ FirstSubflowRace::CandidatePtr FirstSubflowRace::make_candidate(TimePoint now, c
 void FirstSubflowRace::handle_plain_candidate(TimePoint now, HandshakeKind kind,
                                               CandidatePtr candidate) {
   const std::size_t index = candidate->path_index;
-  if (kind == HandshakeKind::kCapable) {
-    paths_.record_failure(now, paths_.get_paths()[index], CloseCause::kStripsOptions);
-  } else if (offers_multipath_) {
+  if (offers_multipath_ && kind == HandshakeKind::kPlain) {
     // The path works now, so one more MP_CAPABLE distinguishes an outage from a middlebox.
     candidate->cause = Counter::kFallbackSynTimeout;
-    if (handshakes_[index].attempt) handshakes_[index].attempt->send_syns(now);
+    if (handshakes_[index].attempt)
+      handshakes_[index].attempt->send_syns(now, paths_.get_paths()[index]);
   }
   if (offers_multipath_ && std::ranges::any_of(handshakes_, [](const PathHandshakes& other) {
         return other.attempt != nullptr;
       })) {
-    const Duration max_wait =
-        kind == HandshakeKind::kPlain && !is_fallback_cheap() ? kMaxRetryWait : kMaxRaceWait;
-    candidate->deadline =
-        now +
-        std::min(candidate->parameters.handshake_rtt * 5 / 4 + kMultipathWaitMargin, max_wait);
+    const Duration rtt = candidate->parameters.handshake_rtt;
+    Duration max_wait = kind == HandshakeKind::kPlain ? kMaxRetryWait : kMaxRaceWait;
+    if (is_fallback_cheap())
+      max_wait = rtt < kLongPathRtt ? kMaxRaceWait : kMultipathWaitMargin / 2;
+    candidate->deadline = now + std::min(rtt * 5 / 4 + kMultipathWaitMargin, max_wait);
   } else if (candidate_) {
     candidate_->deadline = now;
   }
   if (!candidate_) {
     candidate_ = std::move(candidate);
-  } else if (candidate_->path_index != index) {
+  } else {
     keep_spare(now, std::move(candidate));
   }
 }
 
 void FirstSubflowRace::establish_connection(TimePoint now, CandidatePtr candidate) {
   HAUL_CHECK(!is_decided());
-  first_handshake_rtt_ = candidate->parameters.handshake_rtt;
   if (candidate_) keep_spare(now, std::move(candidate_));
-  for (PathHandshakes& handshakes : handshakes_) handshakes.plain_attempt.reset();
-  handshakes_[candidate->path_index] = {};
+  handshakes_[candidate->path_index].attempt.reset();
   if (candidate->cause) ++context_.counters[*candidate->cause];
   if (!candidate->allows_joins_to_source) paths_.remove_remote_address(0);
   const Path& path = paths_.get_paths()[candidate->path_index];
@@ -169,21 +167,21 @@ void FirstSubflowRace::cancel_handshakes(const Path& path) {
 }
 
 void FirstSubflowRace::keep_spare(TimePoint now, CandidatePtr candidate) {
-  const Path& path = paths_.get_paths()[candidate->path_index];
-  const Duration rtt = candidate->parameters.handshake_rtt;
-  // An overloaded server delays every path alike, so a moderate delay of all needs no spare.
-  const bool is_needed = rtt >= kMinSpareRtt &&
-                         (!candidate->remote_key || connection_.get_fallback().has_fallen_back() ||
-                          rtt >= std::min(2 * first_handshake_rtt_, 3 * kMinSpareRtt / 2));
-  candidate->deadline = is_needed ? now + kSpareLifetime : now;
-  handshakes_[path.index].spare = std::move(candidate);
-  expire_spare(now, path);
-  if (is_needed) connection_.raise_event();
+  CandidatePtr& spare = handshakes_[candidate->path_index].spare;
+  if (candidate->remote_key || spare || !is_fallback_cheap()) return refuse_candidate(*candidate);
+  candidate->deadline = now + kSpareLifetime;
+  spare = std::move(candidate);
+  connection_.raise_event();
+}
+
+void FirstSubflowRace::refuse_candidate(const Candidate& candidate) {
+  const Path& path = paths_.get_paths()[candidate.path_index];
+  context_.enqueue_control_segment({.interface_id = path.interface.id}, candidate.reset);
 }
 
 void FirstSubflowRace::take_spare(FirstSubflowRace& source, const InterfacePolicy& policy) {
   for (const Path& path : source.paths_.get_paths()) {
-    if (!source.has_spare(path) ||
+    if (!source.get_spare_rtt(path) ||
         get_interface_use(policy, path.interface.id) == InterfaceUse::kDisabled) {
       continue;
     }
@@ -199,20 +197,25 @@ void FirstSubflowRace::take_spare(FirstSubflowRace& source, const InterfacePolic
 TimePoint FirstSubflowRace::expire_spare(TimePoint now, const Path& path) {
   auto& [attempt, plain_attempt, spare] = handshakes_[path.index];
   if (spare && spare->deadline <= now) {
-    context_.enqueue_control_segment({.interface_id = path.interface.id}, spare->reset);
+    refuse_candidate(*spare);
     spare.reset();
   }
-  TimePoint deadline =
-      attempt && is_decided() ? attempt->get_last_send_time() + kLateAttemptLifetime : kNever;
-  if (deadline <= now) {
-    attempt.reset();
-    deadline = kNever;
+  TimePoint deadline = spare ? spare->deadline : kNever;
+  for (auto* late_attempt : {&attempt, &plain_attempt}) {
+    if (!*late_attempt || !is_decided()) continue;
+    const TimePoint expiry_time = (*late_attempt)->get_last_send_time() + kLateAttemptLifetime;
+    if (expiry_time <= now) {
+      late_attempt->reset();
+    } else {
+      deadline = std::min(deadline, expiry_time);
+    }
   }
-  return std::min(deadline, spare ? spare->deadline : kNever);
+  return deadline;
 }
 
-bool FirstSubflowRace::has_spare(const Path& path) const {
-  return path.index < handshakes_.size() && handshakes_[path.index].spare;
+std::optional<Duration> FirstSubflowRace::get_spare_rtt(const Path& path) const {
+  if (path.index >= handshakes_.size() || !handshakes_[path.index].spare) return std::nullopt;
+  return handshakes_[path.index].spare->parameters.handshake_rtt;
 }
 
 int FirstSubflowRace::get_syn_count(const Path& path) const {

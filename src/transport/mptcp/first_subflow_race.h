@@ -5,7 +5,7 @@
 
 namespace haul::mptcp {
 
-// A handshake that loses the race on a long path is kept briefly as a spare, which another
+// A plain handshake that loses the race is kept briefly as a spare, which another
 // connection can continue. See ConnectOptions::handshake_source.
 class FirstSubflowRace {
  public:
@@ -24,7 +24,7 @@ class FirstSubflowRace {
   // Continues a spare of `source` on a path that `policy` enables.
   void take_spare(FirstSubflowRace& source, const InterfacePolicy& policy);
 
-  [[nodiscard]] bool has_spare(const Path& path) const;
+  [[nodiscard]] std::optional<Duration> get_spare_rtt(const Path& path) const;
   [[nodiscard]] int get_syn_count(const Path& path) const;
 
  private:
@@ -60,6 +60,7 @@ class FirstSubflowRace {
   void handle_plain_candidate(TimePoint now, HandshakeKind kind, CandidatePtr candidate);
   void establish_connection(TimePoint now, CandidatePtr candidate);
   void keep_spare(TimePoint now, CandidatePtr candidate);
+  void refuse_candidate(const Candidate& candidate);
   // Returns the time of the next expiry.
   TimePoint expire_spare(TimePoint now, const Path& path);
 
@@ -71,7 +72,6 @@ class FirstSubflowRace {
   // one follows.
   CandidatePtr candidate_;
   TimePoint start_time_;
-  Duration first_handshake_rtt_{};  // Of the subflow that won the race.
   bool offers_multipath_;
 };
 

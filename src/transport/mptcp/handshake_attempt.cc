@@ -31,15 +31,8 @@ TimePoint HandshakeAttempt::send_due_syns(TimePoint now, const Path& path, Durat
     return last_send_time_ + from_seconds(to_seconds(std::min(backoff, max_interval)) * jitter_);
   };
   if (send_count_ > 0 && now < get_next_send_time()) return get_next_send_time();
-  const bool has_new_destination =
-      std::exchange(destinations_, path.destinations) != path.destinations;
-  if (syns_.empty() || has_new_destination || send_count_ % kMaxSynCountPerPort == 0) {
-    select_flows(now, path);
-  }
-  if (syns_.empty()) return now + max_interval;
-  send_syns(now);
-  if (send_count_ == kInitialSynCount + 1) connection_.raise_event();  // The path counts as down.
-  return get_next_send_time();
+  send_syns(now, path);
+  return syns_.empty() ? now + max_interval : get_next_send_time();
 }
 
 void HandshakeAttempt::select_flows(TimePoint now, const Path& path) {
@@ -63,7 +56,13 @@ void HandshakeAttempt::select_flows(TimePoint now, const Path& path) {
   }
 }
 
-void HandshakeAttempt::send_syns(TimePoint now) {
+void HandshakeAttempt::send_syns(TimePoint now, const Path& path) {
+  const bool has_new_destination =
+      std::exchange(destinations_, path.destinations) != path.destinations;
+  if (syns_.empty() || has_new_destination || send_count_ % kMaxSynCountPerPort == 0) {
+    select_flows(now, path);
+  }
+  if (syns_.empty()) return;
   for (const Syn& syn : syns_) {
     wire::Segment segment = tcp::make_syn(now, syn.offer);
     if (kind_ == HandshakeKind::kCapable) segment.options.mp_capable = make_mp_capable();
@@ -75,7 +74,7 @@ void HandshakeAttempt::send_syns(TimePoint now) {
     }
     context_.enqueue_control_segment(identity_.route, segment);
   }
-  ++send_count_;
+  if (++send_count_ == kInitialSynCount + 1) connection_.raise_event();  // The path counts as down.
   last_send_time_ = now;
   jitter_ = 1 - context_.random.draw_fraction() / 4;
 }

@@ -47,7 +47,7 @@ class HandshakeAttempt {
 
   // Sends a SYN to each destination of `path` if that is due. Returns the time of the next ones.
   TimePoint send_due_syns(TimePoint now, const Path& path, Duration max_interval);
-  void send_syns(TimePoint now);
+  void send_syns(TimePoint now, const Path& path);
   // Returns the answer that ends the attempt: the first SYN/ACK, or the last destination's RST.
   std::optional<HandshakeAnswer> handle_reply(TimePoint now, const Route& route,
                                               const wire::Segment& segment);

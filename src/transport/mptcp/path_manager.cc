@@ -155,7 +155,7 @@ std::vector<PathStatus> PathManager::get_path_statuses() const {
   for (const Path& path : paths_.get_paths()) {
     PathStatus& status = statuses.emplace_back(path.history);
     status.state = get_path_state(path);
-    status.has_spare_handshake = race_.has_spare(path);
+    status.spare_handshake_rtt = race_.get_spare_rtt(path);
     for (const auto& subflow : connection_.get_subflows()) {
       if (path.carries(*subflow)) add_subflow_status(*subflow, status);
     }

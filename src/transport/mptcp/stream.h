@@ -65,7 +65,7 @@ struct PathStatus {
   std::uint64_t reinjected_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::optional<TimePoint> last_receive_time;
-  bool has_spare_handshake = false;     // See ConnectOptions::handshake_source.
+  std::optional<Duration> spare_handshake_rtt;  // See ConnectOptions::handshake_source.
   bool is_receive_window_full = false;  // That of the subflow, which a middlebox may reduce.
 };
 

@@ -39,8 +39,9 @@ std::vector<ReceivedMessage> ConnectionPool::receive_messages(TimePoint now) {
     connection.receive_messages(now, messages);
     last_message_time_ = std::max(last_message_time_, connection.get_last_message_time());
     if (!was_welcomed || connection.get_failure() ||
-        std::ranges::any_of(connection.get_status().paths,
-                            &mptcp::PathStatus::has_spare_handshake)) {
+        std::ranges::any_of(connection.get_status().paths, [](const auto& path) {
+          return path.spare_handshake_rtt.has_value();
+        })) {
       deadline_ = now;
     }
   });

@@ -23,6 +23,17 @@ bool is_settled(TimePoint now, const Connection& connection) {
   return connection.get_working_duration(now) >= kSettleTime;
 }
 
+std::optional<Duration> find_min_rtt(const std::vector<ServerConnections::Member>& members,
+                                     InterfaceId id) {
+  std::optional<Duration> min_rtt;
+  for (const auto& member : members) {
+    const mptcp::PathStatus* path = member.connection->find_path(id);
+    const Duration rtt = path == nullptr ? 0s : path->spare_handshake_rtt.value_or(path->min_rtt);
+    if (rtt > 0s) min_rtt = std::min(rtt, min_rtt.value_or(rtt));
+  }
+  return min_rtt;
+}
+
 }  // namespace
 
 ServerConnections::ServerConnections(TimePoint now, ConnectionContext& context,
@@ -45,14 +56,15 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
   if (failure_) return;
 
   close_superseded_connections(now);
-  if (is_busy) continue_spare_handshakes(now);
   open_multipath_connection(now, is_busy);
   const bool needs_every_link =
       is_busy || std::ranges::all_of(members_, [now](const auto& member) {
         return member.connection->is_welcomed() && member.connection->is_stalled(now);
       });
   for (Link& link : links_) {
-    if (is_covered(now, link)) {
+    const auto count = std::ranges::count_if(
+        members_, [&](const Member& member) { return covers_link(now, member, link); });
+    if (count >= (link.is_long && is_busy ? 2 : 1)) {
       link.covered_time = now;
       if (now - link.attempt_time >= kHandshakeTimeout) link.attempt_count = 0;
     } else if (needs_every_link) {
@@ -80,6 +92,8 @@ void ServerConnections::update_links(TimePoint now) {
         multipath->is_connecting()) {
       link.join_change_time = now;
     }
+    if (const auto rtt = find_min_rtt(members_, link.id))
+      link.is_long = *rtt >= mptcp::kLongPathRtt;
   }
   links_ = std::move(links);
 }
@@ -99,14 +113,7 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
   const bool has_raced = !member.link_id || connection.get_status().paths.size() > 1;
   mptcp::InterfacePolicy policy =
       make_policy(now, has_raced ? std::nullopt : member.link_id, connection.is_connecting());
-  // A spare that passes the options only stands in until its link has joined.
-  const Connection* multipath = find_multipath_connection();
-  if (find_link(member.link_id) != nullptr && member.link_id &&
-      connection.get_status().is_multipath && multipath != nullptr &&
-      multipath->get_path_state(*member.link_id) != PathState::kStripsOptions &&
-      multipath->has_path()) {
-    policy.overrides[*member.link_id] = InterfaceUse::kBackup;
-  }
+  if (is_redundant(now, member)) policy.overrides[*member.link_id] = InterfaceUse::kBackup;
   connection.set_interface_policy(std::move(policy));
   if (connection.is_welcomed())
     welcome_time_ = std::max(welcome_time_, connection.get_welcome_time());
@@ -116,7 +123,7 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
   }
   has_worked_ |= is_settled(now, connection);
   if (Link* link = find_link(member.link_id); link != nullptr && connection.is_welcomed()) {
-    link->has_failed_handshake = false;
+    if (std::exchange(link->has_failed_handshake, false)) link->attempt_count = 0;
     if (is_settled(now, connection)) link->error.reset();
   }
   if (!connection.is_connecting() && !connection.is_welcomed() &&
@@ -181,7 +188,7 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
              return other.is_joined && has_working_plain_connection(now, other);
            });
   }
-  return std::ranges::any_of(members_, [&](const Member& other) {
+  const auto replacement_count = std::ranges::count_if(members_, [&](const Member& other) {
     const Connection& replacement = *other.connection;
     if (&other == &member || replacement.is_connecting() || replacement.is_stalled(now) ||
         (other.link_id ? other.link_id != member.link_id : !link->is_joined)) {
@@ -195,6 +202,16 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
     return is_settled(now, replacement) &&
            (other.link_id ? &other < &member : now - link->join_change_time >= kSettleTime);
   });
+  return replacement_count >= (link->is_long && !connection.is_stalled(now) ? 2 : 1);
+}
+
+bool ServerConnections::is_redundant(TimePoint now, const Member& member) const {
+  const Link* link = find_link(member.link_id);
+  return link != nullptr && link->is_long &&
+         std::ranges::any_of(members_, [&](const Member& other) {
+           return (!other.link_id || &other < &member) && !other.connection->is_connecting() &&
+                  covers_link(now, other, *link);
+         });
 }
 
 bool ServerConnections::has_working_plain_connection(TimePoint now, const Link& link) const {
@@ -214,19 +231,6 @@ void ServerConnections::close_superseded_connections(TimePoint now) {
                            !connection.has_unconfirmed_bytes())) {
       close_connection(index);
     }
-  }
-}
-
-// Whether a long path can join is known only after two of its round trips, so its own connection
-// starts with the SYN that lost the race.
-void ServerConnections::continue_spare_handshakes(TimePoint now) {
-  for (const Link& link : links_) {
-    if (std::ranges::count(members_, link.id, &Member::link_id) > 0) continue;
-    const auto source = std::ranges::find_if(members_, [&](const Member& member) {
-      const mptcp::PathStatus* path = member.connection->find_path(link.id);
-      return path != nullptr && path->has_spare_handshake && path->state != PathState::kActive;
-    });
-    if (source != members_.end()) open_connection(now, link.id, &source->connection->get_stream());
   }
 }
 
@@ -251,38 +255,37 @@ TimePoint ServerConnections::get_idle_deadline() const {
              : kNever;
 }
 
-bool ServerConnections::is_covered(TimePoint now, const Link& link) const {
-  return std::ranges::any_of(members_, [&](const Member& member) {
-    const Connection& connection = *member.connection;
-    if (get_interface_use(connection.get_interface_policy(), link.id) == InterfaceUse::kDisabled) {
-      return false;
+bool ServerConnections::covers_link(TimePoint now, const Member& member, const Link& link) const {
+  const Connection& connection = *member.connection;
+  if (member.link_id.value_or(link.id) != link.id ||
+      get_interface_use(connection.get_interface_policy(), link.id) == InterfaceUse::kDisabled) {
+    return false;
+  }
+  if (connection.is_connecting()) return true;
+  const mptcp::PathStatus* path = connection.find_path(link.id);
+  if (connection.needs_replacement(now)) {
+    // While another connection works, a stalled handshake is not urgent.
+    if (member.link_id && !connection.is_welcomed() && is_answering(now)) {
+      return now - connection.get_stall_time() < kQueuedHandshakeTimeout * link.attempt_count;
     }
-    if (connection.is_connecting()) return true;
-    const mptcp::PathStatus* path = connection.find_path(link.id);
-    if (connection.needs_replacement(now)) {
-      // While another connection works, a stalled handshake is not urgent.
-      if (member.link_id && !connection.is_welcomed() && is_answering(now)) {
-        return now - connection.get_stall_time() < kQueuedHandshakeTimeout * link.attempt_count;
-      }
-      // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
-      // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
-      const Duration timeout = connection.get_status().is_multipath ? kQueuedHandshakeTimeout
-                                                                    : 2 * Connection::kStallTimeout;
-      return connection.is_handshake_queued() && welcome_time_ <= connection.get_start_time() &&
-             path != nullptr && path->sent_bytes > 0 &&
-             now - connection.get_stall_time() < timeout * context_.server_count;
-    }
-    if (member.link_id || link.is_joined) return true;
-    if (!connection.is_welcomed() && !connection.has_path()) return false;
-    // The transport joins on a rewriting link again as soon as no other works.
-    const PathState state = connection.get_path_state(link.id);
-    if (state == PathState::kRewrites) return true;
-    // A link that has carried a subflow is probably in a short outage.
-    const bool has_joined = path != nullptr && path->delivered_bytes > 0;
-    return state != PathState::kStripsOptions &&
-           now - link.join_change_time <
-               (has_joined ? kLinkBackoff.max_delay : Connection::kStallTimeout);
-  });
+    // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
+    // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
+    const Duration timeout = connection.get_status().is_multipath ? kQueuedHandshakeTimeout
+                                                                  : 2 * Connection::kStallTimeout;
+    return connection.is_handshake_queued() && welcome_time_ <= connection.get_start_time() &&
+           path != nullptr && path->sent_bytes > 0 &&
+           now - connection.get_stall_time() < timeout * context_.server_count;
+  }
+  if (member.link_id || link.is_joined) return true;
+  if (!connection.is_welcomed() && !connection.has_path()) return false;
+  // The transport joins on a rewriting link again as soon as no other works.
+  const PathState state = connection.get_path_state(link.id);
+  if (state == PathState::kRewrites) return true;
+  // A link that has carried a subflow is probably in a short outage.
+  const bool has_joined = path != nullptr && path->delivered_bytes > 0;
+  return state != PathState::kStripsOptions &&
+         now - link.join_change_time <
+             (has_joined ? kLinkBackoff.max_delay : Connection::kStallTimeout);
 }
 
 void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
@@ -307,14 +310,19 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
   open_connection(now, link.id);
 }
 
-void ServerConnections::open_connection(TimePoint now, std::optional<InterfaceId> link_id,
-                                        mptcp::Stream* handshake_source) {
+void ServerConnections::open_connection(TimePoint now, std::optional<InterfaceId> link_id) {
   const PoolConfig& config = context_.config;
+  mptcp::Stream* handshake_source = nullptr;
+  for (const Member& member : members_) {
+    const mptcp::PathStatus* path = link_id ? member.connection->find_path(*link_id) : nullptr;
+    if (path != nullptr && path->spare_handshake_rtt)
+      handshake_source = &member.connection->get_stream();
+  }
   const mptcp::ConnectOptions options{.server = server_,
                                       .stream = config.stream,
                                       .interface_policy = make_policy(now, link_id, true),
                                       .congestion_group = config.congestion_group,
-                                      .offers_multipath = !link_id || handshake_source != nullptr,
+                                      .offers_multipath = !link_id,
                                       .handshake_source = handshake_source};
   members_.push_back({std::make_unique<Connection>(now, ++context_.counters.opened_connection_count,
                                                    context_.endpoint, *config.tls_context, options,

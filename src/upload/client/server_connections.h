@@ -71,6 +71,7 @@ class ServerConnections {
     std::optional<Error> error;         // Of its last connection, until another has worked.
     bool has_failed_handshake = false;  // That connection was never welcomed.
     bool strips_options = false;        // A multipath connection fell back on it.
+    bool is_long = false;  // A replacement would be too late, so it has a second connection.
 
     [[nodiscard]] bool may_race(TimePoint now) const {
       return !strips_options && now >= isolation_end_time;
@@ -86,14 +87,15 @@ class ServerConnections {
   // Another connection makes this one unnecessary.
   [[nodiscard]] bool is_superseded(TimePoint now, const Member& member) const;
   void close_superseded_connections(TimePoint now);
-  void continue_spare_handshakes(TimePoint now);
   void open_multipath_connection(TimePoint now, bool is_busy);
   [[nodiscard]] bool has_working_plain_connection(TimePoint now, const Link& link) const;
-  [[nodiscard]] bool is_covered(TimePoint now, const Link& link) const;
+  // The connection carries the link, or is expected to soon.
+  [[nodiscard]] bool covers_link(TimePoint now, const Member& member, const Link& link) const;
+  // The second connection of a long link carries only what the first fails to deliver.
+  [[nodiscard]] bool is_redundant(TimePoint now, const Member& member) const;
   void open_plain_connection(TimePoint now, Link& link);
 
-  void open_connection(TimePoint now, std::optional<InterfaceId> link_id,
-                       mptcp::Stream* handshake_source = nullptr);
+  void open_connection(TimePoint now, std::optional<InterfaceId> link_id);
   void close_connection(std::size_t index);
   [[nodiscard]] mptcp::InterfacePolicy make_policy(TimePoint now,
                                                    std::optional<InterfaceId> link_id,

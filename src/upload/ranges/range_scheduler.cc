@@ -182,7 +182,12 @@ RangeScheduler::Assignment RangeScheduler::select_range(TimePoint now, Connectio
       return is_stalled(*find_connection(transmission.connection_id));
     });
   }
-  if (assignment.stream == nullptr) assignment = select_unsent_range(connection);
+  // The ranges of a closed connection are unsent again, and may precede those of a stalled one.
+  const Assignment unsent = select_unsent_range(connection);
+  if (assignment.stream == nullptr ||
+      (unsent.stream == assignment.stream && unsent.range.begin < assignment.range.begin)) {
+    assignment = unsent;
+  }
   const bool is_idle = connection.limit == SendLimit::kIdle;
   if (assignment.stream != nullptr || (!is_idle && connection.limit != SendLimit::kServer)) {
     return assignment;
