@@ -15,7 +15,7 @@ namespace haul::mptcp {
 
 // A new connection delivers data after 3.5 round trips. From this RTT on, one that starts only
 // after a failure has been noticed is too late for the 2 s failover limit.
-inline constexpr Duration kLongPathRtt = 300ms;
+inline constexpr Duration kLongPathRtt = 350ms;
 
 struct StreamConfig {
   // Upper limits; memory is allocated only for bytes that are held.

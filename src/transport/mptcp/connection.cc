@@ -19,7 +19,8 @@ constexpr Duration kIdleAge = 2s;
 constexpr Duration kMaxSilence = 75s;
 constexpr Duration kReleaseLinger = 5s;
 constexpr Duration kCloseLinger = 1s;
-constexpr int kMaxThirdAckCount = 5;
+// After that a NAT has probably lost its mapping, which only a new join restores.
+constexpr int kMaxThirdAckCount = 3;
 // Keeps the shard bits of the peer's acknowledgment numbers intact; see steering.h.
 constexpr std::uint64_t kMaxShardedSubflowOffset = (1U << (31 - kShardBitCount)) - UINT16_MAX;
 

@@ -16,7 +16,7 @@ constexpr Duration kMaxRaceWait = 150ms;
 constexpr Duration kMaxRetryWait = 1250ms;
 // After the last SYN of an attempt that lost the race, and after its answer.
 constexpr Duration kLateAttemptLifetime = 1s;
-constexpr Duration kSpareLifetime = 200ms;
+constexpr Duration kSpareLifetime = 500ms;
 
 }  // namespace
 

@@ -224,8 +224,8 @@ TimePoint Transmitter::transmit_third_ack(Subflow& subflow) {
     segment.options.mp_join_ack = join.option;
     state_.context.send_segment(sink_, subflow.identity.route, segment);
     ++join.send_count;
-    join.next_send_time =
-        now_ + std::min<Duration>(subflow.get_smoothed_rtt() * 3 / 2 + 20ms, 1s) * join.send_count;
+    join.next_send_time = now_ + std::min<Duration>(subflow.get_smoothed_rtt() * 5 / 4, 1s) +
+                          25ms * join.send_count * join.send_count;
   }
   return join.next_send_time;
 }

@@ -87,6 +87,8 @@ class Session {
   void write_padding();
   // The stream offset of a record that has arrived only in part, if any.
   [[nodiscard]] std::optional<std::uint64_t> get_incomplete_record_offset() const;
+  // The handshake has received the start of the peer's flight, and awaits the rest.
+  [[nodiscard]] bool has_incomplete_flight() const { return has_incomplete_flight_; }
 
  private:
   enum class ContentType : std::uint8_t { kAlert = 21, kHandshake = 22, kApplicationData = 23 };
@@ -127,6 +129,7 @@ class Session {
   std::uint32_t unread_offset_ = 0;
   bool is_established_ = false;
   bool is_resumed_ = false;
+  bool has_incomplete_flight_ = false;
   bool has_peer_finished_ = false;
   bool is_write_closed_ = false;
   bool is_key_update_requested_ = false;

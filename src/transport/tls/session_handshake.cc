@@ -100,6 +100,7 @@ void Session::process() {
 }
 
 void Session::start_handshake_step() {
+  has_incomplete_flight_ = false;
   handshake_->input = copy_stream_bytes(std::min(stream_.get_readable_size(), kMaxStepInputSize));
   const auto work = [state = handshake_] {
     if (state->session != nullptr) state->step = state->handshake.run_step(state->input);
@@ -128,6 +129,7 @@ void Session::finish_handshake_step() {
   consume_stream(step.consumed_size);
   if (!step.output.empty()) stream_.write(step.output);
   if (step.failure) return fail(std::move(*step.failure));
+  has_incomplete_flight_ = step.output.empty() && !step.established;
   if (!step.established) return;
 
   peer_ = std::move(step.established->peer);

@@ -92,10 +92,12 @@ upload::ConnectionState AcceptedConnection::update_state(TimePoint now, bool is_
   const mptcp::StreamStatus status = stream_->get_status();
   stream_->set_backlog_limit(is_striped ? std::optional(upload::compute_striped_backlog(status))
                                         : std::nullopt);
-  upload::ConnectionState state{.id = id_, .min_rtt = 1s};
+  upload::ConnectionState state{.id = id_,
+                                .min_rtt = 1s,
+                                .acked_offset = status.acked_offset,
+                                .may_have_proxy = !status.is_multipath};
   for (const mptcp::PathStatus& path : status.paths)
     state.min_rtt = std::min(state.min_rtt, path.min_rtt);
-  if (!status.is_multipath) state.acked_offset = status.acked_offset;
   state.is_stalled = receipted_bytes_ < sent_bytes_ &&
                      now - receipt_wait_time_ >= upload::Connection::kStallTimeout + state.min_rtt;
   return state;

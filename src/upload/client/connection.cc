@@ -226,11 +226,12 @@ PathState Connection::get_path_state(InterfaceId id) const {
 ConnectionState Connection::get_state(TimePoint now) const {
   ConnectionState state{.id = id_,
                         .min_rtt = rtt_,
+                        .acked_offset = status_.acked_offset,
+                        .may_have_proxy = !status_.is_multipath,
                         .is_stalled = is_stalled(now),
                         .has_no_path = path_time_ != kNever,
                         .is_draining = is_draining_,
                         .is_backup = true};
-  if (!status_.is_multipath) state.acked_offset = status_.acked_offset;
   for (const mptcp::PathStatus& path : status_.paths) {
     if (path.state == PathState::kActive) state.min_rtt = std::min(state.min_rtt, path.min_rtt);
     // A short silence of its only path does not make it a backup.
@@ -249,7 +250,8 @@ std::optional<std::int64_t> Connection::get_server_unix_seconds(TimePoint now) c
 }
 
 bool Connection::is_handshake_queued() const {
-  return !is_welcomed() && status_.acked_offset == status_.written_offset && path_time_ == kNever;
+  return !is_welcomed() && status_.acked_offset == status_.written_offset && has_path() &&
+         !tls_.has_incomplete_flight() && !tls_.get_incomplete_record_offset();
 }
 
 TimePoint Connection::get_stall_time() const {

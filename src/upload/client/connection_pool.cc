@@ -204,9 +204,7 @@ bool ConnectionPool::is_welcomed() const {
 }
 
 bool ConnectionPool::is_working(TimePoint now) const {
-  return std::ranges::any_of(connections_, [now](const Connection* connection) {
-    return connection->is_welcomed() && !connection->get_failure() && !connection->is_stalled(now);
-  });
+  return !attempts_.empty() && attempts_.front()->is_working(now);
 }
 
 PoolStatus ConnectionPool::get_status(TimePoint now, const RangeScheduler& scheduler) const {

@@ -34,6 +34,16 @@ std::optional<Duration> find_min_rtt(const std::vector<ServerConnections::Member
   return min_rtt;
 }
 
+// The stream whose race has left a handshake on the link, or null.
+mptcp::Stream* find_spare_handshake(const std::vector<ServerConnections::Member>& members,
+                                    InterfaceId id) {
+  for (const auto& member : members) {
+    const mptcp::PathStatus* path = member.connection->find_path(id);
+    if (path != nullptr && path->spare_handshake_rtt) return &member.connection->get_stream();
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 ServerConnections::ServerConnections(TimePoint now, ConnectionContext& context,
@@ -92,8 +102,9 @@ void ServerConnections::update_links(TimePoint now) {
         multipath->is_connecting()) {
       link.join_change_time = now;
     }
-    if (const auto rtt = find_min_rtt(members_, link.id))
-      link.is_long = *rtt >= mptcp::kLongPathRtt;
+    link.min_rtt = find_min_rtt(members_, link.id).value_or(0s);
+    // An overloaded server delays the first answer on every link.
+    link.is_long = link.min_rtt >= mptcp::kLongPathRtt * (is_welcomed() ? 2 : 3) / 2;
   }
   links_ = std::move(links);
 }
@@ -139,6 +150,7 @@ void ServerConnections::handle_failure(TimePoint now, const Member& member) {
   const auto& [kind, error] = *connection.get_failure();
   context_.last_error = error.message;
   context_.counters.record_failure_count += kind == Kind::kRewrite ? 1 : 0;
+  has_worked_ |= kind == Kind::kRewrite;  // The path is at fault.
   if (kind == Kind::kServer || links_.empty()) {
     failure_ = error;
   } else if (Link* link = find_link(member.link_id)) {
@@ -191,6 +203,7 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
   const auto replacement_count = std::ranges::count_if(members_, [&](const Member& other) {
     const Connection& replacement = *other.connection;
     if (&other == &member || replacement.is_connecting() || replacement.is_stalled(now) ||
+        !covers_link(now, other, *link) ||
         (other.link_id ? other.link_id != member.link_id : !link->is_joined)) {
       return false;
     }
@@ -261,7 +274,8 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
       get_interface_use(connection.get_interface_policy(), link.id) == InterfaceUse::kDisabled) {
     return false;
   }
-  if (connection.is_connecting()) return true;
+  if (connection.is_connecting())
+    return !member.link_id || find_spare_handshake(members_, link.id) == nullptr;
   const mptcp::PathStatus* path = connection.find_path(link.id);
   if (connection.needs_replacement(now)) {
     // While another connection works, a stalled handshake is not urgent.
@@ -276,16 +290,18 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
            path != nullptr && path->sent_bytes > 0 &&
            now - connection.get_stall_time() < timeout * context_.server_count;
   }
-  if (member.link_id || link.is_joined) return true;
-  if (!connection.is_welcomed() && !connection.has_path()) return false;
+  // The transport replaces only the silent subflows of a confirmed multipath connection.
+  const bool has_joined = !member.link_id && path != nullptr && path->delivered_bytes > 0;
+  if (member.link_id) return is_working(now + Connection::kStallTimeout) || connection.has_path();
+  if (link.is_joined) return true;
+  if (!connection.has_path() && (!connection.is_welcomed() || !has_joined)) return false;
   // The transport joins on a rewriting link again as soon as no other works.
   const PathState state = connection.get_path_state(link.id);
   if (state == PathState::kRewrites) return true;
   // A link that has carried a subflow is probably in a short outage.
-  const bool has_joined = path != nullptr && path->delivered_bytes > 0;
   return state != PathState::kStripsOptions &&
          now - link.join_change_time <
-             (has_joined ? kLinkBackoff.max_delay : Connection::kStallTimeout);
+             (has_joined ? kLinkBackoff.max_delay : Connection::kStallTimeout + 2 * link.min_rtt);
 }
 
 void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
@@ -293,15 +309,16 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
   for (std::size_t index = 0; index < members_.size(); ++index) {
     if (members_[index].link_id == link.id) indexes.push_back(index);
   }
-  if (link.attempt_count > 0) {
+  if (link.attempt_count > 0 && find_spare_handshake(members_, link.id) == nullptr) {
     Duration delay = kLinkBackoff.get_delay(link.attempt_count - 1);
     const bool has_stalled =
         link.is_joined || std::ranges::any_of(indexes, [this](std::size_t index) {
           return members_[index].connection->is_authenticated();
         });
-    if (!has_stalled && !is_answering(now)) delay = std::min(delay, Connection::kStallTimeout);
+    if (!is_working(now)) delay = std::min(delay, kLinkBackoff.get_delay(has_stalled ? 0 : 1));
     // On a congested link each replacement makes the stall worse, so it waits for longer ones.
-    if (now < (has_stalled ? link.covered_time : link.attempt_time) + delay) return;
+    if (now < std::max(link.attempt_time, has_stalled ? link.covered_time : TimePoint{}) + delay)
+      return;
   }
   // The oldest has had the most time to recover, and the newest too little.
   if (indexes.size() >= kMaxLinkConnectionCount) close_connection(indexes[1]);
@@ -312,18 +329,13 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
 
 void ServerConnections::open_connection(TimePoint now, std::optional<InterfaceId> link_id) {
   const PoolConfig& config = context_.config;
-  mptcp::Stream* handshake_source = nullptr;
-  for (const Member& member : members_) {
-    const mptcp::PathStatus* path = link_id ? member.connection->find_path(*link_id) : nullptr;
-    if (path != nullptr && path->spare_handshake_rtt)
-      handshake_source = &member.connection->get_stream();
-  }
-  const mptcp::ConnectOptions options{.server = server_,
-                                      .stream = config.stream,
-                                      .interface_policy = make_policy(now, link_id, true),
-                                      .congestion_group = config.congestion_group,
-                                      .offers_multipath = !link_id,
-                                      .handshake_source = handshake_source};
+  const mptcp::ConnectOptions options{
+      .server = server_,
+      .stream = config.stream,
+      .interface_policy = make_policy(now, link_id, true),
+      .congestion_group = config.congestion_group,
+      .offers_multipath = !link_id,
+      .handshake_source = link_id ? find_spare_handshake(members_, *link_id) : nullptr};
   members_.push_back({std::make_unique<Connection>(now, ++context_.counters.opened_connection_count,
                                                    context_.endpoint, *config.tls_context, options,
                                                    pool_id_, context_.observer),
@@ -362,6 +374,13 @@ mptcp::InterfacePolicy ServerConnections::make_policy(TimePoint now,
 bool ServerConnections::is_answering(TimePoint now) const {
   return std::ranges::any_of(members_, [now](const Member& member) {
     return member.connection->is_authenticated() && !member.connection->is_silent(now);
+  });
+}
+
+bool ServerConnections::is_working(TimePoint now) const {
+  return std::ranges::any_of(members_, [now](const Member& member) {
+    const Connection& connection = *member.connection;
+    return connection.is_welcomed() && !connection.get_failure() && !connection.is_stalled(now);
   });
 }
 

@@ -53,6 +53,8 @@ class ServerConnections {
   // The server has authenticated, and is not silent.
   [[nodiscard]] bool is_answering(TimePoint now) const;
   [[nodiscard]] bool is_welcomed() const;
+  // A connection is welcomed, and has neither failed nor stalled.
+  [[nodiscard]] bool is_working(TimePoint now) const;
   // The first handshake is advancing, or has waited in the server's queue for less than `timeout`.
   [[nodiscard]] bool is_starting(TimePoint now, Duration timeout) const;
   // Sets every field but the byte totals. Returns the connection that carries the link, or null.
@@ -71,6 +73,7 @@ class ServerConnections {
     std::optional<Error> error;         // Of its last connection, until another has worked.
     bool has_failed_handshake = false;  // That connection was never welcomed.
     bool strips_options = false;        // A multipath connection fell back on it.
+    Duration min_rtt{};                 // 0 if unknown.
     bool is_long = false;  // A replacement would be too late, so it has a second connection.
 
     [[nodiscard]] bool may_race(TimePoint now) const {

@@ -35,19 +35,22 @@ double RangeScheduler::Connection::predict_new_delay(std::uint64_t size) const {
   return receipted_bytes == 0 ? to_seconds(get_rtt()) : predict_delay(sent_bytes + size);
 }
 
+std::uint64_t RangeScheduler::Connection::find_acked_position() const {
+  const std::size_t acked_count = sent_ranges.find_partition_point(
+      [this](const SentRange& sent) { return sent.stream_offset <= state.acked_offset; });
+  return acked_count == 0 ? receipted_bytes : sent_ranges[acked_count - 1].end_position;
+}
+
 // Receipts pause while TCP repairs a loss, so unacknowledged bytes count only behind a proxy that
 // has recently been full. It would otherwise take a round trip's worth at its own rate.
 bool RangeScheduler::Connection::check_proxy_limit(TimePoint now) {
-  if (!state.acked_offset) return false;
+  if (!state.may_have_proxy) return false;
   const std::uint64_t window =
       rate.get_recent_bytes() +
       std::clamp(rate.get_recent_bytes(), kProxyAllowance / 4, kProxyAllowance);
-  const std::size_t acked_count = sent_ranges.find_partition_point(
-      [this](const SentRange& sent) { return sent.stream_offset <= state.acked_offset; });
   // On a long path, a lost receipt delays the next ones for so long that it looks like a proxy.
   const bool is_evident = state.min_rtt < kPrefixTimeout || receipt_time == now;
-  if (is_evident && acked_count > 0 &&
-      sent_ranges[acked_count - 1].end_position >= receipted_bytes + window) {
+  if (is_evident && find_acked_position() >= receipted_bytes + window) {
     proxy_limit_position = sent_bytes + window;
   }
   return receipted_bytes < proxy_limit_position && sent_bytes >= receipted_bytes + window;
@@ -214,8 +217,12 @@ RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
   const TimePoint silence_time =
       std::max(first.time + find_connection(first.connection_id)->get_rtt(),
                find_connection(first.connection_id)->receipt_time);
-  if (now - std::min(first_flight_time_, silence_time) < timeout ||
-      !is_eligible(connection, entry) || flight.find_transmission(connection.state.id) != nullptr) {
+  // A late receipt restarts both times, so an idle backup goes by the age of the range.
+  const TimePoint due_time = is_held_back(connection) && connection.sent_ranges.empty()
+                                 ? first.time + find_connection(first.connection_id)->get_rtt()
+                                 : silence_time;
+  if (now - std::min(first_flight_time_, due_time) < timeout || !is_eligible(connection, entry) ||
+      flight.find_transmission(connection.state.id) != nullptr) {
     return {};
   }
   return make_assignment(connection, entry.second, {offset, flight.end});
@@ -255,9 +262,10 @@ RangeScheduler::Assignment RangeScheduler::select_copy(const Connection& connect
       if (flight.find_transmission(connection.state.id) != nullptr) continue;
       const Range range{offset, flight.end};
       first_range = first_range.value_or(range);
-      if (!std::ranges::all_of(flight.transmissions, [&](const auto& transmission) {
-            return predicate(transmission, range.size());
-          })) {
+      if (!std::ranges::all_of(
+              flight.transmissions,
+              [&](const auto& transmission) { return predicate(transmission, range.size()); }) ||
+          has_probably_arrived(connection, flight)) {
         continue;
       }
       Assignment assignment = make_assignment(connection, entry.second, range);
@@ -269,6 +277,15 @@ RangeScheduler::Assignment RangeScheduler::select_copy(const Connection& connect
     }
   }
   return {};
+}
+
+bool RangeScheduler::has_probably_arrived(const Connection& connection,
+                                          const OutgoingStream::Flight& flight) const {
+  return std::ranges::any_of(flight.transmissions, [&](const auto& transmission) {
+    const Connection& carrier = *find_connection(transmission.connection_id);
+    return connection.receipt_time <= carrier.receipt_time &&
+           transmission.end_position <= carrier.find_acked_position();
+  });
 }
 
 RangeScheduler::Assignment RangeScheduler::make_assignment(const Connection& connection,
@@ -300,7 +317,7 @@ bool RangeScheduler::is_initial_window_full(const Connection& connection) const 
   // retry.
   const std::uint64_t factor = 1 + 2 * (connection.state.min_rtt / kPrefixTimeout);
   return connection.sent_bytes >= factor * kInitialWindow + 2 * connection.receipted_bytes &&
-         (is_taking_over(connection) || connection.state.acked_offset);
+         (is_taking_over(connection) || connection.state.may_have_proxy);
 }
 
 bool RangeScheduler::is_held_back(const Connection& connection) const {
@@ -351,7 +368,7 @@ bool RangeScheduler::is_obstructed(ConnectionId id, Duration duration) const {
   const Connection* connection = find_connection(id);
   if (connection == nullptr) return false;
   const auto min_size = static_cast<std::uint64_t>(
-      2 * kMinRangeSize + connection->rate.get_bytes_per_second() * to_seconds(duration));
+      kProxyAllowance + connection->rate.get_bytes_per_second() * to_seconds(duration));
   for (std::size_t index = 0; index < connection->sent_ranges.size(); ++index) {
     const SentRange& sent = connection->sent_ranges[index];
     const auto entry = streams_by_handle_.find(sent.handle);

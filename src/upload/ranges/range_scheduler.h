@@ -29,9 +29,9 @@ struct StreamRank {
 
 struct ConnectionState {
   ConnectionId id = 0;
-  Duration min_rtt{};  // As the transport measures it, so possibly only to a proxy.
-  // The acknowledged part of the stream, if a proxy may be the one that acknowledges.
-  std::optional<std::uint64_t> acked_offset;
+  Duration min_rtt{};              // As the transport measures it, so possibly only to a proxy.
+  std::uint64_t acked_offset = 0;  // Of the transport's stream. Any middlebox can forge it.
+  bool may_have_proxy = false;
   bool is_stalled = false;   // Takes no range, and its ranges are copied.
   bool has_no_path = false;  // Takes no range. The transport gets no answer at present.
   bool is_draining = false;  // Takes no range.
@@ -125,6 +125,8 @@ class RangeScheduler {
     [[nodiscard]] double predict_delay(std::uint64_t end_position, Duration age = {}) const;
     // The same for `size` further bytes. Optimistic until the first receipt.
     [[nodiscard]] double predict_new_delay(std::uint64_t size) const;
+    // The `sent_bytes` that the transport has acknowledged.
+    [[nodiscard]] std::uint64_t find_acked_position() const;
     // Returns true if a proxy holds too many bytes.
     bool check_proxy_limit(TimePoint now);
   };
@@ -143,6 +145,9 @@ class RangeScheduler {
   // The lowest flight that `connection` does not carry and that satisfies `predicate`.
   template <typename Predicate>
   Assignment select_copy(const Connection& connection, const Predicate& predicate);
+  // The flight is acknowledged, and `connection` has no later receipt that would show it missing.
+  [[nodiscard]] bool has_probably_arrived(const Connection& connection,
+                                          const OutgoingStream::Flight& flight) const;
   Assignment make_assignment(const Connection& connection, Stream& stream, Range range) const;
   [[nodiscard]] bool is_eligible(const Connection& connection,
                                  const Streams::value_type& entry) const;

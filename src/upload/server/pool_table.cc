@@ -136,10 +136,9 @@ class PoolTable::Implementation {
         for (const auto& [pool_id, pool] : truck.pools) pool->close_idle_uploads(now);
       }
     }
-    idle_check_time_ =
-        context_.counters.open_upload_count == 0
-            ? kNever
-            : std::min(idle_check_time_, now + context_.config.idle_upload_timeout / 4);
+    // One more check after the last upload frees the final replies.
+    if (context_.counters.open_upload_count == 0) return;
+    idle_check_time_ = std::min(idle_check_time_, now + context_.config.idle_upload_timeout / 4);
   }
 
   PoolContext context_;

@@ -9,6 +9,7 @@ namespace {
 // With fewer, a truck's links would be idle between two files.
 constexpr std::size_t kMinOpenCredit = 2;
 constexpr std::size_t kMaxFinalReplyCount = 32;
+constexpr Duration kFinalReplyLifetime = 10s;
 
 Failed make_reopen_request(Handle handle, ErrorCause cause, std::string message) {
   return {handle, cause, std::move(message), true};
@@ -142,6 +143,7 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
 
 void ServerPool::close_idle_uploads(TimePoint now) {
   const Duration timeout = context_.config.idle_upload_timeout;
+  if (now - final_reply_time_ > kFinalReplyLifetime) final_replies_.clear();
   std::vector<Handle> idle_handles;
   for (const auto& [handle, entry] : entries_) {
     if (now - entry->activity_time >= timeout && !entry->upload.is_waiting_for_storage()) {
@@ -243,10 +245,10 @@ void ServerPool::end_entry(Entry& entry, const UploadReply& reply) {
     append_frame(output.frames, reply);
     output.completion_count += completion_count;
   }
-  if (entry.session_ids.size() < sessions_.size()) {
-    if (final_replies_.size() == kMaxFinalReplyCount) final_replies_.pop_front();
-    final_replies_.push_back(reply);
-  }
+  // For a connection that attaches later, because the others have lost their paths.
+  if (final_replies_.size() == kMaxFinalReplyCount) final_replies_.pop_front();
+  final_replies_.push_back(reply);
+  final_reply_time_ = entry.activity_time;
   remove_entry(entry);
 }
 

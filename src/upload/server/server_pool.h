@@ -120,6 +120,7 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   // reply, if that is among the most recent.
   tcp::RangeSet closed_handles_;
   RingQueue<UploadReply> final_replies_;
+  TimePoint final_reply_time_;
   // Sessions are released from their payload as far as it exceeds what storage still holds of this
   // pool. Bytes in a reassembler therefore block no connection.
   RingQueue<Charge> charges_;

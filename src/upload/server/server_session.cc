@@ -24,6 +24,7 @@ constexpr std::uint64_t kMaxUnackedStalledBytes = 512;
 // On average; two reports may follow each other at once.
 constexpr Duration kMinReportInterval = 1s;
 constexpr Duration kRouteInterval = 1s;
+constexpr Duration kIncompleteFlightTimeout = 500ms;  // Plus two round trips.
 // The time between receipts. A sender needs the shorter one to choose among its connections, and
 // to see through a proxy.
 constexpr Duration kMultipathProgressInterval = 250ms;
@@ -79,6 +80,7 @@ void ServerSession::process(TimePoint now) {
   is_authenticated_ ? tls_.process() : advance_handshake(now);
   bool has_input = is_authenticated_;
   while (has_input && !has_ended_ && !is_blocked()) has_input = read_records(now);
+  if (!has_hello_) check_incomplete_handshake(now);
   if (has_input) block_time_ = std::min(block_time_, now);
   if (delayed_report_) deliver_report(now);
   if (documents_ && !has_ended_) documents_->send_documents(output_);
@@ -98,6 +100,25 @@ void ServerSession::advance_handshake(TimePoint now) {
   tls_.process();
   if (tls_.is_established()) return finish_handshake();
   if (stream_->get_status().read_offset > 0) shard_.handshake_slots.start_timeout(now, id_);
+}
+
+// After a path has altered a length field, the rest never arrives. The truck would take the silence
+// for this server's queue of handshakes, and wait.
+void ServerSession::check_incomplete_handshake(TimePoint now) {
+  if (!tls_.has_incomplete_flight() && !tls_.get_incomplete_record_offset()) {
+    incomplete_time_ = kNever;
+    return;
+  }
+  incomplete_time_ = std::min(incomplete_time_, now);
+  needs_progress_timer_ = true;
+  const std::vector<mptcp::PathStatus> paths = stream_->get_status().paths;
+  const Duration timeout =
+      kIncompleteFlightTimeout + (paths.empty() ? 0s : 2 * paths.front().smoothed_rtt);
+  if (now - incomplete_time_ < timeout) return;
+  stream_->abort();
+  end_with_error(
+      {ErrorCause::kTimeout,
+       fmt::format("a TLS handshake message stayed incomplete for {:.1f} s", to_seconds(timeout))});
 }
 
 void ServerSession::finish_handshake() {

@@ -63,6 +63,7 @@ class ServerSession final : private mptcp::StreamObserver {
 
   void handle_stream_event(TimePoint now, mptcp::Stream& stream) override;
   void advance_handshake(TimePoint now);
+  void check_incomplete_handshake(TimePoint now);
   void finish_handshake();
   [[nodiscard]] Expected<> check_peer() const;
   [[nodiscard]] bool is_blocked() const;
@@ -107,7 +108,8 @@ class ServerSession final : private mptcp::StreamObserver {
   TimePoint repeat_time_ = kNever;             // From when a promised Progress message is due.
   std::optional<Duration> progress_interval_;  // Of the running timer.
   TimePoint storage_wait_time_ = kNever;
-  TimePoint block_time_ = kNever;  // Since when flow control has prevented every read.
+  TimePoint incomplete_time_ = kNever;  // Since when a message before the Hello has lacked bytes.
+  TimePoint block_time_ = kNever;       // Since when flow control has prevented every read.
   TimePoint next_report_time_ = TimePoint::min();
   std::uint32_t small_message_count_ = 0;  // Since the last progress timer.
   bool is_ready_ = false;
