@@ -45,9 +45,9 @@ def test_copies_a_file(testbed, network, is_plaintext, size):
 def test_listener_refuses_another_authority_and_keeps_waiting(testbed):
     listener, address = start_listener(testbed)
     with Testbed(testbed.make_path("other")) as other_testbed:
-        stranger = start_client(other_testbed, address)
-        assert stranger.wait() == 1
-        assert "certificate" in stranger.read_stderr()
+        untrusted_client = start_client(other_testbed, address)
+        assert untrusted_client.wait() == 1
+        assert "certificate" in untrusted_client.read_stderr()
     transfer = Transfer(start_client(testbed, address, stdin=subprocess.PIPE), listener)
     transfer.send_bytes(1000)
     transfer.finish()

@@ -103,7 +103,7 @@ TEST_F(MiddleboxFaultTest, DataAcknowledgedOnlyOnASubflowIsReinjected) {
   add_middlebox(1, ProactiveAckConfig{}, 2s);
   get_path(1).outages = {{2300ms}};
   run_without_pause();
-  expect_session_count(2);  // The long path has its own connection until it has joined.
+  expect_session_count(1);
 }
 
 // The server acknowledges a merged segment on its subflow, but has a mapping for only one half.

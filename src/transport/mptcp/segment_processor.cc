@@ -161,7 +161,12 @@ void SegmentProcessor::handle_data_ack(const wire::WireDataSequence& data_ack) {
     ++state_.context.counters[Counter::kResetForgedDataAck];
     return connection_.fail(StreamFailure::kProtocolError);
   }
-  if (state_.fallback.confirm()) connection_.raise_event();
+  if (state_.fallback.confirm()) {
+    connection_.raise_event();
+    // Before a join rules out fallback, the listener must learn whether the path passes DSS.
+    if (state_.is_opener && !state_.fallback.is_authenticated())
+      subflow_.flow.get_receiver().request_ack();
+  }
   if (sender.get_acked_offset() > prior_offset) connection_.request_turn();
   // A peer that has only the mapping of MP_CAPABLE may still fall back on unmapped data.
   if (to_fallback_offset(arrival_.ack_offset) > sender.get_first_mapping_end()) {

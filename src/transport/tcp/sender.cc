@@ -14,9 +14,10 @@ constexpr Duration kDelayedAckAllowance = 50ms;
 constexpr Duration kMaxBackoff = 1s;
 // The first segment of a multipath connection has this many more option bytes than later ones.
 constexpr std::size_t kSplitMargin = 4;
-// The pause before a segment of the blocking range, in its transmission times at the bottleneck.
-constexpr double kBlockingPauseFactor = 1.5;
-// Up to this RTT, a further loss of such a segment costs less than the pauses.
+// The pause before a retransmission, in its transmission times at the bottleneck, after which a
+// full queue has room for it.
+constexpr double kRetransmissionPauseFactor = 1.25;
+// Up to this RTT, a further loss costs less than the pauses.
 constexpr Duration kMaxUnpausedRtt = 100ms;
 
 }  // namespace
@@ -53,10 +54,7 @@ void Sender::enqueue_fin() {
 const SentSegment* Sender::poll_segment(TimePoint now) {
   const bool is_probe = std::exchange(is_probe_due_, false);
   if (!scoreboard_.has_sendable()) return nullptr;
-  const std::optional<std::size_t> blocking_index = find_blocking_segment();
-  const bool is_ready = blocking_index ? get_blocking_send_time(scoreboard_[*blocking_index]) <= now
-                                       : has_window_space() && is_pacing_ready(now);
-  if (!is_probe && !is_ready) return nullptr;
+  if (!is_probe && get_send_time() > now) return nullptr;
 
   last_send_time_ = now;
   SentSegment& segment = select_segment(now);
@@ -94,13 +92,16 @@ std::optional<std::size_t> Sender::find_blocking_segment() const {
   return std::nullopt;
 }
 
-// The pause doubles with each loss of the segment, since the rate estimate lags behind a collapse.
-TimePoint Sender::get_blocking_send_time(const SentSegment& segment) const {
-  const Duration pause =
-      from_seconds(kBlockingPauseFactor * (1 << std::min<int>(segment.retransmission_count, 2)) *
-                   segment.get_size() / controller_->get_bandwidth_estimate());
+TimePoint Sender::get_send_time() const {
+  const std::optional<std::size_t> index = find_blocking_segment();
+  if (!index && !has_window_space()) return kNever;
+  if (!index && !scoreboard_.has_lost()) return next_send_time_;
+  // The pause doubles with each loss of the segment, since the estimate lags behind a collapse.
+  const int loss_count = index ? std::min<int>(scoreboard_[*index].retransmission_count, 2) : 0;
+  const Duration pause = from_seconds(kRetransmissionPauseFactor * (1 << loss_count) * get_mss() /
+                                      controller_->get_bandwidth_estimate());
   return std::max(next_send_time_,
-                  last_send_time_ + std::min(pause, (rtt_.get_smoothed() - kMaxUnpausedRtt) / 8));
+                  last_send_time_ + std::min(pause, (rtt_.get_minimum() - kMaxUnpausedRtt) / 8));
 }
 
 SentSegment& Sender::select_segment(TimePoint now) {
@@ -163,11 +164,8 @@ void Sender::restart_timer(TimePoint now) {
 }
 
 TimePoint Sender::get_next_deadline(bool has_more_data) const {
-  const bool is_paced =
-      scoreboard_.has_sendable() ? has_window_space() : has_more_data && can_accept_data();
-  TimePoint send_time = is_paced ? next_send_time_ : kNever;
-  if (const auto index = find_blocking_segment())
-    send_time = get_blocking_send_time(scoreboard_[*index]);
+  TimePoint send_time = has_more_data && can_accept_data() ? next_send_time_ : kNever;
+  if (scoreboard_.has_sendable()) send_time = get_send_time();
   return std::min({reorder_deadline_, probe_deadline_, timeout_deadline_, send_time});
 }
 

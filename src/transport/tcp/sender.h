@@ -65,7 +65,7 @@ class Sender {
   // If true, retransmissions continue while the flight drains to a reduced window (RFC 6937).
   void set_recovery_urgent(bool is_urgent) { is_recovery_urgent_ = is_urgent; }
   // The data that the peer's application awaits. Its lost or copied segments go first, whatever the
-  // congestion window, but below the delivery rate, so that a full queue has room for each.
+  // congestion window.
   void set_blocking_range(DataRange range) { blocking_range_ = range; }
   // Sends an in-flight segment of the scoreboard again, without a congestion signal.
   void request_retransmission(SentSegment& segment) {
@@ -132,7 +132,8 @@ class Sender {
   SentSegment& select_segment(TimePoint now);
   // The index of the next segment to send for the blocking range.
   [[nodiscard]] std::optional<std::size_t> find_blocking_segment() const;
-  [[nodiscard]] TimePoint get_blocking_send_time(const SentSegment& segment) const;
+  // Of the next lost or unsent segment; kNever while the congestion window forbids it.
+  [[nodiscard]] TimePoint get_send_time() const;
 
   std::unique_ptr<congestion::Controller> controller_;
   Scoreboard scoreboard_;

@@ -322,7 +322,14 @@ Duration Sender::get_reorder_window() const {
 // RFC 8985 section 6.2, step 5.
 void Sender::detect_losses(congestion::AckSample& sample) {
   reorder_deadline_ = kNever;
+  std::uint32_t loss_count = 0;
   while (SentSegment* segment = scoreboard_.find_oldest_in_flight()) {
+    // Several losses without any SACK: a firewall may drop all that follows a hole, and would then
+    // also drop each retransmission that skips a segment.
+    if (loss_count++ >= kDuplicateAckThreshold && has_usable_sack() && sacked_.empty()) {
+      mark_lost(*segment, sample);
+      continue;
+    }
     if (std::pair(segment->send_time, segment->get_range().end) >=
         std::pair(rack_send_time_, rack_end_offset_)) {
       return;

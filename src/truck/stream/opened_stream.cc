@@ -16,10 +16,10 @@ class OpenedStream final : public StripedStream {
                std::shared_ptr<tls::Context> tls_context, const SocketAddress& server,
                Duration progress_timeout)
       : StripedStream(now, random.draw_u64(), progress_timeout),
-        pool_(
-            endpoint, random, *this,
-            {.tls_context = std::move(tls_context),
-             .congestion_group = *congestion::create_group(congestion::kDefaultAlgorithm, random)}),
+        pool_(endpoint, random, *this,
+              {.tls_context = std::move(tls_context),
+               .congestion_group = *congestion::create_group(congestion::kDefaultAlgorithm, random),
+               .has_handshake_queue = false}),
         input_time_(now) {
     pool_.set_servers({server});
   }

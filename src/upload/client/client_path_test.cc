@@ -278,7 +278,8 @@ TEST_F(ClientPathTest, FailsExplicitlyWhenEverySegmentIsRewritten) {
   EXPECT_EQ(events_.back().kind, EventKind::kFailed);
   EXPECT_EQ(events_.back().error.cause, ErrorCause::kTimeout);
   EXPECT_LT(get_time(), 68s);
-  EXPECT_LT(get_counters().opened_connection_count, 130U);
+  // One multipath and one plain handshake in each attempt, about once a second.
+  EXPECT_LT(get_counters().opened_connection_count, 150U);
 }
 
 }  // namespace

@@ -199,7 +199,10 @@ std::uint64_t Connection::compute_full_backlog() const {
       short_size, UINT32_MAX);
 }
 
-void Connection::set_obstructed(TimePoint now, bool is_obstructed) {
+void Connection::update_progress(TimePoint now, const RangeScheduler& scheduler) {
+  advance_time_ = std::max(advance_time_, scheduler.get_delivery_time(id_));
+  answer_time_ = std::max(answer_time_, scheduler.get_delivery_time(id_));
+  const bool is_obstructed = scheduler.is_obstructed(id_, kStallTimeout);
   obstruction_time_ = is_obstructed && !is_blocked() ? std::min(obstruction_time_, now) : kNever;
 }
 

@@ -56,7 +56,8 @@ class Connection {
   void limit_backlog(bool is_short);
   [[nodiscard]] std::uint64_t compute_full_backlog() const;
   // A connection that must first send many bytes that the server no longer needs becomes stalled.
-  void set_obstructed(TimePoint now, bool is_obstructed);
+  // One whose ranges arrive does not, although its own replies may be lost.
+  void update_progress(TimePoint now, const RangeScheduler& scheduler);
   [[nodiscard]] bool has_room() const { return !failure_ && tls_.get_write_capacity() > 0; }
 
   void set_interface_policy(mptcp::InterfacePolicy policy);

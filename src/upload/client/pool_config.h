@@ -22,6 +22,8 @@ struct PoolConfig {
   std::shared_ptr<congestion::Group> congestion_group;  // Not null.
   mptcp::InterfacePolicy interface_policy;
   mptcp::StreamConfig stream;
+  // The peer may acknowledge a TLS handshake long before it answers, when it is overloaded.
+  bool has_handshake_queue = true;
 };
 
 enum class LinkKind : std::uint8_t {

@@ -131,8 +131,7 @@ void Sender::send_uploads(TimePoint now, std::span<const ConnectionState> states
   for (Connection* connection : pool_.get_connections()) {
     connection->limit_backlog(states.size() > 1 ||
                               scheduler_.has_unsent_bytes(connection->compute_full_backlog()));
-    connection->set_obstructed(
-        now, scheduler_.is_obstructed(connection->get_id(), Connection::kStallTimeout));
+    connection->update_progress(now, scheduler_);
   }
   if (std::exchange(connection_count_, states.size()) != states.size()) update_time_ = now;
   // The last range of an upload asks for another update, which may open the next ones.

@@ -28,7 +28,9 @@ std::optional<Duration> find_min_rtt(const std::vector<ServerConnections::Member
   std::optional<Duration> min_rtt;
   for (const auto& member : members) {
     const mptcp::PathStatus* path = member.connection->find_path(id);
-    const Duration rtt = path == nullptr ? 0s : path->spare_handshake_rtt.value_or(path->min_rtt);
+    const Duration rtt = path == nullptr      ? 0s
+                         : path->min_rtt > 0s ? path->min_rtt
+                                              : path->spare_handshake_rtt.value_or(0s);
     if (rtt > 0s) min_rtt = std::min(rtt, min_rtt.value_or(rtt));
   }
   return min_rtt;
@@ -72,9 +74,9 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
         return member.connection->is_welcomed() && member.connection->is_stalled(now);
       });
   for (Link& link : links_) {
-    const auto count = std::ranges::count_if(
-        members_, [&](const Member& member) { return covers_link(now, member, link); });
-    if (count >= (link.is_long && is_busy ? 2 : 1)) {
+    if (std::ranges::any_of(members_, [&](const Member& member) {
+          return covers_link(now, member, link) && (member.link_id || !link.is_long || !is_busy);
+        })) {
       link.covered_time = now;
       if (now - link.attempt_time >= kHandshakeTimeout) link.attempt_count = 0;
     } else if (needs_every_link) {
@@ -104,7 +106,7 @@ void ServerConnections::update_links(TimePoint now) {
     }
     link.min_rtt = find_min_rtt(members_, link.id).value_or(0s);
     // An overloaded server delays the first answer on every link.
-    link.is_long = link.min_rtt >= mptcp::kLongPathRtt * (is_welcomed() ? 2 : 3) / 2;
+    link.is_long = link.min_rtt >= mptcp::kLongPathRtt * (has_worked_ ? 2 : 3) / 2;
   }
   links_ = std::move(links);
 }
@@ -148,14 +150,17 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
 void ServerConnections::handle_failure(TimePoint now, const Member& member) {
   const Connection& connection = *member.connection;
   const auto& [kind, error] = *connection.get_failure();
-  context_.last_error = error.message;
+  const bool is_repeated = std::exchange(context_.last_error, error.message) == error.message;
   context_.counters.record_failure_count += kind == Kind::kRewrite ? 1 : 0;
   has_worked_ |= kind == Kind::kRewrite;  // The path is at fault.
   if (kind == Kind::kServer || links_.empty()) {
     failure_ = error;
   } else if (Link* link = find_link(member.link_id)) {
+    // An altered handshake can cause a refusal too, but hardly the same one twice.
+    link->has_failed_handshake =
+        !connection.is_welcomed() && (error.is_temporary() || is_repeated ||
+                                      (link->error && link->error->message == error.message));
     link->error = error;
-    link->has_failed_handshake = !connection.is_welcomed();
     if (kind == Kind::kRewrite) link->isolation_end_time = now + kIsolationTime;
   } else if (!member.link_id) {
     const bool has_server_restarted =
@@ -200,11 +205,11 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
              return other.is_joined && has_working_plain_connection(now, other);
            });
   }
-  const auto replacement_count = std::ranges::count_if(members_, [&](const Member& other) {
+  return std::ranges::any_of(members_, [&](const Member& other) {
     const Connection& replacement = *other.connection;
     if (&other == &member || replacement.is_connecting() || replacement.is_stalled(now) ||
         !covers_link(now, other, *link) ||
-        (other.link_id ? other.link_id != member.link_id : !link->is_joined)) {
+        (other.link_id ? other.link_id != member.link_id : !link->is_joined || link->is_long)) {
       return false;
     }
     if (connection.get_status().sent_offset == 0) return true;
@@ -215,14 +220,13 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
     return is_settled(now, replacement) &&
            (other.link_id ? &other < &member : now - link->join_change_time >= kSettleTime);
   });
-  return replacement_count >= (link->is_long && !connection.is_stalled(now) ? 2 : 1);
 }
 
 bool ServerConnections::is_redundant(TimePoint now, const Member& member) const {
   const Link* link = find_link(member.link_id);
   return link != nullptr && link->is_long &&
          std::ranges::any_of(members_, [&](const Member& other) {
-           return (!other.link_id || &other < &member) && !other.connection->is_connecting() &&
+           return !other.link_id && !other.connection->is_connecting() &&
                   covers_link(now, other, *link);
          });
 }
@@ -286,8 +290,9 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
     // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
     const Duration timeout = connection.get_status().is_multipath ? kQueuedHandshakeTimeout
                                                                   : 2 * Connection::kStallTimeout;
-    return connection.is_handshake_queued() && welcome_time_ <= connection.get_start_time() &&
-           path != nullptr && path->sent_bytes > 0 &&
+    return context_.config.has_handshake_queue && connection.is_handshake_queued() &&
+           welcome_time_ <= connection.get_start_time() && path != nullptr &&
+           path->sent_bytes > 0 &&
            now - connection.get_stall_time() < timeout * context_.server_count;
   }
   // The transport replaces only the silent subflows of a confirmed multipath connection.
@@ -315,7 +320,8 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
         link.is_joined || std::ranges::any_of(indexes, [this](std::size_t index) {
           return members_[index].connection->is_authenticated();
         });
-    if (!is_working(now)) delay = std::min(delay, kLinkBackoff.get_delay(has_stalled ? 0 : 1));
+    if (!is_working(now))
+      delay = std::min(delay, has_stalled ? kLinkBackoff.first_delay : Connection::kStallTimeout);
     // On a congested link each replacement makes the stall worse, so it waits for longer ones.
     if (now < std::max(link.attempt_time, has_stalled ? link.covered_time : TimePoint{}) + delay)
       return;

@@ -74,7 +74,7 @@ class ServerConnections {
     bool has_failed_handshake = false;  // That connection was never welcomed.
     bool strips_options = false;        // A multipath connection fell back on it.
     Duration min_rtt{};                 // 0 if unknown.
-    bool is_long = false;  // A replacement would be too late, so it has a second connection.
+    bool is_long = false;  // A replacement would be too late, so it always has a plain connection.
 
     [[nodiscard]] bool may_race(TimePoint now) const {
       return !strips_options && now >= isolation_end_time;
@@ -94,7 +94,7 @@ class ServerConnections {
   [[nodiscard]] bool has_working_plain_connection(TimePoint now, const Link& link) const;
   // The connection carries the link, or is expected to soon.
   [[nodiscard]] bool covers_link(TimePoint now, const Member& member, const Link& link) const;
-  // The second connection of a long link carries only what the first fails to deliver.
+  // The plain connection of a long link carries only what its subflow fails to deliver.
   [[nodiscard]] bool is_redundant(TimePoint now, const Member& member) const;
   void open_plain_connection(TimePoint now, Link& link);
 

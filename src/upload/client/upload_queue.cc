@@ -167,10 +167,10 @@ void UploadQueue::clear_overtaking(const Upload& upload) {
 }
 
 void UploadQueue::extend_deadline(TimePoint now) {
+  first_deadline_ = kNever;  // The outage has delayed every upload, not only the first.
   if (is_deadline_extended_ || get_deadline() > now + kDeadlineExtension) return;
   is_deadline_extended_ = true;
   queue_deadline_ = std::max(queue_deadline_, now + kDeadlineExtension);
-  first_deadline_ = std::max(first_deadline_, now + kDeadlineExtension);
 }
 
 bool UploadQueue::raise_committed_offset(TimePoint now, Upload& upload, std::uint64_t offset) {

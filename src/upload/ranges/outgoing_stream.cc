@@ -23,7 +23,15 @@ bool OutgoingStream::set_window(const Window& window) {
   next_offset_ = std::max(next_offset_, prefix_size_);
   lost_ranges_.remove_below(prefix_size_);
   split_flight(prefix_size_);
-  flights_.erase(flights_.begin(), flights_.lower_bound(prefix_size_));
+  auto flight = flights_.begin();
+  for (; flight != flights_.end() && flight->first < prefix_size_; ++flight) {
+    if (flight->second.transmissions.size() > 1) continue;
+    const Transmission& sole = flight->second.transmissions.front();
+    const auto entry =
+        std::ranges::find(deliveries_, sole.connection_id, &Transmission::connection_id);
+    (entry == deliveries_.end() ? deliveries_.emplace_back() : *entry) = sole;
+  }
+  flights_.erase(flights_.begin(), flight);
   return true;
 }
 

@@ -5,6 +5,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "base/range_set.h"
 #include "base/time.h"
@@ -36,6 +38,9 @@ class OutgoingStream {
   // Returns false, and changes nothing, if an earlier window named another reassembler.
   [[nodiscard]] bool set_window(const Window& window);
 
+  // The last transmission of each connection that the prefix has passed, and that had no copy.
+  std::vector<Transmission> take_deliveries() { return std::exchange(deliveries_, {}); }
+
   // Precondition: `range` starts find_unsent_range() or a flight, and lies within it.
   void record_transmission(Range range, const Transmission& transmission);
   void record_receipt(Range range, ConnectionId id, std::uint64_t end_position);
@@ -63,6 +68,7 @@ class OutgoingStream {
   void split_flight(std::uint64_t offset);
 
   Flights flights_;
+  std::vector<Transmission> deliveries_;
   tcp::RangeSet lost_ranges_;      // Unsent again.
   std::uint64_t next_offset_ = 0;  // No byte from here on has been sent.
   std::uint64_t size_ = 0;

@@ -14,6 +14,8 @@ constexpr double kMinRangeSize = kKibibyte;
 constexpr double kMaxRecordRangeSize = 16 * kKibibyte - 64;  // Leaves room for the Data frame.
 // How long a range may block the prefix before it is copied.
 constexpr Duration kPrefixTimeout = 200ms;
+// A range is copied ahead of new ones if it has taken, and will take, this much longer than a copy.
+constexpr Duration kMaxExtraDelay = 1s;
 // The rate is measured over two round trips and this.
 constexpr Duration kRateHorizon = 200ms;
 // What a proxy may hold, beyond the bytes that were receipted within that horizon.
@@ -95,11 +97,13 @@ void RangeScheduler::update_connections(TimePoint now, std::span<const Connectio
 
 bool RangeScheduler::handle_receipt(TimePoint now, ConnectionId id, std::uint64_t processed_bytes) {
   Connection* connection = find_connection(id);
+  for (auto& [rank, stream] : streams_) record_deliveries(now, stream);
   if (connection == nullptr) return processed_bytes == 0;
   if (processed_bytes > connection->sent_bytes) return false;
   if (processed_bytes <= connection->receipted_bytes) return true;
   connection->receipted_bytes = processed_bytes;
-  connection->receipt_time = now;
+  connection->delivered_bytes = std::max(connection->delivered_bytes, processed_bytes);
+  connection->receipt_time = connection->delivery_time = now;
   connection->rate.advance_clock(now, true);
   connection->rate.record_receipt(processed_bytes);
   auto& sent_ranges = connection->sent_ranges;
@@ -113,6 +117,15 @@ bool RangeScheduler::handle_receipt(TimePoint now, ConnectionId id, std::uint64_
     entry->second->second.ranges.record_receipt(sent.range, id, sent.end_position);
   }
   return true;
+}
+
+void RangeScheduler::record_deliveries(TimePoint now, Stream& stream) {
+  for (const OutgoingStream::Transmission& transmission : stream.ranges.take_deliveries()) {
+    Connection* carrier = find_connection(transmission.connection_id);
+    if (carrier == nullptr || transmission.end_position <= carrier->delivered_bytes) continue;
+    carrier->delivered_bytes = transmission.end_position;
+    carrier->delivery_time = now;
+  }
 }
 
 void RangeScheduler::handle_rejection(ConnectionId id, const Rejected& rejected) {
@@ -177,14 +190,7 @@ RangeScheduler::Assignment RangeScheduler::select_range(TimePoint now, Connectio
     return {};
   }
 
-  const auto is_stalled = [is_new = is_taking_over(connection)](const Connection& other) {
-    return other.is_failing() && (other.state.is_stalled || is_new);
-  };
-  if (std::ranges::any_of(connections_, is_stalled)) {
-    assignment = select_copy(connection, [&](const Transmission& transmission, std::uint64_t) {
-      return is_stalled(*find_connection(transmission.connection_id));
-    });
-  }
+  assignment = select_overdue_range(now, connection);
   // The ranges of a closed connection are unsent again, and may precede those of a stalled one.
   const Assignment unsent = select_unsent_range(connection);
   if (assignment.stream == nullptr ||
@@ -205,9 +211,31 @@ RangeScheduler::Assignment RangeScheduler::select_range(TimePoint now, Connectio
   });
 }
 
+RangeScheduler::Assignment RangeScheduler::select_overdue_range(TimePoint now,
+                                                                const Connection& connection) {
+  // On a long path there is no time to wait until a silent connection has stalled.
+  const bool is_urgent = is_taking_over(connection) || connection.state.min_rtt >= kPrefixTimeout;
+  const double max_delay = connection.predict_new_delay(0) + to_seconds(kMaxExtraDelay);
+  const auto is_overdue = [&](const Connection& carrier, std::uint64_t end_position, Duration age) {
+    return carrier.state.is_stalled || (carrier.state.has_no_path && is_urgent) ||
+           std::min(carrier.predict_delay(end_position, age), to_seconds(age)) > max_delay;
+  };
+  if (std::ranges::none_of(connections_, [&](const Connection& other) {
+        return &other != &connection && !other.sent_ranges.empty() &&
+               is_overdue(other, other.sent_bytes, now - other.sent_ranges.front().time);
+      })) {
+    return {};
+  }
+  return select_copy(connection, [&](const OutgoingStream::Transmission& sent, std::uint64_t) {
+    return is_overdue(*find_connection(sent.connection_id), sent.end_position, now - sent.time);
+  });
+}
+
 RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
                                                                  const Connection& connection) {
-  const Duration timeout = is_held_back(connection) ? 3 * kPrefixTimeout : kPrefixTimeout;
+  const Duration timeout =
+      kPrefixTimeout +
+      (is_held_back(connection) ? std::max(2 * kPrefixTimeout, connection.get_rtt()) : 0s);
   const auto [handle, offset] = first_flight_;
   if (handle == 0) return {};
   auto& entry = *streams_by_handle_.at(handle);
@@ -218,9 +246,11 @@ RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
       std::max(first.time + find_connection(first.connection_id)->get_rtt(),
                find_connection(first.connection_id)->receipt_time);
   // A late receipt restarts both times, so an idle backup goes by the age of the range.
-  const TimePoint due_time = is_held_back(connection) && connection.sent_ranges.empty()
-                                 ? first.time + find_connection(first.connection_id)->get_rtt()
-                                 : silence_time;
+  const TimePoint due_time =
+      is_held_back(connection) && connection.sent_ranges.empty()
+          ? first.time +
+                std::max(connection.get_rtt(), find_connection(first.connection_id)->get_rtt())
+          : silence_time;
   if (now - std::min(first_flight_time_, due_time) < timeout || !is_eligible(connection, entry) ||
       flight.find_transmission(connection.state.id) != nullptr) {
     return {};
@@ -376,9 +406,14 @@ bool RangeScheduler::is_obstructed(ConnectionId id, Duration duration) const {
         sent.range.end > entry->second->second.ranges.get_prefix_size()) {
       return false;
     }
-    if (sent.end_position - connection->receipted_bytes > min_size) return true;
+    if (sent.end_position > connection->delivered_bytes + min_size) return true;
   }
   return false;
+}
+
+TimePoint RangeScheduler::get_delivery_time(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  return connection == nullptr ? TimePoint{} : connection->delivery_time;
 }
 
 SendLimit RangeScheduler::get_limit(ConnectionId id) const {

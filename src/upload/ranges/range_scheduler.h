@@ -84,6 +84,8 @@ class RangeScheduler {
   [[nodiscard]] double get_bytes_per_second(ConnectionId id) const;
   // The connection's next `duration` goes to bytes that the receiver no longer needs.
   [[nodiscard]] bool is_obstructed(ConnectionId id, Duration duration) const;
+  // When a receipt on any connection last showed that this one delivers.
+  [[nodiscard]] TimePoint get_delivery_time(ConnectionId id) const;
   [[nodiscard]] SendLimit get_limit(ConnectionId id) const;
   // The connection on which a message sent now is answered first; 0 if there is none.
   [[nodiscard]] ConnectionId find_fastest_connection() const;
@@ -108,6 +110,9 @@ class RangeScheduler {
     RingQueue<SentRange> sent_ranges;  // Without a receipt.
     std::uint64_t sent_bytes = 0;
     std::uint64_t receipted_bytes = 0;
+    // The `sent_bytes` that have arrived. Another connection's receipt can show it first.
+    std::uint64_t delivered_bytes = 0;
+    TimePoint delivery_time;
     std::uint64_t proxy_limit_position = 0;
     DeliveryRate rate;
     TimePoint receipt_time;
@@ -137,10 +142,12 @@ class RangeScheduler {
 
   Connection* find_connection(ConnectionId id);
   [[nodiscard]] const Connection* find_connection(ConnectionId id) const;
+  void record_deliveries(TimePoint now, Stream& stream);
   void track_first_flight(TimePoint now);
   void fill_connection(TimePoint now, Connection& connection, RangeWriter& writer);
   Assignment select_range(TimePoint now, Connection& connection);
   Assignment select_blocking_range(TimePoint now, const Connection& connection);
+  Assignment select_overdue_range(TimePoint now, const Connection& connection);
   Assignment select_unsent_range(Connection& connection);
   // The lowest flight that `connection` does not carry and that satisfies `predicate`.
   template <typename Predicate>

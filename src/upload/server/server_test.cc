@@ -26,6 +26,16 @@ class ServerTest : public UploadFixture, public mptcp::StreamObserver {
                                                 const Error& error) { error_ = error.message; };
   }
 
+  // Each sends its ClientHello, and nothing else.
+  std::vector<mptcp::StreamPtr> start_stalled_handshakes(int count) {
+    std::vector<mptcp::StreamPtr> streams;
+    while (std::ssize(streams) < count) {
+      streams.push_back(endpoint_.connect(now_, {.server = servers_[0].address}));
+      const tls::Session session(*client_config_.tls_context, *streams.back(), servers_[0].address);
+    }
+    return streams;
+  }
+
   void start_one_path() { start_hosts({make_path(50, 10ms)}); }
   Connection& open_session() {
     return *sessions_.emplace_back(std::make_unique<Connection>(
@@ -308,11 +318,7 @@ TEST_F(ServerTest, ClosesTheSessionOfATruckThatIsRevokedLater) {
 TEST_F(ServerTest, LimitsTheNumberAndTheDurationOfHandshakes) {
   server_config_.max_handshake_count = 2;
   start_one_path();
-  std::vector<mptcp::StreamPtr> streams;
-  for (int count = 0; count < 3; ++count) {
-    streams.push_back(endpoint_.connect(now_, {.server = servers_[0].address}));
-    streams.back()->write(Buffer{22});
-  }
+  const auto streams = start_stalled_handshakes(3);
   run_until(29s);
   EXPECT_EQ(get_counters().handshake_count, 2U);
   EXPECT_EQ(get_counters().refused_session_count, 1U);
@@ -321,14 +327,19 @@ TEST_F(ServerTest, LimitsTheNumberAndTheDurationOfHandshakes) {
   EXPECT_THAT(error_, HasSubstr("did not finish within 30 s"));
 }
 
+TEST_F(ServerTest, ResetsAHandshakeWhoseRecordStaysIncomplete) {
+  start_one_path();
+  const mptcp::StreamPtr stream = endpoint_.connect(now_, {.server = servers_[0].address});
+  stream->write(Buffer{22, 3, 1, 1, 0, 1});
+  run_until(1s);
+  EXPECT_EQ(stream->get_state(), mptcp::StreamState::kFailed);
+  EXPECT_THAT(error_, HasSubstr("stayed incomplete"));
+}
+
 TEST_F(ServerTest, StalledHandshakesYieldTheirMemoryToAWaitingTruck) {
   server_config_.max_active_handshake_count = 2;
   start_one_path();
-  std::vector<mptcp::StreamPtr> streams;
-  for (int count = 0; count < 20; ++count) {
-    streams.push_back(endpoint_.connect(now_, {.server = servers_[0].address}));
-    streams.back()->write(Buffer{22});
-  }
+  const auto streams = start_stalled_handshakes(20);
   run_until(500ms);
   const Connection& session = open_session();
   run_until(1900ms);
