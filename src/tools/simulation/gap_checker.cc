@@ -46,6 +46,7 @@ void GapChecker::handle_client_packet(std::size_t path_index, Bytes packet) {
   MonitoredPath& path = paths_[path_index];
   const wire::Options& options = segment.options;
   if (!segment.has_flag(wire::kRst)) {
+    if (segment.flags == wire::kSyn && !options.mp_join_syn) path.is_subflow_by_port[port] = false;
     if (!is_received && (!segment.payload.empty() || options.mp_join_ack))
       path.is_subflow_by_port[port] = options.dss || options.mp_capable || options.mp_join_ack;
     return;

@@ -36,7 +36,7 @@ class GapChecker {
   struct MonitoredPath {
     std::string name;
     PathCondition condition;
-    // By the truck's port, for each TCP flow that has carried data and was not reset.
+    // By the truck's port, for each TCP flow that was not reset.
     std::map<std::uint16_t, bool> is_subflow_by_port;
     TimePoint reset_time = TimePoint::min();
   };
