@@ -1,43 +1,45 @@
 -- Logs that take one name in turn, while the agent's state is lost or restored and a power loss undoes a rename.
--- instances.m orders the instances that have a record; here a run may lack the record of a rotated log.
--- An ordinal is (epoch, instance). A Seal follows a commit of its attempt, and can take effect at any later time.
+-- instances.m orders the instances that have a record; here a rotated log may outlive its record, and get it back.
+-- Epochs make every new ordinal the highest. A Seal can take effect at any time after it is sent.
 const
-  LOG_COUNT: 3;
-  EPOCH_COUNT: 4;
-  LOSE_REPLIES: true;
+  LOG_COUNT: 2;
+  ORDINAL_COUNT: 5;
 
-  SYNC_DIRECTORY: true;  -- before a file is sent
-  CHECK_ORDER: true;     -- after a skipped epoch, a rotated log takes an ordinal only if no unknown run used the name
-  RECORD_CHECK: true;    -- false: a restart forgets that the check is due
-  ASK_SERVERS: true;     -- false: every skipped epoch counts as an unknown run
+  SYNC_DIRECTORY: true;     -- before a file is sent
+  CHECK_ORDER: true;        -- after a start, a rotated log keeps its record only if that knows the name's highest attempt
+  RENEW_AT_ERASURE: true;   -- the erasure of a record discards the ordinals of the later ones
+  SEAL_AFTER_COMMIT: true;  -- of the same attempt
+  SYNC_ORDINAL: true;       -- before it is sent
 
 type
   Log: 1..LOG_COUNT;
-  Epoch: 0..EPOCH_COUNT;
-  State: record
-    epoch: Epoch;
-    records: array [Log] of record is_present, is_unchecked: boolean; last_checked_epoch: Epoch; end;
-  end;
+  Ordinal: 0..ORDINAL_COUNT;
+  State: array [Log] of record is_present: boolean; highest_name_ordinal: Ordinal; end;
 
 var
   current, durable_current: Log;  -- the log that has the name
-  is_deleted: array [Log] of boolean;
-  sealed_epoch: array [Log] of Epoch;
+  is_deleted, is_confirmed: array [Log] of boolean;
+  ordinals, sealed_ordinals: array [Log] of Ordinal;
   state, backup: State;
-  has_epoch: boolean;             -- the running agent
-  granted_epoch, used_epoch: Epoch;  -- the highest that the servers know, and the highest under the name
-  has_state_fault: boolean;       -- history
+  last_ordinal, committed_ordinal: Ordinal;
+  has_state_fault: boolean;  -- history
 
 startstate begin
-  current := 1; durable_current := 1; clear is_deleted; clear sealed_epoch; clear state; clear backup;
-  has_epoch := false; granted_epoch := 0; used_epoch := 0; has_state_fault := false;
+  current := 1; durable_current := 1; clear is_deleted; clear is_confirmed; clear ordinals; clear sealed_ordinals;
+  clear state; clear backup; last_ordinal := 0; committed_ordinal := 0; has_state_fault := false;
 end;
 
-procedure restart_agent();
+procedure restart_agent(); begin clear is_confirmed; clear ordinals; end;
+
+procedure erase_record(i: Log);
 begin
-  has_epoch := false;
-  if !RECORD_CHECK then for i: Log do state.records[i].is_unchecked := false; end; end;
+  if !state[i].is_present then return; end;
+  for j: Log do if j = i | j > i & RENEW_AT_ERASURE then ordinals[j] := 0; end; end;
+  clear state[i]; is_confirmed[i] := false;
 end;
+
+procedure record_last_ordinal();
+begin for j: Log do if is_confirmed[j] then state[j].highest_name_ordinal := last_ordinal; end; end; end;
 
 rule "rotate" current < LOG_COUNT ==> begin current := current + 1; end;
 rule "kill the agent" begin restart_agent(); end;
@@ -48,46 +50,46 @@ end;
 rule "back up the state" begin backup := state; end;
 rule "restore the state" begin state := backup; has_state_fault := true; restart_agent(); end;
 rule "lose the state" begin clear state; has_state_fault := true; restart_agent(); end;
-rule "lose the reply to a reservation" LOSE_REPLIES & granted_epoch < EPOCH_COUNT ==> begin
-  granted_epoch := granted_epoch + 1;
-end;
+rule "write the state" !SYNC_ORDINAL ==> begin record_last_ordinal(); end;
 
-rule "reserve and record an epoch" !has_epoch & granted_epoch < EPOCH_COUNT ==> begin
-  granted_epoch := granted_epoch + 1;
-  for i: Log do alias entry: state.records[i] do
-    if CHECK_ORDER & entry.is_present & !entry.is_unchecked & granted_epoch > state.epoch + 1 then
-      entry.is_unchecked := true; entry.last_checked_epoch := state.epoch;
-    end;
-  end; end;
-  state.epoch := granted_epoch; has_epoch := true;
-end;
-
-rule "check the order" has_epoch ==> begin
-  for i: Log do alias entry: state.records[i] do
-    if entry.is_unchecked & (used_epoch > entry.last_checked_epoch | !ASK_SERVERS) then
-      assert has_state_fault "rotated_log_keeps_name";
-      clear entry;
-    elsif entry.is_unchecked then
-      clear entry; entry.is_present := true;
-    end;
-  end; end;
-end;
-
-ruleset i: Log do alias entry: state.records[i] do
+ruleset i: Log do alias entry: state[i] do
   rule "observe the log under its name" i = current & !is_deleted[i] ==> begin
     if SYNC_DIRECTORY then durable_current := current; end;
-    clear entry; entry.is_present := true;
+    if !entry.is_present then entry.highest_name_ordinal := last_ordinal; end;
+    entry.is_present := true; is_confirmed[i] := true;
   end;
 
-  rule "commit an attempt and send its Seal"
-    has_epoch & entry.is_present & !entry.is_unchecked & !is_deleted[i]
-    & forall j: Log do j < i -> !state.records[j].is_present end
-  ==> begin used_epoch := state.epoch; sealed_epoch[i] := state.epoch; end;
+  rule "check the order" entry.is_present & !is_confirmed[i] ==> begin
+    is_confirmed[i] := true;
+    if CHECK_ORDER & committed_ordinal > entry.highest_name_ordinal then
+      assert has_state_fault "rotated_log_keeps_name";
+      erase_record(i);
+    end;
+  end;
+
+  rule "take an ordinal"
+    entry.is_present & ordinals[i] = 0 & last_ordinal < ORDINAL_COUNT
+    & forall j: Log do state[j].is_present -> is_confirmed[j] & (j < i -> ordinals[j] != 0) end
+  ==> begin
+    last_ordinal := last_ordinal + 1; ordinals[i] := last_ordinal;
+    if SYNC_ORDINAL then record_last_ordinal(); end;
+  end;
+
+  rule "commit the attempt" ordinals[i] > committed_ordinal ==> begin committed_ordinal := ordinals[i]; end;
+
+  rule "send the Seal"
+    ordinals[i] != 0 & !is_deleted[i] & (SEAL_AFTER_COMMIT -> committed_ordinal >= ordinals[i])
+    & forall j: Log do j < i -> !state[j].is_present end
+  ==> begin sealed_ordinals[i] := ordinals[i]; end;
 
   rule "delete the log, sync the directory and erase the record" i <= current | is_deleted[i] ==> begin
-    is_deleted[i] := true; durable_current := current; clear entry;
+    is_deleted[i] := true; durable_current := current; erase_record(i);
+  end;
+
+  rule "miss the rename, sync the directory and erase the record" i < current ==> begin
+    durable_current := current; erase_record(i);
   end;
 end; end;
 
 invariant "latest_appeared_last"
-  forall i: Log do forall j: Log do i < j & sealed_epoch[j] != 0 -> sealed_epoch[i] <= sealed_epoch[j] end end;
+  forall i: Log do forall j: Log do i < j & sealed_ordinals[j] != 0 -> sealed_ordinals[i] < sealed_ordinals[j] end end;

@@ -116,6 +116,7 @@ ClusterRunResult run_random_agent(std::uint64_t seed) {
   shape.truck_count = 1;
   shape.has_second_writers = false;
   shape.agents.resize(1);
+  shape.agents.front().lost_notification_probability *= 2.5;
   shape.stresses_agents = true;
   return run_shape(shape);
 }

@@ -177,6 +177,28 @@ TEST_F(VersionScheduleTest, RestoredRecordOfARotatedLogDoesNotOvertakeALaterLog)
   expect_latest_size(first_, 5000, "engine.log.1");
 }
 
+// The agent takes the log for deleted and erases its record, within the run of the backup.
+TEST_F(VersionScheduleTest, RestoredRecordOfAnUnnoticedRotationDoesNotOvertakeALaterLog) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  spool.get_observer().handle_change =
+      [notify = spool.get_observer().handle_change](const std::string& path) {
+        if (path != "engine.log.1") notify(path);
+      };
+  spool.create_file("engine.log", Buffer(5000, 'a'));
+  cluster_.run_for(1s);
+  spool.move_file("engine.log", "engine.log.1");
+  spool.create_file("engine.log", Buffer(2000, 'b'));
+  cluster_.run_for(1s);
+  const auto old_state = get_agent().get_state_disk().take_snapshot();
+  ASSERT_TRUE(wait_for_completion(2000) && cluster_.run_for(1s));
+  get_agent().kill_process();
+  get_agent().get_state_disk().restore_snapshot(*old_state);
+  get_agent().get_checker().allow_forks();
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_uploads());
+  expect_latest_size(first_, 2000, "engine.log");
+}
+
 TEST_F(VersionScheduleTest, RotatedLogKeepsItsNameAfterAnUnrecordedEpoch) {
   const InodePtr rotated = rotate_open_log_and_kill();
   const auto old_state = get_agent().get_state_disk().take_snapshot();

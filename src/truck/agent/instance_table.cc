@@ -16,8 +16,9 @@ bool has_saved_stat(const FileRecord& record, const FileStat& stat) {
   return record.is_complete && is_unmodified(record.stat, make_persistent_stat(stat, traits));
 }
 
-bool is_order_unchecked(const FileRecord& record) {
-  return record.last_checked_epoch && !record.is_superseded;
+void clear_attempt(FileRecord& record) {
+  record.ordinal = {};
+  record.is_complete = false;
 }
 
 }  // namespace
@@ -45,7 +46,9 @@ bool is_rotated_path(std::string_view path, std::string_view name) {
 InstanceTable::InstanceTable(StateStore& store) : store_(store) {
   for (const auto& [number, record] : store_.get_state().records) {
     add_to_indexes(record);
-    loaded_numbers_.insert(number);
+    if (!record.highest_name_ordinal.is_assigned())
+      store_.edit_record(number).highest_name_ordinal = get_ordinal_bound();
+    if (!record.is_superseded) unconfirmed_numbers_.insert(number);
     next_number_ = number + 1;
   }
   for (const auto& [number, record] : store_.get_state().records) {
@@ -56,7 +59,8 @@ InstanceTable::InstanceTable(StateStore& store) : store_(store) {
 std::uint64_t InstanceTable::create_record(const std::string& path) {
   const std::uint64_t number = next_number_++;
   FileRecord& record = store_.edit_record(number);
-  record = {.number = number, .name = path, .path = path};
+  record = {
+      .number = number, .name = path, .path = path, .highest_name_ordinal = get_ordinal_bound()};
   add_to_indexes(record);
   return number;
 }
@@ -72,12 +76,16 @@ void InstanceTable::erase_record(std::uint64_t number) {
   numbers_by_path_.erase({get_record(number).path, number});
   numbers_by_name_.at(name).erase(number);
   followed_numbers_.erase(number);
-  loaded_numbers_.erase(number);
-  unsynced_confirmations_.erase(number);
+  unconfirmed_numbers_.erase(number);
   claims_.erase(number);
   store_.erase_record(number);
   notify_users(name);
   if (numbers_by_name_.at(name).empty()) numbers_by_name_.erase(name);
+}
+
+void InstanceTable::erase_missing_record(std::uint64_t number) {
+  if (get_record(number).is_followed) discard_later_ordinals(number);
+  erase_record(number);
 }
 
 void InstanceTable::set_path(std::uint64_t number, const std::string& path) {
@@ -99,7 +107,7 @@ void InstanceTable::reset_record(std::uint64_t number) {
             .stat = record.stat,
             .is_followed = record.is_followed,
             .is_superseded = record.is_superseded,
-            .last_checked_epoch = record.last_checked_epoch};
+            .highest_name_ordinal = record.highest_name_ordinal};
   store_.set_volatile(number, false);
   discard_ordinal(number);
 }
@@ -164,30 +172,40 @@ std::vector<std::uint64_t> InstanceTable::list_copy_sources(const std::string& p
 
 upload::Ordinal InstanceTable::get_ordinal(std::uint64_t number) {
   const FileRecord& record = get_record(number);
-  if (record.ordinal.is_assigned()) return record.ordinal;
-  for (const std::uint64_t other : numbers_by_name_.at(record.name)) {
-    const FileRecord& instance = get_record(other);
-    if (other > number || epoch_ == 0 || is_order_unchecked(instance) ||
-        unsynced_confirmations_.contains(other)) {
-      break;
-    }
-    if (instance.ordinal.is_assigned() || instance.is_superseded) continue;
-    store_.edit_record(other).ordinal = upload::Ordinal::create(epoch_, ++counter_).value();
+  if (record.ordinal.is_assigned() || needs_order_check(record.name)) return record.ordinal;
+  const std::set<std::uint64_t>& numbers = numbers_by_name_.at(record.name);
+  upload::Ordinal ordinal;
+  for (const std::uint64_t other : numbers) {
+    if (epoch_ == 0 || get_record(other).ordinal.is_assigned() || get_record(other).is_superseded)
+      continue;
+    store_.edit_record(other).ordinal = ordinal =
+        upload::Ordinal::create(epoch_, ++counter_).value();
     if (counter_ == upload::Ordinal::kMaxCounter) epoch_ = 0;
+  }
+  for (const std::uint64_t other : numbers) {
+    if (ordinal.is_assigned()) store_.edit_record(other).highest_name_ordinal = ordinal;
   }
   return record.ordinal;
 }
 
-void InstanceTable::discard_ordinal(std::uint64_t number) {
-  const std::string& name = get_record(number).name;
-  const std::set<std::uint64_t>& numbers = numbers_by_name_.at(name);
-  for (auto later = numbers.find(number); later != numbers.end(); ++later) {
-    FileRecord& record = store_.edit_record(*later);
-    record.ordinal = {};
-    record.is_complete = false;
-    if (get_record(number).is_superseded) break;
+upload::Ordinal InstanceTable::get_ordinal_bound() const {
+  using upload::Ordinal;
+  const std::uint64_t counter = epoch_ == 0 ? Ordinal::kMaxCounter : counter_;
+  return {(get_recorded_epoch() << Ordinal::kCounterBits | counter) << Ordinal::kStepBits};
+}
+
+void InstanceTable::discard_later_ordinals(std::uint64_t number) {
+  if (get_record(number).is_superseded) return;
+  const std::set<std::uint64_t>& numbers = numbers_by_name_.at(get_record(number).name);
+  for (auto later = numbers.upper_bound(number); later != numbers.end(); ++later) {
+    clear_attempt(store_.edit_record(*later));
   }
-  notify_users(name);
+}
+
+void InstanceTable::discard_ordinal(std::uint64_t number) {
+  clear_attempt(store_.edit_record(number));
+  discard_later_ordinals(number);
+  notify_users(get_record(number).name);
 }
 
 bool InstanceTable::may_seal(std::uint64_t number) const {
@@ -197,60 +215,46 @@ bool InstanceTable::may_seal(std::uint64_t number) const {
 }
 
 void InstanceTable::mark_superseded(std::uint64_t number) {
+  discard_later_ordinals(number);
+  unconfirmed_numbers_.erase(number);
   store_.edit_record(number).is_superseded = true;
   notify_users(get_record(number).name);
 }
 
 void InstanceTable::confirm_order(std::uint64_t number) {
-  loaded_numbers_.erase(number);
-  if (!get_record(number).is_superseded && !get_record(number).last_checked_epoch) return;
-  FileRecord& record = store_.edit_record(number);
-  record.is_superseded = false;
-  record.last_checked_epoch.reset();
-  // Otherwise the next run would take an attempt of this one for that of an unknown run.
-  unsynced_confirmations_[number] = store_.request_sync([this, number](const Expected<>&) {
-    unsynced_confirmations_.erase(number);
-    notify_users(get_record(number).name);
-  });
+  if (unconfirmed_numbers_.erase(number) == 0 && !get_record(number).is_superseded) return;
+  store_.edit_record(number).is_superseded = false;
+  notify_users(get_record(number).name);
 }
 
 bool InstanceTable::needs_order_check(const std::string& name) const {
   const auto numbers = numbers_by_name_.find(name);
   return numbers != numbers_by_name_.end() &&
          std::ranges::any_of(numbers->second, [this](std::uint64_t number) {
-           return is_order_unchecked(get_record(number));
+           return unconfirmed_numbers_.contains(number);
          });
 }
 
-void InstanceTable::check_order(const std::string& name, std::uint64_t highest_epoch) {
+void InstanceTable::check_order(const std::string& name, upload::Ordinal reserved_ordinal) {
   if (!needs_order_check(name)) return;
   for (const std::uint64_t number : numbers_by_name_.at(name)) {
-    const FileRecord& record = get_record(number);
-    if (!is_order_unchecked(record)) continue;
-    highest_epoch > record.last_checked_epoch ? mark_superseded(number) : confirm_order(number);
+    if (!unconfirmed_numbers_.contains(number)) continue;
+    const bool is_known = reserved_ordinal.value >> upload::Ordinal::kStepBits <=
+                          get_record(number).highest_name_ordinal.value >>
+                          upload::Ordinal::kStepBits;
+    is_known ? confirm_order(number) : mark_superseded(number);
   }
 }
 
 bool InstanceTable::should_reserve_epoch() const {
-  return !epoch_sync_request_ && (epoch_ == 0 || counter_ > upload::Ordinal::kMaxCounter / 2);
+  return epoch_ == 0 || counter_ > upload::Ordinal::kMaxCounter / 2;
 }
 
 void InstanceTable::set_epoch(std::uint64_t epoch) {
-  const std::uint64_t recorded_epoch = get_recorded_epoch();
-  if (epoch <= recorded_epoch || epoch > upload::Ordinal::kMaxEpoch) return;
-  for (const std::uint64_t number : std::exchange(loaded_numbers_, {})) {
-    // A skipped epoch belongs to a lost reply, or to a run that this state does not know.
-    if (epoch > recorded_epoch + 1 && !get_record(number).last_checked_epoch) {
-      store_.edit_record(number).last_checked_epoch = recorded_epoch;
-    }
-  }
-  store_.edit_truck_state().epoch = epoch;
-  epoch_sync_request_ = store_.request_sync([this, epoch](const Expected<>&) {
-    epoch_sync_request_.reset();
-    epoch_ = epoch;
-    counter_ = 0;
-    for (const auto& [number, change_handler] : claims_) change_handler();
-  });
+  if (epoch <= get_recorded_epoch() || epoch > upload::Ordinal::kMaxEpoch) return;
+  store_.edit_truck_state().epoch = epoch_ = epoch;
+  counter_ = 0;
+  for (const auto& [number, change_handler] : claims_) change_handler();
 }
 
 std::vector<std::uint64_t> InstanceTable::list_records_at(const std::string& path) const {

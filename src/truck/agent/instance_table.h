@@ -13,7 +13,7 @@ FileStat make_persistent_stat(FileStat stat, FileTraits traits);
 bool is_rotated_path(std::string_view path, std::string_view name);
 
 // Instances of one name take ordinals, and complete, in the order of their numbers. See
-// models/instances.m.
+// models/instances.m and models/rotation.m.
 class InstanceTable {
  public:
   // `store` has loaded its state, and must outlive the table.
@@ -27,6 +27,8 @@ class InstanceTable {
   [[nodiscard]] std::optional<std::uint64_t> find_successor(std::uint64_t number) const;
   // Precondition: the file has durably left the spool.
   void erase_record(std::uint64_t number);
+  // The same for a file that another program has deleted, or renamed unnoticed.
+  void erase_missing_record(std::uint64_t number);
   void set_path(std::uint64_t number, const std::string& path);
   void mark_followed(std::uint64_t number);
   // Starts another version of the instance: forgets its id, its content and its ordinal.
@@ -47,8 +49,8 @@ class InstanceTable {
   // Of the followed files of which `path` could be a rotated copy, oldest first.
   [[nodiscard]] std::vector<std::uint64_t> list_copy_sources(const std::string& path) const;
 
-  // Assigns one if the instance has none. The result is unassigned for a superseded instance,
-  // before the epoch is durable, and until the order of every earlier instance is confirmed.
+  // Assigns one if the instance has none; the caller syncs it before it is sent. The result is
+  // unassigned for a superseded instance, without an epoch, and while needs_order_check().
   upload::Ordinal get_ordinal(std::uint64_t number);
   // The instance, and every later one of its name, will take a new ordinal.
   void discard_ordinal(std::uint64_t number);
@@ -61,8 +63,9 @@ class InstanceTable {
   void confirm_order(std::uint64_t number);
   // An instance waits for check_order().
   [[nodiscard]] bool needs_order_check(const std::string& name) const;
-  // `highest_epoch` is that of the highest attempt that the servers know under `name`.
-  void check_order(const std::string& name, std::uint64_t highest_epoch);
+  // `reserved_ordinal` is the next step after the highest attempt that the servers know under
+  // `name`.
+  void check_order(const std::string& name, upload::Ordinal reserved_ordinal);
 
   // Also true well before the counter overflows, so that uploads need not wait.
   [[nodiscard]] bool should_reserve_epoch() const;
@@ -73,6 +76,10 @@ class InstanceTable {
  private:
   // The newest first.
   [[nodiscard]] std::vector<std::uint64_t> list_records_at(const std::string& path) const;
+  // So that they complete under ordinals which no state knows in which `number` delays them.
+  void discard_later_ordinals(std::uint64_t number);
+  // No ordinal that this state has assigned is higher.
+  [[nodiscard]] upload::Ordinal get_ordinal_bound() const;
   void add_to_indexes(const FileRecord& record);
   void notify_users(const std::string& name);
 
@@ -80,12 +87,9 @@ class InstanceTable {
   std::map<std::string, std::set<std::uint64_t>> numbers_by_name_;
   std::set<std::pair<std::string, std::uint64_t>> numbers_by_path_;
   std::set<std::uint64_t> followed_numbers_;
-  // The records of earlier runs whose order is unconfirmed, until this run has an epoch.
-  std::set<std::uint64_t> loaded_numbers_;
-  std::map<std::uint64_t, StateStore::SyncRequest> unsynced_confirmations_;
+  std::set<std::uint64_t> unconfirmed_numbers_;  // Records of earlier runs that are not superseded.
   std::map<std::uint64_t, std::function<void()>> claims_;
   std::uint64_t next_number_ = 1;
-  StateStore::SyncRequest epoch_sync_request_;
   std::uint64_t epoch_ = 0;  // 0 while there is none.
   std::uint64_t counter_ = 0;
 };

@@ -64,7 +64,7 @@ void Lane::handle_reservation(const std::string& name, const Expected<upload::Or
   is_reserving_ = false;
   if (ordinal) {
     name.empty() ? instances_.set_epoch(ordinal->get_epoch())
-                 : instances_.check_order(name, ordinal->get_epoch());
+                 : instances_.check_order(name, *ordinal);
     for (const auto& [id, upload] : uploads_)
       start_reservation(upload.source->get_description().name);
     return;

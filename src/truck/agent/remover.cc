@@ -81,7 +81,7 @@ void Remover::start_batch(const std::string& directory) {
 }
 
 void Remover::finish_batch(const Batch& batch, const RemovalReport& report) {
-  for (const std::uint64_t number : batch.retired_records) instances_.erase_record(number);
+  for (const std::uint64_t number : batch.retired_records) instances_.erase_missing_record(number);
   for (std::size_t index = 0; index < report.results.size(); ++index) {
     if (const Request handler = batch.removal_handlers[index].lock()) {
       (*handler)(report.results[index]);

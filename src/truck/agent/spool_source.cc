@@ -47,6 +47,10 @@ const FileRecord& SpoolSource::get_record() const {
   return context_.instances.get_record(record_number_);
 }
 
+upload::Ordinal SpoolSource::get_synced_ordinal() const {
+  return synced_.ordinal == get_record().ordinal ? synced_.ordinal : upload::Ordinal{};
+}
+
 bool SpoolSource::has_recorded_proof() const {
   const FileTraits traits = file_->get_traits();
   return get_record().is_stat_proof && traits.has_persistent_inode && traits.has_reliable_times &&
@@ -94,16 +98,17 @@ void SpoolSource::invalidate_condition() {
   condition_.may_read = condition_.is_stable = condition_.is_finished = false;
 }
 
-void SpoolSource::set_committed_offset(std::uint64_t offset) {
+void SpoolSource::set_committed_offset(std::uint64_t offset, upload::Ordinal ordinal) {
+  if (std::exchange(committed_ordinal_, ordinal) != ordinal && ready_handler_) ready_handler_();
   committed_offset_ = std::max(committed_offset_, offset);
   advance();
 }
 
 void SpoolSource::advance() {
   if (failure_) return;
-  const upload::Ordinal ordinal = context_.instances.get_ordinal(record_number_);
-  if (!ordinal_.is_assigned() && ordinal.is_assigned()) {
-    ordinal_ = ordinal;
+  context_.instances.get_ordinal(record_number_);
+  if (!ordinal_.is_assigned() && get_synced_ordinal().is_assigned()) {
+    ordinal_ = get_synced_ordinal();
     notify_handlers();
   }
   const bool may_seal = context_.instances.may_seal(record_number_);
@@ -115,7 +120,7 @@ void SpoolSource::advance() {
 
 void SpoolSource::prepare_upload(upload::Rank rank) {
   const FileRecord& record = get_record();
-  ordinal_ = context_.instances.get_ordinal(record_number_);
+  ordinal_ = get_synced_ordinal();
   description_ = {.name = record.name,
                   .upload_id = record.upload_id.value(),
                   .expected_size = condition_.version.stat.size,
@@ -123,6 +128,7 @@ void SpoolSource::prepare_upload(upload::Rank rank) {
                   .known_committed_offset = committed_offset_,
                   .is_resumed = std::exchange(was_offered_, true),
                   .supplies_ordinal = true,
+                  .opens_at_once = record.is_followed,
                   .rank = rank};
 }
 
@@ -141,9 +147,7 @@ bool SpoolSource::is_ready_to_seal() const {
   const std::uint64_t size = condition_.version.stat.size;
   if (!condition_.is_finished || reader_.get_hashed_size() < size) return false;
   if (derives_id_ || is_seal_irrevocable_) return true;
-  // After a commit, the attempt is visible to InstanceTable::check_order() even if its Seal is
-  // late.
-  const bool waits_for_commit = (has_grown_ || get_record().is_followed) && !has_stored_seal_;
+  const bool waits_for_commit = has_grown_ && !has_stored_seal_;
   return context_.instances.may_seal(record_number_) &&
          (waits_for_commit ? committed_offset_ : read_offset_ + kSealAheadSize) >= size;
 }
@@ -222,8 +226,7 @@ void SpoolSource::compare_hashes() {
 void SpoolSource::update_record() {
   const FileRecord& record = get_record();
   const bool has_seal = is_seal_irrevocable_ || (is_ready_to_seal() && is_proven());
-  const Permission permission{reader_.get_hashed_size(), has_seal,
-                              has_seal ? record.ordinal : upload::Ordinal{}};
+  const Permission permission{reader_.get_hashed_size(), has_seal, record.ordinal};
   if (permission == synced_ || (derives_id_ && !has_seal)) return;
   is_syncing_ = true;
   if (!record.is_followed || permission.size == synced_.size) {
@@ -233,7 +236,9 @@ void SpoolSource::update_record() {
   jobs_.submit_job([file = file_] { return file->sync(); },
                    [this, permission, state = reader_.get_end_state()](const Expected<>&) {
                      if (!failure_)
-                       write_record({.size = permission.size, .has_seal = is_seal_irrevocable_},
+                       write_record({.size = permission.size,
+                                     .has_seal = is_seal_irrevocable_,
+                                     .ordinal = get_record().ordinal},
                                     state);
                    });
 }
@@ -271,7 +276,9 @@ void SpoolSource::write_record(const Permission& permission, const Sha256State& 
 Expected<std::optional<upload::Seal>> SpoolSource::poll_seal() {
   if (failure_) return std::nullopt;
   const bool is_synced = synced_.has_seal && !is_syncing_ && ordinal_.is_assigned() &&
-                         synced_.seal_ordinal == ordinal_ && get_record().ordinal == ordinal_;
+                         get_synced_ordinal() == ordinal_;
+  // A committed attempt is visible to InstanceTable::check_order() even if its Seal is late.
+  if (get_record().is_followed && committed_ordinal_ != ordinal_) return std::nullopt;
   if (!is_synced || !context_.instances.may_seal(record_number_) ||
       (!is_seal_irrevocable_ && (read_offset_ < synced_.size || !is_proven()))) {
     return std::nullopt;
@@ -325,7 +332,8 @@ Expected<bool> SpoolSource::check_prefix(const Sha256State& state) {
 }
 
 void SpoolSource::handle_stored_seal() {
-  if (!std::exchange(has_stored_seal_, true)) advance();
+  has_stored_seal_ = true;
+  set_committed_offset(0, ordinal_);
 }
 
 bool SpoolSource::check_reachable(std::uint64_t offset) {

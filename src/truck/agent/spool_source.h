@@ -30,7 +30,7 @@ struct SourceFailure {
 
 // Keeps three invariants; see models/growing.m and models/stat.m.
 //  - A byte is available only after a synced record has a hash state that covers it.
-//  - The Seal is given only after it is synced with its ordinal, and then no byte follows.
+//  - The ordinal and the Seal are given only after they are synced, and no byte follows the Seal.
 //  - The Seal is given only for bytes that the file has had all at one time. That is proven by a
 //    stable version that lasts through a whole pass over the file: the first, or else another.
 // The client never receives an error from this source; its owner polls get_failure().
@@ -45,7 +45,8 @@ class SpoolSource final : public upload::Source {
   void set_condition(const FileCondition& condition);
   // The file may have changed, so nothing is decided until the next set_condition().
   void invalidate_condition();
-  void set_committed_offset(std::uint64_t offset);
+  // `ordinal` is that of the attempt which a server has opened, or unassigned.
+  void set_committed_offset(std::uint64_t offset, upload::Ordinal ordinal);
   // Call it when InstanceTable reports a change.
   void advance();
   // Call it before each Client::enqueue_upload().
@@ -85,12 +86,14 @@ class SpoolSource final : public upload::Source {
   struct Permission {
     std::uint64_t size = 0;
     bool has_seal = false;
-    upload::Ordinal seal_ordinal;
+    upload::Ordinal ordinal;
 
     bool operator==(const Permission&) const = default;
   };
 
   [[nodiscard]] const FileRecord& get_record() const;
+  // The record's, once it is synced.
+  [[nodiscard]] upload::Ordinal get_synced_ordinal() const;
   [[nodiscard]] bool has_recorded_proof() const;
   [[nodiscard]] bool should_derive_id() const;
   [[nodiscard]] bool is_ready_to_seal() const;
@@ -136,6 +139,7 @@ class SpoolSource final : public upload::Source {
 
   upload::SourceDescription description_;
   upload::Ordinal ordinal_;
+  upload::Ordinal committed_ordinal_;
   bool was_offered_;  // To a server, in this run or an earlier one.
   std::uint64_t read_offset_ = 0;
   std::uint64_t resume_offset_ = 0;

@@ -35,12 +35,12 @@ struct FileRecord {
   bool is_truncated = false;
   // A later instance of the name may have completed, so this one takes no further ordinal.
   bool is_superseded = false;
-  // A run with a higher epoch may have lacked this record, and completed a later instance.
-  std::optional<std::uint64_t> last_checked_epoch;
+  // No attempt under the name is higher, unless this state is older than the last one.
+  upload::Ordinal highest_name_ordinal;
 
   HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
               resume_state, seal, is_complete, is_followed, head, is_truncated, is_superseded,
-              last_checked_epoch)
+              highest_name_ordinal)
   bool operator==(const FileRecord&) const = default;
 };
 

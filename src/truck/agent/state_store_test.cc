@@ -91,8 +91,6 @@ TEST_F(StateStoreTest, InstancesOfANameKeepTheirOrderWhenOneLosesItsOrdinal) {
   const std::uint64_t second = instances.create_record("log");
   EXPECT_FALSE(instances.get_ordinal(second).is_assigned());
   instances.set_epoch(1);
-  EXPECT_FALSE(instances.get_ordinal(second).is_assigned());
-  ASSERT_EQ(sync_store(), true);
   const upload::Ordinal old_ordinal = instances.get_ordinal(second);
   EXPECT_LT(instances.get_ordinal(first), old_ordinal);
   instances.discard_ordinal(first);
@@ -108,9 +106,10 @@ TEST_F(StateStoreTest, SupersededInstanceDelaysNoSealAndTakesNoFurtherOrdinal) {
   const std::uint64_t first = instances.create_record("log");
   const std::uint64_t second = instances.create_record("log");
   instances.set_epoch(1);
-  ASSERT_EQ(sync_store(), true);
-  const upload::Ordinal ordinal = instances.get_ordinal(second);
+  const upload::Ordinal blocked_ordinal = instances.get_ordinal(second);
   instances.mark_superseded(first);
+  const upload::Ordinal ordinal = instances.get_ordinal(second);
+  EXPECT_GT(ordinal, blocked_ordinal);
   EXPECT_TRUE(instances.may_seal(second));
   instances.reset_record(first);
   EXPECT_FALSE(instances.get_ordinal(first).is_assigned());
@@ -132,7 +131,6 @@ TEST_F(StateStoreTest, AnotherEpochIsRequestedBeforeTheCounterOverflows) {
   InstanceTable instances(*store_);
   const std::uint64_t number = instances.create_record("log");
   instances.set_epoch(1);
-  ASSERT_EQ(sync_store(), true);
   for (std::uint64_t count = 0; count < upload::Ordinal::kMaxCounter; ++count) {
     ASSERT_EQ(instances.should_reserve_epoch(), count > upload::Ordinal::kMaxCounter / 2);
     ASSERT_EQ(instances.get_ordinal(number).get_epoch(), 1);
@@ -140,7 +138,6 @@ TEST_F(StateStoreTest, AnotherEpochIsRequestedBeforeTheCounterOverflows) {
   }
   EXPECT_FALSE(instances.get_ordinal(number).is_assigned());
   instances.set_epoch(2);
-  ASSERT_EQ(sync_store(), true);
   EXPECT_EQ(instances.get_ordinal(number), upload::Ordinal::create(2, 1));
 }
 

@@ -138,6 +138,9 @@ bool Transfer::admit_file() {
     const std::optional<std::uint64_t> number = find_record();
     number ? claim_record(*number)
            : initialize_record(context_.instances.create_record(get_path()));
+    // It has returned from quarantine, and another file had its name.
+    if (number && !get_record().is_followed && get_record().name != get_path())
+      context_.instances.mark_superseded(*number);
   }
   return !outcome_ && (source_ || is_finished());
 }
@@ -267,7 +270,8 @@ void Transfer::handle_source_failure() {
 }
 
 void Transfer::update_upload(Lane* lane) {
-  if (lane != lane_ || source_->get_ordinal() != get_record().ordinal) stop_upload();
+  const upload::Ordinal ordinal = source_->get_ordinal();
+  if (lane != lane_ || (ordinal.is_assigned() && ordinal != get_record().ordinal)) stop_upload();
   if (lane_ != nullptr || lane == nullptr || !source_->is_ready() || is_backing_off()) return;
   lane_ = lane;
   source_->prepare_upload(get_rank());
@@ -281,7 +285,9 @@ void Transfer::stop_upload() {
 
 void Transfer::handle_event(const upload::UploadEvent& event, bool is_outage) {
   committed_offset_ = std::max(committed_offset_, event.committed_offset);
-  source_->set_committed_offset(committed_offset_);
+  source_->set_committed_offset(committed_offset_, event.kind == upload::EventKind::kFailed
+                                                       ? upload::Ordinal{}
+                                                       : event.ordinal);
   if (event.kind == upload::EventKind::kCommitted && !is_saved()) file_.failure_count = 0;
   if (event.kind != upload::EventKind::kCompleted && event.kind != upload::EventKind::kFailed)
     return;

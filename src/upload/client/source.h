@@ -29,6 +29,8 @@ struct SourceDescription {
   bool is_resumed = false;
   // False: the client reserves the name's next ordinal. True: Source::get_ordinal() supplies one.
   bool supplies_ordinal = false;
+  // The upload is opened once even if it has no uncommitted byte and no Seal.
+  bool opens_at_once = false;
   Rank rank = Rank::kNormal;
 };
 

@@ -38,7 +38,10 @@ struct Upload {
     return seal ? seal->size : std::max(available_size, source->get_description().expected_size);
   }
   // A server has something to commit.
-  [[nodiscard]] bool is_pending() const { return seal || committed_offset < available_size; }
+  [[nodiscard]] bool is_pending() const {
+    return seal || committed_offset < available_size ||
+           (generation == 0 && source->get_description().opens_at_once);
+  }
 };
 
 class UploadQueue {

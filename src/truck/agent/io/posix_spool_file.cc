@@ -19,11 +19,11 @@ constexpr std::array<std::uint32_t, 8> kPersistentInodeTypes{
     EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
     kUbifsMagic,      kZfsMagic,       TMPFS_MAGIC,       RAMFS_MAGIC};
 
-tl::unexpected<Error> make_lease_error(std::string_view cause, std::string_view remedy) {
+tl::unexpected<Error> make_lease_error(std::string_view cause, std::string_view advice) {
   return make_error(ErrorCause::kFailed,
                     "cannot tell whether a program still writes it ({}, or set "
                     "spool.detect_writers = false): {}",
-                    remedy, cause);
+                    advice, cause);
 }
 
 class PosixSpoolFile final : public SpoolFile {
