@@ -29,16 +29,21 @@ A file that still has its name is the latest, whatever the state says. For any o
 | Delay a log's Seal while a file with a rotated name exists | That file may wait for Wi-Fi or be unreadable, and any rename is a rotation |
 | Keep a rotated log's old ordinal | It needs a new one with each new id, as in 4043621, and has none if the truck was offline |
 | A marker of the last run in the spool | Fails on a full or read-only spool, and leaves a file there |
-| After a skipped epoch, save rotated logs under their rotated names | A lost reply skips an epoch too, so ordinary trucks would lose names (`rotation.m`, `ASK_SERVERS=false`) |
-| After a skipped epoch, reserve the name's next ordinal and compare its epoch | Chosen. It costs a round trip only in that rare case |
+| After a skipped epoch, save rotated logs under their rotated names | A lost reply skips an epoch too, so ordinary trucks would lose names |
+| After a skipped epoch, reserve the name's next ordinal and compare its epoch | Built first (fc3b5ee). Its model held and 20,000 agent seeds passed, but cluster seed 6007556 did not |
+| Always reserve it, and compare the whole ordinal with the highest that the record knows | Chosen. It costs a round trip at a start with an unsaved rotated log |
 
-The epoch and each confirmation are now synced before an ordinal depends on them. Otherwise a crash would make the agent's own
-attempt look like a stranger's. A followed log is sealed only after a commit, so that a delayed Seal belongs to an attempt which
-the reservation sees. That does not cover an empty log, or a file that is not followed: their Seal travels with the Open. It
-would have to be delayed across a loss and a restoration of the state; no seed has done that.
+Wrong guess behind the first: that a record is erased only when its file is gone. An agent that misses the notification of a
+rename takes the log for deleted, completes its successor, and a backup of that same run then has the record. The model had made
+the same assumption. Three rules now make any such completion visible, and `rotation.m` fails without each:
 
-Waiting for the commit stalled 8 of the first 2,000 seeds. A server that already has the Seal reports no offset until the source
-gives its own. Files that had grown had the same deadlock before, unseen.
+- A record that stops delaying later ones renews their ordinals, so they complete under ordinals that no backup with that record
+  knows. The agent's own deletions are exempt: with k rotated logs, renewing at each would open k squared attempts.
+- A followed log is sealed only after a server has opened that attempt, so a delayed Seal cannot hide it.
+- An ordinal is synced before it is sent. Otherwise a crash would make the agent's own attempt look unknown.
+
+The second rule first waited for the commit of all bytes, which stalled 8 of 2,000 seeds. A server that already has the Seal
+reports no offset until the source gives its own. Files that had grown had the same deadlock before, unseen.
 
 A saved file that cannot be removed, or that lies in quarantine, delays no later Seal. It could formerly take a new ordinal
 after that later file had gone. It is now *superseded*, like a record that fails the check: if it loses its ordinal, it starts
@@ -48,4 +53,4 @@ again under its present path.
 
 `haul stress agent` keeps one agent, adds its faults up to several times a second, and rotates its log four times as often. It
 found the deadlock above in 1 seed of 250. The checker's exemptions for duplicates and forks now cover only the files that
-existed at the fault. Each cause has a scripted test in `version_schedule_test.cc`; with the five fixes reverted, those five fail.
+existed at the fault. Each cause has a scripted test in `version_schedule_test.cc`; each fails with its fix reverted.
