@@ -93,7 +93,7 @@ def measure_spool(testbed: Testbed, file_count: int) -> None:
     agent.start()
     truck, files = ["--truck", "truck-1"], f"{file_count} files on the truck"
     wait_until(lambda: server.run_admin("list", "--on-truck", "--refresh", "--json",
-                                        *truck).stdout.count("\n") == file_count, "the listing", 600)
+                                        *truck).stdout.count("\n") == file_count, "a listing", 600)
     for option in ("--json", "--refresh"):
         report_seconds(f"list --on-truck {option}, {files}",
                        functools.partial(run_admin, server, "list", "--on-truck", option, *truck))
