@@ -15,11 +15,12 @@ demo_packages=("${build_packages[@]}" python3)
 test_packages=(
   "${demo_packages[@]}" curl etcd-client etcd-server ethtool iproute2 libfaketime nftables openssl
   procps prometheus python3-boto3 python3-jsonschema python3-pytest python3-pytest-xdist
-  python3-yaml e2fsprogs logrotate strace tayga tcpdump time tshark
+  python3-yaml e2fsprogs logrotate strace tayga tcpdump time tshark chromium chromium-driver
+  python3-selenium
 )
 develop_packages=(
   "${test_packages[@]}" clang-16 clang-format-16 clang-tidy-16 flake8 git libclang-rt-16-dev mypy
-  python3-matplotlib rumur shellcheck
+  python3-matplotlib rumur shellcheck eslint
 )
 
 packaging_packages=(dpkg-dev file)

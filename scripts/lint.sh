@@ -17,6 +17,11 @@ check_python_types() {
 
 check_shell_scripts() { list_files '*.sh' .ci/run | xargs -0 shellcheck; }
 
+# NODE_PATH lets a Node.js from elsewhere find the modules of Debian's ESLint.
+check_javascript() {
+  list_files '*.js' | NODE_PATH=/usr/share/nodejs xargs -0 eslint -c src/admin/console/eslintrc.yml
+}
+
 # As strict as scripts/plant_bugs.sh, which is too slow for CI: the context lines must match.
 check_planted_bugs() {
   local path result=0
@@ -55,7 +60,7 @@ check_cpp() {
 
 exit_code=0
 for check in check_format check_python_style check_python_types check_shell_scripts \
-  check_planted_bugs check_cpp; do
+  check_javascript check_planted_bugs check_cpp; do
   if "$check"; then echo "$check: passed"; else echo "$check: FAILED" && exit_code=1; fi
 done
 exit $exit_code

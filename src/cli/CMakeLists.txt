@@ -11,7 +11,7 @@ target_link_libraries(haul-truck PRIVATE haul_cli_truck)
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
 list(REMOVE_ITEM sources ${truck_sources})
 add_executable(haul ${sources})
-target_link_libraries(haul PRIVATE haul_admin_client haul_cli_truck haul_server_cluster_io
+target_link_libraries(haul PRIVATE haul_admin_console haul_cli_truck haul_server_cluster_io
   haul_server_service haul_tools_emulator haul_tools_emulator_io haul_tools_history haul_tools_load
   haul_tools_local_cluster haul_tools_simulation haul_transport_io haul_transport_mptcp
   haul_transport_tls_authority)

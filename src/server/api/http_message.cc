@@ -34,16 +34,6 @@ Expected<std::string> decode_component(std::string_view text) {
   return decoded;
 }
 
-std::string encode_component(std::string_view text) {
-  std::string encoded;
-  for (const unsigned char byte : text) {
-    const bool is_unreserved =
-        absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_';
-    encoded += is_unreserved ? std::string(1, byte) : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
-}
-
 }  // namespace
 
 HttpResponse make_text_response(unsigned status, std::string text) {
@@ -63,6 +53,16 @@ Expected<QueryParameters> parse_query(std::string_view query) {
     parameters.emplace(std::move(*name), std::move(*value));
   }
   return parameters;
+}
+
+std::string encode_component(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) {
+    const bool is_unreserved =
+        absl::ascii_isalnum(byte) || byte == '-' || byte == '.' || byte == '_';
+    encoded += is_unreserved ? std::string(1, byte) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
 }
 
 std::string format_query(const QueryParameters& parameters) {

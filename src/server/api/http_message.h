@@ -43,6 +43,8 @@ using QueryParameters = std::multimap<std::string, std::string, std::less<>>;
 // Reads application/x-www-form-urlencoded. Fails with kInvalidArgument.
 Expected<QueryParameters> parse_query(std::string_view query);
 std::string format_query(const QueryParameters& parameters);
+// Percent-encodes all bytes but letters, digits, "-", "." and "_".
+std::string encode_component(std::string_view text);
 
 struct ByteRange {
   std::uint64_t begin = 0;

@@ -1,0 +1,232 @@
+#include "admin/console/console.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
+
+#include "admin/console/fleet_monitor.h"
+#include "admin/console/request_guard.h"
+#include "base/random.h"
+#include "base/text.h"
+#include "os/runtime/worker_pool.h"
+#include "server/api/content_response.h"
+#include "server/api/http_server.h"
+#include "server/api/responses.h"
+
+namespace haul::console {
+namespace {
+
+using admin::Client;
+using admin::QueryParameters;
+using server::HttpRequest;
+using server::HttpResponder;
+using server::HttpResponse;
+using TextMap = std::map<std::string_view, std::string_view>;
+
+constexpr std::size_t kTokenSize = 16;
+constexpr std::size_t kWorkerCount = 8;
+constexpr std::uint64_t kBlockSize = 4 * kMebibyte;
+constexpr std::string_view kApiPrefix = "api";
+// The page may call only these operations directly. It cannot remove a file or configure a truck.
+constexpr std::array<std::string_view, 6> kForwardedOperations{
+    "GET /v1/uploads",  "GET /v1/spool",     "POST /v1/spool/refresh",
+    "GET /v1/requests", "POST /v1/requests", "DELETE /v1/request"};
+constexpr std::string_view kPagePolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
+    "media-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; "
+    "frame-ancestors 'none'; require-trusted-types-for 'script'";
+
+std::string create_token() {
+  std::array<std::uint8_t, kTokenSize> bytes{};
+  SecureRandom().fill_bytes(bytes);
+  return to_hex(bytes);
+}
+
+std::string_view select_content_type(const TextMap& types, const std::string& name) {
+  const auto type =
+      types.find(absl::AsciiStrToLower(std::filesystem::path(name).extension().string()));
+  return type == types.end() ? "application/octet-stream" : type->second;
+}
+
+HttpResponse make_json_response(const Expected<std::string>& text) {
+  if (!text) return admin::make_error_response(text.error());
+  HttpResponse response = server::make_text_response(HttpResponse().status, *text);
+  response.content_type = "application/json";
+  return response;
+}
+
+HttpResponse make_web_file_response(const std::string& name) {
+  static const TextMap kFiles{
+#include "web_files.inc"
+  };
+  static const TextMap kTypes{{".css", "text/css; charset=utf-8"},
+                              {".html", "text/html; charset=utf-8"},
+                              {".js", "text/javascript; charset=utf-8"}};
+  const auto file = kFiles.find(name);
+  if (file == kFiles.end()) {
+    return admin::make_error_response({ErrorCause::kNotFound, "the console has no such path"});
+  }
+  return {.content_type = select_content_type(kTypes, name),
+          .body = {nullptr, to_bytes(file->second)}};
+}
+
+// A truck chooses a file's name and bytes, so the browser must never take it for a page or script.
+void mark_as_download(HttpResponse& response, const std::string& name) {
+  static const TextMap kTypes{
+      {".mov", "video/quicktime"}, {".mp4", "video/mp4"}, {".webm", "video/webm"}};
+  response.content_type = select_content_type(kTypes, name);
+  response.headers["Content-Security-Policy"] = "sandbox; default-src 'none'";
+  response.headers["Content-Disposition"] =
+      "attachment; filename*=UTF-8''" + server::encode_component(name.substr(name.rfind('/') + 1));
+}
+
+class LoopbackConsole final : public Console {
+ public:
+  explicit LoopbackConsole(const Client& client) : client_(client) {}
+  ~LoopbackConsole() override { http_.stop(); }
+
+  Expected<> listen(const SocketAddress& address) {
+    return http_.listen(address, /*uses_tls=*/false)
+        .map([this](const SocketAddress& bound_address) {
+          address_ = bound_address;
+          http_.start();
+        });
+  }
+
+  [[nodiscard]] std::string get_url() const override {
+    return fmt::format("http://{}/{}/", address_.to_string(), token_);
+  }
+
+ private:
+  void handle_request(const HttpRequest& request, HttpResponder send_response) {
+    const HttpResponder respond = [send_response =
+                                       std::move(send_response)](HttpResponse response) {
+      response.headers.insert({{"Cache-Control", "no-store"},
+                               {"Content-Security-Policy", std::string(kPagePolicy)},
+                               {"Cross-Origin-Resource-Policy", "same-origin"},
+                               {"Referrer-Policy", "same-origin"}});
+      send_response(std::move(response));
+    };
+    const Expected<> result = route_request(request, respond);
+    if (!result) respond(admin::make_error_response(result.error()));
+  }
+
+  // Responds, unless it returns an error.
+  Expected<> route_request(const HttpRequest& request, const HttpResponder& respond) {
+    const Expected<std::string> path = authorize_request(request, token_);
+    HAUL_TRY(path);
+    const Expected<QueryParameters> parameters = server::parse_query(request.query);
+    HAUL_TRY(parameters);
+    if (!path->starts_with(kApiPrefix)) {
+      respond(make_web_file_response(path->empty() ? "index.html" : *path));
+      return {};
+    }
+    const std::string api_path = path->substr(kApiPrefix.size());
+    const std::string operation = request.method + " " + api_path;
+    if (operation == "GET /fleet") {
+      respond(make_json_response(describe_fleet(*parameters)));
+    } else if (operation == "GET /truck") {
+      submit_job(
+          [=](Client& client) { respond(make_json_response(fetch_truck(client, *parameters))); });
+    } else if (operation == "GET /content") {
+      const Expected<catalog::VersionQuery> query = admin::parse_version_query(*parameters);
+      HAUL_TRY(query);
+      submit_job([=, this](Client& client) { send_content(client, *query, request, respond); });
+    } else if (std::ranges::count(kForwardedOperations, operation) > 0) {
+      submit_job([=, method = request.method](Client& client) {
+        respond(make_json_response(client.send_request(method.c_str(), api_path, *parameters)));
+      });
+    } else {
+      return make_error(ErrorCause::kPermissionDenied, "the console does not serve {:?}",
+                        operation);
+    }
+    return {};
+  }
+
+  Expected<std::string> describe_fleet(const QueryParameters& parameters) {
+    const FleetSnapshot snapshot = monitor_.get_snapshot();
+    Expected<Json> page = snapshot.trucks->select_page(parameters);
+    HAUL_TRY(page);
+    page->update({{"status", snapshot.status ? *snapshot.status : Json()},
+                  {"complete", snapshot.is_complete},
+                  {"age_seconds", absl::ToDoubleSeconds(absl::Now() - snapshot.read_time)},
+                  {"error", snapshot.error ? Json(snapshot.error->message) : Json()},
+                  {"endpoint", client_.get_endpoint()},
+                  {"user", client_.get_identity().name},
+                  {"role", to_string(client_.get_identity().role)}});
+    return dump_json(*page);
+  }
+
+  static Expected<std::string> fetch_truck(Client& client, const QueryParameters& parameters) {
+    Json truck;
+    const auto read_truck = [&](const Json& page) -> Expected<> {
+      if (page.at("trucks").empty()) {
+        return make_error(ErrorCause::kNotFound,
+                          "no server that answers has a report of this truck");
+      }
+      truck = page.at("trucks").front();
+      truck["problems"] = find_problems(truck, absl::Now());
+      return {};
+    };
+    HAUL_TRY(
+        Client::read_json(client.send_request("GET", admin::kTrucksPath, parameters), read_truck));
+    return dump_json(truck);
+  }
+
+  void send_content(Client& client, const catalog::VersionQuery& query, const HttpRequest& request,
+                    const HttpResponder& respond) {
+    const Expected<catalog::CatalogEntry> entry = client.find_version(query);
+    if (!entry) return respond(admin::make_error_response(entry.error()));
+    server::respond_with_content(request, *entry,
+                                 std::bind_front(&LoopbackConsole::read_block, this),
+                                 [respond, name = entry->key.name](HttpResponse response) {
+                                   if (response.headers.contains("ETag"))
+                                     mark_as_download(response, name);
+                                   respond(std::move(response));
+                                 });
+  }
+
+  void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset,
+                  const server::BlockCallback& callback) {
+    submit_job([=](Client& client) {
+      const server::ByteRange range{offset, std::min(offset + kBlockSize, entry.committed_offset)};
+      callback(
+          client.read_range(entry.key, range, entry.is_seal_compared).map([](std::string bytes) {
+            const auto owner = std::make_shared<const std::string>(std::move(bytes));
+            return SharedBytes{owner, to_bytes(*owner)};
+          }));
+    });
+  }
+
+  // Each worker keeps one connection to the server.
+  void submit_job(std::function<void(Client&)> job) {
+    workers_.submit([this, job = std::move(job)] {
+      thread_local Client client(client_);
+      job(client);
+    });
+  }
+
+  const Client client_;
+  const std::string token_ = create_token();
+  SocketAddress address_;
+  FleetMonitor monitor_{client_};
+  server::HttpServer http_{nullptr, std::bind_front(&LoopbackConsole::handle_request, this)};
+  runtime::WorkerPool workers_{kWorkerCount,
+                               "haul-console"};  // Its jobs hold connections of http_.
+};
+
+}  // namespace
+
+Expected<std::unique_ptr<Console>> Console::start(const Client& client,
+                                                  const SocketAddress& address) {
+  if (!is_loopback(address.ip)) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "{} is not a loopback address; reach the console from another host through "
+                      "an SSH tunnel",
+                      address.to_string());
+  }
+  auto console = std::make_unique<LoopbackConsole>(client);
+  HAUL_TRY(console->listen(address));
+  return console;
+}
+
+}  // namespace haul::console

@@ -1,0 +1,46 @@
+// The parts that the sections of a truck's view share.
+
+import {createLoader} from "./client.js";
+import {createElement, createNotice, setChildren} from "./elements.js";
+
+// Content that reload() fetches with `load` and builds with `render`. It stays below a later error.
+export function createPanel(load, render) {
+  const actionError = createElement("div");
+  const loadError = createElement("div");
+  const content = createElement("div");
+  const reload = createLoader(load, (result) => {
+    setChildren(loadError, []);
+    setChildren(content, render(result));
+  }, (error) => setChildren(loadError, createNotice(error.message, error.cause === "not_found" ? "" : "critical")));
+
+  // Disables `button` while `action` runs, and shows its error until the next action.
+  async function runAction(button, action) {
+    button.toggleAttribute("disabled", true);
+    setChildren(actionError, []);
+    await action().catch((error) => setChildren(actionError, createNotice(error.message)));
+    button.toggleAttribute("disabled", false);
+    await reload();
+  }
+
+  function createActionButton(title, action) {
+    return createElement("button.operator-only", title, {onclick: (event) => runAction(event.target, action)});
+  }
+
+  return {element: createElement("div", [actionError, loadError, content]), reload, runAction, createActionButton};
+}
+
+// A form with `textInput` and a time range. Calls `submit({since, until}, button)` with times in UTC.
+export function createRangeForm(textInput, button, submit) {
+  const [since, until] = ["since", "until"].map((name) => createElement("input", [], {type: "datetime-local", name}));
+  const readTime = (input) => input.value && `${input.value}Z`;
+  const fields = [textInput, createElement("label", ["modified from ", since]),
+    createElement("label", ["until ", until, " UTC"]), button];
+  return createElement("form.toolbar", fields, {onsubmit(event) {
+    event.preventDefault();
+    submit({since: readTime(since), until: readTime(until)}, button);
+  }});
+}
+
+export function createTextInput(name, placeholder, properties = {}) {
+  return createElement("input", [], {type: "search", name, placeholder, ariaLabel: placeholder, ...properties});
+}

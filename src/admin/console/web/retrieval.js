@@ -1,0 +1,125 @@
+// The files that are still on a truck, and the requests for them.
+
+import {callApi} from "./client.js";
+import {createBadge, createElement, createNotice, createSection, createTable} from "./elements.js";
+import {formatBytes, formatCount, formatFileCount, formatLabel, formatTime} from "./format.js";
+import {createPanel, createRangeForm, createTextInput} from "./panel.js";
+
+const MAX_ENDED_REQUEST_COUNT = 10;
+const MAX_FILE_COUNT = 50;
+const MAX_LISTING_AGE_MS = 60000;
+const STATE_TONES = new Map([["done", "good"], ["uploading", "good"], ["pending", "warning"], ["failed", "critical"]]);
+// The bytes of * ? [ and backslash, which a pattern must escape.
+const SPECIAL_BYTES = ["2a", "3f", "5b", "5c"];
+
+const isOpen = (request) => ["pending", "uploading"].includes(request.state);
+
+const createStateBadge = ({state}) => createBadge(formatLabel(state), STATE_TONES.get(state));
+
+function makeLiteralPattern(file) {
+  const bytes = file.name_hex ? file.name_hex.match(/../g)
+    : Array.from(new TextEncoder().encode(file.name), (byte) => byte.toString(16).padStart(2, "0"));
+  return {hex: bytes.map((byte) => (SPECIAL_BYTES.includes(byte) ? `5c${byte}` : byte)).join("")};
+}
+
+function describeProgress(request) {
+  if (request.state === "pending") return "waiting for the truck";
+  if (request.matched_file_count === 0) return request.state === "done" ? "no file matched" : "–";
+  return `${formatCount(request.saved_file_count)} of ${formatFileCount(request.matched_file_count)} saved, `
+    + formatBytes(request.matched_bytes);
+}
+
+async function fetchRequests(truck) {
+  const requests = [];
+  let cursor = null;
+  do {
+    const page = await callApi("/v1/requests", {truck, cursor});
+    requests.push(...page.requests);
+    cursor = page.next_cursor;
+  } while (cursor);
+  return requests.sort((left, right) => Date.parse(right.creation_time) - Date.parse(left.creation_time));
+}
+
+// Calls `handleSavedFiles` whenever the requests have saved more files.
+export function createRequestsSection(truck, handleSavedFiles) {
+  const createCancelButton = ({id}) => Object.assign(
+    panel.createActionButton("Cancel", () => callApi("/v1/request", {truck, id}, "DELETE")), {value: id});
+  const describeRange = ({since, until}) => (since || until ? `${formatTime(since)} to ${formatTime(until)}` : "any");
+  const columns = [
+    {title: "Pattern", kind: "text", render: (request) => request.pattern},
+    {title: "Modified (UTC)", render: describeRange},
+    {title: "Requested (UTC)", render: (request) => `${formatTime(request.creation_time)} by ${request.operator}`},
+    {title: "State", render: createStateBadge},
+    {title: "Progress", render: describeProgress},
+    {title: "", kind: "number", render: (request) => isOpen(request) && createCancelButton(request)},
+  ];
+  let savedCount = null;
+  const panel = createPanel(() => fetchRequests(truck), (requests) => {
+    const count = requests.reduce((sum, request) => sum + request.saved_file_count, 0);
+    if (savedCount !== null && count > savedCount) handleSavedFiles();
+    savedCount = count;
+    const ended = requests.filter((request) => !isOpen(request)).slice(0, MAX_ENDED_REQUEST_COUNT);
+    return createTable(columns, [...requests.filter(isOpen), ...ended], "No recent request.");
+  });
+  const pattern = createTextInput("pattern", "Pattern, such as camera/*.mp4", {required: true});
+  const form = createRangeForm(pattern, createElement("button.primary", "Request"), (range, button) => panel.runAction(
+    button, () => callApi("/v1/requests", {truck, pattern: pattern.value, ...range}, "POST")));
+  form.classList.add("operator-only");
+  return {element: createSection("requests", "Requests", [], [form, panel.element]), reload: panel.reload};
+}
+
+// Calls `handleRequest` after it has created a request.
+export function createSpoolSection(truck, handleRequest) {
+  let listing = null;
+  let fetchTimeMs = 0;
+  let orderedVersion = 0;
+  const requestedNames = new Set();
+
+  // A listing has up to 100,000 files, so a search or a poll uses the last one.
+  async function getListing() {
+    if (listing && listing.order_version >= orderedVersion && Date.now() - fetchTimeMs < MAX_LISTING_AGE_MS) {
+      return listing;
+    }
+    return callApi("/v1/spool", {truck}).then((response) => {
+      response.files.sort((left, right) => Date.parse(right.modification_time) - Date.parse(left.modification_time));
+      if (listing && listing.report_time !== response.report_time) requestedNames.clear();
+      [listing, fetchTimeMs] = [response, Date.now()];
+      return response;
+    });
+  }
+
+  function createRequestButton(file) {
+    if (requestedNames.has(file.name)) return createBadge("requested", "good");
+    return panel.createActionButton("Request", async () => {
+      await callApi("/v1/requests", {truck, pattern: makeLiteralPattern(file)}, "POST");
+      requestedNames.add(file.name);
+      await handleRequest();
+    });
+  }
+
+  const columns = [
+    {title: "Name", kind: "text", render: (file) => file.name},
+    {title: "Modified (UTC)", render: (file) => formatTime(file.modification_time)},
+    {title: "Size", kind: "number", render: (file) => formatBytes(file.size)},
+    {title: "State", render: createStateBadge},
+    {title: "", kind: "number", render: createRequestButton},
+  ];
+  const panel = createPanel(getListing, (spool) => {
+    const matches = spool.files.filter(
+      (file) => `${file.name} ${formatTime(file.modification_time)}`.includes(search.value));
+    const files = matches.slice(0, MAX_FILE_COUNT);
+    const totalCount = spool.files.length + spool.omitted_file_count;
+    return [
+      spool.order_version < orderedVersion && createNotice("Waiting for the truck to send a new list.", ""),
+      createTable(columns, files, spool.files.length ? "No file matches the search." : "The spool was empty."),
+      createElement("div.toolbar.muted",
+        `${files.length} of ${formatFileCount(totalCount)}, as listed at ${formatTime(spool.report_time)} UTC`),
+    ];
+  });
+  const search = createTextInput("search", "Search name or time", {oninput: panel.reload});
+  const refreshButton = panel.createActionButton("Ask for a new list", async () => {
+    ({order_version: orderedVersion} = await callApi("/v1/spool/refresh", {truck}, "POST"));
+  });
+  const element = createSection("spool", "On the truck", [refreshButton, search], panel.element);
+  return {element, reload: panel.reload};
+}
