@@ -73,7 +73,7 @@ TEST(ErasureTest, FormerReplicaKeepsNoByteOfAnErasedRecord) {
   ASSERT_TRUE(harness.upload_file(file).is_completed);
   harness.run_for(1min);
   ASSERT_TRUE(harness.wait_for_result<void>(
-      [&](Callback<> callback) { harness.get_store().erase_record(file.key, callback); }));
+      [&](const auto& callback) { harness.get_store().erase_record(file.key, callback); }));
   harness.run_for(10s);
   EXPECT_THAT(list_files_with_marker(harness), IsEmpty());
 }
