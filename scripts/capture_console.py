@@ -52,7 +52,7 @@ def main() -> None:
             for label in ("new console", "running console"):
                 rows_s, fleet_s = measure_first_page(browser, url, options.trucks)
                 print(f"{label}: first rows after {rows_s:.2f} s, all trucks after {fleet_s:.2f} s")
-        browser.save_screenshot(options.output, 1100, 520)
+        browser.save_screenshot(options.output, 1100, 494)
 
 
 if __name__ == "__main__":

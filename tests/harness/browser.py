@@ -80,6 +80,7 @@ class Browser:
                 if entry["level"] == "SEVERE" and entry["source"] != "network"]
 
     def save_screenshot(self, path: Path, width: int, height: int) -> None:
+        self.driver.execute_cdp_cmd("Emulation.setScrollbarsHidden", {"hidden": True})
         self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
             "width": width, "height": height, "deviceScaleFactor": 1, "mobile": False})
         path.write_bytes(self.driver.get_screenshot_as_png())
