@@ -45,7 +45,8 @@ void GapChecker::handle_client_packet(std::size_t path_index, Bytes packet) {
   const std::uint16_t port = is_received ? segment.destination.port : segment.source.port;
   MonitoredPath& path = paths_[path_index];
   const wire::Options& options = segment.options;
-  if (!segment.has_flag(wire::kRst)) {
+  // The server closes a connection whose record was altered.
+  if (!segment.has_flag(wire::kRst) && !(is_received && segment.has_flag(wire::kFin))) {
     if (segment.flags == wire::kSyn && !options.mp_join_syn) path.is_subflow_by_port[port] = false;
     if (!is_received && (!segment.payload.empty() || options.mp_join_ack))
       path.is_subflow_by_port[port] = options.dss || options.mp_capable || options.mp_join_ack;
