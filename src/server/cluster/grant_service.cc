@@ -1,10 +1,23 @@
 #include "server/cluster/grant_service.h"
 
 namespace haul::cluster {
+namespace {
+
+// For one key. Reservations that time out are repeated while a blocked disk holds the first.
+constexpr std::size_t kMaxQueuedGrantCount = 64;
+
+}  // namespace
 
 void GrantService::handle_request(const Requester& requester, const GrantRequest& request) {
   const auto [queue, is_new] =
       queues_.try_emplace(storage::make_reservation_key(request.key.truck, request.key.name));
+  if (queue->second.size() == kMaxQueuedGrantCount) {
+    const Failure failure{
+        ErrorCause::kOverloaded,
+        fmt::format("{} reservations of this key await the disk", kMaxQueuedGrantCount)};
+    return context_.send_reply(requester,
+                               GrantReply{.ordinal = request.ordinal, .failure = failure});
+  }
   queue->second.push_back({requester, {.ordinal = request.ordinal}});
   if (is_new) start_grant(queue);
 }

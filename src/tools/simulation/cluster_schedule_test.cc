@@ -167,5 +167,29 @@ TEST_F(HandoffScheduleTest, OldReplicaKeepsItsCopyUntilTheNewOnesHaveTheirs) {
   expect_latest(fourth_, file_x_);
 }
 
+class ReplacementScheduleTest : public ClusterFixture {
+ protected:
+  ReplacementScheduleTest() : ClusterFixture({.member_count = 5, .replacement_timeout = 8s}) {}
+
+  void flap_server(Duration outage) {
+    for (int count = 0; count < 5; ++count) {
+      isolate_server(first_, true);
+      cluster_.run_for(outage);
+      isolate_server(first_, false);
+      cluster_.run_for(3s);
+    }
+  }
+};
+
+TEST_F(ReplacementScheduleTest, FlappingServerCausesOneHandoffAtMost) {
+  ASSERT_TRUE(upload_file(file_x_));
+  const cluster::ClusterMap& map = cluster_.get_map_service().get_map();
+  flap_server(7s);
+  EXPECT_EQ(map.epoch, 1U);
+  flap_server(15s);
+  EXPECT_EQ(map.epoch, 2U);
+  EXPECT_EQ(map.find_server(get_server_name(first_))->state, cluster::ServerState::kDrained);
+}
+
 }  // namespace
 }  // namespace haul::simulation

@@ -97,14 +97,30 @@ class OverloadRun {
       return std::reduce(saved_counts_.begin(), saved_counts_.end());
     };
     const std::size_t count = count_files();
+    log_servers();
     cluster_.run_for(kMeasurementDuration);
-    std::map<std::string, std::size_t> truck_counts;
+    log_servers();
+    return count_files() - count;
+  }
+
+  void log_servers() {
+    std::map<SocketAddress, std::size_t> truck_counts;
     for (std::size_t index = 0; index < cluster_.get_shape().truck_count; ++index) {
       const auto server = cluster_.get_truck(index).get_client()->get_status().server;
-      if (server) ++truck_counts[server->to_string()];
+      if (server) ++truck_counts[*server];
     }
-    timeline_.log_event(fmt::format("trucks by entry server: {}", truck_counts));
-    return count_files() - count;
+    for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      const SimulatedServer& server = cluster_.get_server(index);
+      const cluster::NodeStatus status = server.get_node()->get_status();
+      timeline_.log_event(fmt::format(
+          "{}: truck_count={} delay_us={} cpu_s={:.2f} session_count={} redirection_count={} "
+          "repaired_bytes={} message_count={} frame_count={}",
+          get_server_name(index), truck_counts[get_listen_address(index)], status.delay_us,
+          to_seconds(server.get_cpu_time()),
+          server.get_upload_server()->get_counters().authenticated_session_count,
+          status.counters.redirection_count, status.counters.repaired_byte_count,
+          status.counters.sent_message_count, status.counters.sent_frame_count));
+    }
   }
 
   void restore_speed(std::size_t index) {

@@ -167,6 +167,7 @@ void SimulatedServer::process(TimePoint now) {
   if (process_->exporter) process_->exporter->process(now);
   process_->server->process(now);
   process_->endpoint.transmit(now, sink_);
+  cpu_time_ += turn_cost_;
   idle_time_ = now + std::exchange(turn_cost_, {});
 }
 

@@ -93,6 +93,7 @@ class SimulatedServer final : private Task {
   [[nodiscard]] std::uint64_t get_process_id() const { return process_id_; }
   // Changes apply to the next process.
   SimulatedServerConfig& get_config() { return config_; }
+  [[nodiscard]] Duration get_cpu_time() const { return cpu_time_; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   // Schedules a turn, because the caller may change the disk's conditions.
   storage::SimulatedDisk& get_disk();
@@ -126,6 +127,7 @@ class SimulatedServer final : private Task {
   std::uint64_t process_id_ = 0;
   int cpu_slowdown_ = 1;
   Duration turn_cost_{};
+  Duration cpu_time_{};
   TimePoint idle_time_;
   bool has_deferred_turn_ = false;
   bool is_paused_ = false;
