@@ -16,7 +16,6 @@ class EntryService {
   }
   // Call it after a batch of requests and replies, so that a small file becomes one message.
   void send_changes();
-  [[nodiscard]] std::size_t get_writer_count() const { return writers_.size(); }
 
  private:
   void apply_request(ingest::IngestRequest request);

@@ -243,6 +243,22 @@ TEST_F(HandoffTest, FormerReplicaReleasesARecordThatArrivesAfterItsScan) {
   EXPECT_FALSE(cluster_.find_record(former, file).state.is_live());
 }
 
+TEST_F(HandoffTest, FormerReplicaReturnsACopyThatItHadFailedToDelete) {
+  const TestFile& file = files_.front();
+  const std::size_t former = cluster_.get_replicas(file.key.truck)[0];
+  cluster_.export_prefix(file, file.seal.size, /*should_evict=*/true, former);
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(former).name, false).value());
+  cluster_.run_for(10s);
+  cluster_.get_disk(former).get_conditions().sync_failure_probability = 1;
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.run_for(10s);
+  archive_->objects.clear();
+  cluster_.get_disk(former).get_conditions() = {};
+  cluster_.run_for(2min);
+  expect_placed_files({0, 1, 2, 3});
+}
+
 TEST_F(HandoffTest, RunningUploadContinuesThroughTheChange) {
   const TestFile file = make_test_file("large", 2'000'000);
   const std::size_t entry = cluster_.get_replicas("truck")[0];

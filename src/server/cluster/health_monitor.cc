@@ -1,11 +1,20 @@
 #include "server/cluster/health_monitor.h"
 
+#include <cmath>
+
 namespace haul::cluster {
 namespace {
 
 constexpr Duration kDownSilence = 3s;
+// Longer than the acknowledgements of a busy server take, and shorter than a truck waits for a
+// commit.
+constexpr Duration kOutdatedSilence = 800ms;
+constexpr Duration kLoadAveragingTime = 2s;
+// The other servers' counts are older, so a rise of this server's own must last for this many
+// checks.
+constexpr std::size_t kSessionSampleCount = 6;
 // Pings to a server that is not in the map end after this long.
-constexpr Duration kStrangerSilence = 30s;
+constexpr Duration kUnlistedPeerSilence = 30s;
 constexpr Duration kStoreStallTimeout = 20s;
 // A delay counts once it has lasted for this many checks. It then fades by this fraction at each,
 // since a server that has lost its trucks looks healthy whether or not it is.
@@ -18,21 +27,14 @@ std::uint32_t to_microseconds(Duration delay) {
 
 }  // namespace
 
-void HealthMonitor::check_health(std::size_t writer_count) {
+void HealthMonitor::check_health() {
   const Duration elapsed = context_.now - std::exchange(check_time_, context_.now);
   // The disk had no part in a pause of the process.
   if (elapsed > kDownSilence) commit_time_ = context_.now;
   check_store();
   if (!context_.placement || context_.config.is_single || elapsed == Duration()) return;
-  ServerHealth& health = context_.condition.health;
-  const std::uint64_t byte_count = context_.counters.committed_byte_count;
-  const auto rate = static_cast<std::uint64_t>(
-      static_cast<double>(byte_count - std::exchange(committed_byte_count_, byte_count)) /
-      to_seconds(elapsed));
-  health.entry_bytes_per_second = (7 * health.entry_bytes_per_second + rate) / 8;
-  writer_count_ += (static_cast<double>(writer_count) - writer_count_) / 4;
-  health.writer_count = static_cast<std::uint64_t>(writer_count_);
-  health.is_failing = contact_time_ && !is_working();
+  context_.condition.health.is_failing = contact_time_ && !is_working();
+  measure_load(elapsed);
   measure_delay();
   ping_next_server();
   publish_routes();
@@ -46,6 +48,21 @@ void HealthMonitor::check_store() {
   is_store_failing_ = !context_.store.get_statistics().disk_failure.empty();
 }
 
+void HealthMonitor::measure_load(Duration elapsed) {
+  const double seconds = to_seconds(elapsed);
+  const double weight = std::min(seconds / to_seconds(kLoadAveragingTime), 1.0);
+  const std::uint64_t session_seconds = router_.get_busy_session_seconds();
+  const auto new_session_seconds =
+      static_cast<double>(session_seconds - std::exchange(busy_session_seconds_, session_seconds));
+  busy_session_count_ += weight * (new_session_seconds / seconds - busy_session_count_);
+  cpu_share_ += weight * (to_seconds(std::exchange(busy_time_, {})) / seconds - cpu_share_);
+  ServerHealth& health = context_.condition.health;
+  health.busy_session_count = static_cast<std::uint32_t>(std::lround(busy_session_count_));
+  recent_session_counts_.push_back(health.busy_session_count);
+  if (recent_session_counts_.size() > kSessionSampleCount) recent_session_counts_.pop_front();
+  health.cpu_percent = static_cast<std::uint32_t>(std::lround(100 * std::min(cpu_share_, 1.0)));
+}
+
 // A commit waits only for the faster of the other two replicas, and one slow peer must not make
 // this server look slow, so a low quantile of its links stands for the server.
 void HealthMonitor::measure_delay() {
@@ -56,7 +73,7 @@ void HealthMonitor::measure_delay() {
         delay && !is_down(peer)) {
       delays.push_back(*delay);
     }
-    if (link.get_silence(context_.now) >= kStrangerSilence &&
+    if (link.get_silence(context_.now) >= kUnlistedPeerSilence &&
         context_.placement->find_server(peer) == nullptr) {
       context_.links.use_link(peer).stop_pings();
     }
@@ -86,12 +103,17 @@ void HealthMonitor::ping_next_server() {
 
 void HealthMonitor::publish_routes() {
   if (context_.config.is_single) return;
-  std::map<ServerId, ServerHealth> healths{{context_.self, context_.condition.health}};
+  std::map<ServerId, KnownHealth> healths{{context_.self, {context_.condition.health}}};
+  if (!recent_session_counts_.empty()) {
+    healths[context_.self].busy_session_count = std::ranges::min(recent_session_counts_);
+  }
   for (const ServerId peer : context_.links.list_peers()) {
     if (is_down(peer)) {
       healths[peer].is_failing = true;
     } else if (context_.shares_map(peer)) {
-      healths[peer] = context_.links.find_link(peer)->get_condition().health;
+      const PeerLink& link = *context_.links.find_link(peer);
+      healths[peer] = {link.get_condition().health,
+                       link.get_silence(context_.now) >= kOutdatedSilence};
     }
   }
   router_.set_view(context_.placement, std::move(healths));

@@ -13,7 +13,8 @@ class HealthMonitor {
       : context_(context), router_(router), check_time_(context.now), commit_time_(context.now) {}
 
   // Call it a few times a second.
-  void check_health(std::size_t writer_count);
+  void check_health();
+  void add_busy_time(Duration time) { busy_time_ += time; }
   void publish_routes();
   // A server of this cluster has reached this one, which it does at the address in the map.
   void note_contact() { contact_time_ = context_.now; }
@@ -28,6 +29,7 @@ class HealthMonitor {
  private:
   void ping_next_server();
   void check_store();
+  void measure_load(Duration elapsed);
   void measure_delay();
   [[nodiscard]] std::size_t count_down_members() const;
 
@@ -39,8 +41,12 @@ class HealthMonitor {
   std::uint64_t change_sequence_ = 0;
   TimePoint commit_time_;  // When the store last committed, or had nothing to commit.
   bool is_store_failing_ = false;
-  std::uint64_t committed_byte_count_ = 0;
-  double writer_count_ = 0;  // A moving average.
+  Duration busy_time_{};  // Not yet in cpu_share_.
+  std::uint64_t busy_session_seconds_ = 0;
+  // Moving averages.
+  double cpu_share_ = 0;
+  double busy_session_count_ = 0;
+  std::deque<std::uint32_t> recent_session_counts_;
   std::deque<Duration> recent_delays_;
 };
 

@@ -12,7 +12,8 @@ class HealthTest : public ::testing::Test {
   std::size_t count_redirections(std::size_t index) {
     std::size_t count = 0;
     for (int truck = 0; truck < 1000; ++truck) {
-      const ingest::Route route = cluster_.get_node(index).find_route(std::to_string(truck));
+      const ingest::Route route = cluster_.get_node(index).find_route(
+          std::to_string(truck), ingest::SessionActivity::kBusy);
       if (!route.should_redirect) continue;
       ++count;
       EXPECT_NE(route.addresses.at(0), cluster_.make_entry(index).listen_address);
@@ -53,7 +54,9 @@ TEST_F(HealthTest, SlowServerRedirectsAtABoundedRateAndIsPreferredLast) {
   EXPECT_GT(count_redirections(slow), 10U);
   EXPECT_EQ(count_redirections(slow), 0U);
   EXPECT_EQ(count_redirections(healthy), 0U);
-  EXPECT_EQ(cluster_.get_node(healthy).find_route("truck").addresses.at(2),
+  EXPECT_EQ(cluster_.get_node(healthy)
+                .find_route("truck", ingest::SessionActivity::kIdle)
+                .addresses.at(2),
             cluster_.make_entry(slow).listen_address);
   cluster_.set_send_delay(slow, 0ms);
   cluster_.run_for(30s);
@@ -67,20 +70,6 @@ TEST_F(HealthTest, EvenlySlowClusterRedirectsNobody) {
     for (std::size_t index = 0; index < 4; ++index)
       ASSERT_EQ(count_redirections(index), 0U) << count;
   }
-}
-
-TEST_F(HealthTest, BusyServerReturnsOnlyTheTrucksThatPreferAnIdleOne) {
-  const std::vector<std::size_t> replicas = cluster_.get_replicas("truck");
-  const auto is_redirected_when_busy = [&](std::size_t index, int writer_count) {
-    for (int count = 0; count < writer_count; ++count)
-      cluster_.open_writer(index, make_test_file("file", 10));
-    cluster_.run_for(5s);
-    return cluster_.get_node(index).find_route("truck").should_redirect;
-  };
-  EXPECT_FALSE(is_redirected_when_busy(replicas[1], 4));
-  EXPECT_TRUE(is_redirected_when_busy(replicas[1], 40));
-  EXPECT_FALSE(is_redirected_when_busy(replicas[0], 40));
-  EXPECT_FALSE(is_redirected_when_busy(replicas[1], 0));
 }
 
 TEST_F(HealthTest, CountsThePartitionsWithTwoReplicasDown) {

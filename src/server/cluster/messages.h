@@ -283,10 +283,10 @@ struct PeerMessage {
 struct ServerHealth {
   bool is_failing = false;     // Its store cannot commit, or its peers cannot reach it.
   std::uint32_t delay_us = 0;  // What it adds to each commit of the trucks that enter through it.
-  std::uint64_t entry_bytes_per_second = 0;
   std::uint32_t peak_delay_us = 0;  // Includes a rise that has not lasted yet.
-  std::uint64_t writer_count = 0;
-  HAUL_FIELDS(is_failing, delay_us, entry_bytes_per_second, peak_delay_us, writer_count)
+  std::uint32_t cpu_percent = 0;    // Of its busiest thread.
+  std::uint32_t busy_session_count = 0;
+  HAUL_FIELDS(is_failing, delay_us, peak_delay_us, cpu_percent, busy_session_count)
 };
 
 // What every frame says about its sender.

@@ -86,9 +86,11 @@ void Node::set_rebuilding(bool is_rebuilding) {
   components_->update_condition();
 }
 
-ingest::Route Node::find_route(const std::string& truck) const {
-  return components_->router.find_route(truck);
+ingest::Route Node::find_route(const std::string& truck, ingest::SessionActivity activity) const {
+  return components_->router.find_route(truck, activity);
 }
+
+void Node::add_busy_time(Duration time) { components_->health.add_busy_time(time); }
 
 std::shared_ptr<const Placement> Node::get_placement() const {
   return components_->context.placement;

@@ -56,7 +56,10 @@ class Node final : public Task, public catalog::Coordinator {
   void set_rebuilding(bool is_rebuilding) override;
 
   // Thread-safe. See ingest::RouteFinder.
-  [[nodiscard]] ingest::Route find_route(const std::string& truck) const;
+  [[nodiscard]] ingest::Route find_route(const std::string& truck,
+                                         ingest::SessionActivity activity) const;
+  // Of the busiest thread that uploads pass through, since the previous call.
+  void add_busy_time(Duration time);
   // Null until a map is known. The object is immutable, so other threads may use it.
   [[nodiscard]] std::shared_ptr<const Placement> get_placement() const;
   // What this server publishes with its lease. It must hold none unless is_alive.

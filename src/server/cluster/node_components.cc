@@ -119,6 +119,7 @@ void Node::Components::update_condition() {
 void Node::Components::process_inputs(TimePoint now) {
   const bool was_paused = now - std::exchange(context.now, now) > kPauseThreshold;
   if (was_paused) catch_up.note_missed_writes();
+  resends_.handle_timeout(now);
   for (auto& [sender, frame] : std::exchange(received_frames, {})) handle_frame(sender, frame);
   update_condition();
   for (ingest::IngestRequest& request : std::exchange(received_requests, {})) {
@@ -143,7 +144,8 @@ void Node::Components::process_inputs(TimePoint now) {
 
 TimePoint Node::Components::get_next_deadline() const {
   if (!received_frames.empty() || !received_requests.empty()) return context.now;
-  return std::min({context.get_next_deadline(), next_periodic_time_, repairs.get_next_deadline()});
+  return std::min({context.get_next_deadline(), next_periodic_time_, repairs.get_next_deadline(),
+                   resends_.get_next_deadline()});
 }
 
 void Node::Components::handle_frame(ServerId sender, PeerFrame& frame) {
@@ -160,16 +162,18 @@ void Node::Components::handle_frame(ServerId sender, PeerFrame& frame) {
   }
   if (reception.needs_resend) notified_map_versions_.erase(sender);
   if (reception.is_authentic) handle_condition(sender, link.get_condition());
-  if (reception.needs_resend) {
-    ++context.counters.link_reset_count;
-    context.visit_operations([&](Operation& operation) { operation.resend_request(sender); });
-  }
+  if (reception.needs_resend) resends_.handle_loss(context.now, sender);
   if (!reception.is_deliverable || !context.condition.shares_cluster(frame.condition)) return;
   for (PeerMessage& message : frame.messages) {
     if (!needs_same_map(message.body) || context.condition.shares_map(frame.condition)) {
       handle_message(sender, message);
     }
   }
+}
+
+void Node::Components::resend_requests(ServerId peer) {
+  ++context.counters.link_reset_count;
+  context.visit_operations([&](Operation& operation) { operation.resend_request(peer); });
 }
 
 void Node::Components::handle_condition(ServerId sender, const ServerCondition& condition) {
@@ -229,7 +233,7 @@ void Node::Components::run_periodic_work() {
   catch_up.start_due_merges();
   audit.advance_scan();
   replica.report_repair_progress();
-  health.check_health(entry.get_writer_count());
+  health.check_health();
   // An entry server that has died leaves its subscriptions behind.
   for (const ServerId peer : context.links.list_peers()) {
     if (writers.has_subscription(peer) && health.is_down(peer)) {

@@ -13,6 +13,7 @@
 #include "server/cluster/quorum_catalog.h"
 #include "server/cluster/replica_service.h"
 #include "server/cluster/replica_writers.h"
+#include "server/cluster/resend_limiter.h"
 
 namespace haul::cluster {
 
@@ -62,11 +63,13 @@ struct Node::Components {
   // Ends every subscription, and repeats every request, in both directions.
   void restart_exchanges();
   void handle_frame(ServerId sender, PeerFrame& frame);
+  void resend_requests(ServerId peer);
   void handle_condition(ServerId sender, const ServerCondition& condition);
   void handle_message(ServerId sender, PeerMessage& message);
   void answer_query(const Requester& requester, const QueryRequest& request);
   void run_periodic_work();
 
+  ResendLimiter resends_{std::bind_front(&Components::resend_requests, this)};
   bool has_read_latest_map_ = false;
   std::map<ServerId, std::uint64_t> notified_map_versions_;
   TimePoint next_periodic_time_;

@@ -1,4 +1,5 @@
 // Selects a truck's entry server among its replicas, each of which can be that at no extra copy.
+// See journal/entry-server-selection.md.
 #pragma once
 
 #include <map>
@@ -10,29 +11,43 @@
 
 namespace haul::cluster {
 
+struct KnownHealth : ServerHealth {
+  bool is_silent = false;  // The other fields are then outdated.
+};
+
 // Thread-safe. Every comparison is relative, so an evenly overloaded cluster moves nobody.
 class Router {
  public:
   explicit Router(ServerId self) : self_(self) {}
 
-  // A server without an entry counts as healthy and idle, but receives no redirection. Each call
-  // permits a bounded number of redirections.
+  // A server without an entry is compared with no other. Each call permits a bounded number of
+  // redirections.
   void set_view(std::shared_ptr<const Placement> placement,
-                std::map<ServerId, ServerHealth> healths);
-  ingest::Route find_route(const std::string& truck);
+                std::map<ServerId, KnownHealth> healths);
+  ingest::Route find_route(const std::string& truck, ingest::SessionActivity activity);
+
+  // Totals.
   [[nodiscard]] std::uint64_t get_redirection_count() const;
+  [[nodiscard]] std::uint64_t get_busy_session_seconds() const;
 
  private:
-  [[nodiscard]] ServerHealth get_health(ServerId server) const;
-  [[nodiscard]] std::optional<ServerId> take_redirection(const ServerList& candidates);
+  [[nodiscard]] const KnownHealth* find_health(ServerId server) const;
+  [[nodiscard]] bool is_degraded_beside(ServerId server, ServerId other) const;
+  [[nodiscard]] bool is_delay_shared(const ServerList& replicas) const;
+  std::optional<ServerId> take_redirection(const ServerList& candidates, bool is_busy);
+  std::optional<ServerId> select_less_loaded_server(const ServerList& candidates);
 
   const ServerId self_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Placement> placement_;
-  std::map<ServerId, ServerHealth> healths_;
-  std::uint32_t health_redirection_budget_ = 0;
-  std::uint32_t load_redirection_budget_ = 0;
+  std::map<ServerId, KnownHealth> healths_;
+  std::uint32_t redirection_budget_ = 0;
+  double load_redirection_credit_ = 0;
+  // The busy sessions that have moved, as far as the counts in healths_ do not show it yet.
+  std::map<ServerId, double> arriving_counts_;
+  double departing_count_ = 0;
   std::uint64_t redirection_count_ = 0;
+  std::uint64_t busy_session_seconds_ = 0;
 };
 
 }  // namespace haul::cluster

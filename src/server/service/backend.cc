@@ -122,8 +122,9 @@ void Backend::apply_settings(const Settings& settings, const tls::CredentialsPtr
   cluster_->set_credentials(credentials);
 }
 
-ingest::Route Backend::find_route(const std::string& truck) const {
-  return cluster_->get_node().find_route(truck);
+ingest::Route Backend::find_route(const std::string& truck,
+                                  ingest::SessionActivity activity) const {
+  return cluster_->get_node().find_route(truck, activity);
 }
 
 std::shared_ptr<const cluster::Placement> Backend::get_placement() const {

@@ -26,8 +26,9 @@ class Backend {
   [[nodiscard]] catalog::Catalog& get_catalog() const;
   void apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials);
   // Thread-safe.
-  [[nodiscard]] ingest::Route find_route(const std::string& truck) const;
   [[nodiscard]] bool is_single() const { return is_single_; }
+  [[nodiscard]] ingest::Route find_route(const std::string& truck,
+                                         ingest::SessionActivity activity) const;
   // Null on a single server, and until a map is known.
   [[nodiscard]] std::shared_ptr<const cluster::Placement> get_placement() const;
   // On a single server, no query arrives and none is answered.

@@ -343,34 +343,37 @@ class Checker {
 
   // A version becomes the latest only by its own completion or by the removal of a later one.
   void check_read_order(const Version& version, const VersionHistory& record) {
-    visit_versions(&version.truck, &version.name, [&](const Version& other, VersionHistory& rival) {
-      if (other == version) return;
-      for (const Observation& later : record.observations_as_latest) {
-        for (const Observation& earlier : rival.observations_as_latest) {
-          const TimePoint begin = earlier.interval.invoked_at;
-          const TimePoint end = later.interval.answered_at;
-          if (!precedes(earlier.interval, later.interval) || overlaps(record.uploads, begin, end) ||
-              rival.may_be_removed(earlier, end)) {
-            continue;
+    visit_versions(
+        &version.truck, &version.name, [&](const Version& other, VersionHistory& other_record) {
+          if (other == version) return;
+          for (const Observation& later : record.observations_as_latest) {
+            for (const Observation& earlier : other_record.observations_as_latest) {
+              const TimePoint begin = earlier.interval.invoked_at;
+              const TimePoint end = later.interval.answered_at;
+              if (!precedes(earlier.interval, later.interval) ||
+                  overlaps(record.uploads, begin, end) ||
+                  other_record.may_be_removed(earlier, end)) {
+                continue;
+              }
+              report(Rule::kStaleVersion, version,
+                     fmt::format(
+                         "get at {} returned it, but {} at {} shows that upload_id={} is later",
+                         describe(later.interval), earlier.source, describe(earlier.interval),
+                         other.upload_id));
+              return;
+            }
           }
-          report(Rule::kStaleVersion, version,
-                 fmt::format("get at {} returned it, but {} at {} shows that upload_id={} is later",
-                             describe(later.interval), earlier.source, describe(earlier.interval),
-                             other.upload_id));
-          return;
-        }
-      }
-    });
+        });
   }
 
-  // Whether `attempt` is below each attempt of `rival` that can explain `completion`.
-  static bool is_superseded(const Upload& attempt, const VersionHistory& rival,
+  // Whether `attempt` is below each attempt of `other_record` that can explain `completion`.
+  static bool is_superseded(const Upload& attempt, const VersionHistory& other_record,
                             const Observation& completion) {
     if (completion.upload) return is_ordered_before(attempt, *completion.upload);
-    return std::ranges::all_of(rival.attempts, [&](const Upload* rival_attempt) {
-      return !rival_attempt->may_complete ||
-             rival_attempt->interval.invoked_at > completion.interval.answered_at ||
-             is_ordered_before(attempt, *rival_attempt);
+    return std::ranges::all_of(other_record.attempts, [&](const Upload* other_attempt) {
+      return !other_attempt->may_complete ||
+             other_attempt->interval.invoked_at > completion.interval.answered_at ||
+             is_ordered_before(attempt, *other_attempt);
     });
   }
 
@@ -379,25 +382,27 @@ class Checker {
                           bool allows_partial) {
     const TimePoint end = get.answered_at;
     if (!overlaps(record.uploads, TimePoint::min(), end)) return;  // See check_origin().
-    visit_versions(&version.truck, &version.name, [&](const Version& other, VersionHistory& rival) {
-      if (other == version) return;
-      for (const Observation& earlier : rival.observations) {
-        const auto may_be_later = [&](const Upload* attempt) {
-          return attempt->interval.invoked_at <= end && (attempt->may_complete || allows_partial) &&
-                 !is_superseded(*attempt, rival, earlier);
-        };
-        if (earlier.minimum != kComplete || !precedes(earlier.interval, get) ||
-            rival.may_be_removed(earlier, end) ||
-            std::ranges::any_of(record.attempts, may_be_later)) {
-          continue;
-        }
-        return report(
-            Rule::kStaleVersion, version,
-            fmt::format(
-                "get at {} with allows_partial={} returned it, but {} of the later upload_id={}",
-                describe(get), allows_partial, describe(earlier, kComplete), other.upload_id));
-      }
-    });
+    visit_versions(&version.truck, &version.name,
+                   [&](const Version& other, VersionHistory& other_record) {
+                     if (other == version) return;
+                     for (const Observation& earlier : other_record.observations) {
+                       const auto may_be_later = [&](const Upload* attempt) {
+                         return attempt->interval.invoked_at <= end &&
+                                (attempt->may_complete || allows_partial) &&
+                                !is_superseded(*attempt, other_record, earlier);
+                       };
+                       if (earlier.minimum != kComplete || !precedes(earlier.interval, get) ||
+                           other_record.may_be_removed(earlier, end) ||
+                           std::ranges::any_of(record.attempts, may_be_later)) {
+                         continue;
+                       }
+                       return report(Rule::kStaleVersion, version,
+                                     fmt::format("get at {} with allows_partial={} returned it, "
+                                                 "but {} of the later upload_id={}",
+                                                 describe(get), allows_partial,
+                                                 describe(earlier, kComplete), other.upload_id));
+                     }
+                   });
   }
 
   std::map<Version, VersionHistory> versions_;

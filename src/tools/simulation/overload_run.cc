@@ -18,16 +18,9 @@ constexpr Duration kWarmUpDuration = 3s;
 constexpr Duration kMeasurementDuration = 8s;
 constexpr Duration kRecoveryTimeout = 10s;
 constexpr double kRequiredShare = 0.9;
-// A server is this many times slower than a real one, and its budget of open uploads that much
-// smaller, so that few trucks saturate it.
-constexpr int kScale = 100;
-constexpr ServerCosts kCosts{.per_packet = 500ns * kScale,
-                             .per_request = 10us * kScale,
-                             .per_peer_message = 3us * kScale,
-                             .per_mebibyte = 1ms * kScale};
-constexpr double kNetworkBytesPerSecond = 1.25e9 / kScale;
+constexpr double kNetworkBytesPerSecond = 1.25e9 / kOverloadScale;
 constexpr storage::DiskConditions kDiskConditions{.sync_latency = 2ms,
-                                                  .bytes_per_second = 1.5e9 / kScale};
+                                                  .bytes_per_second = 1.5e9 / kOverloadScale};
 
 ClusterShape draw_overload_shape(std::uint64_t seed) {
   SeededRandom random(SeededRandom(seed).draw_u64());
@@ -37,8 +30,8 @@ ClusterShape draw_overload_shape(std::uint64_t seed) {
           .truck_rate_mbit = 20,
           .truck_rtt = draw_log_uniform(random, 10ms, 100ms),
           .commit_check_probability = 0,
-          .costs = kCosts,
-          .open_credit_budget = upload::ServerConfig().open_credit_budget / kScale};
+          .costs = kOverloadCosts,
+          .open_credit_budget = upload::ServerConfig().open_credit_budget / kOverloadScale};
 }
 
 class OverloadRun {

@@ -1,6 +1,7 @@
 // The connections between the servers of a simulated cluster.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <vector>
@@ -49,9 +50,11 @@ class PeerNetwork {
 
   struct Sender {
     double bytes_per_second = 0;
-    TimePoint idle_time;
+    std::deque<std::pair<std::size_t, SharedBytes>> queue;  // Each with its recipient.
   };
 
+  void transmit_segment(std::size_t from, std::size_t offset);
+  void propagate_message(std::size_t from, std::size_t to, SharedBytes message);
   void handle_arrival(std::size_t from, std::size_t to, const SharedBytes& message);
 
   World& world_;

@@ -11,7 +11,7 @@ namespace haul::simulation {
 namespace {
 
 constexpr std::uint16_t kListenPort = 4433;
-constexpr std::size_t kMaxPausedPacketCount = 4096;
+constexpr std::size_t kMaxQueuedPacketCount = 4096;
 
 }  // namespace
 
@@ -34,6 +34,7 @@ struct SimulatedServer::Process {
   mptcp::Endpoint endpoint;
   std::optional<upload::Server> server;
   std::deque<std::function<void(cluster::Node&)>> actions;
+  std::deque<std::function<void(cluster::Node&)>> packet_deliveries;
   std::map<ingest::WriterId, CommitReport> writers;
   std::map<ingest::WriterId, std::size_t> content_indexes;  // See FileLibrary::extend_stream().
 };
@@ -92,9 +93,8 @@ Expected<> SimulatedServer::start_process() {
         inspect_request(request);
         process_->node->handle_request(std::move(request));
       },
-      upload::ServerHooks{.find_route = [this](const std::string& truck) {
-        return process_->node->find_route(truck);
-      }});
+      upload::ServerHooks{.find_route =
+                              std::bind_front(&cluster::Node::find_route, process_->node.get())});
   process_->endpoint.listen(config_.listen, [this](TimePoint time, mptcp::StreamPtr stream) {
     process_->server->accept_stream(time, std::move(stream));
   });
@@ -159,7 +159,14 @@ void SimulatedServer::process(TimePoint now) {
   if (!process_ || is_paused_) return;
   has_deferred_turn_ = now < idle_time_;
   if (has_deferred_turn_) return;
-  for (const auto& action : std::exchange(process_->actions, {})) action(*process_->node);
+  for (auto* queue : {&process_->packet_deliveries, &process_->actions}) {
+    const Duration cost_limit = turn_cost_ + config_.costs.input_limit;
+    for (std::size_t count = queue->size(); count > 0 && turn_cost_ <= cost_limit; --count) {
+      queue->front()(*process_->node);
+      queue->pop_front();
+    }
+  }
+  has_deferred_turn_ = !process_->packet_deliveries.empty() || !process_->actions.empty();
   process_->endpoint.dispatch_events(now);
   disk_.process(now);
   process_->store->process(now);
@@ -168,6 +175,7 @@ void SimulatedServer::process(TimePoint now) {
   process_->server->process(now);
   process_->endpoint.transmit(now, sink_);
   cpu_time_ += turn_cost_;
+  process_->node->add_busy_time(turn_cost_);
   idle_time_ = now + std::exchange(turn_cost_, {});
 }
 
@@ -193,15 +201,16 @@ void SimulatedServer::handle_packet(std::size_t path_index, Bytes packet) {
   if (!process_) return;
   Route route;
   store_big_endian(route.link_address.data(), static_cast<std::uint32_t>(path_index));
-  if (!is_paused_) {
-    charge_cpu(config_.costs.per_packet, packet.size());
+  if (!is_paused_ && config_.costs.input_limit == Duration()) {
     process_->endpoint.handle_packet(world_.get_time(), route, packet);
-    task_.wake();
-  } else if (process_->actions.size() < kMaxPausedPacketCount) {
-    post_action([this, route, copy = Buffer(packet.begin(), packet.end())](cluster::Node&) {
-      process_->endpoint.handle_packet(world_.get_time(), route, copy);
-    });
+  } else if (process_->packet_deliveries.size() < kMaxQueuedPacketCount) {
+    process_->packet_deliveries.emplace_back(
+        [this, route, copy = Buffer(packet.begin(), packet.end())](cluster::Node&) {
+          charge_cpu(config_.costs.per_packet, copy.size());
+          process_->endpoint.handle_packet(world_.get_time(), route, copy);
+        });
   }
+  task_.wake();
 }
 
 StreamObserver* SimulatedServer::find_observer(const upload::VersionKey& key) const {

@@ -42,6 +42,8 @@ struct ServerCosts {
   Duration per_request{};       // Of a truck.
   Duration per_peer_message{};  // Sent or received.
   Duration per_mebibyte{};      // Of packets and peer messages.
+  // A turn takes packets, and then peer frames, until each kind has cost this much. Zero for all.
+  Duration input_limit{};
 };
 
 struct SimulatedServerConfig {

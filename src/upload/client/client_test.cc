@@ -296,7 +296,7 @@ TEST_F(ClientTest, FindsTheOnlyLiveServerAmongMany) {
 
 TEST_F(ClientTest, MovesToAPreferredServerAndFailsOverWithinTheLearnedList) {
   client_config_.servers = {{emulator::get_server_address(0), 7443}};
-  server_hooks_.find_route = [this](const std::string&) {
+  server_hooks_.find_route = [this](const std::string&, ingest::SessionActivity) {
     return ingest::Route{1, {servers_[2].address, servers_[1].address}};
   };
   start_two_paths(3);
@@ -311,7 +311,7 @@ TEST_F(ClientTest, MovesToAPreferredServerAndFailsOverWithinTheLearnedList) {
 
 TEST_F(ClientTest, TheWholePoolFollowsARedirection) {
   bool is_degraded = false;
-  server_hooks_.find_route = [&](const std::string&) {
+  server_hooks_.find_route = [&](const std::string&, ingest::SessionActivity) {
     if (!is_degraded) return ingest::Route{1, {servers_[0].address, servers_[1].address}};
     const bool is_first_server = servers_[1].server->get_counters().session_count == 0;
     return ingest::Route{1, {servers_[1].address, servers_[0].address}, is_first_server};

@@ -128,10 +128,16 @@ struct Route {
   // This server is degraded, so the truck must move to addresses[0] now, even if it is idle.
   bool should_redirect = false;
   std::vector<std::vector<SocketAddress>> aliases;  // For each address, others of the same server.
+  bool should_stay = false;  // The truck's other servers are as overloaded as this one.
 };
 
-// Thread-safe. Call it at a session's start, at each open and heartbeat, and each second of an
-// upload. It limits the rate of redirections, so deliver each one.
-using RouteFinder = std::function<Route(const std::string& truck)>;
+enum class SessionActivity : std::uint8_t {
+  kIdle,
+  kBusy,     // Ask once a second, since these calls measure the load.
+  kDelayed,  // Asks only for Route::should_stay, at any rate.
+};
+
+// Thread-safe. It limits the rate of redirections, so deliver each one.
+using RouteFinder = std::function<Route(const std::string& truck, SessionActivity activity)>;
 
 }  // namespace haul::ingest

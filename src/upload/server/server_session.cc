@@ -25,6 +25,7 @@ constexpr std::uint64_t kMaxUnackedStalledBytes = 512;
 constexpr Duration kMinReportInterval = 1s;
 constexpr Duration kRouteInterval = 1s;
 constexpr Duration kIncompleteFlightTimeout = 500ms;  // Plus two round trips.
+constexpr Duration kRedirectionInterval = 5s;  // A truck tries for this long to follow one.
 // The time between receipts. A sender needs the shorter one to choose among its connections, and
 // to see through a proxy.
 constexpr Duration kMultipathProgressInterval = 250ms;
@@ -338,6 +339,7 @@ void ServerSession::handle_output(const SessionOutput& output) {
   small_message_count_ -=
       std::min(small_message_count_, output.completion_count * kSmallMessagesPerUpload);
   has_handles_ = output.has_handles;
+  had_handles_ |= has_handles_;
   storage_wait_time_ = output.storage_wait_time;
   // The first receipt of a striped pool does not wait for a timer of the longer interval.
   is_progress_due_ |= output.is_receipt_urgent || receipts_.is_due() ||
@@ -400,12 +402,12 @@ void ServerSession::send_progress(TimePoint now) {
   repeat_time_ = is_repeated ? now + skipped_time : kNever;
   const TimePoint wait_time =
       std::min({now, storage_wait_time_, has_unread_records ? block_time_ : kNever});
-  queue_message(
-      Progress{.received_offset = status.received_offset,
-               .is_repeated = is_repeated,
-               .is_blocked = has_unread_records,
-               .has_incomplete_record = !has_unread_records && tls_.get_incomplete_record_offset(),
-               .server_delay_ms = static_cast<std::uint32_t>((now - wait_time) / 1ms)});
+  queue_message(Progress{
+      .received_offset = status.received_offset,
+      .is_repeated = is_repeated,
+      .is_blocked = has_unread_records,
+      .has_incomplete_record = !has_unread_records && tls_.get_incomplete_record_offset(),
+      .server_delay_ms = static_cast<std::uint32_t>(get_avoidable_delay(now - wait_time) / 1ms)});
 }
 
 bool ServerSession::take_memory_wait() {
@@ -429,10 +431,26 @@ void ServerSession::handle_tls_failure(const tls::Failure& failure) {
   end();
 }
 
-void ServerSession::send_route(TimePoint now) {
-  if (!shard_.hooks.find_route || now < next_route_time_) return;
-  next_route_time_ = now + kRouteInterval;
-  ingest::Route route = shard_.hooks.find_route(tls_.get_peer().name);
+// The truck leaves a server that reports a long delay, which only adds handshakes to an overload.
+Duration ServerSession::get_avoidable_delay(Duration delay) const {
+  const bool should_stay =
+      delay >= kRouteInterval && shard_.hooks.find_route &&
+      shard_.hooks.find_route(tls_.get_peer().name, ingest::SessionActivity::kDelayed).should_stay;
+  return should_stay ? Duration() : delay;
+}
+
+bool ServerSession::is_idle_route_due(TimePoint now) const {
+  return has_hello_ && !has_ended_ && !has_handles_ && now >= next_route_time_;
+}
+
+bool ServerSession::send_route(TimePoint now, bool is_redirection_only) {
+  if (!shard_.hooks.find_route || now < next_route_time_) return false;
+  ingest::Route route =
+      shard_.hooks.find_route(tls_.get_peer().name, std::exchange(had_handles_, has_handles_)
+                                                        ? ingest::SessionActivity::kBusy
+                                                        : ingest::SessionActivity::kIdle);
+  if (is_redirection_only && !route.should_redirect) return false;
+  next_route_time_ = now + (route.should_redirect ? kRedirectionInterval : kRouteInterval);
   route.addresses.resize(std::min(route.addresses.size(), kMaxPreferredServerCount));
   PreferredServers servers{route.map_version, std::move(route.addresses), route.should_redirect};
   route.aliases.resize(std::min(route.aliases.size(), kMaxPreferredServerCount));
@@ -441,6 +459,7 @@ void ServerSession::send_route(TimePoint now) {
   if (std::exchange(route_digest_, digest) != digest || servers.should_redirect) {
     queue_message(servers);
   }
+  return route.should_redirect;
 }
 
 void ServerSession::queue_message(const ServerMessage& message) { append_frame(output_, message); }

@@ -50,6 +50,9 @@ class ServerSession final : private mptcp::StreamObserver {
 
   // Ends the session if its truck or certificate is no longer accepted.
   void check_revocation();
+  [[nodiscard]] bool is_idle_route_due(TimePoint now) const;
+  // Returns true if it has queued a redirection.
+  bool send_route(TimePoint now, bool is_redirection_only = false);
   // Tells the truck `error` if the handshake is complete.
   void end_with_error(const Error& error);
   // Leaves the pool. The owner then destroys the session.
@@ -80,7 +83,7 @@ class ServerSession final : private mptcp::StreamObserver {
   DocumentExchange& get_documents();
   void handle_tls_failure(const tls::Failure& failure);
   void deliver_report(TimePoint now);
-  void send_route(TimePoint now);
+  [[nodiscard]] Duration get_avoidable_delay(Duration delay) const;
   // Adds the receipt and a Progress message to the output.
   void send_progress(TimePoint now);
   void queue_message(const ServerMessage& message);
@@ -116,6 +119,7 @@ class ServerSession final : private mptcp::StreamObserver {
   bool is_authenticated_ = false;
   bool has_hello_ = false;
   bool has_pool_ = false;
+  bool had_handles_ = false;  // Since the last route.
   bool has_handles_ = false;
   bool is_striped_ = false;
   bool is_multipath_ = false;

@@ -14,6 +14,9 @@ namespace {
 constexpr std::size_t kDocumentBatchSize = 16;
 constexpr Duration kDocumentBatchInterval = 5ms;
 
+constexpr Duration kIdleRouteInterval = 250ms;
+constexpr std::size_t kMaxIdleRouteScanCount = 1024;
+
 // Timers of one duration expire in the order in which they were started.
 struct Timer {
   TimePoint deadline;
@@ -52,6 +55,7 @@ class SessionTable::Implementation {
     outputs_.clear();
     expire_timers(now);
     admit_handshakes(now);
+    if (now >= get_idle_route_time()) redirect_idle_sessions(now);
     if (now >= broadcast_time_) continue_broadcast(now);
     // Sessions that waited for memory get it first, in the order in which they began to wait.
     for (std::size_t count = memory_waiters_.size(); count > 0 && !shard_.is_memory_exhausted();
@@ -72,7 +76,7 @@ class SessionTable::Implementation {
     for (const auto& [interval, timers] : progress_timers_) {
       deadline = std::min(deadline, get_first_deadline(timers));
     }
-    return deadline;
+    return std::min(deadline, get_idle_route_time());
   }
 
   template <typename Visitor>
@@ -152,6 +156,25 @@ class SessionTable::Implementation {
     }
   }
 
+  [[nodiscard]] TimePoint get_idle_route_time() const {
+    return shard_.hooks.find_route && !sessions_.empty() ? idle_route_time_ : kNever;
+  }
+
+  // The sessions take turns, until one is not redirected. A healthy server thus asks for only one.
+  void redirect_idle_sessions(TimePoint now) {
+    idle_route_time_ = now + kIdleRouteInterval;
+    auto entry = sessions_.upper_bound(last_routed_id_);
+    for (std::size_t count = std::min(sessions_.size(), kMaxIdleRouteScanCount); count > 0;
+         --count, ++entry) {
+      if (entry == sessions_.end()) entry = sessions_.begin();
+      last_routed_id_ = entry->first;
+      ServerSession& session = *entry->second;
+      if (!session.is_idle_route_due(now)) continue;
+      if (!session.send_route(now, /*is_redirection_only=*/true)) return;
+      session.mark_ready();
+    }
+  }
+
   void process_session(TimePoint now, SessionId id) {
     ServerSession* session = find_session(id);
     if (session == nullptr) return;
@@ -173,6 +196,8 @@ class SessionTable::Implementation {
   TimerQueue handshake_timers_;
   std::map<Duration, TimerQueue> progress_timers_;
   std::deque<SessionId> memory_waiters_;
+  TimePoint idle_route_time_;
+  SessionId last_routed_id_ = 0;
   std::pair<std::string, SessionId> broadcast_cursor_;
   TimePoint broadcast_time_ = kNever;
 };

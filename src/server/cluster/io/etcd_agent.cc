@@ -136,16 +136,17 @@ Expected<> EtcdAgent::supervise_cluster() {
                        next->find_handoff_server()->name, to_seconds(replacement_timeout_));
         }
         std::vector<std::string> missing_servers = list_missing_servers(latest, reports);
-        std::string obstacle;
+        std::string replacement_failure;
         for (const std::string& name : missing_servers) {
           if (next || !may_replace || reports.contains(name)) continue;
           const Expected<ClusterMap> drain = plan_drain(latest, reports, name, false);
           if (drain || drain.error().cause != ErrorCause::kNoSpace) continue;
-          obstacle = fmt::format("server {} is not replaced: {}", name, drain.error().message);
+          replacement_failure =
+              fmt::format("server {} is not replaced: {}", name, drain.error().message);
         }
         const std::scoped_lock lock(mutex_);
         status_.missing_servers = std::move(missing_servers);
-        status_.replacement_obstacle = std::move(obstacle);
+        status_.replacement_failure = std::move(replacement_failure);
         return std::move(next).value_or(latest);
       });
   return map.map([](const ClusterMap&) {});

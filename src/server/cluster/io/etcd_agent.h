@@ -21,7 +21,7 @@ struct NodeView {
 struct EtcdStatus {
   bool is_reachable = false;
   std::string failure;                       // Of the last round.
-  std::string replacement_obstacle;          // Why an overdue server is not being replaced.
+  std::string replacement_failure;           // Why an overdue server is not being replaced.
   std::vector<std::string> missing_servers;  // As of this server's last turn at supervision.
 };
 

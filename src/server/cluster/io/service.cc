@@ -101,7 +101,7 @@ ServiceStatus Service::get_status() const {
     status.is_etcd_reachable = etcd.is_reachable;
     status.missing_servers = std::move(etcd.missing_servers);
     if (!etcd.failure.empty()) status.warnings.push_back("etcd: " + etcd.failure);
-    if (!etcd.replacement_obstacle.empty()) status.warnings.push_back(etcd.replacement_obstacle);
+    if (!etcd.replacement_failure.empty()) status.warnings.push_back(etcd.replacement_failure);
   }
   return status;
 }
@@ -141,6 +141,7 @@ void Service::process(TimePoint now) {
   node_->process(now);
   if (now < next_report_time_ || !transport_) return;
   next_report_time_ = now + kReportInterval;
+  node_->add_busy_time(cpu_meter_.take_busy_time(now));
   log_changes();
   if (etcd_agent_) etcd_agent_->set_node_view(get_node_view());
 }

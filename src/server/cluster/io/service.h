@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "os/runtime/event_loop.h"
+#include "server/cluster/io/cpu_meter.h"
 #include "server/cluster/io/service_config.h"
 #include "server/cluster/io/service_status.h"
 #include "server/cluster/node.h"
@@ -51,6 +52,7 @@ class Service final : private Task {
   std::unique_ptr<EtcdAgent> etcd_agent_;
   std::uint64_t map_version_ = 0;     // As last logged.
   std::optional<bool> is_caught_up_;  // As last logged.
+  CpuMeter cpu_meter_;
   TimePoint next_report_time_;
   runtime::EventLoop::Registration registration_;
 };
