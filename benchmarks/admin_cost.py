@@ -6,6 +6,7 @@ Prints one line per measurement. See docs/performance.md#operator-commands.
 
 import argparse
 import functools
+import re
 import statistics
 import subprocess
 import sys
@@ -92,8 +93,13 @@ def measure_spool(testbed: Testbed, file_count: int) -> None:
         agent.add_file(f"camera-{index % 8}/{index:09}.mp4", 1, age_s=60 + index)
     agent.start()
     truck, files = ["--truck", "truck-1"], f"{file_count} files on the truck"
-    wait_until(lambda: server.run_admin("list", "--on-truck", "--refresh", "--json",
-                                        *truck).stdout.count("\n") == file_count, "a listing", 600)
+
+    def has_listed_all_files() -> bool:
+        result = server.run_admin("list", "--on-truck", "--refresh", "--json", *truck)
+        omitted_counts = map(int, re.findall(r"omits (\d+)", result.stderr))
+        return result.stdout.count("\n") + sum(omitted_counts) == file_count
+
+    wait_until(has_listed_all_files, "the listing", 600)
     for option in ("--json", "--refresh"):
         report_seconds(f"list --on-truck {option}, {files}",
                        functools.partial(run_admin, server, "list", "--on-truck", option, *truck))

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <future>
 #include <nlohmann/json.hpp>
 
 #include "admin/client/json_fields.h"
@@ -11,24 +10,9 @@
 namespace haul::admin {
 namespace {
 
-constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {:32}  {:20}  {}\n";
 constexpr std::string_view kMemberRow =
     "{:16}  {:8}  {:21}  {:8}  {:7}  {:>11}  {:>9}  {:>9}  {}\n";
 constexpr std::string_view kTruckRow = "{:16}  {:>12}  {:>11}  {:>20}  {:>5}  {}\n";
-
-std::string format_upload_row(const Json& upload) {
-  const std::string_view complete_state =
-      upload.at("export_key").is_null() ? "complete" : "exported";
-  const std::string_view state = upload.at("complete") ? complete_state : "partial";
-  return fmt::format(kUploadRow, format_field(upload, "truck"),
-                     upload.value("replicated", true) ? state : "one copy",
-                     format_field(upload, "size"), format_field(upload, "committed_offset"),
-                     format_field(upload, "sha256"), format_field(upload, "upload_id"),
-                     upload.at("modification_time").is_null()
-                         ? "-"
-                         : tls::format_unix_time(get_time_field(upload, "modification_time")),
-                     format_name_field(upload));
-}
 
 std::string format_age(tls::UnixTime seconds) {
   if (seconds < 120) return fmt::format("{} s", std::max<tls::UnixTime>(seconds, 0));
@@ -140,29 +124,6 @@ std::string format_truck_row(const Json& truck, tls::UnixTime now) {
 }
 
 }  // namespace
-
-Expected<> write_upload_list(Client& client, const ListRequest& request, bool is_json,
-                             const OutputWriter& write) {
-  const auto request_page = [&](const Json& cursor) {
-    QueryParameters parameters = to_parameters(request);
-    if (!cursor.is_null()) parameters.emplace("cursor", cursor.get<std::string>());
-    return std::async(std::launch::async, &Client::send_request, &client, "GET", kUploadsPath,
-                      std::move(parameters), "");
-  };
-  std::string text = is_json ? ""
-                             : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED",
-                                           "SHA-256", "UPLOAD ID", "MODIFIED", "NAME");
-  for (auto next_page = request_page(nullptr); next_page.valid();) {
-    HAUL_TRY(Client::read_json(next_page.get(), [&](const Json& page) {
-      if (!page.at("next_cursor").is_null()) next_page = request_page(page.at("next_cursor"));
-      for (const Json& upload : page.at("uploads")) {
-        text += is_json ? dump_json(upload) + '\n' : format_upload_row(upload);
-      }
-      return write(std::exchange(text, {}));
-    }));
-  }
-  return {};
-}
 
 Expected<> visit_trucks(Client& client, TrucksRequest request,
                         const Client::ResponseReader& read_page) {

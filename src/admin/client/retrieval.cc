@@ -98,7 +98,7 @@ Expected<> wait_for_request(Client& client, Json request, const RequestOutput& o
   auto answer_time = std::chrono::steady_clock::now();
   while (request.at("state") == "pending" || request.at("state") == "uploading") {
     std::this_thread::sleep_for(kPollInterval);
-    const Expected<> result =
+    Expected<> result =
         Client::read_json(client.send_request("GET", kRequestPath, key), [&](const Json& current) {
           answer_time = std::chrono::steady_clock::now();
           return std::exchange(request, current) == current ? Expected<>()

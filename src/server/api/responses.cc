@@ -4,8 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/text.h"
-#include "server/api/json_values.h"
+#include "server/api/json_writer.h"
 #include "server/api/requests.h"
 
 namespace haul::admin {
@@ -38,168 +37,175 @@ const ErrorMapping& find_error_mapping(const Error& error) {
       {error.is_temporary() ? ErrorCause::kUnavailable : ErrorCause::kFailed});
 }
 
-Json make_upload_json(const catalog::CatalogEntry& entry) {
-  Json object;
-  object["truck"] = entry.key.truck;
-  add_name(object, entry.key.name);
-  object["upload_id"] = to_hex(entry.key.upload_id);
-  object["size"] = entry.size;
-  object["sha256"] = to_text_or_null(entry.sha256 ? to_hex(*entry.sha256) : "");
-  object["committed_offset"] = entry.committed_offset;
-  object["complete"] = entry.is_complete();
-  if (entry.is_removed) object["removed"] = true;
-  object["replicated"] = entry.is_replicated;
-  object["generation"] = entry.generation;
-  object["completion_sequence"] = entry.completion_sequence;
-  object["export_key"] = to_text_or_null(entry.export_key);
-  object["modification_time"] = to_time_or_null(absl::FromUnixNanos(entry.modification_time_ns));
-  object["completion_time"] = to_time_or_null(absl::FromUnixSeconds(entry.completion_unix_seconds));
-  return object;
+void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
+  json.add_text("truck", entry.key.truck);
+  json.add_name(entry.key.name);
+  json.add_text("upload_id", to_hex(entry.key.upload_id));
+  json.add_number("size", entry.size);
+  json.add_text_or_null("sha256", entry.sha256 ? to_hex(*entry.sha256) : "");
+  json.add_number("committed_offset", entry.committed_offset);
+  json.add_flag("complete", entry.is_complete());
+  if (entry.is_removed) json.add_flag("removed", true);
+  json.add_flag("replicated", entry.is_replicated);
+  json.add_number("generation", entry.generation);
+  json.add_number("completion_sequence", entry.completion_sequence);
+  json.add_text_or_null("export_key", entry.export_key);
+  json.add_time("modification_time", absl::FromUnixNanos(entry.modification_time_ns));
+  json.add_unix_time("completion_time", entry.completion_unix_seconds);
 }
 
-Json make_member_json(const MemberStatus& member) {
-  Json object{{"name", member.name},
-              {"zone", member.zone},
-              {"listen", member.listen_address.to_string()},
-              {"state", member.state},
-              {"reachable", member.summary.has_value()},
-              {"ready", member.summary && member.summary->unready_cause.empty()}};
-  if (const auto& summary = member.summary) {
-    object.update({{"unready_cause", to_text_or_null(summary->unready_cause)},
-                   {"version", summary->version},
-                   {"connection_count", summary->connection_count},
-                   {"stored_bytes", summary->stored_bytes},
-                   {"free_bytes", summary->free_bytes}});
+void add_member(JsonWriter& json, const MemberStatus& member) {
+  const std::optional<ServerSummary>& summary = member.summary;
+  json.add_text("name", member.name);
+  json.add_text("zone", member.zone);
+  json.add_text("listen", member.listen_address.to_string());
+  json.add_text("state", member.state);
+  json.add_flag("reachable", summary.has_value());
+  json.add_flag("ready", summary && summary->unready_cause.empty());
+  if (!summary) return;
+  json.add_text_or_null("unready_cause", summary->unready_cause);
+  json.add_text("version", summary->version);
+  json.add_number("connection_count", summary->connection_count);
+  json.add_number("stored_bytes", summary->stored_bytes);
+  json.add_number("free_bytes", summary->free_bytes);
+}
+
+void add_metric(JsonWriter& json, const Metric& metric) {
+  if (metric.label_name.empty()) return json.add_number(metric.name, metric.samples.at(0).value);
+  json.add_object(metric.name, [&] {
+    for (const auto& [label_value, value] : metric.samples) json.add_number(label_value, value);
+  });
+}
+
+// Adds nothing if neither the truck nor this server knows a document of `kind`.
+void add_document(JsonWriter& json, std::string_view key, const TruckStatus& truck,
+                  upload::DocumentKind kind) {
+  upload::DocumentReport report;
+  for (const upload::DocumentReport& candidate : truck.report.documents) {
+    if (candidate.document.kind == kind) report = candidate;
   }
-  return object;
-}
-
-Json make_documents_json(const TruckStatus& truck) {
-  using upload::DocumentKind;
-  Json object = Json::object();
-  for (const auto& [kind, name] :
-       {std::pair(DocumentKind::kFleetConfiguration, "fleet_configuration"),
-        {DocumentKind::kTruckConfiguration, "truck_configuration"},
-        {DocumentKind::kCertificate, "certificate"}}) {
-    upload::DocumentReport report;
-    for (const upload::DocumentReport& candidate : truck.report.documents) {
-      if (candidate.document.kind == kind) report = candidate;
+  for (const upload::DocumentVersion& latest : truck.latest_documents) {
+    if (latest.kind == kind && latest.version > report.document.version) {
+      report = {latest, "pending", report.applied_version};
     }
-    for (const upload::DocumentVersion& latest : truck.latest_documents) {
-      if (latest.kind == kind && latest.version > report.document.version) {
-        report = {latest, "pending", report.applied_version};
-      }
-    }
-    if (report.document.version == 0) continue;
-    object[name] = {{"version", report.document.version},
-                    {"state", report.state},
-                    {"applied_version", report.applied_version},
-                    {"error", to_text_or_null(report.error)}};
   }
-  return object;
+  if (report.document.version == 0) return;
+  json.add_object(key, [&] {
+    json.add_number("version", report.document.version);
+    json.add_text("state", report.state);
+    json.add_number("applied_version", report.applied_version);
+    json.add_text_or_null("error", report.error);
+  });
 }
 
-// Null if `text` is empty.
-Json make_dated_json(const char* text_key, const std::string& text, const char* time_key,
-                     std::int64_t unix_seconds) {
-  if (text.empty()) return {};
-  return {{text_key, text}, {time_key, to_time_or_null(absl::FromUnixSeconds(unix_seconds))}};
+// A text with a time, or null if the text is empty.
+void add_dated_text(JsonWriter& json, std::string_view key, std::string_view text_key,
+                    const std::string& text, std::string_view time_key, std::int64_t unix_seconds) {
+  if (text.empty()) return json.add_text_or_null(key, text);
+  json.add_object(key, [&] {
+    json.add_text(text_key, text);
+    json.add_unix_time(time_key, unix_seconds);
+  });
 }
 
-Json make_truck_json(const TruckStatus& truck) {
+void add_link(JsonWriter& json, const upload::LinkReport& link) {
+  json.add_text("name", link.name);
+  json.add_text("state", link.state);
+  json.add_number("sent_bytes", link.sent_bytes);
+  json.add_text("kind", link.kind);
+  json.add_number("bytes_per_second", link.bytes_per_second);
+  json.add_number("month_bytes", link.month_bytes);
+  json.add_number("monthly_quota_bytes", link.monthly_quota_bytes);
+  json.add_text("quota_state", link.quota_state);
+}
+
+void add_truck(JsonWriter& json, const TruckStatus& truck) {
   const upload::TruckReport& report = truck.report;
-  Json object{{"name", truck.name},
-              {"last_contact", tls::format_unix_time(truck.last_contact_time)},
-              {"connection_count", truck.connection_count},
-              {"backlog_file_count", report.backlog_file_count},
-              {"backlog_bytes", report.backlog_bytes},
-              {"spool_used_bytes", report.spool_used_bytes},
-              {"spool_capacity_bytes", report.spool_capacity_bytes},
-              {"dropped_file_count", report.dropped_file_count},
-              {"dropped_bytes", report.dropped_bytes},
-              {"agent_version", to_text_or_null(report.agent_version)},
-              {"oldest_file", make_dated_json("name", report.oldest_file_name, "modification_time",
-                                              report.oldest_file_unix_seconds)},
-              {"last_error", make_dated_json("message", report.last_error, "time",
-                                             report.last_error_unix_seconds)},
-              {"certificate", make_dated_json("serial", truck.certificate_serial, "expiry_time",
-                                              truck.certificate_expiry_time)},
-              {"revoked", truck.is_revoked},
-              {"documents", make_documents_json(truck)},
-              {"links", Json::array()},
-              {"fallbacks", Json::object()}};
-  for (const upload::LinkReport& link : report.links) {
-    object["links"].push_back(
-        {{"name", link.name},
-         {"state", link.state},
-         {"sent_bytes", link.sent_bytes},
-         {"kind", link.kind},
-         {"bytes_per_second", link.bytes_per_second},
-         {"month_bytes", link.month_bytes},
-         {"monthly_quota_bytes",
-          link.monthly_quota_bytes ? Json(*link.monthly_quota_bytes) : Json()},
-         {"quota_state", link.quota_state}});
-  }
-  for (const auto& [cause, count] : report.fallbacks) object["fallbacks"][cause] = count;
-  return object;
+  json.add_text("name", truck.name);
+  json.add_text("last_contact", tls::format_unix_time(truck.last_contact_time));
+  json.add_number("connection_count", truck.connection_count);
+  json.add_number("backlog_file_count", report.backlog_file_count);
+  json.add_number("backlog_bytes", report.backlog_bytes);
+  json.add_number("spool_used_bytes", report.spool_used_bytes);
+  json.add_number("spool_capacity_bytes", report.spool_capacity_bytes);
+  json.add_number("dropped_file_count", report.dropped_file_count);
+  json.add_number("dropped_bytes", report.dropped_bytes);
+  json.add_text_or_null("agent_version", report.agent_version);
+  add_dated_text(json, "oldest_file", "name", report.oldest_file_name, "modification_time",
+                 report.oldest_file_unix_seconds);
+  add_dated_text(json, "last_error", "message", report.last_error, "time",
+                 report.last_error_unix_seconds);
+  add_dated_text(json, "certificate", "serial", truck.certificate_serial, "expiry_time",
+                 truck.certificate_expiry_time);
+  json.add_flag("revoked", truck.is_revoked);
+  json.add_object("documents", [&] {
+    add_document(json, "fleet_configuration", truck, upload::DocumentKind::kFleetConfiguration);
+    add_document(json, "truck_configuration", truck, upload::DocumentKind::kTruckConfiguration);
+    add_document(json, "certificate", truck, upload::DocumentKind::kCertificate);
+  });
+  json.add_objects("links", report.links, add_link);
+  json.add_object("fallbacks", [&] {
+    for (const auto& [cause, count] : report.fallbacks) json.add_number(cause, count);
+  });
 }
 
 }  // namespace
 
 server::HttpResponse make_json_response(const ServerStatus& status) {
-  Json object{{"name", status.name},
-              {"version", status.version},
-              {"listen", status.listen_address.to_string()},
-              {"time", tls::format_unix_time(status.time)},
-              {"ready", status.unready_cause.empty()},
-              {"unready_cause", to_text_or_null(status.unready_cause)},
-              {"warnings", status.warnings},
-              {"servers", Json::array()},
-              {"metrics", Json::object()}};
-  for (const MemberStatus& member : status.members) {
-    object["servers"].push_back(make_member_json(member));
-  }
-  for (const Metric& metric : status.metrics) {
-    Json& target = object["metrics"][metric.name];
-    for (const auto& [label_value, value] : metric.samples) {
-      (metric.label_name.empty() ? target : target[label_value]) = value;
-    }
-  }
-  return serialize_response(object);
+  JsonWriter json;
+  json.add_text("name", status.name);
+  json.add_text("version", status.version);
+  json.add_text("listen", status.listen_address.to_string());
+  json.add_text("time", tls::format_unix_time(status.time));
+  json.add_flag("ready", status.unready_cause.empty());
+  json.add_text_or_null("unready_cause", status.unready_cause);
+  json.add_texts("warnings", status.warnings);
+  json.add_objects("servers", status.members, add_member);
+  json.add_object("metrics", [&] {
+    for (const Metric& metric : status.metrics) add_metric(json, metric);
+  });
+  return json.finish_response();
 }
 
 server::HttpResponse make_json_response(const FleetPage& page) {
-  Json object{{"trucks", Json::array()},
-              {"next_cursor", to_text_or_null(page.page.next.value_or(""))},
-              {"unreachable_servers", page.unreachable_servers}};
-  std::ranges::transform(page.page.trucks, std::back_inserter(object["trucks"]), make_truck_json);
-  return serialize_response(object);
+  JsonWriter json;
+  json.add_objects("trucks", page.page.trucks, add_truck);
+  json.add_text_or_null("next_cursor", page.page.next.value_or(""));
+  json.add_texts("unreachable_servers", page.unreachable_servers);
+  return json.finish_response();
 }
 
 server::HttpResponse make_json_response(const catalog::CatalogEntry& entry) {
-  return serialize_response(make_upload_json(entry));
+  JsonWriter json;
+  add_upload(json, entry);
+  return json.finish_response();
 }
 
 server::HttpResponse make_json_response(const catalog::ListPage& page) {
-  Json object{{"uploads", Json::array()},
-              {"next_cursor", page.next ? Json(format_cursor(*page.next)) : Json()}};
-  std::ranges::transform(page.entries, std::back_inserter(object["uploads"]), make_upload_json);
-  return serialize_response(object);
+  JsonWriter json;
+  json.add_objects("uploads", page.entries, add_upload);
+  json.add_text_or_null("next_cursor", page.next ? format_cursor(*page.next) : "");
+  return json.finish_response();
 }
 
 server::HttpResponse make_json_response(const catalog::RemoveResult& result) {
-  return serialize_response({{"kept_export_keys", result.kept_keys}});
+  JsonWriter json;
+  json.add_texts("kept_export_keys", result.kept_keys);
+  return json.finish_response();
 }
 
 server::HttpResponse make_error_response(const Error& error) {
   const ErrorMapping& mapping = find_error_mapping(error);
-  return serialize_response({{"cause", mapping.name}, {"message", error.message}}, mapping.status);
+  JsonWriter json;
+  json.add_text("cause", mapping.name);
+  json.add_text("message", error.message);
+  return json.finish_response(mapping.status);
 }
 
 Error parse_error_response(long status, std::string_view body) {
   Error error{status == kHttpUnavailable ? ErrorCause::kUnavailable : ErrorCause::kFailed,
               fmt::format("HTTP status {}: {:?}", status, body.substr(0, 200))};
-  Json object = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  auto object = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
   if (!object.is_object() || !object["cause"].is_string() || !object["message"].is_string()) {
     return error;
   }

@@ -104,10 +104,13 @@ class ListOperation final : public Operation {
   }
 
  private:
+  using KeyReference = std::reference_wrapper<const VersionKey>;
+
   struct Server {
     bool is_awaited = false;
     bool has_answered = false;
     ListReply reply;
+    std::size_t copy_index = 0;  // build_quorum() has passed the earlier copies.
   };
 
   void ask_server(ServerId server) {
@@ -129,40 +132,48 @@ class ListOperation final : public Operation {
   }
 
   // The keys up to the point that every reply reaches, which becomes `next`.
-  std::set<VersionKey> collect_keys(std::optional<VersionKey>& next) const {
+  std::vector<KeyReference> collect_keys(std::optional<VersionKey>& next) const {
     for (const auto& [id, server] : servers_) {
       const std::optional<VersionKey>& end = server.reply.next;
       if (end && (!next || *end < *next)) next = end;
     }
-    std::set<VersionKey> keys;
+    const auto get_key = [](KeyReference key) -> const VersionKey& { return key; };
+    std::vector<KeyReference> keys;
     for (const auto& [id, server] : servers_) {
+      const std::size_t merged_count = keys.size();
       for (const ListedCopy& listed : server.reply.copies) {
-        if (!next || listed.key <= *next) keys.insert(listed.key);
+        if (!next || listed.key <= *next) keys.emplace_back(listed.key);
       }
+      std::ranges::inplace_merge(keys, keys.begin() + merged_count, {}, get_key);
     }
+    keys.erase(std::ranges::unique(keys, {}, get_key).begin(), keys.end());
     if (keys.size() > request_.limit) {
-      keys.erase(std::next(keys.begin(), request_.limit), keys.end());
-      next = *keys.rbegin();
+      keys.erase(keys.begin() + request_.limit, keys.end());
+      next = keys.back();
     }
     return keys;
   }
 
-  [[nodiscard]] ReadQuorum build_quorum(const VersionKey& key) const {
+  // Moves the copies out of the replies. The keys of successive calls must ascend.
+  ReadQuorum build_quorum(const VersionKey& key) {
     const PartitionIndex partition = context_.placement->get_partition(key.truck);
     const ReplicaSet& replicas = context_.placement->get_partitions()[partition];
     const std::size_t replica_count = replicas.servers.size();
     ReadQuorum quorum(replica_count, replica_count + replicas.departing.size());
     for (std::size_t rank = 0; rank < replica_count; ++rank) {
-      const ListReply& reply = servers_.at(replicas.servers[rank]).reply;
+      Server& server = servers_.at(replicas.servers[rank]);
+      ListReply& reply = server.reply;
       if (!std::ranges::binary_search(reply.current_partitions, partition)) continue;
       ReplicaStanding standing{.is_current = true, .may_commit = true};
       for (std::size_t other = 0; other < replica_count; ++other) {
         standing.set_incarnation(other,
                                  find_incarnation(reply.incarnations, replicas.servers[other]));
       }
-      const auto listed = std::ranges::lower_bound(reply.copies, key, {}, &ListedCopy::key);
-      const bool is_listed = listed != reply.copies.end() && listed->key == key;
-      quorum.add_reply(rank, standing, is_listed ? listed->copy : CopyStatus{});
+      std::size_t& index = server.copy_index;
+      while (index < reply.copies.size() && reply.copies[index].key < key) ++index;
+      const bool is_listed = index < reply.copies.size() && reply.copies[index].key == key;
+      quorum.add_reply(rank, standing,
+                       is_listed ? std::move(reply.copies[index++].copy) : CopyStatus{});
     }
     return quorum;
   }
@@ -170,6 +181,7 @@ class ListOperation final : public Operation {
   void build_page() {
     const auto builder = std::make_shared<PageBuilder>();
     builder->callback = std::move(callback_);
+    builder->page.versions.reserve(request_.limit);
     for (const VersionKey& key : collect_keys(builder->page.next)) {
       const ReadQuorum quorum = build_quorum(key);
       const std::optional<SyncGoal> goal = select_goal_(key, quorum.get_merged_state());

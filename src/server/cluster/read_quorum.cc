@@ -37,14 +37,17 @@ bool ReadQuorum::is_committed(const UploadState& state) const {
 }
 
 bool ReadQuorum::find_holders(CommittedVersion& version) const {
-  const UploadState state = omit_synced_prefixes(version.state);
+  const auto has_state = [&](const CopyStatus& copy) {
+    return copy.state == version.state ||
+           includes_state(copy.state, omit_synced_prefixes(version.state));
+  };
   bool is_held = false;
   visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
     const std::optional<CopyStatus>& left = sources_[first].latest;
     const std::optional<CopyStatus>& right = sources_[second].latest;
     if (!left || !right || std::min(left->stored_size, right->stored_size) < version.size ||
         !can_commit_together(first, sources_[first].standing, second, sources_[second].standing) ||
-        !includes_state(left->state, state) || !includes_state(right->state, state)) {
+        !has_state(*left) || !has_state(*right)) {
       return;
     }
     is_held = true;

@@ -1,0 +1,77 @@
+#include "server/api/json_writer.h"
+
+#include <nlohmann/json.hpp>
+
+#include "base/sha256.h"
+#include "base/text.h"
+
+namespace haul::admin {
+namespace {
+
+bool is_ascii(std::string_view text) {
+  return std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+}
+
+// RapidJSON cannot replace invalid UTF-8.
+std::string quote_bytes(std::string_view text) { return dump_json(nlohmann::json(text)); }
+
+}  // namespace
+
+void JsonWriter::write_string(std::string_view text) {
+  if (is_ascii(text)) {
+    writer_.String(text.empty() ? "" : text.data(), text.size());
+    return;
+  }
+  const std::string quoted = quote_bytes(text);
+  writer_.RawValue(quoted.data(), quoted.size(), rapidjson::kStringType);
+}
+
+void JsonWriter::add_text(std::string_view key, std::string_view text) {
+  write_string(key);
+  write_string(text);
+}
+
+void JsonWriter::add_text_or_null(std::string_view key, std::string_view text) {
+  text.empty() ? add_number(key, std::nullopt) : add_text(key, text);
+}
+
+void JsonWriter::add_number(std::string_view key, std::optional<std::uint64_t> number) {
+  write_string(key);
+  number ? writer_.Uint64(*number) : writer_.Null();
+}
+
+void JsonWriter::add_flag(std::string_view key, bool flag) {
+  write_string(key);
+  writer_.Bool(flag);
+}
+
+void JsonWriter::add_time(std::string_view key, absl::Time time) {
+  add_text_or_null(key, time == absl::UnixEpoch()
+                            ? ""
+                            : absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", time, absl::UTCTimeZone()));
+}
+
+void JsonWriter::add_name(const std::string& name) {
+  add_text("name", name);
+  if (!is_ascii(name) && quote_bytes(name).find("\uFFFD") != std::string::npos) {
+    add_text("name_hex", to_hex(to_bytes(name)));
+  }
+}
+
+void JsonWriter::add_texts(std::string_view key, const std::vector<std::string>& texts) {
+  write_string(key);
+  writer_.StartArray();
+  for (const std::string& text : texts) write_string(text);
+  writer_.EndArray();
+}
+
+server::HttpResponse JsonWriter::finish_response(unsigned status) {
+  writer_.EndObject();
+  buffer_.Put('\n');
+  server::HttpResponse response =
+      server::make_text_response(status, {buffer_.GetString(), buffer_.GetSize()});
+  response.content_type = "application/json";
+  return response;
+}
+
+}  // namespace haul::admin

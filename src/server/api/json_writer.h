@@ -1,0 +1,60 @@
+// Writes the JSON object of one response, without building a tree. Private to this layer.
+#pragma once
+
+#include <absl/time/time.h>
+#include <rapidjson/writer.h>
+
+#include "server/api/http_message.h"
+
+namespace haul::admin {
+
+// Each method adds a member to the innermost object. Invalid UTF-8 becomes U+FFFD.
+class JsonWriter {
+ public:
+  JsonWriter() { writer_.StartObject(); }
+
+  void add_text(std::string_view key, std::string_view text);
+  void add_text_or_null(std::string_view key, std::string_view text);
+  void add_number(std::string_view key, std::optional<std::uint64_t> number);
+  void add_flag(std::string_view key, bool flag);
+  // The epoch stands for an unknown time, which is null.
+  void add_time(std::string_view key, absl::Time time);
+  void add_unix_time(std::string_view key, std::int64_t seconds) {
+    add_time(key, absl::FromUnixSeconds(seconds));
+  }
+  // Adds "name", and "name_hex" if it is not valid UTF-8.
+  void add_name(const std::string& name);
+  void add_texts(std::string_view key, const std::vector<std::string>& texts);
+
+  template <typename Function>
+  void add_object(std::string_view key, Function add_members) {
+    write_string(key);
+    writer_.StartObject();
+    add_members();
+    writer_.EndObject();
+  }
+
+  // An array with one object for each of `elements`.
+  template <typename Element, typename Function>
+  void add_objects(std::string_view key, const std::vector<Element>& elements,
+                   Function add_members) {
+    write_string(key);
+    writer_.StartArray();
+    for (const Element& element : elements) {
+      writer_.StartObject();
+      add_members(*this, element);
+      writer_.EndObject();
+    }
+    writer_.EndArray();
+  }
+
+  server::HttpResponse finish_response(unsigned status = 200);
+
+ private:
+  void write_string(std::string_view text);
+
+  rapidjson::StringBuffer buffer_;
+  rapidjson::Writer<rapidjson::StringBuffer> writer_{buffer_};
+};
+
+}  // namespace haul::admin
