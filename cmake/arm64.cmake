@@ -15,5 +15,8 @@ set(ENV{PKG_CONFIG_LIBDIR}
     ${CMAKE_SYSROOT}/usr/lib/aarch64-linux-gnu/pkgconfig:${CMAKE_SYSROOT}/usr/share/pkgconfig)
 
 set(CMAKE_CROSSCOMPILING_EMULATOR qemu-aarch64 -L ${CMAKE_SYSROOT})
+# The compiler's own C headers can be older than the sysroot's, and the two must not be mixed.
+set(CMAKE_C_FLAGS_INIT
+    "-isystem ${CMAKE_SYSROOT}/usr/include/aarch64-linux-gnu -isystem ${CMAKE_SYSROOT}/usr/include")
 # Notes about an ABI change in GCC 10 concern no library of Debian 12.
-set(CMAKE_CXX_FLAGS_INIT -Wno-psabi)
+set(CMAKE_CXX_FLAGS_INIT "${CMAKE_C_FLAGS_INIT} -Wno-psabi")
