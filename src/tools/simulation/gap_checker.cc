@@ -45,8 +45,7 @@ void GapChecker::handle_client_packet(std::size_t path_index, Bytes packet) {
   const std::uint16_t port = is_received ? segment.destination.port : segment.source.port;
   MonitoredPath& path = paths_[path_index];
   const wire::Options& options = segment.options;
-  // The server closes a connection whose record was altered.
-  if (!segment.has_flag(wire::kRst) && !(is_received && segment.has_flag(wire::kFin))) {
+  if (!segment.has_flag(wire::kRst)) {
     if (segment.flags == wire::kSyn && !options.mp_join_syn) path.is_subflow_by_port[port] = false;
     if (!is_received && (!segment.payload.empty() || options.mp_join_ack))
       path.is_subflow_by_port[port] = options.dss || options.mp_capable || options.mp_join_ack;
@@ -54,9 +53,12 @@ void GapChecker::handle_client_packet(std::size_t path_index, Bytes packet) {
   }
   const auto flow = path.is_subflow_by_port.extract(port);
   if (!flow) return;
+  // Behind a proxy, a rewrite takes effect long after the middlebox has acted.
+  const std::uint64_t rewrite_count = path.condition.get_rewrite_count();
+  const bool follows_rewrite = std::exchange(path.rewrite_count, rewrite_count) < rewrite_count;
   if (flow.mapped() && (options.mp_fastclose_key || !has_subflow())) {
     for (MonitoredPath& other : paths_) handle_reset(other);
-  } else if (is_received) {
+  } else if (is_received || follows_rewrite) {
     handle_reset(path);
   }
 }

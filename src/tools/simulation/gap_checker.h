@@ -38,6 +38,7 @@ class GapChecker {
     PathCondition condition;
     // By the truck's port, for each TCP flow that was not reset.
     std::map<std::uint16_t, bool> is_subflow_by_port;
+    std::uint64_t rewrite_count = 0;  // At the last reset.
     TimePoint reset_time = TimePoint::min();
   };
 

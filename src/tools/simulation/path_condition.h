@@ -27,6 +27,8 @@ class PathCondition {
   [[nodiscard]] TimePoint get_working_since() const { return working_since_; }
   // The same for working at 1 Mbit/s with at most 1% loss and no rewritten byte.
   [[nodiscard]] TimePoint get_fast_since() const { return fast_since_; }
+  // Packets that a middlebox has altered so that their TLS session ends.
+  [[nodiscard]] std::uint64_t get_rewrite_count() const { return fault_counts_.rewrite_count; }
   // When the first bytes of a file can arrive on the path's first connection.
   [[nodiscard]] TimePoint get_handshake_end_time() const;
 
