@@ -36,9 +36,9 @@ struct ConnectOptions {
   std::shared_ptr<congestion::Group> congestion_group;
   // False opens plain TCP.
   bool offers_multipath = true;
-  // A stream of the same endpoint and server. If its race has left a plain handshake on a path that
-  // `interface_policy` enables, the new stream continues that handshake.
-  Stream* handshake_source = nullptr;
+  // For plain TCP: the SYN/ACK is not acknowledged until Stream::resume_handshake(). That costs the
+  // peer little, and saves a round trip if the stream is needed after all.
+  bool suspends_handshake = false;
 };
 
 // Applies to first subflows and to joins.

@@ -544,6 +544,11 @@ void Connection::set_probe_interval(Duration interval) {
   request_turn();
 }
 
+void Connection::resume_handshake() {
+  if (is_opener()) path_manager_->resume_handshake();
+  request_turn();
+}
+
 void Connection::release() {
   observer_ = nullptr;
   is_released_ = true;

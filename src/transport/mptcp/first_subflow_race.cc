@@ -14,9 +14,8 @@ constexpr Duration kMultipathWaitMargin = 30ms;
 // The limits of that wait: for other paths, whose SYNs left at the same time, and for a new SYN.
 constexpr Duration kMaxRaceWait = 150ms;
 constexpr Duration kMaxRetryWait = 1250ms;
-// After the last SYN of an attempt that lost the race, and after its answer.
+// After the last SYN of an attempt that lost the race.
 constexpr Duration kLateAttemptLifetime = 1s;
-constexpr Duration kSpareLifetime = 500ms;
 
 }  // namespace
 
@@ -31,10 +30,11 @@ bool FirstSubflowRace::is_fallback_cheap() const {
 
 TimePoint FirstSubflowRace::run_handshakes(TimePoint now) {
   handshakes_.resize(paths_.get_paths().size());
+  if (candidate_ && is_suspended_) return kNever;
   if (candidate_ && candidate_->deadline <= now) establish_connection(now, std::move(candidate_));
   TimePoint deadline = candidate_ ? candidate_->deadline : kNever;
   for (const Path& path : paths_.get_paths()) {
-    deadline = std::min(deadline, expire_spare(now, path));
+    deadline = std::min(deadline, expire_late_attempt(now, path));
     if (path.is_usable() && !is_decided()) deadline = std::min(deadline, send_syns(now, path));
   }
   return deadline;
@@ -51,13 +51,13 @@ TimePoint FirstSubflowRace::send_syns(TimePoint now, const Path& path) {
   PathHandshakes& handshakes = handshakes_[path.index];
   if (!handshakes.attempt && now < paths_.get_retry_time(path)) return paths_.get_retry_time(path);
   if (candidate_ && !handshakes.attempt) return kNever;
-  auto& [attempt, plain_attempt, spare] = handshakes;
+  auto& [attempt, plain_attempt] = handshakes;
   if (!attempt) attempt = std::make_unique<HandshakeAttempt>(context_, connection_, get_kind());
   const int prior_count = attempt->get_send_count();
   const TimePoint deadline = attempt->send_due_syns(now, path, paths_.get_probe_interval());
   // A plain SYN follows the other, so it is answered first only if that one was dropped.
   if (offers_multipath_ && !candidate_ && attempt->get_send_count() > prior_count &&
-      (is_fallback_cheap() || attempt->get_send_count() >= HandshakeAttempt::kInitialSynCount)) {
+      attempt->get_send_count() >= (is_fallback_cheap() ? 2 : HandshakeAttempt::kInitialSynCount)) {
     if (!plain_attempt)
       plain_attempt =
           std::make_unique<HandshakeAttempt>(context_, connection_, HandshakeKind::kPlain);
@@ -79,7 +79,7 @@ void FirstSubflowRace::handle_reply(TimePoint now, const Route& route,
       if (answer->is_refusal) return handle_refusal(now, path);
       CandidatePtr candidate = make_candidate(now, path, kind, *answer, segment);
       if (candidate->cause) paths_.record_failure(now, path, CloseCause::kStripsOptions);
-      if (is_decided()) return keep_spare(now, std::move(candidate));
+      if (is_decided()) return refuse_candidate(*candidate);
       if (candidate->remote_key) return establish_connection(now, std::move(candidate));
       return handle_plain_candidate(now, kind, std::move(candidate));
     }
@@ -141,14 +141,16 @@ void FirstSubflowRace::handle_plain_candidate(TimePoint now, HandshakeKind kind,
   }
   if (!candidate_) {
     candidate_ = std::move(candidate);
+    connection_.raise_event();
   } else {
-    keep_spare(now, std::move(candidate));
+    refuse_candidate(*candidate);
   }
 }
 
 void FirstSubflowRace::establish_connection(TimePoint now, CandidatePtr candidate) {
   HAUL_CHECK(!is_decided());
-  if (candidate_) keep_spare(now, std::move(candidate_));
+  if (candidate_) refuse_candidate(*std::exchange(candidate_, nullptr));
+  for (PathHandshakes& handshakes : handshakes_) handshakes.plain_attempt.reset();
   handshakes_[candidate->path_index].attempt.reset();
   if (candidate->cause) ++context_.counters[*candidate->cause];
   if (!candidate->allows_joins_to_source) paths_.remove_remote_address(0);
@@ -163,15 +165,8 @@ void FirstSubflowRace::establish_connection(TimePoint now, CandidatePtr candidat
 
 void FirstSubflowRace::cancel_handshakes(const Path& path) {
   if (path.index < handshakes_.size()) handshakes_[path.index] = {};
-  if (candidate_ && candidate_->path_index == path.index) candidate_.reset();
-}
-
-void FirstSubflowRace::keep_spare(TimePoint now, CandidatePtr candidate) {
-  CandidatePtr& spare = handshakes_[candidate->path_index].spare;
-  if (candidate->remote_key || spare || !is_fallback_cheap()) return refuse_candidate(*candidate);
-  candidate->deadline = now + kSpareLifetime;
-  spare = std::move(candidate);
-  connection_.raise_event();
+  if (candidate_ && candidate_->path_index == path.index)
+    refuse_candidate(*std::exchange(candidate_, nullptr));
 }
 
 void FirstSubflowRace::refuse_candidate(const Candidate& candidate) {
@@ -179,43 +174,18 @@ void FirstSubflowRace::refuse_candidate(const Candidate& candidate) {
   context_.enqueue_control_segment({.interface_id = path.interface.id}, candidate.reset);
 }
 
-void FirstSubflowRace::take_spare(FirstSubflowRace& source, const InterfacePolicy& policy) {
-  for (const Path& path : source.paths_.get_paths()) {
-    if (!source.get_spare_rtt(path) ||
-        get_interface_use(policy, path.interface.id) == InterfaceUse::kDisabled) {
-      continue;
-    }
-    candidate_ = std::move(source.handshakes_[path.index].spare);
-    // The interface may be removed before the first turn, which then discards the candidate.
-    candidate_->path_index = paths_.add_path(path.interface).index;
-    candidate_->deadline = start_time_;
-    candidate_->reservation.set_connection(connection_);
-    return;
-  }
+TimePoint FirstSubflowRace::expire_late_attempt(TimePoint now, const Path& path) {
+  std::unique_ptr<HandshakeAttempt>& attempt = handshakes_[path.index].attempt;
+  if (!attempt || !is_decided()) return kNever;
+  const TimePoint deadline = attempt->get_last_send_time() + kLateAttemptLifetime;
+  if (deadline > now) return deadline;
+  attempt.reset();
+  return kNever;
 }
 
-TimePoint FirstSubflowRace::expire_spare(TimePoint now, const Path& path) {
-  auto& [attempt, plain_attempt, spare] = handshakes_[path.index];
-  if (spare && spare->deadline <= now) {
-    refuse_candidate(*spare);
-    spare.reset();
-  }
-  TimePoint deadline = spare ? spare->deadline : kNever;
-  for (auto* late_attempt : {&attempt, &plain_attempt}) {
-    if (!*late_attempt || !is_decided()) continue;
-    const TimePoint expiry_time = (*late_attempt)->get_last_send_time() + kLateAttemptLifetime;
-    if (expiry_time <= now) {
-      late_attempt->reset();
-    } else {
-      deadline = std::min(deadline, expiry_time);
-    }
-  }
-  return deadline;
-}
-
-std::optional<Duration> FirstSubflowRace::get_spare_rtt(const Path& path) const {
-  if (path.index >= handshakes_.size() || !handshakes_[path.index].spare) return std::nullopt;
-  return handshakes_[path.index].spare->parameters.handshake_rtt;
+std::optional<Duration> FirstSubflowRace::get_handshake_rtt(const Path& path) const {
+  if (!candidate_ || candidate_->path_index != path.index) return std::nullopt;
+  return candidate_->parameters.handshake_rtt;
 }
 
 int FirstSubflowRace::get_syn_count(const Path& path) const {

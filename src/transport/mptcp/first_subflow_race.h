@@ -5,26 +5,25 @@
 
 namespace haul::mptcp {
 
-// A plain handshake that loses the race is kept briefly as a spare, which another
-// connection can continue. See ConnectOptions::handshake_source.
 class FirstSubflowRace {
  public:
   FirstSubflowRace(TimePoint now, Context& context, Connection& connection, PathSet& paths,
-                   bool offers_multipath)
+                   const ConnectOptions& options)
       : context_(context),
         connection_(connection),
         paths_(paths),
         start_time_(now),
-        offers_multipath_(offers_multipath) {}
+        offers_multipath_(options.offers_multipath),
+        is_suspended_(options.suspends_handshake) {}
 
   // Returns the time at which it has more to do.
   TimePoint run_handshakes(TimePoint now);
   void handle_reply(TimePoint now, const Route& route, const wire::Segment& segment);
   void cancel_handshakes(const Path& path);
-  // Continues a spare of `source` on a path that `policy` enables.
-  void take_spare(FirstSubflowRace& source, const InterfacePolicy& policy);
+  void resume_handshake() { is_suspended_ = false; }
 
-  [[nodiscard]] std::optional<Duration> get_spare_rtt(const Path& path) const;
+  // Of a handshake that is answered and not completed.
+  [[nodiscard]] std::optional<Duration> get_handshake_rtt(const Path& path) const;
   [[nodiscard]] int get_syn_count(const Path& path) const;
 
  private:
@@ -45,7 +44,6 @@ class FirstSubflowRace {
     std::unique_ptr<HandshakeAttempt> attempt;
     // Beside `attempt`, in case SYNs with options are dropped.
     std::unique_ptr<HandshakeAttempt> plain_attempt;
-    CandidatePtr spare;
   };
 
   [[nodiscard]] bool is_decided() const;
@@ -59,10 +57,9 @@ class FirstSubflowRace {
   void handle_refusal(TimePoint now, Path& path);
   void handle_plain_candidate(TimePoint now, HandshakeKind kind, CandidatePtr candidate);
   void establish_connection(TimePoint now, CandidatePtr candidate);
-  void keep_spare(TimePoint now, CandidatePtr candidate);
   void refuse_candidate(const Candidate& candidate);
-  // Returns the time of the next expiry.
-  TimePoint expire_spare(TimePoint now, const Path& path);
+  // A late answer still shows whether its path strips options. Returns the time of the expiry.
+  TimePoint expire_late_attempt(TimePoint now, const Path& path);
 
   Context& context_;
   Connection& connection_;
@@ -73,6 +70,7 @@ class FirstSubflowRace {
   CandidatePtr candidate_;
   TimePoint start_time_;
   bool offers_multipath_;
+  bool is_suspended_;
 };
 
 }  // namespace haul::mptcp

@@ -7,7 +7,8 @@
 namespace haul::mptcp {
 namespace {
 
-// A repeated SYN is harmless, so the first interval need not exceed the RTT.
+// A repeated SYN is harmless, so the first interval need not exceed the RTT. It doubles after every
+// fourth.
 constexpr Duration kFirstSynInterval = 250ms;
 // A middlebox may hold stale state for one port, so an attempt then moves to another.
 constexpr int kMaxSynCountPerPort = 16;
@@ -27,7 +28,7 @@ FlowReservation::~FlowReservation() {
 
 TimePoint HandshakeAttempt::send_due_syns(TimePoint now, const Path& path, Duration max_interval) {
   const auto get_next_send_time = [&] {
-    const Duration backoff = kFirstSynInterval * (1 << std::min(send_count_ - 1, 10));
+    const Duration backoff = kFirstSynInterval * (1 << std::min((send_count_ - 1) / 4, 10));
     return last_send_time_ + from_seconds(to_seconds(std::min(backoff, max_interval)) * jitter_);
   };
   if (send_count_ > 0 && now < get_next_send_time()) return get_next_send_time();

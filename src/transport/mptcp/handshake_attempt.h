@@ -19,8 +19,6 @@ class FlowReservation {
   // Keeps the route if a subflow has taken it over.
   ~FlowReservation();
 
-  void set_connection(Connection& connection) { context_.flows[key_] = {&connection}; }
-
  private:
   Context& context_;
   FlowKey key_;
@@ -39,7 +37,7 @@ struct HandshakeAnswer {
 class HandshakeAttempt {
  public:
   // After this many SYNs without an answer, the path probably drops them.
-  static constexpr int kInitialSynCount = 3;
+  static constexpr int kInitialSynCount = 4;
 
   HandshakeAttempt(Context& context, Connection& connection, HandshakeKind kind,
                    std::uint8_t address_id = 0)

@@ -18,13 +18,9 @@ PathManager::PathManager(TimePoint now, Context& context, Connection& connection
       connection_(connection),
       policy_(std::move(options.interface_policy)),
       paths_(now, context, connection, options.server),
-      race_(now, context, connection, paths_, options.offers_multipath),
+      race_(now, context, connection, paths_, options),
       joiner_(context, connection, paths_),
-      last_turn_time_(now) {
-  if (options.handshake_source == nullptr) return;
-  race_.take_spare(dynamic_cast<Connection&>(*options.handshake_source).get_path_manager().race_,
-                   policy_);
-}
+      last_turn_time_(now) {}
 
 TimePoint PathManager::manage_paths(TimePoint now) {
   last_turn_time_ = now;
@@ -155,7 +151,7 @@ std::vector<PathStatus> PathManager::get_path_statuses() const {
   for (const Path& path : paths_.get_paths()) {
     PathStatus& status = statuses.emplace_back(path.history);
     status.state = get_path_state(path);
-    status.spare_handshake_rtt = race_.get_spare_rtt(path);
+    status.min_rtt = race_.get_handshake_rtt(path).value_or(status.min_rtt);
     for (const auto& subflow : connection_.get_subflows()) {
       if (path.carries(*subflow)) add_subflow_status(*subflow, status);
     }

@@ -15,6 +15,7 @@ class PathManager {
   void handle_handshake_reply(TimePoint now, const Route& route, const wire::Segment& segment);
   void handle_join_completed(const Subflow& subflow);
   void handle_subflow_closed(const Subflow& subflow, CloseCause cause);
+  void resume_handshake() { race_.resume_handshake(); }
   void cancel_joins();
   void cancel_attempts();
 

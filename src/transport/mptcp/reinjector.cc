@@ -243,11 +243,13 @@ std::optional<DataRange> Reinjector::select_range(const Subflow& subflow,
   lost_.remove_below(acked_offset);
   late_.remove_below(acked_offset);
   const bool is_stalled = budget_ >= kMinBudget;
-  if (const auto range = select_from_queue(lost_, subflow, usable, is_stalled)) return range;
-  if (has_new_data && budget_ <= 0) return std::nullopt;
-  const auto range = select_from_queue(late_, subflow, usable, is_stalled);
-  return has_new_data && range && range->begin >= acked_offset + kBlockingSize ? std::nullopt
-                                                                               : range;
+  const auto lost = select_from_queue(lost_, subflow, usable, is_stalled);
+  if (has_new_data && budget_ <= 0) return lost;
+  const auto late = select_from_queue(late_, subflow, usable, is_stalled);
+  const bool is_late_first = late &&
+                             (!has_new_data || late->begin < acked_offset + kBlockingSize) &&
+                             (!lost || late->begin < lost->begin);
+  return is_late_first ? late : lost;
 }
 
 std::optional<DataRange> Reinjector::select_overdue_range(const Subflow& subflow,

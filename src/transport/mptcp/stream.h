@@ -65,7 +65,6 @@ struct PathStatus {
   std::uint64_t reinjected_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::optional<TimePoint> last_receive_time;
-  std::optional<Duration> spare_handshake_rtt;  // See ConnectOptions::handshake_source.
   bool is_receive_window_full = false;  // That of the subflow, which a middlebox may reduce.
 };
 
@@ -132,6 +131,8 @@ class Stream : public ByteStream {
   virtual void replace_subflow(InterfaceId interface_id) = 0;
   // The time between fresh SYNs on a path without a working subflow; 1 s by default.
   virtual void set_probe_interval(Duration interval) = 0;
+  // See ConnectOptions::suspends_handshake.
+  virtual void resume_handshake() = 0;
 
   // Called by StreamPtr. After close_write(), the endpoint goes on delivering the written data for
   // up to 5 s; otherwise it aborts the connection.

@@ -14,9 +14,9 @@ constexpr Duration kDelayedAckAllowance = 50ms;
 constexpr Duration kMaxBackoff = 1s;
 // The first segment of a multipath connection has this many more option bytes than later ones.
 constexpr std::size_t kSplitMargin = 4;
-// The pause before a retransmission, in its transmission times at the bottleneck, after which a
+// The pause before a blocking segment, in its transmission times at the bottleneck, after which a
 // full queue has room for it.
-constexpr double kRetransmissionPauseFactor = 1.25;
+constexpr double kBlockingPauseFactor = 1.25;
 // Up to this RTT, a further loss costs less than the pauses.
 constexpr Duration kMaxUnpausedRtt = 100ms;
 
@@ -81,12 +81,16 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
 std::optional<std::size_t> Sender::find_blocking_segment() const {
   if (is_timed_out() || !scoreboard_.has_sendable()) return std::nullopt;
   const std::size_t sent_count = scoreboard_.get_sent_count();
+  std::size_t first_lost_index = sent_count;
   for (std::size_t index = scoreboard_.has_lost() ? 0 : sent_count; index < scoreboard_.size();
        ++index) {
     const SentSegment& segment = scoreboard_[index];
-    if ((segment.state == SegmentState::kLost || (index >= sent_count && segment.label.is_copy)) &&
+    const bool is_lost = segment.state == SegmentState::kLost;
+    if (is_lost) first_lost_index = std::min(first_lost_index, index);
+    if ((is_lost || (index >= sent_count && segment.label.is_copy)) &&
         segment.label.get_range().overlaps(blocking_range_)) {
-      return std::min(index, sent_count);
+      // A firewall may drop whatever follows a hole, so a segment overtakes others only once.
+      return segment.is_retransmitted ? first_lost_index : std::min(index, sent_count);
     }
   }
   return std::nullopt;
@@ -94,11 +98,10 @@ std::optional<std::size_t> Sender::find_blocking_segment() const {
 
 TimePoint Sender::get_send_time() const {
   const std::optional<std::size_t> index = find_blocking_segment();
-  if (!index && !has_window_space()) return kNever;
-  if (!index && !scoreboard_.has_lost()) return next_send_time_;
+  if (!index) return has_window_space() ? next_send_time_ : kNever;
   // The pause doubles with each loss of the segment, since the estimate lags behind a collapse.
-  const int loss_count = index ? std::min<int>(scoreboard_[*index].retransmission_count, 2) : 0;
-  const Duration pause = from_seconds(kRetransmissionPauseFactor * (1 << loss_count) * get_mss() /
+  const int loss_count = std::min<int>(scoreboard_[*index].retransmission_count, 2);
+  const Duration pause = from_seconds(kBlockingPauseFactor * (1 << loss_count) * get_mss() /
                                       controller_->get_bandwidth_estimate());
   return std::max(next_send_time_,
                   last_send_time_ + std::min(pause, (rtt_.get_minimum() - kMaxUnpausedRtt) / 8));

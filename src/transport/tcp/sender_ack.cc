@@ -204,12 +204,12 @@ void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
   const bool has_echo = is_cumulative && result.echo_time;
   // The ACK came too early for the latest copy, or echoes an earlier one (RFC 8985 section 6.2).
   // An old first copy does not arrive out of order, so an early SACK shows an RTT below the
-  // minimum.
+  // minimum. The margin is for a link that has become faster.
   const bool is_first_copy_lost = !is_cumulative && sample.now - segment.first_send_time >
                                                         2 * rtt_.get_minimum() + kMaxReorderDelay;
   const bool is_earlier_copy =
       segment.is_retransmitted &&
-      ((sample.now - segment.send_time < rtt_.get_minimum() && !is_first_copy_lost) ||
+      ((sample.now - segment.send_time < rtt_.get_minimum() * 3 / 4 && !is_first_copy_lost) ||
        (has_echo && *result.echo_time + kTimestampResolution <= segment.send_time));
   const TimePoint send_time = is_earlier_copy ? segment.first_send_time : segment.send_time;
   if (reorder_window_multiplier_ == 0 && send_time < result.prior_rack_send_time &&
@@ -322,14 +322,7 @@ Duration Sender::get_reorder_window() const {
 // RFC 8985 section 6.2, step 5.
 void Sender::detect_losses(congestion::AckSample& sample) {
   reorder_deadline_ = kNever;
-  std::uint32_t loss_count = 0;
   while (SentSegment* segment = scoreboard_.find_oldest_in_flight()) {
-    // Several losses without any SACK: a firewall may drop all that follows a hole, and would then
-    // also drop each retransmission that skips a segment.
-    if (loss_count++ >= kDuplicateAckThreshold && has_usable_sack() && sacked_.empty()) {
-      mark_lost(*segment, sample);
-      continue;
-    }
     if (std::pair(segment->send_time, segment->get_range().end) >=
         std::pair(rack_send_time_, rack_end_offset_)) {
       return;

@@ -27,15 +27,17 @@ void set_server_aliases(mptcp::Endpoint& endpoint, const PreferredServers& serve
 
 Connection::Connection(TimePoint now, ConnectionId id, mptcp::Endpoint& endpoint,
                        tls::Context& tls_context, const mptcp::ConnectOptions& options,
-                       PoolId pool_id, mptcp::StreamObserver& observer)
+                       PoolId pool_id, mptcp::StreamObserver& observer,
+                       mptcp::StreamPtr suspended_stream)
     : id_(id),
       server_(options.server),
       policy_(options.interface_policy),
-      stream_(endpoint.connect(now, options)),
+      stream_(suspended_stream ? std::move(suspended_stream) : endpoint.connect(now, options)),
       tls_(tls_context, *stream_, server_),
       start_time_(now),
       working_time_(now) {
   stream_->set_observer(&observer);
+  stream_->resume_handshake();
   queue_message(Hello{});
   queue_message(JoinPool{pool_id, id});
   flush_messages(now);
@@ -202,6 +204,8 @@ std::uint64_t Connection::compute_full_backlog() const {
 void Connection::update_progress(TimePoint now, const RangeScheduler& scheduler) {
   advance_time_ = std::max(advance_time_, scheduler.get_delivery_time(id_));
   answer_time_ = std::max(answer_time_, scheduler.get_delivery_time(id_));
+  if (is_blocked()) blocked_time_ = now;
+  range_time_ = std::max({scheduler.get_wait_start_time(id_), welcome_time_, blocked_time_});
   const bool is_obstructed = scheduler.is_obstructed(id_, kStallTimeout);
   obstruction_time_ = is_obstructed && !is_blocked() ? std::min(obstruction_time_, now) : kNever;
 }
@@ -259,7 +263,7 @@ bool Connection::is_handshake_queued() const {
 
 TimePoint Connection::get_stall_time() const {
   const TimePoint wait_time =
-      std::min({advance_time_, answer_time_, path_time_, obstruction_time_});
+      std::min({advance_time_, answer_time_, path_time_, range_time_, obstruction_time_});
   return wait_time == kNever ? kNever : wait_time + kStallTimeout + rtt_;
 }
 

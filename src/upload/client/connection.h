@@ -39,10 +39,11 @@ std::uint32_t compute_striped_backlog(const mptcp::StreamStatus& status);
 class Connection {
  public:
   // With one round trip, the time without an authenticated answer after which it is stalled.
-  static constexpr Duration kStallTimeout = 800ms;
+  static constexpr Duration kStallTimeout = 600ms;
 
   Connection(TimePoint now, ConnectionId id, mptcp::Endpoint& endpoint, tls::Context& tls_context,
-             const mptcp::ConnectOptions& options, PoolId pool_id, mptcp::StreamObserver& observer);
+             const mptcp::ConnectOptions& options, PoolId pool_id, mptcp::StreamObserver& observer,
+             mptcp::StreamPtr suspended_stream = nullptr);
 
   // Reads everything that has arrived, and renews get_status().
   void receive_messages(TimePoint now, std::vector<ReceivedMessage>& messages);
@@ -126,12 +127,14 @@ class Connection {
   Duration replacement_cost_{};  // A moving average of the time that kReplacementSize bytes take.
   TimePoint start_time_;
   TimePoint working_time_;
+  TimePoint blocked_time_;  // The last time at which the server did not read ranges.
   TimePoint message_time_ = TimePoint::min();
   TimePoint welcome_time_ = kNever;
   // Since when it has waited for each of these, or kNever.
   TimePoint advance_time_ = kNever;      // A confirmation of more bytes.
   TimePoint answer_time_ = kNever;       // Any message.
   TimePoint path_time_ = kNever;         // A working path.
+  TimePoint range_time_ = kNever;        // The delivery of a whole range.
   TimePoint obstruction_time_ = kNever;  // The end of its obsolete bytes.
   std::int64_t welcome_unix_seconds_ = 0;
   int handshake_step_count_ = 0;

@@ -38,13 +38,9 @@ std::vector<ReceivedMessage> ConnectionPool::receive_messages(TimePoint now) {
     const bool was_welcomed = connection.is_welcomed();
     connection.receive_messages(now, messages);
     last_message_time_ = std::max(last_message_time_, connection.get_last_message_time());
-    if (!was_welcomed || connection.get_failure() ||
-        std::ranges::any_of(connection.get_status().paths, [](const auto& path) {
-          return path.spare_handshake_rtt.has_value();
-        })) {
-      deadline_ = now;
-    }
+    if (!was_welcomed || connection.get_failure()) deadline_ = now;
   });
+  if (std::ranges::any_of(attempts_, &ServerConnections::has_spare_streams)) deadline_ = now;
   std::erase_if(messages, [&](const ReceivedMessage& message) {
     if (const auto* progress = std::get_if<Progress>(&message.body)) {
       report_server_delay(now, std::chrono::milliseconds(progress->server_delay_ms));

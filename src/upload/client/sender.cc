@@ -179,11 +179,13 @@ bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload) {
   return true;
 }
 
-// The ordinal must follow whatever is sent before it, and the rate of a new pool is unknown.
+// The ordinal must follow whatever is sent before it, and the rate of a new pool is unknown. Each
+// further attempt or connection adds bytes, since the earlier ones may have arrived.
 std::uint64_t Sender::get_speculative_size(const Upload& upload) const {
   if (upload.ordinal.is_assigned() || has_opened_upload_) return kMaxSpeculativeSize;
   return upload.is_pending() && &upload == queue_.get_pending_uploads().begin()->second
-             ? kUnorderedSpeculativeSize
+             ? kUnorderedSpeculativeSize *
+                   (upload.open_count + std::max<std::size_t>(connection_count_, 1) - 1)
              : 0;
 }
 

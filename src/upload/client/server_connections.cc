@@ -16,34 +16,12 @@ constexpr Duration kSettleTime = 2s;
 constexpr Duration kHandshakeTimeout = 30s;
 constexpr ExponentialBackoff kLinkBackoff{.first_delay = 250ms, .max_delay = 4s};
 constexpr ExponentialBackoff kMultipathBackoff{.first_delay = 15s, .max_delay = 8min};
+constexpr Duration kSpareLifetime = 1200ms;
 constexpr Duration kIsolationTime = 1min;
 constexpr std::size_t kMaxLinkConnectionCount = 3;
 
 bool is_settled(TimePoint now, const Connection& connection) {
   return connection.get_working_duration(now) >= kSettleTime;
-}
-
-std::optional<Duration> find_min_rtt(const std::vector<ServerConnections::Member>& members,
-                                     InterfaceId id) {
-  std::optional<Duration> min_rtt;
-  for (const auto& member : members) {
-    const mptcp::PathStatus* path = member.connection->find_path(id);
-    const Duration rtt = path == nullptr      ? 0s
-                         : path->min_rtt > 0s ? path->min_rtt
-                                              : path->spare_handshake_rtt.value_or(0s);
-    if (rtt > 0s) min_rtt = std::min(rtt, min_rtt.value_or(rtt));
-  }
-  return min_rtt;
-}
-
-// The stream whose race has left a handshake on the link, or null.
-mptcp::Stream* find_spare_handshake(const std::vector<ServerConnections::Member>& members,
-                                    InterfaceId id) {
-  for (const auto& member : members) {
-    const mptcp::PathStatus* path = member.connection->find_path(id);
-    if (path != nullptr && path->spare_handshake_rtt) return &member.connection->get_stream();
-  }
-  return nullptr;
 }
 
 }  // namespace
@@ -104,11 +82,26 @@ void ServerConnections::update_links(TimePoint now) {
         multipath->is_connecting()) {
       link.join_change_time = now;
     }
-    link.min_rtt = find_min_rtt(members_, link.id).value_or(0s);
+    link.min_rtt = find_min_rtt(link);
+    if (now >= spare_expiry_time_) link.spare_stream.reset();
     // An overloaded server delays the first answer on every link.
     link.is_long = link.min_rtt >= mptcp::kLongPathRtt * (has_worked_ ? 2 : 3) / 2;
   }
   links_ = std::move(links);
+  if (now >= spare_expiry_time_) spare_expiry_time_ = kNever;
+}
+
+Duration ServerConnections::find_min_rtt(const Link& link) const {
+  Duration min_rtt = Duration::max();
+  const auto add_paths = [&](const mptcp::StreamStatus& status) {
+    for (const mptcp::PathStatus& path : status.paths) {
+      if (path.interface_id == link.id && path.min_rtt > 0s)
+        min_rtt = std::min(min_rtt, path.min_rtt);
+    }
+  };
+  for (const Member& member : members_) add_paths(member.connection->get_status());
+  if (link.spare_stream) add_paths(link.spare_stream->get_status());
+  return min_rtt == Duration::max() ? 0s : min_rtt;
 }
 
 void ServerConnections::update_member(TimePoint now, Member& member) {
@@ -122,10 +115,7 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
       if (!has_racing_link(now)) delay_multipath(now);
     }
   }
-  // A race that has fallen back keeps its other interfaces, for their spare handshakes.
-  const bool has_raced = !member.link_id || connection.get_status().paths.size() > 1;
-  mptcp::InterfacePolicy policy =
-      make_policy(now, has_raced ? std::nullopt : member.link_id, connection.is_connecting());
+  mptcp::InterfacePolicy policy = make_policy(now, member.link_id, connection.is_connecting());
   if (is_redundant(now, member)) policy.overrides[*member.link_id] = InterfaceUse::kBackup;
   connection.set_interface_policy(std::move(policy));
   if (connection.is_welcomed())
@@ -224,11 +214,9 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
 
 bool ServerConnections::is_redundant(TimePoint now, const Member& member) const {
   const Link* link = find_link(member.link_id);
-  return link != nullptr && link->is_long &&
-         std::ranges::any_of(members_, [&](const Member& other) {
-           return !other.link_id && !other.connection->is_connecting() &&
-                  covers_link(now, other, *link);
-         });
+  const Connection* multipath = find_multipath_connection();
+  return link != nullptr && link->is_long && link->is_joined && multipath != nullptr &&
+         multipath->is_welcomed() && !multipath->needs_replacement(now);
 }
 
 bool ServerConnections::has_working_plain_connection(TimePoint now, const Link& link) const {
@@ -260,6 +248,16 @@ void ServerConnections::open_multipath_connection(TimePoint now, bool is_busy) {
     if (!has_racing_link(now)) return;
   }
   open_connection(now, std::nullopt);
+  for (Link& link : links_) {
+    if (!is_busy || link.spare_stream ||
+        std::ranges::count(members_, link.id, &Member::link_id) > 0)
+      continue;
+    mptcp::ConnectOptions options = make_options(now, link.id);
+    options.suspends_handshake = true;
+    link.spare_stream = context_.endpoint.connect(now, std::move(options));
+    link.spare_stream->set_observer(&context_.observer);
+    spare_expiry_time_ = now + kSpareLifetime;
+  }
 }
 
 bool ServerConnections::has_racing_link(TimePoint now) const {
@@ -268,8 +266,8 @@ bool ServerConnections::has_racing_link(TimePoint now) const {
 
 TimePoint ServerConnections::get_idle_deadline() const {
   return find_multipath_connection() == nullptr && has_racing_link(multipath_time_)
-             ? multipath_time_
-             : kNever;
+             ? std::min(multipath_time_, spare_expiry_time_)
+             : spare_expiry_time_;
 }
 
 bool ServerConnections::covers_link(TimePoint now, const Member& member, const Link& link) const {
@@ -278,18 +276,24 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
       get_interface_use(connection.get_interface_policy(), link.id) == InterfaceUse::kDisabled) {
     return false;
   }
-  if (connection.is_connecting())
-    return !member.link_id || find_spare_handshake(members_, link.id) == nullptr;
+  if (connection.is_connecting()) {
+    // The race goes on without a link that strips options, as long as it has another.
+    return member.link_id || connection.get_path_state(link.id) != PathState::kStripsOptions ||
+           std::ranges::none_of(
+               links_, [&](const Link& other) { return &other != &link && other.may_race(now); });
+  }
   const mptcp::PathStatus* path = connection.find_path(link.id);
-  if (connection.needs_replacement(now)) {
+  if (member.link_id || link.is_joined ? connection.needs_replacement(now)
+                                       : connection.is_stalled(now)) {
     // While another connection works, a stalled handshake is not urgent.
-    if (member.link_id && !connection.is_welcomed() && is_answering(now)) {
+    if (member.link_id && !connection.is_welcomed() && is_working(now)) {
       return now - connection.get_stall_time() < kQueuedHandshakeTimeout * link.attempt_count;
     }
     // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
     // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
-    const Duration timeout = connection.get_status().is_multipath ? kQueuedHandshakeTimeout
-                                                                  : 2 * Connection::kStallTimeout;
+    const Duration timeout = connection.get_status().is_multipath
+                                 ? kHandshakeTimeout
+                                 : 3 * Connection::kStallTimeout * std::max(link.attempt_count, 1U);
     return context_.config.has_handshake_queue && connection.is_handshake_queued() &&
            welcome_time_ <= connection.get_start_time() && path != nullptr &&
            path->sent_bytes > 0 &&
@@ -300,9 +304,9 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
   if (member.link_id) return is_working(now + Connection::kStallTimeout) || connection.has_path();
   if (link.is_joined) return true;
   if (!connection.has_path() && (!connection.is_welcomed() || !has_joined)) return false;
-  // The transport joins on a rewriting link again as soon as no other works.
+  // A link that alters bytes or options is used only when the other subflows fail.
   const PathState state = connection.get_path_state(link.id);
-  if (state == PathState::kRewrites) return true;
+  if (state == PathState::kRewrites) return connection.has_path();
   // A link that has carried a subflow is probably in a short outage.
   return state != PathState::kStripsOptions &&
          now - link.join_change_time <
@@ -314,38 +318,48 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
   for (std::size_t index = 0; index < members_.size(); ++index) {
     if (members_[index].link_id == link.id) indexes.push_back(index);
   }
-  if (link.attempt_count > 0 && find_spare_handshake(members_, link.id) == nullptr) {
+  if (link.attempt_count > 0 && !link.spare_stream) {
     Duration delay = kLinkBackoff.get_delay(link.attempt_count - 1);
     const bool has_stalled =
         link.is_joined || std::ranges::any_of(indexes, [this](std::size_t index) {
           return members_[index].connection->is_authenticated();
         });
     if (!is_working(now))
-      delay = std::min(delay, has_stalled ? kLinkBackoff.first_delay : Connection::kStallTimeout);
+      delay = std::min(
+          delay, !link.has_failed_handshake ? kLinkBackoff.first_delay : Connection::kStallTimeout);
     // On a congested link each replacement makes the stall worse, so it waits for longer ones.
     if (now < std::max(link.attempt_time, has_stalled ? link.covered_time : TimePoint{}) + delay)
       return;
   }
   // The oldest has had the most time to recover, and the newest too little.
   if (indexes.size() >= kMaxLinkConnectionCount) close_connection(indexes[1]);
+  if (Connection* race = find_multipath_connection();
+      race != nullptr && race->is_connecting() &&
+      race->get_path_state(link.id) == PathState::kStripsOptions) {
+    link.strips_options = true;
+  }
   link.attempt_time = now;
   ++link.attempt_count;
   open_connection(now, link.id);
 }
 
 void ServerConnections::open_connection(TimePoint now, std::optional<InterfaceId> link_id) {
-  const PoolConfig& config = context_.config;
-  const mptcp::ConnectOptions options{
-      .server = server_,
-      .stream = config.stream,
-      .interface_policy = make_policy(now, link_id, true),
-      .congestion_group = config.congestion_group,
-      .offers_multipath = !link_id,
-      .handshake_source = link_id ? find_spare_handshake(members_, *link_id) : nullptr};
-  members_.push_back({std::make_unique<Connection>(now, ++context_.counters.opened_connection_count,
-                                                   context_.endpoint, *config.tls_context, options,
-                                                   pool_id_, context_.observer),
-                      link_id});
+  Link* link = find_link(link_id);
+  members_.push_back(
+      {std::make_unique<Connection>(now, ++context_.counters.opened_connection_count,
+                                    context_.endpoint, *context_.config.tls_context,
+                                    make_options(now, link_id), pool_id_, context_.observer,
+                                    link == nullptr ? nullptr : std::move(link->spare_stream)),
+       link_id});
+}
+
+mptcp::ConnectOptions ServerConnections::make_options(TimePoint now,
+                                                      std::optional<InterfaceId> link_id) const {
+  return {.server = server_,
+          .stream = context_.config.stream,
+          .interface_policy = make_policy(now, link_id, true),
+          .congestion_group = context_.config.congestion_group,
+          .offers_multipath = !link_id};
 }
 
 void ServerConnections::close_connection(std::size_t index) {
@@ -399,9 +413,9 @@ bool ServerConnections::is_starting(TimePoint now, Duration timeout) const {
   if (members_.empty()) return false;
   const Connection& first = *members_.front().connection;
   if (first.get_start_time() != start_time_ || first.is_welcomed()) return false;
-  // A terminating proxy also acknowledges for a dead server, but only on plain TCP.
-  return !first.is_stalled(now) || (first.is_handshake_queued() &&
-                                    first.get_status().is_multipath && now - start_time_ < timeout);
+  // On plain TCP a proxy also acknowledges for a dead server, so one more server is tried at once.
+  if (!first.get_status().is_multipath) timeout = (timeout - kQueuedHandshakeTimeout) / 2;
+  return !first.is_stalled(now) || (first.is_handshake_queued() && now - start_time_ < timeout);
 }
 
 const Connection* ServerConnections::describe_link(TimePoint now, LinkStatus& status) const {

@@ -57,6 +57,7 @@ class ServerConnections {
   [[nodiscard]] bool is_working(TimePoint now) const;
   // The first handshake is advancing, or has waited in the server's queue for less than `timeout`.
   [[nodiscard]] bool is_starting(TimePoint now, Duration timeout) const;
+  [[nodiscard]] bool has_spare_streams() const { return spare_expiry_time_ != kNever; }
   // Sets every field but the byte totals. Returns the connection that carries the link, or null.
   const Connection* describe_link(TimePoint now, LinkStatus& status) const;
 
@@ -75,6 +76,8 @@ class ServerConnections {
     bool strips_options = false;        // A multipath connection fell back on it.
     Duration min_rtt{};                 // 0 if unknown.
     bool is_long = false;  // A replacement would be too late, so it always has a plain connection.
+    // A plain handshake beside the multipath race, in case the link needs its own connection.
+    mptcp::StreamPtr spare_stream;
 
     [[nodiscard]] bool may_race(TimePoint now) const {
       return !strips_options && now >= isolation_end_time;
@@ -82,6 +85,8 @@ class ServerConnections {
   };
 
   void update_links(TimePoint now);
+  // 0 if unknown.
+  [[nodiscard]] Duration find_min_rtt(const Link& link) const;
   void update_member(TimePoint now, Member& member);
   void handle_failure(TimePoint now, const Member& member);
   void delay_multipath(TimePoint now);
@@ -99,6 +104,8 @@ class ServerConnections {
   void open_plain_connection(TimePoint now, Link& link);
 
   void open_connection(TimePoint now, std::optional<InterfaceId> link_id);
+  [[nodiscard]] mptcp::ConnectOptions make_options(TimePoint now,
+                                                   std::optional<InterfaceId> link_id) const;
   void close_connection(std::size_t index);
   [[nodiscard]] mptcp::InterfacePolicy make_policy(TimePoint now,
                                                    std::optional<InterfaceId> link_id,
@@ -116,6 +123,7 @@ class ServerConnections {
   TimePoint start_time_;
   TimePoint welcome_time_ = TimePoint::min();  // The last.
   TimePoint multipath_time_;                   // No multipath connection is opened before.
+  TimePoint spare_expiry_time_ = kNever;
   std::uint32_t multipath_failure_count_ = 0;
   std::optional<Error> failure_;
   bool has_worked_ = false;

@@ -16,6 +16,8 @@ constexpr double kMaxRecordRangeSize = 16 * kKibibyte - 64;  // Leaves room for 
 constexpr Duration kPrefixTimeout = 200ms;
 // A range is copied ahead of new ones if it has taken, and will take, this much longer than a copy.
 constexpr Duration kMaxExtraDelay = 1s;
+// The round trips for which TCP may delay a range or a receipt while it repairs losses.
+constexpr int kRecoveryRttCount = 3;
 // The rate is measured over two round trips and this.
 constexpr Duration kRateHorizon = 200ms;
 // What a proxy may hold, beyond the bytes that were receipted within that horizon.
@@ -50,12 +52,18 @@ bool RangeScheduler::Connection::check_proxy_limit(TimePoint now) {
   const std::uint64_t window =
       rate.get_recent_bytes() +
       std::clamp(rate.get_recent_bytes(), kProxyAllowance / 4, kProxyAllowance);
-  // On a long path, a lost receipt delays the next ones for so long that it looks like a proxy.
-  const bool is_evident = state.min_rtt < kPrefixTimeout || receipt_time == now;
-  if (is_evident && find_acked_position() >= receipted_bytes + window) {
+  const bool is_full = find_acked_position() >= delivered_bytes + window;
+  proxy_full_time = is_full ? std::min(proxy_full_time, now) : kNever;
+  // On a long path, lost receipts look like a proxy until they have been retransmitted.
+  if (proxy_full_time <= now - (has_end_to_end_acks() ? kRecoveryRttCount * state.min_rtt : 0s)) {
     proxy_limit_position = sent_bytes + window;
   }
-  return receipted_bytes < proxy_limit_position && sent_bytes >= receipted_bytes + window;
+  return delivered_bytes < proxy_limit_position && sent_bytes >= delivered_bytes + window;
+}
+
+bool RangeScheduler::Connection::has_end_to_end_acks() const {
+  return state.min_rtt >= kPrefixTimeout && min_receipt_delay &&
+         state.min_rtt >= *min_receipt_delay * 4 / 5;
 }
 
 OutgoingStream& RangeScheduler::add_stream(Handle handle, StreamRank rank) {
@@ -214,11 +222,13 @@ RangeScheduler::Assignment RangeScheduler::select_range(TimePoint now, Connectio
 RangeScheduler::Assignment RangeScheduler::select_overdue_range(TimePoint now,
                                                                 const Connection& connection) {
   // On a long path there is no time to wait until a silent connection has stalled.
-  const bool is_urgent = is_taking_over(connection) || connection.state.min_rtt >= kPrefixTimeout;
+  const bool is_urgent = is_taking_over(connection) ||
+                         connection.predict_new_delay(0) >= to_seconds(2 * kPrefixTimeout);
   const double max_delay = connection.predict_new_delay(0) + to_seconds(kMaxExtraDelay);
   const auto is_overdue = [&](const Connection& carrier, std::uint64_t end_position, Duration age) {
     return carrier.state.is_stalled || (carrier.state.has_no_path && is_urgent) ||
-           std::min(carrier.predict_delay(end_position, age), to_seconds(age)) > max_delay;
+           std::min(carrier.predict_delay(end_position, age), to_seconds(age)) >
+               max_delay + to_seconds(kRecoveryRttCount * carrier.state.min_rtt);
   };
   if (std::ranges::none_of(connections_, [&](const Connection& other) {
         return &other != &connection && !other.sent_ranges.empty() &&
@@ -347,7 +357,8 @@ bool RangeScheduler::is_initial_window_full(const Connection& connection) const 
   // retry.
   const std::uint64_t factor = 1 + 2 * (connection.state.min_rtt / kPrefixTimeout);
   return connection.sent_bytes >= factor * kInitialWindow + 2 * connection.receipted_bytes &&
-         (is_taking_over(connection) || connection.state.may_have_proxy);
+         (is_taking_over(connection) ||
+          (connection.state.may_have_proxy && !connection.has_end_to_end_acks()));
 }
 
 bool RangeScheduler::is_held_back(const Connection& connection) const {
@@ -414,6 +425,12 @@ bool RangeScheduler::is_obstructed(ConnectionId id, Duration duration) const {
 TimePoint RangeScheduler::get_delivery_time(ConnectionId id) const {
   const Connection* connection = find_connection(id);
   return connection == nullptr ? TimePoint{} : connection->delivery_time;
+}
+
+TimePoint RangeScheduler::get_wait_start_time(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  if (connection == nullptr || connection->delivered_bytes == connection->sent_bytes) return kNever;
+  return std::max(connection->delivery_time, connection->sent_ranges.front().time);
 }
 
 SendLimit RangeScheduler::get_limit(ConnectionId id) const {

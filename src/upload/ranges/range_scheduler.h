@@ -86,6 +86,8 @@ class RangeScheduler {
   [[nodiscard]] bool is_obstructed(ConnectionId id, Duration duration) const;
   // When a receipt on any connection last showed that this one delivers.
   [[nodiscard]] TimePoint get_delivery_time(ConnectionId id) const;
+  // Since when it has had ranges in flight and delivered none; kNever if it has none.
+  [[nodiscard]] TimePoint get_wait_start_time(ConnectionId id) const;
   [[nodiscard]] SendLimit get_limit(ConnectionId id) const;
   // The connection on which a message sent now is answered first; 0 if there is none.
   [[nodiscard]] ConnectionId find_fastest_connection() const;
@@ -114,6 +116,7 @@ class RangeScheduler {
     std::uint64_t delivered_bytes = 0;
     TimePoint delivery_time;
     std::uint64_t proxy_limit_position = 0;
+    TimePoint proxy_full_time = kNever;
     DeliveryRate rate;
     TimePoint receipt_time;
     std::optional<Duration> min_receipt_delay;
@@ -132,6 +135,8 @@ class RangeScheduler {
     [[nodiscard]] double predict_new_delay(std::uint64_t size) const;
     // The `sent_bytes` that the transport has acknowledged.
     [[nodiscard]] std::uint64_t find_acked_position() const;
+    // The path is long, and its ACKs take about as long as receipts.
+    [[nodiscard]] bool has_end_to_end_acks() const;
     // Returns true if a proxy holds too many bytes.
     bool check_proxy_limit(TimePoint now);
   };

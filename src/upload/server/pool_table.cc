@@ -94,7 +94,7 @@ class PoolTable::Implementation {
   }
 
   void dispatch_input(TimePoint now, SessionId id, const SessionEnd& end) {
-    if (end.is_rewritten) return lingering_sessions_.push({now + kLingerTime, id});
+    if (end.is_interrupted) return lingering_sessions_.push({now + kLingerTime, id});
     const auto entry = memberships_.extract(id);
     if (!entry) return;
     const Membership& membership = entry.mapped();

@@ -50,6 +50,7 @@ class MemoryStream : public mptcp::Stream, public mptcp::StreamObserver {
   void set_interface_policy(mptcp::InterfacePolicy /*policy*/) override {}
   void replace_subflow(InterfaceId /*interface_id*/) override {}
   void set_probe_interval(Duration /*interval*/) override {}
+  void resume_handshake() override {}
   void release() override {}
 
  private:
