@@ -94,7 +94,7 @@ class SpoolAgent final : public Agent {
 
   void set_servers(std::vector<SocketAddress> servers) override {
     config_.client.servers = std::move(servers);
-    pipeline_->get_lanes().update_servers();
+    pipeline_->get_policy_clients().update_servers();
   }
 
   [[nodiscard]] std::vector<SocketAddress> list_servers() const override {
@@ -105,7 +105,7 @@ class SpoolAgent final : public Agent {
 
   void set_paused(bool is_paused) override {
     store_->edit_truck_state().is_paused = is_paused;
-    pipeline_->get_lanes().clear_failures();
+    pipeline_->get_policy_clients().clear_failures();
     pipeline_->request_full_update();
   }
 
@@ -164,7 +164,7 @@ class SpoolAgent final : public Agent {
   }
 
   [[nodiscard]] std::vector<upload::LinkStatus> list_paths() const override {
-    return pipeline_->get_lanes().list_paths();
+    return pipeline_->get_policy_clients().list_paths();
   }
 
   [[nodiscard]] tls::WallTime get_certificate_time(TimePoint now) const override {
@@ -195,7 +195,7 @@ class SpoolAgent final : public Agent {
       endpoint.set_rate_limit(interface.id,
                               budget_.get_settings(budget_.get_link(interface.name)).rate_limit);
     }
-    if (pipeline_->get_lanes().update_policies()) pipeline_->request_full_update();
+    if (pipeline_->get_policy_clients().update_policies()) pipeline_->request_full_update();
     control_.update_links();
   }
 
@@ -204,8 +204,8 @@ class SpoolAgent final : public Agent {
     learn_from_server();
     const tls::UnixTime unix_seconds = estimate_unix_seconds();
     budget_.set_time(unix_seconds);
-    LaneSet& lanes = pipeline_->get_lanes();
-    link_statistics_.add_sample(lanes.list_paths());
+    PolicyClientSet& policy_clients = pipeline_->get_policy_clients();
+    link_statistics_.add_sample(policy_clients.list_paths());
     const AgentStatus status = get_status();
     link_log_.update(status.links, config_.links);
     if (const std::optional<Error> error = pipeline_->take_new_error()) {
@@ -215,14 +215,14 @@ class SpoolAgent final : public Agent {
     }
     upload::TruckReport report = build_report(status, context_, *pipeline_, sent_bytes_);
     report.fallbacks = upload::report_fallbacks(environment_.driver.get_endpoint(), {});
-    lanes.set_truck_report(report);
+    policy_clients.set_truck_report(report);
     control_.send_updates(report, unix_seconds);
     update_policies();
     save_state_if_due();
   }
 
   void learn_from_server() {
-    const upload::Client* client = pipeline_->get_lanes().find_connected_client();
+    const upload::Client* client = pipeline_->get_policy_clients().find_connected_client();
     const control::Channel* channel = control_.find_connected_channel();
     if (client == nullptr && channel == nullptr) return;
     if (const auto server_time =

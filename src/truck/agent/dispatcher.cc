@@ -13,7 +13,7 @@ constexpr std::size_t kMaxActiveCount = upload::kMaxOpenUploadCount;
 constexpr std::size_t kMaxBulkCount = 2;
 constexpr std::size_t kMaxIdleCount = 256;
 constexpr std::size_t kMaxFollowedCount = 1024;
-// A failing lane tries one file in this time.
+// A failing client tries one file in this time.
 constexpr Duration kProbeInterval = 5s;
 
 }  // namespace
@@ -59,7 +59,8 @@ bool Dispatcher::update_transfer(Transfer& transfer) {
         context_.jobs.is_stalled(file.stat.device)) {
       transfer.fail({ErrorCause::kTimeout, "its file system does not respond"});
     }
-    transfer.update(is_paused() ? nullptr : &lanes_.get_lane(file.get_class(context_.now)));
+    transfer.update(is_paused() ? nullptr
+                                : &policy_clients_.get_policy_client(file.get_class(context_.now)));
   }
   const std::optional<TransferOutcome>& outcome = transfer.get_outcome();
   if (!outcome) {
@@ -75,10 +76,10 @@ bool Dispatcher::update_transfer(Transfer& transfer) {
 }
 
 void Dispatcher::take_files(QueueKey key, QueueLoad load) {
-  const Lane& lane = lanes_.get_lane(key.upload_class);
+  const PolicyClient& policy_client = policy_clients_.get_policy_client(key.upload_class);
   while (backlog_.get_ready_count(key) > 0 && load.has_room(key.is_bulk)) {
-    if (lane.is_failing()) {
-      TimePoint& probe_time = next_probe_times_[&lane];
+    if (policy_client.is_failing()) {
+      TimePoint& probe_time = next_probe_times_[&policy_client];
       if (context_.config.runs_once) return;
       if (context_.now < probe_time) {
         deadline_ = std::min(deadline_, probe_time);
@@ -87,7 +88,7 @@ void Dispatcher::take_files(QueueKey key, QueueLoad load) {
       probe_time = context_.now + kProbeInterval;
     }
     // A new file is the least likely to share a cause with the old ones that have failed.
-    const auto [path, file] = backlog_.take_file(key, /*takes_newest=*/lane.is_failing());
+    const auto [path, file] = backlog_.take_file(key, /*takes_newest=*/policy_client.is_failing());
     if (file.rule->follows && !file.is_temporary && follow_file(path, file)) continue;
     auto& transfer = transfers_[path] = std::make_unique<Transfer>(context_, observer_, path, file);
     transfer->request_update();

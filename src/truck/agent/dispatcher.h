@@ -2,7 +2,7 @@
 #pragma once
 
 #include "truck/agent/followed_transfer.h"
-#include "truck/agent/lane_set.h"
+#include "truck/agent/policy_client_set.h"
 
 namespace haul::agent {
 
@@ -10,17 +10,17 @@ namespace haul::agent {
 class Dispatcher {
  public:
   // `end_handler` receives the path of each transfer that has ended.
-  Dispatcher(SpoolContext& context, Backlog& backlog, LaneSet& lanes, TransferObserver& observer,
-             std::function<void(const std::string& path)> end_handler)
+  Dispatcher(SpoolContext& context, Backlog& backlog, PolicyClientSet& policy_clients,
+             TransferObserver& observer, std::function<void(const std::string& path)> end_handler)
       : context_(context),
         backlog_(backlog),
-        lanes_(lanes),
+        policy_clients_(policy_clients),
         observer_(observer),
         end_handler_(std::move(end_handler)) {}
 
   // Returns when it must be called again, unless the observer is asked for an update.
   TimePoint update_transfers();
-  // The next update reaches every transfer, as after a pause or a change of the lanes.
+  // The next update reaches every transfer, as after a pause or a change of the clients.
   void request_full_update() { updates_all_ = true; }
   // Returns true if a transfer is responsible for the file at `path`.
   bool route_observation(const std::string& path, const std::optional<FileStat>& stat);
@@ -52,13 +52,13 @@ class Dispatcher {
 
   SpoolContext& context_;
   Backlog& backlog_;
-  LaneSet& lanes_;
+  PolicyClientSet& policy_clients_;
   TransferObserver& observer_;
   std::function<void(const std::string& path)> end_handler_;
   bool has_scanned_spool_ = false;
   bool updates_all_ = false;
   TimePoint deadline_;
-  std::map<const Lane*, TimePoint> next_probe_times_;           // Of failing lanes.
+  std::map<const PolicyClient*, TimePoint> next_probe_times_;   // Of failing clients.
   std::map<std::string, std::unique_ptr<Transfer>> transfers_;  // By path.
   std::vector<std::unique_ptr<FollowedTransfer>> followed_transfers_;
 };

@@ -1,4 +1,4 @@
-// Joins the lanes' views of each link, for the status.
+// Joins the clients' views of each link, for the status.
 #pragma once
 
 #include <deque>
@@ -9,7 +9,7 @@
 
 namespace haul::agent {
 
-// `paths` are those of every lane.
+// `paths` are those of every client.
 class LinkStatistics {
  public:
   // Call it once a second. The loss rate covers the last few samples.

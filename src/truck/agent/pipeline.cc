@@ -42,14 +42,14 @@ Pipeline::Pipeline(SpoolContext& context, const AgentEnvironment& environment,
                    const LinkBudget& budget, std::function<ClockReading()> read_clocks)
     : context_(context),
       read_clocks_(std::move(read_clocks)),
-      lanes_(environment, context.config.client, budget, context.instances,
-             [this](const Error& error) { record_error(error); }),
+      policy_clients_(environment, context.config.client, budget, context.instances,
+                      [this](const Error& error) { record_error(error); }),
       scanner_(context, *this),
-      dispatcher_(context, backlog_, lanes_, *this,
+      dispatcher_(context, backlog_, policy_clients_, *this,
                   [this](const std::string& path) { scanner_.handle_change(path, false); }),
-      space_keeper_(context, backlog_, dispatcher_),
+      space_reclaimer_(context, backlog_, dispatcher_),
       pruner_(context),
-      survey_(context, backlog_, dispatcher_, read_clocks_) {}
+      inventory_(context, backlog_, dispatcher_, read_clocks_) {}
 
 void Pipeline::process(TimePoint now) {
   if (now >= next_update_time_) {
@@ -70,17 +70,17 @@ TimePoint Pipeline::get_next_deadline() const {
 }
 
 void Pipeline::maintain_spool() {
-  space_keeper_.check_space();
+  space_reclaimer_.check_space();
   pruner_.prune_directories(get_space());
   // The periodic scan alone would save at most one backlog of the skipped files per interval.
   const bool is_half_empty = 2 * get_file_count() <= context_.config.spool.max_file_count;
   if ((is_full_ || has_skipped_file_) && is_half_empty && scanner_.is_idle()) request_scan();
-  if (last_scan_) survey_.update(last_scan_->start_time);
+  if (last_scan_) inventory_.update(last_scan_->start_time);
   request_full_update();
 }
 
 Expected<> Pipeline::set_requests(const upload::TruckDocument& document) {
-  HAUL_TRY(survey_.set_requests(document));
+  HAUL_TRY(inventory_.set_requests(document));
   if (context_.requests.has_open_request()) request_scan();
   request_update();
   return {};
@@ -137,7 +137,7 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
       .modification_time = context_.now - compute_system_age(stat, read_clocks_().system_time),
       .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
       .is_temporary = is_temporary};
-  file.is_requested = survey_.is_requested(path, file);
+  file.is_requested = inventory_.is_requested(path, file);
   InstanceTable& instances = context_.instances;
   const std::optional<std::uint64_t> number = instances.find_record(path, stat);
   if (number) instances.set_path(*number, path);
@@ -212,9 +212,9 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
     transfer->set_policy_deadline(file.deadline);
   }
   dispatcher_.handle_scan_end();
-  space_keeper_.handle_scan_end();
+  space_reclaimer_.handle_scan_end();
   pruner_.handle_scan_end(result.start_time);
-  survey_.update(result.start_time);
+  inventory_.update(result.start_time);
   needs_record_cleanup_ = true;
   request_update();
 }
@@ -249,7 +249,7 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
 
 void Pipeline::handle_saved_file(const Transfer& transfer, const upload::Seal& seal) {
   spdlog::info("saved {:?} size={} sha256={}", transfer.get_name(), seal.size, to_hex(seal.sha256));
-  survey_.handle_saved_file(transfer);
+  inventory_.handle_saved_file(transfer);
   ++saved_file_count_;
   saved_bytes_ += seal.size;
   writer_deadline_ = kNever;
@@ -271,7 +271,8 @@ std::optional<Error> Pipeline::find_scan_error() const {
 }
 
 AgentStatus Pipeline::get_status() const {
-  AgentStatus status = describe_queues(context_, backlog_, dispatcher_.list_transfers(), lanes_);
+  AgentStatus status =
+      describe_queues(context_, backlog_, dispatcher_.list_transfers(), policy_clients_);
   status.saved_file_count = saved_file_count_;
   status.saved_bytes = saved_bytes_;
   if (last_error_) {
@@ -282,8 +283,9 @@ AgentStatus Pipeline::get_status() const {
 }
 
 bool Pipeline::is_blocked(UploadClass upload_class) const {
-  const Lane* lane = lanes_.find_lane(upload_class);
-  return lane != nullptr && (lane->get_outage_error() || lane->is_failing());
+  const PolicyClient* policy_client = policy_clients_.find_policy_client(upload_class);
+  return policy_client != nullptr &&
+         (policy_client->get_outage_error() || policy_client->is_failing());
 }
 
 bool Pipeline::poll_drained(TimePoint now) {

@@ -1,11 +1,11 @@
-// The way of a file through the agent: scanner, backlog, dispatcher and lanes.
+// The way of a file through the agent: scanner, backlog, dispatcher and clients.
 #pragma once
 
 #include "truck/agent/directory_pruner.h"
 #include "truck/agent/file_ages.h"
 #include "truck/agent/scanner.h"
-#include "truck/agent/space_keeper.h"
-#include "truck/agent/spool_survey.h"
+#include "truck/agent/space_reclaimer.h"
+#include "truck/agent/spool_inventory.h"
 #include "truck/agent/status.h"
 
 namespace haul::agent {
@@ -22,16 +22,18 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   [[nodiscard]] TimePoint get_next_deadline() const override;
   // Call it about once a second.
   void maintain_spool();
-  // Call it after a change of the pause flag or of a class's lane.
+  // Call it after a change of the pause flag or of a class's client.
   void request_full_update();
 
-  [[nodiscard]] LaneSet& get_lanes() { return lanes_; }
-  [[nodiscard]] const LaneSet& get_lanes() const { return lanes_; }
-  [[nodiscard]] const SpoolSpace& get_space() const { return space_keeper_.get_space(); }
+  [[nodiscard]] PolicyClientSet& get_policy_clients() { return policy_clients_; }
+  [[nodiscard]] const PolicyClientSet& get_policy_clients() const { return policy_clients_; }
+  [[nodiscard]] const SpoolSpace& get_space() const { return space_reclaimer_.get_space(); }
   [[nodiscard]] bool has_scanned_spool() const { return last_scan_.has_value(); }
-  [[nodiscard]] const control::SpoolSummary& get_summary() const { return survey_.get_summary(); }
+  [[nodiscard]] const control::SpoolSummary& get_summary() const {
+    return inventory_.get_summary();
+  }
   [[nodiscard]] control::SpoolWalker get_walker() const {
-    return std::bind_front(&SpoolSurvey::visit_files, &survey_);
+    return std::bind_front(&SpoolInventory::visit_files, &inventory_);
   }
   // An unsaved file has left the spool, so another pipeline could not open it.
   [[nodiscard]] bool has_unlinked_file() const;
@@ -69,18 +71,18 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   void forget_vanished_files(const ScanResult& scan);
   [[nodiscard]] std::size_t get_file_count() const;
   [[nodiscard]] std::optional<Error> find_scan_error() const;
-  // Its lane cannot save files now.
+  // Its client cannot save files now.
   [[nodiscard]] bool is_blocked(UploadClass upload_class) const;
 
   SpoolContext& context_;
   std::function<ClockReading()> read_clocks_;
   Backlog backlog_;
-  LaneSet lanes_;
+  PolicyClientSet policy_clients_;
   Scanner scanner_;
   Dispatcher dispatcher_;
-  SpaceKeeper space_keeper_;
+  SpaceReclaimer space_reclaimer_;
   DirectoryPruner pruner_;
-  SpoolSurvey survey_;
+  SpoolInventory inventory_;
   TimePoint next_update_time_;
   TimePoint earliest_update_time_;
 

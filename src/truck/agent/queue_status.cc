@@ -3,11 +3,12 @@
 namespace haul::agent {
 namespace {
 
-std::string_view describe_lane(const Lane& lane, const upload::ClientStatus& client) {
-  if (lane.is_failing()) return "suspended";
+std::string_view describe_policy_client(const PolicyClient& policy_client,
+                                        const upload::ClientStatus& client) {
+  if (policy_client.is_failing()) return "suspended";
   if (has_working_path(client)) return "sending";
   const bool is_connecting =
-      !lane.get_outage_error() && std::ranges::any_of(client.paths, [](const auto& path) {
+      !policy_client.get_outage_error() && std::ranges::any_of(client.paths, [](const auto& path) {
         return path.state == mptcp::PathState::kConnecting ||
                path.state == mptcp::PathState::kActive;
       });
@@ -17,7 +18,8 @@ std::string_view describe_lane(const Lane& lane, const upload::ClientStatus& cli
 }  // namespace
 
 AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
-                            const std::vector<Transfer*>& transfers, const LaneSet& lanes) {
+                            const std::vector<Transfer*>& transfers,
+                            const PolicyClientSet& policy_clients) {
   const TruckState& truck = context.store.get_state().truck;
   AgentStatus status{.is_paused = truck.is_paused,
                      .backlog_bytes = backlog.get_unsaved_bytes(),
@@ -30,7 +32,7 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
   status.backlog_file_count = status.settling_file_count + status.failed_file_count +
                               backlog.get_file_count(FileState::kReady);
   std::map<UploadClass, ClassStatus> classes;
-  for (const UploadClass upload_class : lanes.get_used_classes()) classes[upload_class];
+  for (const UploadClass upload_class : policy_clients.get_used_classes()) classes[upload_class];
   for (const QueueKey key : backlog.list_queues()) {
     classes[key.upload_class].file_count += backlog.get_ready_count(key);
   }
@@ -52,14 +54,15 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
     entry.priority = upload_class.priority;
     entry.links = to_string(upload_class.link_policy);
     entry.state = entry.file_count == 0 ? "idle" : "waiting";
-    if (const Lane* lane = lanes.find_lane(upload_class)) {
-      const upload::ClientStatus client = lane->get_client().get_status();
+    if (const PolicyClient* policy_client = policy_clients.find_policy_client(upload_class)) {
+      const upload::ClientStatus client = policy_client->get_client().get_status();
       if (entry.file_count > 0 && !truck.is_paused && entry.priority >= sending_priority) {
-        entry.state = describe_lane(*lane, client);
+        entry.state = describe_policy_client(*policy_client, client);
       }
       entry.server = client.server ? client.server->to_string() : "";
       entry.connection_count = client.connection_count;
-      entry.error = lane->get_outage_error().value_or(Error{.message = client.last_error}).message;
+      entry.error =
+          policy_client->get_outage_error().value_or(Error{.message = client.last_error}).message;
     }
     if (entry.state == "sending") sending_priority = entry.priority;
     status.classes.push_back(entry);

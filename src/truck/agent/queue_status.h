@@ -1,7 +1,7 @@
 // Summarizes the backlog and the transfers.
 #pragma once
 
-#include "truck/agent/lane_set.h"
+#include "truck/agent/policy_client_set.h"
 #include "truck/agent/status.h"
 #include "truck/agent/transfer.h"
 
@@ -9,6 +9,7 @@ namespace haul::agent {
 
 // Everything but the truck's name, the links, the saved files and the last error.
 AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
-                            const std::vector<Transfer*>& transfers, const LaneSet& lanes);
+                            const std::vector<Transfer*>& transfers,
+                            const PolicyClientSet& policy_clients);
 
 }  // namespace haul::agent

@@ -139,7 +139,7 @@ void RemoteControl::update_documents() {
 void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t unix_seconds) {
   if (!channel_) return;
   const TimePoint now = context_.now;
-  const bool is_uploading = pipeline_->get_lanes().find_connected_client() != nullptr;
+  const bool is_uploading = pipeline_->get_policy_clients().find_connected_client() != nullptr;
   if (!std::exchange(was_uploading_, is_uploading) && is_uploading) channel_->reset_backoff();
   record_reported_quotas();
   if (channel_->get_connection() == nullptr) return;

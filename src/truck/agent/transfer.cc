@@ -34,7 +34,7 @@ Transfer::Transfer(SpoolContext& context, TransferObserver& observer, const std:
 
 Transfer::~Transfer() { release_record(); }
 
-void Transfer::update(Lane* lane) {
+void Transfer::update(PolicyClient* policy_client) {
   if (final_event_) handle_final_event(*std::exchange(final_event_, std::nullopt));
   if (source_ && phase_ != Phase::kRemoving) {
     source_->advance();
@@ -45,7 +45,7 @@ void Transfer::update(Lane* lane) {
   if (phase_ == Phase::kSaved && !is_saved()) phase_ = Phase::kUploading;
   if (phase_ == Phase::kSaved && source_->is_proven() && !monitor_.is_inspecting()) start_removal();
   if (outcome_) return;
-  if (source_ && phase_ == Phase::kUploading) update_upload(lane);
+  if (source_ && phase_ == Phase::kUploading) update_upload(policy_client);
 
   const TimePoint now = context_.now;
   const bool may_inspect = !monitor_.is_inspecting() && phase_ != Phase::kRemoving;
@@ -269,18 +269,21 @@ void Transfer::handle_source_failure() {
   }
 }
 
-void Transfer::update_upload(Lane* lane) {
+void Transfer::update_upload(PolicyClient* policy_client) {
   const upload::Ordinal ordinal = source_->get_ordinal();
-  if (lane != lane_ || (ordinal.is_assigned() && ordinal != get_record().ordinal)) stop_upload();
-  if (lane_ != nullptr || lane == nullptr || !source_->is_ready() || is_backing_off()) return;
-  lane_ = lane;
+  if (policy_client != policy_client_ || (ordinal.is_assigned() && ordinal != get_record().ordinal))
+    stop_upload();
+  if (policy_client_ != nullptr || policy_client == nullptr || !source_->is_ready() ||
+      is_backing_off())
+    return;
+  policy_client_ = policy_client;
   source_->prepare_upload(get_rank());
-  lane->start_upload(source_, file_.get_class(context_.now).priority,
-                     std::bind_front(&Transfer::handle_event, this));
+  policy_client->start_upload(source_, file_.get_class(context_.now).priority,
+                              std::bind_front(&Transfer::handle_event, this));
 }
 
 void Transfer::stop_upload() {
-  if (lane_ != nullptr) std::exchange(lane_, nullptr)->cancel_upload(*source_);
+  if (policy_client_ != nullptr) std::exchange(policy_client_, nullptr)->cancel_upload(*source_);
 }
 
 void Transfer::handle_event(const upload::UploadEvent& event, bool is_outage) {
@@ -291,7 +294,7 @@ void Transfer::handle_event(const upload::UploadEvent& event, bool is_outage) {
   if (event.kind == upload::EventKind::kCommitted && !is_saved()) file_.failure_count = 0;
   if (event.kind != upload::EventKind::kCompleted && event.kind != upload::EventKind::kFailed)
     return;
-  lane_ = nullptr;
+  policy_client_ = nullptr;
   if (!is_outage) final_event_ = event;
   request_update();
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "truck/agent/file_monitor.h"
-#include "truck/agent/lane.h"
+#include "truck/agent/policy_client.h"
 #include "truck/agent/spool_source.h"
 
 namespace haul::agent {
@@ -35,8 +35,8 @@ class Transfer {
   Transfer& operator=(const Transfer&) = delete;
   virtual ~Transfer();
 
-  // `lane` is null while uploads are paused, and must outlive the transfer.
-  void update(Lane* lane);
+  // `client` is null while uploads are paused, and must outlive the transfer.
+  void update(PolicyClient* policy_client);
   [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
   void request_update();
   // `path` is the file's, or leads to it; `stat` is empty if it leads to no file.
@@ -107,7 +107,7 @@ class Transfer {
   void handle_inspection(const Expected<>& result);
   [[nodiscard]] FileCondition make_condition() const;
   void handle_source_failure();
-  void update_upload(Lane* lane);
+  void update_upload(PolicyClient* policy_client);
   void stop_upload();
   void drop_source();
   void handle_event(const upload::UploadEvent& event, bool is_outage);
@@ -125,8 +125,8 @@ class Transfer {
   std::optional<std::uint64_t> record_number_;
   std::shared_ptr<SpoolSource> source_;
   Phase phase_ = Phase::kUploading;
-  bool was_removed_ = false;  // The descriptor is the only way to the file.
-  Lane* lane_ = nullptr;      // That carries the upload.
+  bool was_removed_ = false;               // The descriptor is the only way to the file.
+  PolicyClient* policy_client_ = nullptr;  // That carries the upload.
   std::optional<upload::UploadEvent> final_event_;
   std::uint64_t committed_offset_ = 0;
   unsigned late_change_count_ = 0;  // Changes of a file that had counted as finished.

@@ -6,9 +6,9 @@
 namespace haul::agent {
 
 // The arguments of its constructor must outlive it.
-class SpaceKeeper {
+class SpaceReclaimer {
  public:
-  SpaceKeeper(SpoolContext& context, Backlog& backlog, Dispatcher& dispatcher)
+  SpaceReclaimer(SpoolContext& context, Backlog& backlog, Dispatcher& dispatcher)
       : context_(context), backlog_(backlog), dispatcher_(dispatcher) {}
 
   // Call it about once a second.

@@ -10,18 +10,19 @@
 namespace haul::agent {
 
 // Performs no I/O and reads no clock.
-class Lane {
+class PolicyClient {
  public:
   // `is_outage` marks a timeout while no link worked, which is not the fault of the file.
   using UploadHandler = std::function<void(const upload::UploadEvent& event, bool is_outage)>;
   using ErrorHandler = std::function<void(const Error& error)>;
 
-  // The references must outlive the lane. `event_observer` may be null. `error_handler` receives
+  // The references must outlive the client. `event_observer` may be null. `error_handler` receives
   // the failures that are not the fault of one file.
-  Lane(upload::ClientDriver& driver, const upload::ClientConfig& config, InstanceTable& instances,
-       LinkPolicy link_policy, upload::EventHandler event_observer, ErrorHandler error_handler);
+  PolicyClient(upload::ClientDriver& driver, const upload::ClientConfig& config,
+               InstanceTable& instances, LinkPolicy link_policy,
+               upload::EventHandler event_observer, ErrorHandler error_handler);
 
-  // Uploads are named by their source. `handler` must not call the lane.
+  // Uploads are named by their source. `handler` must not call the client.
   void start_upload(const std::shared_ptr<upload::Source>& source, upload::Priority priority,
                     UploadHandler handler);
   // Ignores an upload that has ended.

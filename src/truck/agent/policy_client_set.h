@@ -1,29 +1,30 @@
-// One lane for each set of permitted links.
+// One client for each set of permitted links.
 #pragma once
 
 #include "truck/agent/agent_config.h"
-#include "truck/agent/lane.h"
+#include "truck/agent/policy_client.h"
 
 namespace haul::agent {
 
 // Performs no I/O and reads no clock. The arguments of its constructor must outlive it.
-class LaneSet {
+class PolicyClientSet {
  public:
-  LaneSet(const AgentEnvironment& environment, const upload::ClientConfig& config,
-          const LinkBudget& budget, InstanceTable& instances, Lane::ErrorHandler error_handler)
+  PolicyClientSet(const AgentEnvironment& environment, const upload::ClientConfig& config,
+                  const LinkBudget& budget, InstanceTable& instances,
+                  PolicyClient::ErrorHandler error_handler)
       : environment_(environment),
         config_(config),
         budget_(budget),
         instances_(instances),
         error_handler_(std::move(error_handler)) {}
 
-  // Creates the lane on first use.
-  Lane& get_lane(UploadClass upload_class);
-  [[nodiscard]] const Lane* find_lane(UploadClass upload_class) const;
+  // Creates the client on first use.
+  PolicyClient& get_policy_client(UploadClass upload_class);
+  [[nodiscard]] const PolicyClient* find_policy_client(UploadClass upload_class) const;
   [[nodiscard]] const std::set<UploadClass>& get_used_classes() const { return used_classes_; }
 
   // Call it after a change of the budget or the interfaces. Returns true if a class may have moved
-  // to another lane.
+  // to another client.
   bool update_policies();
   void update_servers();
   void clear_failures();
@@ -44,8 +45,8 @@ class LaneSet {
   const upload::ClientConfig& config_;
   const LinkBudget& budget_;
   InstanceTable& instances_;
-  Lane::ErrorHandler error_handler_;
-  std::map<Key, Lane> lanes_;
+  PolicyClient::ErrorHandler error_handler_;
+  std::map<Key, PolicyClient> policy_clients_;
   std::set<UploadClass> used_classes_;
   upload::TruckReport truck_report_;
   bool has_link_in_reserve_ = false;

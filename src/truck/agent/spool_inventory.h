@@ -7,10 +7,10 @@
 namespace haul::agent {
 
 // Performs no I/O and reads no monotonic clock. The references must outlive it.
-class SpoolSurvey {
+class SpoolInventory {
  public:
-  SpoolSurvey(SpoolContext& context, Backlog& backlog, Dispatcher& dispatcher,
-              const std::function<ClockReading()>& read_clocks)
+  SpoolInventory(SpoolContext& context, Backlog& backlog, Dispatcher& dispatcher,
+                 const std::function<ClockReading()>& read_clocks)
       : context_(context), backlog_(backlog), dispatcher_(dispatcher), read_clocks_(read_clocks) {}
 
   // The caller then requests a scan, since a request ends only after one.

@@ -1,4 +1,4 @@
-#include "truck/agent/space_keeper.h"
+#include "truck/agent/space_reclaimer.h"
 
 #include <spdlog/spdlog.h>
 
@@ -9,7 +9,7 @@ constexpr std::size_t kMaxRemovalCount = 4096;
 
 }  // namespace
 
-void SpaceKeeper::check_space() {
+void SpaceReclaimer::check_space() {
   if (!removals_.empty() || std::exchange(is_measuring_, true)) return;
   jobs_.submit_job(
       [file_system = context_.config.file_system] { return file_system->read_space(); },
@@ -23,12 +23,12 @@ void SpaceKeeper::check_space() {
       });
 }
 
-void SpaceKeeper::handle_scan_end() {
+void SpaceReclaimer::handle_scan_end() {
   has_scanned_spool_ = true;
   skipped_paths_.clear();
 }
 
-void SpaceKeeper::drop_oldest_files(std::uint64_t byte_count) {
+void SpaceReclaimer::drop_oldest_files(std::uint64_t byte_count) {
   std::map<std::pair<std::int64_t, std::string>, FileStat> oldest_files;
   const auto add_candidate = [&](const std::string& path, const QueuedFile& file) {
     if (!file.rule->is_expendable || file.is_requested || file.stat.device != space_.device ||
@@ -56,7 +56,7 @@ void SpaceKeeper::drop_oldest_files(std::uint64_t byte_count) {
   }
 }
 
-void SpaceKeeper::drop_file(const std::string& path, const FileStat& stat) {
+void SpaceReclaimer::drop_file(const std::string& path, const FileStat& stat) {
   backlog_.erase_file(path);
   dispatcher_.cancel_transfer(path);
   removals_[path] = context_.remover.remove_file(

@@ -1,4 +1,4 @@
-#include "truck/agent/lane.h"
+#include "truck/agent/policy_client.h"
 
 #include <spdlog/spdlog.h>
 
@@ -17,24 +17,24 @@ bool has_working_path(const upload::ClientStatus& status) {
          std::ranges::count(status.paths, mptcp::PathState::kActive, &mptcp::PathStatus::state) > 0;
 }
 
-Lane::Lane(upload::ClientDriver& driver, const upload::ClientConfig& config,
-           InstanceTable& instances, LinkPolicy link_policy, upload::EventHandler event_observer,
-           ErrorHandler error_handler)
+PolicyClient::PolicyClient(upload::ClientDriver& driver, const upload::ClientConfig& config,
+                           InstanceTable& instances, LinkPolicy link_policy,
+                           upload::EventHandler event_observer, ErrorHandler error_handler)
     : instances_(instances),
       link_policy_(link_policy),
       event_observer_(std::move(event_observer)),
       error_handler_(std::move(error_handler)),
       interface_policy_(config.interface_policy),
-      client_(driver, config, std::bind_front(&Lane::handle_event, this)) {}
+      client_(driver, config, std::bind_front(&PolicyClient::handle_event, this)) {}
 
-void Lane::start_upload(const std::shared_ptr<upload::Source>& source, upload::Priority priority,
-                        UploadHandler handler) {
+void PolicyClient::start_upload(const std::shared_ptr<upload::Source>& source,
+                                upload::Priority priority, UploadHandler handler) {
   start_reservation(source->get_description().name);
   const upload::UploadId id = client_.enqueue_upload(source, priority);
   uploads_[id] = {source.get(), std::move(handler)};
 }
 
-void Lane::cancel_upload(const upload::Source& source) {
+void PolicyClient::cancel_upload(const upload::Source& source) {
   const auto entry = std::ranges::find(
       uploads_, &source, [](const auto& candidate) { return candidate.second.source; });
   if (entry == uploads_.end()) return;
@@ -42,11 +42,11 @@ void Lane::cancel_upload(const upload::Source& source) {
   uploads_.erase(entry);
 }
 
-void Lane::set_interface_policy(const mptcp::InterfacePolicy& policy) {
+void PolicyClient::set_interface_policy(const mptcp::InterfacePolicy& policy) {
   if (std::exchange(interface_policy_, policy) != policy) client_.set_interface_policy(policy);
 }
 
-void Lane::start_reservation(const std::string& name) {
+void PolicyClient::start_reservation(const std::string& name) {
   const bool needs_epoch = instances_.should_reserve_epoch();
   if (is_reserving_ || (!needs_epoch && !instances_.needs_order_check(name))) return;
   is_reserving_ = true;
@@ -58,9 +58,10 @@ void Lane::start_reservation(const std::string& name) {
       });
 }
 
-bool Lane::is_failing() const { return failure_count_ >= kMaxConsecutiveFailureCount; }
+bool PolicyClient::is_failing() const { return failure_count_ >= kMaxConsecutiveFailureCount; }
 
-void Lane::handle_reservation(const std::string& name, const Expected<upload::Ordinal>& ordinal) {
+void PolicyClient::handle_reservation(const std::string& name,
+                                      const Expected<upload::Ordinal>& ordinal) {
   is_reserving_ = false;
   if (ordinal) {
     name.empty() ? instances_.set_epoch(ordinal->get_epoch())
@@ -77,7 +78,7 @@ void Lane::handle_reservation(const std::string& name, const Expected<upload::Or
   }
 }
 
-void Lane::handle_event(TimePoint now, const upload::UploadEvent& event) {
+void PolicyClient::handle_event(TimePoint now, const upload::UploadEvent& event) {
   if (event_observer_) event_observer_(now, event);
   if (event.has_timed_out() && !has_working_path(client_.get_status())) {
     report_outage(now, event.error);
@@ -92,7 +93,7 @@ void Lane::handle_event(TimePoint now, const upload::UploadEvent& event) {
   if (event.kind != upload::EventKind::kCommitted) uploads_.erase(event.id);
 }
 
-void Lane::report_outage(TimePoint now, const Error& error) {
+void PolicyClient::report_outage(TimePoint now, const Error& error) {
   const bool is_first = !std::exchange(outage_error_, error);
   const std::string message =
       fmt::format("uploads failed (links={}): {}", to_string(link_policy_), error.message);

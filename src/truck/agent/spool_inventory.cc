@@ -1,4 +1,4 @@
-#include "truck/agent/spool_survey.h"
+#include "truck/agent/spool_inventory.h"
 
 namespace haul::agent {
 namespace {
@@ -41,7 +41,7 @@ SpoolFileView make_view(const Transfer& transfer) {
 
 }  // namespace
 
-Expected<> SpoolSurvey::set_requests(const upload::TruckDocument& document) {
+Expected<> SpoolInventory::set_requests(const upload::TruckDocument& document) {
   HAUL_TRY(context_.requests.set_requests(document, read_clocks()));
   request_time_ = context_.now;
   next_update_time_ = {};
@@ -49,29 +49,29 @@ Expected<> SpoolSurvey::set_requests(const upload::TruckDocument& document) {
   return {};
 }
 
-bool SpoolSurvey::is_requested(const std::string& path, const QueuedFile& file) const {
+bool SpoolInventory::is_requested(const std::string& path, const QueuedFile& file) const {
   return context_.requests.has_open_request() &&
          context_.requests.is_requested(make_view(path, path, file, FileStatus::kQueued),
                                         read_clocks());
 }
 
-void SpoolSurvey::handle_saved_file(const Transfer& transfer) {
+void SpoolInventory::handle_saved_file(const Transfer& transfer) {
   if (!transfer.get_file().is_requested) return;
   context_.requests.record_saved_file(make_view(transfer), read_clocks());
   // In the same write as the file's completion.
   context_.store.set_requests(context_.requests.get_state());
 }
 
-void SpoolSurvey::update(TimePoint scan_start_time) {
+void SpoolInventory::update(TimePoint scan_start_time) {
   if (context_.now < next_update_time_) return;
   next_update_time_ = context_.now + kIntervalPerFile * std::ssize(backlog_.get_entries());
-  const auto walker = std::bind_front(&SpoolSurvey::visit_files, this);
+  const auto walker = std::bind_front(&SpoolInventory::visit_files, this);
   summary_ = control::summarize_spool(walker);
   if (context_.requests.update_progress(walker, scan_start_time >= request_time_, read_clocks()))
     apply_requests();
 }
 
-void SpoolSurvey::apply_requests() {
+void SpoolInventory::apply_requests() {
   const control::Clocks clocks = read_clocks();
   for (const auto& [path, entry] : backlog_.get_entries()) {
     QueuedFile file = entry.file;
@@ -87,7 +87,7 @@ void SpoolSurvey::apply_requests() {
   }
 }
 
-void SpoolSurvey::visit_files(const control::FileVisitor& visitor) const {
+void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
   for (const auto& [path, entry] : backlog_.get_entries()) {
     if (entry.state != FileState::kRetained && entry.state != FileState::kTemporary)
       visitor(make_view(path, entry));
@@ -97,7 +97,7 @@ void SpoolSurvey::visit_files(const control::FileVisitor& visitor) const {
   }
 }
 
-control::Clocks SpoolSurvey::read_clocks() const {
+control::Clocks SpoolInventory::read_clocks() const {
   const ClockReading reading = read_clocks_();
   return {reading.system_time, reading.run_time};
 }
