@@ -10,7 +10,6 @@ import os
 import statistics
 import sys
 import tempfile
-import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -19,7 +18,6 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import Testbed, find_missing_namespace_support, open_route, wait_until  # noqa: E402
 from harness.agents import Agent  # noqa: E402
-from harness.processes import Process  # noqa: E402
 from harness.testbed import DEFAULT_TRUCK  # noqa: E402
 from harness.processes import read_cpu_seconds  # noqa: E402
 
@@ -28,17 +26,8 @@ Figures = dict[str, float]
 MODEMS = [{"name": "modem_a", "rate_mbit": 30, "rtt_ms": 55},
           {"name": "modem_b", "rate_mbit": 15, "rtt_ms": 70}]
 WIFI = {"name": "wifi", "rate_mbit": 60, "rtt_ms": 10}
-MEMORY_SAMPLE_INTERVAL_S = 0.002
 SECONDS_PER_DAY = 86_400
-# The agent checks in at most this often.
-CHECK_IN_INTERVAL_S = 0.9 * 3600
-
-
-def sample_peak_memory(process: Process) -> None:
-    """The peak is unreadable after the exit, and a short run ends before wait() samples it."""
-    while process.is_running():
-        process.get_peak_memory()
-        time.sleep(MEMORY_SAMPLE_INTERVAL_S)
+HEARTBEAT_INTERVAL_S = 28
 
 
 def verify_hashes(agent: Agent) -> None:
@@ -53,12 +42,12 @@ def measure_backlog(testbed: Testbed, file_count: int) -> Figures:
     for index in range(file_count):
         agent.add_file(f"telemetry/day-{index // 1000:04}/engine-sample-{index:010}.log", 100)
     start_time = time.monotonic()
-    agent.start("--once")
-    threading.Thread(target=sample_peak_memory, args=[agent.process], daemon=True).start()
+    agent.start()
     agent.wait_for_log("saved")
     first_saved_s = time.monotonic() - start_time
-    if agent.process.wait(3600) != 0:
-        sys.exit(f"failed: {agent.process.describe()}")
+    agent.wait_for_log("scanned the spool", 3600)
+    while agent.run_control()["backlog_file_count"] > 0 or agent.list_files():
+        time.sleep(0.2)
     drain_s = time.monotonic() - start_time
     verify_hashes(agent)
     return {"first_saved_s": first_saved_s, "drain_s": drain_s,
@@ -81,18 +70,34 @@ def measure_cpu(testbed: Testbed, paths: Sequence[object]) -> Figures:
             "core_percent": 100 * cpu_s / elapsed_s}
 
 
-def measure_idle_traffic(testbed: Testbed) -> Figures:
-    """One check-in over two metered links and the silence after it, extended to a day."""
-    agent = Agent(open_route(testbed, "packet", {"paths": MODEMS}))
+def measure_idle_traffic(testbed: Testbed, network: str) -> Figures:
+    """The start and three heartbeats with two metered links, extended to a day."""
+    agent = Agent(open_route(testbed, network, {"paths": MODEMS}))
     agent.start("--metered", "modem_a,modem_b")
     time.sleep(10)
-    check_in_bytes = max(agent.get_link_bytes().values())
-    silence_s = 40
-    time.sleep(silence_s)
-    later_bytes = max(agent.get_link_bytes().values()) - check_in_bytes
-    return {"check_in_bytes": check_in_bytes, "later_bytes": later_bytes,
-            "bytes_per_day": SECONDS_PER_DAY * (check_in_bytes / CHECK_IN_INTERVAL_S
-                                                + later_bytes / silence_s)}
+    start_bytes = sum(agent.get_link_bytes().values())
+    time.sleep(3 * HEARTBEAT_INTERVAL_S)
+    heartbeat_bytes = (sum(agent.get_link_bytes().values()) - start_bytes) / 3
+    return {"start_bytes": start_bytes, "heartbeat_bytes": heartbeat_bytes,
+            "bytes_per_day": start_bytes + heartbeat_bytes * SECONDS_PER_DAY / HEARTBEAT_INTERVAL_S}
+
+
+def measure_request(testbed: Testbed, loses_mapping: bool) -> Figures:
+    """Until an idle truck has a request. The NAT forgets it just after its first report."""
+    nat = {"type": "nat", "rebind_at_s": [3] if loses_mapping else []}
+    agent = Agent(open_route(testbed, "packet", {"paths": [MODEMS[0] | {"middleboxes": [nat]}]}),
+                  '[[rule]]\npattern = "*"\non_request = true\n')
+    agent.add_file("clip.mp4", 100_000)
+    agent.start()
+    time.sleep(4)
+    start_time = time.monotonic()
+    agent.route.server.run_admin("request", "--truck", DEFAULT_TRUCK, "clip.mp4")
+    agent.wait_for_log("received the request")
+    received_s = time.monotonic() - start_time
+    agent.wait_until_empty()
+    saved_s = time.monotonic() - start_time
+    verify_hashes(agent)
+    return {"received_s": received_s, "saved_s": saved_s}
 
 
 def measure_incident(testbed: Testbed) -> Figures:
@@ -182,8 +187,11 @@ SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
     "cpu-depot": lambda testbed: measure_cpu(testbed, [WIFI | {"rate_mbit": 150, "rtt_ms": 2}]),
     "first-commit": measure_first_commit,
     "freshness": measure_freshness,
-    "idle": measure_idle_traffic,
+    "idle": lambda testbed: measure_idle_traffic(testbed, "packet"),
+    "idle-udp": lambda testbed: measure_idle_traffic(testbed, "udp"),
     "incident": measure_incident,
+    "request": lambda testbed: measure_request(testbed, False),
+    "request-after-nat": lambda testbed: measure_request(testbed, True),
     "wifi-return": measure_wifi_return,
 }
 # Past the limit of 2,000,000 tracked files. Needs 10 GB in the temporary directory.

@@ -110,6 +110,19 @@ def test_unreadable_lost_and_found_is_no_error(testbed):
     assert "private" in agent.process.read_stderr()
 
 
+def test_unreadable_files_delay_no_other(testbed):
+    agent = open_agent_on_ext4(testbed)
+    for index in range(10):
+        agent.add_file(f"unreadable-{index}", 1000, age_s=3600).chmod(0)
+    agent.add_file("video", 1000)
+    agent.start(wrapper=["setpriv", "--bounding-set=-dac_override,-dac_read_search"])
+    agent.wait_for_log('saved "video"')
+    assert "Permission denied" in agent.run_control()["last_error"]
+    for path in agent.spool.glob("unreadable-*"):
+        path.chmod(0o644)
+    agent.wait_until_empty()
+
+
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="/dev/fuse does not exist")
 def test_unresponsive_mount_is_reported_and_stops_nothing(testbed):
     agent = Agent(open_route(testbed))

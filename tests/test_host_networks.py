@@ -7,7 +7,10 @@ import sys
 
 import pytest
 
+from harness import Route
+from harness.agents import Agent
 from harness.files import write_random_file
+from harness.ingest_tier import IngestTier
 from harness.namespaces import SEARCH_PATH
 from harness.processes import wait_until
 from harness.streams import PORT, SERVER_V4, SERVER_V6, Topology, Transfer, format_address
@@ -146,8 +149,11 @@ def test_local_firewall_that_drops_output_is_reported(testbed):
 @pytest.mark.parametrize("host", [SERVER_V4, SERVER_V6])
 def test_source_address_is_that_of_the_kernels_route(testbed, host):
     topology = Topology(testbed, link_count=1, has_ipv6=True)
-    for prefix in ("169.254.7.7/16 scope link", "10.1.0.3/24", "2001:db8:1::3/64", "fd00::2/64"):
+    topology.client.set_sysctls({"net.ipv6.conf.eth0.use_tempaddr": 2})
+    for prefix in ("169.254.7.7/16 scope link", "10.1.0.3/24", "2001:db8:1::3/64 mngtmpaddr",
+                   "fd00::2/64"):
         topology.client.run_ip(f"address add {prefix} dev eth0")
+    assert "2001:db8:1:" in topology.client.run_ip("address show dev eth0 temporary")
     topology.client.run_ip("route replace default via 10.1.0.1 src 10.1.0.3 metric 1")
     words = topology.client.run_ip(f"route get {host}").split()
     family = "ip6" if ":" in host else "ip"
@@ -164,6 +170,29 @@ def test_host_name_with_a_dead_address_and_a_public_one_behind_nat(testbed):
     wrapper = make_hosts_wrapper(testbed, "203.0.113.6 ingest.test\n203.0.113.7 ingest.test")
     transfer_megabyte(start_pipe(testbed, topology.client, "--server", f"ingest.test:{PORT}",
                                  wrapper=wrapper), listener)
+
+
+def test_agent_reaches_the_other_servers_at_their_public_aliases(testbed):
+    topology = Topology(testbed, link_count=1)
+    forward_to_server(topology.router, PUBLIC_V4)
+    add_chain(topology.router, "forward", "ct status dnat accept; drop;")
+    tier = IngestTier(testbed, "", 3, alias_host=PUBLIC_V4, namespace=topology.server,
+                      host=SERVER_V4)
+    first, _, last = tier.servers
+    arguments = ["--network", "udp", "--server", first.address.replace(SERVER_V4, PUBLIC_V4)]
+    agent = Agent(Route(testbed, last, arguments, topology.client))
+    agent.add_file("before", 1000)
+    agent.start()
+    agent.wait_until_empty()
+    first.process.kill()
+    agent.add_file("after", 1000)
+    agent.wait_until_empty()
+    agent.run_control("resume")  # Syncs the state.
+    agent.process.kill()
+    agent.add_file("after a restart", 1000)
+    agent.start()
+    agent.wait_until_empty(20)
+    assert agent.fetch_stored_hashes() == agent.hashes
 
 
 def test_send_resolves_a_host_name_again_after_a_failure(testbed):

@@ -31,7 +31,7 @@ class IngestTier:
     """
 
     def __init__(self, testbed: Testbed, config: str, server_count: int = 1, is_slow: bool = False,
-                 **options: Any) -> None:
+                 alias_host: str | None = None, **options: Any) -> None:
         self.testbed = testbed
         self.config_path = testbed.make_path("server.toml")
         self.config_path.write_text(config)
@@ -44,7 +44,7 @@ class IngestTier:
             self.addresses = self.emulator.servers
             self.interface_arguments = ["--interface", self.emulator.get_udp_interfaces()]
         if server_count > 1:
-            self._write_map()
+            self._write_map(alias_host)
         self.start()
 
     def start(self) -> None:
@@ -86,12 +86,14 @@ class IngestTier:
                        for warning in read_status(server)["warnings"])
         wait_until(has_warning, f"a warning with '{text}'")
 
-    def _write_map(self) -> None:
+    def _write_map(self, alias_host: str | None) -> None:
         map_path = self.testbed.make_path("map.json")
-        entries = []
+        entries: list[dict[str, object]] = []
         for index, server in enumerate(self.servers):
             name, peer_address = f"server-{index}", f"127.0.0.1:{reserve_port()}"
             entries.append({"name": name, "listen": self.addresses[index], "peer": peer_address})
+            if alias_host:
+                entries[-1]["aliases"] = [f"{alias_host}:{server.address.split(':')[1]}"]
             server.arguments[server.arguments.index("--credentials") + 1] = (
                 self.testbed.get_credentials("server", name))
             server.arguments += ["--peer-listen", peer_address, "--cluster-map", map_path]

@@ -170,6 +170,11 @@ void Endpoint::set_server_aliases(const SocketAddress& server, std::vector<Socke
   implementation_->set_path_setting(table, server, std::move(aliases));
 }
 
+std::vector<SocketAddress> Endpoint::get_server_aliases(const SocketAddress& server) const {
+  const auto& table = implementation_->context.server_aliases;
+  return table.contains(server) ? table.at(server) : std::vector<SocketAddress>();
+}
+
 bool Endpoint::can_reach(const NetworkInterface& interface, const SocketAddress& server) const {
   const Context& context = implementation_->context;
   const auto has_family = [&](const SocketAddress& address) {

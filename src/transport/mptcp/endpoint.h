@@ -45,6 +45,7 @@ class Endpoint {
   static constexpr std::size_t kMaxAliasCount = 3;
   static constexpr std::size_t kMaxAliasedServerCount = 1024;
   void set_server_aliases(const SocketAddress& server, std::vector<SocketAddress> aliases);
+  [[nodiscard]] std::vector<SocketAddress> get_server_aliases(const SocketAddress& server) const;
   // A first subflow on `interface` has an address to try: `server`, an alias, or one of NAT64.
   [[nodiscard]] bool can_reach(const NetworkInterface& interface,
                                const SocketAddress& server) const;

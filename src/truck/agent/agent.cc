@@ -75,6 +75,9 @@ class SpoolAgent final : public Agent {
     const std::vector<std::string>& names = config_.server_names;
     if (std::ranges::find_first_of(names, get_truck_state().server_names) != names.end()) {
       config_.client.learned_servers = get_truck_state().learned_servers;
+      upload::set_server_aliases(environment_.driver.get_endpoint(),
+                                 {.addresses = get_truck_state().learned_servers,
+                                  .aliases = get_truck_state().learned_aliases});
     }
     link_log_ = {};
     link_statistics_ = {};
@@ -100,6 +103,10 @@ class SpoolAgent final : public Agent {
   [[nodiscard]] std::vector<SocketAddress> list_servers() const override {
     std::vector<SocketAddress> servers = config_.client.learned_servers;
     std::ranges::copy(config_.client.servers, std::back_inserter(servers));
+    for (const SocketAddress& server : config_.client.learned_servers) {
+      std::ranges::copy(environment_.driver.get_endpoint().get_server_aliases(server),
+                        std::back_inserter(servers));
+    }
     return servers;
   }
 
@@ -233,11 +240,18 @@ class SpoolAgent final : public Agent {
     const std::vector<SocketAddress> servers =
         client != nullptr ? client->get_learned_servers() : channel->get_learned_servers();
     config_.client.learned_servers = servers;
+    std::vector<upload::ServerAliases> aliases;
+    aliases.reserve(servers.size());
+    for (const SocketAddress& server : servers) {
+      aliases.push_back({environment_.driver.get_endpoint().get_server_aliases(server)});
+    }
     if (get_truck_state().learned_servers == servers &&
+        get_truck_state().learned_aliases == aliases &&
         get_truck_state().server_names == config_.server_names)
       return;
     TruckState& truck = store_->edit_truck_state();
     truck.learned_servers = servers;
+    truck.learned_aliases = aliases;
     truck.server_names = config_.server_names;
   }
 

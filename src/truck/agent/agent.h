@@ -22,7 +22,7 @@ class Agent : public Task {
   virtual void apply_stored_settings(TimePoint now) = 0;
   // Replaces AgentConfig::client.servers.
   virtual void set_servers(std::vector<SocketAddress> servers) = 0;
-  // The learned servers, and then the configured ones.
+  // The learned servers, the configured ones, and then the aliases.
   [[nodiscard]] virtual std::vector<SocketAddress> list_servers() const = 0;
   virtual void set_paused(bool is_paused) = 0;
   // Calls `handler` once the pause flag, the link counts and the records are durable.

@@ -9,7 +9,7 @@
 #include "truck/agent/spool_file_system.h"
 #include "truck/control/request_table.h"
 #include "truck/control/settings_trial.h"
-#include "upload/protocol/version.h"
+#include "upload/protocol/protocol.h"
 
 namespace haul::agent {
 
@@ -71,11 +71,13 @@ struct TruckState {
   std::uint64_t dropped_bytes = 0;
   std::string last_error;
   std::int64_t last_error_unix_seconds = 0;
-  std::vector<std::string> reported_exhausted_links;  // A server knows that their quota is used.
+  std::vector<std::string> reported_exhausted_links;   // A server knows that their quota is used.
+  std::vector<upload::ServerAliases> learned_aliases;  // For each of `learned_servers`.
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
-              dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links)
+              dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links,
+              learned_aliases)
   bool operator==(const TruckState&) const = default;
 };
 

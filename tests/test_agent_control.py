@@ -1,0 +1,89 @@
+"""What `haul agent` does with the operator's orders across reloads, restarts and power losses."""
+
+import json
+import signal
+
+from harness import Route, open_route, wait_until
+from harness.agents import Agent
+
+ON_REQUEST = '[[rule]]\npattern = "*.mp4"\non_request = true\n'
+MODEMS = {"paths": [{"name": name, "rate_mbit": 8, "rtt_ms": 55} for name in ("a", "b")]}
+
+
+def configure_agent(agent, text, expected_state="applied"):
+    """Returns the agent's report of that configuration."""
+    old_versions = [document["version"] for document in agent.run_control()["documents"]]
+    path = agent.route.testbed.make_path("fleet.toml")
+    path.write_text(text)
+    assert agent.route.server.run_admin("fleet configure", path).returncode == 0
+
+    def find_report():
+        # The control socket is closed while the agent changes its network.
+        result = agent.route.testbed.run_haul("agent", "status", "--json", "--state-dir",
+                                              agent.state_directory)
+        documents = json.loads(result.stdout)["documents"] if result.returncode == 0 else []
+        return [document for document in documents
+                if document["version"] not in old_versions and document["state"] != "trial"]
+
+    report, = wait_until(find_report, "the end of the trial")
+    assert report["state"] == expected_state, report
+    return report
+
+
+def test_configuration_outlasts_a_reload_and_a_restart_without_a_server(testbed):
+    agent = Agent(open_route(testbed))
+    agent.start()
+    agent.wait_for_log("watches")
+    agent.config_path.write_text("unfinished edit")
+    configure_agent(agent, ON_REQUEST)
+    agent.config_path.write_text('spool.settle_time = "50ms"\n')
+    agent.process.popen.send_signal(signal.SIGHUP)
+    agent.wait_for_log("reloaded")
+    agent.add_file("clip.mp4", 1000)
+    wait_until(lambda: agent.run_control()["on_request_file_count"] == 1, "the file to be kept")
+    agent.run_control("resume")  # Syncs the state.
+    agent.process.kill()
+    agent.route.server.process.kill()
+    agent.start()
+    agent.wait_for_log("scanned the spool")
+    assert agent.run_control()["on_request_file_count"] == 1
+
+
+def test_configuration_changes_the_interfaces_unless_they_are_invalid(testbed):
+    route = open_route(testbed, "udp", MODEMS)
+    first, second = route.emulator.get_udp_interfaces().split(",")
+    agent = Agent(Route(testbed, route.server, route.client_arguments[:4]),
+                  f'interfaces = ["{first}"]\n')
+    agent.start()
+    configure_agent(agent, f'interfaces = ["{second}"]\n')
+    assert "invalid" in configure_agent(agent, 'interfaces = ["b=invalid"]', "rejected")["error"]
+    agent.add_file("clip", 500_000)
+    agent.wait_until_empty()
+    link_bytes = agent.get_link_bytes()
+    assert link_bytes["a"] < 50_000 and link_bytes["b"] > 500_000
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_once_serves_the_open_requests(testbed):
+    agent = Agent(open_route(testbed), ON_REQUEST)
+    server = agent.route.server
+    for name in ("1402.mp4", "1403.mp4"):
+        agent.add_file(name, 1000)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert server.run_admin("request", "--truck", "truck-1", "1402.*").returncode == 0
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert agent.list_files() == {"1403.mp4"}
+    wait_until(lambda: '"done"' in server.run_admin("fleet requests", "--json").stdout,
+               "the end of the request")
+
+
+def test_kill_during_an_upload_lowers_no_count_of_a_metered_link(testbed):
+    agent = Agent(open_route(testbed, "udp", MODEMS), "link.a.metered = true\n")
+    agent.add_file("video", 40_000_000)
+    agent.start()
+    wait_until(lambda: agent.get_link_bytes()["a"] > 2_000_000, "a steady upload")
+    counted_bytes = agent.get_link_bytes()["a"]
+    agent.process.kill()
+    agent.route.server.process.kill()
+    agent.start()
+    assert agent.get_link_bytes()["a"] >= counted_bytes
