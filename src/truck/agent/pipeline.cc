@@ -10,6 +10,8 @@ namespace {
 
 // Beyond the settle time: how long --once waits for files that are still being written.
 constexpr Duration kWriterWaitTime = 2s;
+// Shorter than the interval of maintain_spool(), which cancels an unused preparation.
+constexpr Duration kMaxPreparationTime = 500ms;
 // An update visits every transfer, so many transfers are updated less often.
 constexpr std::size_t kTransfersPerMillisecond = 128;
 
@@ -70,13 +72,20 @@ TimePoint Pipeline::get_next_deadline() const {
 }
 
 void Pipeline::maintain_spool() {
+  policy_clients_.cancel_unused_reservations();
   space_reclaimer_.check_space();
   pruner_.prune_directories(get_space());
   // The periodic scan alone would save at most one backlog of the skipped files per interval.
   const bool is_half_empty = 2 * get_file_count() <= context_.config.spool.max_file_count;
   if ((is_full_ || has_skipped_file_) && is_half_empty && scanner_.is_idle()) request_scan();
-  if (last_scan_) inventory_.update(last_scan_->start_time);
+  if (last_scan_) update_inventory();
   request_full_update();
+}
+
+// A file may be between its transfer and its next observation.
+void Pipeline::update_inventory() {
+  inventory_.update(scanner_.has_observed_changes() ? last_scan_.value().start_time
+                                                    : TimePoint::min());
 }
 
 Expected<> Pipeline::set_requests(const upload::TruckDocument& document) {
@@ -154,6 +163,11 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
   // It normally ends within the settle time.
   context_.remover.request_sync(get_directory(path), stat.device, context_.now);
   if (follows && dispatcher_.follow_file(path, file)) return;
+  if (context_.instances.should_reserve_epoch() && !file.is_held() &&
+      !context_.store.get_state().truck.is_paused &&
+      compute_ready_time(file) <= context_.now + kMaxPreparationTime) {
+    policy_clients_.get_policy_client(file.get_class(context_.now)).prepare_upload();
+  }
   // A saved file is removed even if its request has ended.
   const bool is_saved =
       file.is_held() && number && instances.get_record(*number).is_complete &&
@@ -214,7 +228,7 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
   dispatcher_.handle_scan_end();
   space_reclaimer_.handle_scan_end();
   pruner_.handle_scan_end(result.start_time);
-  inventory_.update(result.start_time);
+  update_inventory();
   needs_record_cleanup_ = true;
   request_update();
 }

@@ -68,6 +68,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   void refresh_entry(const std::string& path, const Backlog::Entry& entry);
   // Moves the times that depend on the file's age forward, if the clocks now show a greater age.
   void apply_age(const std::string& path, QueuedFile& file);
+  void update_inventory();
   void forget_vanished_files(const ScanResult& scan);
   [[nodiscard]] std::size_t get_file_count() const;
   [[nodiscard]] std::optional<Error> find_scan_error() const;

@@ -58,6 +58,13 @@ void PolicyClient::start_reservation(const std::string& name) {
       });
 }
 
+void PolicyClient::cancel_unused_reservation() {
+  const bool is_unused = is_reserving_ && uploads_.empty();
+  if (!std::exchange(is_reservation_unused_, is_unused) || !is_unused) return;
+  client_.cancel_reservation();
+  is_reserving_ = is_reservation_unused_ = false;
+}
+
 bool PolicyClient::is_failing() const { return failure_count_ >= kMaxConsecutiveFailureCount; }
 
 void PolicyClient::handle_reservation(const std::string& name,

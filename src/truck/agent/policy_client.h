@@ -27,6 +27,10 @@ class PolicyClient {
                     UploadHandler handler);
   // Ignores an upload that has ended.
   void cancel_upload(const upload::Source& source);
+  // An upload is about to start, so the connection and the epoch need not wait for it.
+  void prepare_upload() { start_reservation({}); }
+  // Cancels a reservation that has had no upload since the previous call.
+  void cancel_unused_reservation();
   void set_interface_policy(const mptcp::InterfacePolicy& policy);
   void clear_failures() { failure_count_ = 0; }
 
@@ -60,6 +64,7 @@ class PolicyClient {
   upload::Client client_;
   std::map<upload::UploadId, Upload> uploads_;
   bool is_reserving_ = false;
+  bool is_reservation_unused_ = false;
   std::optional<Error> outage_error_;
   TimePoint next_outage_log_time_;
   std::size_t failure_count_ = 0;  // Since the last commit.

@@ -42,6 +42,10 @@ void PolicyClientSet::clear_failures() {
   for (auto& [key, policy_client] : policy_clients_) policy_client.clear_failures();
 }
 
+void PolicyClientSet::cancel_unused_reservations() {
+  for (auto& [key, policy_client] : policy_clients_) policy_client.cancel_unused_reservation();
+}
+
 void PolicyClientSet::set_truck_report(const upload::TruckReport& report) {
   truck_report_ = report;
   for (auto& [key, policy_client] : policy_clients_)

@@ -28,6 +28,7 @@ class PolicyClientSet {
   bool update_policies();
   void update_servers();
   void clear_failures();
+  void cancel_unused_reservations();
   void set_truck_report(const upload::TruckReport& report);
 
   // One that a server has accepted, or null.

@@ -42,6 +42,14 @@ bool Scanner::is_idle() const {
          active_directories_.empty();
 }
 
+bool Scanner::has_observed_changes() const {
+  return std::ranges::all_of(directories_, [this](const auto& entry) {
+    const auto& [directory, work] = entry;
+    return (work.changed_names.empty() && !work.is_observing_changes) ||
+           stalled_directories_.contains(directory);
+  });
+}
+
 bool Scanner::is_ignored(const std::string& path, bool is_directory) const {
   return is_quarantine_name(get_base_name(path)) ||
          context_.config.spool.ignore_list.is_ignored(path, is_directory);
@@ -116,6 +124,7 @@ void Scanner::finish_job(const std::string& directory) {
   stalled_directories_.erase(directory);
   DirectoryWork& work = directories_.at(directory);
   work.job_start_time.reset();
+  work.is_observing_changes = false;
   const bool is_scanned = !work.needs_listing && work.listed_names.empty();
   if (is_scanned) {
     unscanned_directories_.erase(directory);
@@ -169,6 +178,7 @@ void Scanner::restore_quarantine(const std::string& directory) {
 
 void Scanner::observe_files(const std::string& directory, DirectoryWork& work) {
   std::vector<std::string> paths;
+  work.is_observing_changes = !work.changed_names.empty();
   while (!work.changed_names.empty() && paths.size() < kStatCountPerJob) {
     paths.push_back(directory + work.changed_names.extract(work.changed_names.begin()).value());
   }

@@ -36,6 +36,8 @@ class Scanner final : public Task {
   void request_scan() { next_scan_time_ = {}; }
   // No scan is running or requested, and every reported change has been observed.
   [[nodiscard]] bool is_idle() const;
+  // The second of those conditions, outside the unresponsive directories.
+  [[nodiscard]] bool has_observed_changes() const;
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -43,6 +45,7 @@ class Scanner final : public Task {
  private:
   struct DirectoryWork {
     bool needs_listing = false;
+    bool is_observing_changes = false;
     std::set<std::string> changed_names;
     std::vector<std::string> listed_names;
     std::optional<TimePoint> job_start_time;

@@ -67,6 +67,11 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     request_processing();
   }
 
+  void cancel_reservation() {
+    reservation_.reset();
+    request_processing();
+  }
+
   void set_truck_report(TruckReport report) {
     if (reports_.set_truck_report(std::move(report))) request_processing();
   }
@@ -224,6 +229,8 @@ void Client::reserve_ordinal(std::string name, std::uint64_t recorded_epoch,
                              ReservationHandler handler) {
   implementation_->reserve_ordinal(std::move(name), recorded_epoch, std::move(handler));
 }
+
+void Client::cancel_reservation() { implementation_->cancel_reservation(); }
 
 void Client::set_interface_policy(mptcp::InterfacePolicy policy) {
   if (policy == implementation_->get_pool().get_interface_policy()) return;

@@ -117,6 +117,7 @@ class Client {
   // Retries until a server grants it or refuses permanently. Replaces an unanswered request, whose
   // handler is then never called.
   void reserve_ordinal(std::string name, std::uint64_t recorded_epoch, ReservationHandler handler);
+  void cancel_reservation();
 
   void set_interface_policy(mptcp::InterfacePolicy policy);
   // Replaces ClientConfig::servers, as after a host name has been resolved.
