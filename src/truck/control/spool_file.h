@@ -16,7 +16,7 @@ enum class FileStatus : std::uint8_t {
   kCaughtUp,  // A followed log whose bytes are all committed.
 };
 
-// Valid only during a call.
+// The references are valid until the agent next changes its files.
 struct SpoolFileView {
   const std::string& path;  // Relative to the spool.
   const std::string& name;  // Of its upload; the path before any rotation.

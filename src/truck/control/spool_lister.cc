@@ -7,41 +7,55 @@
 namespace haul::control {
 namespace {
 
-using upload::SpoolEntry;
-
 constexpr ExponentialBackoff kResendBackoff{.first_delay = 15s, .max_delay = 24h};
 // On an unmetered link, a listing still costs the servers a write.
 constexpr std::int64_t kMaxBytesPerSecond = 200;
 
-SpoolEntry make_entry(const SpoolFileView& file) {
+// A quarter of the memory of a SpoolEntry.
+struct Candidate {
+  const std::string* path = nullptr;
+  std::uint64_t size = 0;
+  std::int64_t modification_time_ns = 0;
+  FileStatus status{};
+};
+
+upload::SpoolEntry make_entry(const Candidate& file) {
   constexpr std::array kStateNames{"queued", "uploading", "on_request", "open", "failed", "open"};
-  return {file.path, file.size, Duration(file.modification_time_ns) / 1s,
+  return {*file.path, file.size, Duration(file.modification_time_ns) / 1s,
           kStateNames.at(static_cast<std::size_t>(file.status))};
 }
 
-void truncate_listing(upload::SpoolListing& listing, std::size_t entry_count) {
-  std::vector<SpoolEntry>& entries = listing.entries;
-  if (entries.size() <= entry_count) return;
-  std::ranges::nth_element(entries, entries.begin() + static_cast<std::ptrdiff_t>(entry_count),
-                           std::greater(), [](const SpoolEntry& entry) {
-                             return std::pair(entry.state == "on_request",
-                                              entry.modification_unix_seconds);
+void keep_first_candidates(std::vector<Candidate>& files, std::size_t count) {
+  if (files.size() <= count) return;
+  std::ranges::nth_element(files, files.begin() + static_cast<std::ptrdiff_t>(count),
+                           std::greater(), [](const Candidate& file) {
+                             return std::pair(file.status == FileStatus::kOnRequest,
+                                              file.modification_time_ns);
                            });
-  listing.omitted_count += entries.size() - entry_count;
-  entries.resize(entry_count);
+  files.resize(count);
 }
 
 Buffer encode_listing(const SpoolWalker& walker, std::uint64_t order_version) {
-  upload::SpoolListing listing{.order_version = order_version};
+  std::vector<Candidate> files;
+  std::uint64_t file_count = 0;
   walker([&](const SpoolFileView& file) {
-    listing.entries.push_back(make_entry(file));
-    if (listing.entries.size() == kMaxListedFileCount * 3 / 2)
-      truncate_listing(listing, kMaxListedFileCount);
+    ++file_count;
+    files.push_back({&file.path, file.size, file.modification_time_ns, file.status});
+    if (files.size() == kMaxListedFileCount * 3 / 2)
+      keep_first_candidates(files, kMaxListedFileCount);
   });
-  for (std::size_t count = kMaxListedFileCount;; count = listing.entries.size() / 2) {
-    truncate_listing(listing, count);
-    std::ranges::sort(listing.entries, {}, &SpoolEntry::name);
-    const Buffer encoded = encode_tagged(listing);
+  for (std::size_t count = kMaxListedFileCount;; count = files.size() / 2) {
+    keep_first_candidates(files, count);
+    std::ranges::sort(files, {},
+                      [](const Candidate& file) -> const std::string& { return *file.path; });
+    Buffer encoded = encode_tagged(upload::SpoolListing{.omitted_count = file_count - files.size(),
+                                                        .order_version = order_version});
+    // In the tagged encoding, concatenated messages join their repeated fields.
+    for (auto file = files.begin();
+         file != files.end() && encoded.size() <= upload::kMaxListingSize; ++file) {
+      std::ranges::copy(encode_tagged(upload::SpoolListing{{make_entry(*file)}}),
+                        std::back_inserter(encoded));
+    }
     if (encoded.size() > upload::kMaxListingSize) continue;
     Buffer frame = upload::compress_document(encoded);
     if (frame.size() <= upload::kMaxTruckDocumentSize) return frame;

@@ -13,9 +13,11 @@ namespace {
 class SpoolListerTest : public testing::Test {
  protected:
   std::optional<upload::TruckDocument> poll_listing(Duration delay, bool is_confirmed = true) {
+    while (std::ssize(names_) < file_count_)
+      names_.push_back(fmt::format("{:06}.mp4", names_.size()));
     const auto walker = [this](const FileVisitor& visit) {
       for (std::int64_t index = 0; index < file_count_; ++index) {
-        const std::string name = fmt::format("{:06}.mp4", index);
+        const std::string& name = names_[static_cast<std::size_t>(index)];
         visit({name, name, 1, Duration(index * 1s).count(), 0,
                index == 0 ? FileStatus::kOnRequest : FileStatus::kQueued});
       }
@@ -28,6 +30,7 @@ class SpoolListerTest : public testing::Test {
 
   TimePoint now_{1h};
   std::int64_t file_count_ = 10;
+  std::vector<std::string> names_;
   SpoolLister lister_{0};
 };
 

@@ -26,12 +26,13 @@ std::optional<Bytes> compress_range(Bytes input, std::size_t max_size) {
 }
 
 Buffer compress_document(Bytes input) {
-  Buffer output(ZSTD_compressBound(input.size()));
+  // Uninitialized, so that only the pages of the frame become resident.
+  const std::size_t capacity = ZSTD_compressBound(input.size());
+  const auto output = std::make_unique_for_overwrite<std::uint8_t[]>(capacity);
   const std::size_t size =
-      ZSTD_compress(output.data(), output.size(), input.data(), input.size(), kCompressionLevel);
+      ZSTD_compress(output.get(), capacity, input.data(), input.size(), kCompressionLevel);
   HAUL_CHECK(ZSTD_isError(size) == 0);
-  output.resize(size);
-  return output;
+  return {output.get(), output.get() + size};
 }
 
 Expected<SharedBytes> decompress_range(Bytes frame, std::size_t size) {

@@ -1,5 +1,6 @@
 #include "truck/agent/io/service.h"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -349,6 +350,8 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
       lock_directory(configuration->settings.startup.spool_directory, "spool", "agent");
   HAUL_TRY(spool_lock);
   raise_descriptor_limit();
+  // Each worker thread would otherwise keep the free memory of an arena of its own.
+  ::mallopt(M_ARENA_MAX, 2);
 
   for (Launch launch{std::move(*configuration)};;) {
     config::apply_log_config(launch.configuration.settings.log);
