@@ -356,7 +356,7 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
   for (Launch launch{std::move(*configuration)};;) {
     config::apply_log_config(launch.configuration.settings.log);
     Service service(source, launch, exits_when_drained);
-    if (const Expected<> result = service.start(); !result) {
+    if (Expected<> result = service.start(); !result) {
       if (!launch.previous) return result;
       launch = {*launch.previous,
                 std::nullopt,
