@@ -6,7 +6,6 @@ namespace haul::cluster {
 namespace {
 
 constexpr std::uint64_t kMaxChunkSize = kMebibyte;
-constexpr std::uint64_t kMaxCoalescedChunkSize = 8 * kKibibyte;
 
 SharedBytes slice_append(const ingest::AppendRequest& append, std::uint64_t offset) {
   const std::uint64_t index = offset - append.offset;
@@ -26,32 +25,6 @@ void AppendWindow::add_append(const ingest::AppendRequest& append) {
     chunks_.push_back({end_offset_, slice_append(append, end_offset_)});
     end_offset_ += chunks_.back().data.size();
   }
-}
-
-void AppendWindow::coalesce_chunks(std::uint64_t offset) {
-  const auto is_small = [](const auto& chunk) {
-    return chunk.data.size() <= kMaxCoalescedChunkSize;
-  };
-  auto output =
-      chunks_.begin() + (find_chunk(std::max(offset, released_offset_)) - chunks_.begin());
-  for (auto first = output; first != chunks_.end(); ++output) {
-    auto end = std::next(first);
-    std::uint64_t size = first->data.size();
-    for (; is_small(*first) && end != chunks_.end() && is_small(*end) &&
-           size + end->data.size() <= kMaxChunkSize;
-         ++end) {
-      size += end->data.size();
-    }
-    if (size > first->data.size()) {
-      Buffer bytes;
-      bytes.reserve(size);
-      for (auto chunk = first; chunk != end; ++chunk) Encoder(bytes).write_raw(chunk->data.view);
-      first->data = SharedBytes::take(std::move(bytes));
-    }
-    if (output != first) *output = std::move(*first);
-    first = end;
-  }
-  chunks_.erase(output, chunks_.end());
 }
 
 void AppendWindow::restart_at(std::uint64_t offset) {

@@ -10,8 +10,8 @@
 // states that replicas report, and starts at one of them, so it hashes only what follows the last.
 #pragma once
 
-#include <deque>
 #include <utility>
+#include <vector>
 
 #include "upload/protocol/ingest.h"
 
@@ -27,9 +27,6 @@ class AppendWindow {
 
   // Keeps what extends the window, and releases the rest.
   void add_append(const ingest::AppendRequest& append);
-  // Copies each run of small unreleased chunks from `offset` on into one, since every later step
-  // has a cost per chunk on each replica. See journal/server-cost.md.
-  void coalesce_chunks(std::uint64_t offset);
   // Releases and forgets everything. Before further appends, add the hash state at `offset`.
   void restart_at(std::uint64_t offset);
   // `state` describes this writer's bytes. It is ignored unless it is within the window.
@@ -51,7 +48,7 @@ class AppendWindow {
   [[nodiscard]] std::uint64_t get_end() const { return end_offset_; }
 
  private:
-  using Chunks = std::deque<ingest::AppendRequest>;
+  using Chunks = std::vector<ingest::AppendRequest>;
 
   // The first one that ends above `offset`.
   [[nodiscard]] Chunks::const_iterator find_chunk(std::uint64_t offset) const;

@@ -7,26 +7,6 @@
 namespace haul::cluster {
 namespace {
 
-TEST(AppendWindowTest, CoalescesSmallChunksUpToALargeChunk) {
-  const SharedBytes content = storage::testing::make_test_file("", 30'000).content;
-  std::uint64_t retained_bytes = 0;
-  AppendWindow window(retained_bytes);
-  for (const std::size_t size : {1000, 1000, 1000, 1000, 1000, 20'000, 1000, 4000}) {
-    const std::uint64_t offset = window.get_end();
-    window.add_append({offset, content.slice(offset, size)});
-  }
-  window.release_chunks(1000);
-  window.coalesce_chunks(0);
-  std::uint64_t offset = 0;
-  for (const std::size_t size : {1000, 4000, 20'000, 5000}) {
-    const SharedBytes chunk = window.get_chunk(offset);
-    EXPECT_TRUE(std::ranges::equal(chunk.view, content.view.subspan(offset, size))) << offset;
-    offset += size;
-  }
-  window.release_chunks(offset);
-  EXPECT_EQ(window.take_released_bytes(), 30'000U);
-}
-
 TEST(AppendWindowTest, KeepsTheBytesAfterItsLastHashState) {
   const SharedBytes content = storage::testing::make_test_file("", 3000).content;
   std::uint64_t retained_bytes = 0;

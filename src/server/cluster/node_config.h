@@ -22,10 +22,6 @@ struct NodeConfig {
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
   // One peer's changes are merged per interval, so this traffic is linear in the server count.
   Duration anti_entropy_interval = 1s;
-  // How long an append waits for the next ones, by the number of writers; see
-  // journal/replication-cost.md.
-  Duration min_append_delay = 100ms;
-  Duration max_append_delay = 500ms;
   // A replica that is further behind gets no more appends, and later repairs itself.
   std::uint64_t max_peer_unacknowledged_bytes = 32 * kMebibyte;
   // Committed bytes that stay in memory for replicas that have not been sent them yet.

@@ -1,6 +1,7 @@
 // Writes and reads without faults, and with servers that are down or slow.
 #include <gtest/gtest.h>
 
+#include "server/cluster/append_batcher.h"
 #include "server/cluster/testing/test_cluster.h"
 
 namespace haul::cluster::testing {
@@ -171,11 +172,22 @@ TEST(NodeTest, SlowWritersOfABusyServerShareFramesAndCommitWithinOneDelay) {
   }
   cluster.run_for(1s);
   const std::uint64_t frame_count = cluster.get_node(0).get_status().counters.sent_frame_count;
-  for (const auto& [writer, file] : writers) {
-    cluster.append_range(writer, file, 0, 1000);
+  AppendBatcher batcher(kGibibyte, 1, [&](ingest::IngestRequest request) {
+    if (!std::holds_alternative<ingest::AppendRequest>(request.body)) return;
+    cluster.get_node(0).handle_request(std::move(request));
+  });
+  for (const auto& [writer, file] : writers)
+    batcher.handle_request({}, {writer, ingest::OpenRequest{}});
+  for (std::size_t index = 0; index < writers.size() + AppendBatcher::kMaxDelay / 1ms + 20;
+       ++index) {
+    if (index < writers.size()) {
+      const auto& [writer, file] = writers[index];
+      batcher.handle_request(cluster.get_time(),
+                             {writer, ingest::AppendRequest{0, file.content.slice(0, 1000)}});
+    }
+    batcher.process(cluster.get_time());
     cluster.run_for(1ms);
   }
-  cluster.run_for(NodeConfig().max_append_delay + 20ms);
   for (const auto& [writer, file] : writers)
     EXPECT_EQ(cluster.get_log(writer).committed_offset, 1000U);
   EXPECT_LT(cluster.get_node(0).get_status().counters.sent_frame_count - frame_count, 30U);

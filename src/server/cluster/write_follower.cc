@@ -12,8 +12,8 @@ constexpr Duration kRepairRetryInterval = 500ms;
 bool WriteFollower::send_requests(Context& context, WriteStream& stream) {
   if (phase_ == Phase::kUnopened) sent_offset_ = std::max(sent_offset_, stream.window.get_start());
   while (phase_ <= Phase::kOpen) {
-    const bool has_chunks =
-        !is_paused_ && sent_offset_ >= stream.window.get_start() && sent_offset_ < stream.batch_end;
+    const bool has_chunks = !is_paused_ && sent_offset_ >= stream.window.get_start() &&
+                            sent_offset_ < stream.window.get_end();
     const bool has_window = has_chunks && context.has_send_window(server_, stream.channel);
     const bool has_seal = stream.seal && !has_sent_seal_;
     const bool has_repair = repair_ && repair_->request_number == 0;
@@ -24,12 +24,13 @@ bool WriteFollower::send_requests(Context& context, WriteStream& stream) {
     if (has_window && sent_offset_ != chunk_end_) {
       request.base_state = stream.window.compute_hash_state(sent_offset_);
     }
-    while (has_window && sent_offset_ < stream.batch_end && chunk_bytes < kRequestSize) {
+    while (has_window && sent_offset_ < stream.window.get_end() && chunk_bytes < kRequestSize) {
       const SharedBytes& chunk = request.chunks.emplace_back(stream.window.get_chunk(sent_offset_));
       chunk_bytes += chunk.size();
       chunk_end_ = sent_offset_ += chunk.size();
     }
-    request.should_flush = stream.should_flush && has_window && sent_offset_ >= stream.batch_end;
+    request.should_flush =
+        sent_offset_ >= stream.flush_offset && sent_offset_ - chunk_bytes < stream.flush_offset;
     if (phase_ == Phase::kUnopened) {
       phase_ = Phase::kOpening;
       opening_number_ = request_count_ + 1;

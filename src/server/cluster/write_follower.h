@@ -12,10 +12,9 @@ struct WriteStream {
   Channel channel = Channel::kBulk;
   WriteOpening opening;
   AppendWindow window;
-  std::uint64_t batch_end = 0;  // Later bytes wait for their batch to fill.
+  std::uint64_t flush_offset = 0;  // Later bytes may wait in the stores for a batch.
   std::optional<WriteSeal> seal;
   bool needs_hash_state = true;
-  bool should_flush = false;
 };
 
 class WriteFollower {

@@ -1,13 +1,8 @@
 #include "server/cluster/write_operation.h"
 
-#include <bit>
-
 namespace haul::cluster {
 namespace {
 
-constexpr std::uint64_t kBatchSize = 96 * kKibibyte;
-constexpr Duration kDelayPerWriter = 4ms;
-constexpr int kTicksPerDelay = 4;
 // A file up to this size, like an urgent one, does not wait behind bulk data.
 constexpr std::uint64_t kMaxControlFileSize = 256 * kKibibyte;
 // After this long without progress, a replica that is behind is needed for the quorum.
@@ -30,58 +25,30 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
       resources_(resources),
       writer_id_(writer_id),
       known_committed_offset_(request.known_committed_offset),
-      is_urgent_(request.priority > 0),
       stream_{.channel = select_channel(request),
               .opening = {std::move(request.key), request.ordinal, request.expected_size,
                           request.expected_sha256, request.modification_time_ns},
-              .window = AppendWindow(resources.retained_bytes),
-              .should_flush = is_urgent_},
+              .window = AppendWindow(resources.retained_bytes)},
       progress_time_(context.now) {}
 
 void WriteOperation::append_data(const ingest::AppendRequest& request) {
-  AppendWindow& window = stream_.window;
   if (is_superseded_)
     return resources_.reply_sink({writer_id_, ingest::ReleasedReply{request.data.size()}});
-  window.add_append(request);
+  if (!is_waiting()) progress_time_ = context_.now;
+  stream_.window.add_append(request);
+  if (request.should_flush) stream_.flush_offset = stream_.window.get_end();
   report_releases();
-  if (window.get_end() == stream_.batch_end) return;
-  if (window.get_end() - stream_.batch_end >= kBatchSize || is_urgent_ || stream_.seal ||
-      window.get_end() == stream_.opening.expected_size || context_.config.is_single) {
-    end_batch();
-  } else if (batch_time_ == kNever) {
-    batch_time_ = compute_batch_time();
-    advance_timer(batch_time_ - context_.now);
-  }
+  mark_changed();
 }
 
 void WriteOperation::seal_version(const ingest::SealRequest& request) {
   if (stream_.seal) return;
-  end_batch();
-  stream_.seal = {request.seal, request.modification_time_ns, context_.store.get_unix_seconds()};
-}
-
-void WriteOperation::close_writer() {
-  end_batch();
-  start_draining();
-}
-
-// Rounded down to a tick, so that all writers' batches share their frames and syncs.
-TimePoint WriteOperation::compute_batch_time() const {
-  const Duration delay =
-      std::clamp<Duration>(kDelayPerWriter * std::bit_floor(resources_.writer_count),
-                           context_.config.min_append_delay, context_.config.max_append_delay);
-  const TimePoint time = context_.now + delay;
-  return time - time.time_since_epoch() % (delay / kTicksPerDelay + 1ns);
-}
-
-void WriteOperation::end_batch() {
-  stream_.should_flush = is_urgent_ || context_.now >= batch_time_;
   if (!is_waiting()) progress_time_ = context_.now;
-  stream_.window.coalesce_chunks(stream_.batch_end);
-  stream_.batch_end = stream_.window.get_end();
-  batch_time_ = kNever;
+  stream_.seal = {request.seal, request.modification_time_ns, context_.store.get_unix_seconds()};
   mark_changed();
 }
+
+void WriteOperation::close_writer() { start_draining(); }
 
 void WriteOperation::mark_changed() {
   if (!std::exchange(is_changed_, true)) resources_.changed_operations.push_back(get_id());
@@ -106,7 +73,7 @@ void WriteOperation::trim_window() {
   for (const WriteFollower& follower : followers_) {
     const std::optional<std::uint64_t> offset = follower.get_needed_offset(stream_.window);
     if (offset && resources_.retained_bytes <= context_.config.max_retained_bytes &&
-        (*offset >= stream_.batch_end || !context_.is_silent(follower.get_server()))) {
+        (*offset >= stream_.window.get_end() || !context_.is_silent(follower.get_server()))) {
       needed_offset = std::min(needed_offset, *offset);
     }
   }
@@ -239,7 +206,6 @@ void WriteOperation::report_open(const WriteStatus* commit) {
     window.restart_at(committed_offset_);
     if (reply.resume_state) window.add_hash_state(*reply.resume_state);
     is_superseded_ = !reply.resume_state;
-    stream_.batch_end = committed_offset_;
   }
   phase_ = Phase::kAppending;
   stream_.needs_hash_state = false;
@@ -272,7 +238,6 @@ void WriteOperation::report_commit() {
     window.compute_hash_state(committed_offset_);
   }
   window.release_chunks(std::max(committed_offset_, quorum_.get_released_size()));
-  stream_.batch_end = std::max(stream_.batch_end, window.get_start());
   report_releases();
   for (WriteFollower& follower : followers_) {
     if (follower.is_behind(window) && committed_offset_ >= window.get_start()) {
@@ -282,8 +247,6 @@ void WriteOperation::report_commit() {
 }
 
 void WriteOperation::handle_timeout() {
-  if (context_.now >= batch_time_) end_batch();
-  if (batch_time_ != kNever) start_timer(batch_time_ - context_.now);
   mark_changed();
   if (phase_ == Phase::kOpening) apply_statuses();
   const Duration waiting_time = is_waiting() ? context_.now - progress_time_ : Duration();
@@ -326,8 +289,8 @@ void WriteOperation::recover_followers() {
 }
 
 bool WriteOperation::is_waiting() const {
-  return phase_ != Phase::kAppending || stream_.batch_end > committed_offset_ ||
-         (stream_.seal && stream_.batch_end >= stream_.seal->seal.size);
+  return phase_ != Phase::kAppending || stream_.window.get_end() > committed_offset_ ||
+         (stream_.seal && stream_.window.get_end() >= stream_.seal->seal.size);
 }
 
 std::size_t WriteOperation::count_working_followers() const {

@@ -42,8 +42,6 @@ class WriteOperation final : public Operation {
  private:
   enum class Phase : std::uint8_t { kOpening, kAppending, kDraining };
 
-  [[nodiscard]] TimePoint compute_batch_time() const;
-  void end_batch();
   void mark_changed();
   void apply_statuses();
   void try_open();
@@ -66,7 +64,6 @@ class WriteOperation final : public Operation {
   WriteResources& resources_;
   const ingest::WriterId writer_id_;
   const std::uint64_t known_committed_offset_;
-  const bool is_urgent_;
 
   Phase phase_ = Phase::kOpening;
   WriteStream stream_;
@@ -74,8 +71,7 @@ class WriteOperation final : public Operation {
   WriteQuorum quorum_;
   std::uint64_t committed_offset_ = 0;
   bool is_changed_ = false;
-  bool is_superseded_ = false;     // Other writers have supplied all bytes up to the Seal.
-  TimePoint batch_time_ = kNever;  // When the bytes beyond stream_.batch_end are due.
+  bool is_superseded_ = false;  // Other writers have supplied all bytes up to the Seal.
   TimePoint progress_time_;
 };
 

@@ -33,6 +33,7 @@ struct ShardStatistics {
   runtime::DropCounts drops;
   tls::Context::Counters tls;
   upload::SessionCounters upload;
+  upload::UploadCounters ingest;
 };
 
 void add_shard_metrics(const ShardStatistics& shard, MetricSet& metrics);

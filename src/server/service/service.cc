@@ -74,8 +74,10 @@ class Service {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(check_map_entry(settings, get_identity().name));
     auto backend = Backend::open(
-        loop_, settings, configuration_.credentials,
-        [this](ingest::IngestReply reply) { uploads_.get_pools().handle_reply(std::move(reply)); });
+        loop_, settings, configuration_.credentials, [this](ingest::IngestReply reply) {
+          Shard& shard = *shards_.at(reply.writer_id >> ingest::kWriterShardShift);
+          shard.get_ingest().send_reply(std::move(reply));
+        });
     HAUL_TRY(backend);
     backend_ = std::move(*backend);
     fleet_.emplace(loop_, *backend_, settings.startup.data_directory, get_identity().name,
@@ -124,10 +126,14 @@ class Service {
     is_stopping_ = true;
     // Shared, because the wait below may end before the shards answer.
     const auto are_sessions_closed = std::make_shared<bool>(false);
-    visit_shards([](Shard& shard) { shard.begin_stop(); }, [=] { *are_sessions_closed = true; });
+    visit_shards([](Shard& shard) { shard.begin_stop(); },
+                 [this, are_sessions_closed] {
+                   visit_shards([](Shard& shard) { shard.get_ingest().flush_messages(); },
+                                [are_sessions_closed] { *are_sessions_closed = true; });
+                 });
     const bool is_drained = loop_.run_until(
         [&] {
-          return *are_sessions_closed && uploads_.is_idle() && backend_->is_idle() &&
+          return *are_sessions_closed && backend_->is_idle() &&
                  fleet_->get_document_store().is_saved();
         },
         runtime::read_clock() + kStopTimeout);
@@ -144,15 +150,18 @@ class Service {
     const Settings& settings = configuration_.settings;
     const Shard::Environment environment{
         .host = *host_,
-        .ingest_loop = loop_,
+        .ingest = {settings.startup, shard_directory_, loop_,
+                   std::bind_front(&Backend::handle_request, backend_.get())},
         .backend = *backend_,
-        .uploads = uploads_,
         .handshake_pool = handshake_pool_.emplace(settings.startup.handshake_thread_count),
         .fleet = *fleet_};
     for (std::uint32_t index = 0; index < host_->get_shard_count(); ++index) {
       Shard& shard = *shards_.emplace_back(
           std::make_unique<Shard>(index, environment, settings, configuration_.credentials));
       shard.set_accepting(false);  // Until apply_configuration().
+    }
+    for (const auto& shard : shards_) {
+      for (const auto& other : shards_) shard->get_ingest().connect_shard(other->get_ingest());
     }
   }
 
@@ -228,8 +237,10 @@ class Service {
     metrics.add("suspended_trucks", "Trucks in any server's revoked_trucks.",
                 access.suspended_trucks.size());
     if (is_stopping_) status.unready_cause = "the server is stopping";
-    for (const ShardStatistics& shard : shards) add_shard_metrics(shard, metrics);
-    add_upload_metrics(uploads_.get_counters(), metrics);
+    for (const ShardStatistics& shard : shards) {
+      add_shard_metrics(shard, metrics);
+      add_upload_metrics(shard.ingest, metrics);
+    }
     add_process_metrics(metrics);
     metrics.add("ready", "1 if the server can serve uploads and queries.",
                 status.unready_cause.empty());
@@ -297,10 +308,8 @@ class Service {
   HttpServer http_;
   runtime::EventLoop loop_;
   std::unique_ptr<runtime::ServerHost> host_;
+  ShardDirectory shard_directory_{configuration_.settings.startup.thread_count};
   std::vector<std::unique_ptr<Shard>> shards_;
-  UploadService uploads_{
-      loop_, configuration_.settings.startup,
-      [this](ingest::IngestRequest request) { backend_->handle_request(std::move(request)); }};
   std::unique_ptr<Backend> backend_;
   std::optional<FleetService> fleet_;
   std::optional<FleetRoutes> fleet_routes_;  // The workers of `admin_` use it.

@@ -29,16 +29,12 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
       tls_context_(std::make_shared<tls::Context>(
           std::move(credentials),
           tls::ContextOptions{.executor = environment.handshake_pool.make_executor(loop_)})),
-      inputs_(loop_, environment.ingest_loop,
-              std::bind_front(&upload::PoolTable::handle_input, &environment.uploads.get_pools())),
       sessions_(
           make_upload_config(index, settings.startup, tls_context_),
-          [this](upload::SessionInput input) { inputs_.send(std::move(input)); },
+          [this](upload::SessionInput input) { ingest_.route_input(std::move(input)); },
           make_hooks(environment)),
-      session_task_(loop_.add_task(sessions_)) {
+      ingest_(index, environment.ingest, loop_, sessions_) {
   tls_context_->set_revoked_trucks(settings.revoked_trucks);
-  environment.uploads.add_shard(loop_,
-                                std::bind_front(&upload::SessionTable::handle_output, &sessions_));
   environment.host.listen(index, [this](TimePoint now, mptcp::StreamPtr stream) {
     sessions_.accept_stream(now, std::move(stream));
   });
@@ -80,7 +76,7 @@ void Shard::apply_settings(const Settings& settings, tls::CredentialsPtr credent
 void Shard::begin_stop() {
   endpoint_.set_accepting(false);
   sessions_.close_all_sessions();
-  inputs_.flush();
+  ingest_.flush_messages();
 }
 
 ShardStatistics Shard::get_statistics() const {
@@ -90,7 +86,8 @@ ShardStatistics Shard::get_statistics() const {
           .receive_buffer_bytes = endpoint_.get_buffered_bytes(),
           .drops = get_drop_counts_(),
           .tls = tls_context_->get_counters(),
-          .upload = sessions_.get_counters()};
+          .upload = sessions_.get_counters(),
+          .ingest = ingest_.get_counters()};
 }
 
 }  // namespace haul::server

@@ -1,15 +1,15 @@
-// What runs on one packet thread: TLS and the upload sessions of that thread's connections.
+// What runs on one packet thread: TLS and the upload sessions of that thread's connections, and one
+// ingest shard.
 #pragma once
 
 #include <memory>
 
-#include "os/runtime/channel.h"
 #include "server/service/backend.h"
 #include "server/service/fleet_service.h"
 #include "server/service/handshake_pool.h"
+#include "server/service/ingest_shard.h"
 #include "server/service/metrics.h"
 #include "server/service/settings.h"
-#include "server/service/upload_service.h"
 #include "transport/io/server_host.h"
 #include "upload/server/session_table.h"
 
@@ -22,10 +22,8 @@ class Shard {
   // Each must outlive the shard.
   struct Environment {
     runtime::ServerHost& host;
-    runtime::EventLoop& ingest_loop;
-    // These two run on the thread of `ingest_loop`.
+    IngestShard::Environment ingest;
     Backend& backend;
-    UploadService& uploads;
     HandshakePool& handshake_pool;
     FleetService& fleet;
   };
@@ -34,12 +32,12 @@ class Shard {
         tls::CredentialsPtr credentials);
 
   [[nodiscard]] runtime::EventLoop& get_loop() const { return loop_; }
+  IngestShard& get_ingest() { return ingest_; }
   // Also closes the sessions that the new settings or credentials revoke.
   void apply_settings(const Settings& settings, tls::CredentialsPtr credentials);
   void set_accepting(bool is_accepting) { endpoint_.set_accepting(is_accepting); }
   void send_documents(const std::string& truck) { sessions_.send_documents(truck); }
-  // Refuses new connections and closes the others. Their last messages reach the ingest loop before
-  // anything that the caller then posts to it.
+  // Refuses new connections and closes the others.
   void begin_stop();
   [[nodiscard]] ShardStatistics get_statistics() const;
 
@@ -52,11 +50,10 @@ class Shard {
   mptcp::Endpoint& endpoint_;
   std::function<runtime::DropCounts()> get_drop_counts_;
   std::shared_ptr<tls::Context> tls_context_;
-  runtime::Channel<upload::SessionInput> inputs_;
   TimePoint log_window_end_;
   std::size_t log_window_error_count_ = 0;
   upload::SessionTable sessions_;
-  runtime::EventLoop::Registration session_task_;
+  IngestShard ingest_;
 };
 
 }  // namespace haul::server

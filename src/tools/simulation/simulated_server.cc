@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "server/cluster/append_batcher.h"
 #include "transport/tls/authority/authority.h"
 #include "transport/tls/context.h"
 
@@ -32,6 +33,7 @@ struct SimulatedServer::Process {
   std::unique_ptr<exporter::EventSender> event_sender;
   std::unique_ptr<exporter::Exporter> exporter;
   mptcp::Endpoint endpoint;
+  std::optional<cluster::AppendBatcher> batcher;
   std::optional<upload::Server> server;
   std::deque<std::function<void(cluster::Node&)>> actions;
   std::deque<std::function<void(cluster::Node&)>> packet_deliveries;
@@ -80,18 +82,21 @@ Expected<> SimulatedServer::start_process() {
   process_->node = std::move(*node);
   process_->node->set_reply_sink([this](ingest::IngestReply reply) {
     inspect_reply(reply);
+    process_->batcher->observe_reply(reply);
     process_->server->handle_reply(std::move(reply));
   });
   if (config_.handle_drop) process_->store->add_drop_observer(config_.handle_drop);
   start_exporter();
   config_.upload.tls_context = std::make_shared<tls::Context>(
       tls::create_simulated_context(tls::Role::kServer, get_server_name(config_.index), random_));
+  process_->batcher.emplace(config_.upload.max_unreleased_bytes / 2, 1,
+                            std::bind_front(&cluster::Node::handle_request, process_->node.get()));
   process_->server.emplace(
       config_.upload,
       [this](ingest::IngestRequest request) {
         charge_cpu(config_.costs.per_request, 0);
         inspect_request(request);
-        process_->node->handle_request(std::move(request));
+        process_->batcher->handle_request(world_.get_time(), std::move(request));
       },
       upload::ServerHooks{.find_route =
                               std::bind_front(&cluster::Node::find_route, process_->node.get())});
@@ -173,6 +178,7 @@ void SimulatedServer::process(TimePoint now) {
   process_->node->process(now);
   if (process_->exporter) process_->exporter->process(now);
   process_->server->process(now);
+  process_->batcher->process(now);
   process_->endpoint.transmit(now, sink_);
   cpu_time_ += turn_cost_;
   process_->node->add_busy_time(turn_cost_);
@@ -194,7 +200,7 @@ TimePoint SimulatedServer::get_next_deadline() const {
   return std::min({process_->endpoint.get_next_deadline(), disk_.get_next_deadline(),
                    process_->store->get_next_deadline(), process_->node->get_next_deadline(),
                    process_->exporter ? process_->exporter->get_next_deadline() : kNever,
-                   process_->server->get_next_deadline()});
+                   process_->server->get_next_deadline(), process_->batcher->get_next_deadline()});
 }
 
 void SimulatedServer::handle_packet(std::size_t path_index, Bytes packet) {

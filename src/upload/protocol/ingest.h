@@ -47,6 +47,7 @@ struct OpenRequest {
 struct AppendRequest {
   std::uint64_t offset = 0;
   SharedBytes data;
+  bool should_flush = false;  // These bytes, and the earlier ones, wait for no further batch.
 };
 
 // Follows the last append, and may precede OpenedReply.

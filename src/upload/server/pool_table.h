@@ -11,7 +11,8 @@
 namespace haul::upload {
 
 // All sessions of one truck must use the same table. Performs no I/O, reads no clock and is not
-// thread-safe. Destruction sends no further request.
+// thread-safe. Appended bytes may keep a much larger buffer alive, so the sink must copy those that
+// it keeps. Destruction sends no further request.
 class PoolTable final : public Task {
  public:
   // `random` must outlive the table. `config.tls_context` is unused.

@@ -48,13 +48,7 @@ void ServerPool::handle_message(TimePoint now, SessionId id, const Payload& payl
   if (entry == nullptr || std::ranges::count(entry->session_ids, id) == 0) return;
   ServerUpload& upload = entry->upload;
   const std::uint64_t prefix_size = upload.get_window().prefix_size;
-  SharedBytes data = payload.data;
-  if (payload.offset != prefix_size) sparse_buffer_ = data.owner.get();
-  if (payload.offset <= prefix_size &&
-      (!payload.may_share_buffer || data.owner.get() == sparse_buffer_)) {
-    data = SharedBytes::take({data.view.begin(), data.view.end()});
-  }
-  const Expected<bool> is_kept = upload.add_range(payload.offset, data, context_.requests);
+  const Expected<bool> is_kept = upload.add_range(payload.offset, payload.data, context_.requests);
   if (!is_kept) return finish_step(*entry, make_unexpected(is_kept.error()));
   if (!*is_kept) {
     context_.counters.rejected_bytes += size;
@@ -326,7 +320,6 @@ void ServerPool::flush_outputs(TimePoint now) {
     }
   }
   for (SessionOutput& output : std::exchange(outputs_, {})) context_.output_sink(std::move(output));
-  sparse_buffer_ = nullptr;
   is_changed_ = false;
 }
 

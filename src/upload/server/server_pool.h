@@ -126,7 +126,6 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   RingQueue<Charge> charges_;
   std::uint64_t charged_bytes_ = 0;
   std::uint64_t unreleased_bytes_ = 0;
-  const void* sparse_buffer_ = nullptr;  // The last of which a payload was not passed on whole.
   std::vector<SessionOutput> outputs_;
   TimePoint storage_wait_time_ = kNever;
   bool is_changed_ = false;

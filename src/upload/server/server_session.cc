@@ -31,27 +31,6 @@ constexpr Duration kRedirectionInterval = 5s;  // A truck tries for this long to
 constexpr Duration kMultipathProgressInterval = 250ms;
 constexpr Duration kStripedProgressInterval = 50ms;
 
-// A reassembler passes consecutive payloads on together, so they may share a buffer that they
-// nearly fill. The limits on unreleased bytes then bound memory to within a third.
-void mark_shareable_payloads(std::vector<SessionInput>& inputs, std::size_t buffer_size) {
-  absl::InlinedVector<Payload*, 16> run;
-  for (SessionInput& input : inputs) {
-    auto* payload = std::get_if<Payload>(&input.body);
-    if (payload == nullptr || payload->encoded_size > 0) continue;
-    if (!run.empty() && (payload->handle != run.back()->handle ||
-                         payload->offset != run.back()->offset + run.back()->data.size())) {
-      run.clear();
-    }
-    run.push_back(payload);
-    if (4 * (payload->offset + payload->data.size() - run.front()->offset) < 3 * buffer_size)
-      continue;
-    for (auto member = run.rbegin(); member != run.rend() && !(*member)->may_share_buffer;
-         ++member) {
-      (*member)->may_share_buffer = true;
-    }
-  }
-}
-
 }  // namespace
 
 ServerSession::ServerSession(Shard& shard, SessionId id, mptcp::StreamPtr stream)
@@ -154,10 +133,9 @@ bool ServerSession::is_blocked() const {
 }
 
 bool ServerSession::read_records(TimePoint now) {
-  std::size_t capacity = kMaxReadSize;
   SharedBytes plaintext = std::exchange(unparsed_plaintext_, {});
   if (plaintext.view.empty()) {
-    capacity = std::min(tls_.get_readable_size_bound(), kMaxReadSize);
+    const std::size_t capacity = std::min(tls_.get_readable_size_bound(), kMaxReadSize);
     if (capacity == 0) return false;
     const auto buffer = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
     plaintext = {buffer, {buffer.get(), tls_.read({buffer.get(), capacity})}};
@@ -168,7 +146,6 @@ bool ServerSession::read_records(TimePoint now) {
 
   Inputs inputs;
   const Expected<> result = parse_plaintext(now, plaintext, inputs);
-  mark_shareable_payloads(inputs, capacity);
   for (SessionInput& input : inputs) shard_.input_sink(std::move(input));
   if (!result) end_with_error(result.error());
   return true;
@@ -224,8 +201,7 @@ void ServerSession::append_payload(SharedBytes payload, Inputs& inputs) {
   shard_.counters.unreleased_bytes += payload.size();
   const std::uint32_t encoded_size =
       pending_data_.codec == Codec::kNone ? 0 : pending_data_.encoded_size;
-  inputs.push_back({id_, Payload{pending_data_.handle, offset, std::move(payload), encoded_size > 0,
-                                 encoded_size}});
+  inputs.push_back({id_, Payload{pending_data_.handle, offset, std::move(payload), encoded_size}});
 }
 
 Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, Inputs& inputs) {

@@ -21,6 +21,7 @@ struct SessionStart {
   std::string truck;
   PoolId pool_id = 0;
   std::uint64_t connection_id = 0;
+  std::size_t other_session_count = 0;  // In the server's other PoolTables.
 };
 
 // Some original bytes of a Data message.
@@ -28,7 +29,6 @@ struct Payload {
   Handle handle = 0;
   std::uint64_t offset = 0;
   SharedBytes data;
-  bool may_share_buffer = false;   // False if keeping `data` would keep a much larger buffer alive.
   std::uint32_t encoded_size = 0;  // 0 unless it arrived compressed.
 };
 
