@@ -4,11 +4,12 @@
 
 namespace haul::runtime {
 
-WorkerPool::WorkerPool(std::size_t thread_count, const std::string& thread_name) {
-  for (std::size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, thread_name] {
+WorkerPool::WorkerPool(std::size_t thread_count, const std::string& thread_name)
+    : conditions_(thread_count) {
+  for (std::condition_variable& condition : conditions_) {
+    threads_.emplace_back([this, thread_name, &condition] {
       set_thread_name(thread_name);
-      while (Callback job = take_job()) job();
+      while (Callback job = take_job(condition)) job();
     });
   }
 }
@@ -18,21 +19,27 @@ WorkerPool::~WorkerPool() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  condition_.notify_all();
+  for (std::condition_variable& condition : conditions_) condition.notify_one();
   threads_.clear();
 }
 
 void WorkerPool::submit(Callback job) {
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.push_back(std::move(job));
-  }
-  condition_.notify_one();
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(std::move(job));
+  if (idle_conditions_.empty()) return;
+  std::condition_variable* condition = idle_conditions_.back();
+  idle_conditions_.pop_back();
+  lock.unlock();
+  condition->notify_one();
 }
 
-Callback WorkerPool::take_job() {
+Callback WorkerPool::take_job(std::condition_variable& condition) {
   std::unique_lock lock(mutex_);
-  condition_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+  while (!is_stopping_ && jobs_.empty()) {
+    idle_conditions_.push_back(&condition);
+    condition.wait(lock);
+    std::erase(idle_conditions_, &condition);  // After a spurious wake-up.
+  }
   if (is_stopping_) return nullptr;
   Callback job = std::move(jobs_.front());
   jobs_.pop_front();

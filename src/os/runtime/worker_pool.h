@@ -40,10 +40,13 @@ class WorkerPool {
 
  private:
   // Blocks; returns an empty callback once the pool is stopping.
-  Callback take_job();
+  Callback take_job(std::condition_variable& condition);
 
   std::mutex mutex_;
-  std::condition_variable condition_;
+  std::vector<std::condition_variable> conditions_;  // By thread.
+  // The thread that ran last goes first, since its stack and its allocator's lists are in the
+  // cache.
+  std::vector<std::condition_variable*> idle_conditions_;
   std::deque<Callback> jobs_;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
