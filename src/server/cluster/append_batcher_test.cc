@@ -45,6 +45,7 @@ TEST_F(AppendBatcherTest, JoinsAppendsUntilTheDelayEnds) {
   ASSERT_EQ(appends_.size(), 1U);
   EXPECT_EQ(byte_count_, 20'000U);
   EXPECT_TRUE(appends_[0].should_flush);
+  EXPECT_EQ(content_.owner.use_count(), 1);
 }
 
 TEST_F(AppendBatcherTest, HoldsNoMoreThanItsMemoryLimitAndNotTheLastBytes) {

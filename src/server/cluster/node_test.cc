@@ -173,8 +173,8 @@ TEST(NodeTest, SlowWritersOfABusyServerShareFramesAndCommitWithinOneDelay) {
   cluster.run_for(1s);
   const std::uint64_t frame_count = cluster.get_node(0).get_status().counters.sent_frame_count;
   AppendBatcher batcher(kGibibyte, 1, [&](ingest::IngestRequest request) {
-    if (!std::holds_alternative<ingest::AppendRequest>(request.body)) return;
-    cluster.get_node(0).handle_request(std::move(request));
+    const auto* append = std::get_if<ingest::AppendRequest>(&request.body);
+    if (append != nullptr) cluster.append_data(request.writer_id, *append);
   });
   for (const auto& [writer, file] : writers)
     batcher.handle_request({}, {writer, ingest::OpenRequest{}});

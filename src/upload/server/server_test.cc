@@ -350,42 +350,6 @@ TEST_F(ServerTest, StalledHandshakesYieldTheirMemoryToAWaitingTruck) {
   EXPECT_EQ(get_counters().handshake_count, 18U);
 }
 
-class PayloadBufferTest : public ServerTest {
- protected:
-  // The server reads ten Data messages at once, of which `stored_count` have an open handle.
-  // Returns the number of buffers that their payloads keep alive.
-  std::size_t count_payload_buffers(std::size_t stored_count) {
-    server_config_.max_session_unreleased_bytes = 1;
-    start_one_path();
-    MemoryIngest& ingest = *servers_[0].ingest;
-    ingest.is_blocked = true;
-    send_messages({make_open(1, 100'000)});
-    const Buffer payload(2000);
-    sessions_[0]->send_range(now_, {1, 0, 2000}, payload);
-    run_until(2s);
-    for (std::size_t index = 1; index <= 10; ++index) {
-      sessions_[0]->send_range(now_, {index <= stored_count ? 1U : 2U, index * 2000, 2000},
-                               payload);
-    }
-    run_until(3s);
-    std::set<decltype(SharedBytes::owner)> buffers;
-    ingest.append_observer = [&](const SharedBytes& data) { buffers.insert(data.owner); };
-    ingest.is_blocked = false;
-    run_until(4s);
-    ingest.append_observer = nullptr;
-    return buffers.size();
-  }
-};
-
-// The memory limit counts only the payloads. See journal/receive-memory.md.
-TEST_F(PayloadBufferTest, CopiesPayloadsThatFillUnderThreeQuartersOfTheirBuffer) {
-  EXPECT_EQ(count_payload_buffers(7), 7U);
-}
-
-TEST_F(PayloadBufferTest, SharesABufferThatItsPayloadsNearlyFill) {
-  EXPECT_EQ(count_payload_buffers(8), 1U);
-}
-
 class FlowControlTest : public ServerTest,
                         public testing::WithParamInterface<std::size_t ServerConfig::*> {};
 

@@ -243,13 +243,16 @@ ingest::WriterId TestCluster::open_writer(std::size_t entry, const TestFile& fil
                                  .expected_sha256 = file.seal.sha256});
 }
 
+void TestCluster::append_data(ingest::WriterId writer_id, ingest::AppendRequest append) {
+  logs_[writer_id].unreleased_bytes += append.data.size();
+  get_node(writer_id >> kEntryShift).handle_request({writer_id, std::move(append)});
+}
+
 void TestCluster::append_range(ingest::WriterId writer_id, const TestFile& file,
                                std::uint64_t begin, std::uint64_t end) {
   for (std::uint64_t offset = begin; offset < end; offset += kAppendSize) {
-    SharedBytes data = file.content.slice(offset, std::min(kAppendSize, end - offset));
-    logs_[writer_id].unreleased_bytes += data.size();
-    get_node(writer_id >> kEntryShift)
-        .handle_request({writer_id, ingest::AppendRequest{offset, std::move(data)}});
+    append_data(writer_id,
+                {offset, file.content.slice(offset, std::min(kAppendSize, end - offset))});
   }
   if (end == file.seal.size) {
     get_node(writer_id >> kEntryShift).handle_request({writer_id, ingest::SealRequest{file.seal}});

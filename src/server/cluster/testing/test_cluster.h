@@ -106,6 +106,7 @@ class TestCluster {
   // Each takes a new ordinal unless it is given one.
   ingest::WriterId open_writer(std::size_t entry, const TestFile& file,
                                upload::Ordinal ordinal = {});
+  void append_data(ingest::WriterId writer_id, ingest::AppendRequest append);
   // Also seals the file at its end.
   void append_range(ingest::WriterId writer_id, const TestFile& file, std::uint64_t begin,
                     std::uint64_t end);

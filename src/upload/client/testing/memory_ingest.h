@@ -30,7 +30,6 @@ class MemoryIngest {
   std::uint64_t appended_bytes = 0;
   std::uint64_t reservation_count = 0;
   std::vector<ingest::OpenRequest> open_requests;
-  std::function<void(const SharedBytes&)> append_observer;
 
   explicit MemoryIngest(ingest::IngestReplySink reply_sink) : reply_sink_(std::move(reply_sink)) {}
 
@@ -106,7 +105,6 @@ class MemoryIngest {
   }
 
   void handle_body(ingest::WriterId id, const ingest::AppendRequest& append) {
-    if (append_observer) append_observer(append.data);
     appended_bytes += append.data.size();
     unreleased_bytes_[id] += append.data.size();
     const auto writer = writers_.find(id);
