@@ -38,16 +38,20 @@ class AppendBatcher final : public Task {
   struct Writer {
     std::uint64_t expected_size = 0;
     bool is_urgent = false;
-    // The batch is the first `size` bytes of `buffer`, and ends at `end_offset`.
-    std::shared_ptr<std::uint8_t[]> buffer;  // NOLINT(*-avoid-c-arrays)
-    std::size_t capacity = 0;                // Without a buffer, the estimate for the next one.
-    std::size_t size = 0;
+    // The batch consists of `full_buffers` and the first `buffer_size` bytes of `buffer`.
+    std::uint64_t start_offset = 0;
     std::uint64_t end_offset = 0;
+    std::vector<SharedBytes> full_buffers;
+    std::shared_ptr<std::uint8_t[]> buffer;  // NOLINT(*-avoid-c-arrays)
+    std::size_t buffer_capacity = 0;
+    std::size_t buffer_size = 0;
+    std::size_t size_estimate = 0;  // Of the batch, from the previous one.
     TimePoint due_time = kNever;
   };
 
   void add_append(TimePoint now, ingest::WriterId id, Writer& writer,
                   const ingest::AppendRequest& append);
+  [[nodiscard]] std::size_t compute_size_limit() const;
   void allocate_buffer(Writer& writer, std::size_t append_size) const;
   [[nodiscard]] TimePoint compute_due_time(TimePoint now) const;
   void send_batch(ingest::WriterId id, Writer& writer, bool should_flush);
