@@ -49,7 +49,8 @@ Expected<> AppendFile::append_and_sync(Bytes data) {
 
 Expected<> AppendFile::preallocate(std::uint64_t size) {
   HAUL_CHECK(size_ > 0);
-  return store_bytes(file_size_, make_zero_buffer(size).get_bytes());
+  static const AlignedBuffer kZeros = make_zero_buffer(kMaxPreallocationSize);
+  return store_bytes(file_size_, kZeros.get_bytes().first(size));
 }
 
 Expected<> AppendFile::free_preallocated_space() {
