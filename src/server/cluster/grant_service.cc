@@ -60,7 +60,7 @@ void GrantService::decide_grant(Queues::iterator queue) {
 
 void GrantService::finish_grant(Queues::iterator queue, const std::optional<Error>& error) {
   PendingGrant grant = std::move(queue->second.front());
-  queue->second.pop_front();
+  queue->second.erase(queue->second.begin());
   grant.reply.standing = copies_.get_standing(queue->first.truck);
   grant.reply.is_granted &= grant.reply.standing.is_current;
   HAUL_CHECK(!grant.reply.is_granted || grant.reply.ordinal > grant.reply.highest_ordinal);

@@ -1,8 +1,6 @@
 // A replica's part in a reservation.
 #pragma once
 
-#include <deque>
-
 #include "server/cluster/local_copies.h"
 
 namespace haul::cluster {
@@ -20,7 +18,7 @@ class GrantService {
     Requester requester;
     GrantReply reply;
   };
-  using Queues = std::map<VersionKey, std::deque<PendingGrant>>;
+  using Queues = std::map<VersionKey, std::vector<PendingGrant>>;
 
   void start_grant(Queues::iterator queue);
   void read_page(Queues::iterator queue, std::optional<VersionKey> after);

@@ -53,7 +53,9 @@ struct ActiveUpload {
 
   std::uint64_t serial_number = 0;    // Orders uploads reproducibly.
   StoredRecord stored;                // As last written to the index, so perhaps not yet durable.
-  std::uint32_t undurable_count = 0;  // The reports that wait for the index.
+  std::uint64_t stored_sequence = 0;  // The journal record with `stored`; 0 once it is reported.
+  std::vector<UploadRecord> unreported_records;  // In earlier journal records.
+  std::uint32_t undurable_count = 0;             // The reports that wait for the index.
   // A load, a batch, a check or a repair is waiting for the disk, and nothing else may start.
   bool is_busy = true;
   bool is_queued = false;  // By UploadTable::wake_upload().

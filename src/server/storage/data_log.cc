@@ -29,7 +29,7 @@ void put_extents(Index& index, std::uint64_t copy_id, std::uint64_t offset,
                  const std::vector<Extent>& extents) {
   for (const Extent& extent : extents) {
     offset += extent.size;
-    index.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode_tagged(extent));
+    index.put(make_key(KeyKind::kExtent, {copy_id, offset}), encode_index_value(extent));
   }
 }
 
@@ -146,7 +146,8 @@ void DataLog::mark_writer_busy(SegmentWriter& writer) {
 void DataLog::release_writer(SegmentWriter& writer, bool has_failed) {
   writer.is_busy = false;
   --busy_writer_count_;
-  if (has_failed || writer.segment->get_size() >= max_segment_bytes_) seal_segment(writer, has_failed);
+  if (has_failed || writer.segment->get_size() >= max_segment_bytes_)
+    seal_segment(writer, has_failed);
   if (writer.get_preallocated_size() > 0) {
     writer.preallocation_expiry_time = jobs_.get_time() + kPreallocationIdleTimeout;
   }
@@ -208,7 +209,7 @@ void DataLog::set_usage(std::uint64_t segment_number, SegmentUsage usage) {
   const std::string key = make_key(KeyKind::kSegment, {segment_number});
   if (usage.extent_count > 0) {
     usages_[segment_number] = usage;
-    return index_.put(key, encode_tagged(usage));
+    return index_.put(key, encode_index_value(usage));
   }
   usages_.erase(segment_number);
   index_.erase(key);
@@ -299,7 +300,8 @@ void DataLog::process(TimePoint now) {
 
 TimePoint DataLog::get_next_deadline() const {
   TimePoint deadline = is_reclaiming_ || garbage_copy_ids_.empty() ? kNever : reclaim_time_;
-  for (const SegmentWriter& writer : writers_) deadline = std::min(deadline, writer.preallocation_expiry_time);
+  for (const SegmentWriter& writer : writers_)
+    deadline = std::min(deadline, writer.preallocation_expiry_time);
   return std::min(deadline, failed_retry_time_);
 }
 

@@ -57,7 +57,6 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
       journal_bytes_(recovered.journal_bytes),
       memory_table_(std::move(recovered.memory_table)),
       tables_(std::move(recovered.tables)) {
-  for (const auto& [key, value] : memory_table_) memory_key_hashes_.insert(absl::HashOf(key));
   if (recovered.loss) {
     handle_loss(*recovered.loss);
     return;
@@ -74,12 +73,17 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
   replenish_reserve();
 }
 
-void Index::put(std::string key, Buffer value) {
-  pending_changes_.insert_or_assign(std::move(key), std::move(value));
-}
+void Index::put(std::string key, Buffer value) { add_change(std::move(key), std::move(value)); }
 
-void Index::erase(std::string key) {
-  pending_changes_.insert_or_assign(std::move(key), std::nullopt);
+void Index::erase(std::string key) { add_change(std::move(key), std::nullopt); }
+
+void Index::add_change(std::string key, std::optional<Buffer> bytes) {
+  const auto [position, is_new] = pending_indexes_.try_emplace(absl::HashOf(key));
+  if (is_new || pending_changes_[position->second].key != key) {
+    position->second = pending_changes_.size();
+    pending_changes_.push_back({std::move(key)});
+  }
+  pending_changes_[position->second].value = {get_pending_sequence(), std::move(bytes)};
 }
 
 void Index::call_when_durable(std::function<void()> on_durable) {
@@ -91,15 +95,9 @@ void Index::find(const std::string& key, Callback<std::optional<Buffer>> callbac
   if (has_lost_records_ && failure_) {
     return jobs_.post_result(std::move(callback), make_unexpected(*failure_));
   }
-  const std::size_t key_hash = absl::HashOf(key);
-  for (const MemoryTable* table :
-       {memory_key_hashes_.contains(key_hash) ? &std::as_const(memory_table_) : nullptr,
-        frozen_ && frozen_->key_hashes.contains(key_hash) ? &frozen_->entries : nullptr}) {
-    if (table == nullptr) continue;
-    if (const auto entry = table->find(key); entry != table->end()) {
-      return jobs_.post_result(std::move(callback), entry->second.bytes);
-    }
-  }
+  const IndexValue* value = memory_table_.find_value(key);
+  if (value == nullptr && frozen_) value = frozen_->entries.find_value(key);
+  if (value != nullptr) return jobs_.post_result(std::move(callback), value->bytes);
   TableList candidates;
   for (const auto& table : tables_) {
     if (table->may_contain(key, /*may_block=*/false)) candidates.push_back(table);
@@ -143,20 +141,11 @@ Expected<std::vector<IndexEntry>> Index::load_prefix(const std::string& prefix) 
 // The first `limit` keys of the result are the first `limit` keys that memory holds in `range`.
 std::vector<IndexEntry> Index::collect_memory_entries(const KeyRange& range,
                                                       std::size_t limit) const {
-  MemoryTable merged;
-  for (const MemoryTable* table : {&memory_table_, frozen_ ? &frozen_->entries : nullptr}) {
-    if (table == nullptr) continue;
-    std::size_t count = 0;
-    for (auto entry = table->lower_bound(range.begin);
-         entry != table->end() && !range.is_past_end(entry->first) && count < limit; ++entry) {
-      if (entry->second.sequence <= range.changed_after) continue;
-      merged.insert(merged.end(), *entry);
-      ++count;
-    }
-  }
+  std::vector<IndexEntry> newer = memory_table_.list_entries(range, limit);
+  if (!frozen_) return newer;
   std::vector<IndexEntry> entries;
-  entries.reserve(merged.size());
-  for (auto& [key, value] : merged) entries.push_back({key, std::move(value)});
+  std::ranges::set_union(newer, frozen_->entries.list_entries(range, limit),
+                         std::back_inserter(entries), {}, &IndexEntry::key, &IndexEntry::key);
   return entries;
 }
 
@@ -228,12 +217,9 @@ std::uint64_t Index::get_merge_bytes() const {
 }
 
 void Index::seal_record() {
-  JournalRecord record{.sequence = durable_sequence_ + 1};
-  record.entries.reserve(pending_changes_.size());
-  for (auto& [key, bytes] : pending_changes_) {
-    record.entries.push_back({key, {record.sequence, std::move(bytes)}});
-  }
-  pending_changes_.clear();
+  JournalRecord record{get_pending_sequence(), std::exchange(pending_changes_, {})};
+  pending_changes_.reserve(record.entries.size());
+  pending_indexes_.clear();
   unwritten_ = {
       std::make_shared<UnwrittenRecord::Content>(UnwrittenRecord::Content{std::move(record)}),
       std::exchange(pending_callbacks_, {})};
@@ -304,8 +290,7 @@ void Index::handle_record_written(const Expected<>& result) {
   durable_sequence_ = written.content->record.sequence;
   journal_bytes_ += 2 * get_frame_size(written.content->payload.size());
   for (IndexEntry& entry : written.content->record.entries) {
-    memory_key_hashes_.insert(absl::HashOf(entry.key));
-    memory_table_.insert_or_assign(std::move(entry.key), std::move(entry.value));
+    memory_table_.put_entry(std::move(entry));
   }
   for (const auto& callback : written.callbacks) callback();
 }
@@ -327,8 +312,7 @@ void Index::preallocate_journal() {
 
 void Index::freeze_memory_table() {
   frozen_ = std::make_shared<const FrozenTable>(
-      FrozenTable{std::exchange(memory_table_, {}), std::exchange(memory_key_hashes_, {}),
-                  durable_sequence_, journal_->take_journals()});
+      FrozenTable{std::exchange(memory_table_, {}), durable_sequence_, journal_->take_journals()});
   pending_callbacks_.emplace_back([] {});  // Starts the next journal.
   journal_bytes_ = 0;
   is_flush_requested_ = false;

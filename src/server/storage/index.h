@@ -2,7 +2,7 @@
 // that are merged in the background (a log-structured merge tree).
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "server/storage/callback.h"
 #include "server/storage/disk_error_log.h"
@@ -66,13 +66,15 @@ class Index {
   [[nodiscard]] std::uint64_t get_merge_bytes() const;
   [[nodiscard]] std::uint64_t get_store_id() const { return table_context_.salt; }
   [[nodiscard]] std::uint64_t get_durable_sequence() const { return durable_sequence_; }
+  // Of the journal record that a change made now will be in.
+  [[nodiscard]] std::uint64_t get_pending_sequence() const {
+    return (unwritten_ ? unwritten_->content->record.sequence : durable_sequence_) + 1;
+  }
   [[nodiscard]] bool is_idle() const {
     return has_lost_records_ || (!unwritten_ && !has_pending_changes());
   }
 
  private:
-  // Of the keys of a MemoryTable. Most lookups are for new keys, and a tree has many cache misses.
-  using KeyHashes = absl::flat_hash_set<std::size_t>;
   struct UnwrittenRecord {
     // The job that writes it encodes it first, unless it has a payload.
     struct Content {
@@ -85,7 +87,6 @@ class Index {
   // A full table in memory, until a file replaces it and its journals.
   struct FrozenTable {
     MemoryTable entries;
-    KeyHashes key_hashes;
     std::uint64_t last_sequence = 0;
     std::vector<std::uint64_t> journal_numbers;
   };
@@ -97,6 +98,7 @@ class Index {
   [[nodiscard]] bool has_pending_changes() const {
     return !pending_changes_.empty() || !pending_callbacks_.empty();
   }
+  void add_change(std::string key, std::optional<Buffer> bytes);
   void seal_record();
   void write_record();
   void handle_record_written(const Expected<>& result);
@@ -124,7 +126,8 @@ class Index {
   std::uint64_t durable_sequence_;
   std::uint64_t next_table_number_;
 
-  absl::btree_map<std::string, std::optional<Buffer>> pending_changes_;
+  std::vector<IndexEntry> pending_changes_;  // A later one overrides an earlier one.
+  absl::flat_hash_map<std::size_t, std::size_t> pending_indexes_;  // By the hash of the key.
   std::vector<std::function<void()>> pending_callbacks_;
   std::optional<UnwrittenRecord> unwritten_;
   bool is_writing_ = false;
@@ -137,7 +140,6 @@ class Index {
   std::shared_ptr<JournalWriter> journal_;  // A job uses it while is_writing_.
   std::uint64_t journal_bytes_;
   MemoryTable memory_table_;
-  KeyHashes memory_key_hashes_;
   std::shared_ptr<const FrozenTable> frozen_;
   TableList tables_;
   TableList damaged_tables_;

@@ -1,8 +1,6 @@
 // The keys and values of the index, as its journal, its memory and its tables hold them.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,8 +28,6 @@ struct IndexEntry {
 
   HAUL_FIELDS(key, value)
 };
-
-using MemoryTable = absl::btree_map<std::string, IndexValue>;
 
 // The keys in [begin, end) that were written after `changed_after`. An empty `end` is unbounded.
 struct KeyRange {

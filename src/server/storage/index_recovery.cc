@@ -97,7 +97,7 @@ Expected<> replay_journals(FileSystem& file_system, RecoveredIndex& index) {
       return make_gap_error(index.last_sequence, "the end of the journal");
     }
     for (IndexEntry& entry : record->entries) {
-      index.memory_table[std::move(entry.key)] = std::move(entry.value);
+      index.memory_table.put_entry(std::move(entry));
     }
     index.last_sequence = sequence;
     index.journal_bytes += 2 * get_frame_size(payload.size());

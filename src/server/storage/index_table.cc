@@ -359,16 +359,13 @@ Expected<std::shared_ptr<const IndexTable>> write_table(
     const TableContext& context, const std::string& name, const MemoryTable& memory_table,
     const TableList& tables, const TableList& older_tables, std::uint64_t first_sequence,
     std::uint64_t last_sequence, const EntryPredicate& is_dropped) {
-  std::vector<IndexEntry> newest_entries;
-  newest_entries.reserve(memory_table.size());
-  for (const auto& [key, value] : memory_table) newest_entries.push_back({key, value});
   TableSummary summary{.first_sequence = first_sequence, .last_sequence = last_sequence};
   std::vector<PartitionCache::Slot> slots;
   const auto file =
       write_file_atomically(*context.file_system, name, [&](File& output) -> Expected<> {
         TableWriter writer(output, context, summary, slots);
         Expected<> write_result;
-        HAUL_TRY(merge_entries(std::move(newest_entries), tables, {}, [&](IndexEntry& entry) {
+        HAUL_TRY(merge_entries(memory_table.list_entries(), tables, {}, [&](IndexEntry& entry) {
           if (is_dropped && is_dropped(entry)) return true;
           const auto may_contain_key = [&](const auto& table) {
             return table->may_contain(entry.key, /*may_block=*/true);

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "server/storage/frame.h"
-#include "server/storage/index_entry.h"
+#include "server/storage/memory_table.h"
 #include "server/storage/partition_cache.h"
 
 namespace haul::storage {

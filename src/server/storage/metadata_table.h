@@ -1,6 +1,8 @@
 // The metadata in the index.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include "server/storage/index.h"
 #include "server/storage/metadata_store.h"
 

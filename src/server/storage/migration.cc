@@ -83,11 +83,8 @@ class Migration {
       : file_system_(file_system), old_index_(old_index), table_bytes_(table_bytes) {}
 
   Expected<> write_tables() {
-    std::vector<IndexEntry> journal_entries;
-    for (const auto& [key, value] : old_index_.memory_table)
-      journal_entries.push_back({key, value});
     Expected<> result;
-    HAUL_TRY(merge_entries(std::move(journal_entries), old_index_.tables, {},
+    HAUL_TRY(merge_entries(old_index_.memory_table.list_entries(), old_index_.tables, {},
                            [&](const IndexEntry& entry) {
                              if (entry.value.bytes && !entry.key.empty())
                                result = convert_entry(entry);
@@ -153,7 +150,7 @@ class Migration {
 
   void add_entry(std::string key, std::uint64_t sequence, Buffer value) {
     buffered_bytes_ += sizeof(IndexEntry) + key.size() + value.size();
-    entries_.insert_or_assign(std::move(key), IndexValue{sequence, std::move(value)});
+    entries_.put_entry({std::move(key), {sequence, std::move(value)}});
   }
 
   // Each table stands for one journal record after the last one of format 1.

@@ -58,7 +58,7 @@ class RecordStore {
   virtual void mark_unprocessed(upload::VersionKey key, Callback<> callback) = 0;
 
   // `observer` is called after each durable change of a record, in order, and before the callback
-  // of the call that made the change.
+  // of the call that made the change. Changes that become durable together count as one.
   virtual void add_observer(std::function<void(const UploadRecord&)> observer) = 0;
   // Rises with every durable change, also across restarts of the same disk.
   [[nodiscard]] virtual std::uint64_t get_change_sequence() const = 0;

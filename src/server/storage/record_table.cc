@@ -80,7 +80,7 @@ void RecordTable::find_members(RecordSet set, const IndexPage& index_page, ScanP
 void RecordTable::write_record(const StoredRecord& old_value, const StoredRecord& new_value) {
   const upload::VersionKey& key = new_value.record.key;
   if (new_value.is_member(RecordSet::kAll)) {
-    index_.put(make_key(KeyKind::kRecord, key), encode_tagged(new_value));
+    index_.put(make_key(KeyKind::kRecord, key), encode_index_value(new_value));
   } else {
     index_.erase(make_key(KeyKind::kRecord, key));
   }
@@ -112,9 +112,9 @@ void RecordTable::write_record(const StoredRecord& old_value, const StoredRecord
 
 void RecordTable::write_totals() {
   if (!std::exchange(has_changed_totals_, false)) return;
-  index_.put(make_key(KeyKind::kTotals), encode_tagged(totals_));
+  index_.put(make_key(KeyKind::kTotals), encode_index_value(totals_));
   for (const std::string& truck : std::exchange(changed_trucks_, {})) {
-    index_.put(make_key(KeyKind::kTruckUsage, truck), encode_tagged(truck_usages_[truck]));
+    index_.put(make_key(KeyKind::kTruckUsage, truck), encode_index_value(truck_usages_[truck]));
   }
 }
 

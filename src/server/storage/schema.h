@@ -100,6 +100,15 @@ std::string parse_purge_key(const std::string& key);
 std::uint64_t parse_last_number(const std::string& key);
 KeyRange make_scan_range(const ScanQuery& query);
 
+// Allocates once, and no more than the index then keeps.
+template <typename Value>
+Buffer encode_index_value(const Value& value) {
+  thread_local Buffer encoded;
+  encoded.clear();
+  append_tagged(encoded, value);
+  return encoded;
+}
+
 template <typename Value>
 Expected<Value> decode_index_value(Bytes bytes) {
   std::optional<Value> value = decode_tagged<Value>(bytes);

@@ -74,15 +74,30 @@ void UploadTable::write_record(ActiveUpload& upload, StoredRecord stored) {
   parts_.counters.hash_mismatch_count +=
       record.copy.is_mismatched() && !old_copy.is_mismatched() ? 1 : 0;
   parts_.records.write_record(upload.stored, stored);
-  const std::uint64_t garbage_id =
-      stored.copy_id == upload.stored.copy_id ? 0 : upload.stored.copy_id;
-  upload.stored = stored;
-  ++upload.undurable_count;
-  parts_.index.call_when_durable([this, &upload, garbage_id, record = std::move(record)] {
-    if (garbage_id != 0) parts_.data_log.reclaim_copy(garbage_id);
-    for (const auto& observer : observers_) observer(record);
-    if (--upload.undurable_count == 0 && upload.writers.empty()) wake_upload(upload);
-  });
+  if (upload.stored.copy_id != 0 && stored.copy_id != upload.stored.copy_id) {
+    parts_.index.call_when_durable(
+        [this, copy_id = upload.stored.copy_id] { parts_.data_log.reclaim_copy(copy_id); });
+  }
+  const std::uint64_t previous_sequence =
+      std::exchange(upload.stored_sequence, parts_.index.get_pending_sequence());
+  if (previous_sequence != upload.stored_sequence) {
+    if (previous_sequence != 0) upload.unreported_records.push_back(upload.stored.record);
+    ++upload.undurable_count;
+    parts_.index.call_when_durable([this, &upload] { notify_observers(upload); });
+  }
+  upload.stored = std::move(stored);
+}
+
+void UploadTable::notify_observers(ActiveUpload& upload) {
+  std::vector<UploadRecord>& earlier = upload.unreported_records;
+  for (const auto& observer : observers_)
+    observer(earlier.empty() ? upload.stored.record : earlier.front());
+  if (earlier.empty()) {
+    upload.stored_sequence = 0;
+  } else {
+    earlier.erase(earlier.begin());
+  }
+  if (--upload.undurable_count == 0 && upload.writers.empty()) wake_upload(upload);
 }
 
 void UploadTable::call_when_durable(ActiveUpload& upload, std::function<void()> report) {

@@ -44,6 +44,8 @@ class UploadTable {
   [[nodiscard]] std::size_t get_upload_count() const { return uploads_.size(); }
 
  private:
+  void notify_observers(ActiveUpload& upload);
+
   StoreParts parts_;
   // Each key refers to that in its value.
   absl::flat_hash_map<std::reference_wrapper<const upload::VersionKey>,
