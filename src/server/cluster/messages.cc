@@ -11,8 +11,9 @@ std::size_t estimate_content_size(const Body& /*body*/) {
 }
 
 std::size_t estimate_content_size(const WriteRequest& request) {
-  return (request.opening ? estimate_size(request.opening->key, {}) : 0) + request.chunk_bytes +
-         (request.base_state ? kEntrySize : 0);
+  std::size_t size = request.opening ? estimate_size(request.opening->key, {}) : 0;
+  for (const SharedBytes& chunk : request.chunks) size += chunk.size() + 8;
+  return size + (request.base_state ? kEntrySize : 0);
 }
 
 std::size_t estimate_content_size(const SyncRequest& request) {
@@ -41,25 +42,6 @@ std::size_t estimate_content_size(const ReadReply& reply) {
 
 std::size_t estimate_content_size(const QueryRequest& request) { return request.payload.size(); }
 std::size_t estimate_content_size(const QueryReply& reply) { return reply.payload.size(); }
-
-std::optional<PeerFrame> parse_frame(const SharedBytes& input) {
-  std::uint32_t header_size = 0;
-  if (!Decoder(input.view).read(header_size) || header_size > input.size() - sizeof(header_size)) {
-    return std::nullopt;
-  }
-  std::optional<PeerFrame> frame =
-      decode_tagged<PeerFrame>(input.slice(sizeof(header_size), header_size));
-  if (!frame) return frame;
-  std::size_t position = sizeof(header_size) + header_size;
-  for (PeerMessage& message : frame->messages) {
-    auto* request = std::get_if<WriteRequest>(&message.body);
-    if (request == nullptr || request->chunk_bytes == 0) continue;
-    if (request->chunk_bytes > input.size() - position) return std::nullopt;
-    request->chunks.push_back(input.slice(position, request->chunk_bytes));
-    position += request->chunk_bytes;
-  }
-  return frame;
-}
 
 }  // namespace
 
@@ -91,27 +73,14 @@ std::size_t estimate_size(const PeerFrame& frame) {
 Buffer encode_peer_frame(const PeerFrame& frame) {
   Buffer output;
   output.reserve(estimate_size(frame));
-  for (const Bytes chunk : encode_frame_header(frame, output)) Encoder(output).write_raw(chunk);
+  append_peer_frame(output, frame);
   return output;
 }
 
-std::vector<Bytes> encode_frame_header(const PeerFrame& frame, Buffer& header) {
-  const std::size_t start = header.size() + sizeof(std::uint32_t);
-  header.resize(start);
-  append_tagged(header, frame);
-  store_big_endian(&header[start - sizeof(std::uint32_t)],
-                   static_cast<std::uint32_t>(header.size() - start));
-  std::vector<Bytes> chunks;
-  for (const PeerMessage& message : frame.messages) {
-    const auto* request = std::get_if<WriteRequest>(&message.body);
-    if (request == nullptr) continue;
-    for (const SharedBytes& chunk : request->chunks) chunks.push_back(chunk.view);
-  }
-  return chunks;
-}
+void append_peer_frame(Buffer& output, const PeerFrame& frame) { append_tagged(output, frame); }
 
 Expected<PeerFrame> decode_peer_frame(const SharedBytes& input) {
-  std::optional<PeerFrame> frame = parse_frame(input);
+  std::optional<PeerFrame> frame = decode_tagged<PeerFrame>(input);
   if (!frame || frame->channel > Channel::kBulk || frame->incarnation == 0) {
     return make_error(ErrorCause::kProtocolViolation, "peer frame of {} bytes is malformed",
                       input.size());

@@ -1,8 +1,6 @@
 // What servers send each other, in base/tagged_codec.h. PeerLink puts the messages into frames.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstdint>
 #include <optional>
 #include <variant>
@@ -89,9 +87,7 @@ struct WriteRequest {
   std::uint64_t request_number = 0;
   std::optional<WriteOpening> opening;  // Starts the subscription, or starts it again.
   bool needs_hash_state = false;
-  // Consecutive; they end at sent_offset. Their bytes follow the frame's tagged part.
-  absl::InlinedVector<SharedBytes, 1> chunks;
-  std::uint64_t chunk_bytes = 0;
+  std::vector<SharedBytes> chunks;  // Consecutive; they end at sent_offset.
   // At the start of `chunks`, unless that is 0 or the end of the previous request's.
   std::optional<Sha256State> base_state;
   std::uint64_t sent_offset = 0;
@@ -100,7 +96,7 @@ struct WriteRequest {
   bool is_repair_urgent = false;
   std::optional<WriteSeal> seal;
   bool is_last = false;
-  HAUL_FIELDS(request_number, opening, needs_hash_state, chunk_bytes, base_state, sent_offset,
+  HAUL_FIELDS(request_number, opening, needs_hash_state, chunks, base_state, sent_offset,
               should_flush, repair_size, is_repair_urgent, seal, is_last)
 };
 
@@ -345,10 +341,8 @@ std::size_t estimate_size(const VersionKey& key, const UploadState& state);
 std::size_t estimate_size(const MessageBody& body);
 std::size_t estimate_size(const PeerFrame& frame);
 
-// A 32-bit length, a tagged PeerFrame of that length, and the bytes of its chunks.
 Buffer encode_peer_frame(const PeerFrame& frame);
-// The same without a copy: appends the first two to `header`, and returns the chunks.
-std::vector<Bytes> encode_frame_header(const PeerFrame& frame, Buffer& header);
+void append_peer_frame(Buffer& output, const PeerFrame& frame);
 // The result's data refers to `input`.
 Expected<PeerFrame> decode_peer_frame(const SharedBytes& input);
 

@@ -52,7 +52,6 @@ void WriteFollower::send_request(Context& context, const WriteStream& stream, Wr
                                  std::size_t chunk_bytes) {
   request.request_number = ++request_count_;
   request.sent_offset = sent_offset_;
-  request.chunk_bytes = chunk_bytes;
   request.needs_hash_state = stream.needs_hash_state;
   context.send_message(server_, stream.operation_id, std::move(request), stream.channel,
                        chunk_bytes);

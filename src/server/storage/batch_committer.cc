@@ -54,9 +54,7 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
   return piece;
 }
 
-void BatchCommitter::write_batch(std::vector<ActiveUpload*> batch) {
-  // Neighbours are hashed together, which is fastest if they have the same size.
-  std::ranges::stable_sort(batch, std::greater(), &ActiveUpload::pending_size);
+void BatchCommitter::write_batch(const std::vector<ActiveUpload*>& batch) {
   std::vector<BatchMember> members;
   std::vector<BatchPiece> pieces;
   members.reserve(batch.size());

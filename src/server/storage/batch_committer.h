@@ -24,7 +24,7 @@ class BatchCommitter {
   };
 
   static BatchPiece take_piece(BatchMember& member);
-  void write_batch(std::vector<ActiveUpload*> batch);
+  void write_batch(const std::vector<ActiveUpload*>& batch);
   void handle_batch_written(const std::vector<BatchMember>& members, const BatchResult& result);
   void record_piece(ActiveUpload& upload, const BatchPiece& piece);
   void reject_divergent_writer(const BatchMember& member, std::uint64_t accepted_size);

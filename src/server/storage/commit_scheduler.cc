@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "server/storage/parallel_sha256.h"
-
 namespace haul::storage {
 namespace {
 
@@ -17,6 +15,7 @@ constexpr Duration kIntervalPerWriter = 2ms;
 constexpr int kBatchesPerInterval = 8;
 // A piece of this size is worth hashing beside others, up to the lane count of update_hashes().
 constexpr std::uint64_t kMinParallelHashSize = 128 * kKibibyte;
+constexpr std::size_t kHashLaneCount = 16;
 
 std::uint64_t get_piece_size(const ActiveUpload& upload) {
   return std::min(upload.pending_size, kMaxPieceSize);

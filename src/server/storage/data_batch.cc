@@ -12,9 +12,6 @@ namespace haul::storage {
 namespace {
 
 constexpr std::size_t kHugePageSize = 2 * kMebibyte;
-// Pieces are copied, hashed and checksummed in groups, each of which stays in the processor's
-// cache.
-constexpr std::size_t kGroupSize = 384 * kKibibyte;
 
 void grow_buffer(AlignedBuffer& buffer, std::size_t size) {
   if (buffer.get_bytes().size() >= size) return;
@@ -78,8 +75,8 @@ class HashStops {
   absl::InlinedVector<Stop, 2> stops_;
 };
 
-std::vector<HashStops> hash_pieces(std::span<const BatchPiece> pieces,
-                                   const std::vector<MutableBytes>& contents) {
+std::vector<HashStops> hash_pieces(const std::vector<BatchPiece>& pieces,
+                                   const std::vector<Bytes>& contents) {
   std::vector<HashStops> stops(pieces.begin(), pieces.end());
   std::vector<HashUpdate> updates;
   for (std::size_t round = 1;; ++round) {
@@ -110,37 +107,6 @@ void finish_piece(BatchPiece& piece, const HashStops& stops, Bytes content, Exte
   }
 }
 
-// `output` is the rest of the batch, which starts at `location`. Returns the size that they take.
-std::size_t prepare_pieces(std::span<BatchPiece> pieces, MutableBytes output, Extent location) {
-  // The checksums and the hash are both computed from the bytes that the disk receives.
-  std::vector<MutableBytes> contents;
-  contents.reserve(pieces.size());
-  std::size_t position = 0;
-  for (BatchPiece& piece : pieces) {
-    copy_piece(piece, output.subspan(position, round_up(piece.size)));
-    contents.push_back(output.subspan(position, piece.size));
-    position += round_up(piece.size);
-  }
-  const std::vector<HashStops> stops = hash_pieces(pieces, contents);
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    finish_piece(pieces[index], stops[index], contents[index], location);
-    location.position += round_up(contents[index].size());
-    // No extent refers to refused bytes, so no removal would erase them.
-    std::ranges::fill(contents[index].subspan(pieces[index].size), 0);
-  }
-  return position;
-}
-
-// A multiple of the hash's lane count, unless it takes all of `pieces`.
-std::size_t count_group_pieces(std::span<const BatchPiece> pieces) {
-  std::size_t count = 0;
-  for (std::size_t size = 0;
-       count < pieces.size() && (size < kGroupSize || count % kHashLaneCount != 0); ++count) {
-    size += pieces[count].size;
-  }
-  return pieces.size() - count < kHashLaneCount ? pieces.size() : count;
-}
-
 }  // namespace
 
 std::size_t compute_batch_size(const std::vector<BatchPiece>& pieces) {
@@ -153,12 +119,26 @@ Expected<> write_batch(std::vector<BatchPiece>& pieces, AlignedBuffer& buffer,
                        AppendFile& segment) {
   const std::size_t batch_size = compute_batch_size(pieces);
   grow_buffer(buffer, batch_size);
+
+  // The checksums and the hash are both computed from the bytes that the disk receives.
   std::size_t position = 0;
-  for (std::span<BatchPiece> rest = pieces; !rest.empty();) {
-    const std::size_t count = count_group_pieces(rest);
-    position += prepare_pieces(rest.first(count), buffer.get_bytes().subspan(position),
-                               {segment.get_number(), segment.get_size() + position});
-    rest = rest.subspan(count);
+  std::vector<Bytes> contents;
+  contents.reserve(pieces.size());
+  for (BatchPiece& piece : pieces) {
+    const MutableBytes output = buffer.get_bytes().subspan(position, round_up(piece.size));
+    copy_piece(piece, output);
+    contents.emplace_back(output.first(piece.size));
+    position += output.size();
+  }
+  const std::vector<HashStops> stops = hash_pieces(pieces, contents);
+  for (std::size_t index = 0; index < pieces.size(); ++index) {
+    BatchPiece& piece = pieces[index];
+    position = static_cast<std::size_t>(contents[index].data() - buffer.get_bytes().data());
+    finish_piece(piece, stops[index], contents[index],
+                 {segment.get_number(), segment.get_size() + position});
+    // No extent refers to refused bytes, so no removal would erase them.
+    std::memset(buffer.get_bytes().data() + position + piece.size, 0,
+                contents[index].size() - piece.size);
   }
   return segment.append_and_sync(buffer.get_bytes().first(batch_size));
 }

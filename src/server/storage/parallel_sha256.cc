@@ -11,13 +11,14 @@ namespace {
 
 constexpr std::size_t kHashBlockSize = 64;
 constexpr std::size_t kWordCount = 8;
+constexpr std::size_t kMaxLaneCount = 16;
 // The lanes are reassigned this often, so that three equal streams keep two lanes full.
 constexpr std::size_t kMaxStepBlockCount = 1024;
 
 // SHA256_ARGS of intel-ipsec-mb.
 struct KernelArguments {
-  alignas(64) std::array<std::uint32_t, kWordCount * kHashLaneCount> words{};
-  std::array<const std::uint8_t*, kHashLaneCount> data{};
+  alignas(64) std::array<std::uint32_t, kWordCount * kMaxLaneCount> words{};
+  std::array<const std::uint8_t*, kMaxLaneCount> data{};
 };
 
 // Compresses the same number of blocks in each lane.

@@ -8,9 +8,6 @@
 
 namespace haul::storage {
 
-// The most streams that advance at once.
-inline constexpr std::size_t kHashLaneCount = 16;
-
 struct HashUpdate {
   Sha256State* state = nullptr;
   Bytes data;

@@ -163,7 +163,7 @@ std::size_t Session::get_write_capacity() const {
   return is_established_ && !is_write_closed_ ? stream_.get_write_capacity() : 0;
 }
 
-void Session::write_parts(std::span<const Bytes> parts) {
+void Session::write(std::initializer_list<Bytes> parts) {
   if (is_write_closed_) return;
   if (!is_established_) {
     for (const Bytes part : parts)

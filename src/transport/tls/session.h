@@ -76,8 +76,7 @@ class Session {
   [[nodiscard]] std::size_t get_write_capacity() const;
   // Takes all of the concatenation of `parts`, also beyond the capacity, and starts a new record.
   // During the handshake it is held, and a client's then leaves together with its Finished.
-  void write_parts(std::span<const Bytes> parts);
-  void write(std::initializer_list<Bytes> parts) { write_parts(parts); }
+  void write(std::initializer_list<Bytes> parts);
   void write(Bytes data) { write({data}); }
   // Sends close_notify and closes the stream's write direction.
   void close_write();

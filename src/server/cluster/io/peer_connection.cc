@@ -17,13 +17,10 @@ constexpr Duration kReceiverIdleTimeout = 6min;
 // A new connection recovers from a partition sooner than TCP's retransmission backoff.
 constexpr unsigned kUnacknowledgedTimeoutMilliseconds = 3000;
 
-void write_frame(tls::Session& session, Bytes header, std::vector<Bytes> parts = {}) {
-  std::size_t size = header.size();
-  for (const Bytes part : parts) size += part.size();
-  std::array<std::uint8_t, 4> length;
-  store_big_endian(length.data(), static_cast<std::uint32_t>(size));
-  parts.insert(parts.begin(), {length, header});
-  session.write_parts(parts);
+void write_frame(tls::Session& session, Bytes content) {
+  std::array<std::uint8_t, 4> header;
+  store_big_endian(header.data(), static_cast<std::uint32_t>(content.size()));
+  session.write({header, content});
 }
 
 }  // namespace
@@ -105,8 +102,8 @@ void PeerConnection::send_frames() {
   for (int count = 0; count < kMaxTransferCount; ++count) {
     for (; has_frames() && stream.get_write_capacity() > 0; queue_.pop_front()) {
       encoded.clear();
-      std::vector<Bytes> chunks = encode_frame_header(queue_.front(), encoded);
-      write_frame(socket_->session, encoded, std::move(chunks));
+      append_peer_frame(encoded, queue_.front());
+      write_frame(socket_->session, encoded);
       queued_bytes_ -= estimate_size(queue_.front());
       activity_time_ = loop_.get_time();
     }
