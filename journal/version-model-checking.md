@@ -128,3 +128,28 @@ truck returned to it. A decay of 1/8 instead of 1/32 fixed those three and faile
 Of 100,450 plaintext stream seeds, 8003995, 8029078 and 8062820 fail explicitly although a path only strips options. Seed
 8088919 delivers altered bytes behind `swap_words`, which no DSS checksum detects, but the checker did not recognize the
 change as such a swap.
+
+## The servers' failures of these sweeps
+
+Each was replayed on the build that had failed, with only the checkers or print statements changed.
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 4031445, 4037786, 4001480, 7100156 | An error of the check. A removed version was sent again with a shorter prefix, evicted after a check, and its object then destroyed. The freed size was compared with an offset of the removed attempt | The comparison uses the uncovered attempts |
+| 5001315 | Judged from its log, and not replayed: two disks failed their writes, so one server alone stored, exported and evicted a prefix, whose object was then lost | One eviction suffices for bytes of which no truck was told |
+| 3005768, 3007079; by its symptom 5043739 | Each pass of the archive's scrub marks a record unprocessed. The store reports that write, which requested the concluded repair again. The first guess, the repair's own writer, was wrong | The queue remembers the records for which no source had the bytes |
+| 53582 at 0d4371d | The drained server's deletion failed on a disk error, and no scan followed. When the archive lost the object later, nothing offered that copy | A failed deletion, or a record that arrives behind the scan, schedules another. Reading also showed that two former replicas of one partition overwrote each other's offers |
+| 5214011 (over 300 s) | Not the reservation's scan, where the samples fell. With frames lost and reordered, each gap repeated about 120 pending requests. Their replies came in separate frames, and caused further gaps: 1,700 repetitions in 0.3 s of virtual time | At most one repetition per peer in 20 ms. The grants that wait for one key are limited too |
+
+A second review found further exemptions, which are now closed:
+
+| Exemption | Stricter check |
+|---|---|
+| Any removal of a version turned P7 and P8 off for all its later attempts | Only for attempts that reached a server before that removal ended. A deleted object must not be the one that a later attempt depends on |
+| One attempt without a Seal exempted its whole version from the order check | Such an attempt cannot make a version the latest |
+| Nothing checked which version `get --partial` selects | It must not be one that a completed upload has superseded |
+
+| Build | Fresh seeds | Failures |
+|---|---|---|
+| The product code of 126be84 | Five ranges of 6,000 from 5,000,000, stopped before their ends | 5001315, 5043739, and an unfinished upload of an agent |
+| With the [map fence](map-fence.md) and the stricter checks | 48,000 | 5214011, and an older instance of a log as the latest (6007556). No handoff was stuck after a restored etcd |

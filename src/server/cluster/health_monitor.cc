@@ -10,9 +10,6 @@ constexpr Duration kDownSilence = 3s;
 // commit.
 constexpr Duration kOutdatedSilence = 800ms;
 constexpr Duration kLoadAveragingTime = 2s;
-// The other servers' counts are older, so a rise of this server's own must last for this many
-// checks.
-constexpr std::size_t kSessionSampleCount = 6;
 // Pings to a server that is not in the map end after this long.
 constexpr Duration kUnlistedPeerSilence = 30s;
 constexpr Duration kStoreStallTimeout = 20s;
@@ -58,8 +55,6 @@ void HealthMonitor::measure_load(Duration elapsed) {
   cpu_share_ += weight * (to_seconds(std::exchange(busy_time_, {})) / seconds - cpu_share_);
   ServerHealth& health = context_.condition.health;
   health.busy_session_count = static_cast<std::uint32_t>(std::lround(busy_session_count_));
-  recent_session_counts_.push_back(health.busy_session_count);
-  if (recent_session_counts_.size() > kSessionSampleCount) recent_session_counts_.pop_front();
   health.cpu_percent = static_cast<std::uint32_t>(std::lround(100 * std::min(cpu_share_, 1.0)));
 }
 
@@ -104,9 +99,6 @@ void HealthMonitor::ping_next_server() {
 void HealthMonitor::publish_routes() {
   if (context_.config.is_single) return;
   std::map<ServerId, KnownHealth> healths{{context_.self, {context_.condition.health}}};
-  if (!recent_session_counts_.empty()) {
-    healths[context_.self].busy_session_count = std::ranges::min(recent_session_counts_);
-  }
   for (const ServerId peer : context_.links.list_peers()) {
     if (is_down(peer)) {
       healths[peer].is_failing = true;

@@ -46,7 +46,6 @@ class HealthMonitor {
   // Moving averages.
   double cpu_share_ = 0;
   double busy_session_count_ = 0;
-  std::deque<std::uint32_t> recent_session_counts_;
   std::deque<Duration> recent_delays_;
 };
 

@@ -13,13 +13,18 @@ constexpr std::uint32_t kMaxRedirectionCount = 200;
 constexpr std::uint64_t kDegradedDelayUs = 100'000;
 constexpr std::uint64_t kLoadedDelayUs = 30'000;
 constexpr std::uint32_t kSaturatedCpuPercent = 80;
-constexpr std::uint32_t kMinCpuSurplusPercent = 20;
+constexpr std::uint32_t kClearCpuMargin = 20;
+constexpr std::uint32_t kSlightCpuMargin = 5;
+constexpr std::uint32_t kSessionCountOffset = 4;  // So that small counts have no large ratio.
 // Fewer sessions would only take their load to the next server.
 constexpr std::uint32_t kMinSessionSurplus = 3;
+constexpr double kDegradedSurplus = 0.5;
 constexpr double kDelayedSurplus = 0.25;
 // The share of a surplus that moves in one second. The load figures take seconds to follow.
 constexpr double kBalancingGain = 0.25;
 constexpr double kMoveDecay = 0.92;  // Per view.
+// The other servers' counts are older, so a rise of this server's must last for this many views.
+constexpr std::size_t kSessionSampleCount = 6;
 
 std::uint32_t round_count(double count) { return static_cast<std::uint32_t>(std::lround(count)); }
 
@@ -32,23 +37,34 @@ bool has_longer_delay(const ServerHealth& server, const ServerHealth& other) {
   return server.delay_us > std::uint64_t{other.peak_delay_us} * 3 / 2 + kLoadedDelayUs;
 }
 
-bool has_busier_cpu(const ServerHealth& server, const ServerHealth& other) {
-  return server.cpu_percent >=
-         std::max(kSaturatedCpuPercent, other.cpu_percent + kMinCpuSurplusPercent);
+// A delay that its greater number of sessions explains calls only for balancing.
+bool has_degraded_delay(const ServerHealth& server, const ServerHealth& other) {
+  const double load_ratio = static_cast<double>(server.busy_session_count + kSessionCountOffset) /
+                            (other.busy_session_count + kSessionCountOffset);
+  return server.delay_us > 3 * std::max(load_ratio, 1.0) * other.peak_delay_us + kDegradedDelayUs;
+}
+
+bool has_busier_cpu(const ServerHealth& server, const ServerHealth& other, std::uint32_t margin) {
+  return server.cpu_percent >= std::max(kSaturatedCpuPercent, other.cpu_percent + margin);
 }
 
 // The share of the server's load by which it exceeds the other's; 0 if a move would not help.
 double estimate_surplus(const ServerHealth& server, const ServerHealth& other) {
-  if (!is_saturated(server) || server.busy_session_count < kMinSessionSurplus || other.is_failing ||
-      has_longer_delay(other, server) || has_busier_cpu(other, server)) {
+  if (!is_saturated(server) || other.is_failing) return 0;
+  if (has_degraded_delay(server, other)) return kDegradedSurplus;
+  if (server.busy_session_count < kMinSessionSurplus || has_longer_delay(other, server) ||
+      has_busier_cpu(other, server, kClearCpuMargin)) {
     return 0;
   }
-  // Between saturated servers, only the sessions tell which has more work waiting.
-  if (server.busy_session_count > other.busy_session_count * 5 / 4 + kMinSessionSurplus) {
+  // While both are fully busy, a difference costs some trucks time, but the cluster no goodput.
+  const std::uint32_t tolerance = has_busier_cpu(server, other, kSlightCpuMargin)
+                                      ? 1
+                                      : other.busy_session_count / 4 + kMinSessionSurplus;
+  if (server.busy_session_count > other.busy_session_count + tolerance) {
     return 1 - static_cast<double>(other.busy_session_count) / server.busy_session_count;
   }
   if (is_saturated(other)) return 0;
-  if (has_busier_cpu(server, other)) {
+  if (has_busier_cpu(server, other, kClearCpuMargin)) {
     return 1 - static_cast<double>(other.cpu_percent) / server.cpu_percent;
   }
   return has_longer_delay(server, other) ? kDelayedSurplus : 0;
@@ -63,6 +79,8 @@ void Router::set_view(std::shared_ptr<const Placement> placement,
   placement_ = std::move(placement);
   healths_ = std::move(healths);
   redirection_budget_ = kMaxRedirectionCount;
+  recent_session_counts_.push_back(healths_.at(self_).busy_session_count);
+  if (recent_session_counts_.size() > kSessionSampleCount) recent_session_counts_.pop_front();
   departing_count_ *= kMoveDecay;
   for (auto& [server, count] : arriving_counts_) count *= kMoveDecay;
   std::erase_if(arriving_counts_, [](const auto& entry) { return entry.second < 0.1; });
@@ -116,6 +134,7 @@ std::optional<ServerId> Router::take_redirection(const ServerList& candidates, b
 // Each busy session asks once a second, so the sum of the surpluses is a number of sessions.
 std::optional<ServerId> Router::select_less_loaded_server(const ServerList& candidates) {
   ServerHealth own = healths_.at(self_);
+  own.busy_session_count = std::ranges::min(recent_session_counts_);
   own.busy_session_count -= std::min(own.busy_session_count, round_count(departing_count_));
   std::pair<double, ServerId> best;
   for (const ServerId candidate : candidates) {
@@ -135,12 +154,13 @@ std::optional<ServerId> Router::select_less_loaded_server(const ServerList& cand
   return best.second;
 }
 
+// A saturated server would be degraded in turn by all the sessions at once.
 bool Router::is_degraded_beside(ServerId server, ServerId other) const {
   const KnownHealth* health = find_health(server);
   const KnownHealth* other_health = find_health(other);
   return health != nullptr && other_health != nullptr && !other_health->is_failing &&
-         (health->is_failing ||
-          health->delay_us > 3 * std::uint64_t{other_health->peak_delay_us} + kDegradedDelayUs);
+         (health->is_failing || (other_health->cpu_percent < kSaturatedCpuPercent &&
+                                 has_degraded_delay(*health, *other_health)));
 }
 
 // Without an answering replica, the delay may be a fault that another server does not have.

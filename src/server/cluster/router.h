@@ -2,6 +2,7 @@
 // See journal/entry-server-selection.md.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -41,6 +42,7 @@ class Router {
   mutable std::mutex mutex_;
   std::shared_ptr<const Placement> placement_;
   std::map<ServerId, KnownHealth> healths_;
+  std::deque<std::uint32_t> recent_session_counts_;  // This server's, by view.
   std::uint32_t redirection_budget_ = 0;
   double load_redirection_credit_ = 0;
   // The busy sessions that have moved, as far as the counts in healths_ do not show it yet.
