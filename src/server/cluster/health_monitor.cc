@@ -17,6 +17,7 @@ constexpr Duration kStoreStallTimeout = 20s;
 // since a server that has lost its trucks looks healthy whether or not it is.
 constexpr std::size_t kDelaySampleCount = 4;
 constexpr std::uint32_t kDelayDecayDivisor = 12;
+constexpr std::uint32_t kMaxFadingDelayUs = 500'000;
 
 std::uint32_t to_microseconds(Duration delay) {
   return static_cast<std::uint32_t>(std::min<Duration>(delay, 1min) / 1us);
@@ -79,7 +80,8 @@ void HealthMonitor::measure_delay() {
   recent_delays_.pop_front();
   const std::uint32_t lasting_us = to_microseconds(std::ranges::min(recent_delays_));
   std::uint32_t& delay_us = context_.condition.health.delay_us;
-  delay_us = std::max(lasting_us, delay_us - delay_us / kDelayDecayDivisor);
+  delay_us =
+      std::max(lasting_us, std::min(delay_us - delay_us / kDelayDecayDivisor, kMaxFadingDelayUs));
   context_.condition.health.peak_delay_us =
       std::max(delay_us, to_microseconds(std::ranges::max(recent_delays_)));
 }

@@ -9,6 +9,7 @@
 #include "base/tagged_codec.h"
 #include "server/catalog/coordinator.h"
 #include "server/cluster/placement.h"
+#include "server/cluster/server_health.h"
 #include "server/storage/copy.h"
 
 namespace haul::cluster {
@@ -277,16 +278,6 @@ struct PeerMessage {
   OperationId operation_id = 0;
   MessageBody body;
   HAUL_FIELDS(operation_id, body)
-};
-
-// See HealthMonitor.
-struct ServerHealth {
-  bool is_failing = false;     // Its store cannot commit, or its peers cannot reach it.
-  std::uint32_t delay_us = 0;  // What it adds to each commit of the trucks that enter through it.
-  std::uint32_t peak_delay_us = 0;  // Includes a rise that has not lasted yet.
-  std::uint32_t cpu_percent = 0;    // Of its busiest thread.
-  std::uint32_t busy_session_count = 0;
-  HAUL_FIELDS(is_failing, delay_us, peak_delay_us, cpu_percent, busy_session_count)
 };
 
 // What every frame says about its sender.

@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxPendingCount = 32768;
 // By urgency. Reads share their channel with appends, which wait behind them.
 constexpr std::array<std::uint64_t, 2> kMaxRunningBytes{16 * kMebibyte, 32 * kMebibyte};
+// For background repair, while it would take its capacity from uploads.
+constexpr std::uint64_t kMaxYieldingBytes = 2 * kMebibyte;
 constexpr std::uint64_t kMinStepBytes = 512 * kKibibyte;
 constexpr Duration kRepairDelay = 1s;
 constexpr ExponentialBackoff kRepairBackoff{.first_delay = 50ms, .max_delay = 6400ms};
@@ -78,8 +80,11 @@ void RepairQueue::start_due_repairs() {
 
 TimePoint RepairQueue::get_start_time(bool is_urgent) const {
   const WaitQueue& queue = queues_[is_urgent];
+  const ServerHealth& health = context_.condition.health;
+  const bool yields = !is_urgent && health.busy_session_count > 0 && health.is_saturated();
+  const std::uint64_t max_bytes = yields ? kMaxYieldingBytes : kMaxRunningBytes[is_urgent];
   if (!context_.placement || queue.waiting.empty() ||
-      queue.running_count * std::max(step_bytes_, kMinStepBytes) >= kMaxRunningBytes[is_urgent]) {
+      queue.running_count * std::max(step_bytes_, kMinStepBytes) >= max_bytes) {
     return kNever;
   }
   const TimePoint due_time = (*queue.waiting.begin())->second.due_time;

@@ -9,17 +9,6 @@ using ingest::SessionActivity;
 
 // Per view. Each redirection costs another server a handshake. Idle sessions get only half.
 constexpr std::uint32_t kMaxRedirectionCount = 200;
-// Smaller differences are within the delay of an acknowledgement, or cost a truck little.
-constexpr std::uint64_t kDegradedDelayUs = 100'000;
-constexpr std::uint64_t kLoadedDelayUs = 30'000;
-constexpr std::uint32_t kSaturatedCpuPercent = 80;
-constexpr std::uint32_t kClearCpuMargin = 20;
-constexpr std::uint32_t kSlightCpuMargin = 5;
-constexpr std::uint32_t kSessionCountOffset = 4;  // So that small counts have no large ratio.
-// Fewer sessions would only take their load to the next server.
-constexpr std::uint32_t kMinSessionSurplus = 3;
-constexpr double kDegradedSurplus = 0.5;
-constexpr double kDelayedSurplus = 0.25;
 // The share of a surplus that moves in one second. The load figures take seconds to follow.
 constexpr double kBalancingGain = 0.25;
 constexpr double kMoveDecay = 0.92;  // Per view.
@@ -27,48 +16,6 @@ constexpr double kMoveDecay = 0.92;  // Per view.
 constexpr std::size_t kSessionSampleCount = 6;
 
 std::uint32_t round_count(double count) { return static_cast<std::uint32_t>(std::lround(count)); }
-
-bool is_saturated(const ServerHealth& server) {
-  return server.cpu_percent >= kSaturatedCpuPercent || server.delay_us >= 2 * kLoadedDelayUs;
-}
-
-// The other's peak counts, since news of a rise that all servers share takes time to arrive.
-bool has_longer_delay(const ServerHealth& server, const ServerHealth& other) {
-  return server.delay_us > std::uint64_t{other.peak_delay_us} * 3 / 2 + kLoadedDelayUs;
-}
-
-// A delay that its greater number of sessions explains calls only for balancing.
-bool has_degraded_delay(const ServerHealth& server, const ServerHealth& other) {
-  const double load_ratio = static_cast<double>(server.busy_session_count + kSessionCountOffset) /
-                            (other.busy_session_count + kSessionCountOffset);
-  return server.delay_us > 3 * std::max(load_ratio, 1.0) * other.peak_delay_us + kDegradedDelayUs;
-}
-
-bool has_busier_cpu(const ServerHealth& server, const ServerHealth& other, std::uint32_t margin) {
-  return server.cpu_percent >= std::max(kSaturatedCpuPercent, other.cpu_percent + margin);
-}
-
-// The share of the server's load by which it exceeds the other's; 0 if a move would not help.
-double estimate_surplus(const ServerHealth& server, const ServerHealth& other) {
-  if (!is_saturated(server) || other.is_failing) return 0;
-  if (has_degraded_delay(server, other)) return kDegradedSurplus;
-  if (server.busy_session_count < kMinSessionSurplus || has_longer_delay(other, server) ||
-      has_busier_cpu(other, server, kClearCpuMargin)) {
-    return 0;
-  }
-  // While both are fully busy, a difference costs some trucks time, but the cluster no goodput.
-  const std::uint32_t tolerance = has_busier_cpu(server, other, kSlightCpuMargin)
-                                      ? 1
-                                      : other.busy_session_count / 4 + kMinSessionSurplus;
-  if (server.busy_session_count > other.busy_session_count + tolerance) {
-    return 1 - static_cast<double>(other.busy_session_count) / server.busy_session_count;
-  }
-  if (is_saturated(other)) return 0;
-  if (has_busier_cpu(server, other, kClearCpuMargin)) {
-    return 1 - static_cast<double>(other.cpu_percent) / server.cpu_percent;
-  }
-  return has_longer_delay(server, other) ? kDelayedSurplus : 0;
-}
 
 }  // namespace
 
@@ -154,13 +101,10 @@ std::optional<ServerId> Router::select_less_loaded_server(const ServerList& cand
   return best.second;
 }
 
-// A saturated server would be degraded in turn by all the sessions at once.
 bool Router::is_degraded_beside(ServerId server, ServerId other) const {
   const KnownHealth* health = find_health(server);
   const KnownHealth* other_health = find_health(other);
-  return health != nullptr && other_health != nullptr && !other_health->is_failing &&
-         (health->is_failing || (other_health->cpu_percent < kSaturatedCpuPercent &&
-                                 has_degraded_delay(*health, *other_health)));
+  return health != nullptr && other_health != nullptr && should_evacuate(*health, *other_health);
 }
 
 // Without an answering replica, the delay may be a fault that another server does not have.
@@ -169,7 +113,7 @@ bool Router::is_delay_shared(const ServerList& replicas) const {
   for (const ServerId server : replicas) {
     const KnownHealth* health = find_health(server);
     if (health == nullptr || health->is_failing || health->is_silent) continue;
-    if (server != self_ && !is_saturated(*health)) return false;
+    if (server != self_ && !health->is_saturated()) return false;
     ++answering_count;
   }
   return answering_count >= 2;

@@ -7,7 +7,8 @@
 #include <memory>
 #include <mutex>
 
-#include "server/cluster/messages.h"
+#include "server/cluster/placement.h"
+#include "server/cluster/server_health.h"
 #include "upload/protocol/ingest.h"
 
 namespace haul::cluster {

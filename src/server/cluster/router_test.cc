@@ -46,6 +46,14 @@ TEST_F(RouterTest, SaturatedServerMovesBusySessionsInProportionToItsSurplus) {
   EXPECT_NEAR(count_redirections(100), 20, 1);
 }
 
+TEST_F(RouterTest, DelayedServerGivesSaturatedOnesItsSessionsGradually) {
+  ServerHealth delayed = kSaturated;
+  delayed.delay_us = 500'000;
+  set_healths(delayed, kSaturated);
+  EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), 0);
+  EXPECT_NEAR(count_redirections(100), 12, 1);
+}
+
 TEST_F(RouterTest, LoadMovesNobodyWhereThatCannotHelp) {
   for (const auto& [own, other] : std::initializer_list<std::pair<ServerHealth, ServerHealth>>{
            {kSaturated, {.cpu_percent = 90, .busy_session_count = 85}},
