@@ -255,6 +255,27 @@ TEST_F(FullReplicaTest, RemovalThatItCannotStoreIsNoLoss) {
   EXPECT_EQ(cluster_.get_node(2).get_status().counters.unrepairable_count, 0U);
 }
 
+TEST(RepairTest, YieldsToTheUploadsOfASaturatedServer) {
+  TestCluster cluster({.latency = 10ms});
+  cluster.isolate_servers({2});
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(cluster.upload_file(0, make_test_file(std::to_string(index), 1000)).is_completed);
+  }
+  const auto run_saturated = [&](Duration duration) {
+    for (auto count = duration / 100ms; count > 0; --count) {
+      cluster.get_node(2).add_busy_time(100ms);
+      std::ignore = cluster.get_node(2).find_route("truck", ingest::SessionActivity::kBusy);
+      cluster.run_for(100ms);
+    }
+    return cluster.get_node(2).get_status().counters.repaired_byte_count;
+  };
+  run_saturated(5s);
+  cluster.isolate_servers({});
+  for (int count = 0; count < 50 && run_saturated(100ms) == 0;) ++count;
+  EXPECT_LT(run_saturated(300ms), 100'000U);
+  EXPECT_EQ(run_saturated(3s), 200'000U);
+}
+
 TEST(RepairTest, KeepsToItsRate) {
   TestCluster cluster({.node = {.repair_bytes_per_second = kMebibyte}});
   for (int index = 0; index < 60; ++index) {

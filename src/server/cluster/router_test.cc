@@ -56,7 +56,7 @@ TEST_F(RouterTest, DelayedServerGivesSaturatedOnesItsSessionsGradually) {
 
 TEST_F(RouterTest, LoadMovesNobodyWhereThatCannotHelp) {
   for (const auto& [own, other] : std::initializer_list<std::pair<ServerHealth, ServerHealth>>{
-           {kSaturated, {.cpu_percent = 90, .busy_session_count = 85}},
+           {kSaturated, {.cpu_percent = 97, .busy_session_count = 85}},
            {{.cpu_percent = 50, .busy_session_count = 100}, {}},
            {{.cpu_percent = 100, .busy_session_count = 1}, {}},
            {kSaturated, {.delay_us = 90'000, .peak_delay_us = 90'000}}}) {

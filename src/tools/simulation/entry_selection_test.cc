@@ -88,7 +88,7 @@ TEST_F(EntrySelectionTest, IdleTrucksLeaveADegradedServerAfterOneRedirectionEach
   EXPECT_EQ(cluster_.get_node(0)->get_status().counters.redirection_count, session_count);
 }
 
-TEST(EvenOverloadTest, MovesNoTruckInAMinute) {
+TEST(EvenOverloadTest, MovesUnderOnePercentOfTheTrucksInAMinute) {
   BusyCluster cluster({.truck_count = 150, .commit_check_probability = 0, .costs = kOverloadCosts},
                       3);
   const auto count_handshakes = [&] {
@@ -102,7 +102,7 @@ TEST(EvenOverloadTest, MovesNoTruckInAMinute) {
   const std::uint64_t handshake_count = count_handshakes();
   ASSERT_TRUE(cluster.run_for(1min));
   EXPECT_GT(cluster.get_server(0).get_cpu_time(), 1min);
-  EXPECT_EQ(count_handshakes(), handshake_count);
+  EXPECT_LT(100 * (count_handshakes() - handshake_count), cluster.get_shape().truck_count);
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ constexpr std::uint64_t kMaxUnackedStalledBytes = 512;
 constexpr Duration kMinReportInterval = 1s;
 constexpr Duration kRouteInterval = 1s;
 constexpr Duration kIncompleteFlightTimeout = 500ms;  // Plus two round trips.
-constexpr Duration kRedirectionInterval = 5s;  // A truck tries for this long to follow one.
+constexpr Duration kRedirectionInterval = 5s;         // A truck tries for this long to follow one.
 // The time between receipts. A sender needs the shorter one to choose among its connections, and
 // to see through a proxy.
 constexpr Duration kMultipathProgressInterval = 250ms;
@@ -426,7 +426,9 @@ bool ServerSession::send_route(TimePoint now, bool is_redirection_only) {
                                                         ? ingest::SessionActivity::kBusy
                                                         : ingest::SessionActivity::kIdle);
   if (is_redirection_only && !route.should_redirect) return false;
-  next_route_time_ = now + (route.should_redirect ? kRedirectionInterval : kRouteInterval);
+  // A late turn must not lower the rate of these calls.
+  if (next_route_time_ <= now - kRouteInterval) next_route_time_ = now;
+  next_route_time_ += (route.should_redirect ? kRedirectionInterval : kRouteInterval);
   route.addresses.resize(std::min(route.addresses.size(), kMaxPreferredServerCount));
   PreferredServers servers{route.map_version, std::move(route.addresses), route.should_redirect};
   route.aliases.resize(std::min(route.aliases.size(), kMaxPreferredServerCount));
