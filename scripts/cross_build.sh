@@ -19,7 +19,8 @@ truck_layers=(
 
 # qemu-user 7.2 implements neither openat2 nor the socket options of a listening server.
 unsupported_tests=('Loopback/NetworkTest.*' FileSourceTest.StaysBelowTheRootDirectory
-  StoredFilesTest.DirectoryThatBecomesALinkIsNotFollowed)
+  StoredFilesTest.DirectoryThatBecomesALinkIsNotFollowed 'AgentTest.*' 'FollowTest.*'
+  'RemoteControlTest.*' '*/RotationTest.*')
 
 run_apt() {
   apt-get -qq -o APT::Architecture=arm64 -o APT::Architectures=arm64 -o Dir::State="$sysroot/state" \
