@@ -237,7 +237,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--cores", type=int, help="of all servers (default: one for each)")
     parser.add_argument("--first-cpu", type=int, help="of the server (default: it gets the last)")
-    parser.add_argument("--threads", type=int, help="packet threads (default: one per core)")
+    parser.add_argument("--threads", type=int,
+                        help="packet threads (default: one per core, unless replicated)")
     parser.add_argument("--connections", type=int, default=4)
     parser.add_argument("--truck-mbit", type=float, help="the rate of each connection")
     parser.add_argument("--join-rate", type=int, default=9000)

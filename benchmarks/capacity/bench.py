@@ -84,15 +84,21 @@ class Bench:
             for thread_id in find_napi_threads() - previous_ids:
                 os.sched_setaffinity(thread_id, cpus)
 
+    def select_server_cpus(self) -> list[int]:
+        """The next server's equal share of the processors, or all of them if there is none."""
+        count, remainder = divmod(len(self.server_cpus), len(self.ports))
+        first_index = count * len(self.servers)
+        return self.server_cpus if remainder else self.server_cpus[first_index:][:count]
+
     def start_on(self, is_server: bool, name: str, *command: object) -> Process:
-        cpus = ",".join(map(str, self.server_cpus if is_server else self.client_cpus))
+        cpus = ",".join(map(str, self.select_server_cpus() if is_server else self.client_cpus))
         process = self.testbed.start_process(name, ["taskset", "-c", cpus, *command],
                                              self.server if is_server else self.client)
         (self.servers if is_server else self.generators).append(process)
         return process
 
     def start_haul_server(self, *arguments: object) -> None:
-        """With --replicated, three servers share the processors, which then pay for all copies."""
+        """With --replicated, three servers divide the processors, which then pay for all copies."""
         options = self.options
         members = [{"name": f"server-{index + 1}", "listen": f"{SERVER_HOST}:{port}",
                     "peer": f"127.0.0.1:{port + 2}"} for index, port in enumerate(self.ports)]
@@ -100,6 +106,8 @@ class Bench:
             map_path = self.testbed.make_path("map.json")
             map_path.write_text(json.dumps({"servers": members}))
             arguments += ("--cluster-map", map_path)
+        if options.threads or not options.replicated:
+            arguments += ("--threads", options.threads or options.cores)
         limits = ["setpriv", ",+".join(["--bounding-set=-all", *options.capabilities.split(",")])]
         for member, port in zip(members, self.ports):
             process = self.start_on(
@@ -108,7 +116,6 @@ class Bench:
                 "--network", options.network, "--metrics-listen", f"127.0.0.1:{port + 3}",
                 "--data-dir", self.testbed.make_path("data"),
                 "--credentials", self.testbed.get_credentials("server", member["name"]),
-                "--threads", options.threads or max(options.cores // len(self.ports), 1),
                 *arguments)
             process.wait_while_running(lambda: process.is_listening(port + 1), "the listener")
 

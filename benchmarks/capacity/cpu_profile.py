@@ -23,7 +23,7 @@ USER_CLASSES = {
     "SHA-256": r"(?i)sha256|lloop|Lrounds", "CRC-32C": r"(?i)crc",
     "AES-GCM": r"(?i)gcm|^_(en|de)crypt_|^_last_|^_small_|^_message_|^\.\.@",
     "OpenSSL": r"libcrypto|libssl", "copies": r"memmove|memcpy|memset",
-    "malloc": r"alloc|free|operator new|operator delete|unlink_chunk",
+    "malloc": r"^(\w*(malloc|free)|operator (new|delete)|unlink_chunk)",
     "transport": r"haul::(mptcp|tcp|wire|congestion)|PacketRing", "cluster": r"haul::cluster",
     "store": r"haul::storage", "TLS and upload": r"haul::(tls|upload)",
 }

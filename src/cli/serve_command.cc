@@ -46,7 +46,7 @@ void add_commands(Command& root) {
   arguments->network.add_network_option(command);
   command
       .add_option("--threads", &source.thread_count,
-                  "Packet threads (default: a quarter of the processors, from 1 to 8)")
+                  "Packet threads (default: half of the processors, from 1 to 8)")
       .set_range(1, mptcp::kMaxShardCount);
   command.add_option("--receive-buffer", &arguments->receive_buffer,
                      "The limit of each connection's receive buffer (default: 32MiB)");

@@ -95,7 +95,7 @@ unsigned count_usable_processors() {
 }  // namespace
 
 std::uint64_t get_default_thread_count() {
-  return std::clamp(count_usable_processors() / 4, 1U, 8U);
+  return std::clamp(count_usable_processors() / 2, 1U, 8U);
 }
 
 std::uint64_t get_default_handshake_thread_count() {

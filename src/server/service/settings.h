@@ -20,7 +20,7 @@ namespace haul::server {
 inline constexpr std::uint64_t kMinReceiveBufferSize = 32 * kKibibyte;
 inline constexpr std::uint64_t kMaxReceiveBufferSize = kGibibyte;
 
-// A quarter of the usable processors, from 1 to 8; the rest do hashing, disk I/O and TLS.
+// Half of the usable processors, from 1 to 8; the rest replicate, hash and write.
 std::uint64_t get_default_thread_count();
 // One for each usable processor, up to 16. More would together outweigh a packet thread.
 std::uint64_t get_default_handshake_thread_count();

@@ -189,7 +189,9 @@ PeerTransport::~PeerTransport() = default;
 
 void PeerTransport::send_frame(ServerId recipient, const cluster::ServerEntry* entry,
                                PeerFrame frame) {
-  Worker& worker = *workers_[recipient % workers_.size()];
+  const std::size_t index =
+      recipient_indexes_.try_emplace(recipient, recipient_indexes_.size()).first->second;
+  Worker& worker = *workers_[index % workers_.size()];
   if (entry != nullptr) {
     worker.send_frame({recipient, entry->name, entry->peer_address, std::move(frame)});
   } else if (const auto announced = announced_addresses_.find(recipient);

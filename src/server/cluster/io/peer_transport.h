@@ -43,6 +43,8 @@ class PeerTransport {
   SocketAddress address_;
   std::map<cluster::ServerId, SocketAddress> announced_addresses_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  // In the order of first use. A hash would give both peers to one thread in half of all clusters.
+  std::map<cluster::ServerId, std::size_t> recipient_indexes_;
   std::size_t accepted_count_ = 0;
   runtime::EventLoop::Registration listener_watch_;
   runtime::EventLoop::Registration resume_timer_;
