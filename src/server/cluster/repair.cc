@@ -148,6 +148,18 @@ void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) 
         from_seconds(static_cast<double>(step.fetched_bytes) /
                      static_cast<double>(context_.config.repair_bytes_per_second));
   }
+  // Appends can continue from the requested size. A repair that followed the growing upload would
+  // fetch the same bytes again, and never catch up under load.
+  Repair& state = repair->second;
+  const storage::Copy& copy = state.attempt->get_record().copy;
+  if (!step.is_finished && state.size > 0 && get_usable_size(copy) >= state.size &&
+      !copy.is_damaged()) {
+    state.attempt.reset();
+    state.size = 0;
+    state.is_urgent = false;
+    notify_callbacks(repair, {});
+    return schedule_repair(repair, context_.now + kRepairDelay);
+  }
   // The earlier due time lets a started copy finish before others start.
   if (!step.is_finished || repair->second.has_new_request) {
     return schedule_repair(repair, repair->second.due_time);

@@ -69,11 +69,14 @@ void WriteOperation::send_changes() {
 }
 
 void WriteOperation::trim_window() {
+  // A silent replica may only be busy, but a dead one must leave room for the others.
+  const bool awaits_silent = resources_.retained_bytes <= context_.config.max_retained_bytes / 2;
   std::uint64_t needed_offset = UINT64_MAX;
   for (const WriteFollower& follower : followers_) {
     const std::optional<std::uint64_t> offset = follower.get_needed_offset(stream_.window);
     if (offset && resources_.retained_bytes <= context_.config.max_retained_bytes &&
-        (*offset >= stream_.window.get_end() || !context_.is_silent(follower.get_server()))) {
+        (*offset >= stream_.window.get_end() || awaits_silent ||
+         !context_.is_silent(follower.get_server()))) {
       needed_offset = std::min(needed_offset, *offset);
     }
   }
@@ -275,8 +278,11 @@ void WriteOperation::recover_followers() {
   for (const WriteFollower& follower : followers_) {
     streaming_count -= follower.is_behind(stream_.window) && streaming_count > 0 ? 1 : 0;
   }
+  // On a saturated server, a late commit does not suggest that a streaming replica has failed.
+  const Duration stall_time =
+      context_.condition.health.is_saturated() ? kWriteBackTimeout : 4 * kRecoveryInterval;
   const bool is_urgent = streaming_count < get_quorum_size(followers_.size()) ||
-                         context_.now - progress_time_ >= 4 * kRecoveryInterval;
+                         context_.now - progress_time_ >= stall_time;
   for (std::size_t rank = 0; rank < followers_.size(); ++rank) {
     WriteFollower& follower = followers_[rank];
     follower.resume_chunks();
