@@ -276,6 +276,22 @@ TEST(RepairTest, YieldsToTheUploadsOfASaturatedServer) {
   EXPECT_EQ(run_saturated(3s), 200'000U);
 }
 
+TEST(RepairTest, ReplicaThatIsSilentForASecondNeedsNone) {
+  TestCluster cluster({.node = {.max_peer_unacknowledged_bytes = 200'000}});
+  const TestFile file = make_test_file("file", 3'000'000);
+  const ingest::WriterId writer = cluster.open_writer(0, file);
+  cluster.run_for(100ms);
+  cluster.set_send_delay(2, 1s);
+  for (std::uint64_t offset = 0; offset < file.seal.size; offset += 100'000) {
+    if (offset == 1'000'000) cluster.set_send_delay(2, 0s);
+    cluster.append_range(writer, file, offset, offset + 100'000);
+    cluster.run_for(100ms);
+  }
+  cluster.run_for(3s);
+  EXPECT_TRUE(is_content(cluster.read_local_copy(2, file), file));
+  EXPECT_EQ(cluster.get_node(2).get_status().counters.repaired_byte_count, 0U);
+}
+
 TEST(RepairTest, KeepsToItsRate) {
   TestCluster cluster({.node = {.repair_bytes_per_second = kMebibyte}});
   for (int index = 0; index < 60; ++index) {

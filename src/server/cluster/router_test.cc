@@ -48,7 +48,7 @@ TEST_F(RouterTest, SaturatedServerMovesBusySessionsInProportionToItsSurplus) {
 
 TEST_F(RouterTest, DelayedServerGivesSaturatedOnesItsSessionsGradually) {
   ServerHealth delayed = kSaturated;
-  delayed.delay_us = 500'000;
+  delayed.delay_us = 2'000'000;
   set_healths(delayed, kSaturated);
   EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), 0);
   EXPECT_NEAR(count_redirections(100), 12, 1);

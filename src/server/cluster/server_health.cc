@@ -6,8 +6,9 @@ namespace haul::cluster {
 namespace {
 
 // Smaller differences are within the delay of an acknowledgement, or cost a truck little.
-constexpr std::uint64_t kDegradedDelayUs = 100'000;
+constexpr std::uint32_t kDegradedDelayUs = 100'000;
 constexpr std::uint64_t kLoadedDelayUs = 30'000;
+constexpr std::uint32_t kOverloadDelayUs = 1'000'000;  // Equally overloaded servers differ by less.
 constexpr std::uint32_t kSaturatedCpuPercent = 80;
 constexpr std::uint32_t kClearCpuMargin = 20;
 constexpr std::uint32_t kSlightCpuMargin = 5;
@@ -26,7 +27,9 @@ bool has_longer_delay(const ServerHealth& server, const ServerHealth& other) {
 bool has_degraded_delay(const ServerHealth& server, const ServerHealth& other) {
   const double load_ratio = static_cast<double>(server.busy_session_count + kSessionCountOffset) /
                             (other.busy_session_count + kSessionCountOffset);
-  return server.delay_us > 3 * std::max(load_ratio, 1.0) * other.peak_delay_us + kDegradedDelayUs;
+  const std::uint32_t margin_us =
+      other.cpu_percent < kSaturatedCpuPercent ? kDegradedDelayUs : kOverloadDelayUs;
+  return server.delay_us > 3 * std::max(load_ratio, 1.0) * other.peak_delay_us + margin_us;
 }
 
 bool has_busier_cpu(const ServerHealth& server, const ServerHealth& other, std::uint32_t margin) {

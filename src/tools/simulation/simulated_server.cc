@@ -90,11 +90,13 @@ Expected<> SimulatedServer::start_process() {
   config_.upload.tls_context = std::make_shared<tls::Context>(
       tls::create_simulated_context(tls::Role::kServer, get_server_name(config_.index), random_));
   process_->batcher.emplace(config_.upload.max_unreleased_bytes / 2, 1,
-                            std::bind_front(&cluster::Node::handle_request, process_->node.get()));
+                            [this](ingest::IngestRequest request) {
+                              charge_cpu(config_.costs.per_request, 0);
+                              process_->node->handle_request(std::move(request));
+                            });
   process_->server.emplace(
       config_.upload,
       [this](ingest::IngestRequest request) {
-        charge_cpu(config_.costs.per_request, 0);
         inspect_request(request);
         process_->batcher->handle_request(world_.get_time(), std::move(request));
       },

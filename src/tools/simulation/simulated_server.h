@@ -39,7 +39,7 @@ class StreamObserver {
 // The CPU time of one turn delays the next.
 struct ServerCosts {
   Duration per_packet{};
-  Duration per_request{};       // Of a truck.
+  Duration per_request{};       // That reaches the node.
   Duration per_peer_message{};  // Sent or received.
   Duration per_mebibyte{};      // Of packets and peer messages.
   // A turn takes packets, and then peer frames, until each kind has cost this much. Zero for all.
