@@ -53,6 +53,17 @@ void degrade_state_disk(SimulatedAgent& agent, FaultTimeline& timeline) {
   }
 }
 
+void reload_config(SimulatedAgent& agent, FaultTimeline& timeline) {
+  timeline.log_event(agent.get_name() + " reloads its configuration");
+  agent.reload_config();
+}
+
+void deny_removals(SimulatedAgent& agent, FaultTimeline& timeline) {
+  agent.get_spool().set_removal_denied(true);
+  timeline.begin_fault(agent.get_name() + " cannot remove files",
+                       [&agent] { agent.get_spool().set_removal_denied(false); });
+}
+
 void cut_modem(SimulatedAgent& agent, FaultTimeline& timeline) {
   agent.set_link_up(false);
   timeline.begin_fault("the modem of " + agent.get_name() + " is down",
@@ -72,7 +83,7 @@ std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTim
   for (SimulatedAgent& agent : cluster.get_agents()) {
     for (const auto inject :
          {interrupt_removal, interrupt_removal, kill_agent, cut_power, cut_power, cut_power,
-          wipe_state, restore_state, degrade_state_disk, cut_modem}) {
+          wipe_state, restore_state, degrade_state_disk, cut_modem, reload_config, deny_removals}) {
       faults.emplace_back([inject, &agent, &timeline] { inject(agent, timeline); });
     }
   }

@@ -31,24 +31,28 @@ SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShap
 
 void SimulatedAgent::start_process() {
   if (agent_) return;
-  agent::AgentConfig config{
+  config_ = {
       .file_system = spool_,
       .client = host_.start_process(),
       .identity = {.name = get_name(),
                    .not_before = tls::kSimulatedWallTime.seconds - kCertificateMarginSeconds,
                    .not_after = tls::kSimulatedWallTime.seconds + kCertificateMarginSeconds}};
-  config.spool.rules = {
+  config_.spool.rules = {
       .rules = {{.pattern = "*.log", .settle_time = shape_.log_settle_time, .follows = true}},
       .default_rule = {.settle_time = shape_.settle_time}};
   auto agent = agent::Agent::open(
       world_.get_time(),
       {host_.get_driver(), *this, state_disk_, [this] { return spool_->get_system_time(); },
        [this](TimePoint, const upload::UploadEvent& event) { checker_.handle_event(event); }},
-      std::move(config));
+      config_);
   if (!agent) return world_.report_violation("an agent cannot start: " + agent.error().message);
   agent_ = std::move(*agent);
   report_link_devices();
   host_.set_application(*this);
+}
+
+void SimulatedAgent::reload_config() {
+  if (agent_) schedule_action([this] { agent_->set_config(world_.get_time(), config_); });
 }
 
 bool SimulatedAgent::poll_crash() {
@@ -80,6 +84,7 @@ void SimulatedAgent::report_link_devices() {
 void SimulatedAgent::kill_process() {
   has_crashed_ = false;
   agent_.reset();
+  config_ = {};
   actions_.clear();
   state_disk_.kill_process();
   host_.kill_process();

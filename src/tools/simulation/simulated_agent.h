@@ -24,6 +24,8 @@ class SimulatedAgent final : private Task, private Executor {
   void start_process();
   void kill_process();
   void lose_power();
+  // As after SIGHUP or a new configuration from a server. Does nothing without a process.
+  void reload_config();
   // Kills the process between two changes of the spool, and then calls `handler`.
   void kill_during_removal(std::function<void()> handler) { crash_handler_ = std::move(handler); }
   void set_link_up(bool is_up);
@@ -55,6 +57,7 @@ class SimulatedAgent final : private Task, private Executor {
   std::multimap<TimePoint, std::function<void()>> actions_;  // They end with the process.
   std::function<void()> crash_handler_;
   bool has_crashed_ = false;
+  agent::AgentConfig config_;
   std::unique_ptr<agent::Agent> agent_;
 };
 

@@ -191,6 +191,12 @@ Expected<> SimulatedSpool::require_process() const {
   return {};
 }
 
+Expected<> SimulatedSpool::require_removal_permission() const {
+  if (is_removal_denied_)
+    return make_error(ErrorCause::kPermissionDenied, "the directory is not writable");
+  return require_process();
+}
+
 Expected<InodePtr> SimulatedSpool::access_file(const std::string& path) {
   if (files_.contains(path)) observer_.handle_access(InodePtr(files_.at(path)));
   if (!files_.contains(path)) return make_error(ErrorCause::kNotFound, "no file {}", path);
@@ -244,7 +250,7 @@ Expected<> SimulatedSpool::sync_directory(const std::string& /*directory*/) {
 
 Expected<bool> SimulatedSpool::rename_file(const std::string& old_path, const std::string& new_path,
                                            bool may_replace) {
-  HAUL_TRY(require_process());
+  HAUL_TRY(require_removal_permission());
   const auto inode = access_file(old_path);
   HAUL_TRY(inode);
   if (files_.contains(new_path)) {
@@ -258,7 +264,7 @@ Expected<bool> SimulatedSpool::rename_file(const std::string& old_path, const st
 }
 
 Expected<> SimulatedSpool::remove_file(const std::string& path) {
-  HAUL_TRY(require_process());
+  HAUL_TRY(require_removal_permission());
   const auto inode = access_file(path);
   HAUL_TRY(inode);
   observer_.handle_agent_deletion(path, **inode);

@@ -70,6 +70,8 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   void close_writer(const InodePtr& inode);
   void sync_everything();
   void lose_power();
+  // While it is set, the agent can neither rename nor remove a file.
+  void set_removal_denied(bool is_denied) { is_removal_denied_ = is_denied; }
 
   Expected<std::vector<agent::DirectoryEntry>> list_directory(
       const std::string& directory) override;
@@ -93,6 +95,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
 
   [[nodiscard]] std::int64_t get_timestamp() const;
   [[nodiscard]] Expected<> require_process() const;
+  [[nodiscard]] Expected<> require_removal_permission() const;
   Expected<InodePtr> access_file(const std::string& path);
   void log_change(const SpoolInode& inode, const std::string& description);
   void start_instance(SpoolInode& inode, const std::string& path);
@@ -101,6 +104,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
 
   World& world_;
   bool is_fat_;
+  bool is_removal_denied_ = false;
   SeededRandom random_;
   SpoolObserver observer_;
   std::deque<FileInstance> instances_;

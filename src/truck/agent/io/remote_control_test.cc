@@ -147,6 +147,18 @@ TEST_F(RemoteControlTest, ExhaustedQuotaIsReportedAfterATunnelAndThenTheLinkIsSi
   EXPECT_EQ(network_->get_statistics(0).uplink.sent_byte_count, sent_bytes);
 }
 
+TEST_F(RemoteControlTest, FileThatStaysOpenCausesFewAttemptsAtAnUnreachableServer) {
+  kill_server(0);
+  const std::ofstream writer(spool_.directory / "open");
+  last_write_time(spool_.directory / "open", std::filesystem::file_time_type::clock::now() - 1h);
+  start_agent();
+  run_agent(5min);
+  const std::uint64_t sent_bytes = network_->get_statistics(0).uplink.sent_byte_count;
+  run_agent(10min);
+  EXPECT_LT((network_->get_statistics(0).uplink.sent_byte_count - sent_bytes) * (24h / 10min),
+            1'000'000U);
+}
+
 TEST_F(RemoteControlTest, ReportNamesTheOldestFileAndTheErrorOfAnEarlierRun) {
   config_.spool.rules.default_rule.upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
   for (const auto& [name, age] : {std::pair("kept.mp4", 3h), {"old", 2h}, {"new", 1h}}) {
