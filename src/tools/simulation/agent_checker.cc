@@ -79,14 +79,16 @@ void AgentChecker::handle_completion(const CommitReport& report) {
   Attempt& attempt = attempts_.at({report.ordinal, report.key});
   attempt.is_complete = attempt.seal == report.seal;
   if (attempt.instances.size() != 1 || attempt.instances.front()->appeared_at <= repetition_end_ ||
-      attempt.instances.front()->change_count > 1 ||
-      std::ranges::any_of(world_.get_history().removes, [&](const history::Remove& remove) {
-        return remove.selector.truck == truck_ && remove.selector.name == report.key.name;
-      })) {
+      attempt.instances.front()->change_count > 1) {
     return;
   }
   for (const auto& [other_key, other] : attempts_) {
     if (&other == &attempt || !other.is_complete || other.instances != attempt.instances) continue;
+    // After the removal of its version, a file starts again under its present path.
+    const auto names_other = [this, &name = other_key.second.name](const history::Remove& remove) {
+      return remove.selector.truck == truck_ && remove.selector.name == name;
+    };
+    if (std::ranges::any_of(world_.get_history().removes, names_other)) continue;
     world_.report_violation(
         fmt::format("an unchanged file has two completions: {} with ordinal={}, and ordinal={}",
                     describe_key(report.key), report.ordinal.value, other_key.first.value));

@@ -21,6 +21,7 @@ struct StreamConfig {
   // Upper limits; memory is allocated only for bytes that are held.
   std::size_t receive_buffer_size = 32 * kMebibyte;
   std::size_t send_buffer_size = 32 * kMebibyte;
+  Duration min_syn_interval{};  // For a stream that may save bytes at the cost of time.
   // The opener probes an idle subflow at least this often, to keep its NAT mapping.
   Duration keepalive_interval = 15s;
   // Counts from the time at which the next segment was due. Exceeds the upload deadline, so that a

@@ -29,7 +29,9 @@ FlowReservation::~FlowReservation() {
 TimePoint HandshakeAttempt::send_due_syns(TimePoint now, const Path& path, Duration max_interval) {
   const auto get_next_send_time = [&] {
     const Duration backoff = kFirstSynInterval * (1 << std::min((send_count_ - 1) / 4, 10));
-    return last_send_time_ + from_seconds(to_seconds(std::min(backoff, max_interval)) * jitter_);
+    const Duration interval =
+        std::max(std::min(backoff, max_interval), connection_.get_config().min_syn_interval);
+    return last_send_time_ + from_seconds(to_seconds(interval) * jitter_);
   };
   if (send_count_ > 0 && now < get_next_send_time()) return get_next_send_time();
   send_syns(now, path);

@@ -8,6 +8,7 @@ namespace haul::control {
 namespace {
 
 constexpr Duration kConnectTimeout = 2500ms;
+constexpr Duration kSynInterval = 1s;
 // Beyond a stall. With the heartbeat interval and two attempts, a lost NAT mapping costs under 45
 // s.
 constexpr Duration kStallTolerance = 8s;
@@ -161,6 +162,7 @@ void Channel::start_attempt(TimePoint now) {
       .congestion_group = config_.congestion_group,
       .offers_multipath = false};
   options.stream.keepalive_interval = {};
+  options.stream.min_syn_interval = kSynInterval;
   attempt_ = {std::make_unique<upload::Connection>(
                   now, 1, driver_.get_endpoint(), *config_.tls_context, options,
                   driver_.get_random().draw_u64(), static_cast<mptcp::StreamObserver&>(*this)),
