@@ -25,7 +25,6 @@ from harness.processes import Event, Process  # noqa: E402
 from harness.testbed import Testbed  # noqa: E402
 
 KEEPALIVE_SETTLING_S = 5  # A connection sends frequent keepalives after its last data.
-OVERLOAD_METRICS = "handshakes_total|repaired_bytes|discarded|_drop|for_memory"
 PRODUCTION_FILE_S = 16  # The time that each truck of the mix takes for one file.
 PRODUCTION_ARGUMENTS = ("--stripped-fraction", 0.33, "--compressible-fraction", 0.25)
 
@@ -70,7 +69,6 @@ def measure_production(bench: Bench) -> Event:
             "--duration", bench.get_load_duration() + 4, *bench.options.load_arguments.split(),
             *mix_arguments, prefix=f"10.{64 + index}.0.0/16"))
     result = describe_throughput(*bench.measure_interval(loads, "committed_bytes"))
-    result["server"] = bench.sum_metrics(OVERLOAD_METRICS)
     check_loads(loads)
     return {"offered_gbit_per_s": offered_mbit / 1000, **result}
 
@@ -89,9 +87,7 @@ def measure_throughput(bench: Bench) -> Event:
             "--duration", bench.get_load_duration(), "--file-size", bench.get_file_size(),
             *(["--truck-mbit", options.truck_mbit] if options.truck_mbit else []))
     result = describe_throughput(*bench.measure_interval([reporter], "committed_bytes"))
-    if not options.is_peer:
-        result["server"] = bench.sum_metrics(OVERLOAD_METRICS)
-        check_loads([reporter])
+    check_loads([] if options.is_peer else [reporter])
     return result
 
 

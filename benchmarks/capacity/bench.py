@@ -23,6 +23,7 @@ SERVER_ADDRESS = f"{SERVER_HOST}:{SERVER_PORTS[0]}"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MODERATED_QUEUE_COUNT = min(8, os.cpu_count() or 1)
 SERVICE_PATH = REPOSITORY_ROOT / "packaging/systemd/haul-server.service.in"
+OVERLOAD_METRICS = r"handshakes_total|repaired_bytes|discarded|_drop|for_memory|received_\w*bytes"
 KERNEL_SUBFLOW_ADDRESSES = ("10.2.0.11", "10.2.0.12")
 
 
@@ -163,16 +164,19 @@ class Bench:
             {thread: fields[0] / 1e9 for thread, fields in generator_threads.items()},
             {"packets_in": server_link[1], "packets_out": server_link[9],
              "link_drops": sum(link[3] + link[11] for link in links),
+             "interrupts": count_interrupts(self.server_cpus),
              "context_switches": sum(fields[2] for fields in server_threads.values())})
 
-    def sum_metrics(self, pattern: str) -> dict[str, int]:
+    def sum_metrics(self, pattern: str) -> collections.Counter[str]:
         """The servers' metrics whose names match `pattern`, unless they are zero."""
+        if self.options.is_peer:
+            return collections.Counter()
         text = self.server.run_command("curl", "--silent", "--noproxy", "*", *(
             f"http://127.0.0.1:{port + 3}/metrics" for port in self.ports))
         sums: collections.Counter[str] = collections.Counter()
         for name, value in re.findall(rf"^haul_(\S*(?:{pattern})\S*) (\S+)$", text, re.MULTILINE):
             sums[name.replace('"', "")] += round(float(value))
-        return dict(+sums)
+        return +sums
 
     def get_busy_seconds(self, start: CpuSample, end: CpuSample) -> float:
         return (end.time_s - start.time_s) * len(self.server_cpus) - (end.idle_s - start.idle_s)
@@ -200,6 +204,7 @@ class Bench:
         """Returns the counter's increase per second and per CPU-second, and the CPU use."""
         options = self.options
         time.sleep(options.warm_up)
+        first_metrics = self.sum_metrics(OVERLOAD_METRICS)
         first_events = [reporter.read_events("progress")[-1] for reporter in reporters]
         start = self.sample_cpu()
         profiler = options.profile and self.testbed.start_process("perf", [
@@ -209,6 +214,7 @@ class Bench:
         time.sleep(options.seconds)
         cpu = self.describe_cpu(start, self.sample_cpu())
         last_events = [reporter.read_events("progress")[-1] for reporter in reporters]
+        cpu["server"] = self.sum_metrics(OVERLOAD_METRICS) - first_metrics
         rate = sum((last[counter] - first[counter]) / (last["elapsed_s"] - first["elapsed_s"])
                    for first, last in zip(first_events, last_events))
         if profiler:
@@ -236,6 +242,12 @@ def read_packaged_capabilities() -> str:
 def read_link_counters(namespace: Namespace) -> list[int]:
     text = namespace.run_command("cat", "/proc/net/dev")
     return [int(word) for word in text.split("eth0:")[1].splitlines()[0].split()]
+
+
+def count_interrupts(cpus: Sequence[int]) -> int:
+    header, *rows = map(str.split, Path("/proc/interrupts").read_text().splitlines())
+    return sum(int(row[header.index(f"CPU{cpu}") + 1])
+               for row in rows if len(row) > len(header) for cpu in cpus)
 
 
 def read_threads(processes: Sequence[Process]) -> dict[tuple[str, str], list[int]]:
