@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kComparisonInterval = 100ms;
 constexpr double kMinSegmentCount = 2;
 constexpr double kHeadroomSegmentCount = 3;  // Added to the delay windows of one queue, in total.
+// Seconds. Larger ACKs come from an overloaded receiver, whose backlog is a queue.
+constexpr double kMaxAckDelay = 0.05;
 constexpr double kPacingGain = 1.03;
 // Above this share, the loss window is reduced to the other flows' total.
 constexpr double kMaxShare = 0.65;
@@ -51,8 +53,8 @@ void LinkController::handle_timeout(TimePoint now) {
 
 // A busy receiver acknowledges many segments at once. They occupy the window, but not the link.
 double LinkController::get_window() const {
-  return select_window(get_delay_window()) +
-         std::max(model_.get_ack_size() - kHeadroomSegmentCount * mss_, 0.0);
+  const double ack_size = std::min(model_.get_ack_size(), model_.get_rate() * kMaxAckDelay);
+  return select_window(get_delay_window()) + std::max(ack_size - kHeadroomSegmentCount * mss_, 0.0);
 }
 
 double LinkController::get_pacing_rate() const {
