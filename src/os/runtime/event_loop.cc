@@ -9,12 +9,15 @@
 #include <csignal>
 #include <thread>
 
+#include "os/runtime/heap.h"
+
 namespace haul::runtime {
 namespace {
 
 constexpr std::uint64_t kWakeupKey = 0;  // No watch has generation 0.
 // The default slack of 50 us is a large part of a pacing interval.
 constexpr unsigned long kTimerSlackNanoseconds = 10'000;
+constexpr Duration kHugePageAdviceInterval = 100ms;
 
 std::atomic<Duration> min_turn_interval;
 
@@ -147,9 +150,12 @@ void EventLoop::run() {
 
 bool EventLoop::run_until(const std::function<bool()>& is_done, TimePoint deadline) {
   prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
-  while (!is_done()) {
+  for (TimePoint advice_time; !is_done();) {
     if (std::exchange(is_stop_requested_, false) || now_ >= deadline) return false;
     run_turn(deadline);
+    if (now_ < advice_time) continue;
+    advice_time = now_ + kHugePageAdviceInterval;
+    advise_huge_pages();
   }
   return true;
 }
@@ -188,7 +194,8 @@ TimePoint EventLoop::find_next_deadline() const {
 
 // A post or a packet during this sleep wakes nothing.
 void EventLoop::delay_turn(TimePoint deadline) const {
-  const Duration interval = min_turn_interval.load(std::memory_order_relaxed);
+  const Duration interval =
+      turn_interval_factor_ * min_turn_interval.load(std::memory_order_relaxed);
   if (interval == 0ns || deadline <= now_ || has_descriptor_backlog_) return;
   const Duration turn_duration = read_clock() - now_;
   // A long turn may have stopped at a limit on its input.

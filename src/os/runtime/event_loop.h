@@ -77,6 +77,9 @@ class EventLoop {
   // Runs `callback` on the loop's thread, in order. Makes a system call only if the loop sleeps.
   void post(Callback callback);
 
+  // Multiplies the interval of set_min_turn_interval() for this loop.
+  void set_turn_interval_factor(int factor) { turn_interval_factor_ = factor; }
+
   // Runs turns until stop(), which may precede it. The loop can then run again.
   void run();
   // Also ends when `is_done`, evaluated before each turn, is true, or at `deadline`. Returns the
@@ -108,6 +111,7 @@ class EventLoop {
   std::uint32_t watch_generation_ = 0;
   std::array<std::vector<Task*>, 3> tasks_;  // By phase; null after removal, until the turn ends.
   bool has_descriptor_backlog_ = false;      // After the last turn.
+  int turn_interval_factor_ = 1;
   bool is_stop_requested_ = false;
 
   std::mutex post_mutex_;

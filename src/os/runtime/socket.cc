@@ -45,6 +45,11 @@ Expected<> bind_to_link(const FileDescriptor& socket, int link_index) {
   return make_system_error(ErrorCause::kUnavailable, "cannot bind to link_index={}", link_index);
 }
 
+Duration measure_packet_age(const timespec& timestamp) {
+  return std::chrono::system_clock::now().time_since_epoch() -
+         std::chrono::seconds(timestamp.tv_sec) - std::chrono::nanoseconds(timestamp.tv_nsec);
+}
+
 SocketAddress get_local_address(const FileDescriptor& socket) {
   NativeAddress native{.v6 = {}};
   socklen_t size = sizeof(native);

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/file_descriptor.h"
+#include "base/time.h"
 
 namespace haul::runtime {
 
@@ -39,6 +40,9 @@ Expected<FileDescriptor> open_socket(int family, int type, int protocol = 0);
 Expected<> bind_socket(const FileDescriptor& socket, const SocketAddress& address);
 // Restricts the socket to one interface, whatever the preferred route is. Index 0 does nothing.
 Expected<> bind_to_link(const FileDescriptor& socket, int link_index);
+// The time since the kernel stamped a packet. A step of the system clock distorts one result.
+Duration measure_packet_age(const timespec& timestamp);
+
 SocketAddress get_local_address(const FileDescriptor& socket);
 // Exceeds net.core.rmem_max and net.core.wmem_max only with CAP_NET_ADMIN.
 void request_buffer_size(const FileDescriptor& socket, int byte_count);

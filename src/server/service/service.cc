@@ -1,10 +1,10 @@
 #include "server/service/service.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
 
+#include "os/runtime/heap.h"
 #include "os/runtime/thread_attributes.h"
 #include "server/api/http_server.h"
 #include "server/service/admin_service.h"
@@ -21,8 +21,6 @@ constexpr Duration kStopTimeout = 10s;
 constexpr Duration kLoadInterval = 500ms;
 constexpr std::uint64_t kBusyUploadCount = 256;
 constexpr Duration kBusyTurnInterval = 2ms;
-// Each malloc arena keeps some megabytes that its threads have freed.
-constexpr std::uint64_t kMemoryPerArena = 64 * kMebibyte;
 
 struct Configuration {
   Settings settings;
@@ -325,8 +323,7 @@ Expected<> run_service(const SettingsSource& source, AgentConfigCheck check_agen
   auto configuration = load_configuration(source);
   HAUL_TRY(configuration);
   config::apply_log_config(configuration->settings.log);
-  ::mallopt(M_ARENA_MAX,
-            static_cast<int>(configuration->settings.startup.memory_limit / kMemoryPerArena));
+  runtime::configure_server_heap(configuration->settings.startup.memory_limit);
   Service service(source, std::move(*configuration));
   HAUL_TRY(service.start(std::move(check_agent_config)));
   service.run();

@@ -69,6 +69,10 @@ class ClientNetwork : public Network {
 struct ShardInput {
   EventLoop& loop;
   PacketHandler handler;
+  // May be called with some packets before `handler` gets them.
+  std::function<void(std::span<const Bytes> packets)> prefetch_flows = [](auto) {};
+  // May be called with the time that the oldest packet of a turn has waited.
+  std::function<void(Duration delay)> record_delay = [](auto) {};
 };
 
 using ShardNetworks = std::vector<std::unique_ptr<ServerNetwork>>;

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/prefetch.h"
 #include "os/runtime/socket.h"
 #include "transport/io/packet_socket.h"
 
@@ -21,21 +22,41 @@ constexpr unsigned kMaxBlocksPerTurn = 16;
 // Older blocks do not count toward that bound. An overloaded shard thus sends one ACK per subflow
 // for its whole backlog, not one per packet. See journal/receive-fast-path.md.
 constexpr Duration kBacklogAge = 20ms;
+constexpr std::size_t kGroupSize = 16;
+constexpr std::size_t kFrameHeadersSize = 192;  // The ring's, IP and TCP.
 
-// A step of the system clock only changes the length of one turn.
-bool is_backlogged(const tpacket_hdr_v1& block_header) {
-  const Duration arrival_time = std::chrono::seconds(block_header.ts_first_pkt.ts_sec) +
-                                std::chrono::nanoseconds(block_header.ts_first_pkt.ts_nsec);
-  return std::chrono::system_clock::now().time_since_epoch() - arrival_time > kBacklogAge;
+Duration measure_age(const tpacket_hdr_v1& block_header) {
+  return measure_packet_age({block_header.ts_first_pkt.ts_sec, block_header.ts_first_pkt.ts_nsec});
 }
 
-// A frame that waited in the ring has left the cache.
-void prefetch_frame(const std::uint8_t* frame) {
-  constexpr std::size_t kCacheLineSize = 64;
-  constexpr std::size_t kFrameSize = 1600;
-  for (std::size_t offset = 0; offset < kFrameSize; offset += kCacheLineSize) {
-    __builtin_prefetch(frame + offset);
+Bytes get_packet(const tpacket3_hdr& header) {
+  return {reinterpret_cast<const std::uint8_t*>(&header) + header.tp_net, header.tp_snaplen};
+}
+
+// Returns the frame after the last one. Frames that waited in the ring have left the cache, and so
+// have the connections of a crowded server.
+const std::uint8_t* deliver_frames(const std::uint8_t* frame, std::size_t count,
+                                   const ShardInput& input) {
+  std::array<const tpacket3_hdr*, kGroupSize> headers;
+  std::array<Bytes, kGroupSize> packets;
+  for (std::size_t index = 0; index < count; ++index) {
+    prefetch_memory(frame, kFrameHeadersSize);
+    headers[index] = reinterpret_cast<const tpacket3_hdr*>(frame);
+    packets[index] = get_packet(*headers[index]);
+    frame += headers[index]->tp_next_offset;
+    // Most frames have the same size.
+    prefetch_memory(frame + std::size_t{3} * headers[index]->tp_next_offset, kFrameHeadersSize);
   }
+  input.prefetch_flows(std::span(packets).first(count));
+  for (std::size_t index = 0; index < count; ++index) {
+    if (index + 1 < count) prefetch_memory(packets[index + 1].data(), packets[index + 1].size());
+    const auto* source =
+        reinterpret_cast<const sockaddr_ll*>(reinterpret_cast<const std::uint8_t*>(headers[index]) +
+                                             TPACKET_ALIGN(sizeof(tpacket3_hdr)));
+    input.handler(make_reply_route(*source), packets[index],
+                  get_checksum_mode(headers[index]->tp_status));
+  }
+  return frame;
 }
 
 }  // namespace
@@ -61,23 +82,18 @@ Expected<std::unique_ptr<PacketRing>> PacketRing::open(FileDescriptor socket) {
 
 PacketRing::~PacketRing() { ::munmap(memory_, kRingSize); }
 
-void PacketRing::receive_packets(const PacketHandler& handler) {
+void PacketRing::receive_packets(const ShardInput& input) {
   for (unsigned block_count = 0; block_count < kBlockCount; ++block_count) {
     std::uint8_t* block = memory_ + block_index_ * kBlockSize;
     tpacket_hdr_v1& block_header = reinterpret_cast<tpacket_block_desc*>(block)->hdr.bh1;
     const std::atomic_ref status(block_header.block_status);
     if ((status.load(std::memory_order_acquire) & TP_STATUS_USER) == 0) return;
-    if (block_count >= kMaxBlocksPerTurn && !is_backlogged(block_header)) return;
+    if (block_count >= kMaxBlocksPerTurn && measure_age(block_header) <= kBacklogAge) return;
+    if (block_count == 0) input.record_delay(measure_age(block_header));
 
     const std::uint8_t* frame = block + block_header.offset_to_first_pkt;
-    for (std::uint32_t index = 0; index < block_header.num_pkts; ++index) {
-      const auto& header = *reinterpret_cast<const tpacket3_hdr*>(frame);
-      const auto& source =
-          *reinterpret_cast<const sockaddr_ll*>(frame + TPACKET_ALIGN(sizeof(tpacket3_hdr)));
-      if (index + 1 < block_header.num_pkts) prefetch_frame(frame + header.tp_next_offset);
-      handler(make_reply_route(source), Bytes(frame + header.tp_net, header.tp_snaplen),
-              get_checksum_mode(header.tp_status));
-      frame += header.tp_next_offset;
+    for (std::size_t index = 0; index < block_header.num_pkts; index += kGroupSize) {
+      frame = deliver_frames(frame, std::min(kGroupSize, block_header.num_pkts - index), input);
     }
     status.store(TP_STATUS_KERNEL, std::memory_order_release);
     block_index_ = (block_index_ + 1) % kBlockCount;

@@ -18,7 +18,7 @@ class PacketRing {
 
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
   // Calls `handler` with a reply route for each packet of the first few completed blocks.
-  void receive_packets(const PacketHandler& handler);
+  void receive_packets(const ShardInput& input);
 
  private:
   PacketRing(FileDescriptor socket, std::uint8_t* memory)

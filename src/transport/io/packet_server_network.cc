@@ -173,9 +173,8 @@ class PacketServerNetwork final : public ServerNetwork {
     const FileDescriptor& socket = family.ring->get_socket();
     HAUL_TRY(attach_filter(socket, SOL_SOCKET, SO_ATTACH_FILTER, build_drop_filter()));
     HAUL_TRY(start_receiving(socket, is_v4));
-    family.watch = input_.loop.watch_descriptor(socket.get(), EPOLLIN, [this, &family](auto) {
-      family.ring->receive_packets(input_.handler);
-    });
+    family.watch = input_.loop.watch_descriptor(
+        socket.get(), EPOLLIN, [this, &family](auto) { family.ring->receive_packets(input_); });
     return {};
   }
 

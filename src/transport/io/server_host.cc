@@ -161,7 +161,10 @@ Expected<std::unique_ptr<ServerHost>> ServerHost::open(ServerHostOptions options
                                        .shard_index = index,
                                        .shard_count = shard_count};
     Shard& shard = *host->shards.emplace_back(std::make_unique<Shard>(config, host->shards));
-    inputs.push_back({shard.get_loop(), std::bind_front(&Shard::receive_packet, &shard)});
+    inputs.push_back(
+        {shard.get_loop(), std::bind_front(&Shard::receive_packet, &shard),
+         std::bind_front(&mptcp::Endpoint::prefetch_flows, &shard.get_endpoint()),
+         std::bind_front(&mptcp::Endpoint::record_input_delay, &shard.get_endpoint())});
   }
 
   auto networks = options.network == NetworkKind::kUdp
@@ -211,6 +214,8 @@ void ServerHost::start() {
     implementation_->threads.emplace_back([&loop = get_loop(index), index] {
       set_thread_name(fmt::format("haul-shard-{}", index));
       request_short_time_slice();
+      // A commit passes this thread only twice, and it has the most wake-ups to save.
+      loop.set_turn_interval_factor(2);
       loop.run();
     });
   }

@@ -181,10 +181,13 @@ class UdpServerNetwork final : public ServerNetwork {
   void add_socket(FileDescriptor descriptor) {
     const auto index = static_cast<InterfaceId>(sockets_.size());
     UdpSocket& socket = *sockets_.emplace_back(std::make_unique<UdpSocket>(std::move(descriptor)));
+    set_socket_option(socket.descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1);
     socket.watch = input_.loop.watch_descriptor(
         socket.descriptor.get(), EPOLLIN, [this, &socket, index](std::uint32_t) {
+          bool is_first = true;
           receive_batch_.drain_messages(
               socket.descriptor, kMaxServerMessagesPerTurn, [&](mmsghdr& message) {
+                if (std::exchange(is_first, false)) record_delay(message);
                 const auto source = ReceiveBatch::get_source<NativeAddress>(message);
                 deliver_datagrams(message, make_route(index, from_native_address(source)),
                                   input_.handler);
@@ -220,6 +223,12 @@ class UdpServerNetwork final : public ServerNetwork {
   }
 
  private:
+  void record_delay(mmsghdr& message) const {
+    const auto timestamp =
+        ReceiveBatch::find_control_value<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
+    if (timestamp) input_.record_delay(measure_packet_age(*timestamp));
+  }
+
   static Route make_route(InterfaceId socket_index, const SocketAddress& peer) {
     Route route{.interface_id = socket_index,
                 .peer_scope = static_cast<std::uint32_t>(absl::HashOf(peer))};

@@ -21,7 +21,9 @@ struct AckStatistics {
 // `other_packet_rate` packets per second that belong to no connection.
 AckStatistics measure_acks(double rate_mbit, int other_packet_rate) {
   testing::Transfer transfer(
-      fmt::format(R"([{{"name": "a", "rate_mbit": {}, "rtt_ms": 200}}])", rate_mbit), 100'000'000);
+      fmt::format(R"([{{"name": "a", "rate_mbit": {}, "rtt_ms": 200, "queue_ms": 2000}}])",
+                  rate_mbit),
+      100'000'000);
   transfer.uplink_filter = [](std::size_t, wire::Segment& segment) {
     segment.flags &= ~wire::kPsh;
     return true;
@@ -68,11 +70,17 @@ TEST(AckPolicyTest, ABusierEndpointAcknowledgesMoreSegmentsAtOnce) {
   EXPECT_NEAR(measure_acks(4, kSaturatedPacketRate).get_segments_per_ack(), 14, 1.5);
 }
 
-// A segment arrives every 60 ms, so a delay would cost a timer and save no ACK.
+// A segment arrives every 60 ms.
+TEST(AckPolicyTest, ABusyEndpointAcknowledgesSlowSegmentsInPairs) {
+  EXPECT_NEAR(measure_acks(0.2, 0).get_segments_per_ack(), 1, 0.1);
+  EXPECT_NEAR(measure_acks(0.2, kBusyPacketRate).get_segments_per_ack(), 2, 0.3);
+}
+
+// A segment arrives every 150 ms, and a sender would take twice that for an outage.
 TEST(AckPolicyTest, ABusyEndpointAcknowledgesSparseSegmentsWithoutDelay) {
   for (const int packet_rate : {kBusyPacketRate, kSaturatedPacketRate}) {
-    const AckStatistics statistics = measure_acks(0.2, packet_rate);
-    EXPECT_GT(statistics.segment_count, 10) << packet_rate;
+    const AckStatistics statistics = measure_acks(0.08, packet_rate);
+    EXPECT_GT(statistics.segment_count, 4) << packet_rate;
     EXPECT_EQ(to_seconds(statistics.longest_delay), 0) << packet_rate;
   }
 }

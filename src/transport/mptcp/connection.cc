@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "transport/mptcp/path_manager.h"
 #include "transport/mptcp/segment_processor.h"
 #include "transport/mptcp/steering.h"
@@ -282,7 +283,11 @@ bool Connection::affects_only_receiver(const Subflow& subflow, const wire::Segme
   return !is_opener() && !protocol_.sender.is_write_closed() && !is_released_ &&
          (protocol_.fallback.is_confirmed() || protocol_.fallback.has_fallen_back()) &&
          (segment.flags & ~wire::kPsh) == wire::kAck && !options.has_signal() && !has_data_fin &&
-         subflow.is_working() && !has_unsent_data_ && subflow.get_sender().get_scoreboard().empty();
+         subflow.is_working() && !has_unsent_data_ && !subflow.flow.affects_sender(segment);
+}
+
+void Connection::prefetch_subflows() const {
+  for (const auto& subflow : protocol_.subflows) prefetch_object(*subflow);
 }
 
 void Connection::run_turn(TimePoint now, PacketSink& sink) {
@@ -292,6 +297,8 @@ void Connection::run_turn(TimePoint now, PacketSink& sink) {
   } else {
     is_turn_requested_ = false;
   }
+  // The timer of an ACK that has been sent would cost a listener another turn.
+  if (!is_opener()) context_.timers.cancel(*this);
   context_.timers.arm(*this, now, std::min(full_turn_deadline_, transmitter.transmit_acks()));
 }
 
@@ -478,15 +485,18 @@ void add_subflow_status(const Subflow& subflow, PathStatus& status) {
       std::max(status.last_receive_time, std::optional(subflow.liveness.get_last_receive_time()));
 }
 
+StreamStatus Connection::get_offsets() const {
+  return {.is_multipath = protocol_.remote_key.value != 0 && !protocol_.fallback.has_fallen_back(),
+          .remote_token = protocol_.remote_key.token,
+          .written_offset = protocol_.sender.get_written_offset().value,
+          .sent_offset = protocol_.sender.get_sent_offset().value,
+          .acked_offset = protocol_.sender.get_acked_offset().value,
+          .received_offset = protocol_.receiver.get_buffer().get_received_offset(),
+          .read_offset = protocol_.receiver.get_buffer().get_read_offset()};
+}
+
 StreamStatus Connection::get_status() const {
-  StreamStatus status{
-      .is_multipath = protocol_.remote_key.value != 0 && !protocol_.fallback.has_fallen_back(),
-      .remote_token = protocol_.remote_key.token,
-      .written_offset = protocol_.sender.get_written_offset().value,
-      .sent_offset = protocol_.sender.get_sent_offset().value,
-      .acked_offset = protocol_.sender.get_acked_offset().value,
-      .received_offset = protocol_.receiver.get_buffer().get_received_offset(),
-      .read_offset = protocol_.receiver.get_buffer().get_read_offset()};
+  StreamStatus status = get_offsets();
   if (is_opener()) status.paths = path_manager_->get_path_statuses();
   for (const auto& subflow : protocol_.subflows) {
     if (subflow->state != SubflowState::kOpen) continue;

@@ -30,6 +30,8 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void handle_interface_change();
   // Expires timers, transmits, and arms the next timer.
   void run_turn(TimePoint now, PacketSink& sink);
+  void prefetch_receive_buffer() const { protocol_.receiver.get_buffer().prefetch_tables(); }
+  void prefetch_subflows() const;
   void dispatch_event(TimePoint now);
   void request_turn();
   // For an expired timer, which often concerns only a delayed ACK.
@@ -84,9 +86,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   [[nodiscard]] StreamState get_state() const override { return state_; }
   [[nodiscard]] StreamFailure get_failure() const override { return failure_; }
   [[nodiscard]] StreamStatus get_status() const override;
-  [[nodiscard]] std::uint64_t get_written_offset() const override {
-    return protocol_.sender.get_written_offset().value;
-  }
+  [[nodiscard]] StreamStatus get_offsets() const override;
   [[nodiscard]] std::size_t get_write_capacity() const override;
   void set_backlog_limit(std::optional<std::uint32_t> size) override {
     protocol_.sender.set_backlog_limit(size.value_or(UINT32_MAX));

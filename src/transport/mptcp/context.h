@@ -12,9 +12,9 @@
 #include "base/random.h"
 #include "transport/mptcp/config.h"
 #include "transport/mptcp/counters.h"
+#include "transport/mptcp/load_controller.h"
 #include "transport/mptcp/receive_buffer.h"
 #include "transport/mptcp/timer_wheel.h"
-#include "transport/tcp/receiver.h"
 #include "transport/wire/segment.h"
 
 namespace haul::mptcp {
@@ -99,7 +99,7 @@ struct Context {
   RandomSource& random;
   Counters counters;
   MemoryBudget memory;
-  tcp::AckPolicy ack_policy;
+  LoadController load;
   std::vector<NetworkInterface> interfaces;
   absl::flat_hash_map<InterfaceId, std::size_t> interface_indexes;
   absl::flat_hash_map<InterfaceId, std::vector<IpPrefix>> nat64_prefixes;

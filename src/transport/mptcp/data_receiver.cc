@@ -195,10 +195,9 @@ void DataReceiver::acknowledge_payload(TimePoint now, Subflow& subflow,
   tcp::Receiver& receiver = subflow.flow.get_receiver();
   if (is_accepted) {
     if (!receiver.has_received(range)) subflow.totals.received_bytes += range.size();
-    receiver.record_segment(now, range, segment.has_flag(wire::kPsh), context_.ack_policy);
-  }
-  if (!is_accepted ||
-      now - subflow.liveness.get_last_receive_time() > context_.ack_policy.idle_threshold) {
+    receiver.record_segment(now, range, segment.has_flag(wire::kPsh),
+                            context_.load.get_ack_policy());
+  } else {
     receiver.request_ack();
   }
 }

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "transport/mptcp/connection.h"
 #include "transport/mptcp/listener.h"
+#include "transport/wire/layout.h"
 
 namespace haul::mptcp {
 namespace {
@@ -13,21 +15,7 @@ constexpr std::size_t kMaxReceiveBufferSize = kGibibyte - 64 * kKibibyte;
 // Holds a TLS record, which a reader consumes only when it is whole.
 constexpr std::size_t kMinReceiveBufferSize = 32 * kKibibyte;
 
-// Sending an ACK costs three times as much as receiving a segment, so a busy endpoint sends fewer.
-// A sender that needs one sooner sets PSH. Where segments are further apart than the delay, it
-// saves no ACK and costs a timer and a second turn. See journal/receive-fast-path.md.
-constexpr Duration kLoadInterval = 100ms;
-constexpr std::uint64_t kBusyPacketCount = 2000;  // Per interval: 240 Mbit/s.
-constexpr tcp::AckPolicy kBusyAckPolicy{.segment_count = 32, .delay = 25ms, .idle_threshold = 25ms};
-// Near the capacity of a core, an ACK every 25 ms for each of 1,000 subflows takes a tenth of it.
-constexpr std::uint64_t kSaturatedPacketCount = 10'000;
-constexpr tcp::AckPolicy kSaturatedAckPolicy{
-    .segment_count = 32, .delay = 40ms, .idle_threshold = 40ms};
-
-tcp::AckPolicy select_ack_policy(std::uint64_t packet_count) {
-  if (packet_count >= kSaturatedPacketCount) return kSaturatedAckPolicy;
-  return packet_count >= kBusyPacketCount ? kBusyAckPolicy : tcp::AckPolicy{};
-}
+constexpr std::size_t kMaxCachedFlowCount = 64;  // Fewer need no prefetch.
 
 void clamp_buffer_size(StreamConfig& config) {
   config.receive_buffer_size =
@@ -78,9 +66,10 @@ class Endpoint::Implementation {
 
   void respond_to_load(TimePoint now) {
     if (now < load_interval_end) return;
-    const std::uint64_t count = context.counters[Counter::kPacketsReceived];
-    context.ack_policy = select_ack_policy(count - std::exchange(previous_packet_count, count));
-    load_interval_end = now + kLoadInterval;
+    context.load.finish_interval(context.counters[Counter::kPacketsReceived],
+                                 context.connections.size());
+    context.memory.max_window_size = context.load.get_max_window_size();
+    load_interval_end = now + LoadController::kInterval;
     if (std::exchange(context.memory.is_exhausted, false)) free_receive_memory();
   }
 
@@ -121,7 +110,6 @@ class Endpoint::Implementation {
   Context context;
   std::unique_ptr<Listener> listener;
   TimePoint load_interval_end;
-  std::uint64_t previous_packet_count = 0;
   // Reused between calls.
   wire::Segment segment;
   std::vector<TimerWheel::Timer*> expired_timers;
@@ -226,6 +214,30 @@ void Endpoint::handle_packet(TimePoint now, const Route& route, Bytes packet,
   }
 }
 
+void Endpoint::prefetch_flows(std::span<const Bytes> packets) const {
+  const auto& flows = implementation_->context.flows;
+  if (flows.size() <= kMaxCachedFlowCount) return;
+  absl::InlinedVector<FlowKey, kMaxPrefetchCount> keys;
+  for (const Bytes packet : packets) {
+    wire::PacketLayout layout;
+    if (wire::locate_headers(packet, layout) != wire::ParseStatus::kOk) continue;
+    keys.push_back({wire::read_destination(packet, layout), wire::read_source(packet, layout)});
+    flows.prefetch(keys.back());
+  }
+  absl::InlinedVector<const Connection*, kMaxPrefetchCount> connections;
+  for (const FlowKey& key : keys) {
+    const auto entry = flows.find(key);
+    if (entry == flows.end() || entry->second.subflow == nullptr) continue;
+    prefetch_object(*entry->second.subflow);
+    prefetch_object(*connections.emplace_back(entry->second.connection));
+  }
+  for (const Connection* connection : connections) connection->prefetch_receive_buffer();
+}
+
+void Endpoint::record_input_delay(Duration delay) {
+  implementation_->context.load.record_input_delay(delay);
+}
+
 void Endpoint::dispatch_events(TimePoint now) {
   Implementation& self = *implementation_;
   self.respond_to_load(now);
@@ -240,7 +252,10 @@ void Endpoint::transmit(TimePoint now, PacketSink& sink) {
   Context& context = self.context;
   self.expire_timers(now);
   self.batch.swap(context.turn_queue);
-  for (Connection* connection : self.batch) {
+  for (std::size_t index = 0; index < self.batch.size(); ++index) {
+    if (index + 2 < self.batch.size()) prefetch_object(*self.batch[index + 2]);
+    if (index + 1 < self.batch.size()) self.batch[index + 1]->prefetch_subflows();
+    Connection* connection = self.batch[index];
     connection->run_turn(now, sink);
     if (connection->can_be_destroyed()) self.destroy_connection(*connection);
   }

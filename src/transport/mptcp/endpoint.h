@@ -61,6 +61,11 @@ class Endpoint {
   // `packet` is an IP packet, and is not referenced after the call.
   void handle_packet(TimePoint now, const Route& route, Bytes packet,
                      wire::ChecksumMode mode = wire::ChecksumMode::kVerify);
+  // Has no effect, except that the cache misses of the next packets' connections overlap.
+  static constexpr std::size_t kMaxPrefetchCount = 16;
+  void prefetch_flows(std::span<const Bytes> packets) const;
+  // How long the oldest packet of this turn has waited for the thread.
+  void record_input_delay(Duration delay);
   void dispatch_events(TimePoint now);
   void transmit(TimePoint now, PacketSink& sink);
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace haul::mptcp {
 namespace {
@@ -114,6 +115,11 @@ void ReceiveBuffer::resize_chunk(Chunk& chunk, std::uint32_t begin, std::uint32_
   }
 }
 
+void ReceiveBuffer::prefetch_tables() const {
+  if (!chunks_.empty()) prefetch_object(chunks_.back());
+  if (!out_of_order_.empty()) prefetch_object(out_of_order_.get_ranges().back());
+}
+
 Bytes ReceiveBuffer::peek(std::size_t offset) const {
   if (offset >= get_readable_size()) return {};
   const std::size_t position = read_offset_ % kChunkSize + offset;
@@ -172,7 +178,9 @@ std::uint64_t ReceiveBuffer::get_possible_window_end() const {
 
 std::uint64_t ReceiveBuffer::advertise_window() {
   window_end_ = get_possible_window_end();
-  return window_end_ - received_offset_;
+  // The window scale would round a smaller limit down to zero.
+  const std::size_t limit = std::max(budget_.max_window_size, capacity_ / (UINT16_MAX / 2));
+  return std::min<std::uint64_t>(window_end_ - received_offset_, limit);
 }
 
 bool ReceiveBuffer::is_window_update_due() const {

@@ -17,6 +17,7 @@ inline constexpr std::size_t kChunkSize = 16 * kKibibyte;
 struct MemoryBudget {
   std::size_t limit = 0;
   std::size_t used = 0;
+  std::size_t max_window_size = UINT32_MAX;  // From a buffer's received offset.
   std::size_t buffer_count = 0;
   std::size_t nonempty_buffer_count = 0;
   std::uint64_t progress_count = 0;  // Orders ReceiveBuffer::get_progress_number().
@@ -48,6 +49,8 @@ class ReceiveBuffer {
   [[nodiscard]] bool has_memory(bool is_in_order) const;
   // Keeps the first copy of each byte. Precondition: the range is in the window.
   void insert(std::uint64_t offset, Bytes data);
+
+  void prefetch_tables() const;
 
   [[nodiscard]] Bytes peek(std::size_t offset) const;
   void consume(std::size_t size);

@@ -114,9 +114,9 @@ class Stream : public ByteStream {
   [[nodiscard]] virtual StreamState get_state() const = 0;
   [[nodiscard]] virtual StreamFailure get_failure() const = 0;
   [[nodiscard]] virtual StreamStatus get_status() const = 0;
-  [[nodiscard]] virtual std::uint64_t get_written_offset() const {
-    return get_status().written_offset;
-  }
+  // The same without `paths` and `subflow_count`, which take a visit of every subflow.
+  [[nodiscard]] virtual StreamStatus get_offsets() const { return get_status(); }
+  [[nodiscard]] std::uint64_t get_written_offset() const { return get_offsets().written_offset; }
 
   // Caps the unsent bytes that the capacity allows, for data that may become useless while it
   // waits.

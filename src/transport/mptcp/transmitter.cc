@@ -55,10 +55,21 @@ TimePoint Transmitter::transmit_data(const SubflowSelection& usable) {
   }
   if (!state_.fallback.is_confirmed()) return deadline;
 
+  // A busy listener's short replies are nearly always acknowledged before a copy could arrive.
+  if (state_.context.load.is_busy() && !state_.is_opener && is_data_held_by_working_subflow()) {
+    return deadline;
+  }
   Reinjector& reinjector = state_.sender.get_reinjector();
   const bool has_copies = reinjector.check_periodically(now_, state_.sender.get_unacked_range(),
                                                         state_.subflows, usable, idle_subflow);
   return has_copies ? TimePoint::min() : std::min(deadline, reinjector.get_next_check_time());
+}
+
+// Its silence or its acknowledgement then causes the next turn.
+bool Transmitter::is_data_held_by_working_subflow() const {
+  return std::ranges::any_of(state_.subflows, [this](const auto& subflow) {
+    return subflow->is_working() && subflow->holds_offset(state_.sender.get_acked_offset());
+  });
 }
 
 // With an empty `usable`, sends only what the subflow already holds. kFilled means that the

@@ -17,6 +17,7 @@ class Transmitter {
 
  private:
   TimePoint transmit_data(const SubflowSelection& usable);
+  [[nodiscard]] bool is_data_held_by_working_subflow() const;
   FillResult transmit_subflow_data(Subflow& subflow, const SubflowSelection& usable);
   void send_data_segment(Subflow& subflow, const tcp::SentSegment& data);
   void add_mapping(wire::Segment& segment, Subflow& subflow, const tcp::SentSegment& data);

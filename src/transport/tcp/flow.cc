@@ -79,6 +79,15 @@ Arrival Flow::handle_segment(TimePoint now, const wire::Segment& segment) {
           ack.window,       is_in_window, sender_.handle_ack(now, ack)};
 }
 
+bool Flow::affects_sender(const wire::Segment& segment) const {
+  const Scoreboard& scoreboard = sender_.get_scoreboard();
+  return !scoreboard.empty() &&
+         (segment.payload.empty() || scoreboard.has_sendable() ||
+          segment.options.sack_block_count > 0 ||
+          get_wrapped_distance(sender_.get_acked_offset(),
+                               segment.ack - parameters_.offer.initial_sequence) != 0);
+}
+
 void Flow::handle_packet_too_big(TimePoint now, const wire::PacketTooBig& message) {
   const std::uint64_t acked_offset = sender_.get_acked_offset();
   const std::int64_t distance =

@@ -33,6 +33,8 @@ class Flow {
 
   // Validates `segment` (RFC 5961, RFC 7323) and processes its acknowledgement.
   Arrival handle_segment(TimePoint now, const wire::Segment& segment);
+  // False if the segment can neither acknowledge data nor reveal a loss.
+  [[nodiscard]] bool affects_sender(const wire::Segment& segment) const;
   void handle_packet_too_big(TimePoint now, const wire::PacketTooBig& message);
 
   // A pure ACK, to which the caller adds its options before finish_segment().

@@ -1,6 +1,7 @@
 #include "transport/tcp/receiver.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace haul::tcp {
 
@@ -8,11 +9,8 @@ void Receiver::record_segment(TimePoint now, Range range, bool is_pushed, const 
   if (range.begin == next_offset_ && out_of_order_.empty()) {
     next_offset_ = range.end;
     advance();
-    if (++unacked_segment_count_ >= policy.segment_count || is_pushed || quick_ack_count_ > 0) {
-      request_ack();
-    } else {
-      ack_deadline_ = std::min(ack_deadline_, now + policy.delay);
-    }
+    schedule_ack(now, policy);
+    if (is_pushed || quick_ack_count_ > 0) request_ack();
     return;
   }
   request_ack();
@@ -26,6 +24,18 @@ void Receiver::record_segment(TimePoint now, Range range, bool is_pushed, const 
     if (unreported_offsets_.empty() || !block->contains(unreported_offsets_.back())) {
       unreported_offsets_.push_back(range.begin);
     }
+  }
+}
+
+void Receiver::schedule_ack(TimePoint now, const AckPolicy& policy) {
+  const Duration spacing = now - std::exchange(last_segment_time_, now);
+  if (++unacked_segment_count_ >= policy.segment_count) return request_ack();
+  if (!policy.max_pair_spacing) {
+    ack_deadline_ = std::min(ack_deadline_, now + policy.delay);
+  } else if (unacked_segment_count_ == 1 && spacing <= policy.max_pair_spacing) {
+    ack_deadline_ = std::min(ack_deadline_, now + std::max(policy.delay, spacing * 3 / 2));
+  } else if (unacked_segment_count_ == 1 || now + spacing > ack_deadline_) {
+    request_ack();
   }
 }
 

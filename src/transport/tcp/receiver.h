@@ -16,8 +16,9 @@ namespace haul::tcp {
 struct AckPolicy {
   std::uint16_t segment_count = 2;
   Duration delay = 5ms;
-  // A segment that follows this much idle time on its subflow is acknowledged at once.
-  Duration idle_threshold = Duration::max();
+  // If set, the last segment that is expected within `delay` draws the ACK, which saves the timer.
+  // Slower segments are acknowledged in pairs, up to this spacing.
+  std::optional<Duration> max_pair_spacing;
 };
 
 // Offsets are relative to the peer's SYN, so the first byte is at 1.
@@ -51,17 +52,19 @@ class Receiver {
 
  private:
   void advance();
+  void schedule_ack(TimePoint now, const AckPolicy& policy);
 
   std::uint64_t next_offset_ = 1;
   std::uint64_t fin_offset_ = 0;
+  TimePoint ack_deadline_ = kNever;
+  TimePoint last_segment_time_;
+  std::uint16_t unacked_segment_count_ = 0;
+  std::uint8_t quick_ack_count_ = 16;  // Slow start depends on prompt ACKs.
   RangeSet out_of_order_;
   std::vector<std::uint64_t>
       unreported_offsets_;  // One offset in each changed block, oldest first.
   std::array<std::uint64_t, 2> reported_offsets_{};  // Of the latest blocks, newest first.
   Range duplicate_;                                  // For a D-SACK (RFC 2883), unless empty.
-  TimePoint ack_deadline_ = kNever;
-  std::uint16_t unacked_segment_count_ = 0;
-  std::uint8_t quick_ack_count_ = 16;  // Slow start depends on prompt ACKs.
 };
 
 }  // namespace haul::tcp

@@ -102,6 +102,18 @@ ParseStatus locate_headers(Bytes packet, PacketLayout& layout) {
   return is_valid ? ParseStatus::kOk : ParseStatus::kMalformed;
 }
 
+SocketAddress read_source(Bytes packet, const PacketLayout& layout) {
+  return {
+      IpAddress::from_bytes(packet.subspan(layout.get_source_offset(), layout.get_address_size())),
+      load_big_endian<std::uint16_t>(&packet[layout.tcp_offset + kSourcePortOffset])};
+}
+
+SocketAddress read_destination(Bytes packet, const PacketLayout& layout) {
+  return {IpAddress::from_bytes(
+              packet.subspan(layout.get_destination_offset(), layout.get_address_size())),
+          load_big_endian<std::uint16_t>(&packet[layout.tcp_offset + kDestinationPortOffset])};
+}
+
 std::optional<IpAddressPair> read_ip_addresses(Bytes packet) {
   const int version = get_ip_version(packet);
   if (version != 4 && version != 6) return std::nullopt;

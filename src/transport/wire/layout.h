@@ -40,6 +40,9 @@ struct PacketLayout {
 // Linux's segmentation offload aggregates above 64 KiB.
 ParseStatus locate_headers(Bytes packet, PacketLayout& layout);
 
+SocketAddress read_source(Bytes packet, const PacketLayout& layout);
+SocketAddress read_destination(Bytes packet, const PacketLayout& layout);
+
 struct IpAddressPair {
   IpAddress source;
   IpAddress destination;

@@ -76,13 +76,8 @@ ParseStatus parse_packet(Bytes packet, ChecksumMode mode, Segment& segment) {
     return ParseStatus::kBadChecksum;
   }
   const Bytes header = packet.first(layout.payload_offset).subspan(layout.tcp_offset);
-  const auto read_address = [&](std::size_t ip_offset, std::size_t port_offset) {
-    return SocketAddress{
-        IpAddress::from_bytes(packet.subspan(ip_offset, layout.get_address_size())),
-        load_big_endian<std::uint16_t>(&header[port_offset])};
-  };
-  segment.source = read_address(layout.get_source_offset(), kSourcePortOffset);
-  segment.destination = read_address(layout.get_destination_offset(), kDestinationPortOffset);
+  segment.source = read_source(packet, layout);
+  segment.destination = read_destination(packet, layout);
   segment.sequence = load_big_endian<std::uint32_t>(&header[kSequenceOffset]);
   segment.ack = load_big_endian<std::uint32_t>(&header[kAckOffset]);
   segment.flags = header[kFlagsOffset];

@@ -34,6 +34,7 @@ struct ServerConfig {
   std::size_t max_queued_handshake_step_count = 4096;
   std::size_t max_open_upload_count = 262'144;
   Duration handshake_timeout = 30s;
+  std::size_t busy_session_count = 64;  // See Shard::is_busy().
   // For ranges that arrive ahead of their upload's prefix.
   std::size_t max_reassembly_bytes = 256 * kMebibyte;
   // The trucks that have open uploads get equal shares of this as their OpenCredit.

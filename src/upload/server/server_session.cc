@@ -30,6 +30,7 @@ constexpr Duration kRedirectionInterval = 5s;         // A truck tries for this 
 // to see through a proxy.
 constexpr Duration kMultipathProgressInterval = 250ms;
 constexpr Duration kStripedProgressInterval = 50ms;
+constexpr Duration kBusyStripedProgressInterval = 100ms;
 
 }  // namespace
 
@@ -79,7 +80,7 @@ void ServerSession::advance_handshake(TimePoint now) {
   if (stream_->get_readable_size() > 0 && !shard_.handshake_slots.acquire_slot(id_)) return;
   tls_.process();
   if (tls_.is_established()) return finish_handshake();
-  if (stream_->get_status().read_offset > 0) shard_.handshake_slots.start_timeout(now, id_);
+  if (stream_->get_offsets().read_offset > 0) shard_.handshake_slots.start_timeout(now, id_);
 }
 
 // After a path has altered a length field, the rest never arrives. The truck would take the silence
@@ -104,7 +105,7 @@ void ServerSession::check_incomplete_handshake(TimePoint now) {
 void ServerSession::finish_handshake() {
   shard_.handshake_slots.release_slot(id_);
   is_authenticated_ = true;
-  is_multipath_ = stream_->get_status().is_multipath;
+  is_multipath_ = stream_->get_offsets().is_multipath;
   --shard_.counters.handshake_count;
   ++shard_.counters.authenticated_session_count;
   const auto& handle_change = shard_.hooks.handle_session_change;
@@ -326,10 +327,14 @@ void ServerSession::handle_output(const SessionOutput& output) {
   output.error->cause == ErrorCause::kCancelled ? end() : end_with_error(*output.error);
 }
 
+Duration ServerSession::select_progress_interval() const {
+  if (is_multipath_ && !is_striped_) return kMultipathProgressInterval;
+  return shard_.is_busy() ? kBusyStripedProgressInterval : kStripedProgressInterval;
+}
+
 std::optional<Duration> ServerSession::take_progress_timer() {
   if (progress_interval_ || !std::exchange(needs_progress_timer_, false)) return std::nullopt;
-  progress_interval_ =
-      is_multipath_ && !is_striped_ ? kMultipathProgressInterval : kStripedProgressInterval;
+  progress_interval_ = select_progress_interval();
   return progress_interval_;
 }
 
@@ -342,7 +347,7 @@ void ServerSession::handle_progress_timer() {
 
 void ServerSession::send_progress(TimePoint now) {
   is_progress_due_ = false;
-  const mptcp::StreamStatus status = stream_->get_status();
+  const mptcp::StreamStatus status = stream_->get_offsets();
   is_multipath_ = status.is_multipath;
   const std::uint64_t unacked_bytes =
       status.written_offset - std::min(status.acked_offset, status.written_offset);
@@ -373,8 +378,7 @@ void ServerSession::send_progress(TimePoint now) {
   }
   reported_offset_ = status.received_offset;
   // Without news, the message is repeated at the longer interval.
-  const Duration skipped_time =
-      is_multipath_ && !is_striped_ ? 0s : kMultipathProgressInterval - kStripedProgressInterval;
+  const Duration skipped_time = kMultipathProgressInterval - select_progress_interval();
   repeat_time_ = is_repeated ? now + skipped_time : kNever;
   const TimePoint wait_time =
       std::min({now, storage_wait_time_, has_unread_records ? block_time_ : kNever});

@@ -24,7 +24,10 @@ struct Shard {
   std::vector<SessionId> ready_sessions;  // Each needs a call of ServerSession::process().
   std::set<std::pair<std::string, SessionId>> subscriptions;  // With the name of each truck.
   std::size_t document_bytes = 0;
+  std::size_t active_session_count = 0;  // Those with a progress timer.
 
+  // Striped sessions then send fewer receipts. See journal/packet-thread-cost.md.
+  [[nodiscard]] bool is_busy() const { return active_session_count >= config.busy_session_count; }
   [[nodiscard]] bool is_memory_exhausted() const {
     return counters.unreleased_bytes >= config.max_unreleased_bytes;
   }
@@ -84,6 +87,7 @@ class ServerSession final : private mptcp::StreamObserver {
   void handle_tls_failure(const tls::Failure& failure);
   void deliver_report(TimePoint now);
   [[nodiscard]] Duration get_avoidable_delay(Duration delay) const;
+  [[nodiscard]] Duration select_progress_interval() const;
   // Adds the receipt and a Progress message to the output.
   void send_progress(TimePoint now);
   void queue_message(const ServerMessage& message);

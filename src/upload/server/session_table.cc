@@ -135,7 +135,9 @@ class SessionTable::Implementation {
           {ErrorCause::kTimeout, fmt::format("the TLS handshake did not finish within {} s",
                                              to_seconds(shard_.config.handshake_timeout))});
     }
+    shard_.active_session_count = 0;
     for (auto& [interval, timers] : progress_timers_) {
+      shard_.active_session_count += timers.size();
       while (ServerSession* session = pop_expired_timer(now, timers)) {
         session->handle_progress_timer();
       }

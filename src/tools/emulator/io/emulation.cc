@@ -3,6 +3,7 @@
 #include <csignal>
 #include <map>
 
+#include "os/runtime/thread_attributes.h"
 #include "tools/emulator/network.h"
 #include "tools/emulator/pcap_writer.h"
 
@@ -51,6 +52,7 @@ class Emulation final : public Task, emulator::PacketReceiver {
     HAUL_TRY(open_endpoints());
     reporter_.report_ready(*attachment_);
     const auto task = loop_.add_task(*this);
+    runtime::request_short_time_slice();
     loop_.run();
     reporter_.report_snapshot("finished", take_snapshot());
     return pcap_writer_ ? pcap_writer_->close() : Expected<>();

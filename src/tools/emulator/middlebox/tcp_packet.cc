@@ -7,14 +7,8 @@
 namespace haul::emulator {
 
 FlowKey read_flow(Direction direction, Bytes packet, const wire::PacketLayout& layout) {
-  const auto read_address = [&](std::size_t ip_offset, std::size_t port_offset) {
-    return SocketAddress{
-        IpAddress::from_bytes(packet.subspan(ip_offset, layout.get_address_size())),
-        load_big_endian<std::uint16_t>(&packet[layout.tcp_offset + port_offset])};
-  };
-  const SocketAddress source = read_address(layout.get_source_offset(), wire::kSourcePortOffset);
-  const SocketAddress destination =
-      read_address(layout.get_destination_offset(), wire::kDestinationPortOffset);
+  const SocketAddress source = wire::read_source(packet, layout);
+  const SocketAddress destination = wire::read_destination(packet, layout);
   return direction == Direction::kUplink ? FlowKey{source, destination}
                                          : FlowKey{destination, source};
 }

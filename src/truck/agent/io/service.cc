@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "base/file.h"
+#include "os/runtime/heap.h"
 #include "os/runtime/link_device.h"
 #include "os/runtime/turn_throttle.h"
 #include "transport/io/client_host.h"
@@ -342,6 +343,7 @@ class Service final : private Task {
 
 Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
   runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE});
+  runtime::configure_client_heap();
   Expected<Configuration> configuration = load_configuration(source);
   HAUL_TRY(configuration);
   config::apply_log_config(configuration->settings.log);

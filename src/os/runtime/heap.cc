@@ -1,0 +1,46 @@
+#include "os/runtime/heap.h"
+
+#include <malloc.h>
+#include <sys/mman.h>
+
+#include <atomic>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace haul::runtime {
+namespace {
+
+// Each arena keeps some megabytes that its threads have freed.
+constexpr std::uint64_t kMemoryPerArena = 64 * kMebibyte;
+constexpr std::uint64_t kMinLargeLimit = kGibibyte;
+// The size and alignment of the mappings in which an arena grows.
+constexpr std::size_t kHeapSize = 64 * kMebibyte;
+
+std::atomic<bool> uses_huge_pages;
+
+}  // namespace
+
+void configure_client_heap() {
+  ::mallopt(M_TRIM_THRESHOLD, 8 * kMebibyte);
+  ::mallopt(M_MMAP_THRESHOLD, 3 * kMebibyte);
+}
+
+void configure_server_heap(std::uint64_t memory_limit) {
+  ::mallopt(M_ARENA_MAX, static_cast<int>(memory_limit / kMemoryPerArena));
+  if (memory_limit < kMinLargeLimit) return;
+  // Each mapping is then writable from the start, as huge pages require, and is never trimmed.
+  ::mallopt(M_TOP_PAD, kHeapSize);
+  ::mallopt(M_MMAP_THRESHOLD, kHeapSize / 8);
+  uses_huge_pages = true;
+}
+
+void advise_huge_pages() {
+  if (!uses_huge_pages.load(std::memory_order_relaxed)) return;
+  // Too large for most free blocks, so it comes from the end of the heap.
+  const auto block = std::make_unique_for_overwrite<std::uint8_t[]>(kMebibyte / 4);
+  const std::size_t offset = reinterpret_cast<std::uintptr_t>(block.get()) % kHeapSize;
+  ::madvise(block.get() - offset, kHeapSize, MADV_HUGEPAGE);
+}
+
+}  // namespace haul::runtime

@@ -1,0 +1,48 @@
+#include "transport/mptcp/load_controller.h"
+
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace haul::mptcp {
+namespace {
+
+// Per interval: 240 Mbit/s, or a fifth of that from many connections.
+constexpr std::uint64_t kBusyPacketCount = 2000;
+constexpr std::uint64_t kCrowdedBusyPacketCount = 400;
+constexpr std::size_t kCrowdedConnectionCount = 64;
+// Sending an ACK costs three times as much as receiving a segment, so a busy endpoint sends fewer.
+// A sender that needs one sooner sets PSH.
+constexpr tcp::AckPolicy kBusyAckPolicy{
+    .segment_count = 32, .delay = 25ms, .max_pair_spacing = 100ms};
+// Near the capacity of a core, an ACK every 25 ms for each of 1,000 subflows takes a tenth of it.
+constexpr std::uint64_t kSaturatedPacketCount = 10'000;
+constexpr Duration kSaturatedAckDelay = 40ms;
+
+// Behind a longer backlog, senders probe, retransmit and reconnect, which adds to the load.
+constexpr Duration kMaxInputDelay = 50ms;
+constexpr std::size_t kMinWindowSize = 3 * kKibibyte;  // Two segments.
+constexpr std::size_t kMaxLimitedWindowSize = 256 * kKibibyte;
+
+}  // namespace
+
+void LoadController::finish_interval(std::uint64_t packet_count, std::size_t connection_count) {
+  const std::uint64_t count = packet_count - std::exchange(packet_count_, packet_count);
+  const bool is_crowded = connection_count >= kCrowdedConnectionCount;
+  is_busy_ = count >= (is_crowded ? kCrowdedBusyPacketCount : kBusyPacketCount);
+  ack_policy_ = is_busy_ ? kBusyAckPolicy : tcp::AckPolicy{};
+
+  const std::optional<Duration> delay = std::exchange(min_delay_, std::nullopt);
+  if (delay > kMaxInputDelay && is_busy_ && is_crowded) {
+    max_window_size_ =
+        std::clamp(max_window_size_ / 4 * 3, kMinWindowSize, kMaxLimitedWindowSize / 8);
+  } else {
+    max_window_size_ =
+        max_window_size_ < kMaxLimitedWindowSize ? max_window_size_ / 8 * 9 : kUnlimited;
+  }
+  if (is_busy_ && (count >= kSaturatedPacketCount || max_window_size_ != kUnlimited)) {
+    ack_policy_.delay = kSaturatedAckDelay;
+  }
+}
+
+}  // namespace haul::mptcp

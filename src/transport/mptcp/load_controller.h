@@ -1,0 +1,37 @@
+// Adapts an endpoint's ACKs and receive windows to its CPU load. See journal/packet-thread-cost.md.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "transport/tcp/receiver.h"
+
+namespace haul::mptcp {
+
+class LoadController {
+ public:
+  static constexpr Duration kInterval = 100ms;
+
+  void record_input_delay(Duration delay) {
+    min_delay_ = std::min(delay, min_delay_.value_or(delay));
+  }
+  // `packet_count` is the endpoint's total of received packets.
+  void finish_interval(std::uint64_t packet_count, std::size_t connection_count);
+
+  // CPU time then counts for more than some milliseconds of delay.
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
+  [[nodiscard]] const tcp::AckPolicy& get_ack_policy() const { return ack_policy_; }
+  // Of each connection, from its received offset.
+  [[nodiscard]] std::size_t get_max_window_size() const { return max_window_size_; }
+
+ private:
+  static constexpr std::size_t kUnlimited = UINT32_MAX;
+
+  bool is_busy_ = false;
+  tcp::AckPolicy ack_policy_;
+  std::size_t max_window_size_ = kUnlimited;
+  std::uint64_t packet_count_ = 0;
+  std::optional<Duration> min_delay_;  // In this interval.
+};
+
+}  // namespace haul::mptcp

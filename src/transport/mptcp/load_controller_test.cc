@@ -1,0 +1,45 @@
+#include "transport/mptcp/load_controller.h"
+
+#include <gtest/gtest.h>
+
+#include "transport/mptcp/receive_buffer.h"
+
+namespace haul::mptcp {
+namespace {
+
+class LoadControllerTest : public ::testing::Test {
+ protected:
+  // Returns the window limit afterwards.
+  std::size_t run_intervals(Duration duration, std::initializer_list<Duration> delays,
+                            std::size_t connection_count = 400) {
+    for (Duration time{}; time < duration; time += LoadController::kInterval) {
+      for (const Duration delay : delays) controller_.record_input_delay(delay);
+      controller_.finish_interval(packet_count_ += 5000, connection_count);
+    }
+    return controller_.get_max_window_size();
+  }
+
+ private:
+  LoadController controller_;
+  std::uint64_t packet_count_ = 0;
+};
+
+TEST_F(LoadControllerTest, LimitsWindowsOnlyDuringAStandingBacklogOfManyConnections) {
+  EXPECT_GT(run_intervals(2s, {200ms, 1ms}), kGibibyte);
+  EXPECT_GT(run_intervals(2s, {200ms}, 4), kGibibyte);
+  EXPECT_EQ(run_intervals(2s, {200ms, 80ms}), 3 * kKibibyte);
+  EXPECT_GT(run_intervals(5s, {}), kGibibyte);
+}
+
+TEST(WindowLimitTest, AppliesAtOnceButAcceptsWhatWasOffered) {
+  MemoryBudget budget{.limit = kGibibyte};
+  ReceiveBuffer buffer(kMebibyte, budget);
+  ASSERT_EQ(buffer.advertise_window(), kMebibyte);
+  budget.max_window_size = 3 * kKibibyte;
+  EXPECT_EQ(buffer.advertise_window(), budget.max_window_size);
+  EXPECT_TRUE(buffer.is_in_window({0, kMebibyte}));
+  EXPECT_GT(ReceiveBuffer(kGibibyte, budget).advertise_window() >> 14, 0U);
+}
+
+}  // namespace
+}  // namespace haul::mptcp
