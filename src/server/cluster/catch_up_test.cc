@@ -292,6 +292,24 @@ TEST(RepairTest, ReplicaThatIsSilentForASecondNeedsNone) {
   EXPECT_EQ(cluster.get_node(2).get_status().counters.repaired_byte_count, 0U);
 }
 
+TEST(RepairTest, DoesNotFollowAnUploadWhoseAppendsArriveAgain) {
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 10'000'000);
+  const ingest::WriterId writer = cluster.open_writer(0, file);
+  for (std::uint64_t offset = 0; offset < file.seal.size; offset += 50'000) {
+    if (offset == 500'000) cluster.isolate_servers({2});
+    if (offset == 1'000'000) {
+      cluster.isolate_servers({});
+      cluster.get_disk(2).get_conditions().sync_latency = 2500ms;
+    }
+    cluster.append_range(writer, file, offset, offset + 50'000);
+    cluster.run_for(100ms);
+  }
+  cluster.run_for(10s);
+  EXPECT_TRUE(is_content(cluster.read_local_copy(2, file), file));
+  EXPECT_LT(cluster.get_node(2).get_status().counters.repaired_byte_count, 4'500'000U);
+}
+
 TEST(RepairTest, KeepsToItsRate) {
   TestCluster cluster({.node = {.repair_bytes_per_second = kMebibyte}});
   for (int index = 0; index < 60; ++index) {

@@ -53,7 +53,10 @@ void EntryService::start_reservation(ingest::WriterId writer_id,
 void EntryService::report_reservation(ingest::WriterId writer_id, const upload::VersionKey& key,
                                       upload::Ordinal ordinal) {
   if (key.name.empty() || ordinal == kFirstReservedOrdinal) {
-    return session_sink_({writer_id, ingest::ReservedReply{ordinal, !key.name.empty()}});
+    // An early start overlaps a round trip, but costs a small file a second message to each
+    // replica.
+    const bool starts_early = !key.name.empty() && !context_.condition.health.is_saturated();
+    return session_sink_({writer_id, ingest::ReservedReply{ordinal, starts_early}});
   }
   context_.store.find_record(
       key, context_.defer_callback([=, this](const Expected<storage::UploadRecord>& record) {

@@ -16,6 +16,7 @@ constexpr Duration kDocumentBatchInterval = 5ms;
 
 constexpr Duration kIdleRouteInterval = 250ms;
 constexpr std::size_t kMaxIdleRouteScanCount = 1024;
+constexpr std::size_t kMaxStayingSessionCount = 32;
 
 // Timers of one duration expire in the order in which they were started.
 struct Timer {
@@ -162,9 +163,11 @@ class SessionTable::Implementation {
     return shard_.hooks.find_route && !sessions_.empty() ? idle_route_time_ : kNever;
   }
 
-  // The sessions take turns, until one is not redirected. A healthy server thus asks for only one.
+  // The sessions take turns, until a few are not redirected, so a healthy server asks for only
+  // those.
   void redirect_idle_sessions(TimePoint now) {
     idle_route_time_ = now + kIdleRouteInterval;
+    std::size_t staying_count = 0;
     auto entry = sessions_.upper_bound(last_routed_id_);
     for (std::size_t count = std::min(sessions_.size(), kMaxIdleRouteScanCount); count > 0;
          --count, ++entry) {
@@ -172,8 +175,11 @@ class SessionTable::Implementation {
       last_routed_id_ = entry->first;
       ServerSession& session = *entry->second;
       if (!session.is_idle_route_due(now)) continue;
-      if (!session.send_route(now, /*is_redirection_only=*/true)) return;
-      session.mark_ready();
+      if (session.send_route(now, /*is_redirection_only=*/true)) {
+        session.mark_ready();
+      } else if (++staying_count == kMaxStayingSessionCount) {
+        return;
+      }
     }
   }
 
