@@ -98,6 +98,10 @@ void Index::find(const std::string& key, Callback<std::optional<Buffer>> callbac
   const IndexValue* value = memory_table_.find_value(key);
   if (value == nullptr && frozen_) value = frozen_->entries.find_value(key);
   if (value != nullptr) return jobs_.post_result(std::move(callback), value->bytes);
+  if (!lookup_cache_) lookup_cache_ = std::make_shared<LookupCache>(max_journal_bytes_ / 4);
+  if (const Buffer* cached = lookup_cache_->find_value(key)) {
+    return jobs_.post_result(std::move(callback), std::optional(*cached));
+  }
   TableList candidates;
   for (const auto& table : tables_) {
     if (table->may_contain(key, /*may_block=*/false)) candidates.push_back(table);
@@ -113,7 +117,11 @@ void Index::find(const std::string& key, Callback<std::optional<Buffer>> callbac
         if (page->entries.empty()) return std::nullopt;
         return std::move(page->entries[0].value.bytes);
       },
-      std::move(callback));
+      [key, cache = lookup_cache_,
+       callback = std::move(callback)](Expected<std::optional<Buffer>> value) {
+        if (value && *value) cache->insert_value(key, **value);
+        callback(std::move(value));
+      });
 }
 
 void Index::scan(const KeyRange& range, std::size_t limit, Callback<IndexPage> callback) {
@@ -334,6 +342,7 @@ void Index::flush_frozen_table() {
       [this](TableResult table) {
         is_flushing_ = false;
         if (!table) return delay_maintenance(table.error());
+        lookup_cache_.reset();
         tables_.push_back(std::move(*table));
         // Freeing the entries takes milliseconds, which a worker can spare.
         jobs_.submit([frozen = std::move(frozen_)]() mutable { return (frozen.reset(), true); },
@@ -395,6 +404,7 @@ void Index::merge_tables(std::size_t first_index, std::size_t end_index,
         std::erase_if(damaged_tables_, [&](const auto& damaged) {
           return std::count(tables_.begin() + first, tables_.begin() + end, damaged) > 0;
         });
+        lookup_cache_.reset();
         tables_.insert(tables_.erase(tables_.begin() + first, tables_.begin() + end),
                        std::move(*table));
       });

@@ -10,6 +10,7 @@
 #include "server/storage/index_scrub.h"
 #include "server/storage/job_queue.h"
 #include "server/storage/journal_writer.h"
+#include "server/storage/lookup_cache.h"
 #include "server/storage/store_config.h"
 
 namespace haul::storage {
@@ -141,6 +142,8 @@ class Index {
   std::uint64_t journal_bytes_;
   MemoryTable memory_table_;
   std::shared_ptr<const FrozenTable> frozen_;
+  // An export looks a record up at each step. Reset whenever `tables_` changes.
+  std::shared_ptr<LookupCache> lookup_cache_;
   TableList tables_;
   TableList damaged_tables_;
   Rewrite rewrite_;
