@@ -47,6 +47,7 @@ def start_target(testbed: Testbed, options: argparse.Namespace) -> tuple[Target,
         minio = S3Target(testbed, uses_tls=True)
         return minio, minio.get_config() + f'ca_file = "{minio.certificate_path}"\n'
     stub = S3Stub(testbed, echoes_checksums=not options.no_checksum_echo)
+    stub.discards_content = not options.no_checksum_echo
     stub.get_delay_s = lambda request: options.latency_ms / 1000
     if options.faults:
         stub.intercept_request = inject_fault
@@ -116,7 +117,7 @@ def main() -> None:
     parser.add_argument("--target", choices=["stub", "minio", "directory"], default="stub")
     parser.add_argument("--export-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--directory", help="for the data; default: the temporary directory")
-    stub = parser.add_argument_group("with --target stub, which holds the objects in memory")
+    stub = parser.add_argument_group("with --target stub, which holds large objects in memory")
     stub.add_argument("--latency-ms", type=float, default=25)
     stub.add_argument("--no-checksum-echo", action="store_true")
     stub.add_argument("--webhook", action="store_true")

@@ -53,7 +53,8 @@ def make_error(status: int, code: str) -> Response:
 class S3Stub:
     """Checks checksums and conditions as S3 does, but no signature.
 
-    `intercept_request` may return a response that replaces the normal one.
+    `intercept_request` may return a response that replaces the normal one. With
+    `discards_content`, it keeps only the digest of a truck's object that one PUT has written.
     """
 
     def __init__(self, testbed: Testbed, echoes_checksums: bool = True) -> None:
@@ -63,6 +64,7 @@ class S3Stub:
         self.received_bytes = self.sent_bytes = 0
         self.intercept_request: Callable[[Request], Response | None] = lambda request: None
         self.get_delay_s: Callable[[Request], float] = lambda request: 0
+        self.discards_content = False
         self._echoes_checksums = echoes_checksums
         self._uploads: dict[str, dict[int, StoredObject]] = {}
         self._upload_ids = itertools.count()
@@ -85,7 +87,8 @@ class S3Stub:
         return sorted(key for key in list(self.objects) if not key.startswith(".haul/"))
 
     def fetch_sha256(self, key: str) -> str:
-        return hashlib.sha256(self.objects[key].content).hexdigest()
+        stored = self.objects[key]
+        return hashlib.sha256(stored.content).hexdigest() if stored.content else stored.digest.hex()
 
     def _stop_server(self) -> None:
         async def cancel_connections() -> None:
@@ -191,6 +194,8 @@ class S3Stub:
             return make_error(400, "XAmzContentSHA256Mismatch")
         if "partNumber" in request.query:
             self._uploads[request.query["uploadId"]][int(request.query["partNumber"])] = stored
+        elif self.discards_content and not request.key.startswith("."):
+            self.objects[request.key] = StoredObject(b"", stored.digest)
         else:
             self.objects[request.key] = stored
         return Response(headers={"ETag": stored.get_etag(),

@@ -8,8 +8,18 @@
 namespace haul::admin {
 namespace {
 
-bool is_ascii(std::string_view text) {
-  return std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+constexpr auto kIsSpecial = [] {
+  std::array<unsigned char, 256> table{};
+  for (std::size_t byte = 0; byte < table.size(); ++byte) {
+    table[byte] = byte < ' ' || byte > '~' || byte == '"' || byte == '\\' ? 1 : 0;
+  }
+  return table;
+}();
+
+bool needs_escaping(std::string_view text) {
+  unsigned char is_special = 0;
+  for (const unsigned char byte : text) is_special |= kIsSpecial[byte];
+  return is_special != 0;
 }
 
 // RapidJSON cannot replace invalid UTF-8.
@@ -18,8 +28,10 @@ std::string quote_bytes(std::string_view text) { return dump_json(nlohmann::json
 }  // namespace
 
 void JsonWriter::write_string(std::string_view text) {
-  if (is_ascii(text)) {
-    writer_.String(text.empty() ? "" : text.data(), text.size());
+  if (!needs_escaping(text)) {
+    // Writer::String() would copy one byte at a time.
+    writer_.RawValue("\"", 1, rapidjson::kStringType);
+    *std::ranges::copy(text, buffer_.Push(text.size() + 1)).out = '"';
     return;
   }
   const std::string quoted = quote_bytes(text);
@@ -53,7 +65,7 @@ void JsonWriter::add_time(std::string_view key, absl::Time time) {
 
 void JsonWriter::add_name(const std::string& name) {
   add_text("name", name);
-  if (!is_ascii(name) && quote_bytes(name).find("\uFFFD") != std::string::npos) {
+  if (needs_escaping(name) && quote_bytes(name).find("\uFFFD") != std::string::npos) {
     add_text("name_hex", to_hex(to_bytes(name)));
   }
 }

@@ -16,6 +16,7 @@ std::optional<SyncGoal> require_bytes_if(bool is_selected) {
 
 std::vector<CatalogEntry> make_entries(const Versions& versions) {
   std::vector<CatalogEntry> entries;
+  entries.reserve(versions.size());
   for (const auto& [key, committed, write_back_failure] : versions) {
     if (committed.size == 0 && !committed.state.is_complete()) continue;
     entries.push_back(catalog::make_catalog_entry(key, committed.state, committed.size));

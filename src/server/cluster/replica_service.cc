@@ -79,6 +79,7 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
                     reply = std::move(reply)](Expected<storage::ScanPage> page) mutable {
     if (!page) return context_.send_reply(requester, ListReply{});
     limit_page_size(*page);
+    reply.copies.reserve(page->records.size());
     for (const UploadRecord& record : page->records) {
       if (!storage::is_reservation_key(record.key) && record.key.name.starts_with(name_prefix) &&
           std::ranges::binary_search(reply.current_partitions,

@@ -38,6 +38,7 @@ void RecordTable::scan_records(const ScanQuery& query, Callback<ScanPage> callba
         ScanPage page;
         if (index_page->last_key) page.next = parse_version_key(*index_page->last_key);
         if (set != RecordSet::kAll) return find_members(set, *index_page, page, callback);
+        page.records.reserve(index_page->entries.size());
         for (const IndexEntry& entry : index_page->entries) {
           auto stored = decode_record(parse_version_key(entry.key).value_or(upload::VersionKey()),
                                       entry.get_bytes());
