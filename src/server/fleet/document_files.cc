@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "base/file.h"
+#include "base/parallel.h"
 #include "base/tagged_codec.h"
 #include "server/fleet/checksummed_file.h"
 
@@ -48,14 +49,15 @@ Expected<> save_document_files(const std::filesystem::path& directory,
       !sync_directory(directory.parent_path())) {
     return make_system_error(ErrorCause::kIo, "cannot create {}", directory.string());
   }
-  for (const auto& [index, documents] : buckets) {
+  return run_in_parallel(buckets.size(), [&](std::ptrdiff_t position) {
+    const auto& [index, documents] = *std::next(buckets.begin(), position);
     BucketFile file;
     for (const DocumentPtr& document : documents) file.documents.push_back(*document);
-    const Expected<> result =
-        write_checksummed_file(get_bucket_path(directory, index), encode_tagged(file));
-    if (!result) return make_error(ErrorCause::kIo, "{}", result.error().message);
-  }
-  return {};
+    return write_checksummed_file(get_bucket_path(directory, index), encode_tagged(file))
+        .map_error([](const Error& error) {
+          return Error{ErrorCause::kIo, error.message};
+        });
+  });
 }
 
 }  // namespace haul::fleet

@@ -107,6 +107,7 @@ Expected<Authority> Authority::parse(const std::string& certificates, const std:
     return make_error(ErrorCause::kInvalidArgument, "{}: no certificate belongs to {}",
                       kAuthoritiesFileName, kAuthorityKeyFileName);
   }
+  X509_get_extension_flags(match->get());  // Decoded on first use, which threads would share.
   return Authority(std::make_shared<Material>(Material{std::move(*parsed_key), std::move(*match)}));
 }
 

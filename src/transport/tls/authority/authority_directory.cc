@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/file.h"
+#include "base/parallel.h"
 #include "base/sha256.h"
 #include "transport/tls/authority/authority.h"
 #include "transport/tls/openssl.h"
@@ -102,22 +103,26 @@ fs::path get_issued_directory(const fs::path& directory, const std::string& name
 Expected<std::vector<IssuedCertificate>> find_certificates(const fs::path& directory,
                                                            const LoadedAuthority& loaded,
                                                            const std::string& name) {
-  std::vector<IssuedCertificate> certificates;
+  std::vector<fs::path> paths;
   const fs::path root = get_issued_directory(directory, name);
   std::error_code error;
   for (fs::recursive_directory_iterator entry(root, error), end; entry != end;
        entry.increment(error)) {
-    if (entry->path().extension() != ".pem") continue;
-    auto certificate = load_certificate(entry->path());
-    HAUL_TRY(certificate);
-    certificate->write_time = entry->last_write_time(error);
-    certificate->is_revoked = loaded.revoked_serials.contains(certificate->identity.serial);
-    certificate->has_previous_issuer = !loaded.authority.is_issuer_of(certificate->identity);
-    certificates.push_back(std::move(*certificate));
+    if (entry->path().extension() == ".pem") paths.push_back(entry->path());
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return make_error(ErrorCause::kFailed, "cannot list {}: {}", root.string(), error.message());
   }
+  std::vector<IssuedCertificate> certificates(paths.size());
+  HAUL_TRY(run_in_parallel(paths.size(), [&](std::size_t index) {
+    return load_certificate(paths[index]).map([&](IssuedCertificate certificate) {
+      std::error_code ignored;
+      certificate.write_time = fs::last_write_time(paths[index], ignored);
+      certificate.is_revoked = loaded.revoked_serials.contains(certificate.identity.serial);
+      certificate.has_previous_issuer = !loaded.authority.is_issuer_of(certificate.identity);
+      certificates[index] = std::move(certificate);
+    });
+  }));
   std::ranges::sort(certificates, {}, [](const IssuedCertificate& certificate) {
     const Identity& identity = certificate.identity;
     return std::tie(identity.role, identity.name, identity.not_before, certificate.write_time);
@@ -354,18 +359,27 @@ Expected<FleetRenewalResult> renew_truck_certificates(const fs::path& directory,
   HAUL_TRY(loaded);
   auto certificates = find_certificates(directory, *loaded, renewal.truck);
   HAUL_TRY(certificates);
-  std::map<std::string, std::vector<IssuedCertificate>> histories;
+  std::vector<std::vector<IssuedCertificate>> histories;
   for (IssuedCertificate& certificate : *certificates) {
     if (certificate.identity.role != Role::kTruck) continue;
-    histories[certificate.identity.name].push_back(std::move(certificate));
+    if (histories.empty() || histories.back().back().identity.name != certificate.identity.name) {
+      histories.emplace_back();
+    }
+    histories.back().push_back(std::move(certificate));
   }
   if (histories.empty() && !renewal.truck.empty()) {
     return make_error(ErrorCause::kNotFound, "{} issued no certificate to truck '{}'",
                       directory.string(), renewal.truck);
   }
+  std::vector<FleetRenewalResult> parts(histories.size());
+  HAUL_TRY(run_in_parallel(histories.size(), [&](std::size_t index) {
+    return renew_truck(directory, *loaded, renewal, histories[index], parts[index]);
+  }));
   FleetRenewalResult result;
-  for (const auto& [name, history] : histories) {
-    HAUL_TRY(renew_truck(directory, *loaded, renewal, history, result));
+  for (FleetRenewalResult& part : parts) {
+    std::ranges::move(part.undelivered, std::back_inserter(result.undelivered));
+    result.renewed_count += part.renewed_count;
+    result.skipped_trucks.merge(part.skipped_trucks);
   }
   return result;
 }
