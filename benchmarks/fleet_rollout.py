@@ -60,7 +60,7 @@ def measure_rollout(testbed: Testbed, options: argparse.Namespace) -> Event:
 
     times = [WARM_UP_S + index * options.interval for index in range(4)]
     wait_for_bytes(times[1])
-    rollout_s = roll_out_configuration(tier, options.trucks)
+    rollout_s = 0 if options.control else roll_out_configuration(tier, options.trucks)
     before, during, after = ((wait_for_bytes(end) - wait_for_bytes(start)) * 8e-6 / (end - start)
                              for start, end in zip(times, times[1:]))
     return {"rollout_s": round(rollout_s, 1),
@@ -74,6 +74,7 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--busy-trucks", type=int, default=100)
     parser.add_argument("--interval", type=int, default=60, help="seconds of each rate")
+    parser.add_argument("--control", action="store_true", help="send no configuration")
     parser.add_argument("--directory", help="for the data; default: the temporary directory")
     parser.add_argument("load_arguments", nargs="*", default=["--truck-mbit", "2"],
                         help="after --, for the busy trucks' `haul load`")

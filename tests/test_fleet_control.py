@@ -150,6 +150,7 @@ def test_waiting_ends_when_the_request_is_cancelled(testbed):
     server.start()
     call_api(server, "/v1/request", {"truck": "truck-1", "id": request["id"]}, "DELETE")
     assert waiter.wait() == 1 and "cancelled" in waiter.read_stderr()
+    assert "no server has heard from truck" in waiter.read_stderr()
 
 
 @pytest.mark.threaded

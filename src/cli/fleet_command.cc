@@ -5,6 +5,7 @@
 #include "admin/client/fleet_status.h"
 #include "admin/client/retrieval.h"
 #include "base/file.h"
+#include "base/text.h"
 #include "cli/admin_options.h"
 #include "server/api/fleet_requests.h"
 #include "transport/tls/authority/authority_directory.h"
@@ -46,7 +47,20 @@ struct Arguments {
   }
 };
 
+// An order may precede a new truck's first contact, so an unknown name is no error.
+Expected<> warn_about_unknown_truck(Client& client, const std::string& truck) {
+  const auto check_page = [&](const Json& page) -> Expected<> {
+    if (page.at("trucks").empty()) {
+      fmt::print(stderr, "warning: no server has heard from truck '{}'; check its name\n",
+                 escape_unprintable(truck));
+    }
+    return {};
+  };
+  return admin::visit_trucks(client, {.truck = truck}, check_page);
+}
+
 Expected<> run_request(Client& client, const Arguments& arguments) {
+  HAUL_TRY(warn_about_unknown_truck(client, *arguments.truck));
   return admin::create_request(client, arguments.make_parameters(), arguments.should_wait,
                                {arguments.is_json, write_output});
 }
@@ -66,6 +80,7 @@ Expected<> run_configure(Client& client, const Arguments& arguments) {
   if (!text) return make_error(ErrorCause::kInvalidArgument, "{}", text.error().message);
   // The server checks it too, but cannot name the file.
   HAUL_TRY(agent::check_fleet_config(*text, arguments.configuration_path));
+  if (arguments.truck) HAUL_TRY(warn_about_unknown_truck(client, *arguments.truck));
   const auto response =
       client.send_request("PUT", admin::kConfigurationPath, arguments.make_parameters(), *text);
   return Client::read_json(response, [](const Json& configuration) {

@@ -123,7 +123,7 @@ void OrderService::set_configuration(const std::string& truck, const std::string
   find_configuration(truck, [this, truck, text, callback = std::move(callback)](
                                 const Expected<admin::Configuration>& previous) {
     if (!previous) return callback(previous);
-    const Document document = make_order(make_configuration_key(truck), text);
+    const Document document = make_order(make_configuration_key(truck), text, read_clock_());
     write_orders({document},
                  bind_value(callback, admin::Configuration{truck, document.version, text}));
   });
@@ -142,20 +142,27 @@ void OrderService::find_configuration(const std::string& truck,
       });
 }
 
-void OrderService::deliver_certificates(const std::map<std::string, std::string>& certificates,
+void OrderService::deliver_certificates(const std::vector<tls::VerifiedCertificate>& certificates,
                                         Callback<admin::CertificateDelivery> callback) {
   std::vector<Document> documents;
   documents.reserve(certificates.size());
-  for (const auto& [truck, pem] : certificates) {
-    documents.push_back(make_order({DocumentKind::kCertificate, truck}, pem));
+  for (const auto& [identity, pem] : certificates) {
+    // The authority's clock orders them, so no earlier version has to be read.
+    documents.push_back(make_order({DocumentKind::kCertificate, identity.name}, pem,
+                                   absl::FromUnixSeconds(identity.not_before)));
   }
   write_orders(std::move(documents),
                bind_value(std::move(callback), admin::CertificateDelivery{certificates.size()}));
 }
 
 void OrderService::order_listing(const std::string& truck, Callback<admin::ListingOrder> callback) {
-  const Document document = make_order({DocumentKind::kListingOrder, truck}, "");
-  write_orders({document}, bind_value(std::move(callback), admin::ListingOrder{document.version}));
+  const OrderKey key{DocumentKind::kListingOrder, truck};
+  replicator_.read_documents(
+      format_order_key(key), [this, key, callback = std::move(callback)](const Expected<>& result) {
+        if (!result) return callback(make_unexpected(result.error()));
+        const Document document = make_order(key, "", read_clock_());
+        write_orders({document}, bind_value(callback, admin::ListingOrder{document.version}));
+      });
 }
 
 std::optional<RequestRecord> OrderService::read_request(const DocumentPtr& document) const {
@@ -165,11 +172,12 @@ std::optional<RequestRecord> OrderService::read_request(const DocumentPtr& docum
 }
 
 // A truck accepts only a higher version. The time provides one even after the loss of all disks.
-Document OrderService::make_order(const OrderKey& key, const std::string& content) const {
+Document OrderService::make_order(const OrderKey& key, const std::string& content,
+                                  absl::Time time) const {
   Document document{.key = format_order_key(key), .content = {content.begin(), content.end()}};
   const DocumentPtr previous = table_.find_document(document.key);
-  document.version = std::max<std::uint64_t>(absl::ToUnixMillis(read_clock_()),
-                                             previous ? previous->version + 1 : 1);
+  document.version =
+      std::max<std::uint64_t>(absl::ToUnixMillis(time), previous ? previous->version + 1 : 1);
   return document;
 }
 

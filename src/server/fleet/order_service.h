@@ -5,6 +5,7 @@
 #include "server/api/protocol.h"
 #include "server/fleet/document_replicator.h"
 #include "server/fleet/order_documents.h"
+#include "transport/tls/credentials.h"
 
 namespace haul::fleet {
 
@@ -38,8 +39,8 @@ class OrderService {
   void set_configuration(const std::string& truck, const std::string& text,
                          Callback<admin::Configuration> callback);
   void find_configuration(const std::string& truck, Callback<admin::Configuration> callback);
-  // PEM text by truck.
-  void deliver_certificates(const std::map<std::string, std::string>& certificates,
+  // Precondition: each is valid, and for another truck.
+  void deliver_certificates(const std::vector<tls::VerifiedCertificate>& certificates,
                             Callback<admin::CertificateDelivery> callback);
   void order_listing(const std::string& truck, Callback<admin::ListingOrder> callback);
 
@@ -50,7 +51,8 @@ class OrderService {
   // Its state is kExpired if its time has passed. Empty if `document` is null.
   [[nodiscard]] std::optional<admin::RequestRecord> read_request(const DocumentPtr& document) const;
   [[nodiscard]] admin::RequestPage read_request_page(const admin::RequestsQuery& query) const;
-  [[nodiscard]] Document make_order(const OrderKey& key, const std::string& content) const;
+  [[nodiscard]] Document make_order(const OrderKey& key, const std::string& content,
+                                    absl::Time time) const;
   void write_orders(std::vector<Document> documents, ResultCallback callback);
 
   const DocumentTable& table_;

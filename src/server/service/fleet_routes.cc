@@ -14,21 +14,19 @@ Expected<admin::SpoolReport> filter_listing(const admin::ListRequest& request,
   return report;
 }
 
-// Returns PEM text by truck.
-Expected<std::map<std::string, std::string>> verify_truck_certificates(
+Expected<std::vector<tls::VerifiedCertificate>> verify_truck_certificates(
     const tls::Credentials& credentials, const std::string& pem) {
-  const auto certificates = credentials.verify_certificates(pem, "the request body");
+  auto certificates = credentials.verify_certificates(pem, "the request body");
   HAUL_TRY(certificates);
-  std::map<std::string, std::string> pems;
+  std::set<std::string> trucks;
   for (const auto& [identity, certificate_pem] : *certificates) {
-    if (identity.role != tls::Role::kTruck ||
-        !pems.emplace(identity.name, certificate_pem).second) {
+    if (identity.role != tls::Role::kTruck || !trucks.insert(identity.name).second) {
       return make_error(ErrorCause::kInvalidArgument,
                         "the certificate of {} {:?} is repeated or not for a truck",
                         to_string(identity.role), identity.name);
     }
   }
-  return pems;
+  return certificates;
 }
 
 }  // namespace

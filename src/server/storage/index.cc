@@ -118,9 +118,9 @@ void Index::find(const std::string& key, Callback<std::optional<Buffer>> callbac
         return std::move(page->entries[0].value.bytes);
       },
       [key, cache = lookup_cache_,
-       callback = std::move(callback)](Expected<std::optional<Buffer>> value) {
-        if (value && *value) cache->insert_value(key, **value);
-        callback(std::move(value));
+       callback = std::move(callback)](Expected<std::optional<Buffer>> found) {
+        if (found && *found) cache->insert_value(key, **found);
+        callback(std::move(found));
       });
 }
 

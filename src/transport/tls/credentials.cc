@@ -151,11 +151,11 @@ CredentialsPtr Credentials::add_revoked_serials(std::set<std::string> serials) c
 
 const Identity& Credentials::get_identity() const { return material_->identity; }
 
-Expected<std::vector<std::pair<Identity, std::string>>> Credentials::verify_certificates(
+Expected<std::vector<VerifiedCertificate>> Credentials::verify_certificates(
     const std::string& pem, std::string_view source_name) const {
   const auto certificates = parse_certificates(pem, source_name);
   HAUL_TRY(certificates);
-  std::vector<std::pair<Identity, std::string>> verified;
+  std::vector<VerifiedCertificate> verified;
   for (const CertificatePtr& certificate : *certificates) {
     const bool is_signed = std::ranges::any_of(material_->authorities, [&](const auto& authority) {
       return X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) == 1;
@@ -171,7 +171,7 @@ Expected<std::vector<std::pair<Identity, std::string>>> Credentials::verify_cert
       return make_error(ErrorCause::kInvalidArgument, "{}: certificate {}: {}", source_name,
                         verified.size() + 1, result.error().message);
     }
-    verified.emplace_back(*identity, to_pem(*certificate));
+    verified.push_back({*identity, to_pem(*certificate)});
   }
   return verified;
 }

@@ -36,6 +36,11 @@ struct CredentialFiles {
 
 Expected<CredentialFiles> read_credential_files(const std::filesystem::path& directory);
 
+struct VerifiedCertificate {
+  Identity identity;
+  std::string pem;
+};
+
 class Credentials;
 using CredentialsPtr = std::shared_ptr<const Credentials>;
 using SslContextPtr = std::shared_ptr<ssl_ctx_st>;
@@ -60,9 +65,9 @@ class Credentials : public std::enable_shared_from_this<Credentials> {
   // time before the start of this host's own certificate is treated as a lower bound at that start.
   [[nodiscard]] Expected<> check_peer(const Identity& peer, WallTime time) const;
 
-  // Returns the identity and the PEM text of each certificate in `pem`. Fails with kInvalidArgument
+  // Returns each certificate in `pem`. Fails with kInvalidArgument
   // unless a trusted authority has signed each, and each passes check_peer() at the system time.
-  [[nodiscard]] Expected<std::vector<std::pair<Identity, std::string>>> verify_certificates(
+  [[nodiscard]] Expected<std::vector<VerifiedCertificate>> verify_certificates(
       const std::string& pem, std::string_view source_name) const;
 
   // For TLS 1.3 over kernel sockets, in either direction (Boost.Asio takes ownership, so call
