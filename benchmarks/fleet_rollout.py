@@ -18,7 +18,7 @@ from harness.processes import Event, Process  # noqa: E402
 from harness.testbed import Testbed  # noqa: E402
 
 WARM_UP_S = 10
-POLL_INTERVAL_S = 5
+POLL_INTERVAL_S = 15
 TIMEOUT_S = 600
 
 

@@ -10,9 +10,10 @@
 namespace haul::upload {
 namespace {
 
-// A document for the whole fleet goes to 3,200 sessions a second, so that it delays no upload.
-constexpr std::size_t kDocumentBatchSize = 16;
-constexpr Duration kDocumentBatchInterval = 5ms;
+// Each truck tries a configuration on a new connection. One for the whole fleet is therefore spread
+// over time, so that the handshakes delay no upload. See journal/fleet-orders.md.
+constexpr Duration kBroadcastInterval = 20ms;
+constexpr Duration kMaxBroadcastDuration = 45s;
 
 constexpr Duration kIdleRouteInterval = 250ms;
 constexpr std::size_t kMaxIdleRouteScanCount = 1024;
@@ -101,12 +102,14 @@ class SessionTable::Implementation {
  private:
   void continue_broadcast(TimePoint now) {
     auto entry = shard_.subscriptions.upper_bound(broadcast_cursor_);
-    for (std::size_t count = 0; count < kDocumentBatchSize && entry != shard_.subscriptions.end();
+    const std::size_t batch_size =
+        1 + shard_.subscriptions.size() / (kMaxBroadcastDuration / kBroadcastInterval);
+    for (std::size_t count = 0; count < batch_size && entry != shard_.subscriptions.end();
          ++count, ++entry) {
       find_session(entry->second)->mark_documents_changed();
       broadcast_cursor_ = *entry;
     }
-    broadcast_time_ = entry == shard_.subscriptions.end() ? kNever : now + kDocumentBatchInterval;
+    broadcast_time_ = entry == shard_.subscriptions.end() ? kNever : now + kBroadcastInterval;
   }
 
   ServerSession* find_session(SessionId id) {
