@@ -29,13 +29,37 @@ void interrupt_removal(SimulatedAgent& agent, FaultTimeline& timeline) {
                        [&agent] { agent.kill_during_removal(nullptr); });
 }
 
+void restore_state_after(SimulatedAgent& agent, FaultTimeline& timeline, Duration min_duration) {
+  timeline.begin_fault(
+      "a backup of the state of " + agent.get_name() + " waits",
+      [&, snapshot = agent.get_state_disk().take_snapshot()] {
+        stop_agent(agent, timeline, "gets its old state");
+        agent.get_state_disk().restore_snapshot(*snapshot);
+        agent.get_checker().allow_forks();
+        agent.get_spool().set_removal_denied(false);
+      },
+      min_duration);
+}
+
 void restore_state(SimulatedAgent& agent, FaultTimeline& timeline) {
-  timeline.begin_fault("a backup of the state of " + agent.get_name() + " waits",
-                       [&, snapshot = agent.get_state_disk().take_snapshot()] {
-                         stop_agent(agent, timeline, "gets its old state");
-                         agent.get_state_disk().restore_snapshot(*snapshot);
-                         agent.get_checker().allow_forks();
-                       });
+  restore_state_after(agent, timeline, 10ms);
+}
+
+// Long enough for a later log to complete while an earlier one stays in the spool.
+void restore_state_of_kept_files(SimulatedAgent& agent, FaultTimeline& timeline) {
+  timeline.log_event(agent.get_name() + " cannot remove files until its state is restored");
+  agent.get_spool().set_removal_denied(true);
+  restore_state_after(agent, timeline, 4s);
+}
+
+void replace_file_before_power_loss(SimulatedAgent& agent, FaultTimeline& timeline) {
+  for (const bool is_synced : {true, false}) {
+    Buffer content(1 + timeline.get_random().draw_below(2000));
+    timeline.get_random().fill_bytes(content);
+    agent.get_spool().create_file("position.txt", std::move(content));
+    if (is_synced) agent.get_spool().sync_everything();
+  }
+  interrupt_removal(agent, timeline);
 }
 
 void degrade_state_disk(SimulatedAgent& agent, FaultTimeline& timeline) {
@@ -83,7 +107,8 @@ std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTim
   for (SimulatedAgent& agent : cluster.get_agents()) {
     for (const auto inject :
          {interrupt_removal, interrupt_removal, kill_agent, cut_power, cut_power, cut_power,
-          wipe_state, restore_state, degrade_state_disk, cut_modem, reload_config, deny_removals}) {
+          wipe_state, restore_state, degrade_state_disk, cut_modem, reload_config, deny_removals,
+          restore_state_of_kept_files, replace_file_before_power_loss}) {
       faults.emplace_back([inject, &agent, &timeline] { inject(agent, timeline); });
     }
   }

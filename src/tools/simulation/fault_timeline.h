@@ -20,7 +20,8 @@ class FaultTimeline {
   // Logs `description` with a random duration, after which `undo` runs.
   [[nodiscard]] TimePoint get_time() const { return world_.get_time(); }
   // Returns the time at which the fault ends at the latest.
-  TimePoint begin_fault(const std::string& description, std::function<void()> undo);
+  TimePoint begin_fault(const std::string& description, std::function<void()> undo,
+                        Duration min_duration = 10ms);
   // Runs every pending `undo` now.
   void end_faults();
   [[nodiscard]] bool has_active_fault() const { return !pending_undos_.empty(); }
