@@ -54,3 +54,16 @@ again under its present path.
 `haul stress agent` keeps one agent, adds its faults up to several times a second, and rotates its log four times as often. It
 found the deadlock above in 1 seed of 250. The checker's exemptions for duplicates and forks now cover only the files that
 existed at the fault. Each cause has a scripted test in `version_schedule_test.cc`; each fails with its fix reverted.
+
+Wrong guess: that frequent faults would make the wrong answers frequent. With a fix planted out, 400 such seeds still passed,
+because each needs two or three particular faults within seconds. Two combined faults changed that: a backup that is restored
+after seconds of denied removals, and a replaced file whose removal a power loss interrupts.
+
+| Planted fault | Failing seeds of 300 |
+|---|---|
+| `restored_record_is_trusted` | 5 |
+| `upload_before_directory_sync` | 2 |
+| No renewal when an instance is superseded | 0; only its scripted test fails |
+
+About 1 seed in 2,000 then reported a second completion of `NAME.1`. In the two that I traced, an operator had removed the first
+version, so the file rightly started again. The checker had looked for that removal under the second name, and now uses the first.

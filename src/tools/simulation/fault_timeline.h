@@ -17,8 +17,8 @@ class FaultTimeline {
 
   SeededRandom& get_random() { return random_; }
   void log_event(const std::string& description);
-  // Logs `description` with a random duration, after which `undo` runs.
   [[nodiscard]] TimePoint get_time() const { return world_.get_time(); }
+  // Logs `description` with a random duration, after which `undo` runs.
   // Returns the time at which the fault ends at the latest.
   TimePoint begin_fault(const std::string& description, std::function<void()> undo,
                         Duration min_duration = 10ms);
