@@ -21,14 +21,16 @@ def check_upgrade(record: list[Entry]) -> Iterator[str]:
 
 def check_altered_prefixes(record: list[Entry]) -> Iterator[str]:
     """A read of an altered prefix writes no wrong byte before it fails, and the case occurs."""
-    files = {get_identity(file): file for file in select_entries(record, "file")}
+    files = select_entries(record, "file")
     gets = [get for get in select_entries(record, "get", exit_code=1)
             if is_altered_read(record, get)]
     if not gets:
         yield "no read of an altered prefix exited with 1"
     for get in gets:
-        seed = files[get_identity(get)]["seed"]
-        if get["output_sha256"] != compute_prefix_sha256(seed, get["output_size"]):
+        # A read of the latest version names it only in its error.
+        sha256 = get["sha256"] or get["only_sha256"] or get["error"]
+        if get["output_sha256"] not in {compute_prefix_sha256(file["seed"], get["output_size"])
+                                        for file in files if file["sha256"] in sha256}:
             yield f"wrong bytes before the failure: {get}"
 
 
