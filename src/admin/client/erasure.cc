@@ -12,7 +12,7 @@ namespace {
 
 using catalog::CatalogEntry;
 
-constexpr std::size_t kConnectionCount = 16;
+constexpr std::size_t kConnectionCount = 64;
 // After this many temporary failures in a row, the server or its archive is probably down.
 constexpr int kMaxConsecutiveFailureCount = 16;
 // 2001. An earlier modification time comes from a clock that was not set.
