@@ -129,6 +129,8 @@ def delete_pause_commits(record: list[Entry]) -> None:
     for send in select_entries(record, "send"):
         send["events"] = [event for event in send["events"]
                           if not pause["start"] < event["time"] < pause["start"] + 5.1]
+        if send["end"] > pause["start"]:  # An exit counts as progress too.
+            send["end"] = max(send["end"], pause["start"] + 5.1)
 
 
 # The further checks of each scenario.
