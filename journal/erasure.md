@@ -24,9 +24,13 @@ Not covered: what a crash left in a segment before this change, and file systems
 
 ## The command
 
-`haul erase` lists and removes from the client, 16 versions at a time. A job on a server would need durable state and a
+`haul erase` lists and removes from the client, 64 versions at a time. A job on a server would need durable state and a
 takeover; the loop needs neither, because repeating it continues it. For that the list gained `hidden`: an ordinary list
 omits a version whose tombstone is committed but whose objects remain, so a second run reported success with nothing to do.
+
+With 16 at a time, three servers without an archive erased 3,410 to 3,550 files/s on an idle machine, and with 64, 3,830 to
+4,190. With MinIO on a machine at a load of 75, the rates were 72 to 100 and 104 to 175; 16 cannot exceed 160, because a small
+manifest waits 100 ms. `benchmarks/erasure_rate.py` measures both.
 
 Age is judged by the completion time. The first idea, the modification time that `list --until` uses, would erase yesterday's
 files of a truck that booted in 1970.

@@ -2,6 +2,7 @@
 
 #include <absl/time/clock.h>
 
+#include <deque>
 #include <future>
 
 #include "base/time.h"
@@ -11,6 +12,22 @@ namespace {
 
 constexpr Duration kReadInterval = 10s;
 constexpr Duration kRetryInterval = 1s;
+// Parsing a page takes about five times as long as the server needs to answer.
+constexpr std::size_t kParserThreadCount = 5;
+
+// The fields that follow the trucks in a page. A quote inside a JSON string is escaped.
+std::string omit_trucks(const std::string& page) {
+  return "{" + page.substr(std::min(page.rfind(R"("next_cursor":)"), page.size()));
+}
+
+Expected<TruckTable> parse_trucks(const Expected<std::string>& response, absl::Time server_time) {
+  TruckTable trucks;
+  HAUL_TRY(admin::Client::read_json(response, [&](const Json& page) {
+    for (const Json& truck : page.at("trucks")) trucks.add_truck(truck, server_time);
+    return Expected<>();
+  }));
+  return trucks;
+}
 
 }  // namespace
 
@@ -58,26 +75,26 @@ Expected<> FleetMonitor::read_fleet(const std::stop_token& stop_token) {
       admin::Client::read_json(client_.send_request("GET", admin::kStatusPath, {}), read_status));
   const absl::Time read_time = absl::Now();
 
-  const auto request_page = [&] {
-    return std::async(std::launch::async, [this, parameters = to_parameters(request)] {
-      return client_.send_request("GET", admin::kTrucksPath, parameters);
-    });
-  };
   TruckTable trucks;
+  std::deque<std::future<Expected<TruckTable>>> pages;
   std::size_t page_count = 0;
-  for (auto next_page = request_page(); next_page.valid() && !stop_token.stop_requested();) {
-    HAUL_TRY(admin::Client::read_json(next_page.get(), [&](const Json& page) -> Expected<> {
+  for (bool has_next_page = true; has_next_page && !stop_token.stop_requested();) {
+    auto response = client_.send_request("GET", admin::kTrucksPath, to_parameters(request));
+    HAUL_TRY(admin::Client::read_json(response.map(omit_trucks), [&](const Json& page) {
       for (const Json& name : page.at("unreachable_servers")) request.skipped_servers.insert(name);
-      if (!page.at("next_cursor").is_null()) {
-        request.cursor = page.at("next_cursor");
-        next_page = request_page();
-      }
-      for (const Json& truck : page.at("trucks")) trucks.add_truck(truck, server_time);
-      return {};
+      has_next_page = !page.at("next_cursor").is_null();
+      if (has_next_page) request.cursor = page.at("next_cursor");
+      return Expected<>();
     }));
-    // The copies take linear time in all.
-    if (std::has_single_bit(++page_count)) {
-      publish_snapshot({status, std::make_shared<TruckTable>(trucks), false, read_time});
+    pages.push_back(std::async(std::launch::async, parse_trucks, std::move(response), server_time));
+    for (; pages.size() > (has_next_page ? kParserThreadCount : 0); pages.pop_front()) {
+      Expected<TruckTable> page = pages.front().get();
+      HAUL_TRY(page);
+      trucks.append_table(std::move(*page));
+      // The copies take linear time in all.
+      if (std::has_single_bit(++page_count)) {
+        publish_snapshot({status, std::make_shared<TruckTable>(trucks), false, read_time});
+      }
     }
   }
   publish_snapshot({status, std::make_shared<TruckTable>(std::move(trucks)), true, read_time});

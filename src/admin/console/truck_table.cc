@@ -119,6 +119,16 @@ void TruckTable::add_truck(const Json& truck, absl::Time now) {
   backlog_bytes_ += backlog_bytes;
 }
 
+void TruckTable::append_table(TruckTable other) {
+  for (Row& row : other.rows_) {
+    row.sort_keys[kNameColumnIndex] = static_cast<double>(rows_.size());
+    rows_.push_back(std::move(row));
+  }
+  connected_count_ += other.connected_count_;
+  attention_count_ += other.attention_count_;
+  backlog_bytes_ += other.backlog_bytes_;
+}
+
 Expected<Json> TruckTable::select_page(const admin::QueryParameters& parameters) const {
   const std::string column = get_parameter(parameters, "sort", "attention");
   const std::size_t column_index = std::ranges::find(kSortColumns, column) - kSortColumns.begin();

@@ -19,8 +19,9 @@ class TruckTable {
  public:
   static constexpr std::size_t kPageSize = 100;
 
-  // In the order of names.
+  // Both in the order of names.
   void add_truck(const Json& truck, absl::Time now);
+  void append_table(TruckTable other);
 
   // Reads the parameters search, sort, descending and offset, and also returns the fleet's totals.
   // Each word of a search must occur in a truck's name, agent version or problems.
@@ -29,6 +30,7 @@ class TruckTable {
  private:
   static constexpr std::array<std::string_view, 6> kSortColumns{"attention", "name",  "contact",
                                                                 "backlog",   "spool", "quota"};
+  static constexpr std::size_t kNameColumnIndex = 1;
   struct Row {
     std::array<double, kSortColumns.size()> sort_keys{};
     std::string search_text;  // Lowercase.
