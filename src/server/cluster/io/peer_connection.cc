@@ -78,6 +78,7 @@ void PeerConnection::handle_events(std::uint32_t events) {
     if (!is_authenticated_) authenticate_peer();
     if (is_authenticated_) read_frames();
   }
+  if (has_input) backlog_time_ = loop_.get_time();
   send_frames();
 }
 
@@ -119,25 +120,33 @@ void PeerConnection::send_frames() {
 
 // The opener reads too, for the session's ticket and alerts.
 void PeerConnection::read_frames() {
-  while (!is_closed()) {
-    const std::size_t size = socket_->session.read(unread_);
-    if (size == 0) return;
+  // AES-GCM writes to cold memory more slowly than it decrypts to the cache and copies from there.
+  std::array<std::uint8_t, tls::kMaxRecordSize> plaintext;
+  for (Bytes input; !is_closed(); consume_plaintext(input)) {
+    if (input.empty()) input = Bytes(plaintext).first(socket_->session.read(plaintext));
+    if (input.empty()) return;
     if (handlers_ == nullptr) return close_connection("the receiving side sent data");
     activity_time_ = loop_.get_time();
-    unread_ = unread_.subspan(size);
-    if (!unread_.empty()) continue;
-    const std::size_t frame_size = load_big_endian<std::uint32_t>(header_.data());
-    if (frame_) {
-      const Bytes view(frame_.get(), frame_size);
-      unread_ = header_;
-      handle_frame({std::exchange(frame_, nullptr), view});
-    } else if (frame_size == 0 || frame_size > cluster::kMaxEncodedFrameSize) {
-      close_connection(fmt::format("frame_size={} is not from 1 to {}", frame_size,
-                                   cluster::kMaxEncodedFrameSize));
-    } else {
-      frame_.reset(new std::uint8_t[frame_size]);
-      unread_ = {frame_.get(), frame_size};
-    }
+  }
+}
+
+void PeerConnection::consume_plaintext(Bytes& input) {
+  const std::size_t size = std::min(input.size(), unread_.size());
+  std::copy_n(input.data(), size, unread_.data());
+  input = input.subspan(size);
+  unread_ = unread_.subspan(size);
+  if (!unread_.empty()) return;
+  const std::size_t frame_size = load_big_endian<std::uint32_t>(header_.data());
+  if (frame_) {
+    const Bytes view(frame_.get(), frame_size);
+    unread_ = header_;
+    handle_frame({std::exchange(frame_, nullptr), view});
+  } else if (frame_size == 0 || frame_size > cluster::kMaxEncodedFrameSize) {
+    close_connection(fmt::format("frame_size={} is not from 1 to {}", frame_size,
+                                 cluster::kMaxEncodedFrameSize));
+  } else {
+    frame_ = std::make_shared_for_overwrite<std::uint8_t[]>(frame_size);
+    unread_ = {frame_.get(), frame_size};
   }
 }
 

@@ -42,6 +42,8 @@ class PeerConnection {
   [[nodiscard]] bool is_established() const {
     return is_authenticated_ && !is_closed() && loop_.get_time() - start_time_ >= 1s;
   }
+  // The last turn left input in the socket.
+  [[nodiscard]] bool has_backlog() const { return backlog_time_ == loop_.get_time(); }
   // Why it closed; empty after an idle timeout or a regular close.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
@@ -63,6 +65,8 @@ class PeerConnection {
   void handle_events(std::uint32_t events);
   void authenticate_peer();
   void read_frames();
+  // Takes bytes of the current length or frame from the front of `input`.
+  void consume_plaintext(Bytes& input);
   void handle_frame(const SharedBytes& frame);
   void close_if_ended();
   void close_connection(std::string failure);
@@ -75,6 +79,7 @@ class PeerConnection {
   std::unique_ptr<Socket> socket_;
   bool is_authenticated_ = false;
   TimePoint activity_time_ = start_time_;
+  TimePoint backlog_time_;
   std::string failure_;
 
   std::deque<cluster::PeerFrame> queue_;

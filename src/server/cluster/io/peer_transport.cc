@@ -90,7 +90,10 @@ class PeerTransport::Worker final : private Task {
     for (const auto* connection : std::exchange(written_senders_, {})) (*connection)->send_frames();
   }
   [[nodiscard]] TimePoint get_next_deadline() const override {
-    return written_senders_.empty() ? kNever : TimePoint{};
+    return written_senders_.empty() &&
+                   std::ranges::none_of(receivers_, &PeerConnection::has_backlog)
+               ? kNever
+               : TimePoint{};
   }
 
   void forward_frame(OutgoingFrame& item) {
