@@ -2,6 +2,8 @@
 
 #include "server/cluster/sync_operation.h"
 
+#include "base/prefetch.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -83,6 +85,7 @@ void ReplicaWriter::load_record() {
 }
 
 void ReplicaWriter::handle_record(const UploadRecord& record) {
+  prefetch_object(*this);
   record_ = record;
   if (!std::exchange(is_loaded_, true)) start_attempt();
   if (sealing_ == Step::kFailed && !status_.refusal) sealing_ = Step::kIdle;

@@ -1,5 +1,7 @@
 #include "server/cluster/replica_writers.h"
 
+#include "base/prefetch.h"
+
 namespace haul::cluster {
 
 void ReplicaWriters::handle_request(ServerId sender, OperationId operation_id,
@@ -17,6 +19,7 @@ void ReplicaWriters::handle_request(ServerId sender, OperationId operation_id,
     writer->load_record();
     position = writers_.emplace(std::pair(sender, operation_id), std::move(writer)).first;
   }
+  prefetch_object(*position->second);
   const bool is_last = request.is_last;
   position->second->handle_request(std::move(request));
   if (is_last) erase_writer(position);

@@ -1,5 +1,7 @@
 #include "server/cluster/write_operation.h"
 
+#include "base/prefetch.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -32,6 +34,7 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
       progress_time_(context.now) {}
 
 void WriteOperation::append_data(const ingest::AppendRequest& request) {
+  prefetch_object(*this);
   if (is_superseded_)
     return resources_.reply_sink({writer_id_, ingest::ReleasedReply{request.data.size()}});
   if (!is_waiting()) progress_time_ = context_.now;
@@ -65,7 +68,7 @@ void WriteOperation::send_changes() {
   if (phase_ == Phase::kDraining && stream_.window.get_start() == stream_.window.get_end()) {
     return end_operation();
   }
-  if (is_waiting()) advance_timer(kRecoveryInterval);
+  is_waiting() ? advance_timer(kRecoveryInterval) : stop_timer();
 }
 
 void WriteOperation::trim_window() {
@@ -110,6 +113,7 @@ void WriteOperation::resend_request(ServerId peer) {
 }
 
 void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
+  prefetch_object(*this);
   auto* status = std::get_if<WriteStatus>(&body);
   auto* follower = std::ranges::find(followers_, sender, &WriteFollower::get_server);
   if (status == nullptr || follower == followers_.end() || !follower->handle_status(*status))

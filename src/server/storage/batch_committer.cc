@@ -1,5 +1,7 @@
 #include "server/storage/batch_committer.h"
 
+#include "base/prefetch.h"
+
 namespace haul::storage {
 namespace {
 
@@ -84,6 +86,7 @@ void BatchCommitter::handle_batch_written(const std::vector<BatchMember>& member
   if (result.space) parts_.admission.set_space(*result.space);
   if (!result.status) parts_.errors.record_error(result.status.error());
   for (std::size_t index = 0; index < members.size(); ++index) {
+    if (index + 1 < members.size()) prefetch_object(*members[index + 1].upload);
     const BatchMember& member = members[index];
     const BatchPiece& piece = result.pieces[index];
     for (const auto& source : member.writer_byte_counts) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace haul::storage {
 
 ActiveUpload& UploadTable::enqueue_operation(
@@ -89,6 +91,7 @@ void UploadTable::write_record(ActiveUpload& upload, StoredRecord stored) {
 }
 
 void UploadTable::notify_observers(ActiveUpload& upload) {
+  prefetch_object(upload);
   std::vector<UploadRecord>& earlier = upload.unreported_records;
   for (const auto& observer : observers_)
     observer(earlier.empty() ? upload.stored.record : earlier.front());

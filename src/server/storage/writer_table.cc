@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace haul::storage {
 namespace {
 
@@ -184,6 +186,7 @@ void WriterTable::append_data(const std::shared_ptr<Writer>& writer, Append appe
 
 std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Append append) {
   ActiveUpload& upload = *writer->upload;
+  prefetch_object(upload);
   const upload::VersionKey& key = upload.get_key();
   if (upload.get_copy().is_mismatched()) {
     fail_writer(writer, {ErrorCause::kContentMismatch,
