@@ -19,7 +19,8 @@ class OpenedStream final : public StripedStream {
         pool_(endpoint, random, *this,
               {.tls_context = std::move(tls_context),
                .congestion_group = *congestion::create_group(congestion::kDefaultAlgorithm, random),
-               .has_handshake_queue = false}),
+               .has_handshake_queue = false,
+               .backs_off_while_idle = false}),
         input_time_(now) {
     pool_.set_servers({server});
   }

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/backoff.h"
+
 namespace haul::upload {
 namespace {
 
 constexpr std::size_t kMaxAttemptCount = 4;
 // After a move that failed, or that left the preferred servers for their delay.
 constexpr Duration kMoveRetryDelay = 30s;
+constexpr ExponentialBackoff kIdleBackoff{.first_delay = 2s, .max_delay = kMoveRetryDelay};
 
 }  // namespace
 
@@ -70,6 +73,7 @@ void ConnectionPool::start_move(TimePoint now, MoveCause cause) {
 void ConnectionPool::supervise_connections(TimePoint now, bool is_busy) {
   // An idle pool has no tick, so each of its rare events is a reason to look.
   if (std::exchange(is_busy_, is_busy) && is_busy && now < deadline_) return;
+  context_.is_backing_off = !is_busy && context_.config.backs_off_while_idle;
   context_.server_count = std::min(servers_.get_server_count(), kMaxAttemptCount);
   for (const auto& attempt : attempts_) attempt->supervise_connections(now, is_busy);
   remove_failed_servers(now);
@@ -126,6 +130,8 @@ void ConnectionPool::select_current_server(TimePoint now) {
   }
   if (!is_welcomed()) return;
   attempts_.resize(1);
+  unanswered_attempt_count_ = 0;
+  idle_attempt_time_ = now;
   servers_.record_answer(get_server());
   context_.last_error.clear();
   if (!servers_.is_preferred(get_server()) && move_time_ <= now - kMoveRetryDelay) {
@@ -134,9 +140,13 @@ void ConnectionPool::select_current_server(TimePoint now) {
 }
 
 void ConnectionPool::try_next_server(TimePoint now, bool is_busy) {
-  const bool is_answered = !attempts_.empty() && attempts_.front()->is_answering(now);
+  Duration timeout = ServerConnections::kQueuedHandshakeTimeout;
+  const bool is_backing_off = context_.is_backing_off;
+  const bool is_answered =
+      !attempts_.empty() && attempts_.front()->is_answering(is_backing_off ? now - timeout : now);
   if (is_answered && move_cause_ == MoveCause::kNone) return;
-  const Duration timeout = ServerConnections::kQueuedHandshakeTimeout * attempts_.size();
+  if (is_backing_off && now < idle_attempt_time_) return;
+  timeout *= std::ssize(attempts_);
   if (std::ranges::any_of(
           attempts_, [&](const auto& attempt) { return attempt->is_starting(now, timeout); })) {
     return;
@@ -147,14 +157,20 @@ void ConnectionPool::try_next_server(TimePoint now, bool is_busy) {
            std::ranges::count(attempts_, address, &ServerConnections::get_server) == 0;
   });
   if (!server) return;
+  if (is_backing_off) attempts_.resize(is_welcomed() ? 1 : 0);
   if (attempts_.size() == kMaxAttemptCount) attempts_.erase(attempts_.begin() + 1);
+  idle_attempt_time_ =
+      now + from_seconds(to_seconds(kIdleBackoff.get_delay(unanswered_attempt_count_++)) *
+                         (0.5 + context_.random.draw_fraction()));
   attempts_.push_back(std::make_unique<ServerConnections>(now, context_, *server));
   attempts_.back()->supervise_connections(now, is_busy);
 }
 
 void ConnectionPool::schedule_supervision(TimePoint now) {
   if (attempts_.empty()) {
-    deadline_ = servers_.find_next_retry_time(now);
+    deadline_ = context_.is_backing_off && now < idle_attempt_time_
+                    ? idle_attempt_time_
+                    : servers_.find_next_retry_time(now);
     return;
   }
   const bool is_settled =

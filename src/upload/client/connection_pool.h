@@ -85,6 +85,8 @@ class ConnectionPool {
   MoveCause move_cause_ = MoveCause::kNone;
   TimePoint move_time_ = TimePoint::min();  // The start of the last move.
   TimePoint last_message_time_ = TimePoint::min();
+  std::uint32_t unanswered_attempt_count_ = 0;
+  TimePoint idle_attempt_time_;  // While it backs off, no server is tried before.
   TimePoint deadline_ = kNever;
   Duration probe_interval_ = 1s;
   std::optional<Error> refusal_;

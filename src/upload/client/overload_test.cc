@@ -36,7 +36,11 @@ class OverloadTest : public UploadFixture {
       trucks_.back()->enqueue_upload(
           std::make_shared<MemorySource>(std::to_string(index), SharedBytes::take(Buffer(20'000))));
     }
-    while (saved_count_ < kTruckCount && get_time() < 60s) {
+    run_handshakes([this] { return saved_count_ == kTruckCount; });
+  }
+
+  void run_handshakes(const std::function<bool()>& is_finished) {
+    while (!is_finished() && get_time() < 60s) {
       run_until(get_time() + kStepTime);
       if (steps_.empty()) continue;
       const Step step = std::move(steps_.front());
@@ -53,6 +57,7 @@ class OverloadTest : public UploadFixture {
   }
 
   std::size_t saved_count_ = 0;
+  std::vector<std::unique_ptr<Client>> trucks_;
 
  private:
   struct Step {
@@ -61,7 +66,6 @@ class OverloadTest : public UploadFixture {
   };
 
   std::deque<Step> steps_;
-  std::vector<std::unique_ptr<Client>> trucks_;
 };
 
 class OverloadedServersTest : public OverloadTest,
@@ -80,6 +84,21 @@ TEST_P(OverloadedServersTest, ServeEveryTruckOnPlainTcp) {
   run_trucks(GetParam(), {{emulator::StripOptionsConfig{}}});
   EXPECT_EQ(saved_count_, kTruckCount);
   EXPECT_LT(get_time(), 25s);
+}
+
+TEST_P(OverloadedServersTest, ReceiveFewHandshakesFromIdleTrucks) {
+  const auto path = make_path(20, 50ms, {{emulator::StripOptionsConfig{}}});
+  start_hosts({path, path, path}, GetParam());
+  client_config_.idle_timeout.reset();
+  for (std::size_t index = 0; index < kTruckCount; ++index) {
+    trucks_.push_back(std::make_unique<Client>(driver_, client_config_, nullptr));
+  }
+  run_handshakes([this] {
+    return std::ranges::all_of(
+        trucks_, [](const auto& truck) { return truck->get_status().server.has_value(); });
+  });
+  EXPECT_LT(get_time(), 25s);
+  EXPECT_LE(count_opened_connections(), 3 * kTruckCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, OverloadedServersTest, testing::Values(1, 3));

@@ -24,6 +24,9 @@ struct PoolConfig {
   mptcp::StreamConfig stream;
   // The peer may acknowledge a TLS handshake long before it answers, when it is overloaded.
   bool has_handshake_queue = true;
+  // No bytes wait for an idle pool, so it tries one link and one further server at a time, with
+  // growing delays. A fleet's reconnections then cannot overload the servers.
+  bool backs_off_while_idle = true;
 };
 
 enum class LinkKind : std::uint8_t {

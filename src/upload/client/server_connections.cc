@@ -47,20 +47,27 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
 
   close_superseded_connections(now);
   open_multipath_connection(now, is_busy);
-  const bool needs_every_link =
-      is_busy || std::ranges::all_of(members_, [now](const auto& member) {
-        return member.connection->is_welcomed() && member.connection->is_stalled(now);
-      });
+  const bool needs_every_link = is_busy || is_stalled(now);
   for (Link& link : links_) {
     if (std::ranges::any_of(members_, [&](const Member& member) {
           return covers_link(now, member, link) && (member.link_id || !link.is_long || !is_busy);
         })) {
       link.covered_time = now;
       if (now - link.attempt_time >= kHandshakeTimeout) link.attempt_count = 0;
-    } else if (needs_every_link) {
+    } else if (context_.is_backing_off ? is_stalled(now - kQueuedHandshakeTimeout * members_.size())
+                                       : needs_every_link) {
       open_plain_connection(now, link);
     }
   }
+}
+
+bool ServerConnections::is_stalled(TimePoint time) const {
+  return std::ranges::all_of(members_, [&](const Member& member) {
+    const Connection& connection = *member.connection;
+    return connection.is_stalled(time) &&
+           (connection.is_welcomed() ||
+            (context_.is_backing_off && member.link_id && !connection.is_handshake_queued()));
+  });
 }
 
 void ServerConnections::update_links(TimePoint now) {
@@ -241,6 +248,7 @@ void ServerConnections::close_superseded_connections(TimePoint now) {
 
 void ServerConnections::open_multipath_connection(TimePoint now, bool is_busy) {
   if (now < multipath_time_ || find_multipath_connection() != nullptr) return;
+  if (context_.is_backing_off && !members_.empty() && !is_welcomed()) return;
   if (!links_.empty() && !has_racing_link(now)) {
     // A plain connection never learns that its link would now pass the options.
     if (!is_busy) return;
@@ -410,6 +418,14 @@ bool ServerConnections::is_welcomed() const {
 }
 
 bool ServerConnections::is_starting(TimePoint now, Duration timeout) const {
+  if (context_.is_backing_off) {
+    return now - start_time_ < kHandshakeTimeout &&
+           std::ranges::any_of(members_, [&](const Member& member) {
+             const Connection& connection = *member.connection;
+             return !connection.is_welcomed() &&
+                    (!connection.is_connecting() || !connection.is_stalled(now));
+           });
+  }
   if (members_.empty()) return false;
   const Connection& first = *members_.front().connection;
   if (first.get_start_time() != start_time_ || first.is_welcomed()) return false;

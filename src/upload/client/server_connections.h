@@ -22,6 +22,7 @@ struct ConnectionContext {
   PathTotals closed_path_totals;
   std::string last_error;
   std::size_t server_count = 0;  // That the pool tries at once if none answers.
+  bool is_backing_off = false;   // See PoolConfig::backs_off_while_idle.
 };
 
 class ServerConnections {
@@ -84,6 +85,8 @@ class ServerConnections {
     }
   };
 
+  // Only a connection on another link can help.
+  [[nodiscard]] bool is_stalled(TimePoint time) const;
   void update_links(TimePoint now);
   // 0 if unknown.
   [[nodiscard]] Duration find_min_rtt(const Link& link) const;
