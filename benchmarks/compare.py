@@ -17,7 +17,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from comparison.contenders import (  # noqa: E402
-    KERNEL_CONTENDERS, Contender, HaulContender, QuicContender, SimulatedContender)
+    KERNEL_CONTENDERS, Contender, HaulContender, PipeContender, QuicContender, SimulatedContender)
 from comparison.measurement import Measurement, Run, measure_run  # noqa: E402
 from comparison.report import Report  # noqa: E402
 from harness import REPOSITORY_ROOT, find_missing_namespace_support  # noqa: E402
@@ -36,6 +36,9 @@ def parse_arguments() -> argparse.Namespace:
         help=f"'none', or some of {', '.join(KERNEL_CONTENDERS)} (default: %(default)s)")
     parser.add_argument("--agent", action="store_true",
                         help="also run each build's agent, on the same bytes as mixed files")
+    parser.add_argument("--link-policies", action="store_true",
+                        help="also run each agent under the other two link policies")
+    parser.add_argument("--pipe", action="store_true", help="also run `haul pipe` with TLS")
     parser.add_argument("--quic", type=Path, metavar="DIRECTORY",
                         help="also run a multipath QUIC uploader; see QuicContender")
     parser.add_argument("--simulate", action="store_true", help="also run `haul simulate`")
@@ -69,6 +72,13 @@ def select_contenders(arguments: argparse.Namespace) -> dict[str, Contender]:
         contenders |= {f"{name} agent": dataclasses.replace(contender, is_agent=True)
                        for name, contender in contenders.items()
                        if isinstance(contender, HaulContender)}
+    if arguments.link_policies:
+        contenders |= {f"{name} {policy}": dataclasses.replace(contender, link_policy=policy)
+                       for name, contender in contenders.items()
+                       if isinstance(contender, HaulContender) and contender.is_agent
+                       for policy in ("prefer_unmetered", "unmetered_only")}
+    if arguments.pipe:
+        contenders["pipe"] = PipeContender()
     if arguments.quic:
         contenders["quic"] = QuicContender(arguments.quic.resolve())
     if arguments.simulate:

@@ -8,6 +8,7 @@ from typing import Any
 
 from harness import Process, Testbed, compute_sha256
 from harness.kernel import KernelNetwork, open_kernel_network
+from harness.kernel_endpoint import RECEIVER_PORT
 from harness.prefix_monitor import PrefixMonitor
 from harness.uploads import open_monitored_route
 
@@ -36,6 +37,14 @@ class HaulContender:
     binary: Path
     arguments: tuple[str, ...] = ()
     is_agent: bool = False
+    link_policy: str = "any"  # The agent's. Under prefer_unmetered, every link is metered.
+
+    def format_agent_config(self, workload: dict[str, Any]) -> str:
+        text = f'[[rule]]\npattern = "*"\nlinks = "{self.link_policy}"\n'
+        if self.link_policy == "prefer_unmetered":
+            text += "".join(f"[link.{path['name']}]\nmetered = true\n"
+                            for path in workload["paths"])
+        return text
 
     def prepare_upload(self, setup: Setup) -> ReadyUpload:
         setup.testbed.binary = self.binary
@@ -45,12 +54,16 @@ class HaulContender:
         assert route.client_namespace and route.server.namespace and route.emulator
         setup.testbed.get_credentials("truck")
 
+        config_path = setup.testbed.make_path("agent.toml")
+        config_path.write_text(self.format_agent_config(setup.workload))
+
         def start_client() -> Process:
             if not self.is_agent:
                 return route.start_send(*setup.upload_paths, *self.arguments)
             return route.start_client(
                 "agent", "--once", "--spool-dir", setup.upload_paths[0].parent,
-                "--state-dir", setup.testbed.make_path("state"), *self.arguments)
+                "--state-dir", setup.testbed.make_path("state"), "--config", config_path,
+                *self.arguments)
 
         return ReadyUpload(
             KernelNetwork(setup.testbed, route.client_namespace, route.server.namespace,
@@ -58,6 +71,32 @@ class HaulContender:
             start_client,
             lambda _: [route.server.fetch_sha256(path.name) for path in setup.upload_paths],
             route.prefix_monitor)
+
+
+@dataclasses.dataclass(frozen=True)
+class PipeContender:
+    """`haul pipe` with TLS, which does not sync to disk."""
+
+    def prepare_upload(self, setup: Setup) -> ReadyUpload:
+        testbed = setup.testbed
+        network = open_kernel_network(testbed, setup.workload)
+        server = f"{network.emulator.servers[0]}:{RECEIVER_PORT}"
+        credentials = testbed.get_credentials("truck")
+        listener = testbed.start_haul("pipe", "--listen", server, "--credentials",
+                                      testbed.get_credentials("server"), namespace=network.server)
+        listener.wait_while_running(lambda: "listening" in listener.read_stderr(), "the listener")
+
+        def start_client() -> Process:
+            (upload_path,) = setup.upload_paths
+            with upload_path.open("rb") as file:
+                return testbed.start_haul("pipe", "--server", server, "--credentials", credentials,
+                                          namespace=network.client, stdin=file)
+
+        def fetch_hashes(_client: Process) -> list[str]:
+            listener.wait()
+            return [compute_sha256(listener.stdout_path)]
+
+        return ReadyUpload(network, start_client, fetch_hashes)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -161,4 +200,4 @@ KERNEL_CONTENDERS = {
     "tcp-reno": KernelContender(False, "reno"),
 }
 
-Contender = HaulContender | SimulatedContender | KernelContender | QuicContender
+Contender = HaulContender | PipeContender | SimulatedContender | KernelContender | QuicContender

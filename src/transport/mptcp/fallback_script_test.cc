@@ -63,6 +63,15 @@ TEST_F(FallbackScriptTest, OneAckWithoutOptionsCausesNoFallback) {
   EXPECT_TRUE(stream_->get_status().is_multipath);
 }
 
+// A join rules out fallback, so the listener must first see whether the path strips DSS.
+TEST_F(FallbackScriptTest, AnIdleOpenerSendsADssOptionAsSoonAsItIsConfirmed) {
+  establish_opener();
+  write_text("request");
+  EXPECT_FALSE(take_last_output(0).options.dss);
+  inject_segment(0, {.options = make_data_ack(7)});
+  EXPECT_TRUE(take_last_output(0).options.dss);
+}
+
 // RFC 8684 section 3.3.1: unmapped data is acknowledged only on its subflow.
 TEST_F(FallbackScriptTest, UnmappedDataCausesNoFallbackAfterADssOption) {
   establish_listener();

@@ -27,6 +27,7 @@ class ForgeryDetector {
     }
     return ++lower_ack_count_ >= kMinAckCount && now - first_lower_ack_time_ >= kMinDuration;
   }
+  [[nodiscard]] bool has_evidence() const { return lower_ack_count_ > 0; }
 
  private:
   // A middlebox may also lower single DATA_ACKs, which does no harm.

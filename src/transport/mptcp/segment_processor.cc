@@ -160,6 +160,8 @@ void SegmentProcessor::handle_data_ack(const wire::WireDataSequence& data_ack) {
                  tcp::get_echo_time(now_, subflow_.flow.get_parameters().offer, segment_))) {
     ++state_.context.counters[Counter::kResetForgedDataAck];
     return connection_.fail(StreamFailure::kProtocolError);
+  } else if (state_.is_opener && state_.forgery_detector.has_evidence()) {
+    subflow_.liveness.request_probe();
   }
   if (state_.fallback.confirm()) {
     connection_.raise_event();

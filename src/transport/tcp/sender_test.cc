@@ -30,8 +30,10 @@ class SenderTest : public testing::Test {
   static std::uint32_t get_offset(std::uint32_t number) { return 1 + number * kMss; }
 
   void enqueue_segments(int segment_count) {
-    for (int index = 0; index < segment_count; ++index)
-      sender_.enqueue_segment({nullptr, payload_}, 0, {});
+    for (int index = 0; index < segment_count; ++index) {
+      sender_.enqueue_segment({nullptr, payload_}, 0,
+                              {DataOffset(sender_.get_enqueued_offset() - 1), kMss});
+    }
   }
 
   // Returns the numbers of the segments that were sent.
@@ -75,6 +77,26 @@ TEST_F(SenderTest, RetransmitsOnlyTheSegmentBelowASackBlock) {
   run_for(105ms);
   acknowledge(1, start_time_, {{get_offset(2), get_offset(6)}});
   EXPECT_THAT(run_for(50ms), ElementsAre(1));
+}
+
+TEST_F(SenderTest, RetransmitsTheBlockingRangeFirst) {
+  enqueue_segments(6);
+  run_for(110ms);
+  sender_.set_blocking_range({DataOffset(2 * kMss), DataOffset(3 * kMss)});
+  acknowledge(0, start_time_, {{get_offset(4), get_offset(6)}});
+  now_ += 10ms;
+  EXPECT_THAT(run_for(50ms), ElementsAre(2, 0, 1, 3));
+}
+
+TEST_F(SenderTest, SendsABlockingCopyBeyondTheCongestionWindow) {
+  enqueue_segments(100);
+  run_for(101ms);
+  const DataRange copy{DataOffset(500 * kMss), DataOffset(501 * kMss)};
+  sender_.enqueue_segment({nullptr, payload_}, 0,
+                          {.data_offset = copy.begin, .size = kMss, .is_copy = true});
+  EXPECT_THAT(run_for(10ms), IsEmpty());
+  sender_.set_blocking_range(copy);
+  EXPECT_THAT(run_for(10ms), ElementsAre(100));
 }
 
 TEST_F(SenderTest, RetransmitsNothingWhenTheOriginalsArriveAfterATimeout) {

@@ -119,7 +119,7 @@ INSTANTIATE_TEST_SUITE_P(Middleboxes, UnjoinableLinksTest,
                          testing::Values(kStrip,
                                          MiddleboxConfig{emulator::TerminatingProxyConfig{}}));
 
-// Each is added to a modem that alone needs 10.8 s, and has the shorter RTT, so it wins the race.
+// Each is added to a modem that alone needs 10.8 s, and most win the race.
 class HarmfulLinkTest : public ClientPathTest,
                         public testing::WithParamInterface<emulator::PathConfig> {};
 
@@ -136,16 +136,26 @@ emulator::PathConfig make_portal(emulator::CaptivePortalConfig::Mode mode) {
 
 INSTANTIATE_TEST_SUITE_P(
     Links, HarmfulLinkTest,
-    testing::Values(make_portal(emulator::CaptivePortalConfig::Mode::kSilent),
-                    make_portal(emulator::CaptivePortalConfig::Mode::kClose),
-                    make_portal(emulator::CaptivePortalConfig::Mode::kHttp),
-                    make_portal(emulator::CaptivePortalConfig::Mode::kTls), make_path(0.04, 10ms),
-                    make_path(0.04, 10ms, {kStrip}),
-                    make_path(50, 10ms,
-                              {{emulator::TerminatingProxyConfig{8'000'000, false, 0.05}}}),
-                    make_path(4, 10ms, {make_word_swapper(0.2)}),
-                    make_path(4, 10ms, {kStrip, make_word_swapper(0.2)}),
-                    make_path(4, 10ms, {{emulator::ForgeDataAckConfig{0.2}}})));
+    testing::Values(
+        make_portal(emulator::CaptivePortalConfig::Mode::kSilent),
+        make_portal(emulator::CaptivePortalConfig::Mode::kClose),
+        make_portal(emulator::CaptivePortalConfig::Mode::kHttp),
+        make_portal(emulator::CaptivePortalConfig::Mode::kTls), make_path(0.04, 10ms),
+        make_path(0.04, 10ms, {kStrip}),
+        make_path(50, 10ms, {{emulator::TerminatingProxyConfig{8'000'000, false, 0.05}}}),
+        make_path(4, 10ms, {make_word_swapper(0.2)}),
+        make_path(4, 10ms, {kStrip, make_word_swapper(0.2)}),
+        make_path(4, 10ms, {{emulator::ForgeDataAckConfig{0.2}}}),
+        make_path(4, 10ms, {{emulator::ResizePayloadConfig{0.2, 3}}}),
+        make_path(4, 10ms, {{emulator::RewritePayloadConfig{0.2}}}),
+        make_path(4, 10ms, {{emulator::AlterOptionConfig{0.3}}}),
+        make_path(4, 10ms,
+                  {{emulator::ProactiveAckConfig{}}, {emulator::PolicerConfig{0.01, 3000}}}),
+        make_path(
+            4, 10ms,
+            {kStrip, {emulator::ProactiveAckConfig{}}, {emulator::PolicerConfig{0.01, 3000}}}),
+        make_path(50, 700ms, {{emulator::TerminatingProxyConfig{8'000'000, false, 0.05}}}),
+        make_path(0.04, 700ms)));
 
 TEST_F(ClientPathTest, ACaptivePortalAloneIsNoPermanentFailure) {
   emulator::PathConfig portal = make_portal(emulator::CaptivePortalConfig::Mode::kTls);
@@ -156,6 +166,22 @@ TEST_F(ClientPathTest, ACaptivePortalAloneIsNoPermanentFailure) {
   EXPECT_THAT(client_->get_status().last_error, testing::HasSubstr("captive portal"));
   expect_all_saved();
   EXPECT_LT(get_time(), 22s);
+}
+
+TEST_F(ClientPathTest, ReconnectsALinkBesideAFirstConnectionThatHasFallenBack) {
+  start_hosts({make_path(0.5, 10ms,
+                         {{emulator::StripOptionsConfig{.option = emulator::OptionFilter::kDss}}}),
+               make_path(4, 60ms, {kStrip, {emulator::InjectResetConfig{1s}}})});
+  enqueue_file("file", 2'000'000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 5s);
+}
+
+TEST_F(ClientPathTest, UsesPlainTcpOnTheOnlyLinkWhenItAltersOptions) {
+  start_hosts({make_path(4, 30ms, {{emulator::AlterOptionConfig{0.4}, 1s}})});
+  enqueue_file("file", 2'000'000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 7s);
 }
 
 TEST_F(ClientPathTest, DegradesToOneConnectionWithoutCredit) {

@@ -205,8 +205,15 @@ void Sender::open_uploads(TimePoint now) {
 
   std::uint64_t unsent_bytes = 0;
   std::size_t unsent_count = 0;
+  std::uint64_t upcoming_bytes = 0;
   for (const auto& [rank, upload] : queue_.get_pending_uploads()) {
-    if (unsent_bytes >= max_unsent_bytes || unsent_count >= kMaxOpenAheadCount) break;
+    if (unsent_bytes >= max_unsent_bytes || unsent_count >= kMaxOpenAheadCount) {
+      if (upload->handle == 0)
+        upcoming_bytes +=
+            upload->available_size - std::min(upload->available_size, upload->received_offset);
+      if (++unsent_count >= 2 * kMaxOpenAheadCount) break;
+      continue;
+    }
     if (upload->handle == 0) {
       if (now < upload->reopen_time) continue;
       if (connection == nullptr) {
@@ -235,6 +242,7 @@ void Sender::open_uploads(TimePoint now) {
     unsent_bytes += byte_count;
     unsent_count += byte_count > 0 ? 1 : 0;
   }
+  scheduler_.set_upcoming_bytes(upcoming_bytes);
 }
 
 bool Sender::acquire_open_credit(const Upload& upload) {

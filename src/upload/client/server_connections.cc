@@ -178,7 +178,7 @@ void ServerConnections::delay_multipath(TimePoint now) {
 void ServerConnections::check_reachability() {
   if (failure_ || links_.empty() || !std::ranges::all_of(links_, &Link::has_failed_handshake) ||
       std::ranges::any_of(members_, [](const Member& member) {
-        return member.connection->is_authenticated() ||
+        return member.connection->is_authenticated() || member.connection->is_handshake_queued() ||
                member.connection->get_status().is_multipath;
       })) {
     return;
@@ -293,19 +293,7 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
   const mptcp::PathStatus* path = connection.find_path(link.id);
   if (member.link_id || link.is_joined ? connection.needs_replacement(now)
                                        : connection.is_stalled(now)) {
-    // While another connection works, a stalled handshake is not urgent.
-    if (member.link_id && !connection.is_welcomed() && is_working(now)) {
-      return now - connection.get_stall_time() < kQueuedHandshakeTimeout * link.attempt_count;
-    }
-    // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
-    // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
-    const Duration timeout = connection.get_status().is_multipath
-                                 ? kHandshakeTimeout
-                                 : 3 * Connection::kStallTimeout * std::max(link.attempt_count, 1U);
-    return context_.config.has_handshake_queue && connection.is_handshake_queued() &&
-           welcome_time_ <= connection.get_start_time() && path != nullptr &&
-           path->sent_bytes > 0 &&
-           now - connection.get_stall_time() < timeout * context_.server_count;
+    return now < get_handshake_deadline(now, member, link);
   }
   // The transport replaces only the silent subflows of a confirmed multipath connection.
   const bool has_joined = !member.link_id && path != nullptr && path->delivered_bytes > 0;
@@ -319,6 +307,28 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
   return state != PathState::kStripsOptions &&
          now - link.join_change_time <
              (has_joined ? kLinkBackoff.max_delay : Connection::kStallTimeout + 2 * link.min_rtt);
+}
+
+TimePoint ServerConnections::get_handshake_deadline(TimePoint now, const Member& member,
+                                                    const Link& link) const {
+  const Connection& connection = *member.connection;
+  const TimePoint stall_time = connection.get_stall_time();
+  if (connection.is_welcomed() || !connection.has_path()) return stall_time;
+  // While another connection works, a stalled handshake is not urgent.
+  if (member.link_id && is_working(now))
+    return stall_time + kQueuedHandshakeTimeout * link.attempt_count;
+  const mptcp::PathStatus* path = connection.find_path(link.id);
+  if (!context_.config.has_handshake_queue || !connection.is_handshake_queued() ||
+      welcome_time_ > connection.get_start_time() || path == nullptr || path->sent_bytes == 0) {
+    return stall_time;
+  }
+  // A further handshake would lengthen the queue, and other servers come first. On plain TCP a
+  // proxy or a portal is the likelier cause. See journal/upload-handshake-overload.md.
+  if (connection.get_status().is_multipath) return stall_time + kHandshakeTimeout;
+  const bool is_first_retry = context_.server_count == 1 && link.attempt_count <= 1;
+  return stall_time +
+         (is_first_retry ? kLinkBackoff.first_delay
+                         : 3 * Connection::kStallTimeout * static_cast<int>(context_.server_count));
 }
 
 void ServerConnections::open_plain_connection(TimePoint now, Link& link) {

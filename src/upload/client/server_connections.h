@@ -102,6 +102,9 @@ class ServerConnections {
   [[nodiscard]] bool has_working_plain_connection(TimePoint now, const Link& link) const;
   // The connection carries the link, or is expected to soon.
   [[nodiscard]] bool covers_link(TimePoint now, const Member& member, const Link& link) const;
+  // Until then, a stalled connection is not replaced on the link.
+  [[nodiscard]] TimePoint get_handshake_deadline(TimePoint now, const Member& member,
+                                                 const Link& link) const;
   // The plain connection of a long link carries only what its subflow fails to deliver.
   [[nodiscard]] bool is_redundant(TimePoint now, const Member& member) const;
   void open_plain_connection(TimePoint now, Link& link);

@@ -193,7 +193,7 @@ RangeScheduler::Assignment RangeScheduler::select_range(TimePoint now, Connectio
 
   Assignment assignment = select_blocking_range(now, connection);
   if (assignment.stream != nullptr) return assignment;
-  if (is_held_back(connection)) {
+  if (is_held_back(connection) && !has_unsent_gap()) {
     connection.limit = SendLimit::kBackup;
     return {};
   }
@@ -375,7 +375,7 @@ bool RangeScheduler::has_faster_alternative(const Connection& connection,
         is_held_back(other) || other.state.min_priority > connection.state.min_priority) {
       return false;
     }
-    std::uint64_t assignable_bytes = 0;
+    std::uint64_t assignable_bytes = upcoming_bytes_;
     return std::ranges::all_of(streams_, [&](const auto& entry) {
       assignable_bytes += entry.second.ranges.count_assignable_bytes();
       return other.predict_delay(other.sent_bytes + std::max(assignable_bytes, size)) < delay;
@@ -427,10 +427,29 @@ TimePoint RangeScheduler::get_delivery_time(ConnectionId id) const {
   return connection == nullptr ? TimePoint{} : connection->delivery_time;
 }
 
-TimePoint RangeScheduler::get_wait_start_time(ConnectionId id) const {
+TimePoint RangeScheduler::get_wait_start_time(ConnectionId id,
+                                              std::uint64_t received_offset) const {
   const Connection* connection = find_connection(id);
-  if (connection == nullptr || connection->delivered_bytes == connection->sent_bytes) return kNever;
-  return std::max(connection->delivery_time, connection->sent_ranges.front().time);
+  if (connection == nullptr || connection->delivered_bytes == connection->sent_bytes ||
+      connection->sent_ranges.front().stream_offset <= received_offset)
+    return kNever;
+  const TimePoint time = std::max(connection->delivery_time, connection->sent_ranges.front().time);
+  const auto [handle, offset] = first_flight_;
+  const auto entry = streams_by_handle_.find(handle);
+  if (entry == streams_by_handle_.end()) return time;
+  if (has_unsent_gap())
+    return std::min(time, std::max(first_flight_time_, connection->sent_ranges.back().time));
+  const OutgoingStream::Flights& flights = entry->second->second.ranges.get_flights();
+  const auto flight = flights.find(offset);
+  const auto* copy = flight == flights.end() ? nullptr : flight->second.find_transmission(id);
+  return copy == nullptr ? time : std::min(time, std::max(first_flight_time_, copy->time));
+}
+
+bool RangeScheduler::has_unsent_gap() const {
+  const auto entry = streams_by_handle_.find(first_flight_.first);
+  if (entry == streams_by_handle_.end()) return false;
+  const std::optional<Range> range = entry->second->second.ranges.find_unsent_range();
+  return range && range->begin < first_flight_.second;
 }
 
 SendLimit RangeScheduler::get_limit(ConnectionId id) const {

@@ -65,6 +65,8 @@ class RangeScheduler {
   OutgoingStream& add_stream(Handle handle, StreamRank rank);
   void set_rank(Handle handle, StreamRank rank);
   void remove_stream(Handle handle);
+  // The bytes of the streams that will be added before these run out.
+  void set_upcoming_bytes(std::uint64_t byte_count) { upcoming_bytes_ = byte_count; }
 
   // The ranges of a connection that is no longer listed become unsent.
   void update_connections(TimePoint now, std::span<const ConnectionState> states);
@@ -86,8 +88,9 @@ class RangeScheduler {
   [[nodiscard]] bool is_obstructed(ConnectionId id, Duration duration) const;
   // When a receipt on any connection last showed that this one delivers.
   [[nodiscard]] TimePoint get_delivery_time(ConnectionId id) const;
-  // Since when it has had ranges in flight and delivered none; kNever if it has none.
-  [[nodiscard]] TimePoint get_wait_start_time(ConnectionId id) const;
+  // Since when it has delivered no range, or not the one that the prefix awaits. kNever if it is
+  // idle, or if the peer has a range within `received_offset` and is late with the receipt.
+  [[nodiscard]] TimePoint get_wait_start_time(ConnectionId id, std::uint64_t received_offset) const;
   [[nodiscard]] SendLimit get_limit(ConnectionId id) const;
   // The connection on which a message sent now is answered first; 0 if there is none.
   [[nodiscard]] ConnectionId find_fastest_connection() const;
@@ -167,6 +170,8 @@ class RangeScheduler {
   // queues would delay the copies that the prefix needs.
   [[nodiscard]] bool is_taking_over(const Connection& connection) const;
   [[nodiscard]] bool is_initial_window_full(const Connection& connection) const;
+  // The prefix waits for a range of a closed connection, which no other has taken yet.
+  [[nodiscard]] bool has_unsent_gap() const;
   [[nodiscard]] bool is_held_back(const Connection& connection) const;
   [[nodiscard]] bool has_faster_alternative(const Connection& connection, std::uint64_t size) const;
 
@@ -176,6 +181,7 @@ class RangeScheduler {
   // The lowest flight of the first stream that has any, and since when it has been that.
   std::pair<Handle, std::uint64_t> first_flight_;
   TimePoint first_flight_time_;
+  std::uint64_t upcoming_bytes_ = 0;
   std::uint64_t turn_ = 1;
 };
 

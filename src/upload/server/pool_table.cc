@@ -9,7 +9,7 @@ namespace haul::upload {
 namespace {
 
 // A pool keeps its handles for this long, which saves its next connection a round trip.
-constexpr Duration kLingerTime = 1s;
+constexpr Duration kLingerTime = 3s;
 
 }  // namespace
 
@@ -95,7 +95,7 @@ class PoolTable::Implementation {
   }
 
   void dispatch_input(TimePoint now, SessionId id, const SessionEnd& end) {
-    if (end.is_interrupted) return lingering_sessions_.push({now + kLingerTime, id});
+    if (end.is_rewritten) return lingering_sessions_.push({now + kLingerTime, id});
     const auto entry = memberships_.extract(id);
     if (!entry) return;
     const Membership& membership = entry.mapped();

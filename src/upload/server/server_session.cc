@@ -480,10 +480,8 @@ void ServerSession::end() {
   if (std::exchange(has_ended_, true)) return;
   mark_ready();
   const tls::Failure* failure = tls_.get_failure();
-  const bool is_interrupted =
-      (failure != nullptr && failure->kind == tls::FailureKind::kRecord) ||
-      (has_handles_ && stream_->get_failure() == mptcp::StreamFailure::kReset);
-  if (has_pool_) shard_.input_sink({id_, SessionEnd{is_interrupted}});
+  const bool is_rewritten = failure != nullptr && failure->kind == tls::FailureKind::kRecord;
+  if (has_pool_) shard_.input_sink({id_, SessionEnd{is_rewritten}});
   if (documents_) shard_.subscriptions.erase({tls_.get_peer().name, id_});
   if (delayed_report_) deliver_report(next_report_time_);
   --shard_.counters.session_count;

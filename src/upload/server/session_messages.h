@@ -33,7 +33,7 @@ struct Payload {
 };
 
 struct SessionEnd {
-  bool is_interrupted = false;  // It was reset or altered, so the truck may be connecting again.
+  bool is_rewritten = false;  // A path altered its bytes, so the truck is connecting again.
 };
 
 struct SessionInput {
