@@ -5,7 +5,8 @@
 #include "base/prefetch.h"
 #include "transport/mptcp/path_manager.h"
 #include "transport/mptcp/segment_processor.h"
-#include "transport/mptcp/steering.h"
+#include "transport/mptcp/subflow_monitor.h"
+#include "transport/mptcp/subflow_status.h"
 #include "transport/mptcp/transmitter.h"
 
 namespace haul::mptcp {
@@ -13,17 +14,9 @@ namespace {
 
 // A listener sends little, so it uses the algorithm with the smallest state.
 constexpr std::string_view kListenerAlgorithm = "lia";
-// An opener that is alive sends at least two keepalives in this time.
-constexpr Duration kStaleSubflowAge = 35s;
 constexpr Duration kIdleAge = 2s;
-// Exceeds the upload deadline: a subflow that survives an outage resumes faster than a new one.
-constexpr Duration kMaxSilence = 75s;
 constexpr Duration kReleaseLinger = 5s;
 constexpr Duration kCloseLinger = 1s;
-// After that a NAT has probably lost its mapping, which only a new join restores.
-constexpr int kMaxThirdAckCount = 3;
-// Keeps the shard bits of the peer's acknowledgment numbers intact; see steering.h.
-constexpr std::uint64_t kMaxShardedSubflowOffset = (1U << (31 - kShardBitCount)) - UINT16_MAX;
 
 FlowKey get_flow_key(const Subflow& subflow) {
   const tcp::Offer& offer = subflow.flow.get_parameters().offer;
@@ -123,26 +116,7 @@ void Connection::complete_join(TimePoint now, Subflow& subflow) {
 }
 
 bool Connection::reserve_subflow_slot(TimePoint now, std::size_t max_count) {
-  std::size_t open_count = 0;
-  Subflow* dead_subflow = nullptr;
-  for (const auto& subflow : protocol_.subflows) {
-    if (subflow->has_ended()) continue;
-    ++open_count;
-    if (subflow->liveness.is_silent() ||
-        now - subflow->liveness.get_last_receive_time() > kStaleSubflowAge) {
-      dead_subflow = subflow.get();
-    }
-  }
-  if (open_count < max_count) return true;
-  if (dead_subflow != nullptr) {
-    reset_subflow(*dead_subflow,
-                  {CloseCause::kLocal, Counter::kResetReplaced, wire::ResetReason::kNoResources});
-    return open_count == max_count;
-  }
-  // A subflow that fails this probe makes room for the opener's next attempt.
-  for (const auto& subflow : protocol_.subflows) subflow->liveness.request_probe();
-  request_turn();
-  return false;
+  return SubflowMonitor(now, *this, protocol_).reserve_subflow_slot(max_count);
 }
 
 void Connection::close_subflow(Subflow& subflow, CloseCause cause) {
@@ -343,53 +317,9 @@ void Connection::expire_timers(TimePoint now) {
     fail(StreamFailure::kReset);
   }
   for (const auto& subflow : protocol_.subflows) {
-    if (subflow->state != SubflowState::kClosed) expire_subflow_timers(now, *subflow);
+    if (subflow->state != SubflowState::kClosed)
+      SubflowMonitor(now, *this, protocol_).expire_timers(*subflow);
   }
-}
-
-void Connection::expire_subflow_timers(TimePoint now, Subflow& subflow) {
-  if (subflow.join) {
-    if (subflow.join->send_count >= kMaxThirdAckCount && subflow.join->next_send_time <= now) {
-      reset_subflow(subflow, {CloseCause::kFailed, Counter::kResetSilent});
-    }
-    return;
-  }
-  subflow.get_sender().handle_timeout(now);
-  if (subflow.liveness.get_silence_deadline(subflow.get_sender()) <= now) mark_silent(now, subflow);
-
-  if (subflow.get_missing_options_deadline() <= now) {
-    handle_missing_options(now, subflow);
-  } else if (subflow.liveness.is_silent() &&
-             now - subflow.liveness.get_silence_start_time() >
-                 (subflow.has_ended() ? kCloseLinger : kMaxSilence)) {
-    reset_subflow(subflow, {CloseCause::kFailed, Counter::kResetSilent});
-  } else if (!is_opener() && context_.config.shard_count > 1 &&
-             subflow.get_sender().get_enqueued_offset() > kMaxShardedSubflowOffset) {
-    reset_subflow(subflow, {CloseCause::kLocal, Counter::kResetSequenceLimit,
-                            wire::ResetReason::kTooMuchOutstandingData});
-  }
-}
-
-void Connection::handle_missing_options(TimePoint now, Subflow& subflow) {
-  // The bytes of an incomplete mapping were acknowledged without a DATA_ACK for them, so the peer
-  // may repeat them.
-  if (protocol_.fallback.can_start() &&
-      subflow.highest_mapped_offset <= subflow.flow.get_receiver().get_next_offset()) {
-    fall_back(now, subflow, Counter::kFallbackAckWithoutDataAck);
-    if (subflow.liveness.is_silent()) subflow.liveness.record_answer(now);
-  } else if (!subflow.liveness.is_silent()) {
-    mark_silent(now, subflow);
-    subflow.is_option_probe_sent = true;
-    subflow.options_missing_time = kNever;  // Restarts if the probe's answer lacks options too.
-  } else {
-    reset_subflow(subflow, {CloseCause::kStripsOptions, Counter::kResetMissingDataAck,
-                            wire::ResetReason::kMiddleboxInterference});
-  }
-}
-
-void Connection::mark_silent(TimePoint now, Subflow& subflow) {
-  subflow.liveness.mark_silent(now);
-  raise_event();
 }
 
 void Connection::advance_close(TimePoint now) {
@@ -460,29 +390,6 @@ bool Connection::can_be_destroyed() const {
 void Connection::set_observer(StreamObserver* observer) {
   observer_ = observer;
   raise_event();
-}
-
-void add_subflow_status(const Subflow& subflow, PathStatus& status) {
-  const tcp::Sender& sender = subflow.get_sender();
-  status.interface_id = subflow.identity.route.interface_id;
-  status.local_address = subflow.flow.get_parameters().offer.local;
-  status.remote_address = subflow.flow.get_parameters().offer.remote;
-  status.smoothed_rtt = sender.get_rtt().get_smoothed();
-  status.min_rtt = sender.get_rtt().get_minimum();
-  status.congestion_window = sender.get_controller().get_window();
-  status.bytes_in_flight = sender.get_bytes_in_flight();
-  status.is_receive_window_full = sender.get_window_space() < sender.get_mss();
-  // A subflow that closes at once must not replace its predecessor's measurement with a guess.
-  if (status.bandwidth_estimate == 0 || sender.get_delivered_bytes() > status.congestion_window) {
-    status.bandwidth_estimate = sender.get_controller().get_bandwidth_estimate();
-  }
-  status.sent_bytes += subflow.totals.sent_bytes;
-  status.delivered_bytes += sender.get_delivered_bytes();
-  status.retransmitted_bytes += subflow.totals.retransmitted_bytes;
-  status.reinjected_bytes += subflow.totals.reinjected_bytes;
-  status.received_bytes += subflow.totals.received_bytes;
-  status.last_receive_time =
-      std::max(status.last_receive_time, std::optional(subflow.liveness.get_last_receive_time()));
 }
 
 StreamStatus Connection::get_offsets() const {

@@ -12,8 +12,8 @@ namespace haul::mptcp {
 class PathManager;
 class Transmitter;
 
-// Owns the lifetime of the stream and of its subflows. SegmentProcessor handles the input, and
-// Transmitter the output.
+// Owns the lifetime of the stream and of its subflows. SegmentProcessor handles the input,
+// Transmitter the output, and SubflowMonitor the subflows' timeouts.
 class Connection final : public Stream, public TimerWheel::Timer {
  public:
   // An opener.
@@ -132,9 +132,6 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void run_full_turn(TimePoint now, Transmitter& transmitter);
   [[nodiscard]] TimePoint get_idle_deadline() const;
   void expire_timers(TimePoint now);
-  void expire_subflow_timers(TimePoint now, Subflow& subflow);
-  void handle_missing_options(TimePoint now, Subflow& subflow);
-  void mark_silent(TimePoint now, Subflow& subflow);
   void advance_close(TimePoint now);
   void close_finished_subflows(Transmitter& transmitter);
 
@@ -159,8 +156,5 @@ class Connection final : public Stream, public TimerWheel::Timer {
   std::uint64_t serial_;
   std::size_t table_index_ = 0;
 };
-
-// Fills in the fields of `status` that describe a live subflow, and adds its totals.
-void add_subflow_status(const Subflow& subflow, PathStatus& status);
 
 }  // namespace haul::mptcp

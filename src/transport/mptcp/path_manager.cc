@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transport/mptcp/connection.h"
+#include "transport/mptcp/subflow_status.h"
 
 namespace haul::mptcp {
 namespace {

@@ -340,7 +340,7 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
     Duration delay = kLinkBackoff.get_delay(link.attempt_count - 1);
     const bool has_stalled =
         link.is_joined || std::ranges::any_of(indexes, [this](std::size_t index) {
-          return members_[index].connection->is_authenticated();
+          return members_[index].connection->is_welcomed();
         });
     if (!is_working(now))
       delay = std::min(
