@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint64_t kMaxPartCount = 10'000;  // The limit of S3.
 constexpr std::size_t kMaxConcurrentPartCount = 4;
+// A connection has buffers too. This keeps small files from taking all of the connections.
+constexpr std::uint64_t kMaxConcurrentPutCount = 512;
 
 class RangeRead final : public Operation<Payload> {
  public:
@@ -52,7 +54,8 @@ class SingleTransfer final : public Operation<WriteResult> {
 
   void start() {
     context_.memory.request_lease(
-        content_.size, bind_step([this](MemoryLease lease) {
+        std::max(content_.size, context_.config.get_buffer_bytes() / kMaxConcurrentPutCount),
+        bind_step([this](MemoryLease lease) {
           lease_ = std::move(lease);
           read_payload(context_.store, key_, 0, content_.size,
                        bind_success_step([this](Payload data) { put_object(std::move(data)); }));

@@ -13,10 +13,9 @@ namespace {
 // more of its time goes to round trips and commits.
 enum SizeClass : std::size_t { kSmall, kSinglePart, kMultipart };
 constexpr std::uint64_t kMaxSmallSize = kMebibyte;
-constexpr std::size_t kSmallSlotFactor = 64;
-constexpr std::size_t kSinglePartSlotFactor = 8;
-// Each slot may hold a connection.
-constexpr std::size_t kMaxSlotCount = 512;
+constexpr std::size_t kSmallSlotFactor = 128;
+constexpr std::size_t kSinglePartSlotFactor = 16;
+constexpr std::size_t kMaxSlotCount = 1024;
 constexpr std::size_t kEventSlotCount = 32;
 
 // A replica waits for the one before it as if that exported at this rate.

@@ -16,7 +16,8 @@ class HttpClient::TransferThread final : private Task {
     HAUL_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
     multi_ = curl_multi_init();
     HAUL_CHECK(multi_ != nullptr);
-    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxCachedConnectionCount);
+    curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxConnectionCount);
+    curl_multi_setopt(multi_, CURLMOPT_MAX_TOTAL_CONNECTIONS, kMaxConnectionCount);
     curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, watch_socket);
     curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
     curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, set_timer);
@@ -46,7 +47,7 @@ class HttpClient::TransferThread final : private Task {
   }
 
  private:
-  static constexpr long kMaxCachedConnectionCount = 512;
+  static constexpr long kMaxConnectionCount = 512;
 
   struct RunningTransfer {
     std::uint64_t request_id = 0;
