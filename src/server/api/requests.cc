@@ -16,6 +16,18 @@ namespace {
 constexpr std::int64_t kMinUnixSeconds = 100'000'000;
 constexpr std::int64_t kMaxUnixSeconds = 9'000'000'000;
 
+struct Cursor : upload::VersionKey {
+  std::uint64_t page_id = 0;
+  HAUL_FIELDS(truck, name, upload_id, page_id)
+};
+
+Expected<Cursor> decode_cursor(std::string_view text) {
+  if (std::string bytes; absl::WebSafeBase64Unescape(std::string(text), &bytes)) {
+    if (auto cursor = decode_tagged<Cursor>(to_bytes(bytes))) return std::move(*cursor);
+  }
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is not the next_cursor of a page", text);
+}
+
 Expected<bool> parse_flag(std::string_view text) {
   if (bool value = false; absl::SimpleAtob(std::string(text), &value)) return value;
   return make_error(ErrorCause::kInvalidArgument, "{:?} is neither true nor false", text);
@@ -81,7 +93,10 @@ Expected<ListRequest> parse_list_request(QueryParameters parameters) {
   ParameterReader reader(std::move(parameters));
   reader.read_optional("truck", request.query.truck, parse_text);
   reader.read_optional("prefix", request.query.name_prefix, parse_text);
-  reader.read_optional("cursor", request.query.after, parse_cursor);
+  std::optional<Cursor> cursor;
+  reader.read_optional("cursor", cursor, decode_cursor);
+  request.query.after = cursor;
+  request.page_id = cursor ? cursor->page_id : 0;
   reader.read_optional("limit", request.query.limit, parse_limit);
   reader.read_optional("hidden", request.query.includes_hidden, parse_flag);
   reader.read_optional("since", request.since, parse_time);
@@ -163,16 +178,12 @@ QueryParameters to_parameters(const catalog::RemoveQuery& query) {
   return parameters;
 }
 
-std::string format_cursor(const upload::VersionKey& key) {
-  return absl::WebSafeBase64Escape(std::string(to_string_view(encode_tagged(key))));
+std::string format_cursor(const upload::VersionKey& key, std::uint64_t page_id) {
+  return absl::WebSafeBase64Escape(
+      std::string(to_string_view(encode_tagged(Cursor{key, page_id}))));
 }
 
-Expected<upload::VersionKey> parse_cursor(std::string_view text) {
-  if (std::string bytes; absl::WebSafeBase64Unescape(std::string(text), &bytes)) {
-    if (auto key = decode_tagged<upload::VersionKey>(to_bytes(bytes))) return std::move(*key);
-  }
-  return make_error(ErrorCause::kInvalidArgument, "{:?} is not the next_cursor of a page", text);
-}
+Expected<upload::VersionKey> parse_cursor(std::string_view text) { return decode_cursor(text); }
 
 Expected<upload::VersionId> parse_upload_id(std::string_view text) {
   upload::VersionId id;

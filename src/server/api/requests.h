@@ -22,6 +22,7 @@ struct ListRequest {
   catalog::ListQuery query;
   std::optional<absl::Time> since;  // Inclusive.
   std::optional<absl::Time> until;  // Exclusive.
+  std::uint64_t page_id = 0;        // From the cursor; see PagePrefetcher.
 
   [[nodiscard]] bool includes_time(absl::Time time) const {
     return (!since || time >= *since) && (!until || time < *until);
@@ -55,7 +56,7 @@ QueryParameters to_parameters(const catalog::VersionQuery& query);
 QueryParameters to_parameters(const ContentRequest& request);
 QueryParameters to_parameters(const catalog::RemoveQuery& query);
 
-std::string format_cursor(const upload::VersionKey& key);
+std::string format_cursor(const upload::VersionKey& key, std::uint64_t page_id = 0);
 // Each fails with kInvalidArgument.
 Expected<upload::VersionKey> parse_cursor(std::string_view text);
 Expected<upload::VersionId> parse_upload_id(std::string_view text);

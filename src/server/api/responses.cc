@@ -181,10 +181,11 @@ server::HttpResponse make_json_response(const catalog::CatalogEntry& entry) {
   return json.finish_response();
 }
 
-server::HttpResponse make_json_response(const catalog::ListPage& page) {
+server::HttpResponse make_json_response(const UploadPage& page) {
   JsonWriter json;
   json.add_objects("uploads", page.entries, add_upload);
-  json.add_text_or_null("next_cursor", page.next ? format_cursor(*page.next) : "");
+  json.add_text_or_null("next_cursor",
+                        page.next ? format_cursor(*page.next, page.next_page_id) : "");
   return json.finish_response();
 }
 

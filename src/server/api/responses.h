@@ -8,10 +8,14 @@
 
 namespace haul::admin {
 
+struct UploadPage : catalog::ListPage {
+  std::uint64_t next_page_id = 0;
+};
+
 server::HttpResponse make_json_response(const ServerStatus& status);
 server::HttpResponse make_json_response(const FleetPage& page);
 server::HttpResponse make_json_response(const catalog::CatalogEntry& entry);
-server::HttpResponse make_json_response(const catalog::ListPage& page);
+server::HttpResponse make_json_response(const UploadPage& page);
 server::HttpResponse make_json_response(const catalog::RemoveResult& result);
 server::HttpResponse make_json_response(const RequestRecord& record);
 server::HttpResponse make_json_response(const RequestPage& page);

@@ -70,6 +70,8 @@ struct ListQuery {
   // Lists all that may hold bytes: also versions without a commit, and removed ones whose objects
   // may remain. It reads and replicates no bytes, so an offset may never have been committed.
   bool includes_hidden = false;
+
+  bool operator==(const ListQuery&) const = default;
 };
 
 // In VersionKey order. A page may be short or empty although more follow.

@@ -6,6 +6,7 @@
 #include "server/catalog/catalog.h"
 #include "server/service/access_log.h"
 #include "server/service/fleet_view.h"
+#include "server/service/page_prefetcher.h"
 
 namespace haul::server {
 
@@ -67,6 +68,7 @@ class AdminService {
   void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset, BlockCallback callback);
 
   catalog::Catalog& catalog_;
+  PagePrefetcher prefetcher_{catalog_};
   const FleetView& fleet_;
   CallbackPoster post_callback_;
   std::vector<Route> routes_;

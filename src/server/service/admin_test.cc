@@ -193,6 +193,28 @@ TEST_F(AdminTest, ListKeepsEachNameOnOneLine) {
   EXPECT_THAT(output_, HasSubstr(R"("name_hex":"6c696e650a627265616b1bff")"));
 }
 
+TEST_F(AdminTest, APrefetchedPageServesOnlyItsOwnListingOnceAndBriefly) {
+  add_entry("second");
+  PagePrefetcher prefetcher(catalog_);
+  const auto read_page = [&](Duration time, const catalog::ListQuery& query,
+                             std::uint64_t page_id) {
+    admin::UploadPage result;
+    prefetcher.list_uploads(TimePoint{} + time, query, page_id,
+                            [&](auto page) { result = page.value(); });
+    return result;
+  };
+  const admin::UploadPage first = read_page(0s, {}, 1);
+  const std::uint64_t old_size = std::exchange(catalog_.entries[1].size, 1);
+  const catalog::ListQuery query{.after = first.next};
+  EXPECT_EQ(read_page(0s, query, 0).entries.at(0).size, 1U);
+  EXPECT_EQ(read_page(2s, query, first.next_page_id).entries.at(0).size, 1U);
+  EXPECT_EQ(
+      read_page(0s, {.truck = "truck", .after = first.next}, first.next_page_id).entries.at(0).size,
+      1U);
+  EXPECT_EQ(read_page(0s, query, first.next_page_id).entries.at(0).size, old_size);
+  EXPECT_EQ(read_page(0s, query, first.next_page_id).entries.at(0).size, 1U);
+}
+
 TEST_F(AdminTest, StatusListsEveryPageOfTrucks) {
   const std::size_t truck_count = 2 * TruckRegistry::kPageSize + 1;
   for (std::size_t index = 0; index < truck_count; ++index) {
