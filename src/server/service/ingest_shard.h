@@ -31,6 +31,7 @@ class IngestShard final : private Task {
 
   // From a session of this thread.
   void route_input(upload::SessionInput input);
+  void process_inputs(TimePoint now) { pools_.process(now); }
   // Call it on the ingest thread.
   void send_reply(ingest::IngestReply reply) { replies_.send(std::move(reply)); }
   // Passes on everything that it holds. That arrives before anything that the caller then posts.

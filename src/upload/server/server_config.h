@@ -65,6 +65,9 @@ struct ServerHooks {
   std::function<bool(const std::string& truck, TruckDocument document)> accept_document;
   // A truck sends one at the start of each session; one session yields at most one a second.
   std::function<void(const std::string& truck, const TruckReport& report)> handle_truck_report;
+  // A session has passed on what it has read, which is still in the cache. Unlike the other hooks,
+  // this one may call SessionTable::handle_output().
+  std::function<void(TimePoint now)> flush_inputs;
   // A session ended by an error, such as a refused certificate. `truck` is empty if unknown.
   std::function<void(const SocketAddress& remote_address, const std::string& truck,
                      const Error& error)>

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxReadSize = 120 * kKibibyte;
 constexpr std::uint32_t kMaxSmallMessageCount = 2048;
 // A completion refunds the messages of a tiny file, so those move at the pace of storage.
 constexpr std::uint32_t kSmallMessagesPerUpload = 4;
+constexpr std::size_t kTypicalOutputSize = 128;
 constexpr std::uint32_t kMinLargeDataSize = 1024;
 // Progress is withheld above the first amount of unacknowledged replies, and the session ends above
 // the second.
@@ -145,9 +146,11 @@ bool ServerSession::read_records(TimePoint now) {
   needs_progress_timer_ = true;
   block_time_ = kNever;
 
-  Inputs inputs;
+  Inputs& inputs = shard_.inputs;
   const Expected<> result = parse_plaintext(now, plaintext, inputs);
   for (SessionInput& input : inputs) shard_.input_sink(std::move(input));
+  inputs.clear();
+  if (shard_.hooks.flush_inputs) shard_.hooks.flush_inputs(now);
   if (!result) end_with_error(result.error());
   return true;
 }
@@ -307,7 +310,6 @@ void ServerSession::mark_documents_changed() {
 }
 
 void ServerSession::handle_output(const SessionOutput& output) {
-  mark_ready();
   output_.insert(output_.end(), output.frames.begin(), output.frames.end());
   receipts_.add_processed_bytes(output.processed_bytes);
   for (const Window& window : output.windows) receipts_.set_window(window);
@@ -323,6 +325,10 @@ void ServerSession::handle_output(const SessionOutput& output) {
                       (output.is_striped && progress_interval_ == kMultipathProgressInterval);
   is_striped_ = output.is_striped;
   needs_progress_timer_ |= has_handles_ || output.processed_bytes > 0;
+  // Most outputs only add to the next receipt.
+  if (is_progress_due_ || !output_.empty() || !progress_interval_ || block_time_ != kNever) {
+    mark_ready();
+  }
   if (!output.error) return;
   output.error->cause == ErrorCause::kCancelled ? end() : end_with_error(*output.error);
 }
@@ -444,7 +450,10 @@ bool ServerSession::send_route(TimePoint now, bool is_redirection_only) {
   return route.should_redirect;
 }
 
-void ServerSession::queue_message(const ServerMessage& message) { append_frame(output_, message); }
+void ServerSession::queue_message(const ServerMessage& message) {
+  output_.reserve(kTypicalOutputSize);
+  append_frame(output_, message);
+}
 
 void ServerSession::flush_messages() {
   if (!output_.empty()) tls_.write(std::exchange(output_, {}));

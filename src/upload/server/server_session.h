@@ -21,6 +21,7 @@ struct Shard {
   ServerHooks hooks;
   SessionCounters counters;
   HandshakeSlots handshake_slots{config.max_active_handshake_count};
+  std::vector<SessionInput> inputs;       // Empty between calls; kept for its capacity.
   std::vector<SessionId> ready_sessions;  // Each needs a call of ServerSession::process().
   std::set<std::pair<std::string, SessionId>> subscriptions;  // With the name of each truck.
   std::size_t document_bytes = 0;

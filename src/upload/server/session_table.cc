@@ -53,8 +53,7 @@ class SessionTable::Implementation {
   void queue_output(SessionOutput output) { outputs_.push_back(std::move(output)); }
 
   void process(TimePoint now) {
-    for (const SessionOutput& output : outputs_) dispatch_output(output);
-    outputs_.clear();
+    dispatch_outputs();
     expire_timers(now);
     admit_handshakes(now);
     if (now >= get_idle_route_time()) redirect_idle_sessions(now);
@@ -117,9 +116,12 @@ class SessionTable::Implementation {
     return session == sessions_.end() ? nullptr : session->second.get();
   }
 
-  void dispatch_output(const SessionOutput& output) {
-    shard_.counters.unreleased_bytes -= output.released_bytes;
-    if (ServerSession* session = find_session(output.session_id)) session->handle_output(output);
+  void dispatch_outputs() {
+    for (const SessionOutput& output : outputs_) {
+      shard_.counters.unreleased_bytes -= output.released_bytes;
+      if (ServerSession* session = find_session(output.session_id)) session->handle_output(output);
+    }
+    outputs_.clear();
   }
 
   // Returns the session of the next expired timer that still has one.
@@ -190,6 +192,7 @@ class SessionTable::Implementation {
     ServerSession* session = find_session(id);
     if (session == nullptr) return;
     session->process(now);
+    dispatch_outputs();
     if (session->has_ended()) {
       sessions_.erase(id);
       return;
