@@ -235,7 +235,9 @@ void Endpoint::prefetch_flows(std::span<const Bytes> packets) const {
 }
 
 void Endpoint::record_input_delay(Duration delay) {
-  implementation_->context.load.record_input_delay(delay);
+  Context& context = implementation_->context;
+  context.load.record_input_delay(delay, context.memory.nonempty_buffer_count);
+  context.memory.max_window_size = context.load.get_max_window_size();
 }
 
 void Endpoint::dispatch_events(TimePoint now) {

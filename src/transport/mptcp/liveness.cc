@@ -40,12 +40,20 @@ TimePoint Liveness::get_silence_deadline(tcp::Sender& sender) const {
 }
 
 TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener,
-                                       Duration keepalive_interval) const {
+                                       Duration keepalive_interval,
+                                       TimePoint peer_answer_time) const {
+  // The interval is the delay in noticing a path's return, as a fraction of the outage. While no
+  // subflow is answered, the server may be overloaded, and frequent probes would keep it so.
+  const int outage_divisor = peer_answer_time > last_probe_time_ ? 32 : 2;
   // A handover drops the whole flight. The first answer after it lets RACK mark that flight lost.
   if (is_opener && sender.get_bytes_in_flight() > 0) {
-    const Duration min_interval = std::max(
-        kMinAckGapProbeInterval, from_seconds(kAckGapSegmentCount * sender.get_mss() /
-                                              sender.get_controller().get_bandwidth_estimate()));
+    // A full receive window is how an overloaded server slows its trucks down.
+    const Duration min_interval =
+        sender.get_window_space() < sender.get_mss()
+            ? kMaxProbeInterval
+            : std::max(kMinAckGapProbeInterval,
+                       from_seconds(kAckGapSegmentCount * sender.get_mss() /
+                                    sender.get_controller().get_bandwidth_estimate()));
     const TimePoint gap_start_time =
         std::max(last_answer_time_,
                  sender.get_scoreboard()[0].first_send_time + sender.get_rtt().get_minimum());
@@ -55,13 +63,12 @@ TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener
              std::clamp<Duration>(min_interval, kDelayedAckAllowance, kMaxProbeInterval);
     }
     return last_probe_time_ +
-           std::min(std::max((last_probe_time_ - gap_start_time) / 32, min_interval),
+           std::min(std::max((last_probe_time_ - gap_start_time) / outage_divisor, min_interval),
                     kMaxProbeInterval);
   }
   if (is_silent()) {
     if (last_probe_time_ == kNever) return TimePoint::min();
-    // The interval is the delay in noticing a path's return: about 3% of the outage.
-    const Duration interval = (last_probe_time_ - silence_start_time_) / 32;
+    const Duration interval = (last_probe_time_ - silence_start_time_) / outage_divisor;
     return last_probe_time_ +
            (is_opener ? std::clamp<Duration>(interval, 50ms, kMaxProbeInterval) : 1s);
   }

@@ -23,14 +23,17 @@ class Liveness {
 
   [[nodiscard]] bool is_silent() const { return silence_start_time_ != kNever; }
   [[nodiscard]] TimePoint get_silence_start_time() const { return silence_start_time_; }
+  [[nodiscard]] TimePoint get_last_answer_time() const { return last_answer_time_; }
   [[nodiscard]] TimePoint get_last_data_time() const { return last_data_time_; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
 
   // When the subflow becomes silent unless an answer arrives.
   [[nodiscard]] TimePoint get_silence_deadline(tcp::Sender& sender) const;
   // An idle subflow is probed at growing intervals up to `keepalive_interval`; never if that is 0.
+  // `peer_answer_time` is that of the latest answer on any subflow of the connection.
   [[nodiscard]] TimePoint get_probe_deadline(const tcp::Sender& sender, bool is_opener,
-                                             Duration keepalive_interval) const;
+                                             Duration keepalive_interval,
+                                             TimePoint peer_answer_time) const;
 
  private:
   TimePoint last_receive_time_;

@@ -19,12 +19,24 @@ constexpr tcp::AckPolicy kBusyAckPolicy{
 constexpr std::uint64_t kSaturatedPacketCount = 10'000;
 constexpr Duration kSaturatedAckDelay = 40ms;
 
-// Behind a longer backlog, senders probe, retransmit and reconnect, which adds to the load.
-constexpr Duration kMaxInputDelay = 50ms;
+// Behind a longer standing backlog, senders probe and retransmit, which adds to the load.
+constexpr Duration kTargetInputDelay = 50ms;
+// From here on it must stop growing at once, since they would soon reconnect.
+constexpr Duration kCriticalInputDelay = 120ms;
+// The windows shrink until one of each sending connection adds up to this: a quarter of a ring for
+// two subflows. Smaller ones would only cause more ACKs.
+constexpr std::size_t kMinTotalWindowSize = 6 * kMebibyte;
 constexpr std::size_t kMinWindowSize = 3 * kKibibyte;  // Two segments.
 constexpr std::size_t kMaxLimitedWindowSize = 256 * kKibibyte;
 
 }  // namespace
+
+void LoadController::record_input_delay(Duration delay, std::size_t sending_count) {
+  if (sending_count < kCrowdedConnectionCount) return;
+  min_delay_ = std::min(delay, min_delay_.value_or(delay));
+  min_window_size_ = std::max(kMinTotalWindowSize / sending_count, kMinWindowSize);
+  if (delay > kCriticalInputDelay) max_window_size_ = min_window_size_;
+}
 
 void LoadController::finish_interval(std::uint64_t packet_count, std::size_t connection_count) {
   const std::uint64_t count = packet_count - std::exchange(packet_count_, packet_count);
@@ -32,13 +44,14 @@ void LoadController::finish_interval(std::uint64_t packet_count, std::size_t con
   is_busy_ = count >= (is_crowded ? kCrowdedBusyPacketCount : kBusyPacketCount);
   ack_policy_ = is_busy_ ? kBusyAckPolicy : tcp::AckPolicy{};
 
-  const std::optional<Duration> delay = std::exchange(min_delay_, std::nullopt);
-  if (delay > kMaxInputDelay && is_busy_ && is_crowded) {
+  const Duration delay = std::exchange(min_delay_, std::nullopt).value_or(0s);
+  if (delay > kTargetInputDelay) {
     max_window_size_ =
-        std::clamp(max_window_size_ / 4 * 3, kMinWindowSize, kMaxLimitedWindowSize / 8);
+        std::max(std::min(max_window_size_, kMaxLimitedWindowSize / 4) / 4 * 3, min_window_size_);
+  } else if (max_window_size_ < kMaxLimitedWindowSize) {
+    max_window_size_ += max_window_size_ / (delay < kTargetInputDelay / 10 ? 2 : 8);
   } else {
-    max_window_size_ =
-        max_window_size_ < kMaxLimitedWindowSize ? max_window_size_ / 8 * 9 : kUnlimited;
+    max_window_size_ = kUnlimited;
   }
   if (is_busy_ && (count >= kSaturatedPacketCount || max_window_size_ != kUnlimited)) {
     ack_policy_.delay = kSaturatedAckDelay;

@@ -12,16 +12,15 @@ class LoadController {
  public:
   static constexpr Duration kInterval = 100ms;
 
-  void record_input_delay(Duration delay) {
-    min_delay_ = std::min(delay, min_delay_.value_or(delay));
-  }
+  // `sending_count` is the number of connections that are sending data.
+  void record_input_delay(Duration delay, std::size_t sending_count);
   // `packet_count` is the endpoint's total of received packets.
   void finish_interval(std::uint64_t packet_count, std::size_t connection_count);
 
   // CPU time then counts for more than some milliseconds of delay.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   [[nodiscard]] const tcp::AckPolicy& get_ack_policy() const { return ack_policy_; }
-  // Of each connection, from its received offset.
+  // Of each subflow.
   [[nodiscard]] std::size_t get_max_window_size() const { return max_window_size_; }
 
  private:
@@ -30,6 +29,7 @@ class LoadController {
   bool is_busy_ = false;
   tcp::AckPolicy ack_policy_;
   std::size_t max_window_size_ = kUnlimited;
+  std::size_t min_window_size_ = kUnlimited;
   std::uint64_t packet_count_ = 0;
   std::optional<Duration> min_delay_;  // In this interval.
 };

@@ -210,8 +210,14 @@ TimePoint Transmitter::transmit_control(Subflow& subflow) {
     liveness.request_probe();
   }
 
-  const bool is_probe_due =
-      liveness.get_probe_deadline(sender, state_.is_opener, keepalive_interval) <= now_;
+  TimePoint answer_time;
+  for (const auto& other : state_.subflows) {
+    answer_time = std::max(answer_time, other->liveness.get_last_answer_time());
+  }
+  const auto get_probe_deadline = [&] {
+    return liveness.get_probe_deadline(sender, state_.is_opener, keepalive_interval, answer_time);
+  };
+  const bool is_probe_due = get_probe_deadline() <= now_;
   // A listener that lacks the third ACK rejects a probe.
   if (is_probe_due && state_.fallback.must_send_keys()) receiver.request_ack();
   const bool sends_priority = subflow.pending_priority_count > 0 && state_.fallback.is_confirmed();
@@ -225,7 +231,7 @@ TimePoint Transmitter::transmit_control(Subflow& subflow) {
     liveness.record_probe(now_);
   }
   return std::min({subflow.get_missing_options_deadline(), liveness.get_silence_deadline(sender),
-                   liveness.get_probe_deadline(sender, state_.is_opener, keepalive_interval)});
+                   get_probe_deadline()});
 }
 
 TimePoint Transmitter::transmit_third_ack(Subflow& subflow) {
