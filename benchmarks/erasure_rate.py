@@ -29,7 +29,7 @@ def measure_rate(file_count: int, has_archive: bool) -> float:
         duration_s = time.monotonic() - start_s
         if result.returncode or list_uploads(tier.servers[0]) or (target and target.list_keys()):
             raise RuntimeError(f"files remain after the erasure: {result.stderr}")
-        return file_count / duration_s
+    return file_count / duration_s
 
 
 def main() -> None:

@@ -263,3 +263,16 @@ That truck had not lost a modem; it never had one. The emulator's `nat` translat
 namespace routed only 10.0.0.0/24 back, so no reply ever reached `modem1` of five trucks. Their path outage and both NAT
 rebindings tested nothing, in every run since the first. The route now exists, and `links` fails if an agent never uses one of
 its modems. The 55 s limit, the seed and the other checks are unchanged, and the schedule of 0.1.1 passes.
+
+With that route, the agents' fleet connection and erasure in the build, at a load average of 50 to 150 on 32 cores:
+
+| Scenario | Seed | Result |
+|---|---|---|
+| `altered-prefixes` | 34 | Clean, once its check could identify a failed read of a followed log |
+| `shift-change`, `upgrade`, `lost-objects` | 61, 63, 65 | Clean |
+| `proxies` | 62 | No violation. Its tampering went undetected until it also delayed the exits of short uploads |
+| `read-errors` | 64 | **Failed**: one server had 47 damaged copies 40 s after its restart, and none at the end |
+
+That server had counted 1,137 read errors and its neighbour 1,285, so its scrub was probably still finding them; it takes one
+copy at a time. A second run, on a later build at a load of about 45, had repaired 1,359 after 22 s. The check is unchanged, and
+needs a run on an idle machine.
