@@ -57,11 +57,11 @@ class SampleTier(IngestTier):
         self.servers = [Server(testbed, ["--config", self.config_path], thread_count=1,
                                port=None if is_slow else FIRST_LISTEN_PORT + index,
                                data_directory=directory / f"data-{index}") for index in indexes]
-        self._addresses = [f"127.0.0.1:{FIRST_LISTEN_PORT + index}" for index in indexes]
-        self._interface_arguments = ["--interface", "modem=127.0.0.2"]
+        self.addresses = [f"127.0.0.1:{FIRST_LISTEN_PORT + index}" for index in indexes]
+        self.interface_arguments = ["--interface", "modem=127.0.0.2"]
         if is_slow:
             testbed.start_udp_emulator(SLOW_WORKLOAD, [server.address for server in self.servers],
-                                       "--listen", ",".join(self._addresses))
+                                       "--listen", ",".join(self.addresses))
         if len(self.servers) > 1:
             self._join_cluster()
 
@@ -89,7 +89,7 @@ class SampleTier(IngestTier):
 
     def create_agent(self) -> Agent:
         agent = Agent(Route(self.testbed, self.servers[0], [
-            "--network", "udp", "--server", ",".join(self._addresses), *self._interface_arguments]))
+            "--network", "udp", "--server", ",".join(self.addresses), *self.interface_arguments]))
         agent.spool, agent.state_directory = self.directory / "spool", self.directory / "state"
         agent.spool.mkdir(exist_ok=True)
         return agent
@@ -97,7 +97,7 @@ class SampleTier(IngestTier):
     def _join_cluster(self) -> None:
         entries = [{"name": f"server-{index}", "listen": address,
                     "peer": f"127.0.0.1:{FIRST_PEER_PORT + index}"}
-                   for index, address in enumerate(self._addresses)]
+                   for index, address in enumerate(self.addresses)]
         map_path, snapshot_path = self.directory / "map.json", self.directory / "etcd.snapshot"
         if not map_path.exists():
             # The servers of the sample of 0.1.0 have stored version 1, with random ports.
