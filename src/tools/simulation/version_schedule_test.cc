@@ -250,6 +250,25 @@ TEST_F(VersionScheduleTest, SavedFileReturnsFromQuarantineAfterItsSuccessorHasAR
   expect_latest_size(first_, 2000);
 }
 
+TEST_F(VersionScheduleTest, SavedFileKeepsItsRecordWhileItCannotLeaveTheQuarantine) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  const InodePtr saved = spool_file(Buffer(1000, 'a'));
+  ASSERT_TRUE(wait_for_completion(1000));
+  ++saved->writer_count;
+  cluster_.run_for(1s);
+  get_agent().kill_process();
+  ASSERT_TRUE(spool.create_directory(".haul-removing/") &&
+              spool.rename_file("clip", ".haul-removing/clip", false));
+  spool.close_writer(saved);
+  spool.set_removal_denied(true);
+  spool_file(Buffer(2000, 'b'));
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_completion(2000));
+  spool.set_removal_denied(false);
+  ASSERT_TRUE(wait_for_uploads(2min));
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(2));
+}
+
 // Without state the Seal exists at once, and an empty file gives the client no other reason to
 // poll.
 TEST_F(VersionScheduleTest, SealIsSentOnceTheRecordOfTheReplacedFileIsErased) {

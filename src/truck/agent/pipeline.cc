@@ -250,7 +250,9 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
         entry != nullptr ? context_.instances.find_record(record.path, entry->file.stat) == number
                          : awaited_records.contains(number) ||
                                (!record.is_truncated && !scan.has_covered(record.path));
-    if (!is_present) context_.remover.retire_record(number);
+    const bool may_be_in_quarantine =
+        record.is_complete && !record.is_truncated && !scan.has_covered(record.path);
+    if (!is_present && !may_be_in_quarantine) context_.remover.retire_record(number);
   }
   for (auto entry = state.first_observations.begin(); entry != state.first_observations.end();) {
     const std::string path = (entry++)->first;
