@@ -280,10 +280,12 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
     // Small segments never reach the threshold, but a foreign block shows a hole (RFC 5827).
     loss_count = partial_ack_loss_count_ = 1;
   }
-  // Duplicate ACKs that outlast a retransmission's round trip show that it was lost too.
+  // Duplicate ACKs that outlast a retransmission's round trip show that it was lost too. The
+  // timeout backs off, since no RTT sample reveals a queue that consists of such retransmissions.
   SentSegment& head = scoreboard_[0];
+  const Duration timeout = rtt_.get_smoothed() * 3 / 2 * std::max(1, head.retransmission_count - 1);
   if (head.is_retransmitted && head.state == SegmentState::kInFlight &&
-      result.sample.now - head.send_time > rtt_.get_smoothed() * 3 / 2) {
+      result.sample.now - head.send_time > timeout) {
     mark_lost(head, result.sample);
   }
   for (std::size_t index = 0; index < std::min(loss_count, scoreboard_.get_sent_count()); ++index) {

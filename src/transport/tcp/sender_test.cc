@@ -180,6 +180,15 @@ TEST_F(SenderWithoutSackTest, RetransmitsTheRestOfABurstAfterOnePartialAck) {
   EXPECT_THAT(run_for(50ms), ElementsAre(1, 2, 3, 4));
 }
 
+TEST_F(SenderWithoutSackTest, BacksOffWhileDuplicateAcksOutlastItsRetransmissions) {
+  std::size_t retransmission_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    acknowledge(0, start_time_);
+    retransmission_count += std::ranges::count(run_for(10ms), 0);
+  }
+  EXPECT_LE(retransmission_count, 30U);  // One per 1.5 RTT would be over 60.
+}
+
 TEST(RttEstimatorTest, FirstSampleReplacesAHandshakeThatIncludedAPause) {
   RttEstimator estimator(7s);
   estimator.add_sample(20ms);

@@ -52,12 +52,12 @@ TEST_F(ServerFailoverTest, StartsOneHandshakePerServerWhileAProxyAcknowledgesFor
 }
 
 // The parameters are the middleboxes, and the time of the server's failure in milliseconds.
-class HandshakeFailoverTest
+class TimedFailoverTest
     : public ServerFailoverTest,
       public testing::WithParamInterface<std::tuple<std::vector<emulator::MiddleboxConfig>, int>> {
 };
 
-TEST_P(HandshakeFailoverTest, LeavesAServerThatDiesAtAnyStepOfTheHandshakes) {
+TEST_P(TimedFailoverTest, LeavesAServerThatDiesAtAnyStepOfTheHandshakes) {
   start_hosts({make_path(1, 80ms, std::get<0>(GetParam()))}, 2);
   enqueue_file("file", 100'000);
   run_until(std::chrono::milliseconds(std::get<1>(GetParam())));
@@ -66,7 +66,18 @@ TEST_P(HandshakeFailoverTest, LeavesAServerThatDiesAtAnyStepOfTheHandshakes) {
   EXPECT_LT(measure_commit_delay() + 0.2, kMaxCommitGapSeconds);
 }
 
-INSTANTIATE_TEST_SUITE_P(EachStep, HandshakeFailoverTest,
+TEST_P(TimedFailoverTest, ResumesCommitsSoonAfterAServerDiesDuringTheUpload) {
+  const auto& [middleboxes, failure_time_ms] = GetParam();
+  start_hosts({make_path(5, 45ms, middleboxes), make_path(2, 80ms, middleboxes)}, 2);
+  enqueue_file("file", 8'000'000);
+  run_until(3s + std::chrono::milliseconds(failure_time_ms));
+  kill_server(0);
+  servers_[1].ingest->contents = servers_[0].ingest->contents;
+  run_until(get_time() + 200ms);
+  EXPECT_LT(measure_commit_delay() + 0.2, 1.5);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachStep, TimedFailoverTest,
                          testing::Combine(testing::Values(std::vector<emulator::MiddleboxConfig>(),
                                                           std::vector{kStrip}, std::vector{kProxy}),
                                           testing::Range(30, 330, 40)));
