@@ -1,0 +1,65 @@
+# The cost of a packet thread, as packaged
+
+## Problem
+
+With only `CAP_NET_RAW`, a server should commit twice the kernel peer's bytes per CPU-second from 400 connections, and
+1.3 times from 2,000 slow ones. Striping and the new congestion controller had instead made it slower than 0.1.1: 0.97
+against 1.95 Gbit/s per CPU-second, and 0.55 against 0.88.
+
+All figures are from `benchmarks/server_capacity.py --moderation-us 50` on virtual machines with 8 vCPUs, whose speed
+varies by 30% and more within minutes. Most are one to three runs beside the same build without the change.
+[docs/performance.md](../docs/performance.md#servers) has the result.
+
+## The benchmark's own limits
+
+- The peer spent 45% of its time in page faults on its write buffers. With 1 MiB buffers it is faster, so ratios are not
+  comparable with those of 0.1.1.
+- The production mix had no striping and no compressible files. With both it cost 36.2 CPU-seconds per GB, without 29.4.
+
+## Changes
+
+| Change | Measure | Without | With |
+|---|---|---|---|
+| A truck caps the window that it adds for thinned ACKs | Gbit/s per CPU-second, 400 connections | 1.02 | 1.13 |
+| A standing backlog limits the receive windows | The same, 2,000 connections, overloaded | 0.12 | 0.48 |
+| The flows of 16 packets are prefetched together | Transport's share of the profile | 13.9% | 9.7% |
+| A reply takes two full turns, not five | The same | 13.2% | 9.7% |
+| The heap is never trimmed, and uses huge pages | CPU-seconds per GB | 20.2-21.0 | 18.8-19.5 |
+| Segments up to 100 ms apart are acknowledged in pairs | The same | 19.2-19.7 | 18.8-19.5 |
+| A busy shard sends a striped session's receipts every 100 ms | Busy cores | 1.56 | 1.34-1.42 |
+| Turns of a busy loop are 5 ms apart | Busy cores | 1.28, 1.35 | 1.21, 1.08 |
+
+Paired ACKs send 20 to 33% fewer packets, but their gain is within the noise. The last row applied to every loop; only
+the shards keep it, at 4 ms, which was not measured alone. Nor was reassembling a session's plaintext right after its
+decryption.
+
+Forced on simulated roads, the busy ACK policy moves the median time over the ideal from 1.057 to 1.059. The slower
+receipts leave the median at 1.056 and move p90 from 1.166 to 1.205.
+
+## Overload
+
+A shard that fell behind stayed behind: 65% of its input was probes, which a truck sends every 20 ms when its ACKs pause.
+
+- Input older than 50 ms for a whole interval shrinks every window by a quarter, and input older than 120 ms sets the
+  minimum at once. A target of 20 ms cost throughput at 400 connections. A limit that only stopped the window's right
+  edge acted too late, so the window shrinks, and what was offered is still accepted.
+- Probes back off while no subflow is answered. That moves the median of 120 roads from 1.057 to 1.058.
+
+This is not solved. When 2,000 trucks start at once at twice a core's capacity, the ring overflows in the first second.
+Trucks then replace subflows, open plain connections and lower their MSS, and goodput needs 10 s or more to recover.
+Between 9 and 14 s it was 0.04 to 0.75 Gbit/s depending on the machine, and that of 0.1.1 was 0.08 to 0.96.
+
+## Rejected
+
+| Option | Result |
+|---|---|
+| mimalloc | 14.2 CPU-seconds per GB, or 12.6 with huge pages, against glibc's 15.0 and 13.8 on one server; worse on the replicated mix |
+| Reading a stream only at PSH | No gain, because PSH also requests ACKs |
+| A hash table of sessions | No gain |
+| A raw socket without `IP_HDRINCL` | 4.3 µs per sent packet either way |
+| Sending through `AF_PACKET` | 3.3 µs, but connection tracking no longer sees the replies |
+
+## What remains
+
+With 400 connections the kernel's receive path and IP input take 45% of the core, and interrupts 7 to 25%. Twice the
+peer is therefore out of reach while every packet passes the IP stack on its way to being dropped.
