@@ -5,6 +5,7 @@ Prints one JSON line. See docs/performance.md#operator-commands.
 """
 
 import argparse
+import itertools
 import json
 import sys
 import tempfile
@@ -18,7 +19,8 @@ from harness.processes import Event, Process  # noqa: E402
 from harness.testbed import Testbed  # noqa: E402
 
 WARM_UP_S = 10
-POLL_INTERVAL_S = 15
+BASELINE_S = 20  # Before and after the minute of the rollout.
+POLL_INTERVAL_S = 2
 TIMEOUT_S = 600
 
 
@@ -38,11 +40,12 @@ def roll_out_configuration(tier: IngestTier, truck_count: int) -> float:
                             for index in range(20)))
     start_time = time.monotonic()
     server.run_admin("fleet configure", path).check_returncode()
-    applied_count = 0
-    while applied_count < truck_count:
-        assert time.monotonic() < start_time + TIMEOUT_S, f"applied_count={applied_count}"
-        time.sleep(POLL_INTERVAL_S)
-        applied_count = server.run_admin("fleet status").stdout.count(" applied ")
+    # Listing every truck takes a CPU-second, so the last one by name is polled first.
+    last_truck = max(f"load-{index}" for index in range(truck_count))
+    for arguments, count in ((["--truck", last_truck], 1), ([], truck_count)):
+        while server.run_admin("fleet status", *arguments).stdout.count(" applied ") < count:
+            assert time.monotonic() < start_time + TIMEOUT_S, "some trucks have not applied it"
+            time.sleep(POLL_INTERVAL_S)
     return time.monotonic() - start_time
 
 
@@ -58,7 +61,7 @@ def measure_rollout(testbed: Testbed, options: argparse.Namespace) -> Event:
             "progress", lambda event: event["elapsed_s"] == elapsed_s,
             timeout_s=TIMEOUT_S)["committed_bytes"])
 
-    times = [WARM_UP_S + index * options.interval for index in range(4)]
+    times = list(itertools.accumulate([WARM_UP_S, BASELINE_S, 60, BASELINE_S]))
     wait_for_bytes(times[1])
     rollout_s = 0 if options.control else roll_out_configuration(tier, options.trucks)
     before, during, after = ((wait_for_bytes(end) - wait_for_bytes(start)) * 8e-6 / (end - start)
@@ -73,7 +76,6 @@ def main() -> None:
     parser.add_argument("--trucks", type=int, default=12_000)
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--busy-trucks", type=int, default=100)
-    parser.add_argument("--interval", type=int, default=60, help="seconds of each rate")
     parser.add_argument("--control", action="store_true", help="send no configuration")
     parser.add_argument("--directory", help="for the data; default: the temporary directory")
     parser.add_argument("load_arguments", nargs="*", default=["--truck-mbit", "2"],

@@ -77,7 +77,7 @@ void AdminService::dispatch_request(const Route& route, HttpRequest request,
   auto parameters = parse_query(request.query);
   if (!parameters) return respond(admin::make_error_response(parameters.error()));
   post_callback_(
-      [this, handle = route.handle,
+      [handle = route.handle,
        exchange = Exchange{std::move(request), std::move(*parameters), std::move(respond)}] {
         const Expected<> result = handle(exchange);
         if (!result) exchange.respond(admin::make_error_response(result.error()));

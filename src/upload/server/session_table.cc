@@ -5,15 +5,11 @@
 #include <deque>
 #include <map>
 
+#include "upload/server/broadcast_schedule.h"
 #include "upload/server/server_session.h"
 
 namespace haul::upload {
 namespace {
-
-// Each truck tries a configuration on a new connection. One for the whole fleet is therefore spread
-// over time, so that the handshakes delay no upload. See journal/fleet-orders.md.
-constexpr Duration kBroadcastInterval = 20ms;
-constexpr Duration kMaxBroadcastDuration = 45s;
 
 constexpr Duration kIdleRouteInterval = 250ms;
 constexpr std::size_t kMaxIdleRouteScanCount = 1024;
@@ -57,7 +53,9 @@ class SessionTable::Implementation {
     expire_timers(now);
     admit_handshakes(now);
     if (now >= get_idle_route_time()) redirect_idle_sessions(now);
-    if (now >= broadcast_time_) continue_broadcast(now);
+    while (const std::optional<SessionId> id = broadcast_.take_due_session(now)) {
+      if (ServerSession* session = find_session(*id)) session->mark_documents_changed();
+    }
     // Sessions that waited for memory get it first, in the order in which they began to wait.
     for (std::size_t count = memory_waiters_.size(); count > 0 && !shard_.is_memory_exhausted();
          --count) {
@@ -73,7 +71,7 @@ class SessionTable::Implementation {
     if (!outputs_.empty() || !shard_.ready_sessions.empty()) return TimePoint{};
     TimePoint deadline =
         std::min(get_first_deadline(handshake_timers_), shard_.handshake_slots.get_next_deadline());
-    deadline = std::min(deadline, broadcast_time_);
+    deadline = std::min(deadline, broadcast_.get_next_deadline());
     for (const auto& [interval, timers] : progress_timers_) {
       deadline = std::min(deadline, get_first_deadline(timers));
     }
@@ -87,8 +85,9 @@ class SessionTable::Implementation {
 
   void send_documents(const std::string& truck) {
     if (truck.empty()) {
-      broadcast_cursor_ = {};
-      broadcast_time_ = {};
+      std::deque<SessionId> ids;
+      for (const auto& [name, id] : shard_.subscriptions) ids.push_back(id);
+      broadcast_ = BroadcastSchedule(std::move(ids));
     }
     for (auto entry = shard_.subscriptions.lower_bound({truck, 0});
          entry != shard_.subscriptions.end() && entry->first == truck; ++entry) {
@@ -99,18 +98,6 @@ class SessionTable::Implementation {
   Shard& get_shard() { return shard_; }
 
  private:
-  void continue_broadcast(TimePoint now) {
-    auto entry = shard_.subscriptions.upper_bound(broadcast_cursor_);
-    const std::size_t batch_size =
-        1 + shard_.subscriptions.size() / (kMaxBroadcastDuration / kBroadcastInterval);
-    for (std::size_t count = 0; count < batch_size && entry != shard_.subscriptions.end();
-         ++count, ++entry) {
-      find_session(entry->second)->mark_documents_changed();
-      broadcast_cursor_ = *entry;
-    }
-    broadcast_time_ = entry == shard_.subscriptions.end() ? kNever : now + kBroadcastInterval;
-  }
-
   ServerSession* find_session(SessionId id) {
     const auto session = sessions_.find(id);
     return session == sessions_.end() ? nullptr : session->second.get();
@@ -212,8 +199,7 @@ class SessionTable::Implementation {
   std::deque<SessionId> memory_waiters_;
   TimePoint idle_route_time_;
   SessionId last_routed_id_ = 0;
-  std::pair<std::string, SessionId> broadcast_cursor_;
-  TimePoint broadcast_time_ = kNever;
+  BroadcastSchedule broadcast_;
 };
 
 SessionTable::SessionTable(ServerConfig config, SessionInputSink input_sink, ServerHooks hooks)
