@@ -67,3 +67,7 @@ after seconds of denied removals, and a replaced file whose removal a power loss
 
 About 1 seed in 2,000 then reported a second completion of `NAME.1`. In the two that I traced, an operator had removed the first
 version, so the file rightly started again. The checker had looked for that removal under the second name, and now uses the first.
+
+Denied removals then found two more faults in about 16,000 seeds, both for a file that a crash had left in a quarantine which could not be
+emptied. Its record was retired, which gave a duplicate. And after a later file of its name was saved and deleted, it returned as the latest
+version. That later file now waits, with an error. Always restoring under a suffix would not wait, but would misname the common case.

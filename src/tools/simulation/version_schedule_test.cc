@@ -250,7 +250,7 @@ TEST_F(VersionScheduleTest, SavedFileReturnsFromQuarantineAfterItsSuccessorHasAR
   expect_latest_size(first_, 2000);
 }
 
-TEST_F(VersionScheduleTest, SavedFileKeepsItsRecordWhileItCannotLeaveTheQuarantine) {
+TEST_F(VersionScheduleTest, FileThatCannotLeaveTheQuarantineKeepsItsRecordAndItsPosition) {
   SimulatedSpool& spool = get_agent().get_spool();
   const InodePtr saved = spool_file(Buffer(1000, 'a'));
   ASSERT_TRUE(wait_for_completion(1000));
@@ -263,10 +263,13 @@ TEST_F(VersionScheduleTest, SavedFileKeepsItsRecordWhileItCannotLeaveTheQuaranti
   spool.set_removal_denied(true);
   spool_file(Buffer(2000, 'b'));
   get_agent().start_process();
-  ASSERT_TRUE(wait_for_completion(2000));
+  spool.create_file("other", Buffer(3000, 'c'));
+  EXPECT_TRUE(wait_for_completion(3000));
+  EXPECT_FALSE(wait_for_completion(2000));
   spool.set_removal_denied(false);
   ASSERT_TRUE(wait_for_uploads(2min));
-  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(2));
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(3));
+  expect_latest_size(first_, 2000);
 }
 
 // Without state the Seal exists at once, and an empty file gives the client no other reason to

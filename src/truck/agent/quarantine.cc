@@ -101,6 +101,7 @@ class Quarantine {
       if (result == false) continue;
       if (!result) {
         report_.restore_error = result.error();
+        report_.unrestored_paths.push_back(directory_ + base_name);
       } else {
         report_.has_restored_file = true;
       }

@@ -26,6 +26,7 @@ struct RemovalReport {
   // For each Removal: false if the file has another version or a writer, and thus stays.
   std::vector<Expected<bool>> results;
   bool has_restored_file = false;  // It has the suffix .1, .2 and so on if its name was taken.
+  std::vector<std::string> unrestored_paths;  // Before the quarantine.
   std::optional<Error> restore_error;
 };
 

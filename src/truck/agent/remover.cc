@@ -67,6 +67,11 @@ void Remover::start_batch(const std::string& directory) {
     batches_.erase(directory);
     return;
   }
+  // The report then names every file that is still in quarantine.
+  const auto is_in_directory = [directory](const std::string& path) {
+    return get_directory(path) == directory;
+  };
+  batch.searches_directory |= std::ranges::any_of(unrestored_paths_, is_in_directory);
   const auto report = std::make_shared<RemovalReport>();
   auto job = [report, file_system = file_system_, directory,
               removals = std::exchange(batch.removals, {}), detects_writers = detects_writers_,
@@ -74,13 +79,15 @@ void Remover::start_batch(const std::string& directory) {
     *report = remove_files(*file_system, directory, removals, detects_writers, searches_directory);
   };
   jobs_.make_executor(JobPurpose::kRemove, batch.device, 0)(
-      std::move(job), [this, report, directory] {
+      std::move(job), [this, report, directory, is_in_directory] {
+        std::erase_if(unrestored_paths_, is_in_directory);
         finish_batch(std::exchange(batches_.at(directory).running, {}), *report);
         start_batch(directory);
       });
 }
 
 void Remover::finish_batch(const Batch& batch, const RemovalReport& report) {
+  unrestored_paths_.insert(report.unrestored_paths.begin(), report.unrestored_paths.end());
   for (const std::uint64_t number : batch.retired_records) instances_.erase_missing_record(number);
   for (std::size_t index = 0; index < report.results.size(); ++index) {
     if (const Request handler = batch.removal_handlers[index].lock()) {

@@ -32,6 +32,10 @@ class Remover {
                                       Handler handler);
   // Rises whenever a batch has returned a file from a quarantine.
   [[nodiscard]] std::uint64_t get_restoration_count() const { return restoration_count_; }
+  // A file from `path` could not leave the quarantine.
+  [[nodiscard]] bool is_unrestored(const std::string& path) const {
+    return unrestored_paths_.contains(path);
+  }
   [[nodiscard]] bool is_idle() const { return batches_.empty(); }
 
  private:
@@ -58,6 +62,7 @@ class Remover {
   std::shared_ptr<SpoolFileSystem> file_system_;
   bool detects_writers_ = true;
   std::uint64_t restoration_count_ = 0;
+  std::set<std::string> unrestored_paths_;
   std::map<std::string, Batches> batches_;  // Of each directory in which a batch is running.
 };
 

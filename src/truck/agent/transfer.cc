@@ -165,6 +165,11 @@ void Transfer::handle_inspection(const Expected<>& result) {
   file_.observation_time = monitor_.get_version_time();
   file_.modification_time = monitor_.get_modification_time();
   if (directory_sync_request_) return;
+  // If this file were saved and deleted first, the earlier one would return as the latest version.
+  if (!has_record() && context_.remover.is_unrestored(get_path())) {
+    return fail({ErrorCause::kUnavailable,
+                 fmt::format("an earlier file of that name cannot leave {}", kQuarantineName)});
+  }
   const bool may_read = admit_file();
   if (outcome_) return;
   if (inspection.is_closed && !(is_finished() && inspection.is_stable)) {
