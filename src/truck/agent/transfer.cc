@@ -307,6 +307,10 @@ void Transfer::handle_event(const upload::UploadEvent& event, bool is_outage) {
 void Transfer::handle_final_event(const upload::UploadEvent& event) {
   if (event.kind == upload::EventKind::kFailed) {
     const ErrorCause cause = event.error.cause;
+    // A server's outage is not the fault of the file, which must continue soon after its end.
+    if (cause == ErrorCause::kUnavailable || cause == ErrorCause::kTimeout) {
+      file_.failure_count = std::min<std::uint8_t>(file_.failure_count, 1);
+    }
     const bool needs_new_id =
         cause == ErrorCause::kContentMismatch || cause == ErrorCause::kRemoved;
     return needs_new_id ? handle_foreign_version(event.error) : handle_refusal(event.error);

@@ -202,6 +202,15 @@ TEST_F(AgentTest, HugeFilesDelayNoOther) {
   EXPECT_TRUE(run_agent(3s, [&] { return !spool_.has_file("engine.log"); }));
 }
 
+TEST_F(AgentTest, FileIsSavedSoonAfterALongUnavailabilityOfTheServer) {
+  spool_.write_file("clip", "content");
+  get_ingest().open_failure = ingest::FailedReply{{ErrorCause::kUnavailable, "rebuilding"}};
+  start_agent();
+  run_agent(10min);
+  get_ingest().open_failure.reset();
+  EXPECT_TRUE(run_agent(11s, [&] { return !spool_.has_file("clip"); }));
+}
+
 TEST_F(AgentTest, RefusalsAreRateLimitedAndDelayNoNewFile) {
   for (int index = 0; index < 2000; ++index) spool_.write_file(std::to_string(index), "refused");
   get_ingest().open_failure = ingest::FailedReply{{ErrorCause::kLimitExceeded, "too large"}};
