@@ -63,8 +63,20 @@ With JSON, against release 0.1.1, alternately and three times each on a machine 
 | `list --json`, 50,000 uploads | 0.31-0.42 | 1.56-2.13 |
 | The client's CPU time in that | 0.09-0.14 | 0.47-0.65 |
 
-`list` is five times slower, and is not yet profiled. Both sides now build a JSON tree of each page, and the server formats a
-page only after its scan. Writing the page with fmt, and parsing it without a tree, are the next steps.
+`list` was five times slower. Seconds for 100,000 uploads; the machines' speed varied by a factor of two within the hour, so compare only
+within a row:
+
+| Change | Before | After |
+|---|---|---|
+| RapidJSON writes and reads pages without nlohmann's trees, which took 39% of the server's time; the coordinator moves records instead of copying them | 3.8 | 1.7 |
+| Readahead in the index, whose 32 direct reads per page looked like half of the time under strace. They were not, and each block is stored twice, so it read twice the bytes. Removed | 1.7 | 1.8 |
+| The server reads the next page while it formats and sends the last | 0.75 | 0.50 |
+
+A cache of pages by cursor would give a later listing an older page. The cursor therefore has a random id, and only that listing gets it.
+
+Alternating with 0.1.1 on files from `haul send`: 0.73 to 0.80 s against 0.40 to 0.55 s. Each such name also has a reservation record;
+without those it is 0.46 s. What remains is the decoding and the quorum check of each record on the ingest thread, spread over
+many functions.
 
 ## A crash in a dependency
 

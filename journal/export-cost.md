@@ -52,3 +52,26 @@ budget is 128.
 | The store reads no extent beyond a part; before, a slice pinned a buffer of 4 MiB | 168 |
 | Response buffers are allocated on the caller's thread, and so in its malloc arena | 156, 155, 159 |
 | Leases get seven eighths of the budget | 149, 153, 137 |
+
+## The last tenth
+
+All on a virtual machine of 8 cores, alternating, three runs each.
+
+| Step | 100 kB files/s | CPU ms per file |
+|---|---|---|
+| Before | 974, 1,155, 1,153 | 1.62, 1.32, 1.47 |
+| A cache of recent index lookups | 1,118, 1,028, 1,071 | 1.25, 1.23, 1.32 |
+| The stub keeps digests instead of contents | 1,894, 1,734, 1,862 | 1.03, 1.07, 1.01 |
+| 1,024 slots for 512 connections | 2,083, 2,046, 2,042 | 0.97, 0.98, 1.00 |
+
+The cache was the announced next step, and a wrong guess about the rate: it saved a tenth of the CPU time in those runs, and no
+time. No thread was above half a core. The first limit was the benchmark itself: on this machine the first touch of each page of the
+stub's gigabyte was slower than the export. With that stub, the build before this section already gave 2,187 and 1,938 on another
+such machine, so only the last row is a gain of the product's rate.
+
+Timers around each step showed the second limit. A file held its slot for 240 ms, of which 110 were the PUT; the manifest, the commit
+and the eviction need no connection. 512 slots over 0.24 s are 2,100 files/s, and the server's start took the rest.
+
+With faults, files of 3 MB now export at 94.2%, 94.4% and 90.1% of the healthy rate. The stub receives each body before it refuses
+one in twenty, so about 95% is the limit. In the timed run the steady rates differed by 2%; the remainder was a fixed 0.5 s for the refused
+truck's 500 files, in a run of 4 s.

@@ -44,3 +44,9 @@ otherwise take the fleet over for good.
 - The session discarded a report above one a second. The last one of a burst says "done" and may have no successor, so it now waits.
 - `haul send` on a truck replaced the agent's report with an empty one. An agent's report now has precedence for a day.
 - Merging by the latest time let one server's clock, years ahead, hide a truck's silence everywhere. Such a contact is now discarded.
+
+## The slowest command
+
+With 12,000 trucks, each other new command took about a second or less, but `fleet renew` took 62 s: it parsed and synced each certificate in
+turn, and the servers then synced 85 bucket files in turn for each batch. On eight threads in both places it takes 23 s (one run each;
+the two were not measured apart).
