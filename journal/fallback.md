@@ -57,3 +57,10 @@ late for a reply that has left. So the opener fails the stream if, after a pause
 the unmapped data, and the peer has acknowledged nothing that reveals the fallback. A peer that really repeats
 its first bytes then gets an error too, since nothing distinguishes the two. The same can happen to a listener if
 the stripping starts within the first round trip; that case is not detected, and was reasoned, not run.
+
+## A join before the listener has seen DSS
+
+A join rules out fallback. If only the uplink strips DSS, the opener is confirmed and joins while the listener has not yet
+noticed, and the plaintext stream then failed explicitly (seeds 8003995, 8029078, 8062820). A plaintext opener now sends a
+DATA_ACK as soon as it is confirmed, ahead of any join's third ACK. In seed 804988, a REMOVE_ADDR for the refused join then
+counted as proof that options pass; before the first DSS, a signal no longer does.

@@ -72,6 +72,14 @@ TEST_F(FallbackScriptTest, AnIdleOpenerSendsADssOptionAsSoonAsItIsConfirmed) {
   EXPECT_TRUE(take_last_output(0).options.dss);
 }
 
+TEST_F(FallbackScriptTest, ListenerFallsBackAlthoughSignalsPass) {
+  establish_listener();
+  inject_segment(0, {});
+  inject_segment(0, {.options = {.remove_address = {{.address_ids = {1}, .count = 1}}}});
+  advance_time(200ms);
+  EXPECT_FALSE(stream_->get_status().is_multipath);
+}
+
 // RFC 8684 section 3.3.1: unmapped data is acknowledged only on its subflow.
 TEST_F(FallbackScriptTest, UnmappedDataCausesNoFallbackAfterADssOption) {
   establish_listener();

@@ -259,7 +259,9 @@ void SegmentProcessor::track_liveness() {
   Liveness& liveness = subflow_.liveness;
   liveness.record_receipt(now_);
   if (!segment_.payload.empty()) liveness.record_data(now_);
-  if (state_.fallback.has_fallen_back() || has_multipath_option(options_)) {
+  // A path that passes signals may still strip DSS.
+  const bool is_only_signal = state_.fallback.can_start() && options_.has_signal() && !options_.dss;
+  if (state_.fallback.has_fallen_back() || (has_multipath_option(options_) && !is_only_signal)) {
     subflow_.options_missing_time = kNever;
     subflow_.is_option_probe_sent = false;
   } else {
