@@ -6,6 +6,8 @@ namespace {
 using control::FileStatus;
 using control::SpoolFileView;
 
+// About 4 min of backoff, after which a request no longer waits for the file.
+constexpr std::uint8_t kMaxRequestedFailureCount = 7;
 // A visit of one file takes about a thousandth of this.
 constexpr Duration kIntervalPerFile = 100us;
 
@@ -17,7 +19,8 @@ SpoolFileView make_view(const std::string& path, const std::string& name, const 
           file.stat.modification_time_ns,
           file.stat.birth_time_ns,
           status,
-          file.is_requested};
+          file.is_requested,
+          file.failure_count >= kMaxRequestedFailureCount};
 }
 
 SpoolFileView make_view(const std::string& path, const Backlog::Entry& entry) {
@@ -46,6 +49,8 @@ Expected<> SpoolInventory::set_requests(const upload::TruckDocument& document) {
   request_time_ = context_.now;
   next_update_time_ = {};
   apply_requests();
+  context_.requests.update_progress(std::bind_front(&SpoolInventory::visit_files, this),
+                                    /*is_complete=*/false, read_clocks());
   return {};
 }
 
@@ -77,6 +82,7 @@ void SpoolInventory::apply_requests() {
     QueuedFile file = entry.file;
     file.is_requested = context_.requests.is_requested(make_view(path, entry), clocks);
     if (file.is_requested == entry.file.is_requested) continue;
+    if (file.is_requested) file.failure_count = 0;
     const bool is_due = entry.state == FileState::kReady || entry.state == FileState::kHeld ||
                         (entry.state == FileState::kFailed && file.is_requested);
     backlog_.put_file(path, file, is_due ? FileState::kSettling : entry.state,

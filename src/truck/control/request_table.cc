@@ -12,6 +12,28 @@ namespace {
 // A server that is behind may omit a request for a while, so unlisted ones keep their progress.
 constexpr std::size_t kMaxRecordCount = 2 * upload::kMaxOpenRequestCount;
 
+struct UnsavedFiles {
+  std::uint64_t file_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t caught_up_count = 0;
+  bool has_waiting_file = false;
+
+  void add_file(const SpoolFileView& file) {
+    ++file_count;
+    byte_count += file.size;
+    if (file.status == FileStatus::kCaughtUp) {
+      ++caught_up_count;
+    } else if (!file.keeps_failing) {
+      has_waiting_file = true;
+    }
+  }
+};
+
+// A name from a listing matches itself, whatever characters it has.
+bool matches_request(const std::string& pattern, const std::string& name) {
+  return pattern == name || matches_pattern(pattern, name);
+}
+
 bool is_match(const RequestRecord& record, const SpoolFileView& file, const Clocks& clocks) {
   const upload::FileRequest& request = record.request;
   const std::int64_t time_ns = file.modification_time_ns;
@@ -24,8 +46,8 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
                         file_age < clocks.run_time - Duration(record.arrival_run_time_ns);
   return record.is_open() && !is_newer && time_ns >= request.since_ns.value_or(INT64_MIN) &&
          (!request.until_ns || time_ns < *request.until_ns) &&
-         (matches_pattern(request.pattern, file.path) ||
-          (file.name != file.path && matches_pattern(request.pattern, file.name)));
+         (matches_request(request.pattern, file.path) ||
+          (file.name != file.path && matches_request(request.pattern, file.name)));
 }
 
 }  // namespace
@@ -49,7 +71,7 @@ Expected<> RequestTable::set_requests(const upload::TruckDocument& document, con
       record->is_listed = true;
       continue;
     }
-    spdlog::info("received the request id={} pattern={:?}", request.id, request.pattern);
+    spdlog::info("received the request id={:016x} pattern={:?}", request.id, request.pattern);
     records.push_back({.request = request,
                        .arrival_system_time_ns = clocks.system_time.count(),
                        .arrival_run_time_ns = clocks.run_time.count()});
@@ -70,36 +92,30 @@ void RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& cl
     if (!is_match(record, file, clocks)) continue;
     ++record.saved_file_count;
     record.saved_bytes += file.size;
-    Matches& matches = matches_[record.request.id];
-    if (matches.file_count > matches.saved_file_count) --matches.file_count;
-    matches.byte_count -= std::min(matches.byte_count, file.size);
   }
 }
 
 bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
                                    const Clocks& clocks) {
-  matches_.clear();
   if (!has_open_request()) return false;
+  std::vector<UnsavedFiles> totals(state_.records.size());
   walker([&](const SpoolFileView& file) {
-    if (!file.is_requested) return;
-    for (const RequestRecord& record : state_.records) {
-      if (!is_match(record, file, clocks)) continue;
-      Matches& matches = matches_[record.request.id];
-      ++matches.file_count;
-      matches.byte_count += file.size;
-      if (file.status == FileStatus::kCaughtUp) ++matches.saved_file_count;
+    for (std::size_t index = 0; file.is_requested && index < totals.size(); ++index) {
+      if (is_match(state_.records[index], file, clocks)) totals[index].add_file(file);
     }
   });
   bool has_ended = false;
-  for (RequestRecord& record : state_.records) {
-    Matches& matches = matches_[record.request.id];
-    if (!is_complete || !record.is_open() || matches.saved_file_count < matches.file_count)
-      continue;
+  for (std::size_t index = 0; index < totals.size(); ++index) {
+    RequestRecord& record = state_.records[index];
+    const UnsavedFiles& files = totals[index];
+    record.matched_file_count =
+        std::max(record.matched_file_count, record.saved_file_count + files.file_count);
+    record.matched_bytes = std::max(record.matched_bytes, record.saved_bytes + files.byte_count);
+    if (!is_complete || !record.is_open() || files.has_waiting_file) continue;
     has_ended = record.is_done = true;
-    record.saved_file_count += matches.file_count;
-    record.saved_bytes += std::exchange(matches, {}).byte_count;
-    spdlog::info("finished the request id={} file_count={}", record.request.id,
-                 record.saved_file_count);
+    record.saved_file_count += files.caught_up_count;
+    spdlog::info("finished the request id={:016x} matched_file_count={} saved_file_count={}",
+                 record.request.id, record.matched_file_count, record.saved_file_count);
   }
   return has_ended;
 }
@@ -112,13 +128,12 @@ std::vector<upload::RequestReport> RequestTable::list_reports() const {
   std::vector<upload::RequestReport> reports;
   for (const RequestRecord& record : state_.records) {
     if (!record.is_listed) continue;
-    const auto entry = matches_.find(record.request.id);
-    const Matches matches = entry == matches_.end() ? Matches{} : entry->second;
-    reports.push_back({.id = record.request.id,
-                       .matched_file_count = record.saved_file_count + matches.file_count,
-                       .matched_bytes = record.saved_bytes + matches.byte_count,
-                       .saved_file_count = record.saved_file_count + matches.saved_file_count,
-                       .is_done = record.is_done});
+    reports.push_back(
+        {.id = record.request.id,
+         .matched_file_count = std::max(record.matched_file_count, record.saved_file_count),
+         .matched_bytes = std::max(record.matched_bytes, record.saved_bytes),
+         .saved_file_count = record.saved_file_count,
+         .is_done = record.is_done});
   }
   return reports;
 }

@@ -1,8 +1,6 @@
 // The operator's requests for files, and their progress.
 #pragma once
 
-#include <map>
-
 #include "base/time.h"
 #include "truck/control/spool_file.h"
 #include "upload/protocol/truck_report.h"
@@ -22,11 +20,14 @@ struct RequestRecord {
   bool is_done = false;
   std::uint64_t saved_file_count = 0;
   std::uint64_t saved_bytes = 0;
+  // Neither ever falls, so a file that vanishes unsaved stays counted.
+  std::uint64_t matched_file_count = 0;
+  std::uint64_t matched_bytes = 0;
 
   [[nodiscard]] bool is_open() const { return is_listed && !is_done; }
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
-              saved_file_count, saved_bytes)
+              saved_file_count, saved_bytes, matched_file_count, matched_bytes)
   bool operator==(const RequestRecord&) const = default;
 };
 
@@ -58,14 +59,7 @@ class RequestTable {
   [[nodiscard]] std::vector<upload::RequestReport> list_reports() const;
 
  private:
-  struct Matches {
-    std::uint64_t file_count = 0;
-    std::uint64_t byte_count = 0;
-    std::uint64_t saved_file_count = 0;
-  };
-
   RequestState state_;
-  std::map<std::uint64_t, Matches> matches_;  // By id: those that its record does not count.
 };
 
 }  // namespace haul::control

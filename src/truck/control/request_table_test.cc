@@ -61,11 +61,28 @@ TEST_F(RequestTableTest, EndsAfterAScanOnceNoFileWaits) {
   ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
   EXPECT_FALSE(update_progress({}, /*is_complete=*/false));
   EXPECT_FALSE(update_progress({FileStatus::kFailed, FileStatus::kCaughtUp}));
-  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 20, 1, false}));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 20, 0, false}));
   table_.record_saved_file({name_, name_, 10}, clocks_);
   EXPECT_TRUE(update_progress({FileStatus::kCaughtUp}));
   EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 20, 2, true}));
   EXPECT_FALSE(is_requested(name_, 1h));
+}
+
+TEST_F(RequestTableTest, FileThatVanishesOrKeepsFailingStaysMatchedAndUnsaved) {
+  ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
+  EXPECT_FALSE(update_progress({FileStatus::kQueued, FileStatus::kQueued}));
+  table_ = RequestTable(table_.get_state());
+  EXPECT_TRUE(table_.update_progress(
+      [&](const FileVisitor& visit) {
+        visit({name_, name_, 10, 0, 0, FileStatus::kFailed, true, true});
+      },
+      true, clocks_));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 20, 0, true}));
+}
+
+TEST_F(RequestTableTest, NameWithPatternCharactersMatchesItself) {
+  ASSERT_TRUE(set_requests({{1, "camera/d[1].mp4"}}));
+  EXPECT_TRUE(is_requested("camera/d[1].mp4", 1h));
 }
 
 TEST_F(RequestTableTest, RequestThatAServerOmitsKeepsItsProgress) {

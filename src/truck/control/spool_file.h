@@ -25,6 +25,7 @@ struct SpoolFileView {
   std::int64_t birth_time_ns = 0;  // 0 if unknown.
   FileStatus status = FileStatus::kQueued;
   bool is_requested = false;
+  bool keeps_failing = false;  // For minutes, and not because of an outage.
 };
 
 using FileVisitor = std::function<void(const SpoolFileView& file)>;

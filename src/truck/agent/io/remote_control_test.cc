@@ -93,6 +93,18 @@ TEST_F(RemoteControlTest, ProgressOfARequestSurvivesAPowerLoss) {
   EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 2, 3'001'000, 2, true}));
 }
 
+TEST_F(RemoteControlTest, MatchedFileThatARecorderDeletesIsReportedAsUnsaved) {
+  for (const char* name : {"a.mp4", "b.mp4"}) spool_.write_file(name, "video");
+  start_agent();
+  agent_->set_paused(true);
+  send_requests({{1, "*"}});
+  run_agent(3s);
+  remove(spool_.directory / "b.mp4");
+  agent_->set_paused(false);
+  ASSERT_TRUE(wait_until_done(10s));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 2, 10, 1, true}));
+}
+
 TEST_F(RemoteControlTest, RequestUsesNoReserveOfAQuota) {
   config_.links["link0"] = {.is_metered = true, .monthly_quota = 1'000'000, .reserve = 1'000'000};
   config_.spool.rules.rules.push_back(
