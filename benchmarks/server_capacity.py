@@ -246,6 +246,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--scale", type=float, default=1, help="production: multiplies the counts")
     parser.add_argument("--plain", action="store_true",
                         help="production: every link joins and no file compresses")
+    parser.add_argument("--paced", action="store_true",
+                        help="senders limit their own rate, as those of the peer and of 0.1.1 do")
     parser.add_argument("--load-arguments", default="", help="production: more for `haul load`")
     parser.add_argument("--file-size", type=int, default=100_000, help="small-files: in bytes")
     parser.add_argument("--moderation-us", type=int, default=0,

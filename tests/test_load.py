@@ -43,11 +43,12 @@ def test_late_paths_join_once_each(testbed):
     assert summary["refused_join_count"] == summary["reopened_connection_count"] == 0
 
 
-def test_busy_trucks_resume_after_a_reset_and_keep_their_rate_limit(testbed):
+@pytest.mark.parametrize("pacing", [[], ["--paced"]], ids=["bottleneck", "paced"])
+def test_busy_trucks_resume_after_a_reset_and_keep_their_rate_limit(testbed, pacing):
     cluster_path = write_cluster_file(testbed, testbed.start_server())
     summary = run_load(testbed, "--cluster", cluster_path, "--connections", 10, "--duration", 4,
                        "--busy-connections", 10, "--file-size", "200kB", "--truck-mbit", 2,
-                       "--rtt-ms", 20, "--reconnect-at", 1)
+                       "--rtt-ms", 20, "--reconnect-at", 1, *pacing)
     assert summary["reopened_connection_count"] >= 10
     assert summary["resume_max_s"] is not None
     assert 0 < summary["committed_gbit_per_s"] <= 10 * 0.002 * 1.2

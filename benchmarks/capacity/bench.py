@@ -123,6 +123,8 @@ class Bench:
     def start_load(self, *arguments: object, prefix: str = "10.64.0.0/16",
                    thread_count: int | None = None) -> Process:
         """Returns when all connections are open."""
+        if self.options.paced and "--paced" in self.testbed.run_haul("load", "--help").stdout:
+            arguments += ("--paced",)
         load = self.start_on(
             False, "load", self.testbed.binary, "load", "--json",
             "--network", self.options.network,

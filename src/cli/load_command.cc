@@ -209,6 +209,8 @@ void add_fleet_options(Command& command, LoadArguments& arguments) {
       .add_option("--truck-mbit", &arguments.truck_megabits,
                   "Each connection's rate in Mbit/s (default: unlimited)")
       .set_range(0.01, 1e6);
+  command.add_option("--paced", &options.is_paced,
+                     "Apply --truck-mbit as the sender's rate limit, not as a bottleneck");
   command
       .add_option("--workload", &arguments.workload_path, "Give each truck this workload's links")
       .set_value_name("FILE");

@@ -25,6 +25,11 @@ std::optional<emulator::FlowKey> read_flow(emulator::Direction direction, Bytes 
   return emulator::read_flow(direction, packet, layout);
 }
 
+// In IP bytes per second; 0 is unlimited.
+double compute_link_rate(const Options& options, double mtu) {
+  return options.truck_bytes_per_second / options.path_count / (1 - kHeaderSize / mtu);
+}
+
 }  // namespace
 
 FleetNetwork::FleetNetwork(runtime::EventLoop& loop, const Options& options, RandomSource& random,
@@ -76,19 +81,16 @@ std::optional<std::size_t> FleetNetwork::find_host_index(const SocketAddress& ad
 emulator::Workload FleetNetwork::create_links() {
   emulator::Workload links = options_.links;
   links.seed = random_.draw_u64();
-  if (links.paths.empty() &&
-      (options_.truck_bytes_per_second > 0 || options_.round_trip_time > 0s ||
-       options_.loss_fraction > 0 || options_.stripped_link_fraction > 0)) {
-    const double payload_mbit = options_.truck_bytes_per_second * 8e-6 / options_.path_count;
-    links.paths.assign(
-        options_.path_count,
-        {.uplink = {.rate_mbit = payload_mbit > 0 ? payload_mbit / (1 - kHeaderSize / mtu_)
-                                                  : kUnlimitedRateMbit,
-                    .max_delay = kModemQueueDelay},
-         .down_rate_mbit = kUnlimitedRateMbit,
-         .rtt = options_.round_trip_time,
-         .loss = options_.loss_fraction,
-         .mtu = mtu_});
+  const double rate_mbit = options_.is_paced ? 0 : compute_link_rate(options_, mtu_) * 8e-6;
+  if (links.paths.empty() && (rate_mbit > 0 || options_.round_trip_time > 0s ||
+                              options_.loss_fraction > 0 || options_.stripped_link_fraction > 0)) {
+    links.paths.assign(options_.path_count,
+                       {.uplink = {.rate_mbit = rate_mbit > 0 ? rate_mbit : kUnlimitedRateMbit,
+                                   .max_delay = kModemQueueDelay},
+                        .down_rate_mbit = kUnlimitedRateMbit,
+                        .rtt = options_.round_trip_time,
+                        .loss = options_.loss_fraction,
+                        .mtu = mtu_});
   }
   for (emulator::PathConfig& path : links.paths) {
     if (random_.draw_bool(options_.stripped_link_fraction)) {
@@ -111,6 +113,11 @@ TruckHost& FleetNetwork::add_host() {
   hosts_.push_back(
       {std::make_unique<TruckHost>(std::move(config), std::move(interfaces), create_links(),
                                    random_, static_cast<PacketSink&>(*this))});
+  if (const double rate = compute_link_rate(options_, mtu_); options_.is_paced && rate > 0) {
+    for (InterfaceId id = 0; id < options_.path_count; ++id) {
+      hosts_.back().host->get_endpoint().set_rate_limit(id, rate);
+    }
+  }
   wake_host(index);
   return *hosts_.back().host;
 }

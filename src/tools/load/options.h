@@ -32,7 +32,8 @@ struct Options {
   Duration round_trip_time{};
   double loss_fraction = 0;
   double truck_bytes_per_second = 0;  // Payload, shared evenly by a truck's links; 0 is unlimited.
-  emulator::Workload links;           // If it has paths, each truck has these links instead.
+  bool is_paced = false;     // The trucks themselves keep that rate, so no link has a queue.
+  emulator::Workload links;  // If it has paths, each truck has these links instead.
   double stripped_link_fraction = 0;  // Of all links; they cannot join.
 
   // The interval waits for this time, so that generators on several hosts start together.

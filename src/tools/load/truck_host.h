@@ -19,7 +19,7 @@ class TruckHost final : public Task, private PacketSink, private emulator::Packe
   ~TruckHost() override;
 
   [[nodiscard]] upload::ClientDriver& get_driver() { return driver_; }
-  [[nodiscard]] const mptcp::Endpoint& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] mptcp::Endpoint& get_endpoint() { return endpoint_; }
   Subscriber& add_subscriber(upload::ClientConfig config) {
     return *(subscriber_ = std::make_unique<Subscriber>(driver_, std::move(config)));
   }
