@@ -52,7 +52,8 @@ struct ActiveUpload {
   };
 
   std::uint64_t serial_number = 0;    // Orders uploads reproducibly.
-  StoredRecord stored;                // As last written to the index, so perhaps not yet durable.
+  StoredRecord stored;                // Perhaps not yet durable.
+  bool is_dirty = false;              // `stored` awaits UploadTable::write_dirty_records().
   std::uint64_t stored_sequence = 0;  // The journal record with `stored`; 0 once it is reported.
   std::vector<UploadRecord> unreported_records;  // In earlier journal records.
   std::uint32_t undurable_count = 0;             // The reports that wait for the index.

@@ -86,6 +86,10 @@ void Index::add_change(std::string key, std::optional<Buffer> bytes) {
   pending_changes_[position->second].value = {get_pending_sequence(), std::move(bytes)};
 }
 
+void Index::begin_record() {
+  if (!has_pending_changes()) pending_callbacks_.emplace_back([] {});
+}
+
 void Index::call_when_durable(std::function<void()> on_durable) {
   (unwritten_ && !has_pending_changes() ? unwritten_->callbacks : pending_callbacks_)
       .push_back(std::move(on_durable));
@@ -321,7 +325,7 @@ void Index::preallocate_journal() {
 void Index::freeze_memory_table() {
   frozen_ = std::make_shared<const FrozenTable>(
       FrozenTable{std::exchange(memory_table_, {}), durable_sequence_, journal_->take_journals()});
-  pending_callbacks_.emplace_back([] {});  // Starts the next journal.
+  begin_record();  // Starts the next journal.
   journal_bytes_ = 0;
   is_flush_requested_ = false;
 }

@@ -31,6 +31,8 @@ class Index {
 
   void put(std::string key, Buffer value);
   void erase(std::string key);
+  // Counts as a change, for one that is put later but before the next process().
+  void begin_record();
   // Calls `on_durable` once the changes so far are durable.
   void call_when_durable(std::function<void()> on_durable);
 

@@ -93,6 +93,10 @@ void RecordTable::write_record(const StoredRecord& old_value, const StoredRecord
       index_.erase(make_key(get_key_kind(set), key));
     }
   }
+}
+
+void RecordTable::count_change(const StoredRecord& old_value, const StoredRecord& new_value) {
+  const upload::VersionKey& key = new_value.record.key;
   if (old_value.copy_id != 0 && old_value.copy_id != new_value.copy_id) {
     index_.put(make_key(KeyKind::kGarbage, {old_value.copy_id}), {});
   }
@@ -114,9 +118,10 @@ void RecordTable::write_record(const StoredRecord& old_value, const StoredRecord
 void RecordTable::write_totals() {
   if (!std::exchange(has_changed_totals_, false)) return;
   index_.put(make_key(KeyKind::kTotals), encode_index_value(totals_));
-  for (const std::string& truck : std::exchange(changed_trucks_, {})) {
+  for (const std::string& truck : changed_trucks_) {
     index_.put(make_key(KeyKind::kTruckUsage, truck), encode_index_value(truck_usages_[truck]));
   }
+  changed_trucks_.clear();
 }
 
 std::uint64_t RecordTable::allocate_copy_id() {

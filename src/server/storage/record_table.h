@@ -17,9 +17,11 @@ class RecordTable {
   void find_record(upload::VersionKey key, Callback<StoredRecord> callback);
   void scan_records(const ScanQuery& query, Callback<ScanPage> callback);
 
-  // `old_value` must be the version's last written value. A replaced copy becomes garbage, and a
-  // record without a state or a copy is erased.
+  // `old_value` must be the version's last written value. A record without a state or a copy is
+  // erased.
   void write_record(const StoredRecord& old_value, const StoredRecord& new_value);
+  // Updates the totals, and marks what has become garbage. Call it for each change.
+  void count_change(const StoredRecord& old_value, const StoredRecord& new_value);
   // Call it before Index::process(), so that the totals are atomic with the records.
   void write_totals();
   std::uint64_t allocate_copy_id();

@@ -44,6 +44,7 @@ class DiskStore final : public Store {
     } while (has_immediate_work());
     committer_.process(now);
     data_log_.process(now);
+    uploads_.write_dirty_records();
     records_.write_totals();
     index_.process(now);
   }

@@ -75,7 +75,8 @@ void UploadTable::write_record(ActiveUpload& upload, StoredRecord stored) {
       record.copy.is_verified() && !old_copy.is_verified() && !old_copy.is_damaged() ? 1 : 0;
   parts_.counters.hash_mismatch_count +=
       record.copy.is_mismatched() && !old_copy.is_mismatched() ? 1 : 0;
-  parts_.records.write_record(upload.stored, stored);
+  parts_.index.begin_record();
+  parts_.records.count_change(upload.stored, stored);
   if (upload.stored.copy_id != 0 && stored.copy_id != upload.stored.copy_id) {
     parts_.index.call_when_durable(
         [this, copy_id = upload.stored.copy_id] { parts_.data_log.reclaim_copy(copy_id); });
@@ -87,7 +88,17 @@ void UploadTable::write_record(ActiveUpload& upload, StoredRecord stored) {
     ++upload.undurable_count;
     parts_.index.call_when_durable([this, &upload] { notify_observers(upload); });
   }
+  if (!std::exchange(upload.is_dirty, true))
+    dirty_uploads_.emplace_back(&upload, std::move(upload.stored));
   upload.stored = std::move(stored);
+}
+
+void UploadTable::write_dirty_records() {
+  for (const auto& [upload, old_value] : dirty_uploads_) {
+    upload->is_dirty = false;
+    parts_.records.write_record(old_value, upload->stored);
+  }
+  dirty_uploads_.clear();
 }
 
 void UploadTable::notify_observers(ActiveUpload& upload) {

@@ -33,6 +33,8 @@ class UploadTable {
 
   // Replaces the record, after comparing its copy with its Seal.
   void write_record(ActiveUpload& upload, StoredRecord stored);
+  // Call it before each Index::process(). A small file's bytes and Seal thus make one index entry.
+  void write_dirty_records();
   // Calls `report` once the upload's record, as it is now, is durable. Reports keep their order.
   void call_when_durable(ActiveUpload& upload, std::function<void()> report);
   void report_record(ActiveUpload& upload, Callback<UploadRecord> callback);
@@ -47,6 +49,7 @@ class UploadTable {
   void notify_observers(ActiveUpload& upload);
 
   StoreParts parts_;
+  std::vector<std::pair<ActiveUpload*, StoredRecord>> dirty_uploads_;  // With the index's value.
   // Each key refers to that in its value.
   absl::flat_hash_map<std::reference_wrapper<const upload::VersionKey>,
                       std::unique_ptr<ActiveUpload>, VersionKeyHash,
