@@ -4,7 +4,7 @@ namespace haul::server {
 namespace {
 
 // A pool can outlive its last session, and the truck's next one must find it.
-constexpr Duration kAssignmentLingerTime = 2s;
+constexpr Duration kAssignmentLingerTime = 2 * upload::PoolTable::kLingerTime;
 
 upload::ServerConfig make_pool_config(std::uint32_t index, const StartupSettings& startup) {
   const upload::ServerConfig total;
@@ -98,8 +98,9 @@ void IngestShard::process(TimePoint now) {
 }
 
 TimePoint IngestShard::get_next_deadline() const {
-  return std::min(
-      {sessions_.get_next_deadline(), pools_.get_next_deadline(), batcher_.get_next_deadline()});
+  return std::min({sessions_.get_next_deadline(), pools_.get_next_deadline(),
+                   batcher_.get_next_deadline(),
+                   ended_sessions_.empty() ? kNever : ended_sessions_.front().first});
 }
 
 }  // namespace haul::server

@@ -6,12 +6,6 @@
 #include "upload/server/server_pool.h"
 
 namespace haul::upload {
-namespace {
-
-// A pool keeps its handles for this long, which saves its next connection a round trip.
-constexpr Duration kLingerTime = 3s;
-
-}  // namespace
 
 class PoolTable::Implementation {
  public:

@@ -15,6 +15,9 @@ namespace haul::upload {
 // it keeps. Destruction sends no further request.
 class PoolTable final : public Task {
  public:
+  // A pool keeps its handles for this long, which saves its next connection a round trip.
+  static constexpr Duration kLingerTime = 3s;
+
   // `random` must outlive the table. `config.tls_context` is unused.
   PoolTable(ServerConfig config, RandomSource& random, ingest::IngestRequestSink request_sink,
             SessionOutputSink output_sink);
