@@ -108,6 +108,9 @@ Expected<StreamSession::TurnResult> StripedStream::send_ranges(
   }
   send_reports(now, states);
   ranges_.set_size(std::min(output_.get_end_offset(), peer_.input_limit));
+  // A writer that keeps the buffer full has more to send, so these are not the last bytes.
+  const bool is_writer_ahead = !local_.final_size && get_write_capacity() < kMaxUnsentSize / 2;
+  scheduler_.set_upcoming_bytes(is_writer_ahead ? kMaxUnsentSize : 0);
   scheduler_.update_connections(now, states);
   scheduler_.assign_ranges(now, *this);
 

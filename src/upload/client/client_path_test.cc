@@ -157,6 +157,15 @@ INSTANTIATE_TEST_SUITE_P(
         make_path(50, 700ms, {{emulator::TerminatingProxyConfig{8'000'000, false, 0.05}}}),
         make_path(0.04, 700ms)));
 
+TEST_F(ClientPathTest, UsesALongLossyLinkUntilNearTheEnd) {
+  emulator::PathConfig long_path = make_path(10, 700ms, {kStrip});
+  long_path.loss = 0.05;
+  start_hosts({make_path(20, 30ms, {kStrip}), long_path});
+  enqueue_file("file", 60'000'000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 22s);  // The first link alone takes 25 s.
+}
+
 TEST_F(ClientPathTest, ACaptivePortalAloneIsNoPermanentFailure) {
   emulator::PathConfig portal = make_portal(emulator::CaptivePortalConfig::Mode::kTls);
   portal.middleboxes[0].until = 20s;

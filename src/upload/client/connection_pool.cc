@@ -79,8 +79,6 @@ void ConnectionPool::supervise_connections(TimePoint now, bool is_busy) {
   remove_failed_servers(now);
   select_current_server(now);
   try_next_server(now, is_busy);
-  visit_connections(
-      [this](Connection& connection) { connection.set_probe_interval(probe_interval_); });
 
   connections_.clear();
   if (!attempts_.empty()) {

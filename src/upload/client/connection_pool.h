@@ -36,7 +36,7 @@ class ConnectionPool {
   }
   void set_interface_policy(mptcp::InterfacePolicy policy);
   // The time between SYNs on a link that does not work.
-  void set_probe_interval(Duration interval) { probe_interval_ = interval; }
+  void set_probe_interval(Duration interval) { context_.probe_interval = interval; }
 
   std::vector<ReceivedMessage> receive_messages(TimePoint now);
   // Opens and closes connections. Unless `is_busy`, one that works is enough.
@@ -88,7 +88,6 @@ class ConnectionPool {
   std::uint32_t unanswered_attempt_count_ = 0;
   TimePoint idle_attempt_time_;  // While it backs off, no server is tried before.
   TimePoint deadline_ = kNever;
-  Duration probe_interval_ = 1s;
   std::optional<Error> refusal_;
   bool is_busy_ = false;
 };

@@ -125,6 +125,14 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
   mptcp::InterfacePolicy policy = make_policy(now, member.link_id, connection.is_connecting());
   if (is_redundant(now, member)) policy.overrides[*member.link_id] = InterfaceUse::kBackup;
   connection.set_interface_policy(std::move(policy));
+  // An answer on another connection shows that the link's outage has ended.
+  const bool is_link_active =
+      member.link_id && std::ranges::any_of(members_, [&](const Member& other) {
+        return other.connection->get_path_state(*member.link_id) == PathState::kActive;
+      });
+  connection.set_probe_interval(is_link_active
+                                    ? std::min(context_.probe_interval, kLinkBackoff.first_delay)
+                                    : context_.probe_interval);
   if (connection.is_welcomed())
     welcome_time_ = std::max(welcome_time_, connection.get_welcome_time());
   if (connection.is_welcomed() && !connection.is_stalled(now)) {

@@ -21,6 +21,7 @@ struct ConnectionContext {
   PoolCounters counters;
   PathTotals closed_path_totals;
   std::string last_error;
+  Duration probe_interval = 1s;
   std::size_t server_count = 0;  // That the pool tries at once if none answers.
   bool is_backing_off = false;   // See PoolConfig::backs_off_while_idle.
 };

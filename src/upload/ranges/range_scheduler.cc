@@ -369,7 +369,10 @@ bool RangeScheduler::is_held_back(const Connection& connection) const {
 
 bool RangeScheduler::has_faster_alternative(const Connection& connection,
                                             std::uint64_t size) const {
-  const double delay = connection.predict_new_delay(size);
+  double delay = connection.predict_new_delay(size);
+  // The rate of receipts collapses during each loss recovery, although the link keeps its rate.
+  if (connection.has_end_to_end_acks())
+    delay = std::min(delay, to_seconds(kRecoveryRttCount * connection.get_rtt()));
   return std::ranges::any_of(connections_, [&](const Connection& other) {
     if (&other == &connection || !other.is_usable() || other.state.has_no_path ||
         is_held_back(other) || other.state.min_priority > connection.state.min_priority) {
