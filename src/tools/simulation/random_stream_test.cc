@@ -17,6 +17,14 @@ TEST(RandomStreamTest, SeedsGiveTheExactBytesOrAnErrorAndMostComplete) {
   }
 }
 
+// Four have a DSS stripper, one a collapsing link without SACK, and one adjacent proxies.
+TEST(RandomStreamTest, PlaintextSeedsWithRareSchedulesPass) {
+  for (const std::uint64_t seed : {804988, 8003995, 8029078, 8062820, 12812139, 20045948}) {
+    const StreamRunResult result = run_random_stream(seed, /*uses_tls=*/false);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << result.log;
+  }
+}
+
 TEST(RandomStreamTest, HalfOfASwapIsRecognizedButNoOtherWrongByte) {
   const Buffer sent{1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
   EXPECT_TRUE(is_swapped_word(sent, Buffer{1, 2, 3, 4, 1, 2, 7, 8, 9, 10}, 4));

@@ -59,6 +59,8 @@ class OpenedStream final : public StripedStream {
     }
     auto result = send_ranges(now, states);
     HAUL_TRY(result);
+    for (upload::Connection* connection : pool_.get_connections())
+      connection->update_progress(now, get_scheduler());
     pool_.flush_messages(now);
     if (!pool_.is_working(now)) result->wait_start_time = now;
     result->next_turn_time = std::min(result->next_turn_time, pool_.get_next_deadline());

@@ -41,6 +41,7 @@ class StripedStream : public StreamSession, private upload::RangeWriter {
   [[nodiscard]] upload::StreamReport make_last_report() const;
   [[nodiscard]] bool has_heard_peer() const { return has_heard_peer_; }
   [[nodiscard]] bool has_undelivered_output() const;
+  [[nodiscard]] const upload::RangeScheduler& get_scheduler() const { return scheduler_; }
 
   virtual void queue_report(ConnectionId id, const upload::StreamReport& report) = 0;
   // Returns the connection's written offset.

@@ -314,7 +314,7 @@ TEST_F(ClientPathTest, FailsExplicitlyWhenEverySegmentIsRewritten) {
   EXPECT_EQ(events_.back().error.cause, ErrorCause::kTimeout);
   EXPECT_LT(get_time(), 68s);
   // One multipath and one plain handshake in each attempt, about once a second.
-  EXPECT_LT(get_counters().opened_connection_count, 150U);
+  EXPECT_LT(get_counters().opened_connection_count, 130U);
 }
 
 }  // namespace

@@ -93,8 +93,11 @@ void ServerList::record_failure(TimePoint now, const SocketAddress& address, con
   entry->unanswered_count = std::max(entry->unanswered_count, 1U);
   entry->has_refused = !error.is_temporary();
   entry->failure_count = was_useful && !entry->has_refused ? 0 : entry->failure_count + 1;
-  const Duration delay = std::min(entry->failure_count * kRetryDelayStep, kMaxRetryDelay);
-  entry->retry_time = now + from_seconds(to_seconds(delay) * (1 + random.draw_fraction()) / 2);
+  // The first delays are random, and have spread a fleet's attempts by the time they reach the
+  // limit.
+  const double step_count = entry->failure_count * (1 + random.draw_fraction()) / 2;
+  entry->retry_time =
+      now + std::min(from_seconds(step_count * to_seconds(kRetryDelayStep)), kMaxRetryDelay);
 }
 
 bool ServerList::is_refused_by_all() const {

@@ -70,7 +70,8 @@ ProxySocket::StreamData ProxySocket::receive_data(const TcpPacket& packet, std::
   const std::uint32_t next_sequence = *peer_initial_sequence_ + received_size_;
   const auto distance = static_cast<std::int32_t>(packet.get_sequence() - next_sequence);
   const bool is_empty = packet.get_end_sequence() == packet.get_sequence();
-  is_ack_due_ |= !is_empty || distance < 0;
+  is_ack_due_ |= !is_empty;
+  has_received_probe_ |= distance < 0;
   const std::int64_t end_distance = distance + std::ssize(packet.get_payload());
   if (is_empty || end_distance < 0 || distance <= -static_cast<std::int64_t>(received_size_) ||
       static_cast<std::size_t>(end_distance) > free_size ||
@@ -129,6 +130,9 @@ void ProxySocket::send_packets(MiddleboxContext& context, std::size_t free_size)
     pacing_deadline_ = context.now + from_seconds(context.output.back().get_size() /
                                                   to_bytes_per_second(*config_.rate_mbit));
   }
+  // Adjacent proxies would otherwise answer each other's old ACKs for ever, in zero time.
+  if (std::exchange(has_received_probe_, false))
+    is_ack_due_ |= std::exchange(probe_answer_time_, context.now) != context.now;
   const bool has_window_opened = receive_window_ >= advertised_window_ + config_.buffer_size / 4;
   if (is_syn_acknowledged_ && (is_ack_due_ || has_window_opened)) {
     send_segment(context, sent_size_, 0);

@@ -75,6 +75,8 @@ class ProxySocket {
   std::uint64_t latest_packet_offset_ = 0;
   bool is_fin_received_ = false;
   bool is_ack_due_ = false;
+  bool has_received_probe_ = false;
+  Duration probe_answer_time_ = Duration::min();
   std::size_t receive_window_ = 0;
   std::size_t advertised_window_ = 0;
 };
