@@ -16,6 +16,8 @@ constexpr double kDeliveryPacketCount = 4;
 // A random fault interrupts a path unless the retries exceed kMaxDeliveryTime with at most this
 // probability. Between such faults the path works.
 constexpr double kMaxFailureProbability = 1e-3;
+// Above this, rewrites count as continuous, also while the truck sends nothing.
+constexpr double kMaxSessionFailureProbability = 1.0 / 3;
 // TCP, TLS and the resume offset take a round trip each, and the data half of one.
 constexpr double kHandshakeRoundTripCount = 3.5;
 constexpr double kHandshakePacketCount = 12;
@@ -133,7 +135,9 @@ void PathCondition::take_sample(TimePoint now) {
   const Impairment impairment = compute_impairment(path_, time, rtt);
   const FaultCounts prior_counts = std::exchange(fault_counts_, count_faults());
   const bool has_loss = fault_counts_.loss_count > prior_counts.loss_count;
-  const bool has_rewrite = fault_counts_.rewrite_count > prior_counts.rewrite_count;
+  const bool has_rewrite =
+      fault_counts_.rewrite_count > prior_counts.rewrite_count ||
+      kHandshakePacketCount * impairment.rewrite_probability > kMaxSessionFailureProbability;
   const Duration retry_time = (has_loss ? compute_retransmission_time(path_, rtt) : 0s) +
                               (has_rewrite ? compute_reconnection_time(impairment, rtt) : 0s);
 
