@@ -139,6 +139,7 @@ void Flow::finish_segment(wire::Segment& segment) {
     receiver_.add_sack_blocks(segment.options, parameters_.peer.initial_sequence);
   }
   receiver_.handle_ack_sent();
+  if (!parameters_.peer.has_sack && segment.payload.empty()) receiver_.schedule_duplicate_acks();
   last_sent_ack_offset_ = receiver_.get_next_offset();
 }
 

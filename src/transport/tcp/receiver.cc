@@ -13,7 +13,7 @@ void Receiver::record_segment(TimePoint now, Range range, bool is_pushed, const 
     if (is_pushed || quick_ack_count_ > 0) request_ack();
     return;
   }
-  request_ack();
+  if (!withholds_duplicate_acks_ || range.begin <= next_offset_) request_ack();
   if (has_received(range)) {
     duplicate_ = range;
     return;
@@ -96,6 +96,25 @@ void Receiver::add_sack_blocks(wire::Options& options, std::uint32_t initial_seq
 void Receiver::discard_sack_blocks() {
   unreported_offsets_.clear();
   duplicate_ = {};
+}
+
+// Such a peer repairs one segment per round trip, after three duplicate ACKs (RFC 5681 section
+// 3.2), so a small hole gets them however few segments follow it. For the rest of a large hole, its
+// retransmission timeout is faster.
+void Receiver::schedule_duplicate_acks() {
+  constexpr int kDuplicateAckThreshold = 3;
+  constexpr std::uint64_t kMaxSmallHoleSize = 32'768;
+  const std::uint64_t prior_offset =
+      std::exchange(hole_offset_, out_of_order_.empty() ? 0 : next_offset_);
+  const bool is_large =
+      hole_offset_ != 0 && out_of_order_.front().begin - next_offset_ > kMaxSmallHoleSize;
+  if (hole_offset_ != prior_offset) {
+    duplicate_ack_count_ = 0;
+    withholds_duplicate_acks_ = is_large && prior_offset != 0;
+  }
+  if (hole_offset_ == 0 || is_large || duplicate_ack_count_ == kDuplicateAckThreshold) return;
+  ++duplicate_ack_count_;
+  request_ack();
 }
 
 void Receiver::handle_ack_sent() {

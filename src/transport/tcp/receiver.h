@@ -48,6 +48,8 @@ class Receiver {
   // been reported, because only one or two fit beside a DATA_ACK.
   void add_sack_blocks(wire::Options& options, std::uint32_t initial_sequence);
   void discard_sack_blocks();
+  // Call it after each pure ACK to a peer without SACK.
+  void schedule_duplicate_acks();
   void handle_ack_sent();
 
  private:
@@ -59,12 +61,15 @@ class Receiver {
   TimePoint ack_deadline_ = kNever;
   TimePoint last_segment_time_;
   std::uint16_t unacked_segment_count_ = 0;
-  std::uint8_t quick_ack_count_ = 16;  // Slow start depends on prompt ACKs.
+  std::uint8_t quick_ack_count_ = 16;     // Slow start depends on prompt ACKs.
+  std::uint8_t duplicate_ack_count_ = 0;  // Scheduled for `hole_offset_`.
+  bool withholds_duplicate_acks_ = false;
   RangeSet out_of_order_;
   std::vector<std::uint64_t>
       unreported_offsets_;  // One offset in each changed block, oldest first.
   std::array<std::uint64_t, 2> reported_offsets_{};  // Of the latest blocks, newest first.
   Range duplicate_;                                  // For a D-SACK (RFC 2883), unless empty.
+  std::uint64_t hole_offset_ = 0;  // Of the first hole at the last pure ACK; 0 without one.
 };
 
 }  // namespace haul::tcp

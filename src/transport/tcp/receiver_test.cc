@@ -27,6 +27,31 @@ TEST(ReceiverTest, RepeatsTheAckUntilEveryNewBlockIsReported) {
   EXPECT_EQ(receiver.get_ack_deadline(), kNever);
 }
 
+int count_acks_without_sack(Receiver& receiver, Range range) {
+  receiver.record_segment({}, range, false, {});
+  int ack_count = 0;
+  for (; receiver.get_ack_deadline() != kNever; ++ack_count) {
+    receiver.discard_sack_blocks();
+    receiver.handle_ack_sent();
+    receiver.schedule_duplicate_acks();
+  }
+  return ack_count;
+}
+
+TEST(ReceiverTest, WithoutSackOneSegmentAfterASmallHoleCausesAFastRetransmission) {
+  Receiver receiver;
+  EXPECT_EQ(count_acks_without_sack(receiver, {101, 201}), 4);
+  EXPECT_EQ(count_acks_without_sack(receiver, {201, 301}), 1);
+}
+
+TEST(ReceiverTest, WithoutSackTheRestOfALargeHoleGetsNoDuplicateAck) {
+  Receiver receiver;
+  EXPECT_EQ(count_acks_without_sack(receiver, {90'001, 91'001}), 1);
+  EXPECT_EQ(count_acks_without_sack(receiver, {1, 1001}), 1);
+  EXPECT_EQ(count_acks_without_sack(receiver, {91'001, 92'001}), 0);
+  EXPECT_EQ(count_acks_without_sack(receiver, {1001, 90'001}), 1);
+}
+
 TEST(ReceiverTest, ReportsADuplicateOnce) {
   Receiver receiver;
   receiver.record_segment({}, {1, 11}, false, {});

@@ -23,8 +23,13 @@ constexpr Duration kRateHorizon = 200ms;
 // What a proxy may hold, beyond the bytes that were receipted within that horizon.
 constexpr std::uint64_t kProxyAllowance = 8 * kKibibyte;
 // Until it has been measured, a connection that takes over is limited to this and twice its
-// receipts. So is one that may have a proxy.
+// receipts. One that may have a proxy grows by a larger factor.
 constexpr std::uint64_t kInitialWindow = 4 * kKibibyte;
+constexpr std::uint64_t kInitialGrowthFactor = 6;
+// A proxy that has forwarded this much without a backlog gets a retransmission timeout to catch up.
+constexpr std::uint64_t kFastProxySize = 128 * kKibibyte;
+constexpr Duration kProxyRepairTime = 1s;
+constexpr std::uint64_t kLargeStreamSize = 256 * kKibibyte;
 constexpr std::uint64_t kMeasuredSize = 32 * kKibibyte;
 
 }  // namespace
@@ -55,7 +60,11 @@ bool RangeScheduler::Connection::check_proxy_limit(TimePoint now) {
   const bool is_full = find_acked_position() >= delivered_bytes + window;
   proxy_full_time = is_full ? std::min(proxy_full_time, now) : kNever;
   // On a long path, lost receipts look like a proxy until they have been retransmitted.
-  if (proxy_full_time <= now - (has_end_to_end_acks() ? kRecoveryRttCount * state.min_rtt : 0s)) {
+  Duration timeout = has_end_to_end_acks() ? kRecoveryRttCount * state.min_rtt : 0s;
+  // A proxy that has kept up is probably repairing a loss of its own, and will then catch up.
+  if (delivered_bytes > proxy_limit_position + kFastProxySize)
+    timeout = std::max(timeout, kProxyRepairTime);
+  if (proxy_full_time <= now - timeout) {
     proxy_limit_position = sent_bytes + window;
   }
   return delivered_bytes < proxy_limit_position && sent_bytes >= delivered_bytes + window;
@@ -255,12 +264,14 @@ RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
   const TimePoint silence_time =
       std::max(first.time + find_connection(first.connection_id)->get_rtt(),
                find_connection(first.connection_id)->receipt_time);
+  // A short path can afford to copy one range per timeout, while the silence may still end.
+  const bool is_urgent = is_taking_over(connection) || connection.state.min_rtt >= kPrefixTimeout;
   // A late receipt restarts both times, so an idle backup goes by the age of the range.
   const TimePoint due_time =
       is_held_back(connection) && connection.sent_ranges.empty()
           ? first.time +
                 std::max(connection.get_rtt(), find_connection(first.connection_id)->get_rtt())
-          : silence_time;
+          : silence_time + (is_urgent ? 0s : kProxyRepairTime);
   if (now - std::min(first_flight_time_, due_time) < timeout || !is_eligible(connection, entry) ||
       flight.find_transmission(connection.state.id) != nullptr) {
     return {};
@@ -270,10 +281,18 @@ RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
 
 RangeScheduler::Assignment RangeScheduler::select_unsent_range(Connection& connection) {
   connection.limit = SendLimit::kIdle;
+  Priority finishing_priority = 0;
   for (auto& entry : streams_) {
     auto& [rank, stream] = entry;
+    if (rank.priority < finishing_priority) break;
     const std::optional<Range> range = stream.ranges.find_unsent_range();
-    if (!range) continue;
+    if (!range) {
+      // The end of a large stream gets the links to itself, as if nothing else were queued.
+      const auto& flights = stream.ranges.get_flights();
+      if (!flights.empty() && flights.rbegin()->second.end > kLargeStreamSize)
+        finishing_priority = rank.priority;
+      continue;
+    }
     if (!is_eligible(connection, entry)) {
       connection.limit = stream.blocked_turn == turn_ ? SendLimit::kSource : SendLimit::kPriority;
       continue;
@@ -356,7 +375,9 @@ bool RangeScheduler::is_initial_window_full(const Connection& connection) const 
   // The first copies may repeat bytes whose receipts were lost, and a long path has no time to
   // retry.
   const std::uint64_t factor = 1 + 2 * (connection.state.min_rtt / kPrefixTimeout);
-  return connection.sent_bytes >= factor * kInitialWindow + 2 * connection.receipted_bytes &&
+  return connection.sent_bytes >=
+             factor * kInitialWindow + (is_taking_over(connection) ? 2 : kInitialGrowthFactor) *
+                                           connection.receipted_bytes &&
          (is_taking_over(connection) ||
           (connection.state.may_have_proxy && !connection.has_end_to_end_acks()));
 }
