@@ -7,15 +7,18 @@ namespace {
 
 constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMaxCheckInterval = 100ms;
-// The budget accrues at this many bytes per second, less the progress of the DATA_ACK. That
-// delivers a TLS record well within the 2 s failover limit.
-constexpr double kBudgetRate = 50'000;
+// The budget accrues at a fraction of the working subflows' rate, less the progress of the
+// DATA_ACK. Its limits, in bytes per second, deliver a TLS record within the 2 s failover limit.
+constexpr double kBudgetRateFraction = 0.1;
+constexpr double kMinBudgetRate = 20'000;
+constexpr double kMaxBudgetRate = 50'000;
+// From this RTT on, the copies themselves take so long that only the highest rate suffices.
+constexpr Duration kSlowCopyRtt = 350ms;
 constexpr double kMinBudget = 10 * kKibibyte;  // To start copying.
 constexpr double kMaxBudget = 20 * kKibibyte;
-// A subflow that has been silent for this long is not expected to deliver its data.
-constexpr Duration kFailureSilence = 1500ms;
-// Nor is one whose RTT exceeds the lowest by this much, after its link's rate has collapsed.
-constexpr Duration kFailureDelay = 3s;
+// A subflow is not expected to deliver its data if it has been silent for this long, or if its RTT
+// exceeds the lowest by this much.
+constexpr Duration kFailureDelay = 5s;
 // How much longer than its subflow's lowest RTT a segment may take before it is overdue.
 constexpr Duration kMaxQueueDelay = 300ms;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
@@ -63,7 +66,10 @@ Duration predict_delay(TimePoint now, const Subflow& holder, const tcp::SentSegm
                                                          : segment.first_send_time);
   const bool is_overdue =
       age > std::min(rtt * 5 / 4, holder.get_sender().get_rtt().get_minimum() + kMaxQueueDelay);
-  return std::max(rtt - age, is_overdue ? age : 0s);
+  // A retransmission starts the round trip again.
+  Duration flight_time = segment.is_retransmitted ? now - segment.send_time : age;
+  if (segment.state == tcp::SegmentState::kLost) flight_time = 0s;
+  return std::max(rtt - flight_time, is_overdue ? age : 0s);
 }
 
 // The data of `holder` whose copy would arrive sooner.
@@ -97,6 +103,17 @@ void mark_urgent_recoveries(const Subflows& subflows, const SubflowSelection& us
   for (const auto& subflow : subflows) {
     subflow->get_sender().set_recovery_urgent(is_copied && is_carrier(subflow.get()));
   }
+}
+
+double compute_budget_rate(const Subflows& subflows) {
+  double rate = 0;
+  for (const auto& subflow : subflows) {
+    if (!subflow->is_working()) continue;
+    const tcp::Sender& sender = subflow->get_sender();
+    if (sender.get_rtt().get_minimum() >= kSlowCopyRtt) return kMaxBudgetRate;
+    rate += sender.get_controller().get_bandwidth_estimate();
+  }
+  return std::clamp(kBudgetRateFraction * rate, kMinBudgetRate, kMaxBudgetRate);
 }
 
 std::optional<DataRange> select_from_queue(DataRangeSet& queue, const Subflow& subflow,
@@ -167,7 +184,7 @@ bool Reinjector::check_data(TimePoint now, DataRange unacked, const Subflows& su
     is_held = is_held || ((subflow.is_working() || !has_usable_carrier) &&
                           subflow.holds_offset(unacked.begin));
     const bool has_failed =
-        subflow.liveness.get_silence_start_time() <= now - kFailureSilence ||
+        subflow.liveness.get_silence_start_time() <= now - kFailureDelay ||
         (!usable.empty() &&
          subflow.get_smoothed_rtt() > usable.front()->get_smoothed_rtt() + kFailureDelay);
     if (may_copy || has_failed)
@@ -200,7 +217,8 @@ void Reinjector::update_budget(TimePoint now, DataOffset acked_offset, const Sub
     progress = 0;
     if (subflow->liveness.get_silence_start_time() >= budget_time_) budget_ = kMaxBudget;
   }
-  const double income = kBudgetRate * to_seconds(now - std::exchange(budget_time_, now));
+  const double income =
+      compute_budget_rate(subflows) * to_seconds(now - std::exchange(budget_time_, now));
   budget_ = std::clamp(budget_ + income - static_cast<double>(progress), 0.0, kMaxBudget);
 }
 
