@@ -6,6 +6,8 @@
 namespace haul::simulation {
 namespace {
 
+constexpr std::uint64_t kClipSize = 1'000'000;
+
 class CongestionTest : public ScenarioTest {
  protected:
   CongestionTest() {
@@ -57,6 +59,23 @@ class CongestionTest : public ScenarioTest {
     }
     std::ranges::sort(shares);
     return (shares[kSeedCount / 2 - 1] + shares[kSeedCount / 2]) / 2;
+  }
+
+  // The seconds to save 1 MB that is queued at `time` with a higher priority than the upload.
+  double measure_urgent_time(Duration time) {
+    UploadSimulation simulation(scenario_);
+    World& world = simulation.get_world();
+    const SeededFile& clip = world.get_files().add_file(
+        {simulation.get_truck().get_config().name, "clip", kClipSize, 1});
+    world.get_scheduler().call_at(TimePoint(time),
+                                  [&] { simulation.get_truck().enqueue_file(clip, 1); });
+    double seconds = HUGE_VAL;
+    simulation.set_event_observer([&](const upload::UploadEvent& event) {
+      if (event.kind == upload::EventKind::kCompleted && event.description.name == "clip")
+        seconds = to_seconds(world.get_time() - TimePoint(time));
+    });
+    simulation.run();
+    return seconds;
   }
 
   [[nodiscard]] double get_reinjected_share() const {
@@ -118,6 +137,38 @@ TEST_F(CongestionTest, RetransmitsLittleWhenAStalledLinkDeliversItsQueue) {
   get_path(0).uplink.rate_steps = {{2s, 0}, {3s, 4}, {5s, 0}, {6500ms, 4}, {8s, 0}, {9s, 4}};
   EXPECT_LT(measure_time_over_ideal(), 1.08);
   EXPECT_LT(result_.paths[0].transport.retransmitted_bytes, 100'000U);
+}
+
+TEST_F(CongestionTest, UrgentClipDoesNotWaitForALinkThatStallsNearItsEnd) {
+  get_path(0).uplink.max_delay = 1s;
+  get_path(0).uplink.rate_steps = {{4s, 0}, {8s, 4}};
+  // The links carry the clip in 2.2 s.
+  EXPECT_LT(measure_urgent_time(3s), 1.2 * 2.2);
+}
+
+TEST_F(CongestionTest, SendsThroughHandoversThatDropTheFlight) {
+  scenario_.workload.paths = {
+      {.name = "modem", .uplink = {.rate_mbit = 4, .max_delay = 1s}, .rtt = 150ms}};
+  for (Duration time = 3s; time < 20s; time += 2s)
+    get_path(0).outages.push_back({time, time + 100ms});
+  EXPECT_LT(measure_time_over_ideal(), 1.13);
+}
+
+TEST_F(CongestionTest, FillsALinkWithHandoversBehindAProxyWithoutSack) {
+  scenario_.workload.paths = {
+      {.name = "modem", .uplink = {.rate_mbit = 4, .max_delay = 1s}, .rtt = 80ms}};
+  add_middlebox(0, emulator::TerminatingProxyConfig{});
+  for (Duration time = 3s; time < 20s; time += 3s)
+    get_path(0).outages.push_back({time, time + 100ms});
+  EXPECT_LT(measure_time_over_ideal(), 1.13);
+}
+
+TEST_F(CongestionTest, SendsLessThanTwoSegmentsPerRoundTripToAThrottledSim) {
+  scenario_.workload.upload_bytes = 1'000'000;
+  scenario_.workload.paths.pop_back();
+  get_path(0).uplink.policer = {0.128, 30'000};
+  EXPECT_LT(measure_time_over_ideal(), 1.25);
+  EXPECT_LT(result_.paths[0].transport.retransmitted_bytes, 750'000U);
 }
 
 TEST_F(CongestionTest, FillsAVerySlowLink) {

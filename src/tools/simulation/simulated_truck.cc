@@ -7,8 +7,8 @@ namespace haul::simulation {
 SimulatedTruck::SimulatedTruck(World& world, TruckConfig config, EventHandler handler)
     : world_(world), handler_(std::move(handler)), host_(world, std::move(config)) {}
 
-void SimulatedTruck::enqueue_file(const SeededFile& file) {
-  queue_.push_back({&file});
+void SimulatedTruck::enqueue_file(const SeededFile& file, upload::Priority priority) {
+  queue_.push_back({&file, priority});
   if (client_) begin_upload(queue_.back());
 }
 
@@ -52,7 +52,7 @@ void SimulatedTruck::begin_upload(QueuedFile& queued) {
   const upload::Seal& seal = queued.file->get_seal();
   uploads.push_back(
       {{world_.get_time()}, to_version(queued.file->get_key()), seal.size, to_hex(seal.sha256)});
-  queued.id = client_->enqueue_upload(queued.file->create_source());
+  queued.id = client_->enqueue_upload(queued.file->create_source(), queued.priority);
   host_.wake();
 }
 

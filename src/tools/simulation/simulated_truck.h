@@ -20,7 +20,7 @@ class SimulatedTruck {
   SimulatedTruck(World& world, TruckConfig config, EventHandler handler);
 
   // `file` belongs to the world's library. It is uploaded until it completes or fails.
-  void enqueue_file(const SeededFile& file);
+  void enqueue_file(const SeededFile& file, upload::Priority priority = 0);
   // Ends the process as SIGKILL does. It forgets everything but its queue of files.
   void kill_process();
   // Precondition: no process runs.
@@ -40,6 +40,7 @@ class SimulatedTruck {
  private:
   struct QueuedFile {
     const SeededFile* file = nullptr;
+    upload::Priority priority = 0;
     std::size_t history_index = 0;
 
     upload::UploadId id = 0;

@@ -57,6 +57,8 @@ class Controller {
   [[nodiscard]] virtual std::uint64_t get_window() const = 0;
   // The sender requests an immediate ACK after this many bytes.
   [[nodiscard]] virtual std::uint64_t get_max_ack_size() const { return get_window() / 2; }
+  // Bytes that may be sent beyond the window, at get_bandwidth_estimate(), while the ACKs pause.
+  [[nodiscard]] virtual std::uint64_t get_outage_allowance() const { return 0; }
   // Payload bytes per second; always positive.
   [[nodiscard]] virtual double get_pacing_rate() const = 0;
   // The payload rate that this subflow is expected to deliver, in bytes per second; positive.

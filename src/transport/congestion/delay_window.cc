@@ -10,21 +10,20 @@ constexpr double kMaxInitialSegmentCount = 80;
 
 // The target delay is this fraction of the peak delay, which is less than other flows leave in the
 // queue after a back-off. It lies between 1 and kMaxTargetFactor times a nominal delay, which is a
-// fraction of the base RTT plus seconds. It may be shorter once the queue has overflowed.
+// fraction of the base RTT plus seconds. It also covers the largest jitter, which looks like a
+// queue at a high rate. It may be shorter once the queue has overflowed.
 constexpr double kPeakDelayFraction = 0.25;
 constexpr double kNominalRttFraction = 0.1;
 constexpr double kNominalDelay = 0.01;
-constexpr double kMaxTargetFactor = 4;
-constexpr double kMinTargetDelay = 0.001;
+constexpr double kMaxTargetFactor = 3;
 constexpr double kTargetJitterFactor = 1.5;
 
 constexpr double kStartupProbeGain = 1.3;
 constexpr double kMaxProbeGain = 1;
 constexpr double kProbeStepFactor = 0.7;  // Of the target delay.
 
-// A loss counts as random up to this multiple of the target delay and this burst length.
+// A loss counts as random up to this multiple of the target delay.
 constexpr double kRandomLossDelayFactor = 1.5;
-constexpr double kMaxRandomLossSegmentCount = 4;
 
 }  // namespace
 
@@ -74,16 +73,18 @@ double DelayWindow::estimate_random_loss(const AckSample& sample) const {
   if (probe_gain_ > 0 || model_.get_current_round().is_overflow() ||
       model_.get_queue_delay() >= kRandomLossDelayFactor * get_target_delay())
     return 0;
-  return std::min(static_cast<double>(sample.lost_bytes), kMaxRandomLossSegmentCount * sample.mss);
+  // A longer burst is an outage.
+  return static_cast<double>(std::min(sample.lost_bytes, sample.acked_bytes + sample.mss));
 }
 
 double DelayWindow::get_target_delay() const {
   const double nominal_delay = kNominalRttFraction * model_.get_base_rtt() + kNominalDelay;
   return kTargetJitterFactor * model_.get_jitter() +
-         std::clamp(
-             kPeakDelayFraction * model_.get_peak_queue_delay(),
-             model_.has_overflowed() || model_.is_overflowing() ? kMinTargetDelay : nominal_delay,
-             kMaxTargetFactor * nominal_delay);
+         std::clamp(kPeakDelayFraction * model_.get_peak_queue_delay(),
+                    model_.has_overflowed() || model_.is_overflowing()
+                        ? 0
+                        : std::max(nominal_delay, PathModel::kMaxJitter),
+                    kMaxTargetFactor * nominal_delay);
 }
 
 }  // namespace haul::congestion

@@ -8,11 +8,13 @@ constexpr double kMinSegmentCount = 2;
 constexpr double kHeadroomSegmentCount = 3;  // Added to the delay windows of one queue, in total.
 // Seconds. Larger ACKs come from an overloaded receiver, whose backlog is a queue.
 constexpr double kMaxAckDelay = 0.05;
-constexpr double kPacingGain = 1.03;
+constexpr double kMinPacingRate = 4096;  // Of the slowest path that counts as working.
+// Smooth pacing would evade the losses that the bursts of other flows cause.
+constexpr double kContendedPacingGain = 10;
 // Above this share, the loss window is reduced to the other flows' total.
-constexpr double kMaxShare = 0.65;
+constexpr double kMaxShare = 0.7;
 // The first measurements limit the loss window to this fraction of the other flows' total.
-constexpr double kMaxInitialWindowRatio = 0.45;
+constexpr double kMaxInitialWindowRatio = 0.28;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ LinkController::~LinkController() {
 }
 
 void LinkController::handle_ack(const AckSample& sample) {
+  pause_classifier_.handle_ack(sample, sample.now - ack_time_, model_);
   ack_time_ = sample.now;
   if (sample.rtt) signature_.add_sample(sample.acked_send_time, to_seconds(*sample.rtt));
   if (sample.now >= next_comparison_time_) compare_signatures();
@@ -58,7 +61,17 @@ double LinkController::get_window() const {
 }
 
 double LinkController::get_pacing_rate() const {
-  return kPacingGain * select_window(delay_window_.get_window()) / model_.get_base_rtt();
+  const double window = select_window(delay_window_.get_window());
+  // Only pacing can send less than the minimum window.
+  if (window == kMinSegmentCount * mss_) {
+    const double delay_rate = delay_window_.get_window() / delay_window_.get_target_rtt();
+    // The loss window probes above that rate.
+    return std::max(
+        (is_contended() ? 0 : delay_rate) + loss_window_.get_window() / model_.get_rtt(),
+        kMinPacingRate);
+  }
+  const bool sends_bursts = is_contended() && !contention_.is_unconfirmed();
+  return (sends_bursts ? kContendedPacingGain : 1) * window / model_.get_base_rtt();
 }
 
 double LinkController::select_window(double delay_window) const {
@@ -69,6 +82,11 @@ double LinkController::select_window(double delay_window) const {
 double LinkController::get_bandwidth_estimate() const {
   return model_.has_measured_rate() ? std::max(model_.get_rate(), mss_)
                                     : get_window() / model_.get_rtt();
+}
+
+double LinkController::get_outage_allowance() const {
+  if (is_contended() || is_paused()) return 0;
+  return pause_classifier_.get_allowance(model_);
 }
 
 void LinkController::compare_signatures() {
@@ -103,9 +121,14 @@ void LinkController::update_model(AckSample sample) {
       model_.handle_route_change(round->get_mean_rtt());
       sharing_ = {};
     }
+    if (is_competing() && loss_window_.detect_missed_overflow(*round)) {
+      for (LinkController* link : coupled_links_)
+        link->loss_window_.handle_missed_overflow(ack_time_);
+    }
     if (contention_.handle_round(sample.now, *round)) start_contention();
   }
   delay_window_.handle_ack();
+  if (model_.get_rtt() < delay_window_.get_target_rtt()) contention_.handle_drained_queue();
   if (is_contended()) delay_window_.stop_probe();
 }
 
@@ -121,8 +144,7 @@ void LinkController::start_contention() {
   for (LinkController* link : coupled_links_) {
     if (!link->contention_.mark_contended(ack_time_)) continue;
     // The link may have no other flows, so the loss window starts from the flight size.
-    const double flight_size = link->model_.get_rate() * link->model_.get_rtt();
-    link->loss_window_.adopt_flight_size(flight_size * max_rate / total_rate);
+    link->loss_window_.adopt_flight_size(link->model_, max_rate / total_rate);
   }
 }
 
@@ -155,11 +177,9 @@ void LinkController::limit_share(double share) {
   const double fair_share = (is_initial ? kMaxInitialWindowRatio : 1) * (1 - share);
   const bool is_excessive = share > (is_initial ? fair_share : kMaxShare);
   for (LinkController* link : coupled_links_) {
-    link->share_probe_.finish_measurement(ack_time_, is_excessive);
-    if (share > kMaxShare) {
-      link->contention_.mark_uncontended();
-      link->loss_window_.reset_growth();
-    }
+    link->share_probe_.finish_measurement(ack_time_);
+    link->contention_.handle_share(share, share > kMaxShare);
+    if (share > kMaxShare) link->loss_window_.reset_growth();
     if (!is_excessive) continue;
     const double window = link->loss_window_.get_window();
     link->loss_window_.set_window(

@@ -7,6 +7,7 @@
 #include "transport/congestion/delay_signature.h"
 #include "transport/congestion/delay_window.h"
 #include "transport/congestion/loss_window.h"
+#include "transport/congestion/pause_classifier.h"
 #include "transport/congestion/queue_sharing.h"
 #include "transport/congestion/route_change_detector.h"
 #include "transport/congestion/share_probe.h"
@@ -30,6 +31,7 @@ class LinkController {
   [[nodiscard]] double get_window() const;
   [[nodiscard]] double get_pacing_rate() const;
   [[nodiscard]] double get_bandwidth_estimate() const;
+  [[nodiscard]] double get_outage_allowance() const;
   [[nodiscard]] double get_max_ack_size() const { return delay_window_.get_max_ack_size(); }
   [[nodiscard]] InterfaceId get_interface_id() const { return interface_id_; }
   [[nodiscard]] TimePoint get_ack_time() const { return ack_time_; }
@@ -60,6 +62,7 @@ class LinkController {
   LossWindow loss_window_{mss_};
   RouteChangeDetector route_change_detector_;
   ContentionDetector contention_{model_};
+  PauseClassifier pause_classifier_;
   ShareProbe share_probe_;
   DelaySignature signature_;
   QueueSharing sharing_;

@@ -10,11 +10,26 @@ namespace haul::congestion {
 namespace {
 
 constexpr double kInitialSegmentCount = 10;  // RFC 6928.
-constexpr double kSlowStartMaxQueueDelay = 0.1;
-constexpr double kSearchGrowth = 0.03;  // Of the window per round trip. Linux's CUBIC has 0.05.
-constexpr double kDecrease = 0.65;
+constexpr double kMinSegmentFraction = 0.125;
+constexpr double kSlowStartMaxQueueDelay = 0.085;
+constexpr double kSearchGrowth = 0.025;  // Of the window per round trip. Linux's CUBIC has 0.05.
 constexpr double kShallowQueueDecrease = 0.85;
-constexpr double kMinIncrease = 0.55;  // Segments per round trip.
+constexpr double kMinIncrease = 0.45;  // Segments per round trip.
+
+// A window of a few segments grows by this fraction, or it would lose most of them.
+constexpr double kSmallWindowGrowth = 0.1;
+// After a decrease, the RTT settles within this many round trips.
+constexpr double kSettlingRttCount = 3;
+// The RTT has come within the first fraction of that of the last loss, and then fallen to the
+// second.
+constexpr double kOverflowRttTolerance = 0.1;
+constexpr double kBackoffRttFraction = 0.73;
+
+// A decrease beyond what empties the queue would leave the link idle.
+double compute_decrease(const PathModel& model) {
+  return std::clamp(model.get_base_rtt() / model.get_rtt(), CubicFunction::kDecreaseFactor,
+                    kShallowQueueDecrease);
+}
 
 // At equal loss rates, the fair increase is proportional to this (RFC 9438 section 4.3).
 double compute_fair_increase(double decrease) { return (1 - decrease) / (1 + decrease); }
@@ -34,7 +49,9 @@ void LossWindow::increase(const AckSample& sample, const PathModel& model, doubl
     window_ += round_fraction * window_;
     return;
   }
-  seconds_since_plateau_ += round_fraction * model.get_rtt();
+  // Idle time does not count (RFC 9438 section 5.8).
+  const TimePoint prior_time = std::max(decrease_time_, std::exchange(increase_time_, sample.now));
+  seconds_since_plateau_ += std::min(to_seconds(sample.now - prior_time), 2 * model.get_rtt());
   const double segment_count = total_window / mss_;
   window_ +=
       round_fraction * window_ * compute_increase(segment_count, model.get_rtt()) / segment_count;
@@ -48,22 +65,39 @@ double LossWindow::compute_increase(double segment_count, double rtt) const {
   const double mean_slope = cubic_decrease / std::cbrt(cubic_decrease / CubicFunction::kScale);
   const double convex_slope =
       3 * CubicFunction::kScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
-  const double increase = std::max({kMinIncrease, mean_slope * rtt, convex_slope * rtt,
-                                    phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
+  const double increase =
+      std::max({std::min(kMinIncrease, kSmallWindowGrowth * segment_count), mean_slope * rtt,
+                convex_slope * rtt, phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
   return increase_scale_ * std::min(increase, segment_count / 2);
 }
 
 void LossWindow::decrease(TimePoint now, const PathModel& model, double total_window) {
-  // A decrease beyond what empties the queue would leave the link idle.
-  const double factor =
-      std::clamp(model.get_base_rtt() / model.get_rtt(), kDecrease, kShallowQueueDecrease);
-  increase_scale_ = compute_fair_increase(factor) / compute_fair_increase(kDecrease);
-  seconds_since_plateau_ =
-      -std::cbrt((1 - kDecrease) * total_window / mss_ / CubicFunction::kScale);
-  window_ = std::max(phase_ == Phase::kAvoidance ? factor * window_ : window_ / 2, mss_);
+  const double factor = compute_decrease(model);
+  increase_scale_ =
+      compute_fair_increase(factor) / compute_fair_increase(CubicFunction::kDecreaseFactor);
+  seconds_since_plateau_ = -std::cbrt((1 - CubicFunction::kDecreaseFactor) * total_window / mss_ /
+                                      CubicFunction::kScale);
+  // In slow start the window has doubled since the loss.
+  set_window(factor * window_ / (phase_ == Phase::kSlowStart ? 2 : 1));
+  loss_rtt_ = std::max(model.get_rtt(), std::exchange(peak_rtt_, 0));
   window_before_timeout_ = 0;
   decrease_time_ = now;
   phase_ = Phase::kAvoidance;
+}
+
+void LossWindow::handle_missed_overflow(TimePoint now) {
+  window_ *= kShallowQueueDecrease;
+  peak_rtt_ = 0;
+  seconds_since_plateau_ = std::min(seconds_since_plateau_, 0.0);
+  decrease_time_ = now;
+}
+
+bool LossWindow::detect_missed_overflow(const Round& round) {
+  const double rtt = round.get_mean_rtt();
+  if (to_seconds(round.start_time - decrease_time_) < kSettlingRttCount * rtt) return false;
+  peak_rtt_ = std::max(peak_rtt_, rtt);
+  return std::abs(peak_rtt_ - loss_rtt_) < kOverflowRttTolerance * loss_rtt_ &&
+         rtt < kBackoffRttFraction * peak_rtt_;
 }
 
 void LossWindow::handle_timeout(TimePoint now) {
@@ -76,12 +110,13 @@ void LossWindow::undo_timeout() {
   window_ = std::max(window_, std::exchange(window_before_timeout_, 0));
 }
 
-void LossWindow::adopt_flight_size(double flight_size) {
-  set_window(std::max(window_, kDecrease * flight_size));
+void LossWindow::adopt_flight_size(const PathModel& model, double fraction) {
+  set_window(
+      std::max(window_, fraction * compute_decrease(model) * model.get_rate() * model.get_rtt()));
 }
 
 void LossWindow::set_window(double window) {
-  window_ = std::max(window, mss_);
+  window_ = std::max(window, kMinSegmentFraction * mss_);
   phase_ = std::max(phase_, Phase::kSearch);
 }
 

@@ -15,10 +15,13 @@ class LossWindow {
   void increase(const AckSample& sample, const PathModel& model, double link_window,
                 double total_window);
   void decrease(TimePoint now, const PathModel& model, double total_window);
+  // Whether the queue has overflowed and the other flows have backed off, without an own loss.
+  bool detect_missed_overflow(const Round& round);
+  void handle_missed_overflow(TimePoint now);
   void handle_timeout(TimePoint now);
   void undo_timeout();
-  // Raises the window to what a flow with `flight_size` would have after a loss.
-  void adopt_flight_size(double flight_size);
+  // Raises the window to what `fraction` of the link's flight would be after a loss.
+  void adopt_flight_size(const PathModel& model, double fraction);
   // Ends slow start.
   void set_window(double window);
   // The window is large enough although nothing was lost: returns to the slowest growth.
@@ -43,10 +46,13 @@ class LossWindow {
 
   double mss_;
   double window_;
+  double loss_rtt_ = 0;  // At the last loss.
+  double peak_rtt_ = 0;  // The highest mean of a round since the last decrease.
   double window_before_timeout_ = 0;
   double increase_scale_ = 1;         // Compensates for a smaller decrease.
   double seconds_since_plateau_ = 0;  // t - K of RFC 9438 equation 1.
   TimePoint decrease_time_;
+  TimePoint increase_time_;
   Phase phase_ = Phase::kSlowStart;
 };
 

@@ -9,14 +9,15 @@ namespace {
 constexpr double kMinRtt = 1e-5;
 constexpr double kRttGain = 0.25;
 constexpr double kJitterGain = 1.0 / 32;
-constexpr double kMaxJitterSample = 0.02;  // A larger step of the RTT is a stall of the link.
 constexpr double kOverflowLossRate = 0.15;
 constexpr int kOverflowLossCount = 6;
 
 }  // namespace
 
+bool Round::has_scattered_loss() const { return loss_count >= kOverflowLossCount; }
+
 bool Round::is_overflow(double flight_size) const {
-  return loss_count >= kOverflowLossCount && lost_bytes > kOverflowLossRate * flight_size;
+  return has_scattered_loss() && lost_bytes > kOverflowLossRate * flight_size;
 }
 
 PathModel::PathModel(TimePoint now, Duration handshake_rtt)
@@ -37,7 +38,14 @@ std::optional<Round> PathModel::handle_ack(const AckSample& sample, double rando
   }
 
   add_delivery(sample, static_cast<double>(sample.acked_bytes) + random_loss_bytes);
-  if (!sample.rtt) return std::nullopt;
+  if (!sample.rtt) {
+    // Without SACK, heavy loss leaves no RTT sample that could end the round.
+    const double age = to_seconds(sample.now - round_.start_time);
+    if (!round_.is_overflow() || age < 2 * rtt_) return std::nullopt;
+    rate_ = round_.acked_bytes / age;
+    add_rtt(latest_rtt_);
+    return finish_round(sample.now);
+  }
   // The oldest ACK covers the time since the one before it, unless the link was idle.
   const double interval = to_seconds(sample.now - prior_delivery_time_);
   const double rate = delivered_bytes_ /
@@ -65,7 +73,7 @@ void PathModel::add_delivery(const AckSample& sample, double size) {
 }
 
 void PathModel::add_rtt(double rtt) {
-  jitter_ += kJitterGain * (std::min(std::abs(rtt - latest_rtt_), kMaxJitterSample) - jitter_);
+  jitter_ += kJitterGain * (std::min(std::abs(rtt - latest_rtt_), kMaxJitter) - jitter_);
   latest_rtt_ = rtt;
   rtt_ += kRttGain * (rtt - rtt_);
   min_rtt_ = std::min(min_rtt_, rtt);

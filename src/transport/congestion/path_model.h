@@ -24,6 +24,7 @@ struct Round {
 
   [[nodiscard]] double get_mean_rtt() const { return rtt_sum / rtt_count; }
   [[nodiscard]] double get_mean_loss_rtt() const { return loss_rtt_sum / loss_count; }
+  [[nodiscard]] bool has_scattered_loss() const;
   // Whether the loss is too heavy to be random, and too scattered to be an outage.
   [[nodiscard]] bool is_overflow(double flight_size) const;
   [[nodiscard]] bool is_overflow() const { return is_overflow(acked_bytes + lost_bytes); }
@@ -32,6 +33,8 @@ struct Round {
 // Times are in seconds, sizes in bytes and rates in bytes per second.
 class PathModel {
  public:
+  static constexpr double kMaxJitter = 0.02;  // A larger step of the RTT is a stall of the link.
+
   PathModel(TimePoint now, Duration handshake_rtt);
 
   // Returns the round that `sample` completes. `random_loss_bytes` count toward the delivery rate,

@@ -7,6 +7,7 @@
 #include "transport/congestion/delay_signature.h"
 #include "transport/congestion/delay_window.h"
 #include "transport/congestion/loss_window.h"
+#include "transport/congestion/pause_classifier.h"
 #include "transport/congestion/route_change_detector.h"
 #include "transport/congestion/share_probe.h"
 
@@ -116,6 +117,66 @@ TEST_F(PathSignalTest, RandomLossDoesNotProlongTheContentionOfAPolicer) {
   EXPECT_FALSE(is_contended());
 }
 
+TEST_F(PathSignalTest, ModerateLossConfirmsAPolicerThatIsVerifiedAgain) {
+  overflow_queue(0ms);
+  acknowledge_segments(10'000, kBaseRtt);
+  EXPECT_FALSE(is_contended());
+  acknowledge_segments(200, kBaseRtt, 8);
+  EXPECT_TRUE(is_contended());
+}
+
+TEST_F(PathSignalTest, AMinorityShareIsContentionUntilTheQueueDrains) {
+  acknowledge_segments(500, 250ms);
+  contention_.handle_share(0.6, false);
+  EXPECT_FALSE(is_contended());
+  contention_.handle_share(0.3, false);
+  EXPECT_TRUE(is_contended());
+  contention_.handle_drained_queue();
+  EXPECT_FALSE(is_contended());
+}
+
+TEST_F(PathSignalTest, ContentionInATinyQueueLastsOnlyIfOthersUseTheYieldedCapacity) {
+  overflow_queue(4ms);
+  acknowledge_segments(200, 54ms, 50);
+  EXPECT_TRUE(is_contended());
+  acknowledge_segments(3000, 54ms, 50);
+  EXPECT_FALSE(is_contended());
+  acknowledge_segments(5000, 54ms, 50);
+  ASSERT_TRUE(is_contended());
+  ack_interval_ = 2ms;
+  acknowledge_segments(3000, 54ms);
+  EXPECT_TRUE(is_contended());
+}
+
+TEST_F(PathSignalTest, OnlyALinkThatDroppedItsFlightMaySendThroughAPause) {
+  acknowledge_segments(500, kBaseRtt);
+  PauseClassifier classifier;
+  const auto measure_allowance = [&](Duration pause, std::uint64_t remaining_segment_count) {
+    now_ += pause;
+    AckSample sample = make_sample(pause + kBaseRtt);
+    sample.prior_bytes_in_flight = 50 * kMss;
+    sample.bytes_in_flight = remaining_segment_count * kMss;
+    classifier.handle_ack(sample, pause, model_);
+    sample.acked_bytes = 4000 * kMss;
+    classifier.handle_ack(sample, 1ms, model_);
+    return classifier.get_allowance(model_);
+  };
+  EXPECT_EQ(measure_allowance(300ms, 49), 0);
+  EXPECT_NEAR(measure_allowance(300ms, 0), 250 * kMss, 10 * kMss);
+}
+
+TEST_F(PathSignalTest, LossWindowDetectsAnOverflowThatOnlyOtherFlowsSuffered) {
+  acknowledge_segments(500, 150ms);
+  LossWindow window(kMss);
+  window.decrease(now_, model_, window.get_window());
+  const auto detect_at = [&](double rtt) {
+    return window.detect_missed_overflow(
+        {.start_time = now_ += 1s, .rtt_sum = rtt, .rtt_count = 1});
+  };
+  for (const double rtt : {0.12, 0.06, 0.148, 0.13}) EXPECT_FALSE(detect_at(rtt)) << rtt;
+  EXPECT_TRUE(detect_at(0.09));
+}
+
 TEST_F(PathSignalTest, RouteHasChangedIfHalfTheRateLeavesTheRttConstant) {
   acknowledge_segments(300, kBaseRtt);
   acknowledge_segments(5000, 200ms);
@@ -136,12 +197,13 @@ TEST_F(PathSignalTest, CoupledLossWindowsDivideTheIncreaseOfOneFlow) {
     window.set_window(90.0 * kMss / link_count);
     window.reset_growth();
     for (int index = 0; index < 900 / link_count; ++index) {
+      ack_interval_ = kBaseRtt * link_count / 90;
       window.increase(make_sample(kBaseRtt), model_, window.get_window(),
                       link_count * window.get_window());
     }
     return link_count * window.get_window() / kMss - 90;
   };
-  EXPECT_NEAR(measure_total_increase(1), 5.5, 1);
+  EXPECT_NEAR(measure_total_increase(1), 4.5, 0.5);
   EXPECT_NEAR(measure_total_increase(3), measure_total_increase(1), 0.1);
 }
 

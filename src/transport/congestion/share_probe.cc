@@ -9,7 +9,6 @@ constexpr double kMinExcessDelay = 0.06;
 constexpr int kInitialMeasurementCount = 2;
 constexpr Duration kMaxPause = 200ms;
 constexpr Duration kInterval = 1s;
-constexpr Duration kUrgentInterval = 300ms;
 
 }  // namespace
 
@@ -33,9 +32,9 @@ std::optional<double> ShareProbe::handle_ack(const AckSample& sample) {
   return std::max(1 - to_seconds(ack_gap) / to_seconds(send_gap), 0.0);
 }
 
-void ShareProbe::finish_measurement(TimePoint now, bool is_urgent) {
+void ShareProbe::finish_measurement(TimePoint now) {
   ++measurement_count_;
-  next_measurement_time_ = now + (is_urgent ? kUrgentInterval : kInterval);
+  next_measurement_time_ = now + kInterval;
 }
 
 bool ShareProbe::is_initial() const { return measurement_count_ < kInitialMeasurementCount; }

@@ -15,7 +15,7 @@ class ShareProbe {
   // For each ACK with an RTT. Returns the share, from 0 to 1, once it is known.
   std::optional<double> handle_ack(const AckSample& sample);
   // Schedules the next one.
-  void finish_measurement(TimePoint now, bool is_urgent);
+  void finish_measurement(TimePoint now);
 
   // Whether the share still results from startup.
   [[nodiscard]] bool is_initial() const;

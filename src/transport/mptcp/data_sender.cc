@@ -126,7 +126,7 @@ FillResult DataSender::fill_subflow(TimePoint now, Subflow& subflow, const Subfl
                                     const Fallback& fallback) {
   const Selection selection = select_new_data(subflow, usable, fallback);
   const auto reinjection =
-      fallback.is_confirmed()
+      fallback.is_confirmed() && !subflow.get_sender().has_outage_allowance()
           ? reinjector_.select_range(subflow, usable, acked_offset_, selection.has_value())
           : std::nullopt;
   if (reinjection) return enqueue_copy(now, subflow, *reinjection);

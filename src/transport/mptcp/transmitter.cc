@@ -50,8 +50,14 @@ TimePoint Transmitter::transmit_data(const SubflowSelection& usable) {
   }
   for (const auto& subflow : state_.subflows) {
     if (std::ranges::find(usable, subflow.get()) != usable.end()) continue;
-    transmit_subflow_data(*subflow, {});
-    deadline = std::min(deadline, subflow->get_sender().get_next_deadline(false));
+    // A silent subflow continues through a handover, unless another could send its data.
+    const bool takes_new_data = idle_subflow == nullptr && subflow->state == SubflowState::kOpen &&
+                                subflow->liveness.is_silent() && !subflow->is_backup() &&
+                                subflow->get_sender().has_outage_allowance();
+    const FillResult result = transmit_subflow_data(
+        *subflow, takes_new_data ? SubflowSelection{subflow.get()} : SubflowSelection{});
+    deadline = std::min(deadline, subflow->get_sender().get_next_deadline(
+                                      takes_new_data && result == FillResult::kFilled));
   }
   if (!state_.fallback.is_confirmed()) return deadline;
 

@@ -12,6 +12,9 @@ constexpr Duration kLateTurnCredit = 10ms;
 constexpr Duration kDelayedAckAllowance = 50ms;
 // A path that returns must be found soon, so the backoff of RFC 6298 section 5.5 stops here.
 constexpr Duration kMaxBackoff = 1s;
+// The ACKs have paused if none came for this long, beyond the time of this many segments.
+constexpr Duration kOutageMargin = 30ms;
+constexpr double kOutageSegmentCount = 3;
 // The first segment of a multipath connection has this many more option bytes than later ones.
 constexpr std::size_t kSplitMargin = 4;
 // The pause before a blocking segment, in its transmission times at the bottleneck, after which a
@@ -65,13 +68,15 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   controller_->handle_send(now, segment.get_size(), bytes_in_flight);
   scoreboard_.mark_sent(segment, now);
   retransmission_credit_ -= std::min<std::uint64_t>(retransmission_credit_, segment.get_size());
+  outage_allowance_ -= std::min<std::uint64_t>(outage_allowance_, segment.get_size());
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
   if (!is_probe && !mtu_prober_.needs_successor(segment.get_size())) {
     const Duration credit =
         std::exchange(is_pacing_limited_, true) ? kLateTurnCredit : kPacingCredit;
-    next_send_time_ =
-        std::max(next_send_time_, now - credit) +
-        std::min<Duration>(from_seconds(segment.get_size() / controller_->get_pacing_rate()), 1s);
+    const double rate = has_outage_allowance() ? controller_->get_bandwidth_estimate()
+                                               : controller_->get_pacing_rate();
+    next_send_time_ = std::max(next_send_time_, now - credit) +
+                      std::min<Duration>(from_seconds(segment.get_size() / rate), 1s);
     if (!has_window_space()) is_pacing_limited_ = false;
     if (timeout_deadline_ == kNever || bytes_in_flight == 0) restart_timer(now);
   }
@@ -154,9 +159,17 @@ void Sender::mark_application_limited() {
 }
 
 void Sender::restart_timer(TimePoint now) {
+  outage_allowance_ = 0;
+  outage_deadline_ = kNever;
   if (scoreboard_.get_sent_count() == 0) {
     probe_deadline_ = timeout_deadline_ = kNever;
     return;
+  }
+  if (has_usable_sack()) {
+    const Duration ack_interval =
+        from_seconds(kOutageSegmentCount * get_mss() / controller_->get_bandwidth_estimate());
+    outage_deadline_ = kOutageMargin + std::max(now + ack_interval, scoreboard_[0].first_send_time +
+                                                                        rtt_.get_smoothed());
   }
   timeout_deadline_ = now + rtt_.get_timeout();
   // RFC 8985 section 7.2. The probe also runs in recovery, where it saves a timeout.
@@ -169,7 +182,8 @@ void Sender::restart_timer(TimePoint now) {
 TimePoint Sender::get_next_deadline(bool has_more_data) const {
   TimePoint send_time = has_more_data && can_accept_data() ? next_send_time_ : kNever;
   if (scoreboard_.has_sendable()) send_time = get_send_time();
-  return std::min({reorder_deadline_, probe_deadline_, timeout_deadline_, send_time});
+  return std::min(
+      {reorder_deadline_, outage_deadline_, probe_deadline_, timeout_deadline_, send_time});
 }
 
 void Sender::handle_timeout(TimePoint now) {
@@ -177,6 +191,10 @@ void Sender::handle_timeout(TimePoint now) {
     congestion::AckSample sample = start_sample(now);
     detect_losses(sample);
     if (sample.lost_bytes > 0) finish_sample(sample);
+  }
+  if (outage_deadline_ <= now) {
+    outage_deadline_ = kNever;
+    outage_allowance_ = controller_->get_outage_allowance();
   }
   if (timeout_deadline_ <= now) {
     handle_retransmission_timeout(now);
@@ -204,7 +222,7 @@ void Sender::handle_retransmission_timeout(TimePoint now) {
   // A SACKed first segment means that the receiver discarded it (RFC 2018 section 8).
   if (scoreboard_[0].state == SegmentState::kSacked) discard_sack_state();
   scoreboard_.set_state(scoreboard_[0], SegmentState::kLost);
-  duplicate_ack_bytes_ = 0;
+  duplicate_ack_bytes_ = outage_allowance_ = 0;
   timeout_count_ = std::min(timeout_count_ + 1, 8);
   probe_deadline_ = reorder_deadline_ = kNever;
   timeout_deadline_ =

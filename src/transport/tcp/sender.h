@@ -82,6 +82,8 @@ class Sender {
   }
   [[nodiscard]] std::uint64_t get_delivered_bytes() const { return delivery_.delivered_bytes; }
   [[nodiscard]] bool is_fin_acked() const { return is_fin_enqueued_ && scoreboard_.empty(); }
+  // The ACKs have paused, and the controller allows new data beyond its window.
+  [[nodiscard]] bool has_outage_allowance() const { return outage_allowance_ > 0; }
   [[nodiscard]] bool is_timed_out() const { return timeout_count_ > 0; }
   [[nodiscard]] const RttEstimator& get_rtt() const { return rtt_; }
   [[nodiscard]] const congestion::Controller& get_controller() const { return *controller_; }
@@ -92,9 +94,9 @@ class Sender {
   struct AckResult;
 
   [[nodiscard]] bool has_window_space() const {
-    return !is_timed_out() &&
-           (get_bytes_in_flight() < controller_->get_window() || must_retransmit_head() ||
-            (scoreboard_.has_lost() && retransmission_credit_ >= get_mss()));
+    return !is_timed_out() && (get_bytes_in_flight() < controller_->get_window() ||
+                               must_retransmit_head() || has_outage_allowance() ||
+                               (scoreboard_.has_lost() && retransmission_credit_ >= get_mss()));
   }
   [[nodiscard]] congestion::AckSample start_sample(TimePoint now) const;
   void finish_sample(congestion::AckSample& sample);
@@ -163,6 +165,8 @@ class Sender {
   TimePoint reorder_window_growth_time_;
 
   TimePoint probe_deadline_ = kNever;
+  TimePoint outage_deadline_ = kNever;
+  std::uint64_t outage_allowance_ = 0;
   TimePoint timeout_deadline_ = kNever;
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint last_echo_time_ = TimePoint::min();

@@ -12,6 +12,7 @@ constexpr Duration kInitialReorderWindow = 4ms;
 constexpr Duration kMaxReorderDelay = 250ms;
 constexpr std::size_t kMaxForeignBlockCount = 256;
 constexpr std::uint64_t kForeignBlockOrigin = 1ULL << 48;
+constexpr Duration kMaxMergeHoldTime = 20ms;
 constexpr Duration kTimestampResolution = 1ms;
 
 }  // namespace
@@ -341,7 +342,9 @@ void Sender::detect_losses(congestion::AckSample& sample) {
 
 void Sender::mark_lost(SentSegment& segment, congestion::AckSample& sample) {
   scoreboard_.set_state(segment, SegmentState::kLost);
-  merge_detector_.handle_loss(sample.now, segment, get_mss());
+  // A full queue also drops pairs repeatedly.
+  if (rack_rtt_ < 2 * rtt_.get_minimum() + kMaxMergeHoldTime)
+    merge_detector_.handle_loss(sample.now, segment, get_mss());
   // A lost MTU probe does not indicate congestion, and a timeout was reported already.
   if (segment.get_size() > get_mss() || segment.send_time <= last_timeout_time_) return;
   sample.lost_bytes += segment.get_size();
