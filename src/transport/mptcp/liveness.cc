@@ -45,6 +45,8 @@ TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener
   // The interval is the delay in noticing a path's return, as a fraction of the outage. While no
   // subflow is answered, the server may be overloaded, and frequent probes would keep it so.
   const int outage_divisor = peer_answer_time > last_probe_time_ ? 32 : 2;
+  // It is otherwise replaced before its first probe, for ever behind an MTU black hole.
+  if (is_silent() && last_probe_time_ == kNever) return TimePoint::min();
   // A handover drops the whole flight. The first answer after it lets RACK mark that flight lost.
   if (is_opener && sender.get_bytes_in_flight() > 0) {
     // A full receive window is how an overloaded server slows its trucks down.
@@ -67,7 +69,6 @@ TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener
                     kMaxProbeInterval);
   }
   if (is_silent()) {
-    if (last_probe_time_ == kNever) return TimePoint::min();
     const Duration interval = (last_probe_time_ - silence_start_time_) / outage_divisor;
     return last_probe_time_ +
            (is_opener ? std::clamp<Duration>(interval, 50ms, kMaxProbeInterval) : 1s);
