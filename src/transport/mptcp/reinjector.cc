@@ -10,7 +10,7 @@ constexpr Duration kMaxCheckInterval = 100ms;
 // The budget accrues at a fraction of the working subflows' rate, less the progress of the
 // DATA_ACK. Its limits, in bytes per second, deliver a TLS record within the 2 s failover limit.
 constexpr double kBudgetRateFraction = 0.1;
-constexpr double kMinBudgetRate = 20'000;
+constexpr double kMinBudgetRate = 32'000;
 constexpr double kMaxBudgetRate = 50'000;
 // From this RTT on, the copies themselves take so long that only the highest rate suffices.
 constexpr Duration kSlowCopyRtt = 350ms;
