@@ -13,7 +13,7 @@ inline constexpr ServerCosts kOverloadCosts{.per_packet = 500ns * kOverloadScale
                                             .per_request = 10us * kOverloadScale,
                                             .per_peer_message = 3us * kOverloadScale,
                                             .per_mebibyte = 1ms * kOverloadScale,
-                                            .input_limit = 100us * kOverloadScale};
+                                            .packet_limit = 100us * kOverloadScale};
 
 // Servers are charged CPU, disk and network time. Reports a violation unless the rate of saved
 // files is back at 90% of its earlier value 10 s after the last disturbance has ended. A backlog

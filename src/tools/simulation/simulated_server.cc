@@ -36,7 +36,7 @@ struct SimulatedServer::Process {
   std::optional<cluster::AppendBatcher> batcher;
   std::optional<upload::Server> server;
   std::deque<std::function<void(cluster::Node&)>> actions;
-  std::deque<std::function<void(cluster::Node&)>> packet_deliveries;
+  std::deque<std::function<void()>> packet_deliveries;
   std::map<ingest::WriterId, CommitReport> writers;
   std::map<ingest::WriterId, std::size_t> content_indexes;  // See FileLibrary::extend_stream().
 };
@@ -135,6 +135,13 @@ void SimulatedServer::set_paused(bool is_paused) {
   task_.wake();
 }
 
+void SimulatedServer::set_cpu_slowdown(int factor) {
+  const TimePoint now = world_.get_time();
+  const Duration remaining = std::max(idle_time_ - now, Duration());
+  idle_time_ = now + remaining * factor / std::exchange(cpu_slowdown_, factor);
+  task_.wake();
+}
+
 void SimulatedServer::post_action(std::function<void(cluster::Node&)> action) {
   if (!process_) return;
   process_->actions.push_back(std::move(action));
@@ -166,14 +173,12 @@ void SimulatedServer::process(TimePoint now) {
   if (!process_ || is_paused_) return;
   has_deferred_turn_ = now < idle_time_;
   if (has_deferred_turn_) return;
-  for (auto* queue : {&process_->packet_deliveries, &process_->actions}) {
-    const Duration cost_limit = turn_cost_ + config_.costs.input_limit;
-    for (std::size_t count = queue->size(); count > 0 && turn_cost_ <= cost_limit; --count) {
-      queue->front()(*process_->node);
-      queue->pop_front();
-    }
+  auto& deliveries = process_->packet_deliveries;
+  for (; !deliveries.empty() && turn_cost_ <= config_.costs.packet_limit; deliveries.pop_front()) {
+    deliveries.front()();
   }
-  has_deferred_turn_ = !process_->packet_deliveries.empty() || !process_->actions.empty();
+  has_deferred_turn_ = !deliveries.empty();
+  for (const auto& action : std::exchange(process_->actions, {})) action(*process_->node);
   process_->endpoint.dispatch_events(now);
   disk_.process(now);
   process_->store->process(now);
@@ -209,11 +214,11 @@ void SimulatedServer::handle_packet(std::size_t path_index, Bytes packet) {
   if (!process_) return;
   Route route;
   store_big_endian(route.link_address.data(), static_cast<std::uint32_t>(path_index));
-  if (!is_paused_ && config_.costs.input_limit == Duration()) {
+  if (!is_paused_ && config_.costs.packet_limit == Duration()) {
     process_->endpoint.handle_packet(world_.get_time(), route, packet);
   } else if (process_->packet_deliveries.size() < kMaxQueuedPacketCount) {
     process_->packet_deliveries.emplace_back(
-        [this, route, copy = Buffer(packet.begin(), packet.end())](cluster::Node&) {
+        [this, route, copy = Buffer(packet.begin(), packet.end())] {
           charge_cpu(config_.costs.per_packet, copy.size());
           process_->endpoint.handle_packet(world_.get_time(), route, copy);
         });

@@ -42,8 +42,8 @@ struct ServerCosts {
   Duration per_request{};       // That reaches the node.
   Duration per_peer_message{};  // Sent or received.
   Duration per_mebibyte{};      // Of packets and peer messages.
-  // A turn takes packets, and then peer frames, until each kind has cost this much. Zero for all.
-  Duration input_limit{};
+  // A turn takes packets until they have cost this much, as a packet thread does. Zero for all.
+  Duration packet_limit{};
 };
 
 struct SimulatedServerConfig {
@@ -85,7 +85,8 @@ class SimulatedServer final : private Task {
   void set_paused(bool is_paused);
   // The wall clock of the next process differs from the true time by `offset`.
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
-  void set_cpu_slowdown(int factor) { cpu_slowdown_ = factor; }
+  // Also applies to the rest of the running turn.
+  void set_cpu_slowdown(int factor);
   void charge_peer_frame(const cluster::PeerFrame& frame, std::size_t byte_count);
   // Runs `action` in the next turn of the current process, and never if there is none.
   void post_action(std::function<void(cluster::Node& node)> action);

@@ -280,12 +280,13 @@ void ServerPool::update_activity(bool is_active) {
   }
 }
 
-// A power of two, so that it changes rarely while trucks come and go.
+// With two significant bits, so that it changes rarely while trucks come and go.
 std::uint32_t ServerPool::compute_open_credit() const {
   const std::size_t share = context_.config.open_credit_budget /
                             std::max<std::size_t>(context_.active_truck_count, 1) /
                             std::max<std::size_t>(truck_->active_pool_count, 1);
-  return std::bit_floor(std::clamp(share, kMinOpenCredit, kMaxOpenUploadCount));
+  const std::size_t credit = std::clamp(share, kMinOpenCredit, kMaxOpenUploadCount);
+  return credit - credit % (std::bit_floor(credit) / 2);
 }
 
 void ServerPool::release_charges() {
