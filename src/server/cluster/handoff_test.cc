@@ -308,10 +308,7 @@ TEST_F(HandoffTest, OldMapCannotCommitEvenIfAReplicaAndEtcdForgotTheNewOne) {
   cluster_.get_disk(restored).restore_snapshot(*image);
   cluster_.start_server(restored, /*knows_map=*/false);
   ASSERT_TRUE(cluster_.get_node(restored).update_map(old_map));
-  const ingest::WriterId writer = cluster_.open_writer(stale, file);
-  cluster_.append_range(writer, file, 100'000, 150'000);
-  cluster_.run_for(10s);
-  EXPECT_LE(cluster_.get_log(writer).committed_offset, 100'000U);
+  EXPECT_LE(cluster_.upload_prefix(stale, file, 150'000).committed_offset, 100'000U);
 
   cluster_.isolate_servers({});
   EXPECT_TRUE(cluster_.upload_file(stale, file).is_completed);
