@@ -233,7 +233,7 @@ class Auditor {
         // An event names the object, so it waits while the version has no intact copy.
         if (cluster_.get_webhook().has_event(key, ordinal) ||
             (checker_.may_be_lost(key) &&
-             (has_damaged_only_disk() || !has_object(key, version.offset)))) {
+             (has_damaged_only_disk() || !has_own_object(key, version.offset)))) {
           continue;
         }
         return fmt::format("ordinal={} of {} has no event", ordinal.value, describe_key(key));
@@ -253,6 +253,16 @@ class Auditor {
   bool has_object(const upload::VersionKey& key, std::uint64_t size) {
     return std::ranges::any_of(cluster_.get_archive().find_objects(key, size),
                                &ArchivedObject::is_present);
+  }
+
+  // Another version may have an object with the same bytes.
+  bool has_own_object(const upload::VersionKey& key, std::uint64_t size) {
+    if (!has_object(key, size)) return false;
+    std::deque<SyncedState> disks = read_disks();
+    return !std::ranges::any_of(disks, [&](SyncedState& disk) {
+      const auto record = disk.find_record(key);
+      return record && !record->state.exports.empty() && record->state.find_object() == nullptr;
+    });
   }
 
   const history::ListEntry* find_list_entry(const upload::VersionKey& key) {

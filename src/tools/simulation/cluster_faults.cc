@@ -72,7 +72,7 @@ void ClusterFaults::heal_everything() {
     cluster_.get_server(index).get_disk().get_conditions() = {};
   }
   timeline_.end_faults();
-  for (const std::size_t index : destroyed_servers_) declare_server_lost(index);
+  for (const std::size_t index : std::set(destroyed_servers_)) declare_server_lost(index);
 }
 
 // The cluster waits for a server that may hold the only copy until an operator declares it lost.
@@ -82,7 +82,11 @@ void ClusterFaults::declare_server_lost(std::size_t index) {
   map_service.drain_server(get_server_name(index), true);
   const cluster::ServerEntry* server = map_service.get_map().find_server(get_server_name(index));
   if (server && server->is_member()) {
-    // Too few members would remain.
+    // Too few members would remain. Without a spare, the server returns with an empty disk.
+    if (cluster_.get_server_count() - destroyed_servers_.size() < cluster::kReplicaCount) {
+      destroyed_servers_.erase(index);
+      return restart_server(index);
+    }
     for (std::size_t other = 0; other < cluster_.get_server_count(); ++other) {
       if (!destroyed_servers_.contains(other)) cluster_.add_server(other, get_server_name(index));
     }
