@@ -111,6 +111,7 @@ def test_selects_by_truck_and_prefix_across_pages_and_a_dry_run_changes_nothing(
     tier.send_files(paths[:1], "truck-10")
     selected, summary = run_erase(server, "--prefix", "video-", "--dry-run")
     assert (len(selected), summary["byte_count"]) == (1052, 10_520)
+    assert "nothing matches" in server.run_admin("erase", "--prefix", "video-*", "--yes").stdout
     assert len(list_uploads(server)) == 1053
     result = server.run_admin("erase", "--truck", "truck-1", "--prefix", "video-", "--yes")
     assert result.stdout.endswith("erased 1051 versions, 10.5 kB\n")
@@ -162,10 +163,15 @@ def test_lists_kept_and_locked_objects_and_finishes_after_the_lock_ends(testbed,
 def test_fails_until_the_archive_has_deleted_the_objects(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub))
-    export_files(tier, {"clip": 10})
+    [path] = write_files(testbed, {"clip": 10})
+    os.utime(path, (0, 86_400))
+    tier.send_files([path])
+    tier.wait_for_metric("exported_uploads", 1)
+    boundary = int(time.time()) + 1
+    time.sleep(1)
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
-    for _ in range(2):
-        run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=75)
+    for selection in (["--before", boundary], ["--before", boundary], ["--truck", "truck-1"]):
+        run_erase(tier.servers[0], *selection, "--yes", expected_exit_code=75)
     stub.intercept_request = lambda request: None
     wait_until(lambda: tier.servers[0].run_admin("erase", "--prefix", "c", "--yes").returncode == 0,
                "the erasure")
@@ -177,7 +183,7 @@ def test_fails_until_the_archive_has_deleted_the_objects(testbed):
     ["--truck", "", "--prefix", "a", "--yes"], ["--truck", "t", "--prefix", "", "--yes"],
     ["--truck", "t", "--older-than", "", "--yes"], ["--older-than", "90", "--yes"],
     ["--older-than", "6M", "--yes"], ["--older-than", "0", "--yes"], ["--older-than=-1h", "--yes"],
-    ["--before", "2200-01-01", "--yes"]], ids=" ".join)
+    ["--older-than", "6m", "--yes"], ["--before", "2200-01-01", "--yes"]], ids=" ".join)
 def test_refuses_a_selection_that_may_be_a_mistake(testbed, arguments):
     [server] = IngestTier(testbed, "").servers
     assert server.run_admin("erase", *arguments).returncode == 2

@@ -8,6 +8,9 @@
 namespace haul::cli {
 namespace {
 
+// "6m" is six minutes, which would erase nearly everything if months were meant.
+constexpr Duration kMinAge = 24h;
+
 struct Arguments {
   admin::ErasureRequest request;
   std::optional<std::string> name_prefix;
@@ -45,10 +48,15 @@ Expected<> run_erase(const Arguments& arguments, admin::Client& client) {
   HAUL_TRY(parse_option("--before", arguments.before, admin::parse_time, request.saved_before));
   std::optional<Duration> age;
   HAUL_TRY(parse_option("--older-than", arguments.older_than, config::parse_duration, age));
-  if (age) request.saved_before = absl::Now() - absl::FromChrono(*age);
-  if (request.saved_before > absl::Now() || age == Duration::zero()) {
+  if (age && *age < kMinAge) {
     return make_error(ErrorCause::kInvalidArgument,
-                      "--before and --older-than must select a time in the past");
+                      "--older-than {:?} is less than a day; write months as days, such as "
+                      "\"180d\", or use --before",
+                      *arguments.older_than);
+  }
+  if (age) request.saved_before = absl::Now() - absl::FromChrono(*age);
+  if (request.saved_before > absl::Now()) {
+    return make_error(ErrorCause::kInvalidArgument, "--before must be a time in the past");
   }
   if (!request.is_dry_run && client.get_identity().role != tls::Role::kOperator) {
     return make_error(ErrorCause::kPermissionDenied, "erase --yes needs the role operator");
@@ -70,7 +78,7 @@ void add_commands(Command& root) {
       .set_value_name("TIME");
   command
       .add_option("--older-than", &arguments->older_than,
-                  "Only files saved longer ago than this, such as 90d")
+                  "Only files saved longer ago than this, such as 90d; at least 1d")
       .set_value_name("DURATION");
   command.add_option("--dry-run", &arguments->request.is_dry_run, "Only list the selected files");
   command.add_option("--yes", &arguments->is_confirmed, "Erase them");

@@ -160,6 +160,9 @@ class Erasure {
           {undated_count_, "versions have no known age and were not selected"}}) {
       if (count > 0) text += fmt::format("; {} {}", count, description);
     }
+    if (version_count_ + failure_count_ == 0 && (request_.truck || !request_.name_prefix.empty())) {
+      text += "; nothing matches: --truck and --prefix are exact text, not patterns";
+    }
     return text + '\n';
   }
 
