@@ -61,7 +61,7 @@ def test_fleet_shows_problems_first_and_sorts_searches_and_pages(testbed, browse
     assert browser.list_texts("#trucks td:first-child")[:7] == [
         "z-lost", "z-full", "z-dropped", "z-expiring", "z-parked", "z-quota", "truck-00000"]
     assert browser.list_texts("#trucks .badge") == [
-        "certificate expired", "silent with a backlog", "spool filling", "3 dropped",
+        "certificate expired", "silent with a backlog", "spool filling", "files dropped",
         "certificate expires soon", "silent", "modem1 quota used up"]
     for button, expected_name in [("Backlog", "z-full"), ("Last contact", "z-parked"),
                                   ("Quota", "z-quota"), ("Truck", "truck-00000"),

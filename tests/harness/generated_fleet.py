@@ -65,7 +65,7 @@ def encode_truck(truck: GeneratedTruck, now_s: int) -> bytes:
         int(truck.spool_ratio * SPOOL_CAPACITY), SPOOL_CAPACITY, links, [],
         truck.dropped_file_count, truck.dropped_file_count * 40_000_000, "0.2.0",
         "camera/front.mp4" if truck.backlog_bytes else "", 2 * (contact_s - 3600),
-        truck.last_error, 2 * contact_s)
+        truck.last_error, 2 * contact_s, [], [], 2 * contact_s if truck.dropped_file_count else 0)
     return encode_message(truck.name, 2 * contact_s, 2000 * contact_s, 0, [report],
                           2000 * contact_s, "01", 2 * (now_s + truck.certificate_lifetime_s))
 

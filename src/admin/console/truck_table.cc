@@ -16,6 +16,7 @@ constexpr absl::Duration kMinCertificateLifetime = absl::Hours(30 * 24);
 constexpr absl::Duration kMaxFileAge = absl::Hours(3 * 24);
 // An older file is dated by a clock that was not set.
 constexpr absl::Duration kMaxPlausibleFileAge = absl::Hours(3650 * 24);
+constexpr absl::Duration kMaxDropAge = absl::Hours(3 * 24);
 constexpr double kCriticalWeight = 100;
 
 std::optional<absl::Time> read_time(const Json& object, const char* name) {
@@ -59,8 +60,8 @@ Json find_problems(const Json& truck, absl::Time now) {
     truck.at("backlog_file_count") == 0 ? add_problem("warning", "silent")
                                         : add_problem("critical", "silent with a backlog");
   }
-  if (const std::uint64_t count = truck.at("dropped_file_count"); count > 0) {
-    add_problem("warning", fmt::format("{} dropped", count));
+  if (now - read_time(truck, "last_drop_time").value_or(absl::InfinitePast()) < kMaxDropAge) {
+    add_problem("warning", "files dropped");
   }
   for (const Json& link : truck.at("links")) {
     if (link.at("quota_state") == "exhausted" || link.at("quota_state") == "reserve") {

@@ -12,7 +12,7 @@ using testing::IsEmpty;
 std::vector<std::string> list_problems(const char* changes) {
   Json truck = Json::parse(R"({
       "last_contact": "2027-01-08T12:00:00Z", "backlog_file_count": 1, "spool_used_bytes": 0,
-      "spool_capacity_bytes": 0, "dropped_file_count": 0, "links": [], "oldest_file": null,
+      "spool_capacity_bytes": 0, "last_drop_time": null, "links": [], "oldest_file": null,
       "certificate": null, "revoked": false, "documents": {}})");
   truck.update(Json::parse(changes));
   std::vector<std::string> texts;
@@ -34,6 +34,12 @@ TEST(TruckTableTest, AFileDatedByAnUnsetClockIsNoOldBacklog) {
               ElementsAre("old backlog"));
   EXPECT_THAT(list_problems(R"({"oldest_file": {"modification_time": "1970-01-01T00:05:00Z"}})"),
               IsEmpty());
+}
+
+TEST(TruckTableTest, OnlyARecentDropNeedsAttention) {
+  EXPECT_THAT(list_problems(R"({"last_drop_time": "2027-01-07T00:00:00Z"})"),
+              ElementsAre("files dropped"));
+  EXPECT_THAT(list_problems(R"({"last_drop_time": "2027-01-05T00:00:00Z"})"), IsEmpty());
 }
 
 TEST(TruckTableTest, ARevokedTruckMayBeSilent) {

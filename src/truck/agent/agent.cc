@@ -220,6 +220,10 @@ class SpoolAgent final : public Agent {
       truck.last_error = error->message.substr(0, upload::kMaxReportTextSize);
       truck.last_error_unix_seconds = unix_seconds;
     }
+    if (const TruckState& truck = store_->get_state().truck;
+        truck.dropped_file_count > 0 && truck.last_drop_unix_seconds == 0) {
+      store_->edit_truck_state().last_drop_unix_seconds = unix_seconds;
+    }
     upload::TruckReport report = build_report(status, context_, *pipeline_, sent_bytes_);
     report.fallbacks = upload::report_fallbacks(environment_.driver.get_endpoint(), {});
     policy_clients.set_truck_report(report);

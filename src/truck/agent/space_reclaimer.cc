@@ -67,6 +67,7 @@ void SpaceReclaimer::drop_file(const std::string& path, const FileStat& stat) {
           TruckState& truck = context_.store.edit_truck_state();
           ++truck.dropped_file_count;
           truck.dropped_bytes += stat.size;
+          truck.last_drop_unix_seconds = 0;
         } else {
           skipped_paths_.insert(path);
         }

@@ -73,11 +73,13 @@ struct TruckState {
   std::int64_t last_error_unix_seconds = 0;
   std::vector<std::string> reported_exhausted_links;   // A server knows that their quota is used.
   std::vector<upload::ServerAliases> learned_aliases;  // For each of `learned_servers`.
+  // 0 from a drop until the next report.
+  std::int64_t last_drop_unix_seconds = 0;
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
               dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links,
-              learned_aliases)
+              learned_aliases, last_drop_unix_seconds)
   bool operator==(const TruckState&) const = default;
 };
 
