@@ -1,5 +1,7 @@
 # Open requests that a truck has left behind
 
+Superseded by [version-model.md](version-model.md).
+
 ## Problem
 
 The audit found `haul get` returning an older version for good. An agent sent version A to a paused

@@ -1,5 +1,7 @@
 # When the agent may upload and delete a file
 
+Superseded by [agent-records.md](agent-records.md).
+
 The agent deletes the only copy that the truck has, so the question is how it knows that a file is
 finished, and that the file it deletes is the one that was saved.
 

@@ -1,5 +1,7 @@
 # The default congestion control
 
+Superseded by [two-window-controller.md](two-window-controller.md).
+
 This is the controller of 0.1. `two-window-controller.md` replaced it.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Export, eviction and rebuilding the index
 
+Partly superseded by [archive-replica.md](archive-replica.md).
+
 ## Problem
 
 The ingest disks hold hours of traffic, and a truck has deleted its copy. An upload must reach the

@@ -1,5 +1,7 @@
 # Pauses after the loss of a path
 
+Superseded by [strict-progress.md](strict-progress.md).
+
 ## Problem
 
 P2 allows 2 s. Three misses were known: about 1 random seed in 50,000; 3 s when the first path dies before

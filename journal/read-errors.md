@@ -1,5 +1,7 @@
 # Repair after a read error
 
+Superseded by [extent-repair.md](extent-repair.md).
+
 ## Problem
 
 A checksum failure marked a copy as damaged and repair fetched it again. EIO only raised

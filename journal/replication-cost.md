@@ -1,5 +1,7 @@
 # CPU cost of replication
 
+Superseded by [server-cost.md](server-cost.md).
+
 ## Problem
 
 With 90 trucks at 6 Mbit/s, three servers needed 37 CPU-seconds per GB and one server 10. The profile

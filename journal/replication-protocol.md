@@ -1,5 +1,7 @@
 # Replication without a leader
 
+Partly superseded by [version-model.md](version-model.md).
+
 ## Problem
 
 A truck deletes its file after a completion, so a commit must survive the loss of a server and its

@@ -1,5 +1,7 @@
 # Scheduler, reinjection and mapping length
 
+Partly superseded by [reinjection.md](reinjection.md).
+
 The triggers for reinjection below were [replaced](reinjection.md) in 0.2.
 
 ## Problem

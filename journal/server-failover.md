@@ -1,5 +1,7 @@
 # Commit gaps while a server fails
 
+Partly superseded by [striping.md](striping.md).
+
 ## Problem
 
 The [audit](audit.md) recorded commit gaps of 4.9 to 7.9 s with one server destroyed and another paused, and of

@@ -1,5 +1,7 @@
 # Choosing between plain TCP and multipath
 
+Superseded by [striping.md](striping.md).
+
 ## Problem
 
 When some paths strip options, a file can use plain TCP on one of them or multipath on the rest, but

@@ -1,5 +1,7 @@
 # Finding the path that alters bytes
 
+Superseded by [striping.md](striping.md).
+
 ## Problem
 
 Swapping two 16-bit words keeps the DSS checksum, so only TLS notices. A TLS record spans about twelve

@@ -1,5 +1,7 @@
 # Moving an upload to another connection
 
+Superseded by [striping.md](striping.md).
+
 ## Problem
 
 A connection that fell back to plain TCP accepts no join, so the transport cannot keep the 2 s
