@@ -42,8 +42,8 @@ def roll_out_configuration(tier: IngestTier, truck_count: int) -> float:
     server.run_admin("fleet configure", path).check_returncode()
     # Listing every truck takes a CPU-second, so the last one by name is polled first.
     last_truck = max(f"load-{index}" for index in range(truck_count))
-    for arguments, count in [(["--truck", last_truck], 1), ([], truck_count)]:
-        while server.run_admin("fleet status", *arguments).stdout.count(" applied ") < count:
+    for option, count in ((f"--truck {last_truck}", 1), ("", truck_count)):
+        while server.run_admin(f"fleet status {option}").stdout.count(" applied ") < count:
             assert time.monotonic() < start_time + TIMEOUT_S, "some trucks have not applied it"
             time.sleep(POLL_INTERVAL_S)
     return time.monotonic() - start_time

@@ -57,6 +57,9 @@ def test_a_request_made_in_a_tunnel_arrives_after_the_loss_of_its_server(testbed
     agent.add_file("camera/1302.mp4", 1000, age_s=3600)
     agent.start()
     wait_until(lambda: len(list_spool(first)) == 2, "the listing")
+    result = first.run_admin("get", "--truck", "truck-1", "camera/1402.mp4")
+    assert result.returncode == 3 and "`haul request` fetches it" in result.stderr
+    assert "haul request" not in first.run_admin("get", "--truck", "truck-1", "camera/1").stderr
     tier.emulator.process.popen.send_signal(signal.SIGSTOP)
     since = ["--since", int(time.time()) - 600]
     assert first.run_admin("request", "--truck", "truck-1", *since, "camera/*").returncode == 0

@@ -7,136 +7,141 @@
 #include "base/text.h"
 #include "cli/admin_options.h"
 
-    namespace haul::cli {
-  namespace {
+namespace haul::cli {
+namespace {
 
-  struct Arguments {
-    std::optional<std::string> truck;
-    std::optional<std::string> sha256;
-    std::optional<std::string> upload_id;
-    std::string name;
-    std::string name_prefix;
-    std::optional<std::string> since;
-    std::optional<std::string> until;
-    bool should_follow = false;
-    bool keep_exported = false;
-    bool allow_partial = false;
-    bool is_on_truck = false;
-    bool should_refresh = false;
-    bool is_json = false;
+struct Arguments {
+  std::optional<std::string> truck;
+  std::optional<std::string> sha256;
+  std::optional<std::string> upload_id;
+  std::string name;
+  std::string name_prefix;
+  std::optional<std::string> since;
+  std::optional<std::string> until;
+  bool should_follow = false;
+  bool keep_exported = false;
+  bool allow_partial = false;
+  bool is_on_truck = false;
+  bool should_refresh = false;
+  bool is_json = false;
+};
+
+Expected<catalog::VersionFilter> make_filter(const Arguments& arguments) {
+  catalog::VersionFilter filter{.truck = *arguments.truck, .name = arguments.name};
+  HAUL_TRY(parse_option("--sha256", arguments.sha256, parse_sha256, filter.sha256));
+  HAUL_TRY(
+      parse_option("--upload-id", arguments.upload_id, admin::parse_upload_id, filter.upload_id));
+  return filter;
+}
+
+Expected<> run_get(admin::Client& client, const Arguments& arguments) {
+  const auto filter = make_filter(arguments);
+  HAUL_TRY(filter);
+  const auto write_block = [](Bytes block) { return write_output(to_string_view(block)); };
+  Expected<> result =
+      arguments.should_follow
+          ? admin::follow_version(client, *filter, write_block)
+          : admin::download_version(client, {*filter, arguments.allow_partial}, write_block);
+  if (!result && result.error().cause == ErrorCause::kNotFound) {
+    admin::add_spool_hint(client, filter->truck, filter->name, result.error());
+  }
+  return result;
+}
+
+Expected<> run_remove(admin::Client& client, const Arguments& arguments) {
+  if (!arguments.sha256 && !arguments.upload_id) {
+    return make_error(ErrorCause::kInvalidArgument, "remove needs --sha256 or --upload-id");
+  }
+  const auto filter = make_filter(arguments);
+  HAUL_TRY(filter);
+  const auto result = client.remove_versions({*filter, arguments.keep_exported});
+  HAUL_TRY(result);
+  for (const std::string& key : result->kept_keys) {
+    HAUL_TRY(write_output(fmt::format("kept the exported object {}\n", escape_unprintable(key))));
+  }
+  return {};
+}
+
+Expected<> run_list(admin::Client& client, const Arguments& arguments) {
+  admin::ListRequest request{
+      .query = {.truck = arguments.truck, .name_prefix = arguments.name_prefix}};
+  HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
+  HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, request.until));
+  if (arguments.is_on_truck ? !arguments.truck : arguments.should_refresh) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "--refresh needs --on-truck, which needs --truck");
+  }
+  if (arguments.is_on_truck) {
+    return admin::write_spool_list(client, request, arguments.should_refresh, arguments.is_json,
+                                   write_output);
+  }
+  return admin::write_upload_list(client, request, arguments.is_json, write_output);
+}
+
+Expected<> run_status(admin::Client& client, const Arguments& arguments) {
+  return admin::write_status(client, arguments.is_json, write_output);
+}
+
+void add_commands(Command& root) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add_action = [&](const std::string& name, const std::string& description,
+                              const std::string& options, decltype(&run_get) run) {
+    Command command = root.add_subcommand(
+        name, description,
+        fmt::format("haul {} --admin 127.0.0.1:7401 --credentials operator{}", name, options));
+    set_admin_action(command,
+                     [arguments, run](admin::Client& client) { return run(client, *arguments); });
+    return command;
+  };
+  const auto add_upload_options = [&](Command& command) {
+    command.add_option("--truck", &arguments->truck, "The truck that uploaded the file")
+        .set_value_name("NAME")
+        .require();
+    command.add_option("FILE_NAME", &arguments->name, "The name under which it was saved")
+        .require();
+    command.add_option("--sha256", &arguments->sha256, "Only versions with this SHA-256")
+        .set_value_name("HASH");
+    command
+        .add_option("--upload-id", &arguments->upload_id,
+                    "Only the version with this id from `haul list`")
+        .set_value_name("ID");
   };
 
-  Expected<catalog::VersionFilter> make_filter(const Arguments& arguments) {
-    catalog::VersionFilter filter{.truck = *arguments.truck, .name = arguments.name};
-    HAUL_TRY(parse_option("--sha256", arguments.sha256, parse_sha256, filter.sha256));
-    HAUL_TRY(
-        parse_option("--upload-id", arguments.upload_id, admin::parse_upload_id, filter.upload_id));
-    return filter;
-  }
+  Command get = add_action("get", "Write a saved file to stdout, by default its latest version",
+                           " --truck truck-17 clip.mp4 > clip.mp4", run_get);
+  add_upload_options(get);
+  get.add_option("--partial", &arguments->allow_partial,
+                 "Accept the committed prefix of an incomplete upload");
+  get.add_option("--follow", &arguments->should_follow,
+                 "Write committed bytes as they arrive, until the upload is complete");
 
-  Expected<> run_get(admin::Client& client, const Arguments& arguments) {
-    const auto filter = make_filter(arguments);
-    HAUL_TRY(filter);
-    const auto write_block = [](Bytes block) { return write_output(to_string_view(block)); };
-    if (arguments.should_follow) return admin::follow_version(client, *filter, write_block);
-    return admin::download_version(client, {*filter, arguments.allow_partial}, write_block);
-  }
+  Command remove =
+      add_action("remove", "Remove versions of a saved file, and their exported objects",
+                 " --truck truck-17 --sha256 HASH clip.mp4", run_remove);
+  add_upload_options(remove);
+  remove.add_option("--keep-exported", &arguments->keep_exported,
+                    "Leave the exported objects in the archive");
 
-  Expected<> run_remove(admin::Client& client, const Arguments& arguments) {
-    if (!arguments.sha256 && !arguments.upload_id) {
-      return make_error(ErrorCause::kInvalidArgument, "remove needs --sha256 or --upload-id");
-    }
-    const auto filter = make_filter(arguments);
-    HAUL_TRY(filter);
-    const auto result = client.remove_versions({*filter, arguments.keep_exported});
-    HAUL_TRY(result);
-    for (const std::string& key : result->kept_keys) {
-      HAUL_TRY(write_output(fmt::format("kept the exported object {}\n", escape_unprintable(key))));
-    }
-    return {};
-  }
+  Command list =
+      add_action("list", "List complete and partial uploads", " --truck truck-17", run_list);
+  list.add_option("--truck", &arguments->truck, "Only this truck's uploads").set_value_name("NAME");
+  list.add_option("--prefix", &arguments->name_prefix, "Only names that start with this text");
+  list.add_option("--since", &arguments->since,
+                  "Only files modified at or after this time, such as 2027-01-08T14:02:00Z")
+      .set_value_name("TIME");
+  list.add_option("--until", &arguments->until, "Only files modified before this time")
+      .set_value_name("TIME");
+  list.add_option("--on-truck", &arguments->is_on_truck,
+                  "List the truck's spool instead, as last reported");
+  list.add_option("--refresh", &arguments->should_refresh,
+                  "With --on-truck, wait up to a minute for a new report");
+  list.add_option("--json", &arguments->is_json, "Print one JSON object per line");
 
-  Expected<> run_list(admin::Client& client, const Arguments& arguments) {
-    admin::ListRequest request{
-        .query = {.truck = arguments.truck, .name_prefix = arguments.name_prefix}};
-    HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
-    HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, request.until));
-    if (arguments.is_on_truck ? !arguments.truck : arguments.should_refresh) {
-      return make_error(ErrorCause::kInvalidArgument,
-                        "--refresh needs --on-truck, which needs --truck");
-    }
-    if (arguments.is_on_truck) {
-      return admin::write_spool_list(client, request, arguments.should_refresh, arguments.is_json,
-                                     write_output);
-    }
-    return admin::write_upload_list(client, request, arguments.is_json, write_output);
-  }
+  add_action("status", "Show the state of a server, its cluster and its trucks", "", run_status)
+      .add_option("--json", &arguments->is_json, "Print one JSON object");
+}
 
-  Expected<> run_status(admin::Client& client, const Arguments& arguments) {
-    return admin::write_status(client, arguments.is_json, write_output);
-  }
+const CommandRegistration kRegistration(add_commands);
 
-  void add_commands(Command& root) {
-    const auto arguments = std::make_shared<Arguments>();
-    const auto add_action = [&](const std::string& name, const std::string& description,
-                                const std::string& options, decltype(&run_get) run) {
-      Command command = root.add_subcommand(
-          name, description,
-          fmt::format("haul {} --admin 127.0.0.1:7401 --credentials operator{}", name, options));
-      set_admin_action(command,
-                       [arguments, run](admin::Client& client) { return run(client, *arguments); });
-      return command;
-    };
-    const auto add_upload_options = [&](Command& command) {
-      command.add_option("--truck", &arguments->truck, "The truck that uploaded the file")
-          .set_value_name("NAME")
-          .require();
-      command.add_option("FILE_NAME", &arguments->name, "The name under which it was saved")
-          .require();
-      command.add_option("--sha256", &arguments->sha256, "Only versions with this SHA-256")
-          .set_value_name("HASH");
-      command
-          .add_option("--upload-id", &arguments->upload_id,
-                      "Only the version with this id from `haul list`")
-          .set_value_name("ID");
-    };
-
-    Command get = add_action("get", "Write a saved file to stdout, by default its latest version",
-                             " --truck truck-17 clip.mp4 > clip.mp4", run_get);
-    add_upload_options(get);
-    get.add_option("--partial", &arguments->allow_partial,
-                   "Accept the committed prefix of an incomplete upload");
-    get.add_option("--follow", &arguments->should_follow,
-                   "Write committed bytes as they arrive, until the upload is complete");
-
-    Command remove =
-        add_action("remove", "Remove versions of a saved file, and their exported objects",
-                   " --truck truck-17 --sha256 HASH clip.mp4", run_remove);
-    add_upload_options(remove);
-    remove.add_option("--keep-exported", &arguments->keep_exported,
-                      "Leave the exported objects in the archive");
-
-    Command list =
-        add_action("list", "List complete and partial uploads", " --truck truck-17", run_list);
-    list.add_option("--truck", &arguments->truck, "Only this truck's uploads")
-        .set_value_name("NAME");
-    list.add_option("--prefix", &arguments->name_prefix, "Only names that start with this text");
-    list.add_option("--since", &arguments->since,
-                    "Only files modified at or after this time, such as 2027-01-08T14:02:00Z")
-        .set_value_name("TIME");
-    list.add_option("--until", &arguments->until, "Only files modified before this time")
-        .set_value_name("TIME");
-    list.add_option("--on-truck", &arguments->is_on_truck,
-                    "List the truck's spool instead, as last reported");
-    list.add_option("--refresh", &arguments->should_refresh,
-                    "With --on-truck, wait up to a minute for a new report");
-    list.add_option("--json", &arguments->is_json, "Print one JSON object per line");
-
-    add_action("status", "Show the state of a server, its cluster and its trucks", "", run_status)
-        .add_option("--json", &arguments->is_json, "Print one JSON object");
-  }
-
-  const CommandRegistration kRegistration(add_commands);
-
-  }  // namespace
+}  // namespace
 }  // namespace haul::cli

@@ -136,6 +136,20 @@ Expected<> write_spool_list(Client& client, const ListRequest& request, bool sho
   });
 }
 
+void add_spool_hint(Client& client, const std::string& truck, const std::string& name,
+                    Error& error) {
+  const auto response =
+      client.send_request("GET", kSpoolPath, {{"truck", truck}, {"prefix", name}});
+  // `error` is right without the hint too.
+  std::ignore = Client::read_json(response, [&](const Json& spool) -> Expected<> {
+    const Json& files = spool.at("files");
+    if (files.empty() || format_name_field(files.front()) != escape_unprintable(name)) return {};
+    error.message += fmt::format("; it was on the truck at {}, and `haul request` fetches it",
+                                 format_field(spool, "report_time"));
+    return {};
+  });
+}
+
 Expected<> create_request(Client& client, const QueryParameters& parameters, bool should_wait,
                           const RequestOutput& output) {
   return Client::read_json(client.send_request("POST", kRequestsPath, parameters),

@@ -9,6 +9,10 @@ namespace haul::admin {
 Expected<> write_spool_list(Client& client, const ListRequest& request, bool should_refresh,
                             bool is_json, const OutputWriter& write);
 
+// Adds to the message of `error` that the truck has last reported a file with `name`, if it has.
+void add_spool_hint(Client& client, const std::string& truck, const std::string& name,
+                    Error& error);
+
 struct RequestOutput {
   bool is_json = false;
   OutputWriter write;

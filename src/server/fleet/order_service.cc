@@ -150,6 +150,14 @@ void OrderService::deliver_certificates(const std::vector<tls::VerifiedCertifica
     // The authority's clock orders them, so no earlier version has to be read.
     documents.push_back(make_order({DocumentKind::kCertificate, identity.name}, pem,
                                    absl::FromUnixSeconds(identity.not_before)));
+    const DocumentPtr previous = table_.find_document(documents.back().key);
+    if (previous && previous->content != documents.back().content &&
+        std::cmp_greater(previous->version / 1000, identity.not_before)) {
+      return callback(make_error(
+          ErrorCause::kInvalidArgument,
+          "truck {:?} was given a newer certificate; the CA directory may be an old copy",
+          identity.name));
+    }
   }
   write_orders(std::move(documents),
                bind_value(std::move(callback), admin::CertificateDelivery{certificates.size()}));

@@ -167,6 +167,19 @@ TEST_F(OrderServiceTest, ListsEachRequestOnceAcrossPages) {
   EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), 2500U);
 }
 
+TEST_F(OrderServiceTest, AnOlderCertificateReplacesNoNewerOne) {
+  const auto deliver = [&](tls::UnixTime start) {
+    return call_service<admin::CertificateDelivery>(
+        "0", &OrderService::deliver_certificates,
+        std::vector<tls::VerifiedCertificate>{
+            {{.name = "truck", .not_before = start}, std::to_string(start)}});
+  };
+  EXPECT_TRUE(deliver(2000));
+  EXPECT_TRUE(deliver(2000));
+  EXPECT_FALSE(deliver(1999));
+  EXPECT_TRUE(deliver(2001));
+}
+
 TEST_F(OrderServiceTest, ALaterConfigurationWinsAtAStaleServerWithASlowClock) {
   const auto configure = [&](const std::string& server, const std::string& text) {
     return call_service<admin::Configuration>(server, &OrderService::set_configuration,

@@ -5,6 +5,8 @@
 
 namespace haul::upload {
 
+using namespace std::string_view_literals;
+
 bool supersedes_version(const DocumentVersion& document, std::uint64_t held_version) {
   return document.kind == DocumentKind::kRequests ? document.version != held_version
                                                   : document.version > held_version;
@@ -15,10 +17,13 @@ Expected<> validate_request_pattern(const std::string& pattern) {
     return make_error(ErrorCause::kInvalidArgument, "the pattern has {} bytes, expected 1 to {}",
                       pattern.size(), kMaxRequestPatternSize);
   }
-  if (pattern.starts_with('/') || pattern.find('\0') != std::string::npos ||
-      fmt::format("/{}/", pattern).find("/../") != std::string::npos) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "the pattern must be relative to the spool directory, without \"..\" or NUL");
+  const std::string components = fmt::format("/{}/", pattern);
+  for (const std::string_view refused_text : {"//"sv, "/./"sv, "/../"sv, "\0"sv}) {
+    if (components.find(refused_text) == std::string::npos) continue;
+    return make_error(
+        ErrorCause::kInvalidArgument,
+        "the pattern must name files relative to the spool directory, as 'camera/*' does, "
+        "without NUL or an empty, '.' or '..' component");
   }
   return {};
 }
