@@ -33,7 +33,13 @@ once: reading them in turn would compute a default, such as the reserve, from a 
 If the truck's own files invalidate a stored document, the first version dropped the documents in a fixed order, starting with the
 certificate. A truck whose original certificate had expired would then never have connected again. The certificate now goes last.
 
+A renewed certificate first lived only in the agent's state. A review showed that `haul send` on that truck then failed at the old
+expiry, unalerted, and that a lost state locked the truck out. A confirmed certificate now replaces the file too.
+
 ## Requests
+
+The count of matches was first recomputed from the files that were left, so a clip that a recorder deleted vanished from it, and
+`request --wait` reported success. The count now never falls.
 
 A standing request for `*.mp4` would send a camera's whole output over the modems, so a request covers the files that exist at
 its arrival. Comparing dates with the arrival time fails when a clock that booted in 1970 is then set: every file looks newer, and the

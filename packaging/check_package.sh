@@ -56,7 +56,7 @@ haul credentials init --dir ca
 haul credentials issue --dir ca --role server --name ingest-1 --output ingest-1
 haul credentials issue --dir ca --role truck --name truck-17 --output truck-17
 haul credentials issue --dir ca --role operator --name alice --output alice
-install -d -m 0750 -g haul /etc/haul/credentials /etc/haul/truck-credentials
+install -d -m 0750 -o haul -g haul /etc/haul/credentials /etc/haul/truck-credentials
 install -m 0640 -g haul ingest-1/* /etc/haul/credentials/
 install -m 0640 -g haul truck-17/* /etc/haul/truck-credentials/
 sed -i 's|/etc/haul/credentials|/etc/haul/truck-credentials|' /etc/haul/agent.toml

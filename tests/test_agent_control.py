@@ -3,6 +3,8 @@
 import json
 import signal
 
+import pytest
+
 from harness import Route, open_route, wait_until
 from harness.agents import Agent
 
@@ -62,6 +64,26 @@ def test_configuration_changes_the_interfaces_unless_they_are_invalid(testbed):
     link_bytes = agent.get_link_bytes()
     assert link_bytes["a"] < 50_000 and link_bytes["b"] > 500_000
     assert agent.fetch_stored_hashes() == agent.hashes
+
+
+@pytest.mark.parametrize("is_writable", [True, pytest.param(False, marks=pytest.mark.privileged)])
+def test_renewal_replaces_the_certificate_file_or_reports_the_failure(testbed, is_writable):
+    credentials = testbed.make_path("expiring")
+    agent = Agent(open_route(testbed), credentials=credentials)
+    testbed.run_haul("credentials", "issue", "--dir", testbed.authority_directory, "--role",
+                     "truck", "--name", "truck-1", "--days", 5, "--output", credentials)
+    path = credentials / "certificate.pem"
+    old_certificate = path.read_text()
+    credentials.chmod(0o700 if is_writable else 0o500)
+    server = agent.route.server
+    agent.start(wrapper=[] if is_writable else ["setpriv", "--bounding-set=-dac_override"])
+    renewal = ["fleet renew", "--dir", testbed.authority_directory]
+    wait_until(lambda: "renewed 1" in server.run_admin(*renewal).stdout, "the renewal")
+    if is_writable:
+        wait_until(lambda: path.read_text() != old_certificate, "the new certificate file")
+        assert agent.route.start_send(__file__, credentials=credentials).wait() == 0
+    else:
+        wait_until(lambda: "not installed" in server.run_admin("fleet status").stdout, "the error")
 
 
 def test_once_serves_the_open_requests(testbed):

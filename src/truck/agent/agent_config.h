@@ -34,6 +34,8 @@ struct AgentConfig {
   upload::ClientConfig client;            // With the congestion group that all connections share.
   std::vector<std::string> server_names;  // As configured, before their resolution.
   tls::Identity identity;                 // Its validity bounds the plausible wall times.
+  // Blocks. Makes a confirmed certificate the truck's own, for other programs and a lost state.
+  std::function<Expected<>(const std::string& certificate)> install_certificate;
   // For --once: a failed file is not tried again, and only an on_request rule causes a control
   // connection.
   bool runs_once = false;

@@ -1,5 +1,7 @@
 #include "truck/agent/remote_control.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/backoff.h"
 #include "truck/agent/report_builder.h"
 
@@ -17,6 +19,7 @@ constexpr ExponentialBackoff kReservationBackoff{.first_delay = 2s, .max_delay =
 // How long --once waits for a connection, and then for a document.
 constexpr Duration kConnectionWaitTime = 10s;
 constexpr Duration kDocumentWaitTime = 1500ms;
+constexpr Duration kInstallationRetryInterval = 1h;
 // How long new settings wait for a log that only its open descriptor can still save.
 constexpr Duration kMaxSettingsDelay = 10min;
 
@@ -133,7 +136,37 @@ void RemoteControl::update_documents() {
       context_.now, find_connected_channel() != nullptr,
       !pipeline_->has_unlinked_file() || settings_time_ <= context_.now - kMaxSettingsDelay);
   if (!trial_.has_state(State::kPending)) settings_time_ = kNever;
+  install_certificate();
   store_state();
+}
+
+void RemoteControl::install_certificate() {
+  const control::SettingsSlot::Text& certificate = trial_.get_confirmed_certificate();
+  if (certificate.version <= installed_version_ || context_.now < installation_time_) return;
+  installation_time_ = kNever;
+  jobs_.submit_job([install = context_.config.install_certificate,
+                    text = certificate.content] { return install(text); },
+                   [this, version = certificate.version](const Expected<>& result) {
+                     installation_time_ = context_.now + (result ? 0s : kInstallationRetryInterval);
+                     installation_error_ = result ? "" : "not installed: " + result.error().message;
+                     if (!result)
+                       return spdlog::error("the certificate is {}", installation_error_);
+                     installed_version_ = version;
+                   });
+}
+
+std::vector<upload::DocumentReport> RemoteControl::list_documents() const {
+  std::vector<upload::DocumentReport> reports = trial_.list_reports();
+  for (upload::DocumentReport& report : reports) {
+    if (report.document.kind == DocumentKind::kCertificate && report.error.empty() &&
+        !installation_error_.empty()) {
+      // The agent uses it, but the truck's other programs would fail when their certificate
+      // expires.
+      report.state = "rejected";
+      report.error = installation_error_.substr(0, upload::kMaxReportTextSize);
+    }
+  }
+  return reports;
 }
 
 void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t unix_seconds) {
@@ -174,7 +207,7 @@ void RemoteControl::record_reported_quotas() {
 
 bool RemoteControl::is_idle() const {
   if (!channel_) return true;
-  if (trial_.has_state(State::kOnTrial)) return false;
+  if (trial_.has_state(State::kOnTrial) || installation_time_ == kNever) return false;
   const upload::Connection* connection = channel_->get_connection();
   if (connection == nullptr) return context_.now - activity_time_ >= kConnectionWaitTime;
   const std::optional<upload::TruckReport>& report = reports_.get_last_report();

@@ -35,9 +35,7 @@ class RemoteControl final : public Task {
   [[nodiscard]] const control::Channel* find_connected_channel() const {
     return channel_ && channel_->get_connection() != nullptr ? &*channel_ : nullptr;
   }
-  [[nodiscard]] std::vector<upload::DocumentReport> list_documents() const {
-    return trial_.list_reports();
-  }
+  [[nodiscard]] std::vector<upload::DocumentReport> list_documents() const;
   // For AgentConfig::runs_once: no exchange with a server is under way.
   [[nodiscard]] bool is_idle() const;
 
@@ -46,6 +44,7 @@ class RemoteControl final : public Task {
   Expected<> handle_message(const upload::ServerMessage& message);
   void handle_reservation(const upload::UploadReply& reply);
   void record_reported_quotas();
+  void install_certificate();
   void store_state();
 
   SpoolContext& context_;
@@ -63,6 +62,10 @@ class RemoteControl final : public Task {
   TimePoint activity_time_;
   TimePoint settings_time_ = kNever;  // Since when a document waits for its trial.
   bool was_uploading_ = false;
+  std::uint64_t installed_version_ = 0;  // Of the certificate.
+  TimePoint installation_time_;          // Of the next attempt.
+  std::string installation_error_;
+  upload::JobScope jobs_{context_.jobs.make_unlimited_executor()};
   std::optional<control::Channel> channel_;
 };
 

@@ -69,6 +69,9 @@ class SettingsTrial {
 
   [[nodiscard]] bool has_state(SettingsSlot::State state) const;
   [[nodiscard]] const std::vector<SettingsSlot>& get_slots() const { return slots_; }
+  [[nodiscard]] const SettingsSlot::Text& get_confirmed_certificate() const {
+    return slots_[0].confirmed;
+  }
   // For each kind of which a document has arrived.
   [[nodiscard]] std::vector<upload::DocumentReport> list_reports() const;
 

@@ -1,5 +1,7 @@
 #include "truck/agent/io/configuration.h"
 
+#include "base/file.h"
+
 namespace haul::agent {
 namespace {
 
@@ -47,6 +49,16 @@ Expected<Configuration> combine_configuration(const SettingsSource& source, Loca
   const auto credentials = replace_certificate(files.credentials, remote.certificate);
   HAUL_TRY(credentials);
   return Configuration{std::move(files), remote, *settings, *credentials};
+}
+
+Expected<> install_certificate(const std::filesystem::path& directory,
+                               const std::string& certificate) {
+  // An operator may have replaced the key since it was loaded.
+  const auto files = tls::read_credential_files(directory);
+  HAUL_TRY(files);
+  if (files->certificate == certificate) return {};
+  HAUL_TRY(replace_certificate(*files, certificate));
+  return write_file_atomically(directory / tls::kCertificateFileName, certificate);
 }
 
 }  // namespace haul::agent

@@ -25,5 +25,8 @@ Expected<Configuration> load_configuration(const SettingsSource& source);
 // A certificate in `remote` must have the key, name and role of the truck's, and be no older.
 Expected<Configuration> combine_configuration(const SettingsSource& source, LocalFiles files,
                                               const control::RemoteSettings& remote);
+// Blocks. Replaces the certificate in `directory`, under the same conditions.
+Expected<> install_certificate(const std::filesystem::path& directory,
+                               const std::string& certificate);
 
 }  // namespace haul::agent

@@ -222,6 +222,7 @@ class Service final : private Task {
              .read_clock = runtime::read_clock},
         .server_names = settings.servers,
         .identity = configuration_.credentials->get_identity(),
+        .install_certificate = std::bind_front(install_certificate, settings.credentials_directory),
         .runs_once = runs_once_};
   }
 
