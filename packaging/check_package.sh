@@ -85,10 +85,10 @@ check_upload with-drop-in
 check_privileges haul-server 8000003000
 
 # A truck changes to the small package. The server continues from a copy of the program.
-cp /usr/bin/haul /usr/local/bin/haul-full
-sed 's|/usr/bin/haul|/usr/local/bin/haul-full|' /usr/lib/systemd/system/haul-server.service \
+cp /usr/bin/haul /usr/local/bin/haul
+sed 's|/usr/bin/haul|/usr/local/bin/haul|' /usr/lib/systemd/system/haul-server.service \
   > /etc/systemd/system/ingest.service
-haul() { haul-full "$@"; }
+hash -p /usr/local/bin/haul haul
 dpkg -i /haul-truck.deb
 dpkg --purge haul
 systemctl start ingest
