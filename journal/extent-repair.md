@@ -44,3 +44,11 @@ Repairs copied it to two replicas, and their mismatched copies then made `send` 
 permanently. A repair now checks the whole object before its first read. Since the object can still
 change after that, a writer also drops a copy that contradicts an exported Seal, and takes the truck's
 bytes.
+
+## Many small copies
+
+The audit's `read-errors` failed twice on a loaded machine, with 47 and 493 of about 1,150 copies unrepaired after 40 s. The first
+guess, a slow scrub, was wrong: with 3,000 files of 5 kB it had found all after 5 s, while repair ran at 480 copies/s. Each repaired
+range gets a segment of its own, for two syncs, and only two passes ran at once. The limit now counts bytes, which allows eight
+small passes, or half of the disk threads: 64 copies take 16 sync times instead of 64. Sharing the upload batches' segments would
+save the files too (3,000 copies leave 3,000), but a replacement must be read back before the index names it.

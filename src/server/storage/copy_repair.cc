@@ -7,8 +7,15 @@ namespace {
 
 // After this time a pass records its progress, and lets the upload's operations run.
 constexpr Duration kMaxPassDuration = 1s;
-// Each holds up to twice kMaxReadSize.
-constexpr std::size_t kMaxRunningPassCount = 2;
+// The sum of the running passes' read sizes. Each holds up to twice its own.
+constexpr std::uint64_t kMaxRunningBytes = 2 * kMaxReadSize;
+// A pass syncs a segment of its own, and commits need the other disk threads.
+constexpr std::uint64_t kMaxRunningPassCount = 8;
+
+std::uint64_t get_charged_size(const DamagedCopy& copy) {
+  return std::clamp<std::uint64_t>(copy.content.size, kMaxRunningBytes / kMaxRunningPassCount,
+                                   kMaxReadSize);
+}
 
 SharedBytes copy_pending_bytes(const ActiveUpload& upload, std::size_t size) {
   Buffer bytes;
@@ -57,9 +64,10 @@ void CopyRepair::queue_pass(const Pass& pass) {
 }
 
 void CopyRepair::start_waiting_passes() {
-  for (; !waiting_passes_.empty() && running_pass_count_ < kMaxRunningPassCount;
-       waiting_passes_.pop_front()) {
-    ++running_pass_count_;
+  for (; !waiting_passes_.empty(); waiting_passes_.pop_front()) {
+    const std::uint64_t size = get_charged_size(waiting_passes_.front().progress);
+    if (running_bytes_ + size > kMaxRunningBytes) return;
+    running_bytes_ += size;
     waiting_passes_.front().deadline = parts_.jobs.get_time() + kMaxPassDuration;
     read_next_range(waiting_passes_.front());
   }
@@ -165,7 +173,7 @@ void CopyRepair::finish_pass(const Pass& pass) {
   }
   writers_.skip_to_offset(upload, hash_state.byte_count);
   uploads_.resume_upload(upload);
-  --running_pass_count_;
+  running_bytes_ -= get_charged_size(pass.progress);
   start_waiting_passes();
 }
 

@@ -46,7 +46,7 @@ class CopyRepair {
   UploadTable& uploads_;
   WriterTable& writers_;
   std::deque<Pass> waiting_passes_;
-  std::size_t running_pass_count_ = 0;
+  std::uint64_t running_bytes_ = 0;
 };
 
 }  // namespace haul::storage

@@ -35,6 +35,34 @@ class CopyRepairTest : public ::testing::Test, public StoreHarness {
   TestFile file_ = make_test_file("file", 6 * kExtentSize);
 };
 
+TEST_F(CopyRepairTest, RepairsManySmallCopiesAtOnce) {
+  constexpr int kFileCount = 64;
+  constexpr Duration kSyncLatency = 20ms;
+  std::vector<TestFile> files;
+  for (int index = 0; index < kFileCount; ++index) {
+    upload_file(files.emplace_back(make_test_file(std::to_string(index), kDiskBlockSize)));
+  }
+  run_for(1s);
+  const auto segment = get_disk().get_file_system().open_file("data-0000000001").value();
+  ASSERT_TRUE(segment->punch_hole(0, segment->get_size().value()) && segment->sync());
+  for (const TestFile& file : files) ASSERT_FALSE(read_file(file));
+  run_for(100ms);
+  ASSERT_EQ(get_store().get_statistics().damaged_upload_count, kFileCount);
+
+  std::vector<WriterId> writer_ids;
+  writer_ids.reserve(kFileCount);
+  for (const TestFile& file : files) writer_ids.push_back(open_writer(file));
+  get_disk().get_conditions().sync_latency = kSyncLatency;
+  const TimePoint start_time = get_time();
+  for (int index = 0; index < kFileCount; ++index) {
+    append_range(writer_ids[index], files[index], 0, kDiskBlockSize);
+  }
+  ASSERT_TRUE(run_until([&] { return get_store().get_statistics().damaged_upload_count == 0; }));
+  EXPECT_LT((get_time() - start_time) / kSyncLatency, kFileCount / 2);
+  run_for(1s);  // Reads see only the durable extents.
+  for (const TestFile& file : files) EXPECT_TRUE(is_content(read_file(file), file));
+}
+
 TEST_F(CopyRepairTest, ServesTheIntactExtentsAndNeedsOnlyTheDamagedOnes) {
   upload_extents(6);
   upload_file(file_);
