@@ -71,3 +71,6 @@ version, so the file rightly started again. The checker had looked for that remo
 Denied removals then found two more faults in about 16,000 seeds, both for a file that a crash had left in a quarantine which could not be
 emptied. Its record was retired, which gave a duplicate. And after a later file of its name was saved and deleted, it returned as the latest
 version. That later file now waits, with an error. Always restoring under a suffix would not wait, but would misname the common case.
+
+At 3770e58, 20,000 fresh agent seeds (from 13,050,000) had no lost data, wrong answer or duplicate. One stalled after the
+simulation had destroyed three of five servers.
