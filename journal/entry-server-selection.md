@@ -33,7 +33,8 @@ Each row includes those above it. The sets of seeds differ, and the first rows r
 | A rise of the own session count must last 1.5 s, and sessions that are on their way count as moved | 38 of 600 |
 | A delay counts as degradation only beyond what the session counts explain, and saturated servers get the sessions gradually. Simulation: requests are charged after appends are joined | 8 of 600 |
 | Background repair yields on a saturated server; a past delay fades from at most 0.5 s; the append batcher | 19 in a sweep of 1,200 that was read before its end |
-| A saturated server does not start the first attempt of `send` before the truck has confirmed its ordinal | 2 of 1,200 |
+| A saturated server does not start the first attempt of `send` before the truck has confirmed its ordinal | 2 of 1,200; then 11 of nearly 10,000, the worst at 85% |
+| Credit has two significant bits instead of one. Simulation: only packets are bounded per turn, and a slow CPU ends within a turn | 1 of 10,008, at 89.9% |
 
 What each step showed:
 
@@ -46,6 +47,9 @@ What each step showed:
 - **Counting sessions by their calls** gave a fifth too few on a server with long turns, until the calls kept a fixed rate.
 - **The last per cent was batching.** `send` opened a file a round trip before its Seal. A replica that lagged answered once, and one
   that did not, up to three times: between 1.7 and 4.8 replies per file. An undisturbed baseline happened to batch best.
+- **Credit.** Eleven trucks shared a budget of 40 opens as 2 each, which left the servers partly idle.
+- **A review rejected the bound on peer frames**, which the real node does not have. Without it, a turn that began on a slow CPU lasted
+  up to 10 s after the fault, until its remaining time was scaled too.
 - A control without any disturbance passed 16 of 16 seeds before these changes. About a tenth of one measured interval's files are in flight at any time,
   so its edges still contribute several per cent of noise.
 
@@ -67,6 +71,13 @@ became urgent, since commits took over 600 ms anyway. Each then continued to the
 Backpressure was not built. The sessions' buffers hold seconds of traffic, so it would act too late, and a degraded replica would slow its peers.
 
 In those runs, delay spikes of 0.5 s moved a tenth of the sessions. Between servers with saturated CPUs, a delay must now exceed the other's by 1 s more.
+
+| Three servers on three cores, afterwards | Near the capacity, Gbit/s | At twice that load | Repair and handshakes at twice the load |
+|---|---|---|---|
+| Three machines of 8 vCPUs, shared with the generator; the better of two loads | 1.51, 1.80, 1.67 | 1.50, 1.48, 1.44 | 32 to 87 MB and 700 to 900 handshakes for 400 trucks, in the whole run |
+| A later commit on an idle machine of 32 vCPUs, alternating | 1.97, 2.00, 1.49 | 2.00, 1.48, 1.35 | No repair, and 0 to 17 handshakes in the measured 8 s |
+
+The slow runs at twice the load spend more on the packet threads (1.1 to 1.35 cores instead of 0.8). One at the lower load was slow too, so three runs do not settle the ratio.
 
 ## A degraded server
 

@@ -140,6 +140,7 @@ Each was replayed on the build that had failed, with only the checkers or print 
 | 3005768, 3007079; by its symptom 5043739 | Each pass of the archive's scrub marks a record unprocessed. The store reports that write, which requested the concluded repair again. The first guess, the repair's own writer, was wrong | The queue remembers the records for which no source had the bytes |
 | 53582 at 0d4371d | The drained server's deletion failed on a disk error, and no scan followed. When the archive lost the object later, nothing offered that copy | A failed deletion, or a record that arrives behind the scan, schedules another. Reading also showed that two former replicas of one partition overwrote each other's offers |
 | 5214011 (over 300 s) | Not the reservation's scan, where the samples fell. With frames lost and reordered, each gap repeated about 120 pending requests. Their replies came in separate frames, and caused further gaps: 1,700 repetitions in 0.3 s of virtual time | At most one repetition per peer in 20 ms. The grants that wait for one key are limited too |
+| `stress agent` 10067945, 10066444 | Judged from their logs: four of six servers were destroyed, so no map had three; a twin's object counted for a lost version | The simulated operator restarts one; the version's records must agree |
 
 A second review found further exemptions, which are now closed:
 
