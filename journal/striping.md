@@ -80,3 +80,20 @@ takes 0.84 of a competitor's share (10 seeds).
 - **2,000 striping trucks at 64 MiB** collapsed: each of 4,000 slow connections holds a 16 KiB chunk of the receive
   buffer for an incomplete record, and the server reset 13,686 connections in 12 s. Reassembly held under 50 kB
   whenever it was sampled. With the default memory they commit 0.37 Gbit/s, with a longest gap of 2.4 s.
+
+## A long, lossy link
+
+`stripped_asymmetric` has a link of 700 ms and 5% loss. Its receipts pause for seconds while TCP repairs losses, and three rules
+mistook that for something else. Simulated seconds; the ideal is 17.24.
+
+| Rule | Change | Result |
+|---|---|---|
+| Late receipts looked like a proxy | With end-to-end ACKs, the proxy limit waits for three round trips | 22.75, then 21.7, together with the changes of `strict-progress.md` (8 seeds) |
+| The rate of receipts predicted delays of many seconds, so the link got no ranges long before the end | The prediction is at most three round trips, since a range is assigned only behind a short backlog | 21.71, then 19.95; 20.08 with four and 19.96 with 2.5 (16 seeds). Copies rose from 2.0% to 2.3% |
+| A stream's buffer of 4 MiB, or the open files of a longer queue, looked like the last bytes | The scheduler is told of upcoming bytes | `haul pipe` on real packets: 24.7 s, then 22.5 and 23.1, before the previous row |
+
+With proxies that offer no SACK, that link still adds almost nothing: one hole is repaired per round trip. Retransmitting
+whole flights would use it, but would exceed the limit of 3% sent twice, and was not built.
+
+An obstructed multipath connection was at first closed at once, like a plain one. In `fast_path_loss` that discarded megabytes
+that had arrived above a gap: 2 of 32 seeds paused for 2.5 and 3.3 s. With a wait of 2 s the longest pause was 1.7 s.

@@ -201,8 +201,9 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
   const Link* link = find_link(member.link_id);
   if (member.link_id && link == nullptr) return true;
   // Until its ranges have arrived on another connection, it may still be the first to deliver them.
+  // A multipath connection may hold megabytes above a gap that its reinjection is about to fill.
   const bool is_expendable =
-      connection.is_stalled(connection.is_obstructed() ? now : now - kSettleTime);
+      connection.is_stalled(connection.is_obstructed() && member.link_id ? now : now - kSettleTime);
   if (!member.link_id) {
     // Without a working subflow, the multipath connection waits for a link to return.
     return is_expendable && !connection.is_connecting() &&
