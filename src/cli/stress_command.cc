@@ -19,6 +19,7 @@ namespace {
 struct StressOptions {
   simulation::SeedRange range;
   simulation::OutputPaths output_paths;
+  bool is_literal = false;
   bool uses_tls = false;
 };
 
@@ -40,15 +41,23 @@ Expected<> check_violations(const std::vector<std::string>& violations) {
 }
 
 Expected<> stress_transport(const StressOptions& options) {
+  const auto draw_scenario = [&](std::uint64_t seed) {
+    simulation::Scenario scenario = simulation::draw_scenario(seed);
+    scenario.checks_literal_promise = options.is_literal;
+    return scenario;
+  };
   if (options.range.seed_count > 1) {
     if (options.output_paths.report || options.output_paths.pcap) {
       return make_error(ErrorCause::kInvalidArgument, "--report and --pcap need --count 1");
     }
-    return check_seed_range(options.range, "haul stress transport", [](std::uint64_t seed) {
-      return simulation::UploadSimulation(simulation::draw_scenario(seed)).run().violations;
-    });
+    return check_seed_range(
+        options.range,
+        options.is_literal ? "haul stress transport --literal" : "haul stress transport",
+        [&](std::uint64_t seed) {
+          return simulation::UploadSimulation(draw_scenario(seed)).run().violations;
+        });
   }
-  const simulation::Scenario scenario = simulation::draw_scenario(options.range.first_seed);
+  const simulation::Scenario scenario = draw_scenario(options.range.first_seed);
   fmt::print("{}", describe_scenario(scenario));
   std::fflush(stdout);
   const auto result = simulation::run_scenario(scenario, options.output_paths);
@@ -104,6 +113,8 @@ const CommandRegistration kRegistration([](Command& root) {
       .set_value_name("FILE.html");
   transport.add_option("--pcap", &options->output_paths.pcap, "Write the truck's packets")
       .set_value_name("FILE");
+  transport.add_option("--literal", &options->is_literal,
+                       "Also report pauses over 2 s that no client could avoid");
   transport.set_action([options] { return stress_transport(*options); });
 
   Command stream = stress.add_subcommand(

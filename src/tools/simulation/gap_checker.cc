@@ -17,7 +17,8 @@ constexpr Duration kHostDiscoveryTime = 3s;
 
 }  // namespace
 
-GapChecker::GapChecker(World& world, const Scenario& scenario) : world_(world) {
+GapChecker::GapChecker(World& world, const Scenario& scenario)
+    : world_(world), is_literal_(scenario.checks_literal_promise) {
   for (const Fault& fault : scenario.faults) {
     if (fault.is_interface_fault() || fault.kind == FaultKind::kForgedJoins) continue;
     host_outages_.add_outage(fault.begin, fault.end);
@@ -58,7 +59,7 @@ void GapChecker::handle_client_packet(std::size_t path_index, Bytes packet) {
   const bool follows_rewrite = std::exchange(path.rewrite_count, rewrite_count) < rewrite_count;
   if (flow.mapped() && (options.mp_fastclose_key || !has_subflow())) {
     for (MonitoredPath& other : paths_) handle_reset(other);
-  } else if (is_received || follows_rewrite) {
+  } else if (!is_literal_ && (is_received || follows_rewrite)) {
     handle_reset(path);
   }
 }
@@ -96,9 +97,12 @@ void GapChecker::check_gap() {
   for (const MonitoredPath& path : paths_) {
     const TimePoint working_since = path.condition.get_working_since();
     if (working_since > now) continue;
-    const TimePoint begin =
-        working_since <= gap_begin_ ? gap_begin_ : working_since + kPathDiscoveryTime;
-    if (now <= std::max(begin + kMaxDeliveryGap, path.condition.get_handshake_end_time())) continue;
+    const TimePoint begin = working_since <= gap_begin_
+                                ? gap_begin_
+                                : working_since + (is_literal_ ? 0s : kPathDiscoveryTime);
+    const TimePoint deadline =
+        std::max(begin + kMaxDeliveryGap, path.condition.get_handshake_end_time());
+    if (now <= deadline + path.condition.get_loss_allowance(gap_begin_)) continue;
     violation_ = fmt::format(
         "P2: no progress from {:.3f} s to {:.3f} s, although {} has worked since {:.3f} s",
         to_seconds(gap_begin_.time_since_epoch()), to_seconds(now.time_since_epoch()), path.name,

@@ -49,6 +49,7 @@ class GapChecker {
   [[nodiscard]] bool have_hosts_worked_since(TimePoint begin) const;
 
   World& world_;
+  bool is_literal_;
   emulator::OutageSchedule host_outages_;
   std::vector<MonitoredPath> paths_;
   std::optional<std::string> violation_;

@@ -13,8 +13,7 @@ constexpr Duration kMaxDeliveryTime = 1s;
 // 4 KiB with its headers.
 constexpr double kDeliverySize = 4400;
 constexpr double kDeliveryPacketCount = 4;
-// A random fault interrupts a path unless the retries exceed kMaxDeliveryTime with at most this
-// probability. Between such faults the path works.
+// A random fault is charged the retries after which a delivery fails with this probability.
 constexpr double kMaxFailureProbability = 1e-3;
 // Above this, rewrites count as continuous, also while the truck sends nothing.
 constexpr double kMaxSessionFailureProbability = 1.0 / 3;
@@ -24,8 +23,6 @@ constexpr double kHandshakePacketCount = 12;
 // The truck's TLS messages, the Open and the first range.
 constexpr double kHandshakeSize = 2 * kDeliverySize;
 constexpr Duration kMinRetryTime = 200ms;  // The minimum retransmission timeout of Linux.
-// Until a SYN without options follows an unanswered one, as in RFC 8305 section 5.
-constexpr Duration kPlainSynDelay = 250ms;
 constexpr Duration kInitialRetransmissionTimeout = 1s;  // RFC 6298 section 2.1.
 
 // What the middleboxes that are active at one time do to plain TCP.
@@ -115,7 +112,9 @@ PathCondition::PathCondition(const Scenario& scenario, std::size_t path_index,
       queue_(path_.bottleneck_index ? scenario.workload.bottlenecks[*path_.bottleneck_index].queue
                                     : path_.uplink),
       path_index_(path_index),
-      network_(network) {
+      network_(network),
+      has_competitors_(!scenario.workload.competing_flows.empty()),
+      is_literal_(scenario.checks_literal_promise) {
   for (const Outage& outage : path_.outages) outages_.add_outage(outage.begin, outage.end);
   for (const Fault& fault : scenario.faults) {
     if (fault.is_interface_fault() && fault.path_index == path_index) {
@@ -131,14 +130,15 @@ void PathCondition::take_sample(TimePoint now) {
   const std::size_t rtt_step_count = count_started_steps(path_.rtt_steps, time);
   const Duration base_rtt =
       (rtt_step_count == 0 ? path_.rtt : path_.rtt_steps[rtt_step_count - 1].rtt) + path_.jitter;
-  const Duration rtt = network_.get_rtt(path_index_, time) + path_.jitter;
+  const Duration rtt = base_rtt + measure_unavoidable_queue(time, base_rtt);
   const Impairment impairment = compute_impairment(path_, time, rtt);
   const FaultCounts prior_counts = std::exchange(fault_counts_, count_faults());
   const bool has_loss = fault_counts_.loss_count > prior_counts.loss_count;
   const bool has_rewrite =
       fault_counts_.rewrite_count > prior_counts.rewrite_count ||
       kHandshakePacketCount * impairment.rewrite_probability > kMaxSessionFailureProbability;
-  const Duration retry_time = (has_loss ? compute_retransmission_time(path_, rtt) : 0s) +
+  const Duration retransmission_time = compute_retransmission_time(path_, rtt);
+  const Duration retry_time = (kDeliveryPacketCount * path_.loss > 1 ? retransmission_time : 0s) +
                               (has_rewrite ? compute_reconnection_time(impairment, rtt) : 0s);
 
   const Duration transmit_begin = time + rtt - base_rtt;
@@ -159,22 +159,20 @@ void PathCondition::take_sample(TimePoint now) {
                     is_working && path_.loss <= 0.01 && impairment.rewrite_probability == 0 &&
                         bytes_per_second >= to_bytes_per_second(1));
 
-  // The sample intervals cover the resolution of this class and of the truck's timers.
-  const Duration prior_duration = std::exchange(
-      handshake_duration_,
-      2 * kSampleInterval +
-          from_seconds(kHandshakeRoundTripCount * to_seconds(std::min(rtt, kMaxDeliveryTime)) +
-                       kHandshakeSize / std::max(bytes_per_second, kDeliverySize)));
-  // Handshakes advance at the present RTT, and only while the path works.
-  if (now < handshake_end_time_) {
-    const double fraction = to_seconds(handshake_end_time_ - now) / to_seconds(prior_duration);
-    handshake_end_time_ = now + from_seconds(fraction * to_seconds(handshake_duration_));
+  if (has_loss &&
+      bytes_per_second * (transmit_seconds - to_seconds(retransmission_time)) < kDeliverySize) {
+    loss_repair_time_ = now + rtt;
+    loss_allowance_ = retransmission_time;
   }
-  const bool is_connecting = now < get_handshake_end_time();
-  // Only a repeated SYN finds a path that returns without a connection.
-  if (is_interface_down || (is_connecting && !is_working))
-    restart_handshakes(now + kSampleInterval +
-                       (is_interface_down ? 0s : kInitialRetransmissionTimeout));
+
+  update_handshakes(now, std::min(rtt, kMaxDeliveryTime), bytes_per_second, has_loss);
+  if (is_literal_) return;
+  if (is_interface_down) {
+    restart_handshakes(now + kSampleInterval);
+  } else if (!is_working && now < get_handshake_end_time()) {
+    // Only a repeated SYN finds a path that returns without a connection.
+    restart_handshakes(now + kSampleInterval + kInitialRetransmissionTimeout);
+  }
   // The truck learns of these one round trip later at the earliest.
   if ((has_rewrite && !is_working) ||
       fault_counts_.activation_count > prior_counts.activation_count ||
@@ -183,20 +181,42 @@ void PathCondition::take_sample(TimePoint now) {
       })) {
     restart_handshakes(now + std::min(rtt, kMaxDeliveryTime));
   }
-  if (is_connecting && prior_counts.dropped_multipath_syn_count == 0 &&
-      fault_counts_.dropped_multipath_syn_count > 0) {
-    restart_handshakes(now + kPlainSynDelay);
-  }
-  has_handshake_loss_ |= is_connecting && has_loss;
+}
+
+// The truck's own queue counts only with what it sent before it could notice a slower link.
+Duration PathCondition::measure_unavoidable_queue(Duration time, Duration base_rtt) {
+  const Duration delay = network_.get_rtt(path_index_, time) + path_.jitter - base_rtt;
+  const Duration begin = std::max<Duration>(time - kMaxDeliveryTime, 0s);
+  const auto has_step = [&](const auto& steps) {
+    return count_started_steps(steps, time + delay) > count_started_steps(steps, begin);
+  };
+  if (has_competitors_ || queue_.trace || has_step(queue_.rate_steps) || has_step(path_.rtt_steps))
+    unavoidable_queue_end_time_ = time + delay;
+  return std::min(delay, std::max<Duration>(unavoidable_queue_end_time_ - time, 0s));
+}
+
+// Handshakes advance at the present RTT. The sample intervals cover the resolution of this class.
+void PathCondition::update_handshakes(TimePoint now, Duration rtt, double bytes_per_second,
+                                      bool has_loss) {
+  const Duration prior_duration =
+      std::exchange(handshake_duration_,
+                    2 * kSampleInterval +
+                        from_seconds(kHandshakeRoundTripCount * to_seconds(rtt) +
+                                     kHandshakeSize / std::max(bytes_per_second, kDeliverySize)));
+  if (now >= handshake_end_time_) return;
+  const double fraction = to_seconds(handshake_end_time_ - now) / to_seconds(prior_duration);
+  handshake_end_time_ = now + from_seconds(fraction * to_seconds(handshake_duration_));
+  if (has_loss && !is_literal_)
+    handshake_retry_time_ = std::min(2 * rtt, kInitialRetransmissionTimeout);
 }
 
 void PathCondition::restart_handshakes(TimePoint now) {
   handshake_end_time_ = std::max(handshake_end_time_, now + handshake_duration_);
-  has_handshake_loss_ = false;
+  handshake_retry_time_ = 0s;
 }
 
 TimePoint PathCondition::get_handshake_end_time() const {
-  return handshake_end_time_ + (has_handshake_loss_ ? kInitialRetransmissionTimeout : 0s);
+  return handshake_end_time_ + handshake_retry_time_;
 }
 
 PathCondition::FaultCounts PathCondition::count_faults() const {
@@ -207,11 +227,8 @@ PathCondition::FaultCounts PathCondition::count_faults() const {
     const MiddleboxBehavior& behavior = path_.middleboxes[index].behavior;
     const std::uint64_t action_count = statistics.middlebox_action_counts[index];
     const auto* firewall = std::get_if<DropSynConfig>(&behavior);
-    if (firewall != nullptr) {
-      (firewall->scope == DropSynConfig::Scope::kAll ? counts.dropped_syn_count
-                                                     : counts.dropped_multipath_syn_count) +=
-          action_count;
-    }
+    if (firewall != nullptr && firewall->scope == DropSynConfig::Scope::kAll)
+      counts.dropped_syn_count += action_count;
     if (has_connection_state(path_.middleboxes[index]) &&
         path_.middleboxes[index].skipped_packet_count > 0 && action_count > 0) {
       ++counts.activation_count;

@@ -27,6 +27,10 @@ class PathCondition {
   [[nodiscard]] TimePoint get_working_since() const { return working_since_; }
   // The same for working at 1 Mbit/s with at most 1% loss and no rewritten byte.
   [[nodiscard]] TimePoint get_fast_since() const { return fast_since_; }
+  // The time for retransmissions in a gap from `begin`, if a loss has left too little for them.
+  [[nodiscard]] Duration get_loss_allowance(TimePoint begin) const {
+    return loss_repair_time_ >= begin ? loss_allowance_ : 0s;
+  }
   // Packets that a middlebox has altered so that their TLS session ends.
   [[nodiscard]] std::uint64_t get_rewrite_count() const { return fault_counts_.rewrite_count; }
   // When the first bytes of a file can arrive on the path's first connection.
@@ -36,13 +40,14 @@ class PathCondition {
   // Packets that random faults have hit since the start.
   struct FaultCounts {
     std::uint64_t dropped_syn_count = 0;  // Of connections of any kind.
-    std::uint64_t dropped_multipath_syn_count = 0;
-    std::uint64_t activation_count = 0;  // Of stateful middleboxes that first skip packets.
+    std::uint64_t activation_count = 0;   // Of stateful middleboxes that first skip packets.
     std::uint64_t loss_count = 0;
     std::uint64_t rewrite_count = 0;
   };
 
   [[nodiscard]] FaultCounts count_faults() const;
+  [[nodiscard]] Duration measure_unavoidable_queue(Duration time, Duration base_rtt);
+  void update_handshakes(TimePoint now, Duration rtt, double bytes_per_second, bool has_loss);
 
   const emulator::PathConfig& path_;
   const emulator::QueueConfig& queue_;
@@ -53,7 +58,12 @@ class PathCondition {
   FaultCounts fault_counts_;
   Duration handshake_duration_{};  // Without losses, if the handshakes began now.
   TimePoint handshake_end_time_;
-  bool has_handshake_loss_ = false;
+  Duration handshake_retry_time_{};
+  Duration unavoidable_queue_end_time_{};
+  TimePoint loss_repair_time_ = TimePoint::min();
+  Duration loss_allowance_{};
+  bool has_competitors_;
+  bool is_literal_;
   TimePoint working_since_ = TimePoint::max();
   TimePoint fast_since_ = TimePoint::max();
 };

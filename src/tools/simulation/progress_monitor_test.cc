@@ -8,11 +8,13 @@ namespace {
 
 using namespace emulator;
 
-bool detects_stall(const PathConfig& path, Duration stall_time) {
+// The truck sends `packet_count` packets of 1,000 bytes at the start.
+bool detects_stall(const PathConfig& path, Duration stall_time, int packet_count = 0) {
   const Scenario scenario{.workload = {.paths = {path}}};
   World world(scenario.workload);
   ProgressMonitor monitor(world, scenario);
   monitor.handle_start();
+  for (; packet_count > 0; --packet_count) world.send_from_client(0, Buffer(1000));
   world.get_scheduler().run_until(TimePoint(stall_time), [&] {
     monitor.check_deadlines();
     return false;
@@ -113,6 +115,19 @@ TEST(ProgressMonitorTest, AllowsTheHandshakesOfALongPath) {
   EXPECT_FALSE(detects_stall({.rtt = 700ms}, 2450ms));
   EXPECT_TRUE(detects_stall({.rtt = 700ms}, 2550ms));
   EXPECT_TRUE(detects_stall({.rtt = 700ms, .loss = 0.01}, 2550ms));
+}
+
+TEST(ProgressMonitorTest, TheOwnQueueExcusesAStallOnlyAfterTheLinkSlowsDown) {
+  PathConfig path{.uplink = {.rate_mbit = 1, .max_delay = 3s}};
+  EXPECT_TRUE(detects_stall(path, 2100ms, 350));
+  path.uplink.rate_steps = {{100ms, 0.5}};
+  EXPECT_FALSE(detects_stall(path, 2100ms, 350));
+}
+
+TEST(ProgressMonitorTest, ManyLossesExtendAGapOnlyOnce) {
+  const PathConfig path{.uplink = {.max_delay = 1s}, .rtt = 700ms, .loss = 0.01};
+  EXPECT_FALSE(detects_stall(path, 4100ms, 1000));
+  EXPECT_TRUE(detects_stall(path, 4300ms, 1000));
 }
 
 TEST(ProgressMonitorTest, AcceptsAStallWhileNoPathCanDeliver) {

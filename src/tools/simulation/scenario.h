@@ -47,6 +47,8 @@ struct Scenario {
   mptcp::JoinPolicy join_policy;
   // Checks each commit against the synced state of the disk (P4), which is slow for large files.
   bool checks_every_commit = false;
+  // P2 then grants no handshakes to a path whose connections the network has ended.
+  bool checks_literal_promise = false;
 };
 
 std::string describe_fault(const Fault& fault, const emulator::Workload& workload);
