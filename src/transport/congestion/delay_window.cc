@@ -1,12 +1,13 @@
 #include "transport/congestion/delay_window.h"
 
+#include <utility>
+
 namespace haul::congestion {
 namespace {
 
 // The initial window assumes this rate in bytes per second, so a long path starts with more.
 constexpr double kInitialRate = 200'000;
-constexpr double kMinInitialSegmentCount = 32;
-constexpr double kMaxInitialSegmentCount = 80;
+constexpr double kMinInitialSegmentCount = 40;  // At most twice as many.
 
 // The target delay is this fraction of the peak delay, which is less than other flows leave in the
 // queue after a back-off. It lies between 1 and kMaxTargetFactor times a nominal delay, which is a
@@ -21,16 +22,15 @@ constexpr double kTargetJitterFactor = 1.5;
 constexpr double kStartupProbeGain = 1.3;
 constexpr double kMaxProbeGain = 1;
 constexpr double kProbeStepFactor = 0.7;  // Of the target delay.
-
-// A loss counts as random up to this multiple of the target delay.
-constexpr double kRandomLossDelayFactor = 1.5;
+// ACKs that stay late for this long show a collapse of the rate.
+constexpr double kCollapseSeconds = 1;
 
 }  // namespace
 
 DelayWindow::DelayWindow(const PathModel& model, double mss)
     : model_(model), probe_gain_(kStartupProbeGain) {
   const double window = std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
-                                   kMaxInitialSegmentCount * mss);
+                                   2 * kMinInitialSegmentCount * mss);
   assumed_rate_ = window / get_target_rtt();
   max_rate_.reset(assumed_rate_);
 }
@@ -49,9 +49,14 @@ void DelayWindow::handle_round(const Round& round) {
   if (probe_gain_ == 0) max_rate_.advance_slot();
 }
 
-void DelayWindow::handle_ack() {
-  // A link that is far slower than the initial window assumes needs seconds for one round.
-  if (max_rate_.get_max() == assumed_rate_ && model_.get_latest_rtt() > 2 * get_target_rtt())
+void DelayWindow::handle_ack(TimePoint now) {
+  // A link that is far slower than the window assumes needs seconds for one round. A stall is no
+  // lower rate, so the time without ACKs does not count.
+  const bool is_late = model_.get_latest_rtt() > 2 * get_target_rtt();
+  const double interval =
+      std::min(to_seconds(now - std::exchange(ack_time_, now)), get_target_delay());
+  late_ack_seconds_ = is_late ? late_ack_seconds_ + interval : 0;
+  if (is_late && (max_rate_.get_max() == assumed_rate_ || late_ack_seconds_ > kCollapseSeconds))
     max_rate_.reset(0);
   max_rate_.add_sample(model_.get_rate());
   if (model_.get_queue_delay() > get_target_delay() + model_.get_jitter() ||
@@ -71,7 +76,7 @@ double DelayWindow::get_max_ack_size() const {
 
 double DelayWindow::estimate_random_loss(const AckSample& sample) const {
   if (probe_gain_ > 0 || model_.get_current_round().is_overflow() ||
-      model_.get_queue_delay() >= kRandomLossDelayFactor * get_target_delay())
+      model_.get_queue_delay() >= get_target_delay())
     return 0;
   // A longer burst is an outage.
   return static_cast<double>(std::min(sample.lost_bytes, sample.acked_bytes + sample.mss));

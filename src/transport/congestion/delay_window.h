@@ -15,7 +15,7 @@ class DelayWindow {
   DelayWindow(const PathModel& model, double mss);
 
   void handle_round(const Round& round);
-  void handle_ack();
+  void handle_ack(TimePoint now);
   void stop_probe() { probe_gain_ = 0; }
 
   [[nodiscard]] double get_window() const { return max_rate_.get_max() * get_target_rtt(); }
@@ -33,7 +33,9 @@ class DelayWindow {
   const PathModel& model_;
   WindowedMax<2> max_rate_;  // One slot per round.
   double probe_gain_;
-  double assumed_rate_ = 0;  // Of the initial window.
+  TimePoint ack_time_;
+  double late_ack_seconds_ = 0;  // For how long ACKs have kept coming at twice the target RTT.
+  double assumed_rate_ = 0;      // Of the initial window.
 };
 
 }  // namespace haul::congestion

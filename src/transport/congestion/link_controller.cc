@@ -8,6 +8,7 @@ constexpr double kMinSegmentCount = 2;
 constexpr double kHeadroomSegmentCount = 3;  // Added to the delay windows of one queue, in total.
 // Seconds. Larger ACKs come from an overloaded receiver, whose backlog is a queue.
 constexpr double kMaxAckDelay = 0.05;
+constexpr double kPacingGain = 1.03;
 constexpr double kMinPacingRate = 4096;  // Of the slowest path that counts as working.
 // Smooth pacing would evade the losses that the bursts of other flows cause.
 constexpr double kContendedPacingGain = 10;
@@ -64,14 +65,14 @@ double LinkController::get_pacing_rate() const {
   const double window = select_window(delay_window_.get_window());
   // Only pacing can send less than the minimum window.
   if (window == kMinSegmentCount * mss_) {
-    const double delay_rate = delay_window_.get_window() / delay_window_.get_target_rtt();
+    const double delay_rate = delay_window_.get_window() / model_.get_base_rtt();
     // The loss window probes above that rate.
     return std::max(
         (is_contended() ? 0 : delay_rate) + loss_window_.get_window() / model_.get_rtt(),
         kMinPacingRate);
   }
   const bool sends_bursts = is_contended() && !contention_.is_unconfirmed();
-  return (sends_bursts ? kContendedPacingGain : 1) * window / model_.get_base_rtt();
+  return (sends_bursts ? kContendedPacingGain : kPacingGain) * window / model_.get_base_rtt();
 }
 
 double LinkController::select_window(double delay_window) const {
@@ -85,7 +86,7 @@ double LinkController::get_bandwidth_estimate() const {
 }
 
 double LinkController::get_outage_allowance() const {
-  if (is_contended() || is_paused()) return 0;
+  if (is_competing() || is_paused()) return 0;
   return pause_classifier_.get_allowance(model_);
 }
 
@@ -127,7 +128,7 @@ void LinkController::update_model(AckSample sample) {
     }
     if (contention_.handle_round(sample.now, *round)) start_contention();
   }
-  delay_window_.handle_ack();
+  delay_window_.handle_ack(sample.now);
   if (model_.get_rtt() < delay_window_.get_target_rtt()) contention_.handle_drained_queue();
   if (is_contended()) delay_window_.stop_probe();
 }

@@ -16,8 +16,8 @@ constexpr double kSearchGrowth = 0.025;  // Of the window per round trip. Linux'
 constexpr double kShallowQueueDecrease = 0.85;
 constexpr double kMinIncrease = 0.45;  // Segments per round trip.
 
-// A window of a few segments grows by this fraction, or it would lose most of them.
-constexpr double kSmallWindowGrowth = 0.1;
+// Of the window per round trip. A window of a few segments would otherwise lose most of them.
+constexpr double kMaxGrowth = 0.1;
 // After a decrease, the RTT settles within this many round trips.
 constexpr double kSettlingRttCount = 3;
 // The RTT has come within the first fraction of that of the last loss, and then fallen to the
@@ -65,10 +65,9 @@ double LossWindow::compute_increase(double segment_count, double rtt) const {
   const double mean_slope = cubic_decrease / std::cbrt(cubic_decrease / CubicFunction::kScale);
   const double convex_slope =
       3 * CubicFunction::kScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
-  const double increase =
-      std::max({std::min(kMinIncrease, kSmallWindowGrowth * segment_count), mean_slope * rtt,
-                convex_slope * rtt, phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
-  return increase_scale_ * std::min(increase, segment_count / 2);
+  const double increase = std::max({kMinIncrease, mean_slope * rtt, convex_slope * rtt,
+                                    phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
+  return increase_scale_ * std::min(increase, kMaxGrowth * segment_count);
 }
 
 void LossWindow::decrease(TimePoint now, const PathModel& model, double total_window) {

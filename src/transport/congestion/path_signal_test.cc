@@ -38,7 +38,7 @@ class PathSignalTest : public testing::Test {
         has_route_changed_ |=
             route_change_detector_.handle_round(*round, model_, delay_window_.get_target_rtt());
       }
-      delay_window_.handle_ack();
+      delay_window_.handle_ack(now_);
     }
   }
 
@@ -77,6 +77,13 @@ TEST_F(PathSignalTest, DelayWindowProbesOnlyWhileTheQueueIsEmpty) {
   EXPECT_NEAR(delay_window_.get_window(), 75 * kMss, 2 * kMss);
   acknowledge_segments(300, kBaseRtt);
   EXPECT_GT(delay_window_.get_window(), 120 * kMss);
+}
+
+TEST_F(PathSignalTest, DelayWindowFollowsACollapseBeforeItsRoundEnds) {
+  acknowledge_segments(1000, 70ms);
+  ack_interval_ = 100ms;
+  for (int index = 1; index <= 30; ++index) acknowledge_segments(1, 70ms + index * 100ms);
+  EXPECT_LT(delay_window_.get_window(), 5 * kMss);
 }
 
 TEST_F(PathSignalTest, RandomLossCountsTowardTheRateButOverflowDoesNot) {

@@ -14,7 +14,9 @@ constexpr Duration kInterval = 1s;
 
 TimePoint ShareProbe::start_measurement(TimePoint now, const PathModel& model) {
   is_measuring_ = true;
-  return now + std::min(from_seconds(model.get_queue_delay() / 2), kMaxPause);
+  ack_interval_ = std::min(model.get_ack_size() / std::max(model.get_rate(), 1.0), model.get_rtt());
+  return now + std::min(from_seconds(model.get_queue_delay() / 2),
+                        kMaxPause + from_seconds(2 * ack_interval_));
 }
 
 void ShareProbe::pause_until(TimePoint end_time, const PathModel& model) {
@@ -28,8 +30,10 @@ std::optional<double> ShareProbe::handle_ack(const AckSample& sample) {
   const Duration ack_gap = sample.now - std::exchange(sampled_ack_time_, sample.now);
   if (!is_measuring_ || sample.acked_send_time < pause_end_time_) return std::nullopt;
   is_measuring_ = false;
-  if (send_gap <= 0s) return std::nullopt;
-  return std::max(1 - to_seconds(ack_gap) / to_seconds(send_gap), 0.0);
+  // On a slow link, much of either gap is the usual interval.
+  if (to_seconds(send_gap) <= 2 * ack_interval_) return std::nullopt;
+  return std::clamp(to_seconds(send_gap - ack_gap) / (to_seconds(send_gap) - ack_interval_), 0.0,
+                    1.0);
 }
 
 void ShareProbe::finish_measurement(TimePoint now) {

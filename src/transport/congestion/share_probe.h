@@ -29,6 +29,7 @@ class ShareProbe {
   TimePoint sampled_send_time_;  // Of the last RTT sample, as is `sampled_ack_time_`.
   TimePoint sampled_ack_time_;
   std::int64_t measurement_count_ = 0;
+  double ack_interval_ = 0;  // In seconds, before the pause.
   bool is_measuring_ = false;
 };
 
