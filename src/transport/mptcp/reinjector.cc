@@ -7,13 +7,9 @@ namespace {
 
 constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMaxCheckInterval = 100ms;
-// The budget accrues at a fraction of the working subflows' rate, less the progress of the
-// DATA_ACK. Its limits, in bytes per second, deliver a TLS record within the 2 s failover limit.
-constexpr double kBudgetRateFraction = 0.1;
-constexpr double kMinBudgetRate = 32'000;
-constexpr double kMaxBudgetRate = 50'000;
-// From this RTT on, the copies themselves take so long that only the highest rate suffices.
-constexpr Duration kSlowCopyRtt = 350ms;
+// The budget accrues at this many bytes per second, less the progress of the DATA_ACK. That
+// delivers a TLS record well within the 2 s failover limit.
+constexpr double kBudgetRate = 50'000;
 constexpr double kMinBudget = 10 * kKibibyte;  // To start copying.
 constexpr double kMaxBudget = 20 * kKibibyte;
 // A subflow is not expected to deliver its data if it has been silent for this long, or if its RTT
@@ -103,17 +99,6 @@ void mark_urgent_recoveries(const Subflows& subflows, const SubflowSelection& us
   for (const auto& subflow : subflows) {
     subflow->get_sender().set_recovery_urgent(is_copied && is_carrier(subflow.get()));
   }
-}
-
-double compute_budget_rate(const Subflows& subflows) {
-  double rate = 0;
-  for (const auto& subflow : subflows) {
-    if (!subflow->is_working()) continue;
-    const tcp::Sender& sender = subflow->get_sender();
-    if (sender.get_rtt().get_minimum() >= kSlowCopyRtt) return kMaxBudgetRate;
-    rate += sender.get_controller().get_bandwidth_estimate();
-  }
-  return std::clamp(kBudgetRateFraction * rate, kMinBudgetRate, kMaxBudgetRate);
 }
 
 std::optional<DataRange> select_from_queue(DataRangeSet& queue, const Subflow& subflow,
@@ -217,8 +202,7 @@ void Reinjector::update_budget(TimePoint now, DataOffset acked_offset, const Sub
     progress = 0;
     if (subflow->liveness.get_silence_start_time() >= budget_time_) budget_ = kMaxBudget;
   }
-  const double income =
-      compute_budget_rate(subflows) * to_seconds(now - std::exchange(budget_time_, now));
+  const double income = kBudgetRate * to_seconds(now - std::exchange(budget_time_, now));
   budget_ = std::clamp(budget_ + income - static_cast<double>(progress), 0.0, kMaxBudget);
 }
 
