@@ -23,7 +23,7 @@ constexpr double kStartupProbeGain = 1.3;
 constexpr double kMaxProbeGain = 1;
 constexpr double kProbeStepFactor = 0.7;  // Of the target delay.
 // ACKs that stay late for this long show a collapse of the rate.
-constexpr double kCollapseSeconds = 1;
+constexpr double kCollapseSeconds = 2;
 
 }  // namespace
 

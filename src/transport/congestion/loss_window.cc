@@ -17,12 +17,12 @@ constexpr double kShallowQueueDecrease = 0.85;
 constexpr double kMinIncrease = 0.45;  // Segments per round trip.
 
 // Of the window per round trip. A window of a few segments would otherwise lose most of them.
-constexpr double kMaxGrowth = 0.1;
+constexpr double kSmallWindowGrowth = 0.1;
 // After a decrease, the RTT settles within this many round trips.
 constexpr double kSettlingRttCount = 3;
 // The RTT has come within the first fraction of that of the last loss, and then fallen to the
 // second.
-constexpr double kOverflowRttTolerance = 0.1;
+constexpr double kOverflowRttTolerance = 0.06;
 constexpr double kBackoffRttFraction = 0.73;
 
 // A decrease beyond what empties the queue would leave the link idle.
@@ -67,7 +67,8 @@ double LossWindow::compute_increase(double segment_count, double rtt) const {
       3 * CubicFunction::kScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
   const double increase = std::max({kMinIncrease, mean_slope * rtt, convex_slope * rtt,
                                     phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
-  return increase_scale_ * std::min(increase, kMaxGrowth * segment_count);
+  return increase_scale_ * std::min(increase, std::max(kSmallWindowGrowth * segment_count,
+                                                       (segment_count - kInitialSegmentCount) / 2));
 }
 
 void LossWindow::decrease(TimePoint now, const PathModel& model, double total_window) {
