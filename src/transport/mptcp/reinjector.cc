@@ -12,9 +12,10 @@ constexpr Duration kMaxCheckInterval = 100ms;
 constexpr double kBudgetRate = 50'000;
 constexpr double kMinBudget = 10 * kKibibyte;  // To start copying.
 constexpr double kMaxBudget = 20 * kKibibyte;
-// A subflow is not expected to deliver its data if it has been silent for this long, or if its RTT
-// exceeds the lowest by this much.
-constexpr Duration kFailureDelay = 5s;
+// A subflow that has been silent for this long is not expected to deliver its data.
+constexpr Duration kFailureSilence = 1500ms;
+// Nor is one whose RTT exceeds the lowest by this much, after its link's rate has collapsed.
+constexpr Duration kFailureDelay = 3s;
 // How much longer than its subflow's lowest RTT a segment may take before it is overdue.
 constexpr Duration kMaxQueueDelay = 300ms;
 // A middlebox that merges two segments keeps the options of one, so one copy of a mapping survives.
@@ -169,7 +170,7 @@ bool Reinjector::check_data(TimePoint now, DataRange unacked, const Subflows& su
     is_held = is_held || ((subflow.is_working() || !has_usable_carrier) &&
                           subflow.holds_offset(unacked.begin));
     const bool has_failed =
-        subflow.liveness.get_silence_start_time() <= now - kFailureDelay ||
+        subflow.liveness.get_silence_start_time() <= now - kFailureSilence ||
         (!usable.empty() &&
          subflow.get_smoothed_rtt() > usable.front()->get_smoothed_rtt() + kFailureDelay);
     if (may_copy || has_failed)
