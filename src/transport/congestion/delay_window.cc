@@ -7,7 +7,7 @@ namespace {
 
 // The initial window assumes this rate in bytes per second, so a long path starts with more.
 constexpr double kInitialRate = 200'000;
-constexpr double kMinInitialSegmentCount = 40;  // At most twice as many.
+constexpr double kMinInitialSegmentCount = 32;  // At most 2.5 times as many.
 
 // The target delay is this fraction of the peak delay, which is less than other flows leave in the
 // queue after a back-off. It lies between 1 and kMaxTargetFactor times a nominal delay, which is a
@@ -30,7 +30,7 @@ constexpr double kCollapseSeconds = 2;
 DelayWindow::DelayWindow(const PathModel& model, double mss)
     : model_(model), probe_gain_(kStartupProbeGain) {
   const double window = std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
-                                   2 * kMinInitialSegmentCount * mss);
+                                   2.5 * kMinInitialSegmentCount * mss);
   assumed_rate_ = window / get_target_rtt();
   max_rate_.reset(assumed_rate_);
 }

@@ -95,9 +95,13 @@ void LossWindow::handle_missed_overflow(TimePoint now) {
 bool LossWindow::detect_missed_overflow(const Round& round) {
   const double rtt = round.get_mean_rtt();
   if (to_seconds(round.start_time - decrease_time_) < kSettlingRttCount * rtt) return false;
+  const bool has_fallen = rtt < kBackoffRttFraction * peak_rtt_;
+  if (has_fallen && std::abs(peak_rtt_ - loss_rtt_) < kOverflowRttTolerance * loss_rtt_)
+    return true;
+  // Any other step of the RTT shows that the link's rate varies, so a fall means nothing.
+  if (has_fallen || (peak_rtt_ > 0 && kBackoffRttFraction * rtt > peak_rtt_)) loss_rtt_ = 0;
   peak_rtt_ = std::max(peak_rtt_, rtt);
-  return std::abs(peak_rtt_ - loss_rtt_) < kOverflowRttTolerance * loss_rtt_ &&
-         rtt < kBackoffRttFraction * peak_rtt_;
+  return false;
 }
 
 void LossWindow::handle_timeout(TimePoint now) {

@@ -46,7 +46,7 @@ class LossWindow {
 
   double mss_;
   double window_;
-  double loss_rtt_ = 0;  // At the last loss.
+  double loss_rtt_ = 0;  // At the last loss; 0 if the rate has varied since.
   double peak_rtt_ = 0;  // The highest mean of a round since the last decrease.
   double window_before_timeout_ = 0;
   double increase_scale_ = 1;         // Compensates for a smaller decrease.

@@ -14,10 +14,10 @@ constexpr int kOverflowLossCount = 6;
 
 }  // namespace
 
-bool Round::has_scattered_loss() const { return loss_count >= kOverflowLossCount; }
+bool Round::has_scattered_loss() const { return 2 * loss_count >= kOverflowLossCount; }
 
 bool Round::is_overflow(double flight_size) const {
-  return has_scattered_loss() && lost_bytes > kOverflowLossRate * flight_size;
+  return loss_count >= kOverflowLossCount && lost_bytes > kOverflowLossRate * flight_size;
 }
 
 PathModel::PathModel(TimePoint now, Duration handshake_rtt)

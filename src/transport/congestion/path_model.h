@@ -24,6 +24,7 @@ struct Round {
 
   [[nodiscard]] double get_mean_rtt() const { return rtt_sum / rtt_count; }
   [[nodiscard]] double get_mean_loss_rtt() const { return loss_rtt_sum / loss_count; }
+  // Whether half as many ACKs as in an overflow have reported a loss.
   [[nodiscard]] bool has_scattered_loss() const;
   // Whether the loss is too heavy to be random, and too scattered to be an outage.
   [[nodiscard]] bool is_overflow(double flight_size) const;

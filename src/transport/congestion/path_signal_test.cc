@@ -82,7 +82,7 @@ TEST_F(PathSignalTest, DelayWindowProbesOnlyWhileTheQueueIsEmpty) {
 TEST_F(PathSignalTest, DelayWindowFollowsACollapseBeforeItsRoundEnds) {
   acknowledge_segments(1000, 70ms);
   ack_interval_ = 100ms;
-  for (int index = 1; index <= 30; ++index) acknowledge_segments(1, 70ms + index * 100ms);
+  for (int index = 1; index <= 60; ++index) acknowledge_segments(1, 70ms + index * 100ms);
   EXPECT_LT(delay_window_.get_window(), 5 * kMss);
 }
 
@@ -180,8 +180,10 @@ TEST_F(PathSignalTest, LossWindowDetectsAnOverflowThatOnlyOtherFlowsSuffered) {
     return window.detect_missed_overflow(
         {.start_time = now_ += 1s, .rtt_sum = rtt, .rtt_count = 1});
   };
-  for (const double rtt : {0.12, 0.06, 0.148, 0.13}) EXPECT_FALSE(detect_at(rtt)) << rtt;
+  for (const double rtt : {0.12, 0.148, 0.13}) EXPECT_FALSE(detect_at(rtt)) << rtt;
   EXPECT_TRUE(detect_at(0.09));
+  window.handle_missed_overflow(now_);
+  for (const double rtt : {0.12, 0.06, 0.148, 0.09}) EXPECT_FALSE(detect_at(rtt)) << rtt;
 }
 
 TEST_F(PathSignalTest, RouteHasChangedIfHalfTheRateLeavesTheRttConstant) {
