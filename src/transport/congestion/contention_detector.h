@@ -26,6 +26,7 @@ class ContentionDetector {
   [[nodiscard]] bool is_contended(TimePoint now) const {
     return is_minority_ || (now < end_time_ && has_shallow_queue());
   }
+  [[nodiscard]] bool is_minority() const { return is_minority_; }
   // The link has yielded, and no other flow has used that capacity yet.
   [[nodiscard]] bool is_unconfirmed() const { return unconfirmed_rate_ > 0; }
 

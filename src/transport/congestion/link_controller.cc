@@ -8,7 +8,7 @@ constexpr double kMinSegmentCount = 2;
 constexpr double kHeadroomSegmentCount = 3;  // Added to the delay windows of one queue, in total.
 // Seconds. Larger ACKs come from an overloaded receiver, whose backlog is a queue.
 constexpr double kMaxAckDelay = 0.05;
-constexpr double kPacingGain = 1.03;
+constexpr double kPacingGain = 1.06;
 constexpr double kMinPacingRate = 4096;  // Of the slowest path that counts as working.
 // Smooth pacing would evade the losses that the bursts of other flows cause.
 constexpr double kContendedPacingGain = 10;
@@ -176,7 +176,9 @@ void LinkController::measure_share(const AckSample& sample) {
 void LinkController::limit_share(double share) {
   const bool is_initial = share_probe_.is_initial();
   const double fair_share = (is_initial ? kMaxInitialWindowRatio : 1) * (1 - share);
-  const bool is_excessive = share > (is_initial ? fair_share : kMaxShare);
+  // A change of the rate distorts a measurement, so a minority needs two to become excessive.
+  const bool is_excessive =
+      share > kMaxShare ? !contention_.is_minority() : is_initial && share > fair_share;
   for (LinkController* link : coupled_links_) {
     link->share_probe_.finish_measurement(ack_time_);
     link->contention_.handle_share(share, share > kMaxShare);
