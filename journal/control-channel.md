@@ -39,7 +39,8 @@ expiry, unalerted, and that a lost state locked the truck out. A confirmed certi
 ## Requests
 
 The count of matches was first recomputed from the files that were left, so a clip that a recorder deleted vanished from it, and
-`request --wait` reported success. The count now never falls.
+`request --wait` reported success. The count now never falls. That first gave the opposite error, 1,500 of 1,648 files: after a
+kill, saved files were queued for their removal and counted again.
 
 A standing request for `*.mp4` would send a camera's whole output over the modems, so a request covers the files that exist at
 its arrival. Comparing dates with the arrival time fails when a clock that booted in 1970 is then set: every file looks newer, and the

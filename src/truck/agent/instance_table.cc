@@ -155,6 +155,11 @@ std::optional<std::uint64_t> InstanceTable::find_record(const std::string& path,
   return std::nullopt;
 }
 
+bool InstanceTable::is_saved(const std::string& path, const FileStat& stat) const {
+  const std::optional<std::uint64_t> number = find_record(path, stat);
+  return number && has_saved_stat(get_record(*number), stat);
+}
+
 std::vector<std::uint64_t> InstanceTable::list_unclaimed_predecessors(std::uint64_t number) const {
   std::vector<std::uint64_t> numbers;
   std::ranges::copy_if(numbers_by_name_.at(get_record(number).name), std::back_inserter(numbers),

@@ -44,6 +44,8 @@ class InstanceTable {
   // The unclaimed record of the file at `path`.
   [[nodiscard]] std::optional<std::uint64_t> find_record(const std::string& path,
                                                          const FileStat& stat) const;
+  // That record is complete, and the file is unmodified.
+  [[nodiscard]] bool is_saved(const std::string& path, const FileStat& stat) const;
   // The unclaimed records of earlier instances of the same name.
   [[nodiscard]] std::vector<std::uint64_t> list_unclaimed_predecessors(std::uint64_t number) const;
   // Of the followed files of which `path` could be a rotated copy, oldest first.

@@ -84,8 +84,12 @@ void Pipeline::maintain_spool() {
 
 // A file may be between its transfer and its next observation.
 void Pipeline::update_inventory() {
-  inventory_.update(scanner_.has_observed_changes() ? last_scan_.value().start_time
-                                                    : TimePoint::min());
+  const bool is_settled =
+      scanner_.has_observed_changes() &&
+      std::ranges::none_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
+        return transfer->get_outcome().has_value();
+      });
+  inventory_.update(is_settled ? last_scan_.value().start_time : TimePoint::min());
 }
 
 Expected<> Pipeline::set_requests(const upload::TruckDocument& document) {
@@ -169,9 +173,7 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
     policy_clients_.get_policy_client(file.get_class(context_.now)).prepare_upload();
   }
   // A saved file is removed even if its request has ended.
-  const bool is_saved =
-      file.is_held() && number && instances.get_record(*number).is_complete &&
-      instances.get_record(*number).stat.modification_time_ns == stat.modification_time_ns;
+  const bool is_saved = file.is_held() && instances.is_saved(path, stat);
   backlog_.put_file(path, file,
                     is_saved ? FileState::kRetained : get_settling_state(file, context_.now),
                     compute_ready_time(file));

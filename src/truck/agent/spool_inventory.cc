@@ -61,8 +61,7 @@ bool SpoolInventory::is_requested(const std::string& path, const QueuedFile& fil
 }
 
 void SpoolInventory::handle_saved_file(const Transfer& transfer) {
-  if (!transfer.get_file().is_requested) return;
-  context_.requests.record_saved_file(make_view(transfer), read_clocks());
+  if (!context_.requests.record_saved_file(make_view(transfer), read_clocks())) return;
   // In the same write as the file's completion.
   context_.store.set_requests(context_.requests.get_state());
 }
@@ -94,12 +93,18 @@ void SpoolInventory::apply_requests() {
 }
 
 void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
+  // After a start, a saved file is queued again for its removal. A request has already counted it.
+  const auto is_counted = [this](const std::string& path, const QueuedFile& file) {
+    return file.is_requested && context_.instances.is_saved(path, file.stat);
+  };
   for (const auto& [path, entry] : backlog_.get_entries()) {
-    if (entry.state != FileState::kRetained && entry.state != FileState::kTemporary)
-      visitor(make_view(path, entry));
+    if (entry.state == FileState::kRetained || entry.state == FileState::kTemporary) continue;
+    if (!is_counted(path, entry.file)) visitor(make_view(path, entry));
   }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    if (!transfer->is_saved()) visitor(make_view(*transfer));
+    if (transfer->is_saved() || is_counted(transfer->get_path(), transfer->get_file())) continue;
+    // One that has ended without returning to the backlog is gone, or will be observed again.
+    if (!transfer->get_outcome() || transfer->get_outcome()->state) visitor(make_view(*transfer));
   }
 }
 

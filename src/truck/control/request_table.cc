@@ -44,7 +44,7 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
       clocks.system_time - Duration(std::max<std::int64_t>(creation_time_ns, 0));
   const bool is_newer = creation_time_ns > record.arrival_system_time_ns && file_age >= 0s &&
                         file_age < clocks.run_time - Duration(record.arrival_run_time_ns);
-  return record.is_open() && !is_newer && time_ns >= request.since_ns.value_or(INT64_MIN) &&
+  return !is_newer && time_ns >= request.since_ns.value_or(INT64_MIN) &&
          (!request.until_ns || time_ns < *request.until_ns) &&
          (matches_request(request.pattern, file.path) ||
           (file.name != file.path && matches_request(request.pattern, file.name)));
@@ -83,16 +83,20 @@ Expected<> RequestTable::set_requests(const upload::TruckDocument& document, con
 }
 
 bool RequestTable::is_requested(const SpoolFileView& file, const Clocks& clocks) const {
-  return std::ranges::any_of(
-      state_.records, [&](const RequestRecord& record) { return is_match(record, file, clocks); });
+  return std::ranges::any_of(state_.records, [&](const RequestRecord& record) {
+    return record.is_open() && is_match(record, file, clocks);
+  });
 }
 
-void RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& clocks) {
+bool RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& clocks) {
+  bool is_counted = false;
   for (RequestRecord& record : state_.records) {
-    if (!is_match(record, file, clocks)) continue;
+    if (record.is_done || !is_match(record, file, clocks)) continue;
     ++record.saved_file_count;
     record.saved_bytes += file.size;
+    is_counted = true;
   }
+  return is_counted;
 }
 
 bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
@@ -101,7 +105,8 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
   std::vector<UnsavedFiles> totals(state_.records.size());
   walker([&](const SpoolFileView& file) {
     for (std::size_t index = 0; file.is_requested && index < totals.size(); ++index) {
-      if (is_match(state_.records[index], file, clocks)) totals[index].add_file(file);
+      if (state_.records[index].is_open() && is_match(state_.records[index], file, clocks))
+        totals[index].add_file(file);
     }
   });
   bool has_ended = false;

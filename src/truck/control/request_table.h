@@ -49,7 +49,8 @@ class RequestTable {
   // Fails if `document` is not a valid RequestList.
   Expected<> set_requests(const upload::TruckDocument& document, const Clocks& clocks);
   [[nodiscard]] bool is_requested(const SpoolFileView& file, const Clocks& clocks) const;
-  void record_saved_file(const SpoolFileView& file, const Clocks& clocks);
+  // Returns true if a request counts the file. An unlisted one does too, since it may return.
+  bool record_saved_file(const SpoolFileView& file, const Clocks& clocks);
   // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
   // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
   bool update_progress(const SpoolWalker& walker, bool is_complete, const Clocks& clocks);

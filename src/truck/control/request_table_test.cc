@@ -87,8 +87,8 @@ TEST_F(RequestTableTest, NameWithPatternCharactersMatchesItself) {
 
 TEST_F(RequestTableTest, RequestThatAServerOmitsKeepsItsProgress) {
   ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
-  table_.record_saved_file({name_, name_, 10}, clocks_);
   ASSERT_TRUE(set_requests({}));
+  table_.record_saved_file({name_, name_, 10}, clocks_);
   EXPECT_FALSE(is_requested(name_, 1h));
   ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
   EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 1, 10, 1, false}));

@@ -82,15 +82,24 @@ TEST_F(RemoteControlTest, CancellationStopsTheUploadAndALaterRequestResumesIt) {
   EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
 }
 
-TEST_F(RemoteControlTest, ProgressOfARequestSurvivesAPowerLoss) {
-  spool_.write_file("a.mp4", generate_content(1000));
-  spool_.write_file("b.mp4", generate_content(3'000'000));
-  send_requests({{1, "*"}});
-  start_agent();
-  run_until_removed("a.mp4");
-  start_agent();
-  ASSERT_TRUE(wait_until_done(15s));
-  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 2, 3'001'000, 2, true}));
+TEST_F(RemoteControlTest, CountsOfARequestSurviveAPowerLossAtAnyTimeAfterACompletion) {
+  for (std::uint64_t id = 1; id <= 10; ++id) {
+    spool_.write_file("a.mp4", generate_content(1000, id));
+    spool_.write_file("b.mp4", generate_content(300'000, id));
+    send_requests({{id, "*"}});
+    start_agent();
+    agent_events_.clear();
+    ASSERT_TRUE(run_agent(10s, [&] {
+      return std::ranges::count(agent_events_, upload::EventKind::kCompleted,
+                                &upload::UploadEvent::kind) > 0;
+    }));
+    run_agent(id * 2ms);
+    start_agent();
+    report_ = {};
+    ASSERT_TRUE(wait_until_done(15s));
+    EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{id, 2, 301'000, 2, true}));
+    run_until_removed("a.mp4");
+  }
 }
 
 TEST_F(RemoteControlTest, MatchedFileThatARecorderDeletesIsReportedAsUnsaved) {
