@@ -94,6 +94,24 @@ The scripted tests again allow no copy where a long path joins, and count sessio
 also timed to an empty server, on that server, since the client reports no offset twice. A rewriting link costs exactly two
 record failures; 0.1.1 needed one with its history of sent bytes, which is deleted, and up to three without.
 
+## Narrowing it again
+
+A second review found five allowances beyond the wording.
+
+| Allowance | Decision |
+|---|---|
+| 250 ms after a dropped multipath SYN | Removed: a client can send both SYNs at once |
+| Each loss on a long path restarted the gap, with 1 s more | Losses extend a gap once, by their retries: 0.7 s at 1% and 700 ms. By the wording that path does not work then at all |
+| The truck's own queue raised the RTT above 1 s | It counts only with what was sent within 1 s of a step of the rate or the RTT, and on traces or beside competitors. A client that fills a link has a round trip's worth in flight when the rate falls, and cannot take it back |
+| 1 s after a loss in a handshake | Two RTTs, at most 1 s: the loss is known after one at the earliest, and the handshake cannot go on without the packet |
+| Handshakes after the network has ended a path's connections | Kept. A NAT that forgets every mapping leaves no flow, whatever the client had prepared. It cannot know before an answer is missing, and a new TLS connection delivers after 3.5 more round trips: 3.15 s at 700 ms. Only reconnecting all the time would avoid that |
+
+A path that returns during a gap is not one that "still works", so its 3 s are a demand beyond the promise.
+`haul stress transport --literal` drops that extra second and the last two rows.
+
+The narrower check raised the failures in seeds 1 to 10,500 from 5 to 29, most on links that collapse to under 150 kbit/s.
+`road-lost-time.md` and `cell-share.md` have the two faults of the controller that it found.
+
 ## Half of a word swap
 
 Plaintext stream seed 8088919 read one wrong 16-bit word. A trace showed the mapping 115804..117012 arriving with two words
