@@ -97,29 +97,31 @@ def get_share_limits(case_name: str, algorithm: str, cubic_share: float) -> tupl
     return min(0.7, cubic_share), max(1.3, cubic_share)
 
 
-def measure_share(simulator: Simulator, case: cell_workloads.CellCase, algorithm: str,
-                  seeds: range) -> float:
-    return statistics.median(map(compute_share, simulator.run_workloads(
+def measure_shares(simulator: Simulator, case: cell_workloads.CellCase, algorithm: str,
+                   seeds: range) -> list[float]:
+    return list(map(compute_share, simulator.run_workloads(
         cell_workloads.generate_workload(case, algorithm, seed) for seed in seeds)))
 
 
 def measure_cubic_share(simulator: Simulator, case: cell_workloads.CellCase, algorithm: str,
                         seeds: range) -> float:
-    return measure_share(dataclasses.replace(simulator, algorithm="cubic"),
-                         dataclasses.replace(case, modem_count=1, has_wifi=False), algorithm, seeds)
+    return statistics.median(measure_shares(
+        dataclasses.replace(simulator, algorithm="cubic"),
+        dataclasses.replace(case, modem_count=1, has_wifi=False), algorithm, seeds))
 
 
 def run_fairness_study(simulator: Simulator, seeds: range) -> None:
-    print("median share (that of one CUBIC flow); ! marks a share outside its limits")
-    print(" " * 14, *(f"{algorithm:<14}" for algorithm in cell_workloads.COMPETITOR_ALGORITHMS))
+    print("median share (that of one CUBIC flow), largest share; ! marks a median off its limits")
+    print(" " * 14, *(f"{algorithm:<19}" for algorithm in cell_workloads.COMPETITOR_ALGORITHMS))
     for name, case in cell_workloads.CASES.items():
         columns = []
         for algorithm in cell_workloads.COMPETITOR_ALGORITHMS:
-            share = measure_share(simulator, case, algorithm, seeds)
+            shares = measure_shares(simulator, case, algorithm, seeds)
+            share = statistics.median(shares)
             cubic_share = measure_cubic_share(simulator, case, algorithm, seeds)
             minimum, maximum = get_share_limits(name, algorithm, cubic_share)
             mark = " " if minimum <= share <= maximum else "!"
-            columns.append(f"{share:.2f}{mark} ({cubic_share:.2f})  ")
+            columns.append(f"{share:.2f}{mark} ({cubic_share:.2f}) {max(shares):4.1f}  ")
         print(f"{name:<14}", *columns, flush=True)
 
 

@@ -8,8 +8,8 @@ namespace {
 
 // Above this fraction of a full queue's delay the queue stands, and a loss is not random.
 constexpr double kFullQueueFraction = 0.6;
-// A policer overflows within this many seconds, plus the mean jitter, of the idle RTT.
-constexpr double kDelayResolution = 0.001;
+// A policer overflows within this many seconds, plus the jitter, of the idle RTT.
+constexpr double kDelayResolution = 0.0007;
 constexpr int kMinSteadyRoundCount = 4;  // Earlier losses are attributed to the probe.
 constexpr Duration kContentionLifetime = 10s;
 // A queue of fewer seconds also overflows through the link's own bursts. Contention is then
@@ -28,10 +28,9 @@ bool ContentionDetector::handle_round(TimePoint now, const Round& round) {
   const bool has_full_queue_loss = has_loss && is_queue_full(round.get_mean_loss_rtt());
   const bool had_full_queue_loss = std::exchange(had_full_queue_loss_, has_full_queue_loss);
   // Light loss behind a policer may be random, so it does not prolong the contention.
-  // It suffices when the policer is verified again, since other flows yield before an overflow.
+  // It suffices to start one, since other flows yield before an overflow.
   if (has_policer(now)) {
-    return round.is_overflow() ||
-           (now >= end_time_ && now < policer_end_time_ && round.has_scattered_loss());
+    return round.is_overflow() || (now >= end_time_ && round.has_scattered_loss());
   }
   if (has_loss && !is_queue_full(round.get_mean_loss_rtt())) end_time_ = TimePoint::min();
   if (now < end_time_ && has_shallow_queue()) {
@@ -73,10 +72,10 @@ bool ContentionDetector::has_shallow_queue() const {
 }
 
 bool ContentionDetector::has_policer(TimePoint now) const {
+  const double max_jitter = 2 * (model_.get_idle_rtt() - model_.get_min_rtt());
   return now < policer_end_time_ ||
          (model_.has_overflowed() &&
-          model_.get_full_rtt() - model_.get_idle_rtt() <
-              kDelayResolution + model_.get_idle_rtt() - model_.get_min_rtt());
+          model_.get_full_rtt() - model_.get_idle_rtt() < kDelayResolution + max_jitter);
 }
 
 bool ContentionDetector::is_queue_full(double rtt) const {
