@@ -274,5 +274,72 @@ With that route, the agents' fleet connection and erasure in the build, at a loa
 | `read-errors` | 64 | **Failed**: one server had 47 damaged copies 40 s after its restart, and none at the end |
 
 That server had counted 1,137 read errors and its neighbour 1,285, so its scrub was probably still finding them; it takes one
-copy at a time. A second run, on a later build at a load of about 45, had repaired 1,359 after 22 s. The check is unchanged, and
-needs a run on an idle machine.
+copy at a time. A second run, on a later build at a load of about 45, had repaired 1,359 after 22 s. That guess was wrong: see finding 17.
+
+## The review of release 0.2
+
+A model that had written none of the code read the manual, the design and the newest changes, used the new commands with ordinary
+mistakes, and repeated the audit. It then wrote the fixes of findings 12, 17 and 18, which no one else has reviewed.
+
+### What checks each promise
+
+*Recorded* is a check of the audit. *Tried* is an experiment of this review with real processes. *Named* is a test that it only found.
+
+| Promise | Evidence |
+|---|---|
+| P1, P4, P7; no answer is taken back; order; event ids; eviction and removal (P8); migration | Recorded. Also the history and durability checkers, and `models/` |
+| P2 | Recorded for path outages. Random seeds **violate** it; see the checkers below |
+| P3, P5 | Recorded: `forged_joins`, `deadline` |
+| P6 | Benchmarks only, with misses; not reviewed |
+| P9 | Named: `a_hanging_webhook_delays_no_export`, `slow_connections_that_fill_the_receive_memory`, `unreadable_files` |
+| A name's files complete in order, and no rotated log is lost | Tried: 411 rotations and as many replacements in four runs, with agents killed or reconfigured and servers killed. In order, none missing |
+| Shards forward a truck's sessions safely | Tried under TSan and ASan, since most system tests use one packet thread: 4 threads, 757 sends, the agent, the console, erasure, renewals, reloads and restarts. No report, no wrong byte |
+| No prefix mixes two contents | Read; `fork_test.cc`, and every disk of a cluster seed |
+| An ended map never commits | Read in part; `handoff.m`, `handoff_test.cc`. No real-process test restores both a disk and etcd |
+| Overload creates no work; idle pools back off | The backoff was read; `stress overload`, `overload_test.cc` |
+| A request is durable, can be cancelled, and stays in the spool | Named: `test_fleet_control.py`. Tried: **findings 13, 14, 16** |
+| A bad configuration is refused or rolled back | Tried: unknown keys, paths, a byte order mark; a rollback while the only configured server was dead. Holds. **Findings 19, 20** |
+| Renewal needs no visit | Tried with both clocks beyond the old expiry: **finding 15** |
+| Erasure leaves no byte | Tried with an exported prefix, and with data and objects that 0.1.1 wrote. Holds. **Finding 12** |
+| A viewer changes nothing; the access log | Tried: all six changing operations answer 403, and refusals are logged |
+| A truck reads only its own orders | Read: the certificate's name selects them. Named: `orders_reach_only_their_truck` |
+| Revocation, rotation, foreign disks, etcd's loss, index rebuilds, the console in a browser | Named |
+| The C interface: result codes, and a cancellation that is not lost | Tried from Python, with wrong arguments and 60 early cancellations. Holds |
+
+### Findings
+
+12. **`erase --older-than 6m --yes` erased all but the last six minutes.** Only `6M` was refused. An age under a day now is.
+13. **`request --wait` exited with 0 although a matching clip was deleted unsaved.** The truck counted only the files that were left.
+    The count now never falls.
+14. **That fix reported saved files as lost**: "1500 of 1648" for 1,500 files, after two kills of the agent. A saved file that was
+    still in the spool counted twice. Fixed, and tried again with SIGKILL and SIGTERM.
+15. **A renewed certificate existed only in the agent's state.** After the old expiry, `haul send` and the library were refused while the
+    fleet's status showed the new date, and a lost state locked the truck out. The agent now replaces `certificate.pem`.
+16. **`get` only said that a clip did not exist while the truck's listing had it.** It now suggests a request.
+17. **`read-errors` seed 64 failed again**, with 493 copies unrepaired at a load average above 100. Repair, not the scrub, was
+    slow; see [extent-repair.md](extent-repair.md). The seed passes since, but so did the old build with seed 76 at a load of 45 to 70,
+    so only the unit test proves the gain.
+18. **The console's warning about dropped files never ended.** It now lasts three days.
+19. **A larger quota never reached a truck whose links were all exhausted**, although the alert suggests that step.
+20. **An agent with a new or lost state emptied its spool before the fleet's configuration arrived**, `on_request` and ignored files too.
+21. A truck's assignment to a shard ended 1 s before its pool did, and a second copy of the authority could deliver an older certificate
+    over a newer one. Both were found by reading, and are fixed.
+
+A wrong guess: that a second `erase --before` skips a removed version whose object remains. Its test, now kept, passed at once.
+
+Left as they are: `fleet requests` without `--truck` reads one server's table, which can lag after a partition. `fleet configure` accepts
+`servers = []`, which only the truck refuses. Nothing interrupts `haul_listener_accept`.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| History checker, agent checker, scripted failovers, the stream's P2 check | Stricter |
+| The P2 check | Stricter than before, but it had five allowances that the promise lacks. One is gone and three are narrower; `--literal` drops most of the rest ([verifiers.md](verifiers.md)). Even that excludes a path that rewrites over 2.8% of packets, and adds a lost packet's retries |
+| The overload run bounded the peer frames of one turn | **Weaker** than the product; undone. Packets stay bounded, as in the product |
+| `FailsExplicitlyWhenEverySegmentIsRewritten`: 130 connections became 150 | **Weaker**; restored |
+| `handoff.m` runs its double changes without stale commits | As strict as before, but CI checks the fence for single changes only |
+| Durability checker | Stricter about removals. Slightly weaker for bytes that no truck was told of, where one eviction excuses a loss; and a missing event is excused by the product's own record of a lost object |
+| A plaintext stream may read half of a word swap | Within P1, which promises only the checksum there |
+| `VerifiesAPrefixThatCameFromTheObjectOfTheCompleteUpload` is deleted | The server now verifies; `a_range_of_a_silently_corrupted_file_is_refused` replaces it |
+| The audit: routed NAT modems, agents' altered prefixes | Stricter |
