@@ -90,3 +90,10 @@ outside the limit. One run for each step, on a busy host:
 With two links, 4,000 connections, the process grows by 92 MB against a limit of 67. About 31 MB of it is the state of
 connections and open uploads, which the limit does not cover. Charging that state would refuse the 200,000 connections
 that the default must hold.
+
+## Which waiting handshake goes first
+
+At 64 MiB, 2,000 trucks on lossy links of 17 kbit/s reconnected faster than their handshakes returned slots. Admitting only
+the newest session gave another truck a small chance per attempt, and its 5 MiB took 38 s. Every second slot now goes to
+the lowest RTT, and the file takes 1.4 to 3.0 s. The other half keeps a nearby flood from excluding distant trucks. The slow trucks
+themselves still queue: about 4,700 waited, and 20 a second finished.

@@ -2,10 +2,10 @@
 
 namespace haul::upload {
 
-bool HandshakeSlots::acquire_slot(SessionId id) {
+bool HandshakeSlots::acquire_slot(SessionId id, Duration rtt) {
   if (holders_.size() < capacity_ && waiting_sessions_.empty()) holders_.try_emplace(id, kNever);
   if (holders_.contains(id)) return true;
-  waiting_sessions_.insert(id);
+  if (waiting_sessions_.try_emplace(id, rtt).second) waiting_rtts_.emplace(rtt, id);
   return false;
 }
 
@@ -17,13 +17,17 @@ void HandshakeSlots::start_timeout(TimePoint now, SessionId id) {
 }
 
 void HandshakeSlots::release_slot(SessionId id) {
-  waiting_sessions_.erase(id);
+  if (const auto session = waiting_sessions_.extract(id))
+    waiting_rtts_.erase({session.mapped(), id});
   if (const auto holder = holders_.extract(id)) deadlines_.erase({holder.mapped(), id});
 }
 
 std::optional<SessionId> HandshakeSlots::admit_waiting_session() {
   if (waiting_sessions_.empty() || holders_.size() == capacity_) return std::nullopt;
-  const SessionId id = waiting_sessions_.extract(std::prev(waiting_sessions_.end())).value();
+  const SessionId id =
+      admits_by_rtt_ ? waiting_rtts_.begin()->second : waiting_sessions_.rbegin()->first;
+  admits_by_rtt_ = !admits_by_rtt_;
+  release_slot(id);
   holders_.emplace(id, kNever);
   return id;
 }

@@ -20,12 +20,13 @@ class HandshakeSlots {
   explicit HandshakeSlots(std::size_t capacity) : capacity_(capacity) {}
 
   // Returns true if the session has a slot; otherwise it waits.
-  bool acquire_slot(SessionId id);
+  bool acquire_slot(SessionId id, Duration rtt);
   // Starts the timeout of a slot's holder, unless it has started: further bytes do not extend it.
   void start_timeout(TimePoint now, SessionId id);
   // Also ends a wait.
   void release_slot(SessionId id);
-  // Gives a free slot to the newest waiting session, since an old one may be about to give up.
+  // Gives free slots in turn to the waiting session with the lowest RTT, which returns its slot
+  // soonest, and to the newest one, since an old one may be about to give up.
   std::optional<SessionId> admit_waiting_session();
   // The holder that must give its slot to a waiting session.
   [[nodiscard]] std::optional<SessionId> find_expired_holder(TimePoint now) const;
@@ -35,7 +36,9 @@ class HandshakeSlots {
   std::size_t capacity_;
   absl::btree_map<SessionId, TimePoint> holders_;  // With their deadlines.
   absl::btree_set<std::pair<TimePoint, SessionId>> deadlines_;
-  absl::btree_set<SessionId> waiting_sessions_;
+  absl::btree_map<SessionId, Duration> waiting_sessions_;  // With their RTTs.
+  absl::btree_set<std::pair<Duration, SessionId>> waiting_rtts_;
+  bool admits_by_rtt_ = true;
 };
 
 }  // namespace haul::upload

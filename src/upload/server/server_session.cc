@@ -33,6 +33,11 @@ constexpr Duration kMultipathProgressInterval = 250ms;
 constexpr Duration kStripedProgressInterval = 50ms;
 constexpr Duration kBusyStripedProgressInterval = 100ms;
 
+Duration get_first_path_rtt(const mptcp::Stream& stream) {
+  const std::vector<mptcp::PathStatus> paths = stream.get_status().paths;
+  return paths.empty() ? 0s : paths.front().smoothed_rtt;
+}
+
 }  // namespace
 
 ServerSession::ServerSession(Shard& shard, SessionId id, mptcp::StreamPtr stream)
@@ -78,7 +83,9 @@ void ServerSession::process(TimePoint now) {
 }
 
 void ServerSession::advance_handshake(TimePoint now) {
-  if (stream_->get_readable_size() > 0 && !shard_.handshake_slots.acquire_slot(id_)) return;
+  if (stream_->get_readable_size() > 0 &&
+      !shard_.handshake_slots.acquire_slot(id_, get_first_path_rtt(*stream_)))
+    return;
   tls_.process();
   if (tls_.is_established()) return finish_handshake();
   if (stream_->get_offsets().read_offset > 0) shard_.handshake_slots.start_timeout(now, id_);
@@ -93,9 +100,7 @@ void ServerSession::check_incomplete_handshake(TimePoint now) {
   }
   incomplete_time_ = std::min(incomplete_time_, now);
   needs_progress_timer_ = true;
-  const std::vector<mptcp::PathStatus> paths = stream_->get_status().paths;
-  const Duration timeout =
-      kIncompleteFlightTimeout + (paths.empty() ? 0s : 2 * paths.front().smoothed_rtt);
+  const Duration timeout = kIncompleteFlightTimeout + 2 * get_first_path_rtt(*stream_);
   if (now - incomplete_time_ < timeout) return;
   stream_->abort();
   end_with_error(
