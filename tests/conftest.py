@@ -21,7 +21,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
     report = (yield).get_result()
-    if report.skipped and item.config.getoption("--fail-on-skip"):
+    has_run = hasattr(report, "wasxfail")
+    if report.skipped and not has_run and item.config.getoption("--fail-on-skip"):
         report.outcome, report.longrepr = "failed", report.longrepr[-1]
 
 
