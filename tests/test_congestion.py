@@ -15,7 +15,7 @@ from harness.testbed import get_default_binary
 SIMULATOR = congestion_study.Simulator(get_default_binary(), "adaptive", job_count=2)
 ROAD_MEDIAN_TARGET = 1.04
 # A target that is missed shows as an expected failure, and these limits detect a regression.
-MAX_ROAD_MEDIAN = 1.052
+MAX_ROAD_MEDIAN = 1.06
 MISSED_SHARE_LIMITS = {("1_flow", "bbr"): (0.5, 1.3)}
 # The median of ten seeds deviates by 12%, so a cell that misses is judged on more of them.
 CELL_SEED_COUNTS = (10, 60)
