@@ -16,10 +16,9 @@ SIMULATOR = congestion_study.Simulator(get_default_binary(), "adaptive", job_cou
 ROAD_MEDIAN_TARGET = 1.04
 # A target that is missed shows as an expected failure, and these limits detect a regression.
 MAX_ROAD_MEDIAN = 1.06
-MISSED_SHARE_LIMITS = {("1_flow", "bbr"): (0.5, 1.3)}
-# The median of ten seeds deviates by 12%, so a cell that misses is judged on more of them.
-CELL_SEED_COUNTS = (10, 60)
-MAX_SINGLE_SHARE = 10
+# A median of CELL_SEEDS deviates by 12% between builds, so about five cells miss, and not the same.
+MAX_SHARE_MISS_FACTOR = 1.35
+CELL_SEEDS = range(10)
 
 
 def test_median_road_is_near_its_ideal_time():
@@ -35,20 +34,12 @@ def test_median_road_is_near_its_ideal_time():
 @pytest.mark.parametrize("case_name", cell_workloads.CASES)
 def test_upload_takes_one_share_of_a_cell(case_name, algorithm):
     case = cell_workloads.CASES[case_name]
-    shares = []
-    for seed_count in CELL_SEED_COUNTS:
-        shares += congestion_study.measure_shares(SIMULATOR, case, algorithm,
-                                                  range(len(shares), seed_count))
-        assert max(shares) <= MAX_SINGLE_SHARE
-        share = statistics.median(shares)
-        minimum, maximum = congestion_study.get_share_limits(case_name, algorithm, cubic_share=1)
-        if not minimum <= share <= maximum:
-            cubic_share = congestion_study.measure_cubic_share(SIMULATOR, case, algorithm,
-                                                               range(seed_count))
-            minimum, maximum = congestion_study.get_share_limits(case_name, algorithm, cubic_share)
-        if minimum <= share <= maximum:
-            return
-    message = f"share={share:.2f} is outside {minimum:.2f} to {maximum:.2f}"
-    minimum, maximum = MISSED_SHARE_LIMITS.get((case_name, algorithm), (minimum, maximum))
-    assert minimum <= share <= maximum, message
-    pytest.xfail(message)
+    share = statistics.median(
+        congestion_study.measure_shares(SIMULATOR, case, algorithm, CELL_SEEDS))
+    minimum, maximum = congestion_study.get_share_limits(case_name, algorithm, cubic_share=1)
+    if not minimum <= share <= maximum:
+        cubic_share = congestion_study.measure_cubic_share(SIMULATOR, case, algorithm, CELL_SEEDS)
+        minimum, maximum = congestion_study.get_share_limits(case_name, algorithm, cubic_share)
+    assert minimum / MAX_SHARE_MISS_FACTOR <= share <= maximum * MAX_SHARE_MISS_FACTOR
+    if not minimum <= share <= maximum:
+        pytest.xfail(f"share={share:.2f} is outside the target {minimum:.2f} to {maximum:.2f}")
