@@ -17,8 +17,10 @@ class DocumentExchangeTest : public testing::Test {
     std::vector<TruckDocument> documents;
     DocumentAssembler assembler;
     for (Bytes input = output; !input.empty();) {
-      const ServerMessage message = FrameReader<ServerMessage>().read_message(input).value().value();
-      if (auto document = assembler.add_part(std::get<DocumentPart>(message)).value()) documents.push_back(*document);
+      const ServerMessage message =
+          FrameReader<ServerMessage>().read_message(input).value().value();
+      if (auto document = assembler.add_part(std::get<DocumentPart>(message)).value())
+        documents.push_back(*document);
     }
     return documents;
   }
@@ -26,7 +28,8 @@ class DocumentExchangeTest : public testing::Test {
   // Returns whether it was acknowledged.
   bool send_listing(std::size_t max_buffered_bytes) {
     Buffer output;
-    for (const DocumentPart& part : split_document(listing_)) EXPECT_TRUE(exchange_.handle_part(part, max_buffered_bytes, output));
+    for (const DocumentPart& part : split_document(listing_))
+      EXPECT_TRUE(exchange_.handle_part(part, max_buffered_bytes, output));
     return !output.empty();
   }
 
@@ -34,14 +37,15 @@ class DocumentExchangeTest : public testing::Test {
   TruckDocument requests_{{DocumentKind::kRequests, 9}, {1}};
   TruckDocument listing_{{DocumentKind::kSpoolListing, 1}, Buffer(20'000, 2)};
   std::vector<TruckDocument> accepted_documents_;
-  ServerHooks hooks_{
-      .list_documents = [this](const std::string&) -> std::vector<TruckDocumentPtr> {
-        return {std::make_shared<TruckDocument>(configuration_), std::make_shared<TruckDocument>(requests_)};
-      },
-      .accept_document = [this](const std::string&, TruckDocument document) {
-        accepted_documents_.push_back(std::move(document));
-        return true;
-      }};
+  ServerHooks hooks_{.list_documents = [this](const std::string&) -> std::vector<TruckDocumentPtr> {
+                       return {std::make_shared<TruckDocument>(configuration_),
+                               std::make_shared<TruckDocument>(requests_)};
+                     },
+                     .accept_document =
+                         [this](const std::string&, TruckDocument document) {
+                           accepted_documents_.push_back(std::move(document));
+                           return true;
+                         }};
   std::size_t buffered_bytes_ = 0;
   DocumentExchange exchange_{hooks_, "truck", buffered_bytes_};
 };
