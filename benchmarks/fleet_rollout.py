@@ -43,7 +43,12 @@ def roll_out_configuration(tier: IngestTier, truck_count: int) -> float:
     # Listing every truck takes a CPU-second, so the last one by name is polled first.
     last_truck = max(f"load-{index}" for index in range(truck_count))
     for option, count in ((f"--truck {last_truck}", 1), ("", truck_count)):
-        while server.run_admin(f"fleet status {option}").stdout.count(" applied ") < count:
+        while True:
+            status = server.run_admin(f"fleet status {option}").stdout
+            if status.count(" applied ") >= count:
+                break
+            rollback_count = status.count(" rolled_back ")
+            assert rollback_count == 0, f"{rollback_count} trucks rolled the configuration back"
             assert time.monotonic() < start_time + TIMEOUT_S, "some trucks have not applied it"
             time.sleep(POLL_INTERVAL_S)
     return time.monotonic() - start_time

@@ -75,3 +75,6 @@ and the eviction need no connection. 512 slots over 0.24 s are 2,100 files/s, an
 With faults, files of 3 MB now export at 94.2%, 94.4% and 90.1% of the healthy rate. The stub receives each body before it refuses
 one in twenty, so about 95% is the limit. In the timed run the steady rates differed by 2%; the remainder was a fixed 0.5 s for the refused
 truck's 500 files, in a run of 4 s.
+
+A later series of 100 kB files, alternating with 0.1.1 on a newer build, gave 1,730, 1,863 and 1,762 files/s at 1.2 ms of CPU each. The
+two builds were not alternated, so the machine and the code are not told apart. The target of 2,000 is not reliably met.

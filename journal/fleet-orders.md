@@ -50,3 +50,21 @@ otherwise take the fleet over for good.
 With 12,000 trucks, each other new command took about a second or less, but `fleet renew` took 62 s: it parsed and synced each certificate in
 turn, and the servers then synced 85 bucket files in turn for each batch. On eight threads in both places it takes 23 s (one run each;
 the two were not measured apart).
+
+## One configuration to 12,000 trucks
+
+Each truck proves a configuration with a new session, so a rollout costs 12,000 handshakes. Three servers and the generators shared 8 cores.
+
+| Schedule | Applied | Uploads lose, CPU saturated |
+|---|---|---|
+| Unpaced | 12.4-12.8 s; 5.5 s with spare CPU | 15.5%, 4.2%, 9.2% over 30 s |
+| A timer between sessions, 45 s in all | 80 s (one run) | No result: the disk filled |
+| Deadlines from the start (`BroadcastSchedule`) | 47 s | 5.1%, 0.4%, 10.9% over 60 s |
+
+Late timers add up on a busy server, and deadlines do not. Controls without a rollout lost -1.2% and 0.7%. The windows differ, and
+pacing only spreads the cost. Skipping the new session when only rules change would remove it, and is not built.
+
+With 40 servers on those 8 cores (load average 44, 176,000 datagrams dropped by full sockets), 11,904 trucks applied it in 38 s. The other
+96 got no session in 30 s and rolled back a good configuration; the run ended before their retry, which is due after ten minutes. All 96
+had odd indexes, which suggests one of the generator's two threads. That is unconfirmed, and needs a run on separate machines.
+Forty servers and 2,000 trucks on a busy machine of 32 cores took 4.3 s, with no rollback.
