@@ -39,11 +39,32 @@ At an RTT of 700 ms, 2 s hold the detection of a failure, one copy and one retra
 The standby first took `fast_path_loss` from 25.9 to 29.1 s. A connection whose receipts were late looked stalled, although
 another connection's receipts covered its bytes. Those now count as its delivery: 25.8 s.
 
+## A collapse to 60 to 90 kbit/s
+
+Once the check no longer excused the truck's own queue, 25 of seeds 1 to 16,000 failed. Many have a link of several Mbit/s that
+collapses in its first second. A record of 16 KiB then takes about 2 s, the loss window halves only once per round trip of
+several seconds, and twenty retransmissions at the old pacing rate are lost in the same queue. Failures of 1,104 runs on
+a fragile set that stresses these scenarios:
+
+| Change | Failures | Cost |
+|---|---|---|
+| None | 402 | |
+| A: records of at most 1/64 of the delivered bytes, from 4 KiB | 334 | More records in each connection's first MiB; one failover test paused for 2.1 s |
+| B: two late ACKs, 60 ms apart, reset both windows | 398 | |
+| C: one window per latest RTT behind a queue of 400 ms | 357 | With A, both tests of the share of a volatile cell fail |
+| A and B | 294 | |
+| A and C (700 ms) | 290 | As C |
+| All three, and a smaller first window for a link's second connection | 277 | Shares of 0.14 and 0.24 in a volatile cell, where sparse, late ACKs are normal; `rural` 1.081 against 1.073 |
+
+None was kept. B helps only together with A, so trying one change at a time hides it. B and C need a signal that separates
+a collapse from competitors; the classifiers of contention did not. Some constants let two of the three failing seeds below
+3,000 (588, 835, 2340) pass, but which two was chance. A is the next step to try, with its cost in server CPU measured.
+
 ## What remains
 
 `docs/performance.md` has the current rate.
 
-Of an earlier sample of 43 failures in 48,000 seeds, about a third were a flight that was sent just before the rate fell or
+Before that change of the check, 43 of 48,000 fresh seeds failed. Of those examined, about a third were a flight that was sent just before the rate fell or
 the RTT jumped, after which one 16 KiB record takes too long. A quarter had only a 700 ms path that often rewrites bytes, so
 that each reconnection costs 2.45 s. The others had repeated NAT rebindings during handshakes, or a firewall that blocks
 after a hole or a returning portal at 700 ms. Not tried: records whose size follows the rate's variance, and redundant
