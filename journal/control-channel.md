@@ -36,6 +36,11 @@ certificate. A truck whose original certificate had expired would then never hav
 A renewed certificate first lived only in the agent's state. A review showed that `haul send` on that truck then failed at the old
 expiry, unalerted, and that a lost state locked the truck out. A confirmed certificate now replaces the file too.
 
+A new state uploaded and deleted files that the fleet's configuration protects, before that arrived. Holding the uploads would
+delay every first start by four round trips, or by seconds behind a dead link. Only the deletions wait, so a few files may still be sent.
+
+An exhausted link first fell silent for the month, and no larger quota could reach the truck. It now connects every six hours.
+
 ## Requests
 
 The count of matches was first recomputed from the files that were left, so a clip that a recorder deleted vanished from it, and

@@ -51,6 +51,19 @@ def test_configuration_outlasts_a_reload_and_a_restart_without_a_server(testbed)
     assert agent.run_control()["on_request_file_count"] == 1
 
 
+def test_agent_without_state_deletes_no_file_that_the_fleet_ignores(testbed):
+    agent = Agent(open_route(testbed))
+    path = testbed.make_path("fleet.toml")
+    path.write_text('spool.ignore = ["index.db"]\n')
+    assert agent.route.server.run_admin("fleet configure", path).returncode == 0
+    for name in ("index.db", "video"):
+        agent.add_file(name, 1000)
+    agent.start()
+    agent.wait_for_log("applied the fleet_configuration")
+    wait_until(lambda: "video" not in agent.list_files(), "the removal")
+    assert agent.list_files() == {"index.db"}
+
+
 def test_configuration_changes_the_interfaces_unless_they_are_invalid(testbed):
     route = open_route(testbed, "udp", MODEMS)
     first, second = route.emulator.get_udp_interfaces().split(",")

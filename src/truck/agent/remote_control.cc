@@ -15,8 +15,10 @@ using upload::DocumentKind;
 constexpr Duration kStartDelay = 500ms;
 // What a link may carry beyond its quota, to report that.
 constexpr std::uint64_t kExhaustionReportBytes = 32 * kKibibyte;
+// It then connects this often, so that a larger quota can reach the truck.
+constexpr Duration kExhaustionReportInterval = 6h;
 constexpr ExponentialBackoff kReservationBackoff{.first_delay = 2s, .max_delay = 10min};
-// How long --once waits for a connection, and then for a document.
+// How long --once and a new state wait for a connection, and --once then for a document.
 constexpr Duration kConnectionWaitTime = 10s;
 constexpr Duration kDocumentWaitTime = 1500ms;
 constexpr Duration kInstallationRetryInterval = 1h;
@@ -34,6 +36,8 @@ RemoteControl::RemoteControl(SpoolContext& context, const AgentEnvironment& envi
       trial_(
           context.store.get_state().documents.settings,
           [this](const control::RemoteSettings& settings) {
+            was_over_quota_ = find_connected_channel() != nullptr &&
+                              channel_->get_cost() == control::LinkCost::kOverQuota;
             return environment_.apply_settings(settings, context_.store.is_writable()).map([this] {
               restart_channel();
             });
@@ -45,11 +49,12 @@ void RemoteControl::restart_channel() {
   if (!channel_ && config.runs_once &&
       std::ranges::none_of(config.spool.rules.rules, &Rule::is_on_request))
     return;
+  const bool has_subscribed = context_.store.get_state().truck.has_subscribed;
   channel_.emplace(
       environment_.driver, config.client,
       control::Channel::Handlers{[this] { handle_connection(); },
                                  std::bind_front(&RemoteControl::handle_message, this)},
-      context_.now + kStartDelay);
+      context_.now + (has_subscribed ? kStartDelay : 0s));
   activity_time_ = context_.now;
   update_links();
 }
@@ -72,8 +77,10 @@ void RemoteControl::update_links() {
       exhaustion_counts_.erase(link);
       costs[interface.id] =
           settings.is_metered ? control::LinkCost::kMetered : control::LinkCost::kUnmetered;
-    } else if (settings.monthly_quota > 0U && !trial_.has_state(State::kOnTrial) &&
-               std::ranges::count(reported_links, link) == 0 &&
+    } else if (settings.monthly_quota > 0U &&
+               (trial_.has_state(State::kOnTrial)
+                    ? was_over_quota_
+                    : std::ranges::count(reported_links, link) == 0) &&
                used_bytes < exhaustion_counts_.try_emplace(link, used_bytes).first->second +
                                 kExhaustionReportBytes) {
       costs[interface.id] = control::LinkCost::kOverQuota;
@@ -83,7 +90,23 @@ void RemoteControl::update_links() {
 }
 
 void RemoteControl::process(TimePoint now) {
-  if (channel_) channel_->process(now);
+  if (!channel_) return;
+  channel_->process(now);
+  if (!context_.store.get_state().truck.has_subscribed) check_first_subscription();
+}
+
+// A server sends its documents before it confirms the Subscribe.
+void RemoteControl::check_first_subscription() {
+  const upload::Connection* connection = channel_->get_connection();
+  bool is_finished = connection != nullptr && !connection->has_unconfirmed_bytes();
+  if (is_finished && trial_.has_state(State::kPending)) {
+    update_documents();
+    is_finished = false;
+  }
+  if (is_finished) context_.store.edit_truck_state().has_subscribed = true;
+  const bool may_remove_files = is_finished || context_.now - start_time_ >= kConnectionWaitTime;
+  if (!std::exchange(context_.may_remove_files, may_remove_files) && may_remove_files)
+    pipeline_->request_full_update();
 }
 
 void RemoteControl::handle_connection() {
@@ -94,6 +117,7 @@ void RemoteControl::handle_connection() {
     subscribe.held.push_back({slot.kind, slot.latest.version});
   }
   channel_->send_message(subscribe);
+  channel_->send_message(upload::Heartbeat{});  // Its answer is immediate.
   assembler_ = {};
   reports_.handle_connection();
   reservation_count_ = 0;
@@ -174,7 +198,7 @@ void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t
   const TimePoint now = context_.now;
   const bool is_uploading = pipeline_->get_policy_clients().find_connected_client() != nullptr;
   if (!std::exchange(was_uploading_, is_uploading) && is_uploading) channel_->reset_backoff();
-  record_reported_quotas();
+  record_reported_quotas(unix_seconds);
   if (channel_->get_connection() == nullptr) return;
   // An idle agent reserves its epoch too, so that a later outage of replicas does not stop it.
   if (context_.instances.should_reserve_epoch() && !is_uploading && now >= reservation_time_) {
@@ -193,16 +217,22 @@ void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t
   }
 }
 
-void RemoteControl::record_reported_quotas() {
-  std::vector<std::string> links = context_.store.get_state().truck.reported_exhausted_links;
+void RemoteControl::record_reported_quotas(std::int64_t unix_seconds) {
+  const TruckState& truck = context_.store.get_state().truck;
+  const std::chrono::seconds report_age(unix_seconds - truck.exhaustion_report_unix_seconds);
+  std::vector<std::string> links = truck.reported_exhausted_links;
   const upload::Connection* connection = channel_->get_connection();
   if (connection != nullptr && !connection->has_unconfirmed_bytes() && reports_.get_last_report()) {
     links = list_exhausted_links(*reports_.get_last_report());
+  } else if (connection == nullptr && !links.empty() && report_age >= kExhaustionReportInterval) {
+    links.clear();
+    exhaustion_counts_.clear();
   }
   std::erase_if(links, [this](const std::string& link) { return !budget_.is_exhausted(link); });
-  if (links != context_.store.get_state().truck.reported_exhausted_links) {
-    context_.store.edit_truck_state().reported_exhausted_links = links;
-  }
+  // After a backward jump of the clock, the interval starts again.
+  if (links == truck.reported_exhausted_links && report_age >= 0s) return;
+  context_.store.edit_truck_state().reported_exhausted_links = links;
+  context_.store.edit_truck_state().exhaustion_report_unix_seconds = unix_seconds;
 }
 
 bool RemoteControl::is_idle() const {

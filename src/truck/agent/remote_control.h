@@ -43,7 +43,8 @@ class RemoteControl final : public Task {
   void handle_connection();
   Expected<> handle_message(const upload::ServerMessage& message);
   void handle_reservation(const upload::UploadReply& reply);
-  void record_reported_quotas();
+  void check_first_subscription();
+  void record_reported_quotas(std::int64_t unix_seconds);
   void install_certificate();
   void store_state();
 
@@ -61,6 +62,8 @@ class RemoteControl final : public Task {
   TimePoint reservation_time_;           // Of the next one.
   TimePoint activity_time_;
   TimePoint settings_time_ = kNever;  // Since when a document waits for its trial.
+  bool was_over_quota_ = false;       // The connection before the last change of the settings.
+  TimePoint start_time_ = context_.now;
   bool was_uploading_ = false;
   std::uint64_t installed_version_ = 0;  // Of the certificate.
   TimePoint installation_time_;          // Of the next attempt.

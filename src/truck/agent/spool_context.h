@@ -16,6 +16,8 @@ struct SpoolContext {
   JobQueue& jobs;
   Remover& remover;
   control::RequestTable& requests;
+  // False while a new state may lack a configuration that protects some files.
+  bool may_remove_files = true;
 };
 
 }  // namespace haul::agent

@@ -75,11 +75,14 @@ struct TruckState {
   std::vector<upload::ServerAliases> learned_aliases;  // For each of `learned_servers`.
   // 0 from a drop until the next report.
   std::int64_t last_drop_unix_seconds = 0;
+  std::int64_t exhaustion_report_unix_seconds = 0;
+  bool has_subscribed = false;  // A server has sent its documents to this state.
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
               dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links,
-              learned_aliases, last_drop_unix_seconds)
+              learned_aliases, last_drop_unix_seconds, exhaustion_report_unix_seconds,
+              has_subscribed)
   bool operator==(const TruckState&) const = default;
 };
 

@@ -43,7 +43,9 @@ void Transfer::update(PolicyClient* policy_client) {
   if (has_record()) check_order();
   // An earlier instance has taken a new ordinal, so this one must complete again.
   if (phase_ == Phase::kSaved && !is_saved()) phase_ = Phase::kUploading;
-  if (phase_ == Phase::kSaved && source_->is_proven() && !monitor_.is_inspecting()) start_removal();
+  if (phase_ == Phase::kSaved && source_->is_proven() && !monitor_.is_inspecting() &&
+      context_.may_remove_files)
+    start_removal();
   if (outcome_) return;
   if (source_ && phase_ == Phase::kUploading) update_upload(policy_client);
 

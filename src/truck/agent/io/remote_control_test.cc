@@ -154,7 +154,7 @@ TEST_F(RemoteControlTest, RequestForAnOpenLogEndsOnceItsBytesAreCommitted) {
   EXPECT_EQ(agent_events_.back().committed_offset, 4U);
 }
 
-TEST_F(RemoteControlTest, ExhaustedQuotaIsReportedAfterATunnelAndThenTheLinkIsSilent) {
+TEST_F(RemoteControlTest, ExhaustedQuotaIsReportedAfterATunnelAndThenEverySixHours) {
   config_.links["link0"].monthly_quota = 1'000'000;
   start_agent();
   run_agent(5s);
@@ -166,6 +166,12 @@ TEST_F(RemoteControlTest, ExhaustedQuotaIsReportedAfterATunnelAndThenTheLinkIsSi
   start_agent();
   run_agent(1min);
   EXPECT_EQ(network_->get_statistics(0).uplink.sent_byte_count, sent_bytes);
+  report_ = {};
+  run_until(get_time() + 6h);
+  EXPECT_TRUE(run_agent(5s, [this] { return !report_.links.empty(); }));
+  run_agent(2min);
+  EXPECT_EQ(agent_->get_status().control_server, "");
+  EXPECT_LT(network_->get_statistics(0).uplink.sent_byte_count, sent_bytes + 5000);
 }
 
 TEST_F(RemoteControlTest, FileThatStaysOpenCausesFewAttemptsAtAnUnreachableServer) {
