@@ -8,13 +8,15 @@ against 1.95 Gbit/s per CPU-second, and 0.55 against 0.88.
 
 All figures are from `benchmarks/server_capacity.py --moderation-us 50` on virtual machines with 8 vCPUs, whose speed
 varies by 30% and more within minutes. Most are one to three runs beside the same build without the change.
-[docs/performance.md](../docs/performance.md#servers) has the result.
+[docs/performance.md](../docs/performance.md#one-server-against-the-kernel) has the result.
 
 ## The benchmark's own limits
 
 - The peer spent 45% of its time in page faults on its write buffers. With 1 MiB buffers it is faster, so ratios are not
   comparable with those of 0.1.1.
 - The production mix had no striping and no compressible files. With both it cost 36.2 CPU-seconds per GB, without 29.4.
+- The senders of the peer and of 0.1.1 pace themselves, while `haul load` now finds its rate on emulated links. On links of
+  70 kbit/s its first 10 s had 2.5 times their packets. `--paced` removes that difference; the figures below predate it.
 
 ## Changes
 
@@ -49,6 +51,12 @@ This is not solved. When 2,000 trucks start at once at twice a core's capacity, 
 Trucks then replace subflows, open plain connections and lower their MSS, and goodput needs 10 s or more to recover.
 Between 9 and 14 s it was 0.04 to 0.75 Gbit/s depending on the machine, and that of 0.1.1 was 0.08 to 0.96.
 
+Paced trucks show a second cause. The overloaded shard sends 0.8 to 0.9 packets per received one, and that of 0.1.1 sent
+0.3 to 0.5. Presumably the trucks now yield to the server's delay, so no backlog forms in which ACKs coalesce. 2,000 trucks
+at 0.2 Mbit/s commit 0.21 to 0.24 Gbit/s on one core, against 0.34 to 0.40. With paced trucks or the later controller, a
+minimum window of 3 KiB, 12 KiB or no limit differed by less than the noise (two runs each, no limit slightly ahead at
+0.5 Mbit/s paced), so the limit should be measured again on a steadier machine.
+
 ## Rejected
 
 | Option | Result |
@@ -63,3 +71,11 @@ Between 9 and 14 s it was 0.04 to 0.75 Gbit/s depending on the machine, and that
 
 With 400 connections the kernel's receive path and IP input take 45% of the core, and interrupts 7 to 25%. Twice the
 peer is therefore out of reach while every packet passes the IP stack on its way to being dropped.
+
+Joins are slower than in 0.1.1, although an earlier series of the same day gave 53,000 (39,000-69,000) per CPU-second
+against the peer's 43,000. Clearing new pages is 12 to 14% of their profile; whether huge pages cause that was not tested.
+
+On the `udp` network, a storm of 200,000 connections on 8 vCPUs accepted all 585,000 real joins and none of 6.5 million
+forged ones. Its p99 was 100 ms, without interrupt moderation.
+
+Keeping the heap's pages took the agent from 16.2 to 15.4% of a core at 100 Mbit/s on a slow machine, in one run each.
