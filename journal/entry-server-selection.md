@@ -53,6 +53,8 @@ What each step showed:
 - A control without any disturbance passed 16 of 16 seeds before these changes. About a tenth of one measured interval's files are in flight at any time,
   so its edges still contribute several per cent of noise.
 
+The one remaining seed repairs what a server missed in an outage of 9 s. Repair was not slowed further for it.
+
 With the planted collapse (`unadmitted_opens_are_repeated`), 8 of 12 seeds save no file at all.
 
 ## Repair under overload
@@ -78,6 +80,11 @@ In those runs, delay spikes of 0.5 s moved a tenth of the sessions. Between serv
 | A later commit on an idle machine of 32 vCPUs, alternating | 1.97, 2.00, 1.49 | 2.00, 1.48, 1.35 | No repair, and 0 to 17 handshakes in the measured 8 s |
 
 The slow runs at twice the load spend more on the packet threads (1.1 to 1.35 cores instead of 0.8). One at the lower load was slow too, so three runs do not settle the ratio.
+In one of them the servers received 950 MB more than they committed, so 8 s were too short for their buffers. With one core and 20 s, six pairs on three
+machines gave 95, 105, 103, 105, 91 and 118%. Those runs still had up to 3 MB of repair and 62 handshakes, and those at the lower load up to 18 MB and 28.
+
+Beside 20 flooding trucks, the median 100 kB file took 0.16 to 0.35 s in 15 runs, and 0.14 to 0.35 s without them. The spread of the quiet runs is
+not explained. Against the best of them, the median flooded run has a ratio of 1.46.
 
 ## A degraded server
 

@@ -52,4 +52,5 @@ chain for each branch, so it records where they begin (`branch_epochs`).
 
 A first encoding kept the fence and the confirmation per server, and the configurations with five servers did not finish in 7 minutes.
 The fence is now one global variable. These configurations still take minutes (1.1 million states and more), so `checks.txt` runs them with
-`STALE_MAY_COMMIT=false`, and the new rules on three smaller ones.
+`STALE_MAY_COMMIT=false`, and the new rules on three smaller ones. All five also held once with the new rules, in up to 8.9 million states. Maps that
+diverge are not modelled.

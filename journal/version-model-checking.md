@@ -154,3 +154,4 @@ A second review found further exemptions, which are now closed:
 |---|---|---|
 | The product code of 126be84 | Five ranges of 6,000 from 5,000,000, stopped before their ends | 5001315, 5043739, and an unfinished upload of an agent |
 | With the [map fence](map-fence.md) and the stricter checks | 48,000 | 5214011, and an older instance of a log as the latest (6007556). No handoff was stuck after a restored etcd |
+| With the limit on repetitions and the agent's corrections | 50,004 | None |
