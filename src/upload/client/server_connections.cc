@@ -158,7 +158,7 @@ void ServerConnections::handle_failure(TimePoint now, const Member& member) {
   const bool is_repeated = std::exchange(context_.last_error, error.message) == error.message;
   context_.counters.record_failure_count += kind == Kind::kRewrite ? 1 : 0;
   has_worked_ |= kind == Kind::kRewrite;  // The path is at fault.
-  if (kind == Kind::kServer || links_.empty()) {
+  if (kind == Kind::kServer || (links_.empty() && members_.size() == 1)) {
     failure_ = error;
   } else if (Link* link = find_link(member.link_id)) {
     // An altered handshake can cause a refusal too, but hardly the same one twice.
