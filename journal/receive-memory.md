@@ -97,3 +97,7 @@ At 64 MiB, 2,000 trucks on lossy links of 17 kbit/s reconnected faster than thei
 the newest session gave another truck a small chance per attempt, and its 5 MiB took 38 s. Every second slot now goes to
 the lowest RTT, and the file takes 1.4 to 3.0 s. The other half keeps a nearby flood from excluding distant trucks. The slow trucks
 themselves still queue: about 4,700 waited, and 20 a second finished.
+
+## Payloads no longer share their buffer
+
+The [batcher](ingest-shards.md) copies every payload on the packet thread, so the rule of three quarters was deleted.

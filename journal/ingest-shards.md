@@ -1,0 +1,76 @@
+# Ingest shards, and the cost of a commit
+
+## Problem
+
+One thread reassembled every truck's 1 KiB ranges, copied them into batches, and ran the node and the store. At 0.9 Gbit/s it took
+0.18 cores per server, which caps three servers near 5 Gbit/s. The target is 9, at a third of 0.1.1's CPU time per byte.
+
+## What to shard
+
+| Option | Verdict |
+|---|---|
+| A node and a store per shard | Not built. Each needs its own journal, incarnation and peer links, so syncs and frames multiply, and the directory would depend on the shard count. |
+| Reassembly threads, selected by a hash of the truck | Not built. All but one in N ranges would change threads twice. |
+| **Reassemble and batch on the packet threads** (chosen) | A truck stays on the thread of its first session, and only its other connections are forwarded. |
+
+The ingest thread now touches no payload byte: packet threads copy, peer threads encrypt, and disk threads hash. Since the batcher copies
+every range, the rule that decided whether a payload may keep its receive buffer alive is gone.
+
+## Each change alone
+
+`server_capacity.py production --plain --moderation-us 50 --cores 3` at 0.9 Gbit/s, and `small-files --replicated` with 500 trucks and
+2 kB, on virtual machines of 8 vCPUs. Each pair is before and after, from consecutive runs on one machine. The machines share physical
+cores with other tenants: AES-GCM in the cache took 0.05 CPU-s per GB on one and 0.10 on another, and one build varies by 10%.
+
+| Change | CPU-s per GB | Cores of the three ingest threads | Files a second |
+|---|---|---|---|
+| Shards | 24.3 to 24.7; 22.2 to 23.7 | 0.56 to 0.48; 0.53 to 0.48 | 5,540 to 5,890 |
+| Full buffers wait for their tick, up to 1 MiB | 24.7 to 22.3; 23.0 to 20.4 | 0.49 to 0.41; 0.48 to 0.38 | |
+| A hashed table in memory, and fewer copies of a record | 23.8 to 21.9 | 0.42 to 0.36 | 6,400 to 6,840 |
+| Peers decrypt in the cache, and read a burst without pauses | 18.5 to 17.8; 18.0 to 20.3; 22.6 to 21.3 | | |
+| Prefetch an upload's state | 17.8 to 18.4; 20.3 to 19.1; 21.3 to 20.7 | 0.30 to 0.31; 0.31 to 0.29; 0.37 to 0.36 | |
+| One index entry for a small file's bytes and Seal | | | 7,090 to 8,700; 7,410 to 10,810; 8,170 to 12,030 |
+
+The step from 22 to 18.5 between the third and fourth rows is the [packet threads' work](packet-thread-cost.md). Waking the worker that ran
+last, and one static buffer of zeros, were not measured alone.
+
+I expected the shards to halve the ingest thread. They took a tenth, and saved nothing in all. Its time was not in the ranges but in the commits, at
+about 45 µs on each replica, because an upload's state has left every cache after half a second. What the shards did allow was the second row: a
+96 KiB batch that left between two ticks woke about ten threads on three servers.
+
+The first version of the last row reported a commit with the journal record that was already being written, since no change was pending
+yet. The power-loss tests failed at once.
+
+## Tried and dropped
+
+| Change | Result |
+|---|---|
+| Encrypt from the batch's buffers, without the copy into the frame (`f8237f6`) | Worse: AES-GCM took 2.15% of the samples, against 1.78% with the copy. |
+| Hash and checksum in groups of 384 KiB (`4bf0fc4`) | 4.0% against 4.2% for the hash. With the row above, 22.3 to 23.8 and 20.4 to 20.2. `e3f2f8d` removes both. |
+| mimalloc, preloaded | 26.3 against 24.7, with 7% in page faults. |
+| tcmalloc, preloaded | 21.5 against 20.7, and 24.3 against 26.1; 5% more small files. |
+| Pooled buffers | Not built. With a heap that is never trimmed, page faults are under 1% of the samples, and a pooled buffer is as cold as a fresh one. |
+| Batches of 1 s instead of 500 ms | 18.6 to 16.0 and 20.7 to 18.9. A dead entry server would lose twice as much, which adds up to 0.5 s to a failover, and trucks leave a server that takes 1.25 s. |
+
+The profile had shown 35% of a small file's time in malloc, which is why allocators were tried three times. Its classifier counted every
+template with `allocator` in its name; the true share was about half of that.
+
+One core moves 16 KiB blocks at these CPU-seconds per GB, which explains the first row. The cipher overlaps few cache misses.
+
+| | In the cache | From memory | To memory |
+|---|---|---|---|
+| Copy | | 0.08 | 0.07 |
+| AES-GCM | 0.05 | 0.21 | 0.16 |
+| AES-GCM after a prefetch | | 0.15 | 0.13 |
+
+## Latency
+
+`slow_replica.py --fault-count 3` on three machines, each running the builds in another order. Time to saved of 100 kB in ms, as median and p99.
+
+| Build | No RTT | The same, one slow disk | 55 ms | The same, one slow disk |
+|---|---|---|---|---|
+| 0.1.1 | 5.3, 11.5; 4.7, 10.6; 6.9, 14.4 | p99 11.7; 9.2; 15.4 | 73.8, 82.2; 73.4, 82.4; 75.3, 85.9 | p99 83.4; 82.5; 88.2 |
+| Before these changes | 6.0, 10.9; 4.7, 6.8; 6.6, 12.7 | 10.3; 6.4; 10.6 | 81.4, 94.9; 79.2, 91.1; 84.1, 99.0 | 89.4; 87.3; 95.2 |
+| After | 5.5, 8.7; 5.5, 8.6; 6.1, 10.6 | 8.0; 8.2; 13.6 | 81.5, 93.6; 81.3, 93.8; 82.4, 99.7 | 91.3; 91.1; 98.4 |
+
+The 7 ms over 0.1.1 at 55 ms precede these changes and do not appear without an RTT. Their cause was not traced.
