@@ -22,6 +22,8 @@ endif()
 if(HAUL_SANITIZERS)
   add_compile_options(-fsanitize=${HAUL_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  add_compile_options(
+    $<$<CXX_COMPILER_ID:Clang>:-fsanitize-ignorelist=${PROJECT_SOURCE_DIR}/cmake/sanitizer_ignorelist.txt>)
   add_link_options(-fsanitize=${HAUL_SANITIZERS})
 endif()
 
