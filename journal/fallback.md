@@ -64,3 +64,10 @@ A join rules out fallback. If only the uplink strips DSS, the opener is confirme
 noticed, and the plaintext stream then failed explicitly (seeds 8003995, 8029078, 8062820). A plaintext opener now sends a
 DATA_ACK as soon as it is confirmed, ahead of any join's third ACK. In seed 804988, a REMOVE_ADDR for the refused join then
 counted as proof that options pass; before the first DSS, a signal no longer does.
+
+## One flipped bit in plaintext
+
+In stream seed 30243673, one flipped bit reached the reader, which no checksum should allow. Its mapping covered four segments
+and was verified, and one of the four had already arrived on another subflow. A second flip that cancelled the first must
+have been in that segment; this was inferred, not traced. It is the 16-bit checksum's known limit, which mappings of
+several segments make likelier. The check still reports the seed.

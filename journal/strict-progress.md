@@ -62,7 +62,8 @@ a collapse from competitors; the classifiers of contention did not. Some constan
 
 ## What remains
 
-`docs/performance.md` has the current rate.
+At 8406b12, 527 of 300,000 fresh seeds fail, all on P2; they were not classified. Seeds 588, 835 and 2340 are expected failures
+in `tests/test_stress.py`.
 
 Before that change of the check, 43 of 48,000 fresh seeds failed. Of those examined, about a third were a flight that was sent just before the rate fell or
 the RTT jumped, after which one 16 KiB record takes too long. A quarter had only a 700 ms path that often rewrites bytes, so
