@@ -3,6 +3,7 @@
 benchmarks/congestion_study.py prints the same measurements with their causes.
 """
 
+import itertools
 import statistics
 
 import pytest
@@ -12,11 +13,12 @@ import congestion_study
 import road_workloads
 from harness.testbed import get_default_binary
 
-SIMULATOR = congestion_study.Simulator(get_default_binary(), "adaptive", job_count=2)
+SIMULATOR = congestion_study.Simulator(get_default_binary(), "adaptive", job_count=4)
 ROAD_MEDIAN_TARGET = 1.04
 # A target that is missed shows as an expected failure, and these limits detect a regression.
 MAX_ROAD_MEDIAN = 1.06
 # A median of CELL_SEEDS deviates by 12% between builds, so about five cells miss, and not the same.
+MAX_MISSED_CELL_COUNT = 8
 MAX_SHARE_MISS_FACTOR = 1.35
 CELL_SEEDS = range(10)
 
@@ -30,9 +32,8 @@ def test_median_road_is_near_its_ideal_time():
         pytest.xfail(f"median={median:.3f} exceeds the target {ROAD_MEDIAN_TARGET}")
 
 
-@pytest.mark.parametrize("algorithm", cell_workloads.COMPETITOR_ALGORITHMS)
-@pytest.mark.parametrize("case_name", cell_workloads.CASES)
-def test_upload_takes_one_share_of_a_cell(case_name, algorithm):
+def measure_cell(case_name, algorithm):
+    """Returns the median share and its minimum and maximum target."""
     case = cell_workloads.CASES[case_name]
     share = statistics.median(
         congestion_study.measure_shares(SIMULATOR, case, algorithm, CELL_SEEDS))
@@ -40,6 +41,21 @@ def test_upload_takes_one_share_of_a_cell(case_name, algorithm):
     if not minimum <= share <= maximum:
         cubic_share = congestion_study.measure_cubic_share(SIMULATOR, case, algorithm, CELL_SEEDS)
         minimum, maximum = congestion_study.get_share_limits(case_name, algorithm, cubic_share)
-    assert minimum / MAX_SHARE_MISS_FACTOR <= share <= maximum * MAX_SHARE_MISS_FACTOR
-    if not minimum <= share <= maximum:
-        pytest.xfail(f"share={share:.2f} is outside the target {minimum:.2f} to {maximum:.2f}")
+    return share, minimum, maximum
+
+
+def test_upload_takes_one_share_of_a_cell():
+    shares = {}
+    misses = []
+    for cell in itertools.product(cell_workloads.CASES, cell_workloads.COMPETITOR_ALGORITHMS):
+        share, minimum, maximum = measure_cell(*cell)
+        shares[cell] = share
+        message = f"{cell}: share={share:.2f} is outside the target {minimum:.2f} to {maximum:.2f}"
+        assert minimum / MAX_SHARE_MISS_FACTOR <= share <= maximum * MAX_SHARE_MISS_FACTOR, message
+        if not minimum <= share <= maximum:
+            misses.append(message)
+    plain_cells = itertools.product(("shared_cell", "stripped"), ("reno", "cubic"))
+    assert 0.8 <= statistics.median(shares[cell] for cell in plain_cells) <= 1.2
+    assert len(misses) <= MAX_MISSED_CELL_COUNT, misses
+    if misses:
+        pytest.xfail("; ".join(misses))
