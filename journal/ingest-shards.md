@@ -74,3 +74,36 @@ One core moves 16 KiB blocks at these CPU-seconds per GB, which explains the fir
 | After | 5.5, 8.7; 5.5, 8.6; 6.1, 10.6 | 8.0; 8.2; 13.6 | 81.5, 93.6; 81.3, 93.8; 82.4, 99.7 | 91.3; 91.1; 98.4 |
 
 The 7 ms over 0.1.1 at 55 ms precede these changes and do not appear without an RTT. Their cause was not traced.
+
+## Result
+
+[Performance](../docs/performance.md#servers) has the medians. CPU time per byte is 0.77 times 0.1.1's, not a third. Over three servers, the
+ingest threads went from 0.85 to 0.36 cores, the peer threads from 0.8 to 0.41 and the packet threads from 0.75 to 0.6. The disk threads rose
+from 0.37 to 0.49, which is unexplained. Fixed costs per tick matter: one run at 1.5 Gbit/s took 12.4 CPU-s per GB.
+
+| Samples of a run at 18.6 CPU-s per GB | Share |
+|---|---|
+| The kernel's packet path: IP input, receive, transmit | 21% |
+| Wake-ups | 13% |
+| SHA-256, AES-GCM, copies, CRC | 17% |
+| Other kernel code | 9% |
+| Our TCP and Multipath TCP | 8% |
+| Kernel TCP between peers | 7% |
+| Node and store | 7% |
+| Disk, and malloc | 5% each |
+| TLS records, the upload protocol and the rest | 8% |
+
+On these machines the work per byte is about 6 CPU-s per GB and the kernel's packet path about 5.5. Together they exceed the target of 7.9,
+so that target needs cheaper packet I/O as well as fewer wake-ups.
+
+Scaling was not shown. Three servers and the generator, which takes 1.6 cores per Gbit/s, shared 32 vCPUs of a busy host and one disk.
+
+| Cores per server | Offered Gbit/s | Committed | Offered | Committed |
+|---|---|---|---|---|
+| 1 | 1.17 | 1.11, 1.15, 1.15 | 2.16 | 1.19, 1.52, 1.33 |
+| 2 | 2.34 | 0.84, 2.31, 1.22 | 3.96 | failed, 1.90, 1.90 |
+| 4 | 4.32 | 1.12, 1.56, 1.00 | 6.3 | 2.99, 0.36, 1.72 |
+| 6 | 4.32 | 1.34, 1.47, 0.89 | 6.3 | 1.69, 1.68, 2.30 |
+
+In the slow runs trucks reconnected, and their handshakes took 1 to 4 cores. Whether the disk, the generator or the host started that was not
+diagnosed. An earlier build on a quieter host committed 3.43 of 3.6 Gbit/s with 4 cores, once. Repeat this with one machine per server.

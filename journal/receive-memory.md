@@ -101,3 +101,9 @@ themselves still queue: about 4,700 waited, and 20 a second finished.
 ## Payloads no longer share their buffer
 
 The [batcher](ingest-shards.md) copies every payload on the packet thread, so the rule of three quarters was deleted.
+
+## Open: dropped segments without resets
+
+With 64 MiB, another truck's 5 MB took over 15 s beside 2,000 connections of one path at 0.2 Mbit/s, and beside 4,000 at 0.1 (one run
+each, on a busy host). The server dropped about 7,000 segments a second for memory and reset no connection. With 5% loss, at 0.05 and
+0.3 Mbit/s, the file took 2.1 and 5.6 s. The cause of the delay was not traced.
