@@ -14,6 +14,7 @@ the work.
 | Linux's Reno flows all lose at each overflow, and the truck often did not: 1.3 on real packets, 0.95 simulated | An RTT that falls by a quarter from that of the last loss costs 15% | Real packets 1.33 to 1.10; simulated 1.02 to 0.90 |
 | One distorted measurement cut the window to a segment | A minority needs two | Cell with stalls 0.67 to 0.85 |
 | On a slow link, one packet's time looked like other flows | The measurement subtracts the ACK interval | Seed 5155 no longer keeps a queue of 1.2 s |
+| Under jitter, 15% of seeds never recognised a policer, and took 30 to 40 shares; the median hid it | The threshold covers twice the mean jitter, and scattered loss starts contention | 1 of 120 seeds above 4 shares, but 1 of 20 unseen ones took 23; a 3 ms queue with 2 ms of jitter 14.9 to 17.5 s |
 
 A regression over 16,416 runs with 13 random parameters chose the rest: CUBIC's decrease of 0.7, an earlier end of slow start
 and a lower first share.
@@ -28,7 +29,8 @@ and a lower first share.
 | A minority verdict that lasts 3 s whatever the queue does | Road mean +0.003 |
 | Limiting the window at a loss to twice the delivered bytes | A 50 kbit/s link took 1.32 |
 
-About 7 expected misses remain. An upload of 28 s sees four or five overflows, so its start decides much of its share, and the
+About 5 expected misses remain, and 5 of 51 cells missed on unseen seeds. On real packets, three plain connections take 1.36
+shares (0.69 to 2.19) against a simulated 0.95; the cause is not known. An upload of 28 s sees four or five overflows, so its start decides much of its share, and the
 truck cannot count the other flows.
 
 To stay at 60 constants, these were removed without a measurable effect: the minimum target delay, a second queue fraction,

@@ -80,10 +80,24 @@ reproduced it (26 s): the link's own bursts counted as contention, or as a polic
 | **Contention ends, and is ignored for 5 s, unless another flow uses the yielded capacity** | 14.9; real packets 14.5 |
 | No contention at all | 14.4; real packets 14.3 |
 
+That is not the whole cure. Four of 40 real roads, with Wi-Fi queues of 3 to 8 ms, took 1.2 to 1.6 times their simulated time.
+Host jitter raises the idle RTT until such a queue passes for a policer. Median seconds of three runs:
+
+| Road | 1003 | 1013 | 1024 | 1029 |
+|---|---|---|---|---|
+| As released | 31.0 | 21.6 | 21.6 | 32.9 |
+| The earlier, lower threshold | 30.9 | 21.1 | 21.0 | 32.5 |
+| Scattered loss starts no first contention | 24.0 | 21.8 | 20.9 | 29.9 |
+| No policer on these links | 23.7 | 18.0 | 22.8 | 29.1 |
+
+The verdict explains two of them. It stays, since P6 needs it.
+
 ## What did not help
 
 Each of 600 seeds ran twelve times with 25 parameters drawn at random, and a regression gave each one's effect. Over its whole
 range, none moved the mean by more than 0.4%: pacing gain, probe steps and limits, target delays, the overflow threshold.
+The pacing gain is 1.06 and not 1.03 only because `LongPlainPathContinuesWhenAFastPlainPathCollapses` passes with it. That test
+is therefore marginal.
 
 | Design | Result |
 |---|---|
