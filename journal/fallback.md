@@ -67,7 +67,15 @@ counted as proof that options pass; before the first DSS, a signal no longer doe
 
 ## One flipped bit in plaintext
 
-In stream seed 30243673, one flipped bit reached the reader, which no checksum should allow. Its mapping covered four segments
-and was verified, and one of the four had already arrived on another subflow. A second flip that cancelled the first must
-have been in that segment; this was inferred, not traced. It is the 16-bit checksum's known limit, which mappings of
-several segments make likelier. The check still reports the seed.
+In stream seed 30243673, one flipped bit reached the reader, which the checksum always detects. The packets show two. Mapping
+77832..82664 arrived in four segments, with 0x91 changed to 0x99 at offset 78149 and 0xe8 to 0xe0 at 82531. Both are low bytes
+of their words, so the sum is 0x0779 as sent and as received. An intact copy of 81456..82664 had arrived before, and the reader
+got only the first flip. The transport was right and the checker wrong, for the second time (`verifiers.md`, "Half of a word
+swap"): the bytes that were read cannot show what was detectable.
+
+The checker now reassembles the mappings from the packets that reached the reader. It tolerates a wrong byte only if that value
+arrived in a complete mapping with the sum of the sent bytes. That replaces the sum over a read and the search for a swapped
+word, and it covers every wrong byte before a fallback, where those covered only the first.
+
+Not tried: a receiver could compare overlapping copies while it buffers both. That would catch this seed, but not the same two
+flips without a copy.

@@ -118,3 +118,4 @@ Plaintext stream seed 8088919 read one wrong 16-bit word. A trace showed the map
 swapped and a valid checksum, after a reinjected copy had delivered everything below 116464. The reader thus got one of the
 two words, and the checker, which compared sums over a read, took that for a detectable rewrite. It now also accepts one
 isolated word that occurs within a packet's distance, and only where a middlebox swaps words.
+A check of the received packets later replaced both rules (`fallback.md`, "One flipped bit in plaintext").

@@ -5,8 +5,8 @@
 #include "tools/simulation/gap_checker.h"
 #include "tools/simulation/random_draw.h"
 #include "tools/simulation/random_scenario.h"
+#include "tools/simulation/received_mappings.h"
 #include "tools/simulation/stream_host.h"
-#include "transport/wire/checksum.h"
 
 namespace haul::simulation {
 namespace {
@@ -77,27 +77,18 @@ void remove_undetectable_faults(Workload& workload) {
   }
 }
 
-bool has_word_swapper(const Workload& workload) {
-  return std::ranges::any_of(workload.paths, [](const PathConfig& path) {
-    return std::ranges::any_of(path.middleboxes, [](const MiddleboxConfig& middlebox) {
-      const auto* rewriter = std::get_if<RewritePayloadConfig>(&middlebox.behavior);
-      return rewriter != nullptr && rewriter->mode == RewritePayloadConfig::Mode::kSwapWords;
-    });
-  });
-}
-
-// The first rewritten mapping lies within one read, since a mapping becomes readable at once. If a
-// reinjected copy overlaps it, the reader gets only its other bytes, whose sum can differ.
-bool is_undetectable_rewrite(const Workload& workload, const StreamHost& reader, Bytes sent,
-                             std::size_t offset) {
-  const StreamHost::Read& read = reader.find_read(offset);
-  if (!read.is_multipath) return true;
-  if (read.range.end > sent.size()) return false;
-  const auto compute_sum = [&](Bytes bytes) {
-    return wire::compute_sum(bytes.subspan(read.range.begin, read.range.size())) % 0xffff;
-  };
-  return compute_sum(reader.get_input()) == compute_sum(sent) ||
-         (has_word_swapper(workload) && is_swapped_word(sent, reader.get_input(), offset));
+// Requires the packets as evidence for each wrong byte before a fallback. The reader's bytes alone
+// are not enough: where a reinjected copy overlaps a mapping, it gets only some of its changes.
+bool is_undetectable_rewrite(const StreamHost& reader, Bytes sent, std::size_t first_offset) {
+  if (!reader.find_read(first_offset).is_multipath) return true;
+  const Bytes received = reader.get_input();
+  const std::vector<ReceivedMapping> mappings = reassemble_mappings(reader.get_received_packets());
+  for (std::size_t offset = first_offset; offset < received.size(); ++offset) {
+    if (offset < sent.size() && received[offset] == sent[offset]) continue;
+    if (!reader.find_read(offset).is_multipath) break;
+    if (!is_in_valid_mapping(mappings, sent, offset, received[offset])) return false;
+  }
+  return true;
 }
 
 // Applies P2 to the bytes that `reader` reads.
@@ -145,7 +136,7 @@ void check_direction(World& world, const Workload& workload, bool uses_tls,
        (!writer.is_multipath() &&
         has_middlebox<ProactiveAckConfig, TerminatingProxyConfig, ResizePayloadConfig>(workload)));
   if (equal_size < received.size()) {
-    if (!may_be_rewritten || !is_undetectable_rewrite(workload, reader, sent, equal_size)) {
+    if (!may_be_rewritten || !is_undetectable_rewrite(reader, sent, equal_size)) {
       report("read a wrong byte");
     }
   } else if (equal_size < sent.size()) {
@@ -158,25 +149,6 @@ void check_direction(World& world, const Workload& workload, bool uses_tls,
 }
 
 }  // namespace
-
-bool is_swapped_word(Bytes sent, Bytes received, std::size_t offset) {
-  constexpr std::size_t kMaxDistance = 1500;  // Both words are in one packet.
-  constexpr std::size_t kIntactSize = 16;
-  const std::size_t end = std::min(sent.size(), received.size());
-  const std::size_t packet_begin = offset - std::min(offset, kMaxDistance);
-  const Bytes packet =
-      sent.first(std::min(sent.size(), offset + kMaxDistance)).subspan(packet_begin);
-  // The wrong byte is the first or the second of its word.
-  for (std::size_t begin = offset - std::min<std::size_t>(offset, 1);
-       begin <= offset && begin + 2 <= end; ++begin) {
-    const std::size_t size = std::min(kIntactSize, end - begin - 2);
-    if (std::ranges::equal(sent.subspan(begin + 2, size), received.subspan(begin + 2, size)) &&
-        !std::ranges::search(packet, received.subspan(begin, 2)).empty()) {
-      return true;
-    }
-  }
-  return false;
-}
 
 StreamRunResult run_random_stream(std::uint64_t seed, bool uses_tls) {
   Scenario scenario{.workload = draw_scenario(seed).workload};

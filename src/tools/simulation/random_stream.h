@@ -5,8 +5,6 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
-
 namespace haul::simulation {
 
 struct StreamRunResult {
@@ -14,10 +12,6 @@ struct StreamRunResult {
   bool is_complete = false;  // Both hosts closed the stream without an error.
   std::string log;
 };
-
-// Whether the wrong byte at `offset` of `received` lies in one isolated 16-bit word that equals
-// another word of `sent` within the distance of a packet.
-bool is_swapped_word(Bytes sent, Bytes received, std::size_t offset);
 
 // Each host must read exactly the bytes that the other wrote, or a prefix of them and an error. A
 // close without an error requires that the peer has every byte, and on paths that only strip

@@ -25,11 +25,11 @@ TEST(RandomStreamTest, PlaintextSeedsWithRareSchedulesPass) {
   }
 }
 
-TEST(RandomStreamTest, HalfOfASwapIsRecognizedButNoOtherWrongByte) {
-  const Buffer sent{1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
-  EXPECT_TRUE(is_swapped_word(sent, Buffer{1, 2, 3, 4, 1, 2, 7, 8, 9, 10}, 4));
-  EXPECT_FALSE(is_swapped_word(sent, Buffer{1, 2, 3, 4, 13, 6, 7, 8, 9, 10}, 4));
-  EXPECT_FALSE(is_swapped_word(sent, Buffer{1, 2, 3, 4, 1, 2, 3, 4, 5, 6}, 4));
+// Two bit flips cancel in one mapping's checksum, and another subflow has delivered one of the
+// bytes.
+TEST(RandomStreamTest, PartOfAnUndetectableRewriteIsTolerated) {
+  const StreamRunResult result = run_random_stream(30243673, /*uses_tls=*/false);
+  EXPECT_THAT(result.violations, testing::IsEmpty()) << result.log;
 }
 
 }  // namespace

@@ -54,6 +54,7 @@ void StreamHost::start_session(std::unique_ptr<library::StreamSession> session) 
 }
 
 void StreamHost::handle_packet(std::size_t path_index, Bytes packet) {
+  if (!uses_tls_) received_packets_.emplace_back(packet.begin(), packet.end());
   endpoint_.handle_packet(world_.get_time(), {.interface_id = static_cast<InterfaceId>(path_index)},
                           packet);
   task_.wake();

@@ -27,6 +27,8 @@ class StreamHost final : private Task {
   [[nodiscard]] std::string_view get_name() const { return is_opener_ ? "opener" : "listener"; }
   [[nodiscard]] Bytes get_output() const { return output_; }
   [[nodiscard]] Bytes get_input() const { return input_; }
+  // In order of arrival. Empty with TLS.
+  [[nodiscard]] std::span<const Buffer> get_received_packets() const { return received_packets_; }
   // The call that returned the byte at `offset` of the input.
   [[nodiscard]] const Read& find_read(std::size_t offset) const;
   [[nodiscard]] Duration measure_longest_read_gap() const;
@@ -54,6 +56,7 @@ class StreamHost final : private Task {
   Buffer output_;
   Buffer input_;
   std::vector<Read> reads_;
+  std::vector<Buffer> received_packets_;
   std::size_t written_size_ = 0;
   Duration write_interval_{};
   TimePoint next_write_time_ = kNever;  // Set during a pause.
