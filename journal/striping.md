@@ -77,6 +77,12 @@ takes 0.84 of a competitor's share (10 seeds).
   the proxies, and 24.5 s. `stripped_tunnel` with proxies takes 23.25 s; five other rows meet their targets.
 - **Very slow links.** Twenty trucks of 50 kbit/s with 5% loss delivered 19 kB each in 20 s with the first version
   and 58 kB with the wait before replacement; 0.1.1 delivered 121 kB. The transport's first flight is 14 s of such a link.
+- **Both again at 2fdc293**, in virtual time. On 100 roads from seed 7000000, `carrier_proxy` has a median of 1.070: 1.047 without
+  the terminating proxies, and 1.042 without the option strippers too. From seed 5000000: 1.062, 1.043 and 1.036. The roads that
+  have a proxy (63 and 62) take 1.083 and 1.081, against 1.041 and 1.036 without either middlebox. One link of 50 kbit/s with 5%
+  loss, medians of 50 seeds from 5000000, with 0.1.1 in parentheses: 100 kB take 29.1 s (22.2) at an RTT of 50 ms and 26.6 s (23.6)
+  at 300 ms; 1 MB takes 245 s (236) and 283 s (253). Every run completes. The cause was not traced; `strict-progress.md` shows how
+  the truck overfills such links.
 - **2,000 striping trucks at 64 MiB** collapsed: each of 4,000 slow connections holds a 16 KiB chunk of the receive
   buffer for an incomplete record, and the server reset 13,686 connections in 12 s. Reassembly held under 50 kB
   whenever it was sampled. With the default memory they commit 0.37 Gbit/s, with a longest gap of 2.4 s.
