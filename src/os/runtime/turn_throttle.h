@@ -29,7 +29,7 @@ class TurnThrottle final : private Task {
     const TimePoint end_time = read_clock();
     // A long turn shows a backlog, which a sleep would only increase.
     if (end_time - now > interval_ / 4) return;
-    // Ends on a whole millisecond, as the transport's timers do.
+    // Ends on a multiple of the interval, which is also a tick of the transport's timers.
     std::this_thread::sleep_for(interval_ - end_time.time_since_epoch() % interval_);
   }
   [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }

@@ -12,6 +12,13 @@
 #include "transport/wire/nat64.h"
 
 namespace haul::runtime {
+namespace {
+
+// A real host's wake-up latency adds to the RTT variation that the sender's bursts cause, and the
+// sum must stay well below the delay of a shallow queue. See journal/host-jitter.md.
+constexpr Duration kTimerResolution = 200us;
+
+}  // namespace
 
 // Stands between the endpoint and the network, to count bytes and to discard packets for interfaces
 // that have vanished.
@@ -27,7 +34,9 @@ class ClientHost::Implementation final : public Network {
                                              : open_packet_client_network(loop_, handler);
     HAUL_TRY(network);
     network_ = std::move(*network);
-    endpoint_.emplace(mptcp::EndpointConfig{.local_ports = network_->get_local_ports()}, random_);
+    endpoint_.emplace(mptcp::EndpointConfig{.local_ports = network_->get_local_ports(),
+                                            .timer_resolution = kTimerResolution},
+                      random_);
     driver_.emplace(loop_, *endpoint_, *this);
 
     auto watch = watch_links(loop_, RouteQuery::kInclude, [this](std::vector<Link> links) {

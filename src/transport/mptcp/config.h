@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "transport/congestion/controller.h"
 #include "transport/mptcp/stream.h"
+#include "transport/tcp/handshake.h"
 
 namespace haul::mptcp {
 
@@ -73,6 +74,9 @@ struct EndpointConfig {
   // See steering.h. With more than one shard, an accepted subflow is reset after sending 32 MiB.
   std::uint32_t shard_index = 0;
   std::uint32_t shard_count = 1;
+  // Positive. Timers fire at its multiples, and the bursts of a paced sender are proportional to
+  // it.
+  Duration timer_resolution = tcp::kDefaultTimerResolution;
 };
 
 }  // namespace haul::mptcp

@@ -66,10 +66,11 @@ Subflow& Connection::establish(TimePoint now, const tcp::Parameters& parameters,
   return subflow;
 }
 
-Subflow& Connection::add_subflow(TimePoint now, const tcp::Parameters& parameters,
+Subflow& Connection::add_subflow(TimePoint now, tcp::Parameters parameters,
                                  const SubflowIdentity& identity) {
   const bool is_join = state_ == StreamState::kEstablished;
   HAUL_CHECK(is_open() && !(is_join && protocol_.fallback.has_fallen_back()));
+  parameters.timer_resolution = context_.config.timer_resolution;
   Subflow& subflow = *protocol_.subflows.emplace_back(std::make_unique<Subflow>(
       now, parameters, identity, !protocol_.fallback.has_fallen_back(), *congestion_group_));
   context_.flows[get_flow_key(subflow)] = {this, &subflow};

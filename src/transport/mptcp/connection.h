@@ -49,8 +49,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   // For the listener and the path manager. Without `remote_key`, the connection is plain TCP.
   Subflow& establish(TimePoint now, const tcp::Parameters& parameters,
                      const SubflowIdentity& identity, std::optional<std::uint64_t> remote_key);
-  Subflow& add_subflow(TimePoint now, const tcp::Parameters& parameters,
-                       const SubflowIdentity& identity);
+  Subflow& add_subflow(TimePoint now, tcp::Parameters parameters, const SubflowIdentity& identity);
   // For an authenticated join. Closes a dead subflow if that is needed to stay within `max_count`.
   bool reserve_subflow_slot(TimePoint now, std::size_t max_count);
   // Closes without a RST, and reinjects its data.

@@ -112,7 +112,7 @@ struct Context {
   absl::flat_hash_map<std::uint32_t, Connection*> tokens;  // Of accepted connections.
   std::size_t subflow_count = 0;
   std::uint64_t next_connection_serial = 0;
-  TimerWheel timers;
+  TimerWheel timers{config.timer_resolution};
   std::vector<Connection*> turn_queue;   // Need Connection::run_turn().
   std::vector<Connection*> event_queue;  // Need their observer called.
   std::vector<ControlSegment> control_queue;

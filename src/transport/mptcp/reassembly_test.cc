@@ -130,12 +130,16 @@ TEST(SendBufferProperty, SlicesOutliveTheirDiscardedBlocks) {
   EXPECT_EQ(buffer.get_slice(0, 1).size(), 0U);
 }
 
-TEST(TimerWheelProperty, NoTimerFiresLate) {
+using TimerWheelProperty = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(ResolutionMicroseconds, TimerWheelProperty, testing::Values(200, 1000));
+
+TEST_P(TimerWheelProperty, NoTimerFiresLate) {
+  const Duration resolution = GetParam() * 1us;
   struct Entry : TimerWheel::Timer {
     TimePoint deadline = kNever;
   };
   SeededRandom random(1);
-  TimerWheel wheel;
+  TimerWheel wheel(resolution);
   std::vector<Entry> entries(50);
   std::vector<TimerWheel::Timer*> expired;
   TimePoint now(12345s);
@@ -155,7 +159,7 @@ TEST(TimerWheelProperty, NoTimerFiresLate) {
     ASSERT_GT(wheel.get_next_deadline(), now);
     const TimePoint earliest = std::ranges::min(entries, {}, &Entry::deadline).deadline;
     if (earliest == kNever) continue;
-    ASSERT_LE(wheel.get_next_deadline(), earliest + 1ms) << step;
+    ASSERT_LE(wheel.get_next_deadline(), earliest + resolution) << step;
     now = wheel.get_next_deadline();
   }
   EXPECT_GT(due_count, 10'000);

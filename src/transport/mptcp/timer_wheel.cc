@@ -4,11 +4,6 @@
 #include <utility>
 
 namespace haul::mptcp {
-namespace {
-
-constexpr Duration kTick = 1ms;
-
-}  // namespace
 
 std::int64_t TimerWheel::Level::find_first_index() const {
   for (std::int64_t index = next_index; index < next_index + kSlotCount; index = (index | 63) + 1) {
@@ -21,7 +16,8 @@ std::int64_t TimerWheel::Level::find_first_index() const {
 
 void TimerWheel::arm(Timer& timer, TimePoint now, TimePoint deadline) {
   if (deadline == kNever) return;
-  std::int64_t tick = (std::max(now, deadline).time_since_epoch() + kTick - 1ns) / kTick;
+  std::int64_t tick =
+      (std::max(now, deadline).time_since_epoch() + resolution_ - 1ns) / resolution_;
   tick = std::max(tick, levels_[0].next_index);
   if (timer.link_ != nullptr && timer.tick_ <= tick) return;
   cancel(timer);
@@ -50,7 +46,7 @@ void TimerWheel::cancel(Timer& timer) {
 
 void TimerWheel::collect_expired(TimePoint now, std::vector<Timer*>& expired) {
   for (Level& level : levels_) {
-    const std::int64_t last_index = (now.time_since_epoch() / kTick) >> level.shift;
+    const std::int64_t last_index = (now.time_since_epoch() / resolution_) >> level.shift;
     if (last_index < level.next_index) continue;
     for (std::int64_t index = level.find_first_index(); index <= last_index;
          index = level.find_first_index()) {
@@ -68,7 +64,7 @@ TimePoint TimerWheel::get_next_deadline() const {
   for (const Level& level : levels_) {
     const std::int64_t index = level.find_first_index();
     if (index != INT64_MAX)
-      deadline = std::min(deadline, TimePoint((index << level.shift) * kTick));
+      deadline = std::min(deadline, TimePoint((index << level.shift) * resolution_));
   }
   return deadline;
 }

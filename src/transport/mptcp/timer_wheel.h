@@ -10,9 +10,9 @@
 
 namespace haul::mptcp {
 
-// A timer fires at its deadline, rounded up to 1 ms, or earlier: its owner must then arm it again.
-// That rule moves distant timers from the coarse level to the fine one, and lets a deadline move
-// later at no cost.
+// A timer fires at its deadline, rounded up to the resolution, or earlier: its owner must then arm
+// it again. That rule moves distant timers from the coarse level to the fine one, and lets a
+// deadline move later at no cost.
 class TimerWheel {
  public:
   class Timer {
@@ -21,6 +21,8 @@ class TimerWheel {
     Timer** link_ = nullptr;  // The pointer to this timer, or null if it is not armed.
     std::int64_t tick_ = 0;
   };
+
+  explicit TimerWheel(Duration resolution) : resolution_(resolution) {}
 
   // Does nothing if `timer` is armed to fire by `deadline` already.
   void arm(Timer& timer, TimePoint now, TimePoint deadline);
@@ -42,6 +44,7 @@ class TimerWheel {
     [[nodiscard]] std::int64_t find_first_index() const;
   };
 
+  Duration resolution_;  // The duration of one tick.
   std::array<Level, 2> levels_{Level{.shift = 0}, Level{.shift = 8}};
 };
 

@@ -29,10 +29,13 @@ struct PeerOffer {
   bool has_timestamps = false;
 };
 
+inline constexpr Duration kDefaultTimerResolution = 1ms;
+
 struct Parameters {
   Offer offer;
   PeerOffer peer;
   Duration handshake_rtt{};
+  Duration timer_resolution = kDefaultTimerResolution;  // Of the local host.
 
   // The limit on payload plus options.
   [[nodiscard]] std::uint16_t get_mss() const;

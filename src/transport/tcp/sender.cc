@@ -4,8 +4,8 @@
 namespace haul::tcp {
 namespace {
 
-// Timers fire on a 1 ms grid and may be late, so the pacer keeps this much unused time.
-constexpr Duration kPacingCredit = 2ms;
+// Timers are rounded up to a tick and may be late, so the pacer keeps this many unused ticks.
+constexpr int kPacingCreditTickCount = 2;
 // While only the pacer holds data back, it makes up for a turn that is this late.
 constexpr Duration kLateTurnCredit = 10ms;
 // Covers the delayed ACK of Linux, whose minimum is 40 ms.
@@ -34,7 +34,8 @@ Sender::Sender(TimePoint now, const Parameters& parameters, std::uint16_t max_pa
       mtu_prober_(MtuProber::kBaseMtu - header_size_, max_payload_size),
       window_end_(1 + parameters.peer.window),
       max_window_(parameters.peer.window),
-      next_send_time_(now - kPacingCredit),
+      pacing_credit_(kPacingCreditTickCount * parameters.timer_resolution),
+      next_send_time_(now - pacing_credit_),
       reorder_window_growth_time_(now),
       initial_sequence_(parameters.offer.initial_sequence),
       has_sack_(parameters.peer.has_sack) {}
@@ -72,7 +73,7 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
   if (!is_probe && !mtu_prober_.needs_successor(segment.get_size())) {
     const Duration credit =
-        std::exchange(is_pacing_limited_, true) ? kLateTurnCredit : kPacingCredit;
+        std::exchange(is_pacing_limited_, true) ? kLateTurnCredit : pacing_credit_;
     const double rate = has_outage_allowance() ? controller_->get_bandwidth_estimate()
                                                : controller_->get_pacing_rate();
     next_send_time_ = std::max(next_send_time_, now - credit) +

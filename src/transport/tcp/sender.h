@@ -150,6 +150,7 @@ class Sender {
   std::uint64_t enqueued_offset_ = 1;
   std::uint64_t window_end_;
   std::uint64_t max_window_;
+  Duration pacing_credit_;
   TimePoint next_send_time_;
   TimePoint last_send_time_;
   DataRange blocking_range_;

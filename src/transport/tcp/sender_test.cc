@@ -25,7 +25,8 @@ class FixedController final : public congestion::Controller {
 // Segments are numbered from 0, and the RTT is 100 ms.
 class SenderTest : public testing::Test {
  protected:
-  explicit SenderTest(bool has_sack = true) : has_sack_(has_sack) {}
+  explicit SenderTest(bool has_sack = true, Duration timer_resolution = kDefaultTimerResolution)
+      : has_sack_(has_sack), timer_resolution_(timer_resolution) {}
 
   static std::uint32_t get_offset(std::uint32_t number) { return 1 + number * kMss; }
 
@@ -58,11 +59,14 @@ class SenderTest : public testing::Test {
   }
 
   const bool has_sack_;
+  const Duration timer_resolution_;
   const Buffer payload_ = Buffer(kMss);
   const TimePoint start_time_{10s};
   TimePoint now_ = start_time_;
   Sender sender_{now_,
-                 {.peer = {.window = UINT16_MAX, .has_sack = has_sack_}, .handshake_rtt = 100ms},
+                 {.peer = {.window = UINT16_MAX, .has_sack = has_sack_},
+                  .handshake_rtt = 100ms,
+                  .timer_resolution = timer_resolution_},
                  kMss,
                  std::make_unique<FixedController>()};
 };
@@ -70,6 +74,24 @@ class SenderTest : public testing::Test {
 TEST_F(SenderTest, KeepsItsPacingRateWhenTurnsAreLate) {
   enqueue_segments(100);
   EXPECT_NEAR(run_for(81ms, 8ms).size(), 82, 2);
+}
+
+TEST_F(SenderTest, SendsABurstOfTwoTicksAfterAnIdlePeriod) {
+  now_ += 50ms;
+  enqueue_segments(10);
+  EXPECT_THAT(run_for(1ms), ElementsAre(0, 1, 2));
+}
+
+class HighResolutionSenderTest : public SenderTest {
+ protected:
+  HighResolutionSenderTest() : SenderTest(/*has_sack=*/true, /*timer_resolution=*/200us) {}
+};
+
+TEST_F(HighResolutionSenderTest, SendsAShorterBurstButKeepsItsRateWhenTurnsAreLate) {
+  now_ += 50ms;
+  enqueue_segments(100);
+  EXPECT_THAT(run_for(1ms), ElementsAre(0));
+  EXPECT_NEAR(run_for(81ms, 8ms).size(), 81, 1);
 }
 
 TEST_F(SenderTest, RetransmitsOnlyTheSegmentBelowASackBlock) {

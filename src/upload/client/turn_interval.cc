@@ -26,7 +26,7 @@ Duration TurnInterval::update(TimePoint now, const std::vector<LinkStatus>& path
     const Duration delay = path.smoothed_rtt - (rate >= kHighRate ? path.min_rtt : Duration{});
     interval = std::clamp(delay / 4, Duration{}, interval);
   }
-  // Whole milliseconds, as the transport's timers have.
+  // An interval below 1 ms would save few wake-ups.
   return std::chrono::floor<std::chrono::milliseconds>(interval);
 }
 
