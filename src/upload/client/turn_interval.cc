@@ -3,7 +3,8 @@
 namespace haul::upload {
 namespace {
 
-constexpr Duration kMaxTurnInterval = 4ms;
+// With its wake-up latency, it must stay below the credit that the pacer keeps for a late turn.
+constexpr Duration kMaxTurnInterval = 6ms;
 // Below this many bytes per second, the wake-ups are cheap and a burst has few packets.
 constexpr double kHighRate = 4e6;
 

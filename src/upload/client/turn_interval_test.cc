@@ -21,7 +21,7 @@ TEST(TurnIntervalTest, AppliesOnlyAtAHighRateIntoADeepQueue) {
   wifi.min_rtt = 10ms;
   wifi.smoothed_rtt = 40ms;
   EXPECT_EQ(send_for(1s, 1'000'000), 0ms);
-  EXPECT_EQ(send_for(1s, 10'000'000), 4ms);
+  EXPECT_EQ(send_for(1s, 10'000'000), 6ms);
   wifi.smoothed_rtt = 19ms;
   EXPECT_EQ(send_for(1s, 10'000'000), 2ms);
   wifi.smoothed_rtt = 13ms;
