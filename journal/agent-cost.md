@@ -73,3 +73,18 @@ trucks alone should use glibc with one arena.
 
 Once ranges were compressed, a small file did not even open within 2 s behind a sparse one, presumably because it waited behind
 gigabytes of zeros in the connection. Hashing at most 64 MiB beyond the committed offset ended that.
+
+## A turn interval of up to 6 ms
+
+Percent of a core on a virtual machine whose host was busy, so that every figure is about twice the usual one. The three builds
+ran at the same time, three times.
+
+| Build | 98 Mbit/s over three links | 141 Mbit/s at 2 ms |
+|---|---|---|
+| Timers of 1 ms, turns of up to 4 ms | 22.0, 21.1, 17.8 | 23.8, 23.4, 24.6 |
+| [Timers of 200 us](host-jitter.md) | 21.4, 20.8, 17.8 | 23.9, 23.1, 25.2 |
+| **And turns of up to 6 ms** | 19.8, 19.2, 16.0 | 22.2, 21.8, 23.7 |
+
+The throttle sleeps through the finer timers, so they cost nothing here. Their cost without the throttle, below 32 Mbit/s or in a
+shallow queue, was not measured. `sendmmsg` has 39% of the samples, the sleep 6% and `recvmmsg` 5%. Two series suggested that 6 ms
+slows an unlimited 800 MB upload by 11%; a third, with the builds in reverse order, gave 5.86 s against 6.08 s before.
