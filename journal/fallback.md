@@ -75,7 +75,8 @@ swap"): the bytes that were read cannot show what was detectable.
 
 The checker now reassembles the mappings from the packets that reached the reader. It tolerates a wrong byte only if that value
 arrived in a complete mapping with the sum of the sent bytes. That replaces the sum over a read and the search for a swapped
-word, and it covers every wrong byte before a fallback, where those covered only the first.
+word, and it covers every wrong byte before a fallback, where those covered only the first. The 300,000 seeds from 30000000
+pass, with 879 directions in which it tolerates such bytes. With the checksum's comparison disabled, 8 of the first 500 seeds fail.
 
 Not tried: a receiver could compare overlapping copies while it buffers both. That would catch this seed, but not the same two
 flips without a copy.
