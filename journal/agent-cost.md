@@ -76,7 +76,7 @@ gigabytes of zeros in the connection. Hashing at most 64 MiB beyond the committe
 
 ## A turn interval of up to 6 ms
 
-Percent of a core on a virtual machine whose host was busy, so that every figure is about twice the usual one. The three builds
+Percent of a core on a virtual machine where every figure was about twice the earlier one, presumably from a busy host. The three builds
 ran at the same time, three times.
 
 | Build | 98 Mbit/s over three links | 141 Mbit/s at 2 ms |
@@ -85,6 +85,11 @@ ran at the same time, three times.
 | [Timers of 200 us](host-jitter.md) | 21.4, 20.8, 17.8 | 23.9, 23.1, 25.2 |
 | **And turns of up to 6 ms** | 19.8, 19.2, 16.0 | 22.2, 21.8, 23.7 |
 
-The throttle sleeps through the finer timers, so they cost nothing here. Their cost without the throttle, below 32 Mbit/s or in a
-shallow queue, was not measured. `sendmmsg` has 39% of the samples, the sleep 6% and `recvmmsg` 5%. Two series suggested that 6 ms
+The throttle sleeps through the finer timers, so they cost nothing here. A shallow queue has no throttle, and there they raise
+the cost by half: from 19.4-21.0% to 29.0-31.7% at 55 Mbit/s. Rates below 32 Mbit/s have none either, and were not measured.
+
+Alternating, one run at a time, the first and last build used 16.3-17.4% and 14.5-15.4% on one machine, and 21.8-22.8% and
+19.1-20.8% on another. Neither reproduced the 11 to 12% measured earlier.
+
+`sendmmsg` has 39% of the samples, the sleep 6% and `recvmmsg` 5%. Two series suggested that 6 ms
 slows an unlimited 800 MB upload by 11%; a third, with the builds in reverse order, gave 5.86 s against 6.08 s before.
