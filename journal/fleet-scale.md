@@ -116,3 +116,57 @@ does. It now rejects such a request.
 - With three zones of unequal size, the smallest limits the cluster: five servers (2, 2, 1) commit 573
   Mbit/s each, ten 717. Placing two copies in one zone would fix that, but a zone's loss could
   then take both.
+
+## Release 0.2
+
+Every host gets the plan directory, and the `*.jsonl` files are collected afterwards:
+
+    run_fleet.py prepare --servers HOST... --etcd HOST... --sinks HOST...
+    run_fleet.py etcd N --data-dir DIR
+    run_fleet.py sink N > sink.jsonl
+    run_fleet.py serve N --data-dir DIR --export \
+        --set 'cluster.replacement_timeout="30s"' --set 'cluster.export_delay="20s"'
+    run_fleet.py init
+    run_fleet.py monitor --duration 580 > monitor.jsonl
+    run_fleet.py agent N --data-dir DIR --duration 375 > agent.jsonl
+    run_fleet.py load N --start-at UNIX_TIME --duration 375 --drain 135 --verify 0 --threads 3 --trucks 300 \
+        --rtt-ms 55 --forged-join-rate 2500 --stripped-fraction 0.33 OPTIONS > load.jsonl
+    run_fleet.py report --arrivals 0 62
+
+| Generators | `OPTIONS` |
+|---|---|
+| 10 depots | `--connections 300 --truck-mbit 50 --file-rate 4 --busy-connections 1 --reconnect-at 30` |
+| 30 on the road | `--connections 6200 --truck-mbit 8 --file-rate 2.6 --join-rate 300` |
+| Scaling: one on each server's host, 20 s, no export or stripping | `--connections 120 --busy-connections 24 --truck-mbit 50 --rtt-ms 20` |
+
+| Commit | p99, healthy | p99, one link at 100 Mbit/s | Connections that server kept | Power cut of every server |
+|---|---|---|---|---|
+| 126be84, 200,000 connections | 12.3: the start never converged | | | |
+| 126be84, 25,000 connections | 1.28 | 1.29 | 81% after 45 s | |
+| 765c436 | 1.21 | 1.24 | 60% after 40 s | [No recovery](upload-handshake-overload.md) in two minutes |
+| 44dd8d2 | 1.20 | 1.15 | 41% after 22 s | 9.9 Gbit/s again within 20 s of the start |
+
+**The healthy p99** was traced at 126be84. Road trucks stayed at or under 1.24, most generators under 1.13. The tail is depot files of 10
+to 17 MB, whose ideal is 2 s: they lose about 0.5 s, because an idle pool opens its plain connections only when a file
+arrives, and all links then start slowly. Keeping those connections open would cost idle bytes; it was not tried.
+
+**A slow disk** moves no truck, and need not: the other two replicas commit. Its server's memory grew from 0.6 to 1.26 GB. The attempt
+to leave a server a tenth of its CPU time (one core, shared with a busy loop at a higher priority) left it about half. The server whose link had been slow
+shed two thirds of its remaining connections 40 to 65 s after its recovery; the cause is unknown.
+
+**Scaling** was 81% in one run at 126be84, and 75, 75 and 78% at 44dd8d2 on other machines.
+
+| Servers | Busiest entry over the mean | CPU-s per GB | Peer frames per MB | Repair over committed bytes |
+|---|---|---|---|---|
+| 10, 126be84 | 1.27 | 14.0 | 26 | 19% |
+| 100, 126be84 | 2.12 | 17.3 | 42 | 2% |
+| 10, 44dd8d2 | 1.19 to 1.35 | 13.2 to 14.7 | 30 | 15 to 17% |
+| 100, 44dd8d2; two runs, first 7 s with the start-up | 1.51 to 1.62 | 22 | 62 | 0.1% |
+
+Entry selection evened the load, but did not raise the rate. With 24 busy trucks and 60 peers per server, a frame carries one upload's batch, so
+batching per peer gains nothing, and each further frame also crosses the tunnel, which shares the four cores. Ten saturated servers
+still repair a sixth of what they commit, although three servers on one machine no longer do.
+
+**The report of the last run failed** for 2 of 1,000 requests. Both `request --wait` commands were waiting at the server that was destroyed,
+and exited with 75 about a minute later. The benchmark repeated them, and haul answered rightly that no such file was on the truck any more. Both clips
+were saved within a second and are in the archive, but were not read back. The benchmark now goes on to `get` in that case; it has not run since.

@@ -22,6 +22,7 @@ follow = true
 pattern = "{CLIP_PREFIX}*"
 on_request = true
 """
+NOT_FOUND = 3
 TEMPORARY_FAILURE = 75
 
 
@@ -112,6 +113,7 @@ class RealAgent:
     def _run_admin(self, command: str, *arguments: str) -> bytes | None:
         """Tries random servers while the failure is temporary. Returns stdout, or None."""
         addresses = self._plan.list_addresses(ADMIN_PORT, self._server_count)
+        is_repeated = False
         while (timeout_s := self._deadline - time.monotonic()) > 0:
             try:
                 result = subprocess.run(
@@ -120,7 +122,10 @@ class RealAgent:
                      *arguments], stdout=subprocess.PIPE, timeout=timeout_s, check=False)
             except subprocess.TimeoutExpired:
                 break
+            if command == "request" and is_repeated and result.returncode == NOT_FOUND:
+                return result.stdout  # The interrupted request may have saved the clip.
             if result.returncode != TEMPORARY_FAILURE:
                 return None if result.returncode else result.stdout
+            is_repeated = True
             time.sleep(0.5)
         return None
