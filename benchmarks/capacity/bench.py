@@ -155,13 +155,14 @@ class Bench:
 
     def sample_cpu(self) -> CpuSample:
         lines = Path("/proc/stat").read_text().splitlines()
+        time_s = time.monotonic()  # A varying delay between these two would count as busy time.
         rows = {line.split()[0]: line.split() for line in lines}
         idle_ticks = sum(int(rows[f"cpu{cpu}"][4]) + int(rows[f"cpu{cpu}"][5])
                          for cpu in self.server_cpus)
-        server_link, _ = links = [read_link_counters(self.server), read_link_counters(self.client)]
         server_threads, generator_threads = map(read_threads, (self.servers, self.generators))
+        server_link, _ = links = [read_link_counters(self.server), read_link_counters(self.client)]
         return CpuSample(
-            time.monotonic(), idle_ticks / TICKS_PER_SECOND,
+            time_s, idle_ticks / TICKS_PER_SECOND,
             {thread: fields[0] / 1e9 for thread, fields in server_threads.items()},
             {thread: fields[0] / 1e9 for thread, fields in generator_threads.items()},
             {"packets_in": server_link[1], "packets_out": server_link[9],
