@@ -155,7 +155,7 @@ bool EventLoop::run_until(const std::function<bool()>& is_done, TimePoint deadli
     run_turn(deadline);
     if (now_ < advice_time) continue;
     advice_time = now_ + kHugePageAdviceInterval;
-    advise_huge_pages();
+    advise_huge_pages(/*is_busy=*/min_turn_interval.load(std::memory_order_relaxed) > 0ns);
   }
   return true;
 }

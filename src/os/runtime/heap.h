@@ -12,7 +12,8 @@ void configure_client_heap();
 void configure_server_heap(std::uint64_t memory_limit);
 
 // If that trade applies, asks for huge pages where the calling thread's heap now grows. Event loops
-// call it at intervals.
-void advise_huge_pages();
+// call it at intervals. Without `is_busy` only the start of the heap gets them, since the state of
+// many idle connections does not repay the time that it takes to clear them.
+void advise_huge_pages(bool is_busy);
 
 }  // namespace haul::runtime
