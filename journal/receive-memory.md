@@ -87,9 +87,8 @@ outside the limit. One run for each step, on a busy host:
 - **Replies.** A send block doubled while any byte was unacknowledged, so steady receipts grew it to 120 KiB. A stalled
   connection also collected 16 KiB of receipts (20 MB of a heap profile); it now gets 512 bytes.
 
-With two links, 4,000 connections, the process grows by 92 MB against a limit of 67. About 31 MB of it is the state of
-connections and open uploads, which the limit does not cover. Charging that state would refuse the 200,000 connections
-that the default must hold.
+With two links, 4,000 connections, the process grew by 92 MB against a limit of 67. About 31 MB of it was the state of
+connections and open uploads, which the limit did not cover; see [below](#charging-connections-and-open-uploads).
 
 ## Which waiting handshake goes first
 
@@ -107,3 +106,36 @@ The [batcher](ingest-shards.md) copies every payload on the packet thread, so th
 With 64 MiB, another truck's 5 MB took over 15 s beside 2,000 connections of one path at 0.2 Mbit/s, and beside 4,000 at 0.1 (one run
 each, on a busy host). The server dropped about 7,000 segments a second for memory and reset no connection. With 5% loss, at 0.05 and
 0.3 Mbit/s, the file took 2.1 and 5.6 s. The cause of the delay was not traced.
+
+## Charging connections and open uploads
+
+A heap profile of those 2,000 trucks had 14 MB of connections, 15 of open uploads, 12 of unacknowledged replies, 12 in the
+append batcher (4 KiB per writer, whatever its share) and a batch buffer with 10 MB resident, much of it padding.
+
+| Option | Fault |
+|---|---|
+| Only shrink the state | Nothing bounds the number of connections. |
+| Subtract the current state from the buffers' budgets | Ten budgets on several threads would have to shrink while they are full. |
+| **A quarter of the limit for each kind of state, enforced by refusal** (chosen) | The same buffers need twice the limit, so the default went from 3 to 6 GiB. |
+
+Growth against the limit of 67.1 MB, with one packet thread on a busy host, in one or two runs each:
+
+| Step | MB |
+|---|---|
+| Before, at 28 s (104 at 36 s) | 91 |
+| A busy shard sends only the latest commit, with the next receipt: send blocks fall from 8.3 to 4.0 MB | 96 |
+| The quarters; batches of at most 4 MiB with their padding; the batcher keeps to its share | 79 |
+| A fixed `M_MMAP_THRESHOLD` | 74 |
+| 8 MiB reserved for queues; batches of 3 MiB; a status only for each actual replica; zero pages for preallocation | 65, 66 |
+| 32 datagrams per receive call, not 64; 128 bytes of receipts for a stalled connection of a busy shard | 63 |
+| 78 handshake slots again, and eviction | 65, 66 |
+| Index tables are written 256 KiB at a time | 64, 64 |
+
+- **The cost.** At this limit the trucks commit 11 to 13 MB/s, against 23 before, since unsynced bytes have half the room.
+- **Eviction.** 4,700 waiting handshakes would fill the quarter and lock every truck out. Above 15/16 of it the oldest
+  handshakes end. Subflows beyond three share a sixteenth, so that one truck cannot fill it before it counts as crowded.
+- **Threads.** Dividing the open uploads among 8 shards left one certificate 256, so the shards share a counter. Eight
+  threads grew by 70 MB, so the default is now at most one for each 64 MiB.
+- **The default** held 200,000 connections in 1,394 MB resident, of which 1,280 are charged.
+- **Not charged:** a replica's 3 kB for an upload that entered at another server. The charges are constants from this
+  profile, and only the system test notices if the state outgrows them.
