@@ -342,7 +342,9 @@ Left as they are: `fleet requests` without `--truck` reads one server's table, w
 | `FailsExplicitlyWhenEverySegmentIsRewritten`: 130 connections became 150 | **Weaker**; restored |
 | `handoff.m` runs its double changes without stale commits | As strict as before, but CI checks the fence for single changes only |
 | Durability checker | Stricter about removals. Slightly weaker for bytes that no truck was told of, where one eviction excuses a loss; and a missing event is excused by the product's own record of a lost object |
-| A plaintext stream may read half of a word swap | Within P1, which promises only the checksum there |
+| A plaintext stream may read part of a rewrite that keeps the checksum | Within P1. Every wrong byte, not only the first, now needs such a mapping on the wire |
+| The fleet benchmark accepts exit code 3 from a repeated request | Accepted: only after exit code 75, and the clip must still be read back |
+| The server's memory test | Stricter |
 | `VerifiesAPrefixThatCameFromTheObjectOfTheCompleteUpload` is deleted | The server now verifies; `a_range_of_a_silently_corrupted_file_is_refused` replaces it |
 | P6: every cell could miss its target by a factor of 1.35 | **Weaker**; the number of misses and the plain cells' median are now limited too |
 | Transport seeds 588, 835 and 2340 are expected failures | **Weaker**, and open: they violate P2 under the stricter check |
