@@ -106,4 +106,63 @@ Scaling was not shown. Three servers and the generator, which takes 1.6 cores pe
 | 6 | 4.32 | 1.34, 1.47, 0.89 | 6.3 | 1.69, 1.68, 2.30 |
 
 In the slow runs trucks reconnected, and their handshakes took 1 to 4 cores. Whether the disk, the generator or the host started that was not
-diagnosed. An earlier build on a quieter host committed 3.43 of 3.6 Gbit/s with 4 cores, once. Repeat this with one machine per server.
+diagnosed. An earlier build on a quieter host committed 3.43 of 3.6 Gbit/s with 4 cores, once.
+
+## One machine per server
+
+Build `43ccd25` on eleven virtual machines of 8 vCPUs (AMD EPYC): three servers under `taskset` with default settings and a file map,
+and eight generators, on the `udp` network. The machines are joined by a user-space tunnel, whose one thread is not pinned and so also
+runs on the server's cores. Each 0.9 Gbit/s of link rate is 1,000 trucks at 0.5 Mbit/s, 100 at 2 and 20 at 10. Each generator runs, per class:
+
+    haul load --network udp --server A,B,C --ca-dir CA --truck-prefix PREFIX --source-prefix 127.X.0.0/16 \
+        --trucks N --connections N --busy-connections N --truck-mbit RATE --file-size BYTES_OF_16_S --file-rate 0 \
+        --rtt-ms 55 --stripped-fraction 0.33 --compressible-fraction 0.25 --threads 4_OR_1 \
+        --start-at TIME --duration 15 --drain 0 --verify 0 --json
+
+The rate is that of `committed_bytes` from second 6 to 14, and compression lets it exceed the link rate. Each cell is one run, no file was
+read back, and all trucks start at once, so the runs include that burst and do not show whether a collapse ends.
+In parentheses are new connections per truck; about one is the plain connection of a link that strips options.
+
+| Cores | 0.9 offered | 1.35 | 1.8 | 2.7 | 3.6 |
+|---|---|---|---|---|---|
+| 1 | 0.65 (1.6) | **0.68** (2.2) | 0.59 (2.8) | 0.45 (8.9) | |
+| 2 | | **1.09** (1.2) | 0.94 (1.5) | 0.83 (3.0) | 0.20 (10.1) |
+| 4 | | 1.30 (4.7) | **1.49** (5.1) | 1.12 (1.4) | 1.29 (3.4) |
+| 6 | 1.00 (2.9) | 0.52 (7.5) | 1.19 (1.3) | **1.33** (1.9) | 0.98 (12.5) |
+
+Twice the peak's offered load leaves 66%, 76% and 87% of the peak with 1, 2 and 4 cores; 6 cores were not run at 5.4. The server
+processes took 3.4 to 4.3 vCPUs per Gbit/s at the peaks with 1 to 4 cores, so the sizing rule went from 3 to 4.
+
+| Suspect | Evidence |
+|---|---|
+| Server CPU: the limit with 1 core | The process gets 0.8 cores beside the tunnel: `haul-shard` 0.34, `haul-disk` 0.16, ingest 0.14, `haul-peer` 0.10. |
+| `haul-shard-0`: the likely limit with 2 cores | The only packet thread runs 0.53 to 0.73 of the time and competes with the others for a core; its wait was not measured. No backlog forms behind it, and at 3.6 its socket overflows. Its profile is flat: of its 65% of the samples, task switches have 6.3, `memmove` 2.7, interrupts 2.6, `malloc` 2.5, and no function of ours over 1.5. |
+| The tunnel: the limit with 4 and 6 cores | Its thread is at 0.8 to 1.0 with 60,000 to 98,000 packets a second. A UDP echo takes 2 ms at low load, and then 10 to 45 ms between servers and up to 530 ms from a generator (medians). Peer sockets hold 3 to 4 MB and deliver 0.2 Gbit/s at an RTT of 75 ms. `unsynced_bytes` reaches its limit while no server thread exceeds 0.75. 360 trucks at 10 Mbit/s get the same 1.43 Gbit/s with half the server CPU. |
+| The disk: no | At most 35% utilization. On tmpfs, 6 cores committed 0.88 of 1.8. |
+| The generators: no | At most 3.6 of 8 cores, and 0.7 for one thread. |
+
+### Why trucks reconnect
+
+**Evacuation has no limit on the target's load.** With 6 cores and 1.35 offered, two servers' `cluster_entry_delay_seconds` rose to 0.4 and
+1.07, while the third stayed under 0.03. They sent 2,200 redirections, and within 6 s the connections went from 1,160, 1,089 and 1,088
+to 15, 22 and 4,173. The third server's network saturated, and the rate fell from 1.4 to 0.3 Gbit/s until the run ended. `should_evacuate` asks only
+that the target's CPU be under 80%, and `estimate_surplus` moves nothing back unless the server `is_saturated()`. Neither CPU nor entry
+delay shows a queue in front of the server. One server was also emptied with 6 cores at 0.9 and with 4 at 1.8, where the trucks then moved back.
+
+**Packet loss at the server looks like a stalled link.** With 2 cores and 3.6 offered, the entry delay stayed at 20 ms and there were only 106
+redirections, but two servers dropped over half of their packets (`receive_drops_total`). In 14 s each accepted about 7,000 more connections
+for an unchanged number of open uploads, and `pending_handshakes` passed 2,000. Judged from the code, not from a trace: `Progress` reports
+back-pressure only if the packet thread keeps up; without it a connection stalls after 600 ms and an RTT, and `open_plain_connection`
+replaces it on every link, with a backoff capped at 250 ms while none works. That adds packets for the thread that is already late.
+The earlier overload runs had 140 fast trucks and did not show this. The 12.5 with 6 cores followed a full `unsynced_bytes` on two servers
+and 5,900 redirections.
+
+### Next steps
+
+1. Keep the link backoff exponential, with jitter, while the server still acknowledges segments. Add the production mix with receive drops to
+   `haul stress overload` first, and count new connections by cause in `haul load`.
+2. Limit evacuation for delay by the target's session count, and balance a large difference in sessions without requiring saturation.
+   Count receive drops as saturation. Test it with a rate limit on each server's link.
+3. Repeat the scaling runs, three times each, on a network that carries 500,000 packets a second per server.
+4. Reduce the cost first: at 3.4 vCPUs per Gbit/s, 18 cores give about 5 Gbit/s, not 9. Each ingest thread took about 0.2 cores per Gbit/s of the
+   cluster, which extrapolates to the same limit.
