@@ -72,10 +72,46 @@ minimum window of 3 KiB, 12 KiB or no limit differed by less than the noise (two
 With 400 connections the kernel's receive path and IP input take 45% of the core, and interrupts 7 to 25%. Twice the
 peer is therefore out of reach while every packet passes the IP stack on its way to being dropped.
 
-Joins are slower than in 0.1.1, although an earlier series of the same day gave 53,000 (39,000-69,000) per CPU-second
-against the peer's 43,000. Clearing new pages is 12 to 14% of their profile; whether huge pages cause that was not tested.
-
 On the `udp` network, a storm of 200,000 connections on 8 vCPUs accepted all 585,000 real joins and none of 6.5 million
 forged ones. Its p99 was 100 ms, without interrupt moderation.
 
 Keeping the heap's pages took the agent from 16.2 to 15.4% of a core at 100 Mbit/s on a slow machine, in one run each.
+
+## Joins against 0.1.1
+
+Joins had fallen from 49,000 to 37,000 per CPU-second, although an earlier series gave 53,000 (39,000-69,000).
+
+- **Huge pages.** Clearing them for 1 kB of new state per join was the one large difference between the profiles. Until
+  the server is busy with uploads, only the first 32 MiB of a heap now get them. With that, and a prefetch of the join's
+  connection that was not measured alone, the process takes 0.19 to 0.20 cores for 9,000 joins a second, against 0.25
+  before and 0.17 to 0.22 for 0.1.1. p99 fell from 17 to 6 ms.
+- **The machines.** In one profile, page faults took eight times as long from one moment on, presumably for pages that
+  the hypervisor had to supply.
+- **The benchmark** read the clock two subprocesses after the idle time. Its busy time exceeded the process's own by up to
+  0.2 cores then, and by up to 0.08 since. That is not its only error: the run with 59,000 has 0.05 cores *less* than the
+  process. An interval of 2.7 s is too short for `/proc/stat`, so compare `process_cores` as well.
+- **Rejected:** turns 4 ms apart gave 24,000 and 25,000 against 30,000 and 33,000, before that correction.
+
+Joins now cost what they cost 0.1.1 and the peer, which misses the target of 1.5 times the peer. Sending two packets and
+the receive softirq take 40% of the samples.
+
+## One overloaded core against 0.1.1
+
+This regression remains: 0.72 Gbit per CPU-second against 0.89. Both builds receive about as many packets, and no function
+stands out in the profile. But 0.2 commits 1,000 bytes per received packet where 0.1.1 commits 1,270. Whether the rest is
+probes, ACKs of receipts or shorter segments was not traced; a capture is the next step.
+
+The same build varied by a factor of two within minutes, so these comparisons decide little:
+
+| Variant | Without | With |
+|---|---|---|
+| A commit travels with the next receipt (kept, for memory) | 0.59, 0.65, 0.50, 1.05 | 0.69, 0.80, 0.71, 0.67 |
+| No window limit; the ring then drops packets | 0.69, 0.80, 0.71, 0.67 | 0.69, 0.66, 0.93, 1.10 |
+| Pairs of segments up to 200 ms apart share an ACK | The same | 0.58, 0.65, 0.64, 1.41 |
+| Unpaced trucks: a minimum window of 12 KiB; no limit | 0.61, 0.64 | 0.75, 0.54; 0.53, 0.59 |
+| No huge pages at all until the server is busy | 0.73, 0.57, 0.53 | 0.65, 0.79, 0.61 |
+| That, and all [memory changes](receive-memory.md#charging-connections-and-open-uploads) | 0.91, 0.93, 0.74, 1.02, 0.94 | 0.83, 0.65, 0.89, 0.86, 0.68 |
+| The same with huge pages for the first 32 MiB (kept) | 0.59, 0.72, 0.70 | 0.53, 0.86, 0.52 |
+
+The sixth row led to the 32 MiB, but the fifth, which finished later, does not support that guess. The new build is behind
+in six of the last eight pairs, so the memory changes may have cost throughput here.
