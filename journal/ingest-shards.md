@@ -157,6 +157,25 @@ replaces it on every link, with a backoff capped at 250 ms while none works. Tha
 The earlier overload runs had 140 fast trucks and did not show this. The 12.5 with 6 cores followed a full `unsynced_bytes` on two servers
 and 5,900 redirections.
 
+### Without the tunnel
+
+`server_capacity.py production --moderation-us 50 --load-threads 8 --warm-up 6 --seconds 8` with `--cores` and `--scale`, on one otherwise idle
+machine of 32 vCPUs with one disk. One run each, with the final read-back skipped. Five other runs exceeded a timeout of 38 s and gave no rate.
+
+| Cores per server | Offered Gbit/s | Committed | Busy server cores | Busiest server thread | Disk utilization | Idle generator cores |
+|---|---|---|---|---|---|---|
+| 1 | 0.9 | 0.91 | 2.5 of 3 | 0.36 | 28% | 18 of 27 |
+| 2 | 1.8 | 1.85 | 5.0 of 6 | 0.76 | 49% | 11 of 24 |
+| 2, on another machine | 3.6 | 1.69 | 5.6 of 6 | 0.91 | 47% | 12 of 24 |
+| 4, with 3.2 cores of steal time | 3.6 | 1.80 | 8.8 of 12 | 0.84 | 95% | 1.7 of 16 |
+| 4 | 5.4 | 1.49 | 8.3 of 12 | 0.77 | 89% | 1.7 of 16 |
+| 4 | 7.2 | 1.84 | 8.9 of 12 | 0.81 | 81% | 1.3 of 16 |
+| 6 | 3.6 | 2.43 | 7.2 of 18 | 0.37 | 68% | 0 of 8 |
+
+Two cores carry twice the load of one at the same utilization. Beyond that one machine cannot show scaling: with this mix the generator
+takes 3 to 10 cores per Gbit/s, not 1.6, and the shared disk is nearly saturated. The packet threads' cost per committed byte doubled in the
+4-core runs, which received 1.6 to 2.1 times the packets per byte and reached 0.8 cores each; that is not explained.
+
 ### Next steps
 
 1. Keep the link backoff exponential, with jitter, while the server still acknowledges segments. Add the production mix with receive drops to
