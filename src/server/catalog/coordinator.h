@@ -16,6 +16,10 @@ struct Version {
   storage::UploadState state;
 };
 
+struct SizedVersion : Version {
+  std::uint64_t committed_size = 0;
+};
+
 // What the coordinator needs from the archive.
 class Archive {
  public:
@@ -53,7 +57,7 @@ class Coordinator {
   // current replicas. Each state is committed, and includes every commit that preceded the call.
   // A version's hash is that of its Seal, or else its expected_sha256.
   virtual void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
-                             Callback<std::vector<Version>> callback) = 0;
+                             Callback<std::vector<SizedVersion>> callback) = 0;
   // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
   virtual void commit_state(upload::VersionKey key, storage::UploadState state,
                             Callback<> callback) = 0;

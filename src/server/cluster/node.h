@@ -48,7 +48,7 @@ class Node final : public Task, public catalog::Coordinator {
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
   void read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
-                     Callback<std::vector<catalog::Version>> callback) override;
+                     Callback<std::vector<catalog::SizedVersion>> callback) override;
   void commit_state(VersionKey key, UploadState state, Callback<> callback) override;
   [[nodiscard]] std::optional<std::size_t> get_replica_rank(
       const std::string& truck) const override;

@@ -55,11 +55,12 @@ Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& qu
   return make_unexpected(version->write_back_failure.value_or(Error{}));
 }
 
-Expected<std::vector<catalog::Version>> extract_states(Versions versions) {
-  std::vector<catalog::Version> states;
+Expected<std::vector<catalog::SizedVersion>> extract_states(Versions versions) {
+  std::vector<catalog::SizedVersion> states;
   for (ListedVersion& version : versions) {
     if (version.write_back_failure) return make_unexpected(*version.write_back_failure);
-    states.push_back({std::move(version.key), std::move(version.committed.state)});
+    states.push_back(
+        {{std::move(version.key), std::move(version.committed.state)}, version.committed.size});
   }
   return states;
 }
@@ -152,7 +153,7 @@ void QuorumCatalog::remove_versions(catalog::RemoveQuery query,
 }
 
 void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
-                                  Callback<std::vector<catalog::Version>> callback) {
+                                  Callback<std::vector<catalog::SizedVersion>> callback) {
   context_.post_event([this, key = std::move(key), sha256, callback = std::move(callback)] {
     const auto select_goal = [key, sha256](const VersionKey& other, const UploadState& state) {
       return require_bytes_if(

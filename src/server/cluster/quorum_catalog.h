@@ -19,7 +19,7 @@ class QuorumCatalog final : public catalog::Catalog {
                        Callback<catalog::RemoveResult> callback) override;
   // See catalog::Coordinator.
   void read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
-                     Callback<std::vector<catalog::Version>> callback);
+                     Callback<std::vector<catalog::SizedVersion>> callback);
 
  private:
   Context& context_;

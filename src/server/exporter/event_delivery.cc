@@ -18,7 +18,7 @@ class EventDelivery final : public Operation<> {
   void start() {
     context_.coordinator.read_versions(
         version_.key, std::nullopt,
-        bind_success_step([this](const std::vector<catalog::Version>& versions) {
+        bind_success_step([this](const std::vector<catalog::SizedVersion>& versions) {
           for (const catalog::Version& version : versions) {
             if (version.key == version_.key) version_ = version;
           }

@@ -47,6 +47,13 @@ class VersionExport final : public Operation<> {
     }
     if (!needs_object(state, record_.copy)) return merge_local_state();
     if (state.is_complete()) return write_object(plan_complete_object(layout_, committed));
+    // An export record raises the size that queries return, even after the loss of its object
+    // (models/prefix.m).
+    if (record_.copy.get_stored_size() > committed.size) {
+      return finish(make_error(ErrorCause::kUnavailable,
+                               "only {} of the {} stored bytes are committed", committed.size,
+                               record_.copy.get_stored_size()));
+    }
     compute_checksum_list(
         context_, record_.key, state.latest_attempt, record_.copy.get_stored_size(),
         bind_success_step([this](Buffer list) { write_checksum_list(std::move(list)); }));

@@ -133,6 +133,18 @@ TEST_F(ExportTest, ExportsACompletedUploadAgainEvenIfItsPrefixHadEveryByte) {
   EXPECT_TRUE(has_object(export_file(file)));
 }
 
+TEST_F(ExportTest, ExportsAPrefixOnlyAfterItsCommit) {
+  coordinator_->max_committed_size = 300;
+  const TestFile file = make_test_file("clip.mp4", 1000);
+  harness_->upload_prefix(file, 600);
+  run_for(10min);
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+  EXPECT_TRUE(has_copy(file));
+  coordinator_->max_committed_size = 600;
+  run_for(10min);
+  EXPECT_THAT(list_data_keys(), ElementsAre(HasSubstr(".mp4.600-of-1000.1.")));
+}
+
 TEST_F(ExportTest, LeavesAnUploadToTheReplicasBeforeIt) {
   coordinator_->rank = 2;
   const TestFile file = save_file(make_test_file("log", 100));

@@ -45,10 +45,11 @@ void read_committed_version(catalog::Coordinator& coordinator, const upload::Ver
                             const storage::Callback<CommittedVersion>& callback) {
   coordinator.read_versions(
       key, expected_seal ? std::optional(expected_seal->sha256) : std::nullopt,
-      [=, &coordinator](Expected<std::vector<catalog::Version>> versions) {
+      [=, &coordinator](Expected<std::vector<catalog::SizedVersion>> versions) {
         if (!versions) return callback(make_unexpected(versions.error()));
         CommittedVersion committed{{key}};
-        for (catalog::Version& version : *versions) {
+        for (catalog::SizedVersion& version : *versions) {
+          if (version.key == key) committed.size = version.committed_size;
           (version.key == key ? committed.version.state : committed.siblings.emplace_back()) =
               std::move(version.state);
         }

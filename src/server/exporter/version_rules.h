@@ -13,6 +13,7 @@ namespace haul::exporter {
 struct CommittedVersion {
   catalog::Version version;
   std::vector<storage::UploadState> siblings;  // The other versions with its name and hash.
+  std::uint64_t size = 0;
 };
 
 // Reads again if the committed Seal is not `expected_seal`, since the siblings depend on it.

@@ -5,14 +5,15 @@
 namespace haul::exporter {
 
 void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
-                                        Callback<std::vector<catalog::Version>> callback) {
+                                        Callback<std::vector<catalog::SizedVersion>> callback) {
   harness_.get_store().scan_records(
       {.truck = key.truck, .name = key.name}, [=, this](const Expected<storage::ScanPage>& page) {
-        std::vector<catalog::Version> versions;
+        std::vector<catalog::SizedVersion> versions;
         for (const storage::UploadRecord& record : page.value().records) {
           const auto state = storage::merge_states(record.state, peer_states[record.key]);
           if (record.key == key || (state.seal && state.seal->sha256 == sha256)) {
-            versions.push_back({record.key, state});
+            versions.push_back(
+                {{record.key, state}, std::min(state.get_known_size(), max_committed_size)});
           }
         }
         callback(versions);

@@ -21,7 +21,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   explicit ScriptedCoordinator(storage::testing::StoreHarness& harness) : harness_(harness) {}
 
   void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
-                     Callback<std::vector<catalog::Version>> callback) override;
+                     Callback<std::vector<catalog::SizedVersion>> callback) override;
   void commit_state(upload::VersionKey key, storage::UploadState state,
                     Callback<> callback) override;
   [[nodiscard]] std::optional<std::size_t> get_replica_rank(const std::string&) const override {
@@ -33,6 +33,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   void set_rebuilding(bool value) override { is_rebuilding = value; }
 
   std::map<upload::VersionKey, storage::UploadState> peer_states;
+  std::uint64_t max_committed_size = UINT64_MAX;
   std::optional<std::size_t> rank = 0;
   catalog::ClusterId id{1};
   bool is_id_known = true;
