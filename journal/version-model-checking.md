@@ -141,6 +141,7 @@ Each was replayed on the build that had failed, with only the checkers or print 
 | 53582 at 0d4371d | The drained server's deletion failed on a disk error, and no scan followed. When the archive lost the object later, nothing offered that copy | A failed deletion, or a record that arrives behind the scan, schedules another. Reading also showed that two former replicas of one partition overwrote each other's offers |
 | 5214011 (over 300 s) | Not the reservation's scan, where the samples fell. With frames lost and reordered, each gap repeated about 120 pending requests. Their replies came in separate frames, and caused further gaps: 1,700 repetitions in 0.3 s of virtual time | At most one repetition per peer in 20 ms. The grants that wait for one key are limited too |
 | `stress agent` 10067945, 10066444 | Judged from their logs: four of six servers were destroyed, so no map had three; a twin's object counted for a lost version | The simulated operator restarts one; the version's records must agree |
+| 30739802 at 44dd8d2 | A replica exported a prefix that only its disk had. The archive lost the object, and that disk was restored from a snapshot. The export record kept the longer size, so `get --partial` failed at the end of the committed bytes, which were intact | The exporter retries until the size is committed (`models/prefix.m`) |
 
 A second review found further exemptions, which are now closed:
 
@@ -155,3 +156,5 @@ A second review found further exemptions, which are now closed:
 | The product code of 126be84 | Five ranges of 6,000 from 5,000,000, stopped before their ends | 5001315, 5043739, and an unfinished upload of an agent |
 | With the [map fence](map-fence.md) and the stricter checks | 48,000 | 5214011, and an older instance of a log as the latest (6007556). No handoff was stuck after a restored etcd |
 | With the limit on repetitions and the agent's corrections | 50,004 | None |
+| 44dd8d2 | 50,004 | 30739802 |
+| 43ccd25 with its correction | 50,050 | None |
