@@ -1,5 +1,5 @@
-// The segment files that hold upload data. Each writer appends batches to a segment of its own, so a
-// failed sync affects exactly one batch. The space of dropped copies is freed in the background.
+// The segment files that hold upload data. Each writer appends batches to a segment of its own, so
+// a failed sync affects exactly one batch. The space of dropped copies is freed in the background.
 #pragma once
 
 #include <absl/container/btree_map.h>
