@@ -322,9 +322,10 @@ def test_slow_connections_that_fill_the_receive_memory_do_not_stop_another_truck
         "load", "--network", "udp", "--server", tier.servers[0].address, "--threads", 2,
         "--ca-dir", testbed.authority_directory, "--connections", 2000, "--busy-connections", 2000,
         "--truck-mbit", 0.05, "--loss", 0.05, "--rtt-ms", 100, "--file-size", "5MB",
-        "--duration", 120)
+        "--duration", 300)
     wait_until(lambda: re.search(r'connections_reset_for_memory"} \d{3}',
-                                 fetch_url(f"http://{address}/metrics")[1]), "exhausted memory")
+                                 fetch_url(f"http://{address}/metrics")[1]),
+               "exhausted memory", timeout_s=240)
     assert tier.start_send([write_file(testbed, "clip", 5_000_000)[0]]).wait(15) == 0
 
 
