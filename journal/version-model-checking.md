@@ -158,3 +158,4 @@ A second review found further exemptions, which are now closed:
 | With the limit on repetitions and the agent's corrections | 50,004 | None |
 | 44dd8d2 | 50,004 | 30739802 |
 | 43ccd25 with its correction | 50,050 | None |
+| 67d4703 | 50,025 | None |
