@@ -350,3 +350,26 @@ Left as they are: `fleet requests` without `--truck` reads one server's table, w
 | Transport seeds 588, 835 and 2340 are expected failures | **Weaker**, and open: they violate P2 under the stricter check |
 | Bit flips spare one copy of each index frame | Accepted: the old test expected a start that the manual rules out |
 | The audit: routed NAT modems, agents' altered prefixes | Stricter |
+
+### Runs
+
+Seeds, with `e` for export. The last column ran beside the whole test suite, at a load average of 100 to 150 on 32 cores.
+
+| Scenario | 2aca6a4 | After findings 12 to 18 | d09d6e7 |
+|---|---|---|---|
+| `shift-change` | 71e | 81 | 91e |
+| `proxies` | 72 | 82e | 92 **failed** |
+| `upgrade` | 73e | 83 | 93e |
+| `altered-prefixes` | 74e | 84e | 94e **failed** |
+| `lost-objects` | 75e | 85e | 95e |
+| `read-errors` | 64 **failed**; 76 | 64 | 96 |
+
+No run lost or altered a byte, or misordered versions. A first run of seed 85 has no verdict: the reviewer deleted its directory too early.
+
+- **Seed 92:** a `send` of 1.6 kB took 5.20 s, where `server_failover` allows 5. It began while one of its replicas was destroyed and
+  another paused, for 0.2 s more, and it opened twice.
+- **Seed 94:** one `get` of an altered prefix exited with 75, not 1, because a running replica gave "no answer". Once the archive has
+  failed, a read waits for no replica that has been silent for 400 ms.
+
+Both passed once more at a load of 25 to 40, the first with a longest gap of 3.20 s. That suggests a starved machine and proves
+nothing, so both stay **open**, and the checks are unchanged.
