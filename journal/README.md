@@ -75,7 +75,6 @@ One file per design decision, with its options, measurements and failures. Figur
 - [The cost of a packet thread, as packaged](packet-thread-cost.md)
 - [Receiving without a full turn](receive-fast-path.md)
 - [Dividing receive memory](receive-memory.md)
-- [Ingest shards, and the cost of a commit](ingest-shards.md)
 - [The server's cost under the production mix](server-cost.md)
 - [Server packet I/O](server-packet-io.md)
 - [The cost of TLS handshakes](tls-handshakes.md)

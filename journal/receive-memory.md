@@ -139,3 +139,8 @@ Growth against the limit of 67.1 MB, with one packet thread on a busy host, in o
 - **The default** held 200,000 connections in 1,394 MB resident, of which 1,280 are charged.
 - **Not charged:** a replica's 3 kB for an upload that entered at another server. The charges are constants from this
   profile, and only the system test notices if the state outgrows them.
+
+**This was commit 29d18a2, and it is reverted.** At the minimum limit it left the buffers under half of their room. Beside 2,000 slow
+connections, another truck then saved only 2.5 of its 5 MB in 15 s in one of five runs on a busy host, and a second run never
+reached the test's starting condition. Without the commit six of six passed, on a less busy host. Starving a truck (P9) is
+worse than exceeding the smallest limit by 25 MB. The next attempt should share the remaining room by each truck's rate.

@@ -62,7 +62,7 @@ class ReceiveBatch {
   }
 
  private:
-  static constexpr std::size_t kMessageCount = 32;
+  static constexpr std::size_t kMessageCount = 64;
 
   struct Slot {
     iovec data;

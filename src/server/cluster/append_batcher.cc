@@ -6,8 +6,7 @@
 namespace haul::cluster {
 namespace {
 
-constexpr std::size_t kMinBufferSize = 4 * kKibibyte;  // Unless the size limit is lower.
-constexpr std::size_t kMinSizeLimit = kKibibyte;
+constexpr std::size_t kMinBufferSize = 4 * kKibibyte;
 // Below the size from which malloc maps each block, also as part of a peer frame.
 constexpr std::size_t kMaxBufferSize = 112 * kKibibyte;
 // A batch that fills up leaves between two ticks, and wakes about ten threads on three servers.
@@ -70,7 +69,7 @@ void AppendBatcher::add_append(TimePoint now, ingest::WriterId id, Writer& write
 }
 
 std::size_t AppendBatcher::compute_size_limit() const {
-  return std::clamp(memory_limit_ / writers_.size(), kMinSizeLimit, kMaxBatchSize);
+  return std::clamp(memory_limit_ / writers_.size(), kMinBufferSize, kMaxBatchSize);
 }
 
 void AppendBatcher::allocate_buffer(Writer& writer, std::size_t append_size) const {

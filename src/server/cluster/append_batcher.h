@@ -19,7 +19,7 @@ class AppendBatcher final : public Task {
   static constexpr Duration kMinDelay = 100ms;
   static constexpr Duration kMaxDelay = 500ms;
 
-  // The buffers take at most `memory_limit`, or 1 KiB for each writer. The server has `shard_count`
+  // The buffers take at most `memory_limit`, or 4 KiB for each writer. The server has `shard_count`
   // batchers.
   AppendBatcher(std::size_t memory_limit, std::size_t shard_count, ingest::IngestRequestSink sink)
       : memory_limit_(memory_limit), shard_count_(shard_count), sink_(std::move(sink)) {}

@@ -4,7 +4,7 @@ namespace haul::cluster {
 
 template <typename Visitor>
 void WriteQuorum::visit_pairs(Visitor visitor) const {
-  visit_quorums(statuses_.size(), [&](std::size_t first, std::size_t second) {
+  visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
     const std::optional<WriteStatus>& left = statuses_[first];
     const std::optional<WriteStatus>& right = statuses_[second];
     if (left && right && can_commit_together(first, left->standing, second, right->standing)) {
@@ -50,7 +50,7 @@ std::uint64_t WriteQuorum::get_released_size() const {
 bool WriteQuorum::is_outdated(std::size_t rank) const {
   const std::optional<WriteStatus>& status = statuses_[rank];
   if (!status) return false;
-  for (std::size_t other = 0; other < statuses_.size(); ++other) {
+  for (std::size_t other = 0; other < replica_count_; ++other) {
     const std::optional<WriteStatus>& other_status = statuses_[other];
     if (other_status && other_status->standing.may_commit &&
         !can_commit_together(rank, status->standing, other, other_status->standing)) {

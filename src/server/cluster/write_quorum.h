@@ -7,7 +7,7 @@ namespace haul::cluster {
 
 class WriteQuorum {
  public:
-  explicit WriteQuorum(std::size_t replica_count = 0) : statuses_(replica_count) {}
+  explicit WriteQuorum(std::size_t replica_count = 0) : replica_count_(replica_count) {}
 
   void set_status(std::size_t rank, std::optional<WriteStatus> status) {
     statuses_[rank] = std::move(status);
@@ -45,7 +45,8 @@ class WriteQuorum {
   template <typename Visitor>
   void visit_pairs(Visitor visitor) const;
 
-  std::vector<std::optional<WriteStatus>> statuses_;
+  std::size_t replica_count_;
+  std::array<std::optional<WriteStatus>, kReplicaCount> statuses_;
 };
 
 }  // namespace haul::cluster

@@ -6,18 +6,13 @@ namespace {
 // A pool can outlive its last session, and the truck's next one must find it.
 constexpr Duration kAssignmentLingerTime = 2 * upload::PoolTable::kLingerTime;
 
-upload::ServerConfig make_pool_config(std::uint32_t index, const StartupSettings& startup,
-                                      ShardDirectory& directory) {
+upload::ServerConfig make_pool_config(std::uint32_t index, const StartupSettings& startup) {
   const upload::ServerConfig total;
-  const std::uint64_t max_connection_count = std::min<std::uint64_t>(
-      startup.max_connection_count,
-      startup.get_connection_memory() / mptcp::compute_state_size(1, mptcp::kTypicalSubflowCount));
   return {.shard_index = index,
-          .max_open_upload_count = startup.get_open_upload_memory() / upload::kOpenUploadMemorySize,
-          .shared_open_upload_count = &directory.get_open_upload_count(),
+          .max_open_upload_count = startup.divide_among_shards(total.max_open_upload_count),
           .max_reassembly_bytes = startup.divide_among_shards(startup.get_reassembly_memory()),
           .open_credit_budget = startup.divide_among_shards(total.open_credit_budget),
-          .crowded_session_count = max_connection_count * 7 / 8};
+          .crowded_session_count = startup.max_connection_count * 7 / 8};
 }
 
 }  // namespace
@@ -36,7 +31,7 @@ IngestShard::IngestShard(std::uint32_t index, const Environment& environment,
           environment.startup.thread_count,
           [this](ingest::IngestRequest request) { requests_.send(std::move(request)); }),
       pools_(
-          make_pool_config(index, environment.startup, directory_), random_,
+          make_pool_config(index, environment.startup), random_,
           [this](ingest::IngestRequest request) {
             batcher_.handle_request(loop_.get_time(), std::move(request));
           },

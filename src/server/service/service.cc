@@ -45,7 +45,6 @@ runtime::ServerHostOptions make_host_options(const Settings& settings) {
   options.listen.stream.receive_buffer_size = startup.receive_buffer_size;
   options.listen.join_policy = settings.join_policy;
   options.listen.max_connection_count = startup.divide_among_shards(startup.max_connection_count);
-  options.listen.state_memory_limit = startup.divide_among_shards(startup.get_connection_memory());
   options.listen.max_pending_handshake_count = startup.divide_among_shards(
       startup.get_tcp_handshake_memory() / mptcp::kPendingHandshakeMemorySize);
   return options;

@@ -14,8 +14,6 @@
 namespace haul::server {
 namespace {
 
-constexpr std::uint64_t kMinMemoryLimit = 64 * kMebibyte;
-
 void read_startup(config::Table root, StartupSettings& startup) {
   root.read("listen", startup.listen);
   root.read("additional_listen", startup.additional_listen);
@@ -24,14 +22,12 @@ void read_startup(config::Table root, StartupSettings& startup) {
   root.read("data_dir", startup.data_directory);
   root.read("state_dir", startup.state_directory);
   root.read_choice("network", startup.network, runtime::list_network_kinds());
-  config::Table limits = root.get_table("limits");
-  limits.read_byte_count("memory", startup.memory_limit, kMinMemoryLimit, 1024 * kGibibyte);
-  // Each thread has packet batches and queues of its own.
-  startup.thread_count = std::min(startup.thread_count, startup.memory_limit / kMinMemoryLimit);
   root.read("threads", startup.thread_count, 1, mptcp::kMaxShardCount);
   root.read("handshake_threads", startup.handshake_thread_count, 1, 256);
   root.read_byte_count("receive_buffer", startup.receive_buffer_size, kMinReceiveBufferSize,
                        kMaxReceiveBufferSize);
+  config::Table limits = root.get_table("limits");
+  limits.read_byte_count("memory", startup.memory_limit, 64 * kMebibyte, 1024 * kGibibyte);
   limits.read("connections", startup.max_connection_count, 1, 4'000'000);
   limits.read("handshakes", startup.max_handshake_count, 1, 1'000'000);
   read_export_config(root.get_table("export"), startup.export_config);
@@ -70,10 +66,7 @@ void apply_memory_limit(Settings& settings) {
     byte_count = std::min(byte_count, startup.get_shared_memory() / divisor);
   };
   settings.store.segment_writer_count =
-      std::min<std::uint32_t>(startup.get_batch_memory() / storage::kMinBatchBufferSize,
-                              settings.store.segment_writer_count);
-  settings.store.batch_buffer_bytes =
-      startup.get_batch_memory() / settings.store.segment_writer_count;
+      std::max<std::uint32_t>(startup.get_batch_memory() / storage::kBatchBufferSize, 1);
   // The store must start writing before the sessions stop reading.
   settings.store.max_buffered_bytes =
       std::min(settings.store.max_buffered_bytes, startup.get_unsynced_memory() / 2);

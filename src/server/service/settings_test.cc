@@ -28,27 +28,21 @@ TEST(ServerSettingsTest, ASpaceAroundARevokedNameAdmitsNoTruck) {
 }
 
 // See journal/receive-memory.md.
-TEST(ServerSettingsTest, StateAndBuffersTogetherStayBelowTheMemoryLimit) {
+TEST(ServerSettingsTest, AllBuffersTogetherStayBelowTheMemoryLimit) {
   for (const std::uint64_t limit_mib : {64, 128, 256, 320, 2048}) {
     const Settings settings =
         load_text(fmt::format("[limits]\nmemory = {}\n", limit_mib * kMebibyte));
     // An unsynced payload may keep a buffer alive that is a third larger.
     const std::uint64_t buffer_bytes =
-        settings.store.segment_writer_count * settings.store.batch_buffer_bytes +
-        StartupSettings::kFixedMemory + settings.startup.get_connection_memory() +
-        settings.startup.get_open_upload_memory() + settings.startup.get_receive_memory() +
-        settings.startup.get_unsynced_memory() * 4 / 3 + settings.store.index_cache_bytes +
-        2 * settings.store.journal_bytes + settings.cluster.node.max_replica_buffered_bytes +
+        settings.store.segment_writer_count * storage::kBatchBufferSize +
+        settings.startup.get_receive_memory() + settings.startup.get_unsynced_memory() * 4 / 3 +
+        settings.store.index_cache_bytes + 2 * settings.store.journal_bytes +
+        settings.cluster.node.max_replica_buffered_bytes +
         settings.cluster.node.max_retained_bytes + settings.startup.export_config.max_buffer_bytes;
     EXPECT_LT(buffer_bytes, limit_mib * kMebibyte * 95 / 100) << limit_mib << " MiB";
     EXPECT_GT(buffer_bytes, limit_mib * kMebibyte * 75 / 100) << limit_mib << " MiB";
     EXPECT_LT(settings.store.max_buffered_bytes, settings.startup.get_unsynced_memory());
   }
-}
-
-TEST(ServerSettingsTest, TheDefaultMemoryHoldsTwoHundredThousandConnections) {
-  EXPECT_GT(StartupSettings{}.get_connection_memory() / 8 * 7,
-            mptcp::compute_state_size(200'000, 200'000 * mptcp::kTypicalSubflowCount));
 }
 
 }  // namespace

@@ -41,7 +41,6 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
 }
 
 upload::ServerHooks Shard::make_hooks(const Environment& environment) {
-  const StartupSettings& startup = environment.ingest.startup;
   FleetService& fleet = environment.fleet;
   TruckRegistry& trucks = fleet.get_trucks();
   return {
@@ -53,11 +52,6 @@ upload::ServerHooks Shard::make_hooks(const Environment& environment) {
       .accept_document = std::bind_front(&ListingService::accept_document, &fleet.get_listings()),
       .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
       .flush_inputs = [this](TimePoint now) { ingest_.process_inputs(now); },
-      .is_connection_memory_low =
-          [this, limit = startup.divide_among_shards(startup.get_connection_memory())] {
-            return mptcp::compute_state_size(endpoint_.get_connection_count(),
-                                             endpoint_.get_subflow_count()) > limit / 16 * 15;
-          },
       .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
 }
 

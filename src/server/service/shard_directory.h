@@ -4,7 +4,6 @@
 
 #include <absl/container/node_hash_map.h>
 
-#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <string>
@@ -41,10 +40,7 @@ class ShardDirectory {
     if (--entry.second.session_count == 0) trucks_.erase(trucks_.find(entry.first));
   }
 
-  std::atomic<std::size_t>& get_open_upload_count() { return open_upload_count_; }
-
  private:
-  std::atomic<std::size_t> open_upload_count_ = 0;  // Of all shards.
   std::mutex mutex_;
   absl::node_hash_map<std::string, Truck> trucks_;
   std::vector<std::size_t> session_counts_;  // By shard.

@@ -49,9 +49,8 @@ Expected<> AppendFile::append_and_sync(Bytes data) {
 
 Expected<> AppendFile::preallocate(std::uint64_t size) {
   HAUL_CHECK(size_ > 0);
-  // Never written, so its pages take no memory. A constant would take space in the executable.
-  alignas(kDiskBlockSize) static std::array<std::uint8_t, kMaxPreallocationSize> zeros;
-  return store_bytes(file_size_, Bytes(zeros).first(size));
+  static const AlignedBuffer kZeros = make_zero_buffer(kMaxPreallocationSize);
+  return store_bytes(file_size_, kZeros.get_bytes().first(size));
 }
 
 Expected<> AppendFile::free_preallocated_space() {

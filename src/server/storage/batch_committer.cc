@@ -30,12 +30,11 @@ TimePoint BatchCommitter::get_next_deadline() const {
   return parts_.scheduler.get_next_deadline(parts_.counters.buffered_bytes);
 }
 
-BatchPiece BatchCommitter::take_piece(BatchMember& member) const {
+BatchPiece BatchCommitter::take_piece(BatchMember& member) {
   ActiveUpload& upload = *member.upload;
   BatchPiece piece{.hash_state = upload.get_copy().get_hash_state().value_or(Sha256State())};
-  const std::uint64_t max_size = parts_.scheduler.get_max_piece_size();
   auto chunk = upload.pending_chunks.begin();
-  for (; chunk != upload.pending_chunks.end() && piece.size < max_size; ++chunk) {
+  for (; chunk != upload.pending_chunks.end() && piece.size < kMaxPieceSize; ++chunk) {
     auto& byte_counts = member.writer_byte_counts;
     if (byte_counts.empty() || byte_counts.back().first != chunk->writer) {
       byte_counts.emplace_back(chunk->writer, 0);

@@ -23,7 +23,7 @@ class BatchCommitter {
     absl::InlinedVector<std::pair<std::shared_ptr<Writer>, std::uint64_t>, 1> writer_byte_counts;
   };
 
-  BatchPiece take_piece(BatchMember& member) const;
+  static BatchPiece take_piece(BatchMember& member);
   void write_batch(const std::vector<ActiveUpload*>& batch);
   void handle_batch_written(const std::vector<BatchMember>& members, const BatchResult& result);
   void record_piece(ActiveUpload& upload, const BatchPiece& piece);

@@ -5,8 +5,9 @@
 namespace haul::storage {
 namespace {
 
-// A piece does not wait if this many of its size fill a batch.
-constexpr std::uint64_t kFullPiecesPerBatch = 4;
+constexpr std::uint64_t kMaxBatchSize = 12 * kMebibyte;
+// A piece of this size does not wait. Four fit in one batch.
+constexpr std::uint64_t kFullPieceSize = 3 * kMebibyte;
 // A smaller piece wastes much of its last block, so it waits for the longest interval.
 constexpr std::uint64_t kSmallPieceSize = 32 * kKibibyte;
 constexpr Duration kIntervalPerWriter = 2ms;
@@ -16,15 +17,17 @@ constexpr int kBatchesPerInterval = 8;
 constexpr std::uint64_t kMinParallelHashSize = 128 * kKibibyte;
 constexpr std::size_t kHashLaneCount = 16;
 
+std::uint64_t get_piece_size(const ActiveUpload& upload) {
+  return std::min(upload.pending_size, kMaxPieceSize);
+}
+
 }  // namespace
 
 TimePoint CommitScheduler::compute_due_time(const ActiveUpload& upload,
                                             std::size_t writer_count) const {
   if (upload.is_busy || upload.pending_size == 0 || upload.get_copy().is_damaged()) return kNever;
   if (upload.is_urgent()) return TimePoint{};
-  if (upload.pending_size >= get_full_batch_size() / kFullPiecesPerBatch) {
-    return upload.first_pending_time;
-  }
+  if (upload.pending_size >= kFullPieceSize) return upload.first_pending_time;
   Duration interval = config_.max_commit_interval;
   if (upload.pending_size >= kSmallPieceSize) {
     const Duration scaled = kIntervalPerWriter * std::bit_floor(writer_count);
@@ -50,13 +53,12 @@ std::vector<ActiveUpload*> CommitScheduler::take_batch(TimePoint now,
   const auto take_upload = [&](auto entry) {
     ActiveUpload& upload = *entry->second;
     upload.due_time = kNever;
-    const std::uint64_t piece_size = std::min(upload.pending_size, get_max_piece_size());
-    batch_size += round_up(piece_size);
-    largest_size = std::max(largest_size, piece_size);
+    batch_size += get_piece_size(upload);
+    largest_size = std::max(largest_size, get_piece_size(upload));
     batch.push_back(&upload);
     return queue_.erase(entry);
   };
-  while (batch_size < get_full_batch_size() && get_next_deadline(buffered_bytes) <= now) {
+  while (batch_size < kMaxBatchSize && get_next_deadline(buffered_bytes) <= now) {
     take_upload(queue_.begin());
   }
   if (largest_size < kMinParallelHashSize) return batch;
@@ -64,7 +66,7 @@ std::vector<ActiveUpload*> CommitScheduler::take_batch(TimePoint now,
   // Pieces of a similar size are committed early, to fill the lanes of the hash.
   auto entry = queue_.begin();
   for (std::size_t count = 0; count < 2 * kHashLaneCount && entry != queue_.end() &&
-                              batch.size() < kHashLaneCount && batch_size < get_full_batch_size();
+                              batch.size() < kHashLaneCount && batch_size < kMaxBatchSize;
        ++count) {
     entry = 4 * entry->second->pending_size >= largest_size ? take_upload(entry) : std::next(entry);
   }

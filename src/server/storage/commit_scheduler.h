@@ -7,6 +7,9 @@
 
 namespace haul::storage {
 
+// The most that one upload adds to a batch, apart from the chunk that crosses the limit.
+inline constexpr std::uint64_t kMaxPieceSize = 8 * kMebibyte;
+
 class CommitScheduler {
  public:
   explicit CommitScheduler(const StoreConfig& config) : config_(config) {}
@@ -16,16 +19,8 @@ class CommitScheduler {
   // Unschedules and returns the uploads of the next batch; empty if none is due.
   std::vector<ActiveUpload*> take_batch(TimePoint now, std::uint64_t buffered_bytes);
   [[nodiscard]] TimePoint get_next_deadline(std::uint64_t buffered_bytes) const;
-  // The most that one upload adds to a batch, apart from the chunk that crosses the limit.
-  [[nodiscard]] std::uint64_t get_max_piece_size() const {
-    return config_.batch_buffer_bytes / 5 * 2;
-  }
 
  private:
-  // A batch of this size, padding included, takes no further piece.
-  [[nodiscard]] std::uint64_t get_full_batch_size() const {
-    return config_.batch_buffer_bytes - get_max_piece_size();
-  }
   [[nodiscard]] TimePoint compute_due_time(const ActiveUpload& upload,
                                            std::size_t writer_count) const;
 

@@ -12,7 +12,7 @@ constexpr std::size_t kBlockPayloadSize = 16 * kKibibyte - kFrameHeaderSize;
 // A partition repeats the last key of each block, so long keys get larger blocks.
 constexpr std::size_t kMinBlockSizePerKeyByte = 32;
 constexpr std::size_t kBlocksPerPartition = 64;
-constexpr std::size_t kWriteSize = 256 * kKibibyte;
+constexpr std::size_t kWriteSize = kMebibyte;
 // About 0.3% false positives.
 constexpr std::size_t kBloomBitsPerKey = 12;
 constexpr int kBloomProbeCount = 7;

@@ -10,8 +10,8 @@
 
 namespace haul::storage {
 
-// The least StoreConfig::batch_buffer_bytes.
-inline constexpr std::uint64_t kMinBatchBufferSize = 3 * kMebibyte;
+// The buffer that each writer keeps for its largest batch: 12 MiB and one more piece.
+inline constexpr std::uint64_t kBatchBufferSize = 20 * kMebibyte;
 // StoreConfig::reserve_bytes for a real disk, which other programs may fill: 500 journal records.
 inline constexpr std::uint64_t kServerReserveSize = 4 * kMebibyte;
 
@@ -34,8 +34,7 @@ struct StoreConfig {
   Duration min_commit_interval = 50ms;
   Duration max_commit_interval = 500ms;
   std::uint64_t max_buffered_bytes = 192 * kMebibyte;  // Above this, nothing waits.
-  std::uint32_t segment_writer_count = 4;              // Batches written concurrently.
-  std::uint64_t batch_buffer_bytes = 20 * kMebibyte;   // Kept by each writer for its largest batch.
+  std::uint32_t segment_writer_count = 4;                        // Batches written concurrently.
 
   // For Bloom filters and block directories: about 6 bytes for each record that it covers.
   std::uint64_t index_cache_bytes = 128 * kMebibyte;

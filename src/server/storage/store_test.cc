@@ -51,22 +51,6 @@ TEST_F(StoreTest, CommitsTwoThousandSlowUploadsWithinASecondInFewBatches) {
   EXPECT_LT(get_store().get_statistics().batch_count, 10U);
 }
 
-TEST(StoreBatchTest, PaddedPiecesFitTheBatchBuffer) {
-  StoreHarness harness(1, {.batch_buffer_bytes = kMinBatchBufferSize});
-  TestFile file = make_test_file("", 10'000);
-  std::vector<StoreHarness::WriterId> writer_ids;
-  for (int index = 0; index < 2000; ++index) {
-    file.key.name = std::to_string(index);
-    writer_ids.push_back(harness.open_writer(file));
-  }
-  for (const StoreHarness::WriterId id : writer_ids) harness.append_range(id, file, 0, 100);
-  harness.run_for(2s);
-  for (const StoreHarness::WriterId id : writer_ids)
-    ASSERT_EQ(harness.get_log(id).committed_offset, 100U);
-  EXPECT_GE(harness.get_store().get_statistics().batch_count * kMinBatchBufferSize,
-            writer_ids.size() * kDiskBlockSize);
-}
-
 TEST_F(StoreTest, AddsPiecesOfASimilarSizeToADueBatch) {
   std::vector<WriterId> writer_ids;
   for (const std::uint64_t size : {10'000, 2'000'000, 4'200'000}) {

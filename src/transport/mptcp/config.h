@@ -53,13 +53,6 @@ struct JoinPolicy {
 // What a listener may allocate for each of ListenOptions::max_pending_handshake_count.
 inline constexpr std::size_t kPendingHandshakeMemorySize = 1024;
 
-inline constexpr std::size_t kTypicalSubflowCount = 3;  // Two modems and Wi-Fi.
-
-// The memory of accepted connections, with their TLS and upload sessions but without buffers.
-constexpr std::size_t compute_state_size(std::size_t connection_count, std::size_t subflow_count) {
-  return connection_count * 2560 + subflow_count * 1280;
-}
-
 struct ListenOptions {
   // Segments to any of these are accepted; an unspecified IP address or port 0 matches all. The
   // others are announced to each client with ADD_ADDR.
@@ -68,8 +61,6 @@ struct ListenOptions {
   StreamConfig stream;
   JoinPolicy join_policy;
   std::size_t max_connection_count = 1'000'000;
-  // For compute_state_size(). Beyond it, connections and joins are refused.
-  std::size_t state_memory_limit = SIZE_MAX;
   // Handshakes that await their third ACK, for connections and for joins each. Beyond it,
   // connections use SYN cookies, and a new join replaces the oldest pending one.
   std::size_t max_pending_handshake_count = 262'144;

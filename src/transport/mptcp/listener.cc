@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "transport/mptcp/connection.h"
 #include "transport/mptcp/steering.h"
 
@@ -232,15 +231,13 @@ void Listener::complete_join(const Request& request, const PendingHandshake& han
   }
   Connection* connection = find_join_target(request, handshake.join.token);
   if (connection == nullptr) return;
-  connection->prefetch_subflows();  // They arrive while the HMAC is computed.
   if (connection->get_serial() != handshake.connection_serial) {
     refuse(request, Counter::kJoinRefusedUnknownToken, ResetReason::kMptcpError);
   } else if (!verify_join_ack(*option, {connection->get_remote_key().value, handshake.join.nonce},
                               {connection->get_local_key().value, handshake.local_nonce})) {
     refuse(request, Counter::kJoinRefusedBadHmac, ResetReason::kMptcpError);
   } else if (!connection->reserve_subflow_slot(request.now,
-                                               options_.join_policy.max_subflow_count) ||
-             !has_memory_for_join(*connection)) {
+                                               options_.join_policy.max_subflow_count)) {
     refuse(request, Counter::kJoinRefusedSubflowLimit, ResetReason::kProhibited);
   } else {
     ++context_.counters[Counter::kJoinsAccepted];
@@ -256,7 +253,6 @@ void Listener::complete_join(const Request& request, const PendingHandshake& han
 
 Connection* Listener::find_join_target(const Request& request, std::uint32_t token) {
   const auto entry = context_.tokens.find(token);
-  if (entry != context_.tokens.end()) prefetch_object(*entry->second);
   if (entry == context_.tokens.end()) {
     refuse(request, Counter::kJoinRefusedUnknownToken, ResetReason::kMptcpError);
   } else if (!entry->second->accepts_joins()) {
@@ -277,24 +273,9 @@ bool Listener::is_source_allowed(const IpAddress& source) const {
           std::ranges::any_of(policy.allowed_prefixes, contains_source));
 }
 
-std::size_t Listener::get_state_size() const {
-  return compute_state_size(context_.connections.size(), context_.subflow_count);
-}
-
-// Subflows beyond the typical count share a sixteenth of the limit, so that they displace few
-// connections.
-bool Listener::has_memory_for_join(const Connection& connection) const {
-  const std::size_t limit = options_.state_memory_limit;
-  const std::size_t typical_size =
-      context_.connections.size() * compute_state_size(1, kTypicalSubflowCount);
-  return get_state_size() < limit && (connection.get_subflows().size() < kTypicalSubflowCount ||
-                                      get_state_size() < typical_size + limit / 16);
-}
-
-// The last 32nd of the memory is reserved for the joins of accepted connections.
 bool Listener::can_accept_connection(const IpAddress& source) const {
   return is_accepting_ && context_.connections.size() < options_.max_connection_count &&
-         get_state_size() < options_.state_memory_limit / 32 * 31 && is_source_allowed(source);
+         is_source_allowed(source);
 }
 
 std::uint8_t Listener::get_address_id(const Connection& connection,

@@ -55,8 +55,6 @@ class Listener {
   std::optional<PendingHandshake> restore_from_cookie(const Request& request);
 
   [[nodiscard]] bool is_source_allowed(const IpAddress& source) const;
-  [[nodiscard]] std::size_t get_state_size() const;
-  [[nodiscard]] bool has_memory_for_join(const Connection& connection) const;
   [[nodiscard]] bool can_accept_connection(const IpAddress& source) const;
   // Refuses the request and returns null unless the token names a connection that accepts joins.
   Connection* find_join_target(const Request& request, std::uint32_t token);

@@ -178,16 +178,6 @@ TEST(ListenerTest, RefusesConnectionsBeyondItsLimit) {
   EXPECT_EQ(transfer.client_stream->get_failure(), StreamFailure::kRefused);
 }
 
-TEST(ListenerTest, RefusesConnectionsAndJoinsBeyondItsStateMemory) {
-  for (const std::size_t subflow_count : {0, 1, 2, 3}) {
-    Transfer transfer(kThreePaths, 50'000'000);
-    transfer.listen_options.state_memory_limit =
-        subflow_count == 0 ? 0 : compute_state_size(1, subflow_count);
-    transfer.run_until_time(1s);
-    EXPECT_EQ(transfer.server.get_subflow_count(), subflow_count);
-  }
-}
-
 TEST(ListenerTest, TheOpenerNoticesThatTheListenerForgotTheConnection) {
   Transfer transfer(kThreePaths, 50'000'000);
   transfer.run_until_time(1s);

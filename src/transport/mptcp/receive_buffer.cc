@@ -110,8 +110,7 @@ void ReceiveBuffer::resize_chunk(Chunk& chunk, std::uint32_t begin, std::uint32_
   }
   held_size_ += chunk.get_size() - previous.get_size();
   budget_.used += chunk.get_size() - previous.get_size();
-  if (previous.get_size() == kChunkSize &&
-      free_chunks.size() < std::min(kMaxFreeChunkCount, budget_.limit / 8 / kChunkSize)) {
+  if (previous.get_size() == kChunkSize && free_chunks.size() < kMaxFreeChunkCount) {
     free_chunks.push_back(std::move(previous.bytes));
   }
 }

@@ -1,7 +1,6 @@
 // The limits, hooks and counters of the server side of the upload protocol.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -19,8 +18,6 @@ namespace haul::upload {
 
 // What OpenSSL holds from a ClientHello to the end of the handshake.
 inline constexpr std::size_t kHandshakeMemorySize = 48 * kKibibyte;
-// The state of an open upload in its pool, its write operation and one replica.
-inline constexpr std::size_t kOpenUploadMemorySize = 8 * kKibibyte;
 
 struct ServerConfig {
   std::shared_ptr<tls::Context> tls_context;
@@ -36,8 +33,6 @@ struct ServerConfig {
   // Handshake computations that await the TLS executor; about 2 s of work for one core.
   std::size_t max_queued_handshake_step_count = 4096;
   std::size_t max_open_upload_count = 262'144;
-  // If set, that limit applies to all PoolTables that share this count.
-  std::atomic<std::size_t>* shared_open_upload_count = nullptr;
   Duration handshake_timeout = 30s;
   std::size_t busy_session_count = 64;  // See Shard::is_busy().
   // For ranges that arrive ahead of their upload's prefix.
@@ -73,8 +68,6 @@ struct ServerHooks {
   // A session has passed on what it has read, which is still in the cache. Unlike the other hooks,
   // this one may call SessionTable::handle_output().
   std::function<void(TimePoint now)> flush_inputs;
-  // While it returns true, the oldest of many handshakes end, so that new connections fit.
-  std::function<bool()> is_connection_memory_low;
   // A session ended by an error, such as a refused certificate. `truck` is empty if unknown.
   std::function<void(const SocketAddress& remote_address, const std::string& truck,
                      const Error& error)>

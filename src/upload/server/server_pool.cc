@@ -17,12 +17,6 @@ Failed make_reopen_request(Handle handle, ErrorCause cause, std::string message)
 
 }  // namespace
 
-std::size_t PoolContext::change_open_upload_count(int difference) {
-  counters.open_upload_count += difference;
-  if (config.shared_open_upload_count == nullptr) return counters.open_upload_count;
-  return *config.shared_open_upload_count += difference;
-}
-
 void ServerPool::add_session(SessionId id, std::uint64_t connection_id) {
   sessions_.push_back({id, connection_id});
   for (const auto& [handle, entry] : entries_) finish_step(*entry);
@@ -137,24 +131,8 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
     end_writer(entry, false);
   }
   if (entry.upload.is_final(message)) return end_entry(entry, message);
-  report_reply(entry, message);
+  for (const SessionId id : entry.session_ids) append_frame(get_output(id).frames, message);
   finish_step(entry);
-}
-
-// On a busy shard a commit travels with the next receipt. It then needs no packet of its own, and a
-// stalled connection holds only the latest.
-void ServerPool::report_reply(const Entry& entry, const UploadReply& reply) {
-  const auto* commit = std::get_if<Committed>(&reply);
-  const bool is_busy = context_.active_pool_count >= context_.config.busy_session_count;
-  for (const SessionId id : entry.session_ids) {
-    SessionOutput& output = get_output(id);
-    if (commit != nullptr && is_busy) {
-      output.commits.push_back(*commit);
-      output.is_receipt_urgent |= !entry.upload.expects_more_data();
-    } else {
-      append_frame(output.frames, reply);
-    }
-  }
 }
 
 void ServerPool::close_idle_uploads(TimePoint now) {
@@ -190,8 +168,8 @@ ServerPool::Entry* ServerPool::find_or_add_entry(TimePoint now, SessionId id, Ha
   entry.reset(new Entry{{handle, context_.random.draw_u64(), context_.budget}, now});
   // The truck may not know its credit yet, and has one more handle for its highest priority.
   const std::size_t credit = std::max<std::size_t>(compute_open_credit(), kInitialOpenCredit);
-  const std::size_t server_count = context_.change_open_upload_count(1);
-  if (server_count <= context_.config.max_open_upload_count && open_count <= credit) {
+  if (++context_.counters.open_upload_count <= context_.config.max_open_upload_count &&
+      open_count <= credit) {
     return entry.get();
   }
   attach_session(*entry, id, false);
@@ -200,7 +178,7 @@ ServerPool::Entry* ServerPool::find_or_add_entry(TimePoint now, SessionId id, Ha
                 handle, ErrorCause::kOverloaded,
                 fmt::format("too many open uploads: {} of this truck (credit {}), {} of the "
                             "server (limit {})",
-                            open_count, credit, server_count - 1,
+                            open_count, credit, context_.counters.open_upload_count - 1,
                             context_.config.max_open_upload_count)));
   return nullptr;
 }
@@ -275,7 +253,7 @@ void ServerPool::remove_entry(Entry& entry) {
     --get_session(id).handle_count;
     get_output(id).ended_handles.push_back(handle);
   }
-  context_.change_open_upload_count(-1);
+  --context_.counters.open_upload_count;
   entries_.erase(handle);
   if (entries_.empty()) update_activity(false);
   closed_handles_.add({handle, handle + 1});
@@ -295,7 +273,6 @@ void ServerPool::end_writer(Entry& entry, bool should_close) {
 }
 
 void ServerPool::update_activity(bool is_active) {
-  is_active ? ++context_.active_pool_count : --context_.active_pool_count;
   if (is_active) {
     if (truck_->active_pool_count++ == 0) ++context_.active_truck_count;
   } else if (--truck_->active_pool_count == 0) {

@@ -34,17 +34,12 @@ struct PoolContext {
   SessionOutputSink output_sink;
   CreditBudget budget{config.max_reassembly_bytes};
   UploadCounters counters;
-  // Those with an open handle.
-  std::size_t active_truck_count = 0;
-  std::size_t active_pool_count = 0;
+  std::size_t active_truck_count = 0;  // Those with an open handle.
   ingest::WriterId last_writer_id = ingest::WriterId{config.shard_index}
                                     << ingest::kWriterShardShift;
   ServerUpload::Requests requests;  // Empty between calls; kept for its capacity.
   absl::flat_hash_map<ingest::WriterId, Writer> writers;
   std::vector<std::shared_ptr<ServerPool>> changed_pools;  // Each needs flush_outputs().
-
-  // Returns the count to which `config.max_open_upload_count` applies.
-  std::size_t change_open_upload_count(int difference);
 };
 
 // What the pools of one truck share.
@@ -103,7 +98,6 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   // Returns null, after a reply, if the handle has been closed or cannot be opened.
   Entry* find_or_add_entry(TimePoint now, SessionId id, Handle handle);
   void attach_session(Entry& entry, SessionId id, bool needs_opening);
-  void report_reply(const Entry& entry, const UploadReply& reply);
   void report_closed_handle(SessionId id, Handle handle);
   // Sends the requests that the upload has produced, and its window. On an error, ends the entry.
   void finish_step(Entry& entry, const Expected<>& result = {});

@@ -22,7 +22,6 @@ constexpr std::uint64_t kMaxUnackedProgressBytes = 16 * kKibibyte;
 constexpr std::uint64_t kMaxUnackedReplyBytes = 2 * kMebibyte;
 // The same for a connection that delivers nothing, beside others that carry the same news.
 constexpr std::uint64_t kMaxUnackedStalledBytes = 512;
-constexpr std::uint64_t kMaxBusyUnackedStalledBytes = 128;
 // On average; two reports may follow each other at once.
 constexpr Duration kMinReportInterval = 1s;
 constexpr Duration kRouteInterval = 1s;
@@ -319,14 +318,7 @@ void ServerSession::handle_output(const SessionOutput& output) {
   output_.insert(output_.end(), output.frames.begin(), output.frames.end());
   receipts_.add_processed_bytes(output.processed_bytes);
   for (const Window& window : output.windows) receipts_.set_window(window);
-  for (const Committed& commit : output.commits) {
-    discard_commit(commit.handle);
-    unsent_commits_.push_back(commit);
-  }
-  for (const Handle handle : output.ended_handles) {
-    receipts_.remove_window(handle);
-    discard_commit(handle);
-  }
+  for (const Handle handle : output.ended_handles) receipts_.remove_window(handle);
   unreleased_bytes_ -= output.released_bytes;
   small_message_count_ -=
       std::min(small_message_count_, output.completion_count * kSmallMessagesPerUpload);
@@ -344,11 +336,6 @@ void ServerSession::handle_output(const SessionOutput& output) {
   }
   if (!output.error) return;
   output.error->cause == ErrorCause::kCancelled ? end() : end_with_error(*output.error);
-}
-
-void ServerSession::discard_commit(Handle handle) {
-  const auto* commit = std::ranges::find(unsent_commits_, handle, &Committed::handle);
-  if (commit != unsent_commits_.end()) unsent_commits_.erase(commit);
 }
 
 Duration ServerSession::select_progress_interval() const {
@@ -388,14 +375,13 @@ void ServerSession::send_progress(TimePoint now) {
   const bool is_stalled =
       is_striped_ && status.received_offset == reported_offset_ &&
       std::exchange(acked_offset_, status.acked_offset) == status.acked_offset &&
-      unacked_bytes > (shard_.is_busy() ? kMaxBusyUnackedStalledBytes : kMaxUnackedStalledBytes);
+      unacked_bytes > kMaxUnackedStalledBytes;
   const bool is_withheld =
       is_stalled || (output_.empty() && unacked_bytes > kMaxUnackedProgressBytes);
   needs_progress_timer_ |= is_repeated || is_withheld;
   if (is_withheld || !has_hello_) return;
 
   send_route(now);
-  for (const Committed& commit : std::exchange(unsent_commits_, {})) queue_message(commit);
   if (std::optional<Receipt> receipt = receipts_.take_receipt()) queue_message(*std::move(receipt));
   if (output_.empty() && status.received_offset == reported_offset_ &&
       is_repeated == (repeat_time_ != kNever) && now < repeat_time_) {

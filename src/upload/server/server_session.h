@@ -86,7 +86,6 @@ class ServerSession final : private mptcp::StreamObserver {
   Expected<> handle_truck_report(TimePoint now, const TruckReport& report);
   DocumentExchange& get_documents();
   void handle_tls_failure(const tls::Failure& failure);
-  void discard_commit(Handle handle);
   void deliver_report(TimePoint now);
   [[nodiscard]] Duration get_avoidable_delay(Duration delay) const;
   [[nodiscard]] Duration select_progress_interval() const;
@@ -104,7 +103,6 @@ class ServerSession final : private mptcp::StreamObserver {
   FrameReader<ClientMessage> frame_reader_;
   Buffer output_;
   ReceiptBuilder receipts_;
-  absl::InlinedVector<Committed, 1> unsent_commits_;
   std::unique_ptr<DocumentExchange> documents_;
   std::unique_ptr<TruckReport> delayed_report_;
   Data pending_data_;               // What is left of the current Data payload.

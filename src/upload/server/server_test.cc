@@ -160,19 +160,6 @@ TEST_F(ServerTest, RefusesAnOlderProtocolVersionTemporarily) {
   EXPECT_THAT(std::string(to_string_view(reply)), HasSubstr("version=1 is too old"));
 }
 
-TEST_F(ServerTest, EvictsTheOldestHandshakesWhileConnectionMemoryIsLow) {
-  server_config_.max_active_handshake_count = 1;
-  server_hooks_.is_connection_memory_low = [] { return true; };
-  start_one_path();
-  ASSERT_EQ(send_messages({}), "");
-  const auto streams = start_stalled_handshakes(5);
-  run_until(get_time() + 500ms);
-  EXPECT_EQ(streams.front()->get_state(), mptcp::StreamState::kFailed);
-  EXPECT_EQ(streams.back()->get_state(), mptcp::StreamState::kEstablished);
-  EXPECT_EQ(get_counters().handshake_count, 2U);
-  EXPECT_FALSE(sessions_[0]->get_failure());
-}
-
 TEST_F(ServerTest, RefusesSingleUploadsAndKeepsTheSession) {
   server_config_.max_open_upload_count = 1;
   start_one_path();
@@ -205,25 +192,6 @@ TEST_F(ServerTest, ReassemblesOneUploadFromTwoConnectionsAndAnswersBoth) {
   for (const ConnectionId id : {1, 2, 3}) EXPECT_EQ(find_messages<Completed>(id).size(), 1U) << id;
   EXPECT_EQ(servers_[0].ingest->open_requests.size(), 1U);
   EXPECT_EQ(get_counters().appended_bytes, 6U);
-}
-
-TEST_F(ServerTest, SendsOnlyTheLatestCommitWithEachReceiptWhileBusy) {
-  server_config_.busy_session_count = 1;
-  start_one_path();
-  constexpr std::uint64_t kRangeCount = 50;
-  const std::string prefix(1000, 'x');  // Receipts are frequent for the first bytes.
-  send_messages({make_open(1, 2 * prefix.size())});
-  send_range(1, 1, 0, prefix);
-  messages_.clear();
-  for (std::uint64_t offset = 0; offset < kRangeCount; ++offset) {
-    sessions_[0]->send_range(now_, {1, prefix.size() + offset, 1}, to_bytes("x"));
-    run_until(get_time() + 40ms);
-  }
-  run_until(get_time() + 500ms);
-  const std::vector<Committed> commits = find_messages<Committed>();
-  ASSERT_FALSE(commits.empty());
-  EXPECT_EQ(commits.back().committed_offset, prefix.size() + kRangeCount);
-  EXPECT_LE(commits.size(), 10U);
 }
 
 TEST_F(ServerTest, AttachesNeitherToAnotherPoolNorToAnotherReassembler) {

@@ -43,7 +43,6 @@ class ServerUpload {
   [[nodiscard]] bool has_expected_size() const {
     return get_window().prefix_size == expected_size_;
   }
-  [[nodiscard]] bool expects_more_data() const { return get_window().prefix_size < expected_size_; }
 
  private:
   enum class State : std::uint8_t { kAwaitingOrdinal, kOpening, kOpen };

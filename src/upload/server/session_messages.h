@@ -50,7 +50,6 @@ struct SessionOutput {
   // For the next receipt.
   std::uint64_t processed_bytes = 0;
   absl::InlinedVector<Window, 1> windows;
-  absl::InlinedVector<Committed, 1> commits;  // Each replaces the previous one of its handle.
   absl::InlinedVector<Handle, 2> ended_handles;
   std::uint32_t completion_count = 0;
   bool is_receipt_urgent = false;

@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kIdleRouteInterval = 250ms;
 constexpr std::size_t kMaxIdleRouteScanCount = 1024;
 constexpr std::size_t kMaxStayingSessionCount = 32;
-// Their memory is freed only at the end of the turn.
-constexpr std::size_t kMaxEvictionsPerTurn = 4;
 
 // Timers of one duration expire in the order in which they were started.
 struct Timer {
@@ -53,7 +51,6 @@ class SessionTable::Implementation {
   void process(TimePoint now) {
     dispatch_outputs();
     expire_timers(now);
-    evict_handshakes();
     admit_handshakes(now);
     if (now >= get_idle_route_time()) redirect_idle_sessions(now);
     while (const std::optional<SessionId> id = broadcast_.take_due_session(now)) {
@@ -137,22 +134,6 @@ class SessionTable::Implementation {
       while (ServerSession* session = pop_expired_timer(now, timers)) {
         session->handle_progress_timer();
       }
-    }
-  }
-
-  void evict_handshakes() {
-    const auto& is_memory_low = shard_.hooks.is_connection_memory_low;
-    if (!is_memory_low || !is_memory_low()) return;
-    for (std::size_t count = 0;
-         count < kMaxEvictionsPerTurn && !handshake_timers_.empty() &&
-         shard_.counters.handshake_count > 2 * shard_.config.max_active_handshake_count;
-         handshake_timers_.pop_front()) {
-      ServerSession* session = find_session(handshake_timers_.front().session_id);
-      if (session == nullptr || session->is_authenticated()) continue;
-      session->end_with_error({ErrorCause::kOverloaded,
-                               "limits.memory has no room for more connections, and this was the "
-                               "oldest TLS handshake"});
-      ++count;
     }
   }
 

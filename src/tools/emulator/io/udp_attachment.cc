@@ -14,8 +14,6 @@ using emulator::FlowKey;
 using runtime::NativeAddress;
 using runtime::ReceiveBatch;
 
-constexpr std::size_t kMaxMessagesPerTurn = 64;
-
 constexpr int kSocketBufferSize = 16 * kMebibyte;
 constexpr std::uint32_t kFirstClientAddress = 0x7f00'0002;
 
@@ -92,12 +90,11 @@ class UdpAttachment final : public Attachment {
         *sockets.emplace_back(std::make_unique<RelaySocket>(std::move(*descriptor)));
     socket.watch = loop_.watch_descriptor(
         socket.descriptor.get(), EPOLLIN, [this, &socket, index, receive](std::uint32_t) {
-          receive_batch_.drain_messages(
-              socket.descriptor, kMaxMessagesPerTurn, [&](const mmsghdr& message) {
-                const auto source = ReceiveBatch::get_source<NativeAddress>(message);
-                (this->*receive)(index, runtime::from_native_address(source),
-                                 ReceiveBatch::get_data(message));
-              });
+          for (const mmsghdr& message : receive_batch_.receive_messages(socket.descriptor)) {
+            const auto source = ReceiveBatch::get_source<NativeAddress>(message);
+            (this->*receive)(index, runtime::from_native_address(source),
+                             ReceiveBatch::get_data(message));
+          }
         });
     return {};
   }
