@@ -6,14 +6,17 @@ One file per design decision, with its options, measurements and failures. Figur
 ## Transport and time to saved
 
 - [The baseline](baseline.md)
+- [One share of a cell](cell-share.md)
 - [The CPU time of haul send](client-cpu.md)
 - [Compression on the wire](compression.md)
 - [Exit latency of a client](exit-latency.md)
 - [Fallback as one state machine](fallback.md)
+- [A 3 ms queue on hosts with wake-up latency](host-jitter.md)
 - [Addresses and firewalls of real hosts](host-networks.md)
 - [Loss recovery within the 2 s limit](loss-recovery.md)
 - [Path MTU](path-mtu.md)
 - [Reinjection by one prediction and one budget](reinjection.md)
+- [Where the time on a road goes](road-lost-time.md)
 - [P2 under the strict check](strict-progress.md)
 - [The library stream on the connection pool](striped-stream.md)
 - [Striping one upload over a pool of connections](striping.md)
@@ -71,6 +74,7 @@ One file per design decision, with its options, measurements and failures. Figur
 
 - [A log reader or an idle client must stop nothing](blocked-logs-and-idle-clients.md)
 - [CPU per committed byte in the store](hashing.md)
+- [Ingest shards, and the cost of a commit](ingest-shards.md)
 - [Steering packets to the owning thread](packet-steering.md)
 - [The cost of a packet thread, as packaged](packet-thread-cost.md)
 - [Receiving without a full turn](receive-fast-path.md)
