@@ -373,3 +373,6 @@ No run lost or altered a byte, or misordered versions. A first run of seed 85 ha
 
 Both passed once more at a load of 25 to 40, the first with a longest gap of 3.20 s. That suggests a starved machine and proves
 nothing, so both stay **open**, and the checks are unchanged.
+
+The export of prefixes changed afterwards (67d4703). On that code, `shift-change` 101e and `altered-prefixes` 104e passed; the other
+four scenarios were not repeated.
