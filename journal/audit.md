@@ -376,3 +376,4 @@ nothing, so both stay **open**, and the checks are unchanged.
 
 The export of prefixes changed afterwards (67d4703). On that code, `shift-change` 101e and `altered-prefixes` 104e passed; the other
 four scenarios were not repeated.
+The commit was 49ff699. It and d09d6e7 still had the memory accounting of 29d18a2; no audit ran after its revert.
