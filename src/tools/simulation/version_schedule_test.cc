@@ -51,6 +51,12 @@ class VersionScheduleTest : public ClusterFixture {
     EXPECT_FALSE(get_agent().is_spool_empty());
     return inode;
   }
+  void kill_and_restore_state(const auto& snapshot) {
+    get_agent().kill_process();
+    get_agent().get_state_disk().restore_snapshot(snapshot);
+    get_agent().get_checker().allow_forks();
+  }
+
   InodePtr rotate_open_log_and_kill() {
     InodePtr inode = get_agent().get_spool().create_file("engine.log", Buffer(5000, 'a'));
     ++inode->writer_count;
@@ -167,9 +173,7 @@ TEST_F(VersionScheduleTest, RestoredRecordOfARotatedLogDoesNotOvertakeALaterLog)
   get_agent().get_spool().create_file("engine.log", Buffer(2000, 'b'));
   get_agent().start_process();
   ASSERT_TRUE(wait_for_completion(2000) && cluster_.run_for(1s));
-  get_agent().kill_process();
-  get_agent().get_state_disk().restore_snapshot(*old_state);
-  get_agent().get_checker().allow_forks();
+  kill_and_restore_state(*old_state);
   get_agent().get_spool().close_writer(rotated);
   get_agent().start_process();
   ASSERT_TRUE(wait_for_uploads());
@@ -191,9 +195,7 @@ TEST_F(VersionScheduleTest, RestoredRecordOfAnUnnoticedRotationDoesNotOvertakeAL
   cluster_.run_for(1s);
   const auto old_state = get_agent().get_state_disk().take_snapshot();
   ASSERT_TRUE(wait_for_completion(2000) && cluster_.run_for(1s));
-  get_agent().kill_process();
-  get_agent().get_state_disk().restore_snapshot(*old_state);
-  get_agent().get_checker().allow_forks();
+  kill_and_restore_state(*old_state);
   get_agent().start_process();
   ASSERT_TRUE(wait_for_uploads());
   expect_latest_size(first_, 2000, "engine.log");
@@ -205,9 +207,7 @@ TEST_F(VersionScheduleTest, RotatedLogKeepsItsNameAfterAnUnrecordedEpoch) {
   get_agent().get_state_disk().wipe();
   get_agent().start_process();
   cluster_.run_for(10s);
-  get_agent().kill_process();
-  get_agent().get_state_disk().restore_snapshot(*old_state);
-  get_agent().get_checker().allow_forks();
+  kill_and_restore_state(*old_state);
   get_agent().get_spool().close_writer(rotated);
   get_agent().start_process();
   ASSERT_TRUE(wait_for_uploads());
@@ -222,9 +222,7 @@ TEST_F(VersionScheduleTest, RestoredRecordOfACompletedLogIsSealedWithoutACommit)
   const auto old_state = get_agent().get_state_disk().take_snapshot();
   get_agent().get_spool().close_writer(rotated);
   ASSERT_TRUE(wait_for_completion(5000));
-  get_agent().kill_process();
-  get_agent().get_state_disk().restore_snapshot(*old_state);
-  get_agent().get_checker().allow_forks();
+  kill_and_restore_state(*old_state);
   get_agent().start_process();
   ASSERT_TRUE(wait_for_uploads());
   EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(1));
