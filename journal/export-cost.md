@@ -78,3 +78,9 @@ truck's 500 files, in a run of 4 s.
 
 A later series of 100 kB files, alternating with 0.1.1 on a newer build, gave 1,730, 1,863 and 1,762 files/s at 1.2 ms of CPU each. The
 two builds were not alternated, so the machine and the code are not told apart. The target of 2,000 is not reliably met.
+
+## The rate under faults has no margin
+
+A later series of three alternating pairs, on 32 vCPUs beside three other benchmarks, gave 237, 229 and 229 files/s with faults
+against 266, 277 and 268 without: 89.1, 82.9 and 85.7%. The series that reached 94% had a healthy rate of only 245. The rate with
+faults is about 230 in both, so it may be bound by retry delays that hold export slots, and not by the machine. That is untested.
