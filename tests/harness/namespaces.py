@@ -1,11 +1,12 @@
 """Network namespaces, which need root."""
 
+import contextlib
 import functools
 import os
 import secrets
 import shutil
-import socket
 import subprocess
+import sys
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -23,12 +24,20 @@ def run_checked(command: Sequence[object]) -> str:
 
 
 class Namespace:
-    """A new, uniquely named namespace whose loopback interface is up."""
+    """A new, uniquely named namespace whose loopback interface is up.
+
+    Multipath TCP is enabled in it where the kernel allows that; some disable it by default.
+    """
 
     def __init__(self, role: str) -> None:
         self.name = f"haul-{role}-{secrets.token_hex(4)}"
         run_checked([IP_PROGRAM, "netns", "add", self.name])
         self.run_ip("link set lo up")
+        with contextlib.suppress(RuntimeError):  # find_missing_kernel_mptcp() reports it.
+            self.enable_mptcp()
+
+    def enable_mptcp(self) -> None:
+        self.set_sysctls({"net.mptcp.enabled": 1})
 
     def delete(self) -> None:
         run_checked([IP_PROGRAM, "netns", "delete", self.name])
@@ -75,10 +84,16 @@ def find_missing_namespace_support() -> str | None:
     return None
 
 
+@functools.cache
 def find_missing_kernel_mptcp() -> str | None:
-    """Returns why the kernel's Multipath TCP is unavailable, or None."""
+    """Returns why the kernel's Multipath TCP is unavailable in a new namespace, or None."""
+    namespace = Namespace("probe")
     try:
-        socket.socket(socket.AF_INET, socket.SOCK_STREAM, socket.IPPROTO_MPTCP).close()
-    except OSError as error:
-        return f"the kernel does not support Multipath TCP: {error}"
+        namespace.enable_mptcp()
+        namespace.run_command(sys.executable, "-c",
+                              "import socket; socket.socket(proto=socket.IPPROTO_MPTCP)")
+    except RuntimeError as error:
+        return f"the kernel does not provide Multipath TCP: {error}"
+    finally:
+        namespace.delete()
     return None
