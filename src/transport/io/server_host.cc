@@ -117,6 +117,7 @@ Expected<> check_options(const ServerHostOptions& options) {
 
 // Adapts `options`, whose addresses are bound, to what the transport sees on `network`.
 Expected<> adapt_listen_options(NetworkKind network, mptcp::ListenOptions& options) {
+  if (network == NetworkKind::kUdp) options.get_outer_source = get_udp_source;
   const auto links = read_links(RouteQuery::kInclude);
   HAUL_TRY(links);
   options.mtu = kMaxMtu;

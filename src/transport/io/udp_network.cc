@@ -197,8 +197,8 @@ class UdpServerNetwork final : public ServerNetwork {
 
   MutableBytes reserve_packet(const Route& route, std::size_t size) override {
     // An IPv6 socket also accepts a sockaddr_in.
-    destination_ = to_native_address({IpAddress::from_bytes(Bytes(route.link_address).first(16)),
-                                      load_big_endian<std::uint16_t>(&route.link_address[16])});
+    destination_ = to_native_address(
+        {get_udp_source(route), load_big_endian<std::uint16_t>(&route.link_address[16])});
     reserved_batch_ = &sockets_[route.interface_id]->send_batch;
     return reserved_batch_->reserve_packet(size);
   }
@@ -266,6 +266,10 @@ Expected<FileDescriptor> bind_shard_socket(SocketAddress& address, std::size_t s
 
 std::uint16_t compute_inner_mtu(bool is_v4, std::uint16_t link_mtu) {
   return std::min<std::uint16_t>(link_mtu, 1500) - get_outer_header_size(is_v4);
+}
+
+IpAddress get_udp_source(const Route& route) {
+  return IpAddress::from_bytes(Bytes(route.link_address).first(16));
 }
 
 std::unique_ptr<ClientNetwork> open_udp_client_network(EventLoop& loop, PacketHandler handler) {

@@ -13,6 +13,9 @@ namespace haul::runtime {
 // less.
 std::uint16_t compute_inner_mtu(bool is_v4, std::uint16_t link_mtu);
 
+// The sender of the datagram that reached a server network by `route`.
+IpAddress get_udp_source(const Route& route);
+
 // Has one socket per interface, and sends each packet to its inner destination address and port.
 std::unique_ptr<ClientNetwork> open_udp_client_network(EventLoop& loop, PacketHandler handler);
 

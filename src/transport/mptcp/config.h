@@ -25,6 +25,7 @@ struct StreamConfig {
   Duration min_syn_interval{};  // For a stream that may save bytes at the cost of time.
   // The opener probes an idle subflow at least this often, to keep its NAT mapping.
   Duration keepalive_interval = 15s;
+  bool listener_sends_keepalives = false;  // For openers that send none, such as Linux.
   // Counts from the time at which the next segment was due. Exceeds the upload deadline, so that a
   // join after a long outage still finds its connection.
   Duration idle_timeout = 75s;
@@ -60,6 +61,9 @@ struct ListenOptions {
   std::uint16_t mtu = 1500;
   StreamConfig stream;
   JoinPolicy join_policy;
+  // Set if packets arrive encapsulated. `join_policy` then applies to the outer source address that
+  // this returns, since the client chooses the inner one.
+  IpAddress (*get_outer_source)(const Route&) = nullptr;
   std::size_t max_connection_count = 1'000'000;
   // Handshakes that await their third ACK, for connections and for joins each. Beyond it,
   // connections use SYN cookies, and a new join replaces the oldest pending one.

@@ -39,7 +39,7 @@ void Listener::handle_segment(TimePoint now, const Route& route, const FlowKey& 
 }
 
 void Listener::handle_first_syn(const Request& request) {
-  if (!can_accept_connection(request.flow.remote.ip)) {
+  if (!can_accept_connection(request)) {
     refuse(request, Counter::kConnectionsRefused, std::nullopt);
     return;
   }
@@ -189,7 +189,7 @@ std::optional<PendingHandshake> Listener::restore_from_cookie(const Request& req
 }
 
 void Listener::complete_connection(const Request& request, const PendingHandshake& handshake) {
-  if (!can_accept_connection(request.flow.remote.ip)) {
+  if (!can_accept_connection(request)) {
     refuse(request, Counter::kConnectionsRefused, std::nullopt);
     return;
   }
@@ -257,7 +257,7 @@ Connection* Listener::find_join_target(const Request& request, std::uint32_t tok
     refuse(request, Counter::kJoinRefusedUnknownToken, ResetReason::kMptcpError);
   } else if (!entry->second->accepts_joins()) {
     refuse(request, Counter::kJoinRefusedAfterFallback, ResetReason::kProhibited);
-  } else if (!is_source_allowed(request.flow.remote.ip)) {
+  } else if (!is_source_allowed(request)) {
     refuse(request, Counter::kJoinRefusedSourcePrefix, ResetReason::kProhibited);
   } else {
     return entry->second;
@@ -265,7 +265,10 @@ Connection* Listener::find_join_target(const Request& request, std::uint32_t tok
   return nullptr;
 }
 
-bool Listener::is_source_allowed(const IpAddress& source) const {
+bool Listener::is_source_allowed(const Request& request) const {
+  const IpAddress source = options_.get_outer_source != nullptr
+                               ? options_.get_outer_source(request.route)
+                               : request.flow.remote.ip;
   const auto contains_source = [&](const IpPrefix& prefix) { return prefix.contains(source); };
   const JoinPolicy& policy = options_.join_policy;
   return std::ranges::none_of(policy.denied_prefixes, contains_source) &&
@@ -273,9 +276,9 @@ bool Listener::is_source_allowed(const IpAddress& source) const {
           std::ranges::any_of(policy.allowed_prefixes, contains_source));
 }
 
-bool Listener::can_accept_connection(const IpAddress& source) const {
+bool Listener::can_accept_connection(const Request& request) const {
   return is_accepting_ && context_.connections.size() < options_.max_connection_count &&
-         is_source_allowed(source);
+         is_source_allowed(request);
 }
 
 std::uint8_t Listener::get_address_id(const Connection& connection,

@@ -54,8 +54,8 @@ class Listener {
   void complete_join(const Request& request, const PendingHandshake& handshake);
   std::optional<PendingHandshake> restore_from_cookie(const Request& request);
 
-  [[nodiscard]] bool is_source_allowed(const IpAddress& source) const;
-  [[nodiscard]] bool can_accept_connection(const IpAddress& source) const;
+  [[nodiscard]] bool is_source_allowed(const Request& request) const;
+  [[nodiscard]] bool can_accept_connection(const Request& request) const;
   // Refuses the request and returns null unless the token names a connection that accepts joins.
   Connection* find_join_target(const Request& request, std::uint32_t token);
   [[nodiscard]] std::uint8_t get_address_id(const Connection& connection,
