@@ -65,6 +65,18 @@ def test_upload_server_is_refused(testbed):
     assert "does not speak the stream protocol" in client.read_stderr()
 
 
+@pytest.mark.parametrize("size", [1, 1000])
+@pytest.mark.parametrize("receiver", ["pipe", "serve"])
+def test_plaintext_client_fails_against_a_tls_peer(testbed, receiver, size):
+    address = start_listener(testbed)[1] if receiver == "pipe" else testbed.start_server().address
+    path = testbed.make_path("input")
+    path.write_bytes(b"x" * size)
+    with path.open("rb") as file:
+        client = start_client(testbed, address, is_plaintext=True, stdin=file)
+    assert client.wait() == 75
+    assert "reset" in client.read_stderr()
+
+
 def test_client_fails_when_the_listener_dies(testbed):
     listener, address = start_listener(testbed)
     client = start_client(testbed, address, arguments=["--timeout", 5], stdin=subprocess.PIPE)

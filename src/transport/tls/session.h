@@ -60,6 +60,11 @@ class Session {
   [[nodiscard]] const Identity& get_peer() const { return peer_; }
   // Null unless the session failed. Everything before the failure was returned by read().
   [[nodiscard]] const Failure* get_failure() const { return failure_.get(); }
+  // Unless this holds, the owner must reset the stream: a plaintext sender takes a FIN for success.
+  [[nodiscard]] bool has_tls_peer() const {
+    return is_established_ || (failure_ && (failure_->kind == FailureKind::kCertificate ||
+                                            failure_->kind == FailureKind::kProtocol));
+  }
 
   // Returns the number of authenticated bytes stored; the rest of `output` may be overwritten too.
   // Records are decrypted directly into `output` while they fit, with one spare byte. It stops

@@ -63,6 +63,7 @@ TimePoint AcceptedConnection::flush_messages(TimePoint now) {
 }
 
 void AcceptedConnection::close() {
+  if (!tls_.has_tls_peer()) return stream_->abort();
   const tls::Failure* failure = tls_.get_failure();
   if (failure != nullptr && failure->kind == tls::FailureKind::kRecord) {
     queue_message(upload::RecordFailure{failure->record_offset});

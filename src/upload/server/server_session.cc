@@ -418,7 +418,7 @@ void ServerSession::handle_tls_failure(const tls::Failure& failure) {
     queue_message(RecordFailure{failure.record_offset});
     flush_messages();
   }
-  stream_->close_write();  // So that the evidence or the alert is delivered.
+  if (tls_.has_tls_peer()) stream_->close_write();  // Delivers the evidence or the alert.
   end();
 }
 
