@@ -95,8 +95,10 @@ Expected<> run_action(const Command::Action& action) {
   } catch (const std::system_error& error) {
     return make_error(ErrorCause::kFailed, "{}", error.what());
   }
-  if (std::fflush(stdout) == 0) return {};
-  return make_system_error(ErrorCause::kFailed, "cannot write to stdout");
+  if (std::fflush(stdout) != 0)
+    return make_system_error(ErrorCause::kFailed, "cannot write to stdout");
+  if (std::ferror(stdout) != 0) return make_error(ErrorCause::kFailed, "a write to stdout failed");
+  return {};
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <future>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <thread>
@@ -81,6 +82,25 @@ std::string describe_failure(const upload::UploadEvent& event) {
                                         event.committed_offset, event.get_size()));
 }
 
+// For the progress display. A size is 0 if it is unknown; the hashing pass reports the cause.
+std::vector<std::uint64_t> read_file_sizes(const std::vector<std::string>& paths) {
+  constexpr Duration kStatTimeout = 2s;
+  std::packaged_task task([paths] {
+    std::vector<std::uint64_t> sizes;
+    for (const std::string& path : paths) {
+      std::error_code error;
+      const std::uint64_t size = std::filesystem::file_size(path, error);
+      sizes.push_back(error ? 0 : size);
+    }
+    return sizes;
+  });
+  auto sizes = task.get_future();
+  std::thread(std::move(task)).detach();  // An unresponsive mount blocks it.
+  return sizes.wait_for(kStatTimeout) == std::future_status::ready
+             ? sizes.get()
+             : std::vector<std::uint64_t>(paths.size());
+}
+
 void copy_standard_input(const std::shared_ptr<send::PipeSource>& source) {
   Buffer buffer(256 * kKibibyte);
   while (true) {
@@ -104,14 +124,13 @@ Expected<> send_files(const SendOptions& options) {
   }
   const bool shows_progress = !options.is_json && ::isatty(STDERR_FILENO) == 1;
   std::vector<upload::FileSourceOptions> files;
-  std::vector<std::uint64_t> sizes;
+  files.reserve(options.paths.size());
   for (const std::string& path : options.paths) {
     files.push_back({path, options.name.empty() ? std::filesystem::path(path).filename().string()
                                                 : options.name});
-    std::error_code error;  // The hashing pass reports it.
-    const std::uint64_t size = shows_progress ? std::filesystem::file_size(path, error) : 0;
-    sizes.push_back(error ? 0 : size);
   }
+  const std::vector<std::uint64_t> sizes =
+      shows_progress ? read_file_sizes(options.paths) : std::vector<std::uint64_t>(files.size());
   HAUL_TRY(send::check_distinct_names(files));
   auto uploader =
       send::FileUploader::open({{options.network.get_network_kind(), options.network.interfaces},

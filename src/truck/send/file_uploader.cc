@@ -9,7 +9,6 @@
 namespace haul::send {
 namespace {
 
-constexpr std::size_t kWorkerCount = 3;
 // More concurrent passes would delay the first file, for which the links are waiting.
 constexpr std::size_t kMaxHashingCount = 2;
 // Beyond this, and beyond the next file, hashing ahead only evicts pages that are about to be sent.
@@ -62,7 +61,7 @@ Expected<std::unique_ptr<FileUploader>> FileUploader::open(const UploaderOptions
   uploader->host_ = std::move(*host);
   // After the network's sockets: once threads exist, each growth of the descriptor table waits for
   // an RCU grace period.
-  uploader->workers_.emplace(kWorkerCount, "haul-read");
+  uploader->workers_.emplace(uploader->loop_);
   RandomSource& random = uploader->host_->get_random();
   const auto group = congestion::create_group(options.congestion_control, random);
   HAUL_TRY(group);
@@ -138,7 +137,17 @@ void FileUploader::apply_link_policy() {
   client_->set_interface_policy(policy);
 }
 
+// The client's deadline covers only its queue, not the files that are being hashed or checked.
+void FileUploader::check_read_deadline(TimePoint now) {
+  const Duration timeout = upload::ClientConfig{}.progress_timeout;
+  if (std::max(workers_->get_wait_start_time(), batch_->event_time) > now - timeout) return;
+  abort_batch({ErrorCause::kTimeout,
+               fmt::format("the file system has answered no read for {} s", to_seconds(timeout))});
+}
+
 void FileUploader::run_batch() {
+  const auto read_timer =
+      loop_.add_timer(1s, std::bind_front(&FileUploader::check_read_deadline, this));
   loop_.run_until([this] {
     if (batch_->next_enqueue_index == batch_->files.size() && batch_->last_events.empty()) {
       return true;
@@ -158,9 +167,6 @@ void FileUploader::cancel_uploads() {
 }
 
 void FileUploader::start_hashing() {
-  const upload::BlockingExecutor executor = [this](auto work, auto completion) {
-    workers_->submit(loop_, std::move(work), std::move(completion));
-  };
   auto& hashed_files = batch_->hashed_files;
   if (batch_->last_events.size() > 1 && batch_->queued_bytes > kMaxQueuedBytes) return;
   while (hashed_files.size() < kMaxHashingCount &&
@@ -168,9 +174,9 @@ void FileUploader::start_hashing() {
     const std::size_t index = batch_->next_enqueue_index + hashed_files.size();
     if (index == batch_->files.size()) return;
     hashed_files.emplace_back();
-    upload::open_file_source(batch_->files[index], executor,
+    upload::open_file_source(batch_->files[index], workers_->get_executor(),
                              [this, index, batch = std::weak_ptr(batch_)](
-                                 Expected<std::shared_ptr<upload::SealedSource>> file) {
+                                 Expected<std::shared_ptr<upload::CheckedFileSource>> file) {
                                if (batch.expired()) return;
                                batch_->hashed_files[index - batch_->next_enqueue_index] =
                                    std::move(file);
@@ -189,6 +195,7 @@ void FileUploader::enqueue_hashed_files() {
       continue;
     }
     const upload::UploadId id = client_->enqueue_upload(*file);
+    batch_->sources[id] = *file;
     batch_->queued_bytes += (*file)->get_seal().size;
     batch_->last_events[id] = {
         index, {.id = id, .description = (*file)->get_description(), .seal = (*file)->get_seal()}};
@@ -197,6 +204,23 @@ void FileUploader::enqueue_hashed_files() {
 }
 
 void FileUploader::handle_event(const upload::UploadEvent& event) {
+  batch_->event_time = loop_.get_time();
+  const auto source = batch_->sources.find(event.id);
+  if (event.kind != upload::EventKind::kCompleted || source == batch_->sources.end()) {
+    return report_event(event);
+  }
+  source->second->check_unmodified(
+      [this, last_event = event, batch = std::weak_ptr(batch_)](const Expected<>& result) mutable {
+        if (batch.expired()) return;
+        if (!result) {
+          last_event.kind = upload::EventKind::kFailed;
+          last_event.error = result.error();
+        }
+        report_event(last_event);
+      });
+}
+
+void FileUploader::report_event(const upload::UploadEvent& event) {
   auto& [index, last_event] = batch_->last_events.at(event.id);
   last_event = event;
   batch_->handler(index, event);
@@ -204,6 +228,7 @@ void FileUploader::handle_event(const upload::UploadEvent& event) {
   if (!has_failed && event.kind != upload::EventKind::kCompleted) return;
   batch_->queued_bytes -= event.description.expected_size;
   batch_->last_events.erase(event.id);
+  batch_->sources.erase(event.id);
   if (event.has_timed_out()) {
     batch_->abort_error = event.error;
   } else {

@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "os/runtime/turn_throttle.h"
-#include "os/runtime/worker_pool.h"
 #include "transport/io/client_host.h"
 #include "transport/io/name_resolver.h"
+#include "truck/send/file_workers.h"
 #include "truck/send/pipe_source.h"
 #include "truck/source/file_source.h"
 #include "upload/client/client.h"
@@ -77,10 +77,12 @@ class FileUploader {
     EventHandler handler;
     std::size_t next_enqueue_index = 0;
     // The files from `next_enqueue_index` on whose hashing has started; empty until it ends.
-    std::deque<std::optional<Expected<std::shared_ptr<upload::SealedSource>>>> hashed_files;
+    std::deque<std::optional<Expected<std::shared_ptr<upload::CheckedFileSource>>>> hashed_files;
+    std::map<upload::UploadId, std::shared_ptr<upload::CheckedFileSource>> sources;
     std::map<upload::UploadId, std::pair<std::size_t, upload::UploadEvent>> last_events;
     std::uint64_t queued_bytes = 0;  // The sizes of the files in `last_events`.
     std::optional<Error> abort_error;
+    TimePoint event_time = runtime::read_clock();  // Of the last event, or of the start.
   };
 
   FileUploader() = default;
@@ -89,14 +91,16 @@ class FileUploader {
   void run_batch();
   void start_hashing();
   void enqueue_hashed_files();
+  void check_read_deadline(TimePoint now);
   void handle_event(const upload::UploadEvent& event);
+  void report_event(const upload::UploadEvent& event);
   void report_local_failure(std::size_t file_index, const Error& error);
   void fail_remaining_files(const Error& error);
 
   runtime::EventLoop loop_;
   std::optional<runtime::NameResolver> resolver_;
   runtime::EventLoop::Registration refresh_timer_;
-  std::optional<runtime::WorkerPool> workers_;
+  std::optional<FileWorkers> workers_;
   std::unique_ptr<runtime::ClientHost> host_;
   std::unique_ptr<upload::ClientDriver> driver_;
   runtime::EventLoop::Registration driver_registration_;

@@ -23,6 +23,18 @@ Expected<OpenedPath> open_path(const std::string& path) {
   return OpenedPath{std::move(descriptor), **stat};
 }
 
+// The files of /proc have a size of 0, whatever their content.
+Expected<> check_end_of_file(const OpenedPath& file, const std::string& path) {
+  std::array<std::uint8_t, 1> byte{};
+  const Expected<std::size_t> size = read_at(file.descriptor, file.stat.size, byte, path);
+  HAUL_TRY(size);
+  if (*size == 0) return {};
+  return make_error(ErrorCause::kContentMismatch,
+                    "{} has bytes beyond its size={}: it grows, or is not a stored file; send it "
+                    "as standard input",
+                    path, file.stat.size);
+}
+
 // Opens its path for each call, and fails unless the file there is unmodified.
 class UnmodifiedFile final : public ReadableFile {
  public:
@@ -62,22 +74,26 @@ struct HashedFile {
              const BlockingExecutor& executor)
       : name(options.name),
         stat(file_stat),
-        reader(std::make_shared<UnmodifiedFile>(options.path, stat), options.path, executor,
-               stat.size, {}, [this] {
-                 if (ready_handler) ready_handler();
-               }) {}
+        file(std::make_shared<UnmodifiedFile>(options.path, stat)),
+        jobs(executor),
+        reader(file, options.path, executor, stat.size, {}, [this] {
+          if (ready_handler) ready_handler();
+        }) {}
 
   std::string name;
   FileStat stat;
+  std::shared_ptr<ReadableFile> file;
+  JobScope jobs;
   std::function<void()> ready_handler;
   HashingReader reader;
 };
 
-class FileSource final : public SealedSource {
+class FileSource final : public CheckedFileSource {
  public:
   explicit FileSource(std::shared_ptr<HashedFile> file)
-      : SealedSource(file->name, {file->stat.size, file->reader.get_end_state().compute_digest()},
-                     file->stat.modification_time_ns),
+      : CheckedFileSource(file->name,
+                          {file->stat.size, file->reader.get_end_state().compute_digest()},
+                          file->stat.modification_time_ns),
         file_(std::move(file)) {}
 
   Expected<Bytes> read(std::uint64_t offset) override { return file_->reader.read(offset); }
@@ -86,6 +102,15 @@ class FileSource final : public SealedSource {
   void release_buffers() override { release_before(get_seal().size); }
   void set_ready_handler(const std::function<void()>& handler) override {
     file_->ready_handler = handler;
+  }
+  void check_unmodified(std::function<void(const Expected<>&)> handler) override {
+    file_->jobs.submit_job(
+        [file = file_->file]() -> Expected<> {
+          const Expected<FileStat> stat = file->read_stat();
+          if (stat || stat.error().cause == ErrorCause::kNotFound) return {};
+          return make_unexpected(stat.error());
+        },
+        std::move(handler));
   }
 
  private:
@@ -109,8 +134,10 @@ void open_file_source(FileSourceOptions options, const BlockingExecutor& executo
                       FileSourceHandler handler) {
   const auto stat = std::make_shared<Expected<FileStat>>();
   auto job = [stat, path = options.path] {
-    *stat = open_path(path).and_then([&](const OpenedPath& file) {
-      return check_file_size(path, file.stat.size).map([&] { return file.stat; });
+    *stat = open_path(path).and_then([&](const OpenedPath& file) -> Expected<FileStat> {
+      HAUL_TRY(check_file_size(path, file.stat.size));
+      HAUL_TRY(check_end_of_file(file, path));
+      return file.stat;
     });
   };
   executor(std::move(job),

@@ -15,7 +15,15 @@ struct FileSourceOptions {
   std::string name;  // The upload's name.
 };
 
-using FileSourceHandler = std::function<void(Expected<std::shared_ptr<SealedSource>>)>;
+class CheckedFileSource : public SealedSource {
+ public:
+  using SealedSource::SealedSource;
+  // For the end of the upload, since no read follows a change to bytes that are already loaded. The
+  // check succeeds for a file that was deleted.
+  virtual void check_unmodified(std::function<void(const Expected<>&)> handler) = 0;
+};
+
+using FileSourceHandler = std::function<void(Expected<std::shared_ptr<CheckedFileSource>>)>;
 
 // Hashes the file, then calls `handler`. The source checks each block against the hashing pass
 // before returning it, and holds at most 2 MiB of digests and no descriptor between reads.
