@@ -3,6 +3,7 @@
 import re
 import shutil
 import signal
+import time
 
 import pytest
 
@@ -158,3 +159,13 @@ def test_tshark_decodes_every_packet(testbed, haul_role):
     mapping = "tcp.options.mptcp.dseqnpresent.flag == 1"
     assert count_packets(f"{mapping} && tcp.option_len in {{16, 20, 24, 28}}") == count_packets(
         mapping) >= 10
+
+
+def test_listener_keeps_an_idle_kernel_client(testbed):
+    topology = Topology(testbed)
+    listener = topology.start_haul_listener(timeout_s=4)
+    transfer = Transfer(topology.start_kernel_client(), listener)
+    transfer.send_bytes(1000)
+    time.sleep(10)
+    transfer.send_bytes(1000)
+    transfer.finish()

@@ -49,9 +49,10 @@ class Topology:
     def get_sent_bytes(self, index: int) -> int:
         return int(self.client.run_command("cat", f"/sys/class/net/eth{index}/statistics/tx_bytes"))
 
-    def start_haul_listener(self, host: str = SERVER_V4) -> Process:
+    def start_haul_listener(self, host: str = SERVER_V4, timeout_s: float = 61) -> Process:
         return self._wait_for_listener(self.testbed.start_haul(
-            "pipe", "--plaintext", "--listen", format_address(host), namespace=self.server))
+            "pipe", "--plaintext", "--listen", format_address(host), "--timeout", timeout_s,
+            namespace=self.server))
 
     def start_kernel_listener(self, host: str = SERVER_V4, mode: str = "listen") -> Process:
         return self._wait_for_listener(self.testbed.start_process(

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <system_error>
 #include <thread>
 
 #include "os/runtime/heap.h"
@@ -23,6 +24,12 @@ std::atomic<Duration> min_turn_interval;
 
 std::uint64_t make_watch_key(int descriptor, std::uint32_t generation) {
   return std::uint64_t{generation} << 32 | static_cast<std::uint32_t>(descriptor);
+}
+
+// For calls that fail when the process has reached a resource limit.
+int check_system_call(int result, const char* name) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), name);
+  return result;
 }
 
 sigset_t make_signal_set(std::initializer_list<int> signal_numbers) {
@@ -75,12 +82,12 @@ void EventLoop::Registration::reset() {
 }
 
 EventLoop::EventLoop()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)),
-      wakeup_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)),
+    : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      wakeup_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       now_(read_clock()) {
   // Edge-triggered: every write wakes the loop, so the counter never has to be read.
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.u64 = kWakeupKey}};
-  HAUL_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event) == 0);
+  check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, wakeup_.get(), &event), "epoll_ctl");
 }
 
 // Callbacks that never ran may own registrations, which refer to the other members.

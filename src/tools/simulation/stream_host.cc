@@ -23,6 +23,14 @@ void StreamHost::connect(const emulator::Workload& workload) {
     interfaces.push_back({index, workload.paths[index].name, emulator::get_client_address(index)});
     world_.attach_client(index, std::bind_front(&StreamHost::handle_packet, this));
   }
+  if (delayed_interface_) {
+    const auto [path_index, time] = *delayed_interface_;
+    world_.get_scheduler().call_after(time - world_.get_time(), [this, interfaces] {
+      endpoint_.set_interfaces(interfaces);
+      task_.wake();
+    });
+    interfaces.erase(interfaces.begin() + static_cast<std::ptrdiff_t>(path_index));
+  }
   endpoint_.set_interfaces(interfaces);
   start_session(library::open_stream(world_.get_time(), endpoint_, random_, create_tls_context(),
                                      get_listener_address(), kStreamProgressTimeout));
@@ -33,7 +41,8 @@ void StreamHost::listen() {
   world_.attach_server(get_listener_address().ip,
                        std::bind_front(&StreamHost::handle_packet, this));
   endpoint_.listen(
-      {.addresses = {get_listener_address()}, .stream = {.idle_timeout = kStreamProgressTimeout}},
+      {.addresses = {get_listener_address()},
+       .stream = library::make_accepted_stream_config(!uses_tls_, kStreamProgressTimeout)},
       std::bind_front(&library::StreamAcceptor::add_connection,
                       &acceptor_.emplace(create_tls_context(), kStreamProgressTimeout)));
 }
@@ -81,7 +90,7 @@ void StreamHost::run_session(TimePoint now) {
   const auto* plain_stream = dynamic_cast<const library::PlainStream*>(session_.get());
   is_multipath_ = plain_stream != nullptr && plain_stream->is_multipath();
   const std::size_t start_size = input_.size();
-  session_->read(input_, kGibibyte);
+  if (now >= read_start_time_) session_->read(input_, kGibibyte);
   if (input_.size() > start_size)
     reads_.push_back({{start_size, input_.size()}, is_multipath_, now});
   has_read_end_ = session_->has_peer_finished();

@@ -20,6 +20,12 @@ class StreamHost final : private Task {
 
   // Writes a few parts of growing size, with this pause before each and before the close.
   void set_write_interval(Duration interval) { write_interval_ = interval; }
+  // Reads nothing before the first turn from `time` on.
+  void set_read_start_time(TimePoint time) { read_start_time_ = time; }
+  // Makes the opener's interface of `path_index` appear only at `time`. Call it before connect().
+  void delay_interface(std::size_t path_index, TimePoint time) {
+    delayed_interface_ = {path_index, time};
+  }
   // Call one of these two.
   void connect(const emulator::Workload& workload);
   void listen();
@@ -60,6 +66,8 @@ class StreamHost final : private Task {
   std::size_t written_size_ = 0;
   Duration write_interval_{};
   TimePoint next_write_time_ = kNever;  // Set during a pause.
+  TimePoint read_start_time_ = TimePoint::min();
+  std::optional<std::pair<std::size_t, TimePoint>> delayed_interface_;
   bool uses_tls_;
   bool is_opener_ = false;
   bool has_started_ = false;

@@ -68,5 +68,82 @@ TEST(StreamTest, BothSidesSurviveAnOutageBelowTheTimeoutAndFailSoonAfterIt) {
   }
 }
 
+// A stream whose hosts pause for `write_interval` before each write and before their close.
+struct IdleStream {
+  IdleStream(const emulator::Workload& workload, bool uses_tls, Duration write_interval)
+      : world(workload),
+        listener(world, Buffer(50), uses_tls),
+        opener(world, Buffer(50), uses_tls) {
+    listener.set_write_interval(write_interval);
+    opener.set_write_interval(write_interval);
+    listener.listen();
+  }
+
+  bool run_until_ended(TimePoint deadline) {
+    return world.get_scheduler().run_until(
+        deadline, [&] { return !opener.is_running() && !listener.is_running(); });
+  }
+
+  World world;
+  StreamHost listener;
+  StreamHost opener;
+};
+
+emulator::Workload make_proxied_workload() {
+  return {.paths = {{.name = "modem", .middleboxes = {{emulator::TerminatingProxyConfig{}}}}}};
+}
+
+TEST(StreamTest, AnIdleStreamSurvivesBehindAProxy) {
+  for (const bool uses_tls : {false, true}) {
+    const emulator::Workload workload = make_proxied_workload();
+    IdleStream stream(workload, uses_tls, 200s);
+    stream.opener.connect(workload);
+    EXPECT_TRUE(stream.run_until_ended(TimePoint(420s)));
+    EXPECT_TRUE(stream.opener.is_closed()) << stream.opener.describe_result();
+    EXPECT_TRUE(stream.listener.is_closed()) << stream.listener.describe_result();
+  }
+}
+
+TEST(StreamTest, AnIdleReaderBehindAProxyNoticesThatItsPeerIsGone) {
+  const emulator::Workload workload = make_proxied_workload();
+  IdleStream stream(workload, /*uses_tls=*/true, 1000s);
+  stream.opener.connect(workload);
+  stream.world.get_scheduler().call_after(5s, [&] {
+    stream.world.attach_server(emulator::get_server_address(), [](std::size_t, Bytes) {});
+  });
+  // One idle interval, the stall timeout and the progress timeout.
+  EXPECT_TRUE(stream.run_until_ended(TimePoint(80s)));
+  EXPECT_FALSE(stream.opener.is_closed());
+}
+
+TEST(StreamTest, AnIdleStreamConnectsOverANewLinkBeforeTheOldOneFails) {
+  const emulator::Workload workload{
+      .paths = {{.name = "old", .outages = {{28s}}},
+                {.name = "new", .middleboxes = {{emulator::StripOptionsConfig{}}}}}};
+  IdleStream stream(workload, /*uses_tls=*/true, 29s);
+  stream.opener.set_write_interval(1000s);
+  stream.opener.delay_interface(1, TimePoint(22s));
+  stream.opener.connect(workload);
+  EXPECT_TRUE(stream.world.get_scheduler().run_until(
+      TimePoint(31s), [&] { return !stream.opener.get_input().empty(); }));
+}
+
+TEST(StreamTest, ASlowReaderIsNoTimeoutWhileItsHostAnswers) {
+  // Below and above what the reader's host buffers.
+  for (const std::size_t size : {1'000, 1'000'000}) {
+    const emulator::Workload workload{.paths = {{.name = "modem"}}};
+    World world(workload);
+    StreamHost listener(world, {}, true);
+    StreamHost opener(world, Buffer(size), true);
+    listener.set_write_interval(200s);
+    listener.set_read_start_time(TimePoint(200s));
+    listener.listen();
+    opener.connect(workload);
+    world.get_scheduler().run_until(TimePoint(220s), [&] { return !opener.is_running(); });
+    EXPECT_TRUE(opener.is_closed()) << opener.describe_result();
+    EXPECT_EQ(listener.get_input().size(), size);
+  }
+}
+
 }  // namespace
 }  // namespace haul::simulation

@@ -208,7 +208,8 @@ TimePoint Transmitter::transmit_control(Subflow& subflow) {
   tcp::Receiver& receiver = subflow.flow.get_receiver();
   tcp::Sender& sender = subflow.get_sender();
   Liveness& liveness = subflow.liveness;
-  Duration keepalive_interval = state_.is_opener ? state_.config.keepalive_interval : 0s;
+  const bool sends_keepalives = state_.is_opener || state_.config.listener_sends_keepalives;
+  Duration keepalive_interval = sends_keepalives ? state_.config.keepalive_interval : 0s;
   if (is_window_blocked_) keepalive_interval = kMinKeepaliveInterval;
   // An opener that has nothing to send still needs a DATA_ACK, to join and to close.
   if (state_.fallback.must_send_keys() && state_.sender.get_sent_offset() == DataOffset(0) &&

@@ -31,6 +31,17 @@ TEST_F(CInterfaceTest, CancellationBeforeAnUploadFailsThatUploadOnly) {
   haul_upload_client_destroy(client);
 }
 
+TEST_F(CInterfaceTest, CancellationEndsAWriterWhoseClientHasTheSeal) {
+  haul_upload_writer* writer = nullptr;
+  ASSERT_EQ(haul_upload_writer_create(&options_, "log", nullptr, &writer), HAUL_OK);
+  auto result = std::async(std::launch::async, haul_upload_writer_finish, writer, nullptr);
+  ASSERT_EQ(result.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
+  EXPECT_EQ(haul_upload_writer_cancel(writer), HAUL_OK);
+  EXPECT_EQ(result.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+  EXPECT_NE(result.get(), HAUL_OK);
+  haul_upload_writer_destroy(writer);
+}
+
 TEST_F(CInterfaceTest, CancellationEndsAWriterThatWaits) {
   haul_upload_writer* writer = nullptr;
   ASSERT_EQ(haul_upload_writer_create(&options_, "log", nullptr, &writer), HAUL_OK);

@@ -1,6 +1,8 @@
 // Converts between the internal Expected and the public Exception.
 #pragma once
 
+#include <system_error>
+
 #include "base/error.h"
 #include "haul/exception.h"
 
@@ -25,6 +27,17 @@ template <typename Value>
 Value get_value_or_throw(Expected<Value> result) {
   if (!result) throw to_exception(result.error());
   if constexpr (!std::is_void_v<Value>) return std::move(*result);
+}
+
+// Calls `factory`, which returns an Expected. A constructor throws std::system_error if the process
+// has no descriptor or thread left.
+template <typename Factory>
+auto create_or_throw(Factory factory) {
+  try {
+    return get_value_or_throw(factory());
+  } catch (const std::system_error& error) {
+    throw Exception(Exception::Kind::kTemporary, error.what());
+  }
 }
 
 // Calls `function`, and returns the Exception that it throws as an error.

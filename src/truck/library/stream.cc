@@ -7,6 +7,21 @@ namespace haul {
 
 using library::get_value_or_throw;
 
+namespace {
+
+// Deadlines count nanoseconds in 64 bits, which a longer timeout could overflow.
+StreamOptions limit_progress_timeout(StreamOptions options) {
+  constexpr std::chrono::milliseconds kMaxProgressTimeout = std::chrono::years(100);
+  if (options.progress_timeout <= 0ms) {
+    throw Exception(Exception::Kind::kUsage, fmt::format("progress_timeout={} ms is not positive",
+                                                         options.progress_timeout.count()));
+  }
+  options.progress_timeout = std::min(options.progress_timeout, kMaxProgressTimeout);
+  return options;
+}
+
+}  // namespace
+
 struct StreamHandle {
   explicit StreamHandle(std::shared_ptr<StreamThread> stream_thread)
       : thread(std::move(stream_thread)), channel(thread->take_channel()) {}
@@ -17,8 +32,8 @@ struct StreamHandle {
 };
 
 Stream Stream::connect(const std::string& server, const StreamOptions& options) {
-  return Stream(
-      std::make_unique<StreamHandle>(get_value_or_throw(StreamThread::connect(server, options))));
+  return Stream(std::make_unique<StreamHandle>(library::create_or_throw(
+      [&] { return StreamThread::connect(server, limit_progress_timeout(options)); })));
 }
 
 Stream::Stream(std::unique_ptr<StreamHandle> handle) : handle_(std::move(handle)) {
@@ -46,7 +61,8 @@ void Stream::close() { get_value_or_throw(handle_->channel->close()); }
 void Stream::abort() { handle_->channel->abort(); }
 
 Listener::Listener(const std::string& address, const StreamOptions& options)
-    : thread_(get_value_or_throw(StreamThread::listen(address, options))),
+    : thread_(library::create_or_throw(
+          [&] { return StreamThread::listen(address, limit_progress_timeout(options)); })),
       address_(thread_->get_listen_address().to_string()) {}
 
 Listener::~Listener() { thread_->stop_accepting(); }

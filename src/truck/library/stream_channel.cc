@@ -114,6 +114,8 @@ bool StreamChannel::run_session(TimePoint now, library::StreamSession& session) 
   }
   if (shared_.is_discarding_input && !shared_.incoming.empty()) wake_thread();
   session.send_output(now);
+  // The peer may know that these bytes have arrived, so they outlive the session.
+  if (session.has_ended()) session.read(shared_.incoming, SIZE_MAX);
 
   shared_.is_established = session.is_established();
   shared_.has_peer_finished = session.has_peer_finished();

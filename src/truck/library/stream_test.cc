@@ -1,9 +1,12 @@
 #include "haul/stream.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <future>
 #include <optional>
+#include <thread>
 
 #include "truck/library/testing/credential_directories.h"
 
@@ -65,6 +68,76 @@ TEST_P(ListenerTest, ARefusalAndAnAbortFailThePeerBeforeItsTimeout) {
   EXPECT_THAT([&] { Stream::connect(address_, client_options_).close(); }, is_reset);
   accepted.abort();
   EXPECT_THAT([&] { read_to_end(client); }, is_reset);
+}
+
+TEST_P(ListenerTest, BytesOfASuccessfulCloseAreReadableAfterTheTimeout) {
+  StreamOptions options = make_options(tls::Role::kServer);
+  options.progress_timeout = std::chrono::seconds(4);
+  Listener listener("127.0.0.1:0", options);
+  const std::vector content(3'000'000, std::byte{7});
+  auto sender = std::async(std::launch::async, [&] {
+    Stream stream = Stream::connect(listener.get_address(), client_options_);
+    stream.write(content);
+    stream.close();
+  });
+  Stream accepted = listener.accept();
+  accepted.close_write();
+  sender.get();
+  std::this_thread::sleep_for(options.progress_timeout + std::chrono::seconds(2));
+  EXPECT_TRUE(read_to_end(accepted) == content);
+  accepted.close();
+}
+
+TEST_P(ListenerTest, AResetFailsAWriteAtOnceAndKeepsTheUnreadInput) {
+  Stream client = Stream::connect(address_, client_options_);
+  client.write(std::vector<std::byte>(1));
+  Stream accepted = listener_->accept();
+  accepted.write(std::vector<std::byte>(3'000'000));
+  std::array<std::byte, 1> first_byte{};
+  ASSERT_EQ(client.read(first_byte), 1);
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  accepted.abort();
+  auto writer =
+      std::async(std::launch::async, [&] { client.write(std::vector<std::byte>(100'000'000)); });
+  if (writer.wait_for(std::chrono::seconds(30)) != std::future_status::ready) client.abort();
+  EXPECT_THAT([&] { writer.get(); },
+              testing::ThrowsMessage<Exception>(testing::HasSubstr("reset")));
+  EXPECT_EQ(client.read(first_byte), 1);
+}
+
+TEST_P(ListenerTest, TheTimeoutHasNoUpperLimitButMustBePositive) {
+  client_options_.progress_timeout = std::chrono::milliseconds::max();
+  Stream client = Stream::connect(address_, client_options_);
+  client.write(std::vector<std::byte>(1000));
+  client.close_write();
+  Stream accepted = listener_->accept();
+  EXPECT_EQ(read_to_end(accepted).size(), 1000);
+  accepted.close();
+  client.close();
+  client_options_.progress_timeout = {};
+  EXPECT_THAT([&] { Stream::connect(address_, client_options_); },
+              testing::ThrowsMessage<Exception>(testing::HasSubstr("not positive")));
+}
+
+TEST_P(ListenerTest, ThrowsAtEachDescriptorLimitThatIsTooLow) {
+  rlimit original_limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const int first_free_descriptor = ::dup(STDERR_FILENO);
+  ::close(first_free_descriptor);
+  client_options_.progress_timeout = std::chrono::seconds(1);
+  for (int free_count = 16; free_count >= 0; --free_count) {
+    const rlimit limit{static_cast<rlim_t>(first_free_descriptor + free_count),
+                       original_limit.rlim_max};
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+    bool has_thrown = false;
+    try {
+      Stream::connect(address_, client_options_);
+    } catch (const Exception&) {
+      has_thrown = true;
+    }
+    ::setrlimit(RLIMIT_NOFILE, &original_limit);
+    EXPECT_TRUE(has_thrown || free_count > 1) << "free_count=" << free_count;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, ListenerTest, testing::Bool());

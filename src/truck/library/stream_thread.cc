@@ -52,7 +52,8 @@ Expected<std::shared_ptr<StreamThread>> StreamThread::listen(const std::string& 
   auto host =
       runtime::ServerHost::open({.network = *network,
                                  .listen = {.addresses = {*local_address},
-                                            .stream = {.idle_timeout = options.progress_timeout}}});
+                                            .stream = library::make_accepted_stream_config(
+                                                options.is_plaintext, options.progress_timeout)}});
   HAUL_TRY(host);
 
   std::shared_ptr<StreamThread> self(new StreamThread);

@@ -8,11 +8,13 @@
 namespace haul::library {
 
 inline std::unique_ptr<send::FileUploader> open_uploader(const UploadOptions& options) {
-  return get_value_or_throw(send::FileUploader::open(
-      {.host = {get_value_or_throw(runtime::parse_network_kind(options.network)),
-                options.interfaces},
-       .servers = options.servers,
-       .credentials_directory = options.credentials_directory}));
+  return create_or_throw([&] {
+    return send::FileUploader::open(
+        {.host = {get_value_or_throw(runtime::parse_network_kind(options.network)),
+                  options.interfaces},
+         .servers = options.servers,
+         .credentials_directory = options.credentials_directory});
+  });
 }
 
 inline send::UploadPolicy convert_policy(const UploadPolicy& policy) {

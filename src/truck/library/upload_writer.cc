@@ -21,12 +21,14 @@ UploadWriter::UploadWriter(const UploadOptions& options, const std::string& name
   state_->uploader = library::open_uploader(options);
   state_->uploader->set_policy(library::convert_policy(policy));
   state_->source = std::make_shared<send::PipeSource>(state_->uploader->get_loop(), name);
-  state_->thread = std::jthread([&state = *state_] {
+  const auto run_upload = [&state = *state_] {
     state.uploader->upload_pipe(state.source, [&](std::size_t, const upload::UploadEvent& event) {
       state.status = library::convert_event(event);
       state.committed_offset = event.committed_offset;
     });
-  });
+  };
+  state_->thread = library::create_or_throw(
+      [&]() -> Expected<std::jthread> { return std::jthread(run_upload); });
 }
 
 UploadWriter::~UploadWriter() { cancel(); }
@@ -47,6 +49,8 @@ std::uint64_t UploadWriter::get_committed_offset() const { return state_->commit
 
 void UploadWriter::cancel() {
   state_->source->close({ErrorCause::kCancelled, "the upload was cancelled"});
+  // The client does not poll a source again once it has its Seal.
+  state_->uploader->cancel_uploads();
 }
 
 }  // namespace haul

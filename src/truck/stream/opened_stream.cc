@@ -7,9 +7,6 @@
 namespace haul::library {
 namespace {
 
-// For this long after input, the pool keeps every link connected.
-constexpr Duration kBusyTime = 5s;
-
 class OpenedStream final : public StripedStream {
  public:
   OpenedStream(TimePoint now, mptcp::Endpoint& endpoint, RandomSource& random,
@@ -49,7 +46,8 @@ class OpenedStream final : public StripedStream {
 
  private:
   Expected<TurnResult> run_turn(TimePoint now) override {
-    pool_.supervise_connections(now, has_undelivered_output() || now < input_time_ + kBusyTime);
+    // The listener may write at any time and cannot connect, so every link stays connected.
+    pool_.supervise_connections(now, /*is_busy=*/true);
     if (auto refusal = pool_.take_refusal()) return make_unexpected(*std::move(refusal));
     std::vector<upload::ConnectionState> states;
     for (upload::Connection* connection : pool_.get_connections()) {
@@ -57,13 +55,16 @@ class OpenedStream final : public StripedStream {
       connection->limit_backlog(pool_.get_connections().size() > 1);
       states.push_back(connection->get_state(now));
     }
+    // An unanswered report stalls its connection, even if a proxy answers the keepalives.
+    const TimePoint idle_report_time = request_idle_reports(now);
     auto result = send_ranges(now, states);
     HAUL_TRY(result);
     for (upload::Connection* connection : pool_.get_connections())
       connection->update_progress(now, get_scheduler());
     pool_.flush_messages(now);
     if (!pool_.is_working(now)) result->wait_start_time = now;
-    result->next_turn_time = std::min(result->next_turn_time, pool_.get_next_deadline());
+    result->next_turn_time =
+        std::min({result->next_turn_time, pool_.get_next_deadline(), idle_report_time});
     return result;
   }
 

@@ -25,13 +25,13 @@ void PlainStream::close_write() {
 }
 
 bool PlainStream::is_finished() const {
-  return is_write_closed_ && has_peer_finished() &&
+  return is_write_closed_ && stream_->has_peer_finished() &&
          stream_->get_status().acked_offset == stream_->get_written_offset();
 }
 
 void PlainStream::read(Buffer& output, std::size_t max_size) {
-  const std::size_t end_size = output.size() + max_size;
-  while (stream_->get_readable_size() > 0 && output.size() < end_size) {
+  const std::size_t start_size = output.size();
+  while (stream_->get_readable_size() > 0 && output.size() - start_size < max_size) {
     const Bytes data = stream_->peek(0);
     output.insert(output.end(), data.begin(), data.end());
     stream_->consume(data.size());
@@ -42,7 +42,7 @@ Expected<StreamSession::TurnResult> PlainStream::run_turn(TimePoint now) {
   const mptcp::StreamStatus status = stream_->get_status();
   const bool has_unacked_data = status.acked_offset < status.written_offset;
   const bool has_unread_data = stream_->get_readable_size() > 0;
-  if (stream_->get_state() == mptcp::StreamState::kFailed && !has_unread_data) {
+  if (stream_->get_state() == mptcp::StreamState::kFailed) {
     return make_error(ErrorCause::kUnavailable, "the connection{} failed: {}",
                       server_ ? " to " + server_->to_string() : "",
                       mptcp::to_string(stream_->get_failure()));

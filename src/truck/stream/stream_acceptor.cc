@@ -75,6 +75,11 @@ class StreamAcceptor::AcceptedStream final : public StripedStream {
       result->next_turn_time = std::min(result->next_turn_time, connection->flush_messages(now));
     }
     if (connections_.empty()) result->wait_start_time = contact_time_;
+    if (const TimePoint report_time = get_peer_report_time(); report_time <= now) {
+      result->wait_start_time = std::min(result->wait_start_time, report_time);
+    } else {
+      result->next_turn_time = std::min(result->next_turn_time, report_time);
+    }
     return result;
   }
 
@@ -96,6 +101,10 @@ class StreamAcceptor::AcceptedStream final : public StripedStream {
   std::map<ConnectionId, std::unique_ptr<AcceptedConnection>> connections_;
   TimePoint contact_time_;  // When an ended connection last worked.
 };
+
+mptcp::StreamConfig make_accepted_stream_config(bool is_plaintext, Duration progress_timeout) {
+  return {.listener_sends_keepalives = is_plaintext, .idle_timeout = progress_timeout};
+}
 
 void StreamAcceptor::add_connection(TimePoint now, mptcp::StreamPtr stream) {
   if (!tls_context_) return plain_connections_.push_back(std::move(stream));

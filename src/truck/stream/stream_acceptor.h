@@ -5,10 +5,14 @@
 #include <list>
 #include <map>
 
+#include "transport/mptcp/config.h"
 #include "truck/stream/accepted_connection.h"
 #include "truck/stream/stream_session.h"
 
 namespace haul::library {
+
+// For the connections that a StreamAcceptor is given.
+mptcp::StreamConfig make_accepted_stream_config(bool is_plaintext, Duration progress_timeout);
 
 // Performs no I/O and reads no clock. Must outlive its sessions.
 class StreamAcceptor final : private mptcp::StreamObserver {

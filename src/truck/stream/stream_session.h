@@ -24,7 +24,7 @@ class StreamSession : public mptcp::StreamObserver {
   void request_turn() { has_event_ = true; }
 
   [[nodiscard]] virtual bool is_established() const = 0;
-  // Set once nothing more can be read or delivered.
+  // Set once nothing more can arrive or be delivered. What has arrived can still be read.
   [[nodiscard]] const std::optional<Error>& get_error() const { return error_; }
   // Appends what has arrived to `output`, up to about `max_size` bytes.
   virtual void read(Buffer& output, std::size_t max_size) = 0;
@@ -32,10 +32,10 @@ class StreamSession : public mptcp::StreamObserver {
   [[nodiscard]] virtual std::size_t get_write_capacity() const = 0;
   virtual void write(Bytes data) = 0;
   virtual void close_write() = 0;
-  // Both directions have ended, and the peer has every byte.
+  // Both directions have ended, and each side has every byte, though perhaps unread.
   [[nodiscard]] virtual bool is_finished() const = 0;
-  // It has failed, or is finished and the peer needs nothing more. Destroying an unfinished session
-  // aborts the stream.
+  // It has failed, or is finished and the peer needs nothing more. Destroying a session discards
+  // its unread input, and aborts the stream unless it is finished.
   [[nodiscard]] bool has_ended() const {
     return error_ || (is_finished() && next_turn_time_ == kNever);
   }

@@ -10,6 +10,8 @@ constexpr std::uint64_t kMaxUnreadSize = upload::Reassembler::kMaxCredit;
 constexpr std::uint64_t kMaxUnsentSize = 4 * kMebibyte;
 // For a finished side to tell its peer, over a new connection if necessary.
 constexpr Duration kLingerTime = 5s;
+constexpr Duration kMinIdleInterval = 100ms;
+constexpr Duration kMaxIdleInterval = 15s;
 constexpr std::size_t kInputBlockSize = 64 * kKibibyte;
 
 }  // namespace
@@ -21,14 +23,15 @@ StripedStream::StripedStream(TimePoint now, std::uint64_t stream_id, Duration pr
       peer_(local_),
       ranges_(scheduler_.add_stream(kStreamHandle, {})),
       budget_{.capacity = 2 * kMaxUnreadSize},
-      reassembler_(kStreamHandle, stream_id, budget_) {
+      reassembler_(kStreamHandle, stream_id, budget_),
+      idle_interval_(std::clamp(progress_timeout / 4, kMinIdleInterval, kMaxIdleInterval)) {
   reassembler_.start_delivery([](std::uint64_t, const SharedBytes&) {});
   reassembler_.raise_credit(kMaxUnreadSize);
 }
 
 void StripedStream::read(Buffer& output, std::size_t max_size) {
-  for (const std::size_t end_size = output.size() + max_size;
-       !input_.empty() && output.size() < end_size; input_.pop_front()) {
+  for (const std::size_t start_size = output.size();
+       !input_.empty() && output.size() - start_size < max_size; input_.pop_front()) {
     output.insert(output.end(), input_.front().begin(), input_.front().end());
     read_size_ += input_.front().size();
   }
@@ -43,9 +46,23 @@ std::size_t StripedStream::get_write_capacity() const {
   return local_.final_size ? 0 : kMaxUnsentSize - std::min(unsent_size, kMaxUnsentSize);
 }
 
+// Without the bytes beyond the peer's input limit, which wait for its application, not for a path.
 bool StripedStream::has_undelivered_output() const {
-  return ranges_.get_prefix_size() < output_.get_end_offset() ||
-         (local_.final_size && !peer_.has_all_input);
+  const std::uint64_t delivered_size = ranges_.get_prefix_size();
+  return delivered_size < std::min(output_.get_end_offset(), peer_.input_limit) ||
+         (local_.final_size == delivered_size && !peer_.has_all_input);
+}
+
+TimePoint StripedStream::request_idle_reports(TimePoint now) {
+  TimePoint next_time = now + idle_interval_;
+  for (auto& [id, reports] : reports_) {
+    if (reports.send_time <= now - idle_interval_) {
+      reports.reported_position.reset();
+    } else if (reports.send_time != kNever) {
+      next_time = std::min(next_time, reports.send_time + idle_interval_);
+    }
+  }
+  return next_time;
 }
 
 void StripedStream::handle_data(TimePoint now, ConnectionId id, std::uint64_t offset,
@@ -76,6 +93,11 @@ void StripedStream::handle_data(TimePoint now, ConnectionId id, std::uint64_t of
 void StripedStream::handle_report(TimePoint now, ConnectionId id,
                                   const upload::StreamReport& report) {
   has_heard_peer_ = true;
+  if (report.idle_interval_ms > 0) {
+    const Duration interval = std::chrono::milliseconds(report.idle_interval_ms);
+    idle_interval_ = std::clamp(interval, kMinIdleInterval, idle_interval_);
+    peer_report_time_ = now + std::min(interval, kMaxIdleInterval);
+  }
   // Reports overtake each other on different connections.
   const upload::StreamPosition& position = report.position;
   peer_.input_limit = std::max(peer_.input_limit, position.input_limit);
@@ -98,7 +120,7 @@ void StripedStream::handle_report(TimePoint now, ConnectionId id,
 
 Expected<StreamSession::TurnResult> StripedStream::send_ranges(
     TimePoint now, std::span<const upload::ConnectionState> states) {
-  if (peer_error_ && input_.empty()) return make_unexpected(*peer_error_);
+  if (peer_error_) return make_unexpected(*peer_error_);
   local_.has_all_input = has_all_input();
   local_.is_finished = local_.has_all_input && peer_.has_all_input;
   if (is_finished()) {
@@ -114,11 +136,10 @@ Expected<StreamSession::TurnResult> StripedStream::send_ranges(
   scheduler_.update_connections(now, states);
   scheduler_.assign_ranges(now, *this);
 
-  const bool is_waiting = has_undelivered_output() || (local_.final_size && input_.empty());
   const bool may_copy = states.size() > 1 && !ranges_.get_flights().empty();
   return TurnResult{.delivered_size = ranges_.get_prefix_size(),
                     .received_size = reassembler_.get_window().prefix_size,
-                    .wait_start_time = is_waiting ? now : kNever,
+                    .wait_start_time = has_undelivered_output() ? now : kNever,
                     .next_turn_time = std::min(
                         report_time_, may_copy || is_finished() ? now + kReportInterval : kNever)};
 }
@@ -139,7 +160,12 @@ void StripedStream::send_reports(TimePoint now, std::span<const upload::Connecti
     std::optional<upload::Receipt> receipt = reports.receipts.take_receipt();
     if (!receipt) continue;
     receipt->windows = {reassembler_.get_window()};
-    queue_report(state.id, {stream_id_, has_heard_peer_, local_, std::move(receipt)});
+    reports.send_time = now;
+    queue_report(state.id, {.stream_id = stream_id_,
+                            .is_known = has_heard_peer_,
+                            .position = local_,
+                            .receipt = std::move(receipt),
+                            .idle_interval_ms = static_cast<std::uint32_t>(idle_interval_ / 1ms)});
   }
 }
 

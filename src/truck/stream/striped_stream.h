@@ -24,9 +24,7 @@ class StripedStream : public StreamSession, private upload::RangeWriter {
   [[nodiscard]] std::size_t get_write_capacity() const final;
   void write(Bytes data) final { output_.append(data); }
   void close_write() final { local_.final_size = output_.get_end_offset(); }
-  [[nodiscard]] bool is_finished() const final {
-    return peer_.has_all_input && has_peer_finished();
-  }
+  [[nodiscard]] bool is_finished() const final { return peer_.has_all_input && has_all_input(); }
 
  protected:
   using ConnectionId = upload::ConnectionId;
@@ -40,7 +38,11 @@ class StripedStream : public StreamSession, private upload::RangeWriter {
   // For every connection, before the session is destroyed.
   [[nodiscard]] upload::StreamReport make_last_report() const;
   [[nodiscard]] bool has_heard_peer() const { return has_heard_peer_; }
-  [[nodiscard]] bool has_undelivered_output() const;
+  // From then on, the peer's next idle report is overdue. kNever if the peer sends none.
+  [[nodiscard]] TimePoint get_peer_report_time() const { return peer_report_time_; }
+  // Makes the next send_ranges() report on every connection that has been silent for the idle
+  // interval. The listener answers each report. Returns when to call this again.
+  TimePoint request_idle_reports(TimePoint now);
   [[nodiscard]] const upload::RangeScheduler& get_scheduler() const { return scheduler_; }
 
   virtual void queue_report(ConnectionId id, const upload::StreamReport& report) = 0;
@@ -52,12 +54,14 @@ class StripedStream : public StreamSession, private upload::RangeWriter {
   struct ConnectionReports {
     upload::ReceiptBuilder receipts;
     std::optional<upload::StreamPosition> reported_position;
+    TimePoint send_time = kNever;
   };
 
   Result write_range(TimePoint now, ConnectionId id, upload::Handle handle, tcp::Range range) final;
   [[nodiscard]] bool has_all_input() const {
     return peer_.final_size == reassembler_.get_window().prefix_size;
   }
+  [[nodiscard]] bool has_undelivered_output() const;
   void send_reports(TimePoint now, std::span<const upload::ConnectionState> states);
 
   std::uint64_t stream_id_;
@@ -72,6 +76,8 @@ class StripedStream : public StreamSession, private upload::RangeWriter {
   std::deque<Buffer> input_;
   std::uint64_t read_size_ = 0;
   std::map<ConnectionId, ConnectionReports> reports_;
+  Duration idle_interval_;  // The shorter one of the two sides.
+  TimePoint peer_report_time_ = kNever;
   TimePoint report_time_ = kNever;
   TimePoint linger_deadline_ = kNever;
   std::optional<Error> peer_error_;

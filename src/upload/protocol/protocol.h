@@ -134,7 +134,10 @@ struct StreamReport {
   std::optional<Receipt> receipt;
   std::optional<Rejected> rejected;
   bool is_aborted = false;
-  HAUL_FIELDS(stream_id, is_known, position, receipt, rejected, is_aborted)
+  // From a listener, the longest pause between the opener's reports that it requests; from an
+  // opener, the one that it keeps. 0 from a release that is silent while it is idle.
+  std::uint32_t idle_interval_ms = 0;
+  HAUL_FIELDS(stream_id, is_known, position, receipt, rejected, is_aborted, idle_interval_ms)
 };
 
 using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveOrdinal, Open, AssignOrdinal,
