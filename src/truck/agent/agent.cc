@@ -175,7 +175,8 @@ class SpoolAgent final : public Agent {
   }
 
   [[nodiscard]] tls::WallTime get_certificate_time(TimePoint now) const override {
-    return {clock_.get_lower_bound(now), /*is_lower_bound=*/true};
+    return {clock_.get_certificate_time(now, environment_.read_system_time() / 1s),
+            /*is_lower_bound=*/true};
   }
 
   bool poll_drained(TimePoint now) override {

@@ -37,6 +37,10 @@ tls::UnixTime TruckClock::get_lower_bound(TimePoint now) const {
   return std::max(lower_bound_.extrapolate(now), not_before_);
 }
 
+tls::UnixTime TruckClock::get_certificate_time(TimePoint now, tls::UnixTime system_time) const {
+  return std::max(get_lower_bound(now), is_plausible(now, system_time) ? system_time : 0);
+}
+
 bool TruckClock::is_plausible(TimePoint now, tls::UnixTime system_time) const {
   return system_time >= get_lower_bound(now) - kDriftToleranceSeconds && system_time <= not_after_;
 }

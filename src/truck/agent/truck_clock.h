@@ -22,8 +22,10 @@ class TruckClock {
   // A server's time from the last day, or else the system time if it is plausible.
   [[nodiscard]] std::optional<tls::UnixTime> find_time(TimePoint now,
                                                        tls::UnixTime system_time) const;
-  // Certificates expire by this bound, since a single clock that is ahead cannot raise it.
+  // A single clock that is ahead cannot raise it, so it may be stored.
   [[nodiscard]] tls::UnixTime get_lower_bound(TimePoint now) const;
+  // Certificates expire by the lower bound, or by the system time if that is later and plausible.
+  [[nodiscard]] tls::UnixTime get_certificate_time(TimePoint now, tls::UnixTime system_time) const;
 
  private:
   struct Sample {

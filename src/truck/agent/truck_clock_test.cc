@@ -24,6 +24,13 @@ TEST(TruckClockTest, ImplausibleSystemTimeGivesAnAdvancingLowerBound) {
   EXPECT_EQ(clock.find_time(kBootTime, kIssueTime + 2 * kYear), kIssueTime + 2 * kYear);
 }
 
+TEST(TruckClockTest, CertificatesExpireByAPlausibleSystemTime) {
+  const TruckClock clock = make_clock(0);
+  EXPECT_EQ(clock.get_certificate_time(kBootTime, kIssueTime + kYear), kIssueTime + kYear);
+  EXPECT_EQ(clock.get_certificate_time(kBootTime, 0), kIssueTime);
+  EXPECT_EQ(clock.get_certificate_time(kBootTime, kIssueTime + 60 * kYear), kIssueTime);
+}
+
 TEST(TruckClockTest, ServerTimeOverridesAJumpForADay) {
   TruckClock clock = make_clock(0);
   clock.set_server_time(kBootTime, kIssueTime + kYear, 0);

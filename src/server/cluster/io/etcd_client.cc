@@ -94,6 +94,8 @@ class EtcdClient::Connection {
     set_option(CURLOPT_TIMEOUT_MS, kRequestTimeoutMilliseconds);
     set_option(CURLOPT_WRITEFUNCTION, append_response);
     set_path_option(CURLOPT_CAINFO, config_.authority_file);
+    // Its default has the system's CAs.
+    if (!config_.authority_file.empty()) set_option(CURLOPT_CAPATH, nullptr);
     set_path_option(CURLOPT_SSLCERT, config_.certificate_file);
     set_path_option(CURLOPT_SSLKEY, config_.key_file);
   }

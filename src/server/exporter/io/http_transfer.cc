@@ -38,6 +38,7 @@ HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body)
   }
   if (!request_.ca_file.empty()) {
     curl_easy_setopt(handle_, CURLOPT_CAINFO, request_.ca_file.c_str());
+    curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);  // Its default has the system's CAs.
   }
   if (request_.method == "HEAD") curl_easy_setopt(handle_, CURLOPT_NOBODY, 1L);
   if (request_.method == "PUT" || request_.method == "POST") set_body_options();

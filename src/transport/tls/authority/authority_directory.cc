@@ -1,5 +1,6 @@
 #include "transport/tls/authority/authority_directory.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <sys/file.h>
@@ -22,6 +23,8 @@ namespace fs = std::filesystem;
 
 constexpr UnixTime kSecondsPerDay = 86'400;
 constexpr std::string_view kIssuedDirectoryName = "issued";
+// Holds the path of the CA directory that `init --previous` has made from this one.
+constexpr std::string_view kSuccessorFileName = "successor";
 constexpr mode_t kPrivateMode = 0600;
 constexpr mode_t kPublicMode = 0644;
 
@@ -39,11 +42,13 @@ Expected<> ensure_directory(const fs::path& directory) {
                     error.message());
 }
 
-// Serializes the commands that read and then replace a file of one CA directory.
-[[nodiscard]] FileDescriptor wait_for_directory_lock(const fs::path& directory) {
+// Serializes the commands that read and then replace a file of one CA directory. Those that only
+// add a certificate pass LOCK_SH, so that a concurrent revocation or rotation does not miss it.
+[[nodiscard]] FileDescriptor wait_for_directory_lock(const fs::path& directory,
+                                                     int operation = LOCK_EX) {
   FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   // If the directory cannot be opened, the caller's next file operation reports the cause.
-  if (descriptor.is_valid()) ::flock(descriptor.get(), LOCK_EX);
+  if (descriptor.is_valid()) ::flock(descriptor.get(), operation);
   return descriptor;
 }
 
@@ -78,6 +83,25 @@ Expected<LoadedAuthority> load_authority(const fs::path& directory) {
                     loaded.error().message);
 }
 
+// A successor copies the certificates and revocations once, so it would miss every later change.
+// Fails if `directory` has a successor other than `allowed_successor`.
+Expected<LoadedAuthority> load_active_authority(const fs::path& directory,
+                                                const std::string& allowed_successor = {}) {
+  auto loaded = load_authority(directory);
+  HAUL_TRY(loaded);
+  const fs::path path = directory / kSuccessorFileName;
+  const auto content = read_file(path, kMaxCredentialFileSize);
+  if (!content && content.error().cause == ErrorCause::kNotFound) return loaded;
+  HAUL_TRY(content);
+  const std::string successor(absl::StripTrailingAsciiWhitespace(*content));
+  if (!successor.empty() && successor == allowed_successor) return loaded;
+  return make_error(
+      ErrorCause::kFailed,
+      "a rotation has replaced the authority in {}, so use the CA directory {}; if "
+      "that has neither issued nor revoked anything, deleting {} cancels the rotation",
+      directory.string(), successor, path.string());
+}
+
 Expected<IssuedCertificate> parse_certificate(const std::string& pem, const fs::path& path) {
   const auto certificates = parse_certificates(pem, path.string());
   HAUL_TRY(certificates);
@@ -99,16 +123,22 @@ fs::path get_issued_directory(const fs::path& directory, const std::string& name
   return name.empty() ? root : root / to_hex(compute_sha256(to_bytes(name))).substr(0, 32);
 }
 
+enum class Selection : std::uint8_t { kAll, kRevoked };
+
 // Those with `name`, or all if it is empty.
 Expected<std::vector<IssuedCertificate>> find_certificates(const fs::path& directory,
                                                            const LoadedAuthority& loaded,
-                                                           const std::string& name) {
+                                                           const std::string& name,
+                                                           Selection selection = Selection::kAll) {
   std::vector<fs::path> paths;
   const fs::path root = get_issued_directory(directory, name);
   std::error_code error;
   for (fs::recursive_directory_iterator entry(root, error), end; entry != end;
        entry.increment(error)) {
-    if (entry->path().extension() == ".pem") paths.push_back(entry->path());
+    if (entry->path().extension() != ".pem") continue;
+    if (selection == Selection::kAll || loaded.revoked_serials.contains(entry->path().stem())) {
+      paths.push_back(entry->path());
+    }
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return make_error(ErrorCause::kFailed, "cannot list {}: {}", root.string(), error.message());
@@ -128,6 +158,31 @@ Expected<std::vector<IssuedCertificate>> find_certificates(const fs::path& direc
     return std::tie(identity.role, identity.name, identity.not_before, certificate.write_time);
   });
   return certificates;
+}
+
+// Returns a revoked one of `certificates` that has `public_key`, or null.
+const IssuedCertificate* find_revocation(const std::vector<IssuedCertificate>& certificates,
+                                         const std::string& public_key) {
+  const auto match = std::ranges::find_if(certificates, [&](const IssuedCertificate& certificate) {
+    return certificate.is_revoked && certificate.public_key == public_key;
+  });
+  return match == certificates.end() ? nullptr : &*match;
+}
+
+// Fails if the key of the new certificate `pem` was revoked under any name.
+Expected<> check_requested_key(const fs::path& directory, const LoadedAuthority& loaded,
+                               const std::string& pem) {
+  if (loaded.revoked_serials.empty()) return {};
+  const auto certificate = parse_certificate(pem, kCertificateFileName);
+  HAUL_TRY(certificate);
+  const auto revoked = find_certificates(directory, loaded, {}, Selection::kRevoked);
+  HAUL_TRY(revoked);
+  const IssuedCertificate* revocation = find_revocation(*revoked, certificate->public_key);
+  if (revocation == nullptr) return {};
+  return make_error(ErrorCause::kFailed,
+                    "the key of the request is revoked (serial={}); delete {} on its host, and run "
+                    "`haul enrol` again",
+                    revocation->identity.serial, kKeyFileName);
 }
 
 // Returns the certificate that `output_directory` holds. Fails if it has another holder.
@@ -183,12 +238,16 @@ Expected<> write_revocations(const fs::path& directory, const Authority& authori
 Expected<> renew_truck(const fs::path& directory, const LoadedAuthority& loaded,
                        const FleetRenewal& renewal, const std::vector<IssuedCertificate>& history,
                        FleetRenewalResult& result) {
-  const IssuedCertificate& newest = history.back();
+  const auto last_valid =
+      std::find_if(history.rbegin(), history.rend(),
+                   [](const IssuedCertificate& certificate) { return !certificate.is_revoked; });
+  if (last_valid == history.rend()) return {};
+  const IssuedCertificate& newest = *last_valid;
   const std::string& name = newest.identity.name;
   const auto serial = renewal.presented_serials.find(name);
+  const bool has_presented = serial != renewal.presented_serials.end();
   const auto presented = std::ranges::find_if(history, [&](const IssuedCertificate& certificate) {
-    return serial != renewal.presented_serials.end() &&
-           certificate.identity.serial == serial->second;
+    return has_presented && certificate.identity.serial == serial->second;
   });
   const bool is_known = presented != history.end();
   const IssuedCertificate& installed =
@@ -196,15 +255,19 @@ Expected<> renew_truck(const fs::path& directory, const LoadedAuthority& loaded,
                : *std::ranges::find(history, newest.public_key, &IssuedCertificate::public_key);
   const bool is_due =
       newest.identity.not_after < compute_validity(renewal.expiry_day_count).not_after;
-  if (newest.is_revoked || (!is_due && &installed == &newest)) return {};
-  if (installed.public_key != newest.public_key) {
+  if (has_presented && !is_known) {
+    result.skipped_trucks[name] =
+        "it uses a certificate that this CA directory lacks, which may be an old copy";
+  } else if (find_revocation(history, newest.public_key) != nullptr) {
+    result.skipped_trucks[name] = "its key was revoked";
+  } else if (installed.public_key != newest.public_key) {
     result.skipped_trucks[name] = "it does not use the newest key that was issued to it";
   } else if (installed.has_previous_issuer && (is_known || newest.has_previous_issuer)) {
     result.skipped_trucks[name] = "it needs the ca.pem of the new authority";
   } else if ((is_known ? installed : newest).identity.not_after < read_system_clock().seconds) {
     result.skipped_trucks[name] = "its certificate has expired, so it cannot connect";
   } else if (!is_due) {
-    result.undelivered.push_back(newest);
+    if (&installed != &newest) result.undelivered.push_back(newest);
   } else {
     SecureRandom random;
     auto renewed = loaded.authority.renew(random, newest.pem, compute_validity(renewal.day_count))
@@ -225,10 +288,7 @@ struct Inheritance {
   std::vector<IssuedCertificate> certificates;
 };
 
-Expected<> create_authority(const fs::path& directory, std::uint64_t day_count,
-                            const Inheritance& inheritance) {
-  HAUL_TRY(ensure_directory(directory));
-  const FileDescriptor lock = wait_for_directory_lock(directory);
+Expected<> check_authority_absent(const fs::path& directory) {
   for (const std::string_view name : {kAuthorityKeyFileName, kAuthoritiesFileName}) {
     if (std::error_code error; fs::exists(directory / name, error)) {
       return make_error(ErrorCause::kInvalidArgument,
@@ -236,6 +296,14 @@ Expected<> create_authority(const fs::path& directory, std::uint64_t day_count,
                         (directory / name).string());
     }
   }
+  return {};
+}
+
+Expected<> create_authority(const fs::path& directory, std::uint64_t day_count,
+                            const Inheritance& inheritance) {
+  HAUL_TRY(ensure_directory(directory));
+  const FileDescriptor lock = wait_for_directory_lock(directory);
+  HAUL_TRY(check_authority_absent(directory));
   SecureRandom random;
   const Authority authority = Authority::generate(random, compute_validity(day_count));
   for (const IssuedCertificate& certificate : inheritance.certificates) {
@@ -259,10 +327,18 @@ Expected<> initialize_authority(const fs::path& directory, std::uint64_t day_cou
 
 Expected<> initialize_successor(const fs::path& directory, const fs::path& previous_directory,
                                 std::uint64_t day_count) {
-  const auto previous = load_authority(previous_directory);
+  const FileDescriptor lock = wait_for_directory_lock(previous_directory);
+  HAUL_TRY(check_authority_absent(directory));
+  std::error_code ignored;
+  const std::string successor = fs::absolute(directory, ignored).lexically_normal();
+  // An interrupted command may be repeated.
+  const auto previous = load_active_authority(previous_directory, successor);
   HAUL_TRY(previous);
   auto certificates = find_certificates(previous_directory, *previous, {});
   HAUL_TRY(certificates);
+  HAUL_TRY(ensure_directory(directory));
+  HAUL_TRY(write_file_atomically(previous_directory / kSuccessorFileName, successor + "\n",
+                                 kPublicMode));
   return create_authority(
       directory, day_count,
       {previous->authorities, previous->revoked_serials, std::move(*certificates)});
@@ -270,7 +346,7 @@ Expected<> initialize_successor(const fs::path& directory, const fs::path& previ
 
 Expected<> retire_previous_authorities(const fs::path& directory) {
   const FileDescriptor lock = wait_for_directory_lock(directory);
-  const auto loaded = load_authority(directory);
+  const auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
   const auto certificates = find_certificates(directory, *loaded, {});
   HAUL_TRY(certificates);
@@ -295,7 +371,8 @@ Expected<> retire_previous_authorities(const fs::path& directory) {
 
 Expected<Identity> issue_credentials(const fs::path& directory, Role role, const std::string& name,
                                      const fs::path& output_directory, std::uint64_t day_count) {
-  const auto loaded = load_authority(directory);
+  const FileDescriptor lock = wait_for_directory_lock(directory, LOCK_SH);
+  const auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
   HAUL_TRY(inspect_output(output_directory, role, name));
   SecureRandom random;
@@ -307,12 +384,15 @@ Expected<Identity> issue_credentials(const fs::path& directory, Role role, const
 Expected<Identity> renew_credentials(const fs::path& directory, Role role, const std::string& name,
                                      const fs::path& output_directory, std::uint64_t day_count) {
   HAUL_TRY(validate_name(name));
-  const auto loaded = load_authority(directory);
+  const FileDescriptor lock = wait_for_directory_lock(directory, LOCK_SH);
+  const auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
   const auto existing = inspect_output(output_directory, role, name);
   HAUL_TRY(existing);
-  const auto certificates = find_certificates(directory, *loaded, name);
+  auto certificates = find_certificates(directory, *loaded, name);
   HAUL_TRY(certificates);
+  // A revoked spare key must not hide the key that the holder uses.
+  std::ranges::stable_partition(*certificates, &IssuedCertificate::is_revoked);
   const auto current = std::find_if(
       certificates->rbegin(), certificates->rend(), [&](const IssuedCertificate& certificate) {
         return certificate.identity.role == role &&
@@ -323,11 +403,11 @@ Expected<Identity> renew_credentials(const fs::path& directory, Role role, const
                       directory.string(), to_string(role), name,
                       *existing ? " with the serial " + (*existing)->serial : "");
   }
-  if (current->is_revoked) {
+  if (const IssuedCertificate* revocation = find_revocation(*certificates, current->public_key)) {
     return make_error(
         ErrorCause::kFailed,
         "the key of {} '{}' is revoked (serial={}); `haul credentials issue` creates a new key",
-        to_string(role), name, current->identity.serial);
+        to_string(role), name, revocation->identity.serial);
   }
   SecureRandom random;
   const auto pem = loaded->authority.renew(random, current->pem, compute_validity(day_count));
@@ -338,7 +418,8 @@ Expected<Identity> renew_credentials(const fs::path& directory, Role role, const
 Expected<Identity> sign_request(const fs::path& directory, Role role, const std::string& name,
                                 const fs::path& request_path, const fs::path& output_directory,
                                 std::uint64_t day_count) {
-  const auto loaded = load_authority(directory);
+  const FileDescriptor lock = wait_for_directory_lock(directory, LOCK_SH);
+  const auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
   HAUL_TRY(inspect_output(output_directory, role, name));
   const auto request = read_file(request_path, kMaxCredentialFileSize);
@@ -348,6 +429,7 @@ Expected<Identity> sign_request(const fs::path& directory, Role role, const std:
       loaded->authority.sign_request(random, *request, role, name, compute_validity(day_count));
   if (!pem)
     return make_error(pem.error().cause, "{}: {}", request_path.string(), pem.error().message);
+  HAUL_TRY(check_requested_key(directory, *loaded, *pem));
   return write_credentials(directory, *loaded, {}, *pem, output_directory);
 }
 
@@ -355,7 +437,7 @@ Expected<FleetRenewalResult> renew_truck_certificates(const fs::path& directory,
                                                       const FleetRenewal& renewal) {
   // A concurrent revocation would miss the new certificates.
   const FileDescriptor lock = wait_for_directory_lock(directory);
-  const auto loaded = load_authority(directory);
+  const auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
   auto certificates = find_certificates(directory, *loaded, renewal.truck);
   HAUL_TRY(certificates);
@@ -394,7 +476,7 @@ Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
                                                     const std::string& name,
                                                     const std::string& serial) {
   const FileDescriptor lock = wait_for_directory_lock(directory);
-  auto loaded = load_authority(directory);
+  auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
   const auto certificates = find_certificates(directory, *loaded, name);
   HAUL_TRY(certificates);

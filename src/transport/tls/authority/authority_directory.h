@@ -21,7 +21,8 @@ Expected<> initialize_authority(const std::filesystem::path& directory,
                                 std::uint64_t day_count = kDefaultAuthorityDayCount);
 
 // The same, for a rotation: the new authority takes over the trusted authorities, the issued
-// certificates and the revocations of `previous_directory`, which does not change.
+// certificates and the revocations of `previous_directory`, where every later operation but
+// list_certificates() fails.
 Expected<> initialize_successor(const std::filesystem::path& directory,
                                 const std::filesystem::path& previous_directory,
                                 std::uint64_t day_count);
@@ -36,7 +37,8 @@ Expected<Identity> issue_credentials(const std::filesystem::path& directory, Rol
                                      std::uint64_t day_count = kDefaultCertificateDayCount);
 
 // Writes every file of a credentials directory but the key: a new certificate for the key of the
-// one in `output_directory`, or else of the holder's newest. Refuses the key of a revoked one.
+// one in `output_directory`, or else of the holder's newest that is not revoked. Refuses the key of
+// a revoked one.
 Expected<Identity> renew_credentials(const std::filesystem::path& directory, Role role,
                                      const std::string& name,
                                      const std::filesystem::path& output_directory,
@@ -74,7 +76,7 @@ struct FleetRenewalResult {
   std::map<std::string, std::string> skipped_trucks;  // With the cause.
 };
 
-// Renews the newest key of each truck, unless it is revoked.
+// Renews each truck's newest key that is not revoked.
 Expected<FleetRenewalResult> renew_truck_certificates(const std::filesystem::path& directory,
                                                       const FleetRenewal& renewal);
 

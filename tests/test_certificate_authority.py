@@ -1,0 +1,166 @@
+"""Revocation, renewal and rotation in combination, and which certificates a host trusts."""
+
+import os
+import shutil
+
+import pytest
+
+from harness import wait_until
+from harness.agents import Agent
+from harness.etcd import Etcd
+from harness.export_targets import S3Target
+from harness.fault_cluster import FAKETIME_LIBRARY
+from harness.monitoring import MonitoredServer
+from harness.namespaces import run_checked
+from harness.uploads import Route
+
+
+def run_credentials(testbed, command, *arguments, directory=None):
+    return testbed.run_haul("credentials", command, "--dir",
+                            directory or testbed.authority_directory, *arguments)
+
+
+def write_truck_certificate(testbed, command, output_directory, *arguments, name="truck-1",
+                            directory=None):
+    return run_credentials(testbed, command, "--role", "truck", "--name", name,
+                           "--output", output_directory, *arguments, directory=directory)
+
+
+def read_certificate_field(credentials, option):
+    return run_checked(["openssl", "x509", "-noout", option, "-in",
+                        credentials / "certificate.pem"]).strip().removeprefix("serial=")
+
+
+def start_rotation(testbed):
+    successor = testbed.make_path("successor")
+    result = run_credentials(testbed, "init", "--previous", testbed.authority_directory,
+                             directory=successor)
+    assert result.returncode == 0, result.stderr
+    return successor
+
+
+@pytest.mark.parametrize("name", ["truck-1", "renamed"])
+def test_revoked_key_is_not_enrolled_again(testbed, name):
+    truck = testbed.get_credentials("truck")
+    assert run_credentials(testbed, "revoke", "--name", "truck-1").returncode == 0
+    request_path, signed = testbed.make_path("request.csr"), testbed.make_path("signed")
+
+    def enrol_truck():
+        request_path.write_text(
+            testbed.run_haul("enrol", "--credentials", truck, "--name", name).stdout)
+        return write_truck_certificate(testbed, "sign", signed, request_path, name=name)
+
+    result = enrol_truck()
+    assert result.returncode == 1 and "is revoked" in result.stderr and not signed.exists()
+    (truck / "key.pem").unlink()
+    assert enrol_truck().returncode == 0
+
+
+def test_replaced_authority_changes_nothing_that_its_successor_would_miss(testbed):
+    server = MonitoredServer(testbed)
+    truck = testbed.get_credentials("truck")
+    testbed.get_credentials("operator")
+    request_path = testbed.make_path("request.csr")
+    request_path.write_text(
+        testbed.run_haul("enrol", "--credentials", truck, "--name", "truck-1").stdout)
+    successor = start_rotation(testbed)
+    certificates = run_credentials(testbed, "list").stdout
+    for result in (
+            write_truck_certificate(testbed, "issue", testbed.make_path("new")),
+            write_truck_certificate(testbed, "renew", truck),
+            write_truck_certificate(testbed, "sign", truck, request_path),
+            server.run_admin("fleet renew", "--dir", testbed.authority_directory,
+                             "--within-days", 1000),
+            run_credentials(testbed, "revoke", "--name", "truck-1"),
+            run_credentials(testbed, "init", "--previous", testbed.authority_directory,
+                            directory=testbed.make_path("fork"))):
+        assert result.returncode == 1 and str(successor) in result.stderr, result
+    assert "truck-1" in certificates and run_credentials(testbed, "list").stdout == certificates
+
+
+def test_renewal_names_a_truck_that_lacks_the_new_authority(testbed):
+    server = MonitoredServer(testbed)
+    server.save_file()
+    testbed.get_credentials("operator")
+    result = server.run_admin("fleet renew", "--dir", start_rotation(testbed))
+    assert result.returncode == 1 and "'truck-1': it needs the ca.pem" in result.stdout
+
+
+def test_old_copy_of_the_authority_does_not_undo_a_rotation(testbed):
+    server = MonitoredServer(testbed)
+    truck = testbed.get_credentials("truck")
+    testbed.get_credentials("operator")
+    old_copy = shutil.copytree(testbed.authority_directory, testbed.make_path("copy"))
+    successor = start_rotation(testbed)
+    shutil.copy(successor / "ca.pem", testbed.get_credentials("server"))
+    assert server.reload()
+    assert write_truck_certificate(testbed, "renew", truck, directory=successor).returncode == 0
+    server.save_file()
+    result = server.run_admin("fleet renew", "--dir", old_copy, "--within-days", 1000)
+    assert result.returncode == 1 and "renewed 0 certificates; 0 wait" in result.stdout
+    assert "skipped 'truck-1'" in result.stdout
+
+
+def test_revoked_spare_key_does_not_prevent_a_renewal(testbed):
+    server = MonitoredServer(testbed)
+    server.save_file()
+    spare, renewal = testbed.make_path("spare"), testbed.make_path("renewal")
+    assert write_truck_certificate(testbed, "issue", spare).returncode == 0
+    assert run_credentials(testbed, "revoke", "--serial",
+                           read_certificate_field(spare, "-serial")).returncode == 0
+    result = server.run_admin("fleet renew", "--dir", testbed.authority_directory,
+                              "--within-days", 1000)
+    assert result.returncode == 0 and "renewed 1 certificates" in result.stdout
+    assert write_truck_certificate(testbed, "renew", renewal).returncode == 0
+    assert (read_certificate_field(renewal, "-pubkey")
+            == read_certificate_field(testbed.get_credentials("truck"), "-pubkey"))
+    assert write_truck_certificate(testbed, "renew", spare).returncode == 1
+
+
+@pytest.mark.skipif("HAUL_BINARY" in os.environ, reason="sanitizers allow no preloaded library")
+def test_agent_refuses_a_server_that_has_expired_by_its_own_clock(testbed):
+    run_credentials(testbed, "issue", "--role", "server", "--name", "server-1", "--days", 5,
+                    "--output", testbed.get_credentials("server"))
+    server = testbed.start_server()
+    agent = Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]))
+    agent.add_file("clip", 1000)
+    agent.start("--once", wrapper=["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", "FAKETIME=+10d",
+                                   "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"])
+    assert agent.process.wait() == 1 and "expired" in agent.process.read_stderr()
+    assert agent.list_files() == {"clip"}
+
+
+def make_system_trust_wrapper(testbed, certificate_path):
+    """Runs a command in a mount namespace where the system trusts only `certificate_path`."""
+    directory = testbed.make_path("system-certificates")
+    directory.mkdir()
+    shutil.copy(certificate_path, directory / "ca-certificates.crt")
+    run_checked(["openssl", "rehash", directory])
+    return ["unshare", "--mount", "sh", "-c", 'mount --bind "$0" /etc/ssl/certs && exec "$@"',
+            directory]
+
+
+@pytest.mark.privileged
+def test_etcd_ca_replaces_the_system_certificates(testbed):
+    etcd = Etcd(testbed, has_tls=True)
+    wrapper = make_system_trust_wrapper(testbed, etcd.certificate)
+    command = ["cluster", "show", "--etcd", etcd.url, "--etcd-certificate", etcd.certificate,
+               "--etcd-key", etcd.key]
+    assert "SSL" not in testbed.run_haul(*command, wrapper=wrapper).stderr
+    result = testbed.run_haul(*command, "--etcd-ca", testbed.get_credentials("truck") / "ca.pem",
+                              wrapper=wrapper)
+    assert result.returncode != 0 and "SSL peer certificate" in result.stderr
+
+
+@pytest.mark.privileged
+def test_ca_file_replaces_the_system_certificates(testbed):
+    s3 = S3Target(testbed, uses_tls=True)
+    server = MonitoredServer(testbed)
+    assert server.process.stop() == 0
+    server.config_path.write_text(
+        s3.get_config() + f'ca_file = "{testbed.authority_directory / "ca.pem"}"\n')
+    process = testbed.start_haul("serve", *server.arguments,
+                                 wrapper=make_system_trust_wrapper(testbed, s3.certificate_path))
+    wait_until(lambda: "certificate problem" in process.read_stderr()
+               or server.fetch_path("/readyz")[0] == 200, "the first request")
+    assert "certificate problem" in process.read_stderr()
