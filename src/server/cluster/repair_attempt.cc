@@ -71,7 +71,8 @@ void RepairAttempt::open_writer() {
         context.post_event([attempt, event = std::move(event)] {
           if (const auto self = attempt.lock()) self->handle_writer_event(event);
         });
-      });
+      },
+      storage::WriterPurpose::kRepair);
 }
 
 void RepairAttempt::handle_writer_event(const storage::WriterEvent& event) {

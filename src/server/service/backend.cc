@@ -56,8 +56,9 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   backend->marker_ = *marker;
   storage::StoreConfig store_config = settings.store;
   store_config.directory_fault = marker->find_mismatch(!settings.cluster.is_enabled());
-  auto store = storage::Store::open(store_config, *backend->disk_, backend->random_,
-                                    runtime::read_clock(), tls::read_system_clock().seconds);
+  auto store =
+      storage::Store::open(store_config, *backend->disk_, backend->random_, runtime::read_clock(),
+                           [](TimePoint /*now*/) { return tls::read_system_clock().seconds; });
   HAUL_TRY(store);
   backend->store_ = std::move(*store);
   backend->store_task_ = loop.add_task(*backend->store_);

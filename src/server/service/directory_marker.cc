@@ -62,7 +62,9 @@ std::optional<Error> DirectoryMarker::find_mismatch(bool is_single_server) const
         ErrorCause::kUnavailable,
         describe_fault(fmt::format("was on {}, which is not mounted", recorded_.mount_point))};
   }
-  if (actual_.store_id == 0 || !is_single_server) return std::nullopt;
+  if (actual_.store_id == 0 || actual_.store_id == recorded_.replacement_store_id ||
+      !is_single_server)
+    return std::nullopt;
   return Error{ErrorCause::kUnavailable,
                describe_fault("holds another store than at the last start")};
 }
@@ -82,8 +84,11 @@ std::string DirectoryMarker::describe_fault(std::string_view fault) const {
 
 Expected<> DirectoryMarker::save_marker(std::uint64_t store_id,
                                         const catalog::ClusterId& cluster_id) const {
-  const Content content{store_id, actual_.mount_point, cluster_id};
-  if (content == recorded_ || get_cluster_id().value_or(cluster_id) != cluster_id) return {};
+  Content content{store_id, actual_.mount_point, cluster_id};
+  if (get_cluster_id().value_or(cluster_id) != cluster_id) {
+    content = {recorded_.store_id, actual_.mount_point, recorded_.cluster_id, store_id};
+  }
+  if (content == recorded_) return {};
   return write_file_atomically(path_, to_string_view(encode_tagged(content)));
 }
 

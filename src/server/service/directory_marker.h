@@ -24,7 +24,7 @@ class DirectoryMarker {
   // peers or its archive, so it cannot tell that a file is absent.
   [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const;
   [[nodiscard]] std::string describe_loss() const;
-  // Blocks. Does nothing if get_cluster_id() is another id.
+  // Blocks. If get_cluster_id() is another id, the lost store stays recorded beside the new one.
   [[nodiscard]] Expected<> save_marker(std::uint64_t store_id,
                                        const catalog::ClusterId& cluster_id) const;
 
@@ -33,7 +33,8 @@ class DirectoryMarker {
     std::uint64_t store_id = 0;  // 0 for an empty directory.
     std::string mount_point;
     std::optional<catalog::ClusterId> cluster_id;
-    HAUL_FIELDS(store_id, mount_point, cluster_id)
+    std::uint64_t replacement_store_id = 0;  // The store in use since `store_id` was lost.
+    HAUL_FIELDS(store_id, mount_point, cluster_id, replacement_store_id)
     bool operator==(const Content&) const = default;
   };
 

@@ -25,6 +25,7 @@ struct Writer {
   WriterEventSink sink;
   ActiveUpload* upload = nullptr;  // Null in kEnded.
   UploadState state;               // Until it is open.
+  WriterPurpose purpose = WriterPurpose::kUpload;
   Phase phase = Phase::kOpening;
   // The calls made in kOpening, which take effect when it ends.
   std::vector<Append> early_appends;

@@ -9,16 +9,23 @@ constexpr std::uint64_t kReservationShareDivisor = 2;
 // One truck's records, which eviction does not free, take at most this fraction of the disk.
 constexpr std::uint64_t kIndexShareDivisor = 4;
 
+// Padding and index entries take space too, so an exact fit would fail on the way.
+std::uint64_t add_overhead(std::uint64_t byte_count) {
+  constexpr std::uint64_t kOverheadDivisor = 128;
+  return byte_count + std::min(byte_count / kOverheadDivisor, UINT64_MAX - byte_count);
+}
+
 }  // namespace
 
-Expected<> Admission::check_limits(const upload::VersionKey& key, std::uint64_t size) const {
+Expected<> Admission::check_limits(const upload::VersionKey& key, std::uint64_t size,
+                                   WriterPurpose purpose) const {
   if (key.truck.size() > kMaxTruckLength || key.name.size() > kMaxNameLength) {
     return make_error(ErrorCause::kLimitExceeded,
                       "a truck name of {} bytes or a file name of {} bytes exceeds the limits of "
                       "{} and {}",
                       key.truck.size(), key.name.size(), kMaxTruckLength, kMaxNameLength);
   }
-  if (size > config_.max_upload_bytes) {
+  if (purpose == WriterPurpose::kUpload && size > config_.max_upload_bytes) {
     return make_error(ErrorCause::kLimitExceeded, "{} has {} bytes, above max_upload_size={}",
                       describe_upload(key), size, config_.max_upload_bytes);
   }
@@ -26,9 +33,9 @@ Expected<> Admission::check_limits(const upload::VersionKey& key, std::uint64_t 
 }
 
 Expected<> Admission::check_opening(const StoredRecord& stored, const SpaceClaim& claim,
-                                    std::uint64_t expected_size) const {
+                                    std::uint64_t expected_size, WriterPurpose purpose) const {
   const upload::VersionKey& key = stored.record.key;
-  if (!stored.is_member(RecordSet::kAll)) {
+  if (purpose == WriterPurpose::kUpload && !stored.is_member(RecordSet::kAll)) {
     const std::uint64_t index_bytes = records_.get_truck_usage(key.truck).index_bytes;
     if (const std::uint64_t limit = space_.capacity_bytes / kIndexShareDivisor;
         index_bytes > limit) {
@@ -44,13 +51,16 @@ Expected<> Admission::check_opening(const StoredRecord& stored, const SpaceClaim
   if (expected_size <= held_size) return {};
   const SpaceClaim truck_claim = get_truck_claim(key.truck);
   const std::uint64_t own_bytes = truck_claim.expected_bytes - claim.expected_bytes;
-  HAUL_TRY(check_space(key, expected_size - held_size,
+  HAUL_TRY(check_space(key, add_overhead(expected_size - held_size),
                        own_bytes + total_claim_.reserved_bytes - truck_claim.reserved_bytes));
+  if (purpose == WriterPurpose::kRepair) return {};
   return check_quota(key, expected_size - held_size, own_bytes);
 }
 
-Expected<> Admission::check_append(const upload::VersionKey& key, std::uint64_t byte_count) const {
-  HAUL_TRY(check_space(key, byte_count, 0));
+Expected<> Admission::check_append(const upload::VersionKey& key, std::uint64_t byte_count,
+                                   std::uint64_t remaining_size, WriterPurpose purpose) const {
+  HAUL_TRY(check_space(key, add_overhead(remaining_size), 0));
+  if (purpose == WriterPurpose::kRepair) return {};
   return check_quota(key, byte_count, 0);
 }
 
@@ -112,14 +122,21 @@ void Admission::set_space(DiskSpace space) {
 
 bool Admission::is_space_current() const { return jobs_.get_time() - space_time_ <= kMaxSpaceAge; }
 
-void Admission::measure_space(std::function<void()> callback) {
+void Admission::measure_space(Callback<> callback) {
   if (callback) space_callbacks_.push_back(std::move(callback));
   if (std::exchange(is_measuring_, true)) return;
   jobs_.submit([&file_system = file_system_] { return file_system.get_space(); },
                [this](const Expected<DiskSpace>& space) {
                  is_measuring_ = false;
-                 if (space) set_space(*space);
-                 for (const auto& waiting : std::exchange(space_callbacks_, {})) waiting();
+                 Expected<> result;
+                 if (space) {
+                   set_space(*space);
+                 } else {
+                   result =
+                       make_error(ErrorCause::kIo, "the server cannot measure its free space: {}",
+                                  space.error().message);
+                 }
+                 for (const auto& waiting : std::exchange(space_callbacks_, {})) waiting(result);
                });
 }
 

@@ -3,8 +3,13 @@
 // Every received byte is checked against the free space and the quota, so both hold whatever was
 // reserved. A reservation covers the next bytes of an upload that is receiving some. It only
 // keeps new uploads out, so that those in progress can finish on a nearly full disk.
+//
+// Reservations end with a restart or a pause, so they cannot prevent prefixes that fill the disk
+// and wait for each other. Bytes are therefore accepted only while the rest of their upload fits
+// too. The upload that grew last can then always finish (the banker's algorithm).
 #pragma once
 
+#include "server/storage/copy_store.h"
 #include "server/storage/record_table.h"
 #include "server/storage/store_config.h"
 
@@ -28,13 +33,15 @@ class Admission {
       : jobs_(jobs), file_system_(file_system), index_(index), records_(records), config_(config) {}
 
   // Checks the limits that do not depend on the state of the disk.
-  [[nodiscard]] Expected<> check_limits(const upload::VersionKey& key, std::uint64_t size) const;
+  [[nodiscard]] Expected<> check_limits(const upload::VersionKey& key, std::uint64_t size,
+                                        WriterPurpose purpose) const;
   // Checks that the upload with `claim` can grow to `expected_size` beside all other claims.
   [[nodiscard]] Expected<> check_opening(const StoredRecord& stored, const SpaceClaim& claim,
-                                         std::uint64_t expected_size) const;
-  // Checks that `byte_count` more bytes fit, without regard to reservations.
-  [[nodiscard]] Expected<> check_append(const upload::VersionKey& key,
-                                        std::uint64_t byte_count) const;
+                                         std::uint64_t expected_size, WriterPurpose purpose) const;
+  // Checks that `byte_count` more bytes are within the quota, and that `remaining_size`, which
+  // includes them, fits on the disk. Ignores reservations.
+  [[nodiscard]] Expected<> check_append(const upload::VersionKey& key, std::uint64_t byte_count,
+                                        std::uint64_t remaining_size, WriterPurpose purpose) const;
   // Reserves as much of `expected_bytes` as the truck's share allows.
   void update_claim(const std::string& truck, SpaceClaim& claim, std::uint64_t unsynced_bytes,
                     std::uint64_t expected_bytes);
@@ -42,7 +49,7 @@ class Admission {
   void set_space(DiskSpace space);
   [[nodiscard]] bool is_space_current() const;
   // Measures the free space in the background, and then calls `callback`, if given.
-  void measure_space(std::function<void()> callback);
+  void measure_space(Callback<> callback);
   [[nodiscard]] DiskSpace get_space() const { return space_; }
   [[nodiscard]] std::uint64_t get_reserved_bytes() const { return total_claim_.reserved_bytes; }
 
@@ -61,7 +68,7 @@ class Admission {
   DiskSpace space_;
   TimePoint space_time_;
   bool is_measuring_ = false;
-  std::vector<std::function<void()>> space_callbacks_;
+  std::vector<Callback<>> space_callbacks_;
   SpaceClaim total_claim_;
   absl::flat_hash_map<std::string, SpaceClaim> truck_claims_;
 };

@@ -129,5 +129,50 @@ TEST_F(AdmissionTest, LimitsTheRecordsOfOneTruckWithAndWithoutAQuota) {
   EXPECT_TRUE(upload_file(make_test_file("file", 1'000'000, 1, "other")).is_completed);
 }
 
+TEST_F(AdmissionTest, OneOfTwoUploadsCanFinishAfterARestartHasEndedTheReservations) {
+  set_capacity(128'000'000);
+  const TestFile first = make_test_file("file", 70'000'000);
+  const TestFile second = make_test_file("file", 76'000'000, 2, "other");
+  upload_prefix(first, 38'000'000);
+  restart_after_power_loss();
+  const WriterId second_writer_id = open_writer(second);
+  run_for(6s);
+  const WriterId first_writer_id = open_writer(first);
+  run_for(1s);
+  ASSERT_TRUE(get_log(first_writer_id).append_offset && get_log(second_writer_id).append_offset);
+  append_range(first_writer_id, first, 38'000'000, 50'000'000);
+  run_for(1s);
+  append_range(second_writer_id, second, 0, second.seal.size);
+  run_for(6s);
+  EXPECT_EQ(get_log(second_writer_id).failure.value_or(Error()).cause, ErrorCause::kNoSpace);
+  close_writer(first_writer_id);
+  ASSERT_TRUE(upload_file(first).is_completed);
+  ASSERT_TRUE(remove_file(first));
+  run_for(2s);
+  EXPECT_TRUE(upload_file(second).is_completed);
+}
+
+TEST_F(AdmissionTest, OnlyTheFreeSpaceLimitsARepair) {
+  set_capacity(16'000'000);
+  get_store().reload_config({.max_upload_bytes = 20'000, .truck_quota_bytes = 10'000});
+  const TestFile file = make_test_file("file", 1'000'000);
+  const WriterId writer_id = open_writer(file, WriterPurpose::kRepair);
+  append_range(writer_id, file, 0, file.seal.size);
+  const WriterId large_writer_id =
+      open_writer(make_test_file("large", 16'000'000), WriterPurpose::kRepair);
+  run_for(1s);
+  EXPECT_TRUE(is_content(read_file(file), file));
+  EXPECT_EQ(get_log(large_writer_id).failure.value_or(Error()).cause, ErrorCause::kNoSpace);
+}
+
+TEST_F(AdmissionTest, AdmitsNothingWhileTheFreeSpaceIsUnknown) {
+  const TestFile file = make_test_file("file", 1000);
+  run_for(2s);
+  get_disk().get_conditions().fails_space_query = true;
+  expect_refusal(file, ErrorCause::kIo, "cannot measure its free space");
+  get_disk().get_conditions().fails_space_query = false;
+  EXPECT_TRUE(upload_file(file).is_completed);
+}
+
 }  // namespace
 }  // namespace haul::storage::testing

@@ -59,6 +59,9 @@ class CopyWriter {
   virtual void flush_data() = 0;
 };
 
+// A repair copies bytes that another replica has admitted, so only the free space limits it.
+enum class WriterPurpose : std::uint8_t { kUpload, kRepair };
+
 enum class DropReason : std::uint8_t { kEvicted, kMismatched, kRemoved, kHandedOff };
 
 class CopyStore {
@@ -69,7 +72,11 @@ class CopyStore {
   // stored without its attempt. Space is reserved in increments: state.expected_size, which may be
   // 0 or too low, only refuses at once a version that cannot fit.
   virtual std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key, UploadState state,
-                                                  WriterEventSink sink) = 0;
+                                                  WriterEventSink sink, WriterPurpose purpose) = 0;
+  std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key, UploadState state,
+                                          WriterEventSink sink) {
+    return open_writer(std::move(key), std::move(state), std::move(sink), WriterPurpose::kUpload);
+  }
   // As check_copy() and RecordStore::merge_state(), but merges only if the copy matches state.seal
   // and no other Seal is stored. Otherwise the bytes stay, and it fails with kCancelled if the copy
   // is short or damaged, and else with kContentMismatch.

@@ -16,11 +16,10 @@ constexpr std::uint64_t kMinJournalBytes = 256 * kKibibyte;
 class DiskStore final : public Store {
  public:
   DiskStore(const StoreConfig& config, Disk& disk, RecoveredIndex recovered, TimePoint now,
-            std::int64_t unix_seconds)
+            WallClock wall_clock)
       : config_(config),
         file_system_(disk.get_file_system()),
-        start_time_(now),
-        start_unix_seconds_(unix_seconds),
+        wall_clock_(std::move(wall_clock)),
         jobs_(disk, now),
         index_(jobs_, file_system_, errors_, config_, std::move(recovered)) {}
 
@@ -29,12 +28,12 @@ class DiskStore final : public Store {
     HAUL_TRY(metadata_.load());
     HAUL_TRY(data_log_.load());
     admission_.set_space(space);
-    scrubber_.start(start_time_);
+    scrubber_.start(jobs_.get_time());
     return {};
   }
 
   void process(TimePoint now) override {
-    committer_.set_unix_seconds(to_unix_seconds(now));
+    committer_.set_unix_seconds(wall_clock_(now));
     do {
       jobs_.run_callbacks(now);
       writers_.process(now);
@@ -103,9 +102,9 @@ class DiskStore final : public Store {
   }
 
   std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key, UploadState state,
-                                          WriterEventSink sink) override {
+                                          WriterEventSink sink, WriterPurpose purpose) override {
     editor_.cancel_eviction(key);
-    return writers_.open_writer(std::move(key), std::move(state), std::move(sink));
+    return writers_.open_writer(std::move(key), std::move(state), std::move(sink), purpose);
   }
   void seal_copy(upload::VersionKey key, UploadState state,
                  Callback<UploadRecord> callback) override {
@@ -140,7 +139,7 @@ class DiskStore final : public Store {
   void reload_config(const StoreConfig& config) override { config_ = config; }
   [[nodiscard]] std::uint64_t get_store_id() const override { return index_.get_store_id(); }
   [[nodiscard]] std::int64_t get_unix_seconds() const override {
-    return to_unix_seconds(jobs_.get_time());
+    return wall_clock_(jobs_.get_time());
   }
   [[nodiscard]] bool is_idle() const override {
     return counters_.buffered_bytes == 0 && index_.is_idle() && !has_immediate_work();
@@ -167,9 +166,6 @@ class DiskStore final : public Store {
   }
 
  private:
-  [[nodiscard]] std::int64_t to_unix_seconds(TimePoint time) const {
-    return start_unix_seconds_ + (time - start_time_) / 1s;
-  }
   [[nodiscard]] bool has_immediate_work() const {
     return jobs_.has_callbacks() || uploads_.has_woken_uploads();
   }
@@ -219,8 +215,7 @@ class DiskStore final : public Store {
 
   StoreConfig config_;
   FileSystem& file_system_;
-  TimePoint start_time_;
-  std::int64_t start_unix_seconds_;
+  WallClock wall_clock_;
   StorageStatistics counters_;
   JobQueue jobs_;
   DiskErrorLog errors_{jobs_, counters_};
@@ -247,6 +242,13 @@ class DiskStore final : public Store {
 Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& disk,
                                              RandomSource& random, TimePoint now,
                                              std::int64_t unix_seconds) {
+  return open(config, disk, random, now,
+              [now, unix_seconds](TimePoint time) { return unix_seconds + (time - now) / 1s; });
+}
+
+Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& disk,
+                                             RandomSource& random, TimePoint now,
+                                             WallClock wall_clock) {
   if (!config.directory_fault) HAUL_TRY(migrate_directory(disk.get_file_system(), config));
   Expected<RecoveredIndex> recovered = recover_index(disk.get_file_system(), config, random);
   HAUL_TRY(recovered);
@@ -256,8 +258,8 @@ Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& di
   StoreConfig sized_config = config;
   sized_config.journal_bytes = std::min(
       config.journal_bytes, std::max(get_free_space_margin(config, *space) / 4, kMinJournalBytes));
-  auto store =
-      std::make_unique<DiskStore>(sized_config, disk, std::move(*recovered), now, unix_seconds);
+  auto store = std::make_unique<DiskStore>(sized_config, disk, std::move(*recovered), now,
+                                           std::move(wall_clock));
   HAUL_TRY(store->load(*space));
   return store;
 }

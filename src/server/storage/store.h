@@ -16,9 +16,16 @@ namespace haul::storage {
 // Sans-I/O and single-threaded. Callbacks run inside process(), and may call the store.
 class Store : public Task, public RecordStore, public CopyStore, public MetadataStore {
  public:
+  // Returns the Unix time in seconds. It is read at each use, since the clock may be set.
+  using WallClock = std::function<std::int64_t(TimePoint now)>;
+
   // Blocks while it recovers the directory, migrates it from format 1, or formats an empty one.
-  // `unix_seconds` is the wall clock at `now`. Fails with kDamaged if the index is, and with
-  // kUnsupportedVersion for a later format. `disk` must outlive the store.
+  // Fails with kDamaged if the index is, and with kUnsupportedVersion for a later format. `disk`
+  // must outlive the store.
+  static Expected<std::unique_ptr<Store>> open(const StoreConfig& config, Disk& disk,
+                                               RandomSource& random, TimePoint now,
+                                               WallClock wall_clock);
+  // For virtual time: the wall clock is `unix_seconds` at `now`, and is never set.
   static Expected<std::unique_ptr<Store>> open(const StoreConfig& config, Disk& disk,
                                                RandomSource& random, TimePoint now,
                                                std::int64_t unix_seconds);

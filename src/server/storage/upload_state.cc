@@ -43,6 +43,22 @@ void normalize_completions(std::vector<Completion>& completions) {
   }
 }
 
+// Two entry servers can seal one attempt, each with its own time. Once a manifest has one of the
+// times, a Seal that arrives later must not change it.
+void keep_archived_times(UploadState& merged, const UploadState& left, const UploadState& right) {
+  const auto [earlier, later] =
+      std::ranges::minmax({&left, &right}, {}, &UploadState::archived_attempt);
+  for (Completion& completion : merged.completions) {
+    if (completion.attempt <= earlier->archived_attempt ||
+        completion.attempt > later->archived_attempt) {
+      continue;
+    }
+    if (const Completion* archived = later->find_completion(completion.attempt)) {
+      completion.unix_seconds = archived->unix_seconds;
+    }
+  }
+}
+
 void normalize_exports(std::vector<ExportRecord>& exports) {
   std::ranges::sort(exports, {}, &ExportRecord::key);
   combine_runs(exports, &ExportRecord::key, [](ExportRecord& first, ExportRecord& next) {
@@ -158,6 +174,7 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
         std::max(merged.modification_time_ns, state->modification_time_ns);
   }
   normalize_completions(merged.completions);
+  keep_archived_times(merged, left, right);
   normalize_prefixes(merged.synced_prefixes, merged.removed_attempt);
   normalize_exports(merged.exports);
   return merged;

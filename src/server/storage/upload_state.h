@@ -33,8 +33,9 @@ struct Attempt {
 // An attempt that has sealed the version. It has one event.
 struct Completion {
   Attempt attempt;
-  std::int64_t unix_seconds = 0;  // At the entry server; 0 if migrated.
-  bool is_notified = false;       // The webhook has acknowledged its event.
+  // At the entry server; 0 if migrated. Of two, the archived one remains, and otherwise the lower.
+  std::int64_t unix_seconds = 0;
+  bool is_notified = false;  // The webhook has acknowledged its event.
 
   HAUL_FIELDS(attempt, unix_seconds, is_notified)
   bool operator==(const Completion&) const = default;

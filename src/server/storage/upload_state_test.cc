@@ -44,6 +44,23 @@ TEST(UploadStateTest, MergeIsCommutativeAssociativeAndIdempotent) {
   }
 }
 
+TEST(UploadStateTest, ASecondSealDoesNotChangeAnArchivedCompletionTime) {
+  const Attempt attempt{{1}};
+  const auto make_state = [&](std::int64_t unix_seconds, Attempt archived_attempt) {
+    return UploadState{.latest_attempt = attempt,
+                       .seal = upload::Seal{1},
+                       .completions = {{attempt, unix_seconds}},
+                       .archived_attempt = archived_attempt};
+  };
+  const UploadState archived = make_state(101, attempt);
+  for (const std::int64_t unix_seconds : {100, 102}) {
+    EXPECT_EQ(merge_states(archived, make_state(unix_seconds, {})), archived);
+    EXPECT_EQ(merge_states(make_state(unix_seconds, {}), archived), archived);
+  }
+  // A rebuild from two manifests gives the same result as the replicas' merge.
+  EXPECT_EQ(merge_states(archived, make_state(100, attempt)), make_state(100, attempt));
+}
+
 TEST(UploadStateTest, TombstoneForgetsOnlyTheSizesOfCoveredAttempts) {
   UploadState first{.latest_attempt = {{1}}};
   UploadState second{.latest_attempt = {{2}}};

@@ -56,10 +56,10 @@ WriterTable::~WriterTable() {
 }
 
 std::unique_ptr<CopyWriter> WriterTable::open_writer(upload::VersionKey key, UploadState state,
-                                                     WriterEventSink sink) {
-  auto writer =
-      std::make_shared<Writer>(Writer{.sink = std::move(sink), .state = std::move(state)});
-  if (const Expected<> checked = check_store(key, writer->state.expected_size); !checked) {
+                                                     WriterEventSink sink, WriterPurpose purpose) {
+  auto writer = std::make_shared<Writer>(
+      Writer{.sink = std::move(sink), .state = std::move(state), .purpose = purpose});
+  if (const Expected<> checked = check_store(key, *writer); !checked) {
     refuse_writer(writer, checked.error());
   } else {
     writer->upload = &uploads_.enqueue_operation(
@@ -72,8 +72,8 @@ std::unique_ptr<CopyWriter> WriterTable::open_writer(upload::VersionKey key, Upl
   return std::make_unique<Handle>(*this, std::move(writer));
 }
 
-Expected<> WriterTable::check_store(const upload::VersionKey& key, std::uint64_t size) const {
-  HAUL_TRY(parts_.admission.check_limits(key, size));
+Expected<> WriterTable::check_store(const upload::VersionKey& key, const Writer& writer) const {
+  HAUL_TRY(parts_.admission.check_limits(key, writer.state.expected_size, writer.purpose));
   if (const auto& failure = parts_.index.get_failure()) {
     return make_error(failure->cause, "the server's disk cannot be written: {}", failure->message);
   }
@@ -94,16 +94,17 @@ void WriterTable::admit_writer(const std::shared_ptr<Writer>& writer, bool is_sp
     return fail_writer(writer,
                        {ErrorCause::kRemoved, describe_upload(upload.get_key()) + " was removed"});
   }
-  const Expected<> admitted = parts_.admission.check_opening(upload.stored, upload.claim,
-                                                             get_expected_size(upload, *writer));
+  const Expected<> admitted = parts_.admission.check_opening(
+      upload.stored, upload.claim, get_expected_size(upload, *writer), writer->purpose);
   if (admitted && (is_space_measured || parts_.admission.is_space_current())) {
     return start_writer(writer);
   }
   if (is_space_measured) return refuse_writer(writer, admitted.error());
   if (!admitted && parts_.jobs.get_time() >= next_yield_time_) yield_reservations(kYieldIdleTime);
   upload.is_busy = true;
-  parts_.admission.measure_space([this, writer, &upload] {
+  parts_.admission.measure_space([this, writer, &upload](const Expected<>& result) {
     uploads_.resume_upload(upload);
+    if (!result) return refuse_writer(writer, result.error());
     admit_writer(writer, /*is_space_measured=*/true);
   });
 }
@@ -219,9 +220,13 @@ std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Ap
   }
   const std::uint64_t new_size = end_offset - upload.received_size;
   if (end_offset > upload.get_copy().get_stored_size()) {  // A repair needs no further space.
-    const Expected<> admitted = parts_.admission.check_limits(key, end_offset).and_then([&] {
-      return parts_.admission.check_append(key, new_size);
-    });
+    const std::uint64_t final_size = std::min(upload.expected_size, upload.get_seal_size());
+    const Expected<> admitted =
+        parts_.admission.check_limits(key, end_offset, writer->purpose).and_then([&] {
+          return parts_.admission.check_append(
+              key, new_size, std::max(final_size, end_offset) - upload.received_size,
+              writer->purpose);
+        });
     if (!admitted) {
       refuse_writer(writer, admitted.error());
       return 0;

@@ -14,7 +14,7 @@ class WriterTable {
 
   // See CopyStore::open_writer().
   std::unique_ptr<CopyWriter> open_writer(upload::VersionKey key, UploadState state,
-                                          WriterEventSink sink);
+                                          WriterEventSink sink, WriterPurpose purpose);
   // Does nothing if the writer has ended.
   void fail_writer(const std::shared_ptr<Writer>& writer, const Error& error);
   // Precondition: none of the upload's bytes are in a batch.
@@ -38,7 +38,7 @@ class WriterTable {
  private:
   class Handle;
 
-  [[nodiscard]] Expected<> check_store(const upload::VersionKey& key, std::uint64_t size) const;
+  [[nodiscard]] Expected<> check_store(const upload::VersionKey& key, const Writer& writer) const;
   void admit_writer(const std::shared_ptr<Writer>& writer, bool is_space_measured);
   void start_writer(const std::shared_ptr<Writer>& writer);
   void refuse_writer(const std::shared_ptr<Writer>& writer, const Error& error);

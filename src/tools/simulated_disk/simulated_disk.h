@@ -18,6 +18,7 @@ struct DiskConditions {
   bool is_blocked = false;              // No job starts or completes.
   double sync_failure_probability = 0;  // The unsynced writes stay readable and never get durable.
   double write_failure_probability = 0;
+  bool fails_space_query = false;
   std::uint64_t unreadable_offset = UINT64_MAX;  // A bad sector at this offset of every file.
 };
 

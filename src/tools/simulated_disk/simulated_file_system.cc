@@ -55,8 +55,8 @@ class SimulatedFileSystem::SimulatedFile final : public File {
            inode_->visible.blocks.contains((offset + accepted_size) / kDiskBlockSize)) {
       accepted_size += kDiskBlockSize;
     }
-    accepted_size +=
-        std::min<std::uint64_t>(data.size() - accepted_size, file_system_.get_space()->free_bytes);
+    accepted_size += std::min<std::uint64_t>(
+        data.size() - accepted_size, file_system_.get_space().value_or(DiskSpace()).free_bytes);
     Write write{.first_block = offset / kDiskBlockSize};
     for (std::size_t end = kDiskBlockSize; end <= accepted_size; end += kDiskBlockSize) {
       auto block = std::make_shared_for_overwrite<SimulatedBlock>();
@@ -136,6 +136,8 @@ Expected<> SimulatedFileSystem::sync_directory() {
 }
 
 Expected<DiskSpace> SimulatedFileSystem::get_space() {
+  if (conditions_.fails_space_query)
+    return make_error(ErrorCause::kIo, "cannot stat the directory");
   const std::uint64_t capacity = conditions_.capacity_bytes;
   return DiskSpace{capacity, capacity - std::min(capacity, get_used_bytes())};
 }

@@ -57,11 +57,12 @@ bool StoreHarness::run_until(const std::function<bool()>& is_done, Duration time
   return true;
 }
 
-StoreHarness::WriterId StoreHarness::open_writer(const TestFile& file) {
+StoreHarness::WriterId StoreHarness::open_writer(const TestFile& file, WriterPurpose purpose) {
   WriteLog& log = logs_[++last_writer_id_];
   writer_ids_.emplace(file.key, last_writer_id_);
-  writers_[last_writer_id_] =
-      store_->open_writer(file.key, file.make_open_state(), [&log](const WriterEvent& event) {
+  writers_[last_writer_id_] = store_->open_writer(
+      file.key, file.make_open_state(),
+      [&log](const WriterEvent& event) {
         if (const auto* released = std::get_if<BytesReleased>(&event)) {
           HAUL_CHECK(released->byte_count <= log.unreleased_bytes);
           log.unreleased_bytes -= released->byte_count;
@@ -71,7 +72,8 @@ StoreHarness::WriterId StoreHarness::open_writer(const TestFile& file) {
         } else {
           log.failure = std::get<WriterFailed>(event).error;
         }
-      });
+      },
+      purpose);
   return last_writer_id_;
 }
 

@@ -50,7 +50,7 @@ class StoreHarness {
     return result->value_or(make_error(ErrorCause::kUnavailable, "the callback did not run"));
   }
 
-  WriterId open_writer(const TestFile& file);
+  WriterId open_writer(const TestFile& file, WriterPurpose purpose = WriterPurpose::kUpload);
   // Without `base_state`, it supplies one unless `begin` is the end of its previous call.
   void append_range(WriterId writer_id, const TestFile& file, std::uint64_t begin,
                     std::uint64_t end, std::optional<Sha256State> base_state = std::nullopt);

@@ -1,0 +1,56 @@
+"""Servers after their clock, their data directory or their file system has changed."""
+
+import os
+import shutil
+import time
+from datetime import datetime
+
+from harness import wait_until, write_random_file
+from harness.fault_cluster import FAKETIME_LIBRARY
+from harness.ingest_tier import IngestTier, list_uploads
+
+
+def write_file(testbed, name, size=1000):
+    path = testbed.directory / name
+    return path, write_random_file(path, size, size)
+
+
+def test_a_completion_is_dated_by_the_corrected_clock(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    tier.kill()
+    offset_path = testbed.make_path("clock-offset")
+    offset_path.write_text("-100d\n")
+    server.process = testbed.start_haul("serve", *server.arguments, env=os.environ | {
+        "LD_PRELOAD": str(FAKETIME_LIBRARY), "FAKETIME_TIMESTAMP_FILE": str(offset_path),
+        "FAKETIME_NO_CACHE": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+    server.process.wait_while_running(lambda: server.process.is_listening(server.admin_port),
+                                      "the admin listener")
+    offset_path.with_suffix(".new").write_text("+0d\n")
+    offset_path.with_suffix(".new").replace(offset_path)
+    wait_until(lambda: server.run_admin("list").returncode == 0, "the server to answer")
+    start_time = int(time.time())
+    tier.send_files([write_file(testbed, "clip")[0]])
+    [upload] = list_uploads(server)
+    completion_time = datetime.fromisoformat(upload["completion_time"]).timestamp()
+    assert start_time <= completion_time <= time.time()
+
+
+def test_the_store_that_replaced_a_deleted_one_stays_in_use_after_a_restart(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    tier.send_files([write_file(testbed, "first")[0]])
+    marker_path = wait_until(
+        lambda: next(testbed.directory.rglob(".data-directory-" + "?" * 16), None), "the marker")
+    old_marker = marker_path.read_bytes()
+    tier.kill()
+    shutil.rmtree(server.data_directory)
+    tier.start()
+    second_path, second_sha256 = write_file(testbed, "second", 2000)
+    tier.send_files([second_path])
+    wait_until(lambda: marker_path.read_bytes() != old_marker, "the new store in the marker", 20)
+    tier.kill()
+    tier.start()
+    tier.send_files([write_file(testbed, "third")[0]])
+    assert server.fetch_sha256("second") == second_sha256
+    assert server.run_admin("get", "--truck", "truck-1", "first").returncode == 75
