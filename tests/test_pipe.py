@@ -110,3 +110,16 @@ def test_usage_errors_name_the_cause(testbed, arguments, message):
     result = testbed.run_haul("pipe", *arguments)
     assert result.returncode == 2
     assert message in result.stderr
+
+
+def test_plaintext_listener_ignores_the_handshake_that_a_proxy_completed(testbed):
+    listener, address = start_listener(testbed, is_plaintext=True)
+    emulator = testbed.start_udp_emulator({"paths": [
+        {"name": "proxied", "rate_mbit": 50, "rtt_ms": 100,
+         "middleboxes": [{"type": "terminating_proxy"}]},
+        {"name": "direct", "rate_mbit": 50, "rtt_ms": 130}]}, [address])
+    client = start_client(testbed, emulator.servers[0], is_plaintext=True, stdin=subprocess.PIPE,
+                          arguments=["--interface", emulator.get_udp_interfaces()])
+    transfer = Transfer(client, listener)
+    transfer.send_bytes(100_000)
+    transfer.finish()

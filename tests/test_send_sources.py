@@ -1,11 +1,15 @@
 """`haul send` with inputs and outputs that change, misreport their size, block or are closed."""
 
+import hashlib
 import os
 import signal
+import subprocess
 
 import pytest
 
-from harness import open_route, write_random_file
+from harness import open_route, wait_until, write_random_file
+from harness.ingest_tier import list_uploads
+from harness.monitoring import MonitoredServer
 
 
 def start_send_in_shell(route, redirection, *arguments):
@@ -68,3 +72,24 @@ def test_an_unresponsive_mount_fails_at_the_deadline(testbed):
         stdin=descriptor)
     assert client.wait(timeout_s=120) == 75
     assert "has answered no read for 61 s" in client.read_stderr()
+
+
+def test_standard_input_waits_for_the_server_that_has_its_prefix(testbed):
+    servers = [MonitoredServer(testbed) for _ in range(2)]
+    client = testbed.start_haul(
+        "send", "--network", "udp", "--server", ",".join(server.address for server in servers),
+        "--credentials", testbed.get_credentials("truck"), "--json", "--name", "log", "-",
+        stdin=subprocess.PIPE)
+    block = os.urandom(2_000_000)
+    client.popen.stdin.write(block)
+    client.popen.stdin.flush()
+    wait_until(lambda: any(event["committed_offset"] == len(block)
+                           for event in client.read_events("committed")), "the commit")
+    server, other_server = sorted(servers, key=lambda candidate: not list_uploads(candidate))
+    server.process.popen.send_signal(signal.SIGSTOP)
+    client.popen.stdin.write(block)
+    client.popen.stdin.close()
+    wait_until(lambda: other_server.fetch_metrics()['uploads_total{event="opened"}'], "the move")
+    server.process.popen.send_signal(signal.SIGCONT)
+    assert client.wait() == 0, client.describe()
+    assert server.fetch_sha256("log") == hashlib.sha256(block * 2).hexdigest()

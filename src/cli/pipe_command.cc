@@ -30,14 +30,32 @@ struct PipeOptions {
                   make_system_error(ErrorCause::kFailed, "cannot {}", operation).value().message);
 }
 
+void write_output(std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written_size = ::write(STDOUT_FILENO, bytes.data(), bytes.size());
+    if (written_size < 0) throw_system_error("write to standard output");
+    bytes = bytes.subspan(written_size);
+  }
+}
+
 void copy_to_output(Stream& stream) {
   std::vector<std::byte> buffer(kCopySize);
-  while (const std::size_t size = stream.read(buffer)) {
-    for (std::size_t offset = 0; offset < size;) {
-      const ssize_t written_size = ::write(STDOUT_FILENO, &buffer[offset], size - offset);
-      if (written_size < 0) throw_system_error("write to standard output");
-      offset += written_size;
+  while (const std::size_t size = stream.read(buffer)) write_output(std::span(buffer).first(size));
+}
+
+// A client starts a handshake on each link and resets all but one. A proxy has completed its own by
+// then, so a plaintext connection counts as the client only once it delivers a byte or its end.
+Stream accept_plaintext_client(Listener& listener) {
+  while (true) {
+    Stream stream = listener.accept();
+    std::array<std::byte, 1> first_byte{};
+    std::size_t size = 0;
+    const Expected<> result = library::catch_exception([&] { size = stream.read(first_byte); });
+    if (result) {
+      write_output(std::span(first_byte).first(size));
+      return stream;
     }
+    fmt::print(stderr, "ignoring a connection without data: {}\n", result.error().message);
   }
 }
 
@@ -61,7 +79,8 @@ void run_listener(const PipeOptions& options) {
   std::optional<Listener> listener(std::in_place, options.listen_address->to_string(),
                                    options.stream);
   fmt::print(stderr, "listening on {}\n", listener->get_address());
-  Stream stream = listener->accept();
+  Stream stream =
+      options.stream.is_plaintext ? accept_plaintext_client(*listener) : listener->accept();
   listener.reset();
   copy_to_output(stream);
   stream.close();

@@ -22,13 +22,15 @@ from harness.agents import Agent
 from harness.etcd import Etcd
 from harness.export_targets import DirectoryTarget, WebhookReceiver
 from harness.files import compute_sha256
-from harness.ingest_tier import SLOW_WORKLOAD, IngestTier, list_uploads, read_status
+from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.processes import wait_until
 from harness.testbed import DEFAULT_TRUCK, Server, Testbed
 from harness.uploads import Route
 
 DEPLOYMENTS = ("servers-1", "servers-3", "etcd")
 PARTIAL_FILE_SIZE = 8_000_000
+# So slow that the compressed bytes of a partial file take seconds.
+SLOW_WORKLOAD = {"paths": [{"name": "modem", "rate_mbit": 0.1, "rtt_ms": 10}]}
 REMOVED_FILE_SIZE = 700
 REMOVED_NAMES = ("removed", "removed-after-eviction")
 SPOOLED_SIZES = {"agent-prefix": PARTIAL_FILE_SIZE, "agent-saved": 300, "agent-waiting": 400}
@@ -200,6 +202,7 @@ def _write_sample(scratch_directory: Path, sample: Path) -> None:
         _fill_tier(tier)
         _fill_spool(tier)
         expected["uploads"] = list_uploads(tier.servers[0])
+        assert not any(row["complete"] for row in expected["uploads"] if "prefix" in row["name"])
         expected["stored_bytes"] = [read_status(server)["metrics"]["stored_bytes"]
                                     for server in tier.servers]
         tier.kill()

@@ -71,6 +71,11 @@ std::uint64_t PipeSource::get_available_size() const {
   return size_;
 }
 
+std::uint64_t PipeSource::get_first_offset() const {
+  const std::lock_guard lock(mutex_);
+  return first_offset_;
+}
+
 Expected<std::optional<upload::Seal>> PipeSource::poll_seal() {
   const std::lock_guard lock(mutex_);
   if (error_) return make_unexpected(*error_);

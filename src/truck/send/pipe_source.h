@@ -32,6 +32,7 @@ class PipeSource final : public upload::Source, public std::enable_shared_from_t
     return description_;
   }
   [[nodiscard]] std::uint64_t get_available_size() const override;
+  [[nodiscard]] std::uint64_t get_first_offset() const override;
   Expected<std::optional<upload::Seal>> poll_seal() override;
   Expected<Bytes> read(std::uint64_t offset) override;
   // The id is random, so only this source has written the server's prefix.

@@ -53,6 +53,7 @@ class ConnectionPool {
   // Changes when the server's state of this pool is lost for certain, as with another server.
   [[nodiscard]] PoolId get_pool_id() const;
   [[nodiscard]] SocketAddress get_server() const;
+  [[nodiscard]] std::size_t get_server_count() const { return servers_.get_server_count(); }
   [[nodiscard]] bool is_welcomed() const;
   // A connection is welcomed, and has neither failed nor stalled.
   [[nodiscard]] bool is_working(TimePoint now) const;

@@ -69,6 +69,16 @@ void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
   if (const auto* reserved = std::get_if<Reserved>(&reply)) {
     if (!upload->ordinal.is_assigned()) upload->ordinal = reserved->ordinal;
   } else if (const auto* opened = std::get_if<Opened>(&reply)) {
+    // Only a server that has the discarded bytes can continue, so the client waits for one.
+    const std::uint64_t first_offset = upload->source->get_first_offset();
+    if (opened->resume_offset < first_offset && pool_.get_server_count() > 1) {
+      close_handle(handle);
+      return delay_reopening(
+          now, *upload,
+          fmt::format("server {} needs offset={} again, but the committed bytes before offset={} "
+                      "are no longer in memory",
+                      pool_.get_server().to_string(), opened->resume_offset, first_offset));
+    }
     if (!opening->handle_opened(*opened)) return close_handle(handle);
     has_opened_upload_ = true;
     check_opening(now, *opening, *upload);
@@ -103,7 +113,12 @@ void Sender::handle_failure(TimePoint now, Upload& upload, const Failed& failed)
   const Error error{failed.cause, fmt::format("server {}: {}", server.to_string(), failed.message)};
   if (error.cause == ErrorCause::kRemoved) return queue_.record_removal(upload, server, error);
   if (!failed.should_reopen) return queue_.fail_upload(upload, server, error);
-  reopen_cause_ = error.message;
+  delay_reopening(now, upload, error.message);
+}
+
+// Growing delays make the pool try another server.
+void Sender::delay_reopening(TimePoint now, Upload& upload, std::string cause) {
+  reopen_cause_ = std::move(cause);
   const Duration delay = std::min(upload.reopen_count++ * kReopenDelayStep, kMaxReopenDelay);
   upload.reopen_time = now + delay;
   pool_.report_server_delay(now, upload.reopen_count * delay);

@@ -46,6 +46,7 @@ class Sender final : private RangeWriter {
   void handle_completion(TimePoint now, Upload& upload, const Seal& seal);
   void handle_failure(TimePoint now, Upload& upload, const Failed& failed);
   // Returns false if the upload failed.
+  void delay_reopening(TimePoint now, Upload& upload, std::string cause);
   bool check_opening(TimePoint now, Opening& opening, Upload& upload);
 
   void update_openings(TimePoint now);

@@ -43,6 +43,8 @@ class Source {
   [[nodiscard]] virtual const SourceDescription& get_description() const = 0;
   // How many bytes may be sent. Never decreases.
   [[nodiscard]] virtual std::uint64_t get_available_size() const = 0;
+  // The bytes below this offset were committed, and can no longer be read.
+  [[nodiscard]] virtual std::uint64_t get_first_offset() const { return 0; }
   // See SourceDescription::supplies_ordinal. Constant once it is assigned; bytes may be sent before
   // that, but none is stored.
   [[nodiscard]] virtual Ordinal get_ordinal() const { return {}; }
