@@ -9,6 +9,11 @@ namespace {
 
 // An update reads every revocation, and a long list arrives in many batches.
 constexpr Duration kMinUpdateInterval = 100ms;
+// A revocation may take this long to stop a server that has lost its peers. Comparisons happen only
+// on demand, and at half of this age, so that a busy server never waits for one.
+constexpr Duration kMaxConfirmationAge = 500ms;
+constexpr Duration kComparisonRetryInterval = 50ms;
+constexpr Duration kConfirmationTimeout = 5s;
 
 }  // namespace
 
@@ -26,7 +31,7 @@ void AccessControl::set_local_lists(const std::set<std::string>& revoked_serials
   replicator_.announce_changes();
   local_suspended_trucks_ = std::move(suspended_trucks);
   publish_suspensions();
-  state_ = compute_state();
+  if (std::exchange(state_, compute_state()) != state_) ++change_count_;
 }
 
 void AccessControl::set_peers(std::vector<std::string> peers) {
@@ -59,17 +64,94 @@ AccessState AccessControl::compute_state() const {
   return state;
 }
 
+bool AccessControl::confirm_revocations(TimePoint now, const std::vector<std::string>& servers) {
+  start_comparisons(now, servers);
+  return is_confirmed(now, servers);
+}
+
+void AccessControl::wait_for_revocations(TimePoint now, std::vector<std::string> servers,
+                                         ResultCallback callback) {
+  if (waiters_.empty()) next_release_time_ = now;
+  waiters_.push_back({now, std::move(servers), std::move(callback)});
+}
+
+void AccessControl::authorize_holder(TimePoint now, const std::string& serial,
+                                     ResultCallback callback) {
+  auto check_serial = [this, serial, callback = std::move(callback)](const Expected<>& result) {
+    if (!state_.revoked_serials.contains(serial)) return callback(result);
+    callback(make_error(ErrorCause::kPermissionDenied, "the certificate is revoked (serial={})",
+                        serial));
+  };
+  std::vector<std::string> servers = peers_.value_or(std::vector<std::string>{});
+  if (confirm_revocations(now, servers)) return check_serial({});
+  wait_for_revocations(now, std::move(servers), std::move(check_serial));
+}
+
+void AccessControl::start_comparisons(TimePoint now, const std::vector<std::string>& servers) {
+  for (const std::string& server : servers) {
+    Comparison& comparison = comparisons_[server];
+    if (comparison.is_running || now < comparison.next_time) continue;
+    comparison.is_running = true;
+    replicator_.compare_access(server, [this, now, &comparison](bool is_equal) {
+      comparison.is_running = false;
+      comparison.next_time = now + (is_equal ? kMaxConfirmationAge / 2 : kComparisonRetryInterval);
+      if (!is_equal) return;
+      comparison.confirmed_time = now;
+      next_release_time_ = {};
+    });
+  }
+}
+
+bool AccessControl::is_confirmed(TimePoint time, const std::vector<std::string>& servers) const {
+  if (!state_.is_current || is_stale_) return false;
+  return servers.empty() || std::ranges::any_of(servers, [&](const std::string& server) {
+           const auto comparison = comparisons_.find(server);
+           return comparison != comparisons_.end() &&
+                  comparison->second.confirmed_time >= time - kMaxConfirmationAge;
+         });
+}
+
 void AccessControl::process(TimePoint now) {
-  if (now < get_next_deadline()) return;
+  if (now >= get_update_time()) update_state(now);
+  if (!waiters_.empty() && now >= next_release_time_) release_waiters(now);
+}
+
+void AccessControl::update_state(TimePoint now) {
   next_update_time_ = now + kMinUpdateInterval;
   publish_suspensions();
   is_stale_ = false;
-  if (std::exchange(state_, compute_state()) != state_) handle_change_();
+  next_release_time_ = now;
+  if (std::exchange(state_, compute_state()) == state_) return;
+  ++change_count_;
+  handle_change_();
+}
+
+void AccessControl::release_waiters(TimePoint now) {
+  next_release_time_ = now + kComparisonRetryInterval;
+  for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
+    if (is_confirmed(waiter->time, waiter->servers)) {
+      waiter->callback({});
+    } else if (now >= waiter->time + kConfirmationTimeout) {
+      waiter->callback(make_error(
+          ErrorCause::kUnavailable,
+          "too few other servers have answered within {} s, so this one may lack a revocation",
+          kConfirmationTimeout / 1s));
+    } else {
+      start_comparisons(now, waiter->servers);
+      ++waiter;
+      continue;
+    }
+    waiter = waiters_.erase(waiter);
+  }
+}
+
+TimePoint AccessControl::get_update_time() const {
+  if (state_.is_current != replicator_.is_caught_up()) return {};
+  return is_stale_ ? next_update_time_ : kNever;
 }
 
 TimePoint AccessControl::get_next_deadline() const {
-  if (state_.is_current != replicator_.is_caught_up()) return {};
-  return is_stale_ ? next_update_time_ : kNever;
+  return std::min(get_update_time(), waiters_.empty() ? kNever : next_release_time_);
 }
 
 }  // namespace haul::fleet

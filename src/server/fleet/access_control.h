@@ -1,6 +1,7 @@
 // Combines this server's revocations and suspensions with those of every other server.
 #pragma once
 
+#include <list>
 #include <set>
 
 #include "server/fleet/document_replicator.h"
@@ -10,7 +11,7 @@ namespace haul::fleet {
 struct AccessState {
   std::set<std::string> revoked_serials;
   std::set<std::string> suspended_trucks;
-  // False until the server has its peers' documents. It must accept no truck before.
+  // False until the server has its peers' documents. It must accept no truck or operator before.
   bool is_current = false;
 
   bool operator==(const AccessState&) const = default;
@@ -30,11 +31,38 @@ class AccessControl final : public Task {
   void set_peers(std::vector<std::string> peers);
   void handle_document_change(const Document& document);
   [[nodiscard]] const AccessState& get_state() const { return state_; }
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+
+  // True if get_state() is current, and has all that one of `servers` had at most 0.5 s before
+  // `now`, which is trivial without any. Asks them if that will soon be too long ago.
+  [[nodiscard]] bool confirm_revocations(TimePoint now, const std::vector<std::string>& servers);
+  // Calls `callback` inside process() once the same holds for `now`, or fails with kUnavailable.
+  void wait_for_revocations(TimePoint now, std::vector<std::string> servers,
+                            ResultCallback callback);
+  // Succeeds if the certificate with `serial` is not revoked, by confirm_revocations() with any
+  // peer. `callback` may run inside this call.
+  void authorize_holder(TimePoint now, const std::string& serial, ResultCallback callback);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
  private:
+  struct Comparison {
+    std::optional<TimePoint> confirmed_time;  // When the last one that found no difference began.
+    TimePoint next_time;
+    bool is_running = false;
+  };
+  struct Waiter {
+    TimePoint time;
+    std::vector<std::string> servers;
+    ResultCallback callback;
+  };
+
+  void start_comparisons(TimePoint now, const std::vector<std::string>& servers);
+  [[nodiscard]] bool is_confirmed(TimePoint time, const std::vector<std::string>& servers) const;
+  void update_state(TimePoint now);
+  void release_waiters(TimePoint now);
+  [[nodiscard]] TimePoint get_update_time() const;
   void publish_suspensions();
   [[nodiscard]] AccessState compute_state() const;
 
@@ -47,6 +75,10 @@ class AccessControl final : public Task {
   AccessState state_;
   bool is_stale_ = true;
   TimePoint next_update_time_;
+  std::uint64_t change_count_ = 0;
+  std::map<std::string, Comparison> comparisons_;  // By server.
+  std::list<Waiter> waiters_;
+  TimePoint next_release_time_;
 };
 
 }  // namespace haul::fleet

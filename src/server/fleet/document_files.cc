@@ -25,10 +25,12 @@ Expected<> load_bucket_file(const std::filesystem::path& path, DocumentTable& ta
   HAUL_TRY(content);
   auto file = decode_tagged<BucketFile>(Bytes(*content));
   if (!file) return make_error(ErrorCause::kDamaged, "{} has an unknown format", path.string());
+  Expected<> result;  // A revocation may follow a document that does not fit.
   for (Document& document : file->documents) {
-    HAUL_TRY(table.merge_document(std::make_shared<const Document>(std::move(document))));
+    const auto merged = table.merge_document(std::make_shared<const Document>(std::move(document)));
+    if (!merged) result = make_unexpected(merged.error());
   }
-  return {};
+  return result;
 }
 
 }  // namespace

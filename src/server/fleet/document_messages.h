@@ -16,6 +16,8 @@ struct CompareRequest {
 };
 
 // The reply has the `documents` of these buckets that are absent from `known` or supersede it.
+// Without `buckets`, it has `access_digest`, and also `bucket_digests` if `key_prefix` is set.
+// Release 0.2.0 omits both.
 struct FetchRequest {
   struct KnownDocument {
     std::string key;
@@ -42,7 +44,8 @@ struct DocumentReply {
   std::vector<std::uint64_t> bucket_digests;
   std::vector<Document> documents;
   std::optional<BucketIndex> truncated_bucket;  // It and higher buckets have more documents.
-  HAUL_FIELDS(bucket_digests, documents, truncated_bucket)
+  std::optional<std::uint64_t> access_digest;
+  HAUL_FIELDS(bucket_digests, documents, truncated_bucket, access_digest)
 };
 
 }  // namespace haul::fleet

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/fleet/revocations.h"
+
 namespace haul::fleet {
 namespace {
 
@@ -57,11 +59,12 @@ DocumentReplicator::DocumentReplicator(std::string server_name, DocumentStore& s
       random_(random),
       send_request_(std::move(send_request)) {}
 
-void DocumentReplicator::set_peers(std::vector<std::string> peers) {
-  if (peers == peers_) return;
-  is_caught_up_ |= peers.empty();
-  is_current_ |= peers.empty();
+void DocumentReplicator::set_peers(std::vector<std::string> peers,
+                                   std::set<std::string> drained_servers) {
+  if (peers == peers_ && drained_servers == drained_servers_) return;
   peers_ = std::move(peers);
+  drained_servers_ = std::move(drained_servers);
+  update_progress();
   announce_changes();
 }
 
@@ -87,14 +90,18 @@ void DocumentReplicator::write_documents(std::vector<Document> documents, Result
                                batch_size, kMaxDocumentBatchSize));
   }
   if (const Expected<> result = store_.merge_documents(documents); !result) return callback(result);
-  const auto progress = std::make_shared<Majority>(1 + peers_->size(), std::move(callback));
-  store_.wait_until_saved(
-      [progress](const Expected<>& result) { progress->record_answer(result.has_value()); });
+  const auto progress = std::make_shared<Majority>(count_voters(*peers_), std::move(callback));
+  if (is_voter(server_name_)) {
+    store_.wait_until_saved(
+        [progress](const Expected<>& result) { progress->record_answer(result.has_value()); });
+  }
   const DocumentRequest request = StoreRequest{std::move(documents)};
   for (const std::string& peer : *peers_) {
-    send_request_(peer, request, [progress](const std::optional<DocumentReply>& reply) {
-      progress->record_answer(reply.has_value());
-    });
+    send_request_(
+        peer, request,
+        [progress, is_counted = is_voter(peer)](const std::optional<DocumentReply>& reply) {
+          if (is_counted) progress->record_answer(reply.has_value());
+        });
   }
 }
 
@@ -102,32 +109,61 @@ void DocumentReplicator::read_documents(const std::string& key_prefix, ResultCal
   if (!peers_) {
     return callback(make_error(ErrorCause::kUnavailable, "the cluster map is not known yet"));
   }
-  FetchRequest request{.key_prefix = key_prefix};
-  for (std::size_t index = 0; index < kBucketCount; ++index)
-    add_bucket(store_.get_table(), index, request);
-  const auto progress = std::make_shared<Majority>(1 + peers_->size(), std::move(callback));
+  const auto progress = std::make_shared<Majority>(count_voters(*peers_), std::move(callback));
   for (const std::string& peer : *peers_) {
-    send_request_(peer, request, [this, progress](std::optional<DocumentReply> reply) {
-      progress->record_answer(reply && store_.merge_documents(std::move(reply->documents)) &&
-                              !reply->truncated_bucket);
-    });
+    if (!is_voter(peer)) continue;
+    read_peer(peer, key_prefix,
+              [progress](bool is_success) { progress->record_answer(is_success); });
   }
-  progress->record_answer(is_current_);
+  if (is_voter(server_name_)) progress->record_answer(is_current_);
+}
+
+// The digests come first, since listing every known request would cost megabytes for each peer.
+void DocumentReplicator::read_peer(const std::string& server, const std::string& key_prefix,
+                                   std::function<void(bool is_success)> callback) {
+  send_request_(server, FetchRequest{.key_prefix = key_prefix},
+                [=, this, callback = std::move(callback)](std::optional<DocumentReply> reply) {
+                  if (!reply) return callback(false);
+                  Fetch fetch{server, key_prefix, list_differing_buckets(reply->bucket_digests)};
+                  if (reply->bucket_digests.empty()) {  // From release 0.2.0.
+                    for (std::size_t index = 0; index < kBucketCount; ++index)
+                      fetch.remaining_buckets.push_back(index);
+                  }
+                  fetch.callback = [callback](const Fetch& result) {
+                    callback(result.remaining_buckets.empty() && !result.lacks_document);
+                  };
+                  continue_fetch(std::make_shared<Fetch>(std::move(fetch)));
+                });
+}
+
+void DocumentReplicator::compare_access(const std::string& server,
+                                        std::function<void(bool is_equal)> callback) {
+  send_request_(server, FetchRequest{},
+                [this, server, callback = std::move(callback)](std::optional<DocumentReply> reply) {
+                  const std::uint64_t digest = store_.get_table().get_access_digest();
+                  const bool is_equal = reply && reply->access_digest.value_or(digest) == digest;
+                  if (reply && !is_equal) compare_tables(server, /*is_mutual=*/true);
+                  callback(is_equal);
+                });
+}
+
+std::uint64_t DocumentReplicator::select_unique_version(std::uint64_t min_version) const {
+  if (!peers_) return min_version;
+  const std::uint64_t server_count = 1 + peers_->size();
+  const std::uint64_t rank = std::ranges::count_if(
+      *peers_, [this](const std::string& peer) { return peer < server_name_; });
+  return min_version + (rank + server_count - min_version % server_count) % server_count;
 }
 
 void DocumentReplicator::handle_request(DocumentRequest request,
                                         std::function<void(const DocumentReply&)> respond) {
   if (const auto* comparison = std::get_if<CompareRequest>(&request)) {
     if (comparison->table_digest == store_.get_table().compute_digest()) return respond({});
-    if (fetch_) {  // Its table is changing, so the sender would list its documents in vain.
+    if (is_fetching_) {  // Its table is changing, so the sender would list its documents in vain.
       if (!comparison->sender.empty()) deferred_servers_.insert(comparison->sender);
       return;
     }
-    DocumentReply reply;
-    for (const auto& bucket : store_.get_table().get_buckets()) {
-      reply.bucket_digests.push_back(bucket.digest);
-    }
-    respond(reply);
+    respond({.bucket_digests = list_bucket_digests()});
     if (!comparison->sender.empty()) compare_tables(comparison->sender, /*is_mutual=*/false);
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     if (fetch->key_prefix.empty() || is_current_) respond(select_missing_documents(*fetch));
@@ -143,6 +179,10 @@ DocumentReply DocumentReplicator::select_missing_documents(const FetchRequest& r
   std::map<std::string_view, Revision> known_revisions;
   for (const auto& [key, revision] : request.known) known_revisions.emplace(key, revision);
   DocumentReply reply;
+  if (request.buckets.empty()) {
+    reply.access_digest = store_.get_table().get_access_digest();
+    if (!request.key_prefix.empty()) reply.bucket_digests = list_bucket_digests();
+  }
   std::size_t reply_size = 0;
   for (const BucketIndex index : std::set(request.buckets.begin(), request.buckets.end())) {
     for (const auto& entry : store_.get_table().list_entries(index, request.key_prefix)) {
@@ -167,57 +207,92 @@ void DocumentReplicator::compare_tables(const std::string& server, bool is_mutua
                 });
 }
 
-void DocumentReplicator::handle_bucket_digests(const std::string& server,
-                                               const std::vector<std::uint64_t>& digests) {
-  Fetch fetch{server};
+std::vector<std::uint64_t> DocumentReplicator::list_bucket_digests() const {
+  std::vector<std::uint64_t> digests;
+  digests.reserve(kBucketCount);
+  for (const auto& bucket : store_.get_table().get_buckets()) digests.push_back(bucket.digest);
+  return digests;
+}
+
+std::deque<BucketIndex> DocumentReplicator::list_differing_buckets(
+    const std::vector<std::uint64_t>& digests) const {
+  std::deque<BucketIndex> buckets;
   for (std::size_t index = 0; index < std::min(digests.size(), kBucketCount); ++index) {
     if (digests[index] != 0 && digests[index] != store_.get_table().get_buckets()[index].digest) {
-      fetch.remaining_buckets.push_back(index);
+      buckets.push_back(index);
     }
   }
-  if (fetch_) {
+  return buckets;
+}
+
+void DocumentReplicator::handle_bucket_digests(const std::string& server,
+                                               const std::vector<std::uint64_t>& digests) {
+  Fetch fetch{.server = server,
+              .remaining_buckets = list_differing_buckets(digests),
+              .callback = std::bind_front(&DocumentReplicator::finish_fetch, this)};
+  if (is_fetching_) {
     deferred_servers_.insert(server);
-  } else if (fetch.remaining_buckets.empty()) {
-    record_fetched_peer(server);
   } else {
-    fetch_ = std::move(fetch);
-    continue_fetch();
+    is_fetching_ = true;
+    continue_fetch(std::make_shared<Fetch>(std::move(fetch)));
   }
 }
 
-void DocumentReplicator::continue_fetch() {
-  FetchRequest request;
+void DocumentReplicator::continue_fetch(const FetchPtr& fetch) {
+  if (fetch->remaining_buckets.empty()) return fetch->callback(*fetch);
+  FetchRequest request{.known = fetch->refused_documents, .key_prefix = fetch->key_prefix};
   std::size_t request_size = 0;
-  for (const BucketIndex index : fetch_->remaining_buckets) {
+  for (const BucketIndex index : fetch->remaining_buckets) {
     if (request_size >= kFetchBatchSize) break;
     request_size += add_bucket(store_.get_table(), index, request);
   }
   const std::size_t last_index = request.buckets.back();
-  send_request_(fetch_->server, std::move(request),
-                [this, last_index](std::optional<DocumentReply> reply) {
-                  if (!reply) return finish_fetch();
+  send_request_(fetch->server, std::move(request),
+                [this, fetch, last_index](std::optional<DocumentReply> reply) {
+                  if (!reply) return fetch->callback(*fetch);
                   const std::size_t end_index =
                       reply->truncated_bucket ? *reply->truncated_bucket : last_index + 1;
-                  // A full table takes no more, and must not keep the server from serving.
-                  const bool is_full = !store_.merge_documents(std::move(reply->documents));
-                  std::deque<BucketIndex>& buckets = fetch_->remaining_buckets;
+                  merge_fetched_documents(*fetch, std::move(reply->documents));
+                  std::deque<BucketIndex>& buckets = fetch->remaining_buckets;
                   buckets.erase(buckets.begin(), std::ranges::lower_bound(buckets, end_index));
-                  if (is_full) deferred_servers_.clear();
-                  if (!is_full && !buckets.empty()) return continue_fetch();
-                  is_caught_up_ = true;
-                  if (!is_full) record_fetched_peer(fetch_->server);
-                  finish_fetch();
+                  std::erase_if(
+                      fetch->refused_documents, [&](const FetchRequest::KnownDocument& document) {
+                        return DocumentTable::compute_bucket_index(document.key) < end_index;
+                      });
+                  continue_fetch(fetch);
                 });
 }
 
-void DocumentReplicator::record_fetched_peer(const std::string& server) {
-  is_caught_up_ = true;
-  fetched_peers_.insert(server);
-  is_current_ |= peers_ && fetched_peers_.size() > peers_->size() / 2;
+// A full table takes no more orders, but a later bucket may hold a revocation.
+void DocumentReplicator::merge_fetched_documents(Fetch& fetch, std::vector<Document> documents) {
+  constexpr std::uint64_t kMaxHash = std::numeric_limits<std::uint64_t>::max();
+  for (Document& document : documents) {
+    FetchRequest::KnownDocument known{document.key, {document.version, kMaxHash}};
+    const bool is_access_document = affects_access(document);
+    if (store_.merge_document(std::move(document))) continue;
+    fetch.refused_documents.push_back(std::move(known));
+    fetch.lacks_document = true;
+    fetch.lacks_access_document |= is_access_document;
+  }
 }
 
-void DocumentReplicator::finish_fetch() {
-  fetch_.reset();
+void DocumentReplicator::update_progress() {
+  const std::size_t voter_count = count_voters(*peers_);
+  const std::size_t own_count = is_voter(server_name_) ? 1 : 0;
+  is_caught_up_ |= count_voters(access_peers_) > voter_count / 2;
+  is_current_ |=
+      peers_->empty() || count_voters(fetched_peers_) - own_count > (voter_count - own_count) / 2;
+}
+
+void DocumentReplicator::finish_fetch(const Fetch& fetch) {
+  is_fetching_ = false;
+  if (fetch.remaining_buckets.empty()) {
+    if (!fetch.lacks_access_document) access_peers_.insert(fetch.server);
+    if (!fetch.lacks_document) fetched_peers_.insert(fetch.server);
+    if (peers_) update_progress();
+  }
+  // Two full tables would otherwise fetch from each other without a pause.
+  if (fetch.lacks_document) deferred_servers_.clear();
   for (const std::string& server : std::exchange(deferred_servers_, {})) {
     compare_tables(server, /*is_mutual=*/true);
   }

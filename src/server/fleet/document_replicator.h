@@ -1,6 +1,7 @@
 // Brings every document to every server: a writer pushes it, and anti-entropy repairs the rest.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "base/random.h"
@@ -24,7 +25,8 @@ class DocumentReplicator final : public Task {
                      RequestSender send_request);
 
   // The other servers of the map; empty on a single server. Until the first call, writes fail.
-  void set_peers(std::vector<std::string> peers);
+  // `drained_servers`, which may include this one, receive documents but count for no majority.
+  void set_peers(std::vector<std::string> peers, std::set<std::string> drained_servers = {});
   // `respond` may be dropped, or called later.
   void handle_request(DocumentRequest request, std::function<void(const DocumentReply&)> respond);
 
@@ -39,7 +41,13 @@ class DocumentReplicator final : public Task {
   // Makes every peer fetch the documents that were merged directly into the store.
   void announce_changes();
 
-  // True once this server has fetched all that one peer had, or if it is alone.
+  // Later passes true if `server` has answered, and has the same revocations and suspensions. If
+  // they differ, both servers fetch.
+  void compare_access(const std::string& server, std::function<void(bool is_equal)> callback);
+  // The lowest version from `min_version` on that no other server of the map selects.
+  [[nodiscard]] std::uint64_t select_unique_version(std::uint64_t min_version) const;
+
+  // True once this server has the revocations of a majority, of which it may be a part.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   // True once it has fetched from a member of every majority, so that it has each write that it
   // confirmed before, even if its disk is old or empty. Only then does it count for a read.
@@ -51,14 +59,35 @@ class DocumentReplicator final : public Task {
  private:
   struct Fetch {
     std::string server;
+    std::string key_prefix;
     std::deque<BucketIndex> remaining_buckets;
+    // Those that a full table has refused, so that the next reply continues after them.
+    std::vector<FetchRequest::KnownDocument> refused_documents;
+    bool lacks_document = false;
+    bool lacks_access_document = false;
+    std::function<void(const Fetch&)> callback;  // `remaining_buckets` is empty unless it failed.
   };
+  using FetchPtr = std::shared_ptr<Fetch>;
 
+  [[nodiscard]] bool is_voter(const std::string& server) const {
+    return !drained_servers_.contains(server);
+  }
+  // Includes this server, unless it is drained.
+  [[nodiscard]] std::size_t count_voters(const auto& peers) const {
+    const auto is_counted = [this](const std::string& peer) { return is_voter(peer); };
+    return (is_voter(server_name_) ? 1 : 0) + std::ranges::count_if(peers, is_counted);
+  }
+  [[nodiscard]] std::deque<BucketIndex> list_differing_buckets(
+      const std::vector<std::uint64_t>& digests) const;
+  [[nodiscard]] std::vector<std::uint64_t> list_bucket_digests() const;
+  void read_peer(const std::string& server, const std::string& key_prefix,
+                 std::function<void(bool is_success)> callback);
   void compare_tables(const std::string& server, bool is_mutual);
   void handle_bucket_digests(const std::string& server, const std::vector<std::uint64_t>& digests);
-  void continue_fetch();
-  void finish_fetch();
-  void record_fetched_peer(const std::string& server);
+  void continue_fetch(const FetchPtr& fetch);
+  void merge_fetched_documents(Fetch& fetch, std::vector<Document> documents);
+  void finish_fetch(const Fetch& fetch);
+  void update_progress();
   [[nodiscard]] DocumentReply select_missing_documents(const FetchRequest& request) const;
 
   std::string server_name_;
@@ -66,10 +95,12 @@ class DocumentReplicator final : public Task {
   RandomSource& random_;
   RequestSender send_request_;
   std::optional<std::vector<std::string>> peers_;
+  std::set<std::string> drained_servers_;
   // One at a time, so that a new server does not receive each document from every peer.
-  std::optional<Fetch> fetch_;
-  std::set<std::string> deferred_servers_;  // Their tables differed during `fetch_`.
+  bool is_fetching_ = false;
+  std::set<std::string> deferred_servers_;  // Their tables differed during that fetch.
   std::set<std::string> fetched_peers_;
+  std::set<std::string> access_peers_;  // Also those of which only other documents did not fit.
   bool is_caught_up_ = false;
   bool is_current_ = false;
   TimePoint next_comparison_time_;

@@ -71,6 +71,56 @@ TEST_F(DocumentReplicatorTest, AServerIsCurrentOnlyWithAPeersRevocations) {
   EXPECT_THAT(get_access("new").revoked_serials, ElementsAre("0A"));
 }
 
+TEST_F(DocumentReplicatorTest, TwoServersThatMissedARevocationDoNotConfirmEachOther) {
+  start_servers(5);
+  hosts_["3"].process.reset();
+  hosts_["4"].process.reset();
+  get_process("0").access->set_local_lists({"0A"}, {});
+  advance_time(1s);
+  for (const char* name : {"0", "1", "2"}) hosts_[name].is_isolated = true;
+  start_server("3");
+  start_server("4");
+  advance_time(5s);
+  EXPECT_FALSE(get_access("4").is_current);
+  hosts_["2"].is_isolated = false;
+  advance_time(1s);
+  EXPECT_TRUE(get_access("4").is_current);
+  EXPECT_THAT(get_access("4").revoked_serials, ElementsAre("0A"));
+}
+
+TEST_F(DocumentReplicatorTest, AFullTableStillReceivesEveryRevocation) {
+  constexpr std::size_t kContentSize = 600 * kKibibyte;
+  start_servers(3);
+  hosts_["2"].process.reset();
+  std::set<std::string> serials;
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_TRUE(write_document("0", {fmt::format("a/{}", index), 1, Buffer(kContentSize)}));
+    serials.insert(fmt::format("{:02X}", index));
+  }
+  get_process("0").access->set_local_lists(serials, {});
+  advance_time(1s);
+  hosts_["2"].disk = DocumentTable(Document{"a/10", 1, Buffer(kContentSize)}.get_size());
+  start_server("2");
+  const TimePoint deadline = now_ + 5s;
+  while (!get_access("2").is_current && now_ < deadline) advance_time(5ms);
+  EXPECT_TRUE(get_access("2").is_current);
+  EXPECT_EQ(get_access("2").revoked_serials, serials);
+}
+
+TEST_F(DocumentReplicatorTest, DrainedServersCountForNoMajority) {
+  start_servers(5);
+  drained_servers_ = {"3", "4"};
+  hosts_["3"].is_isolated = hosts_["4"].is_isolated = true;
+  start_server("0");
+  advance_time(1s);
+  EXPECT_TRUE(get_process("0").replicator->is_current());
+  hosts_["2"].is_isolated = true;
+  EXPECT_TRUE(write_document("0", {"a/1"}));
+  hosts_["1"].is_isolated = true;
+  hosts_["3"].is_isolated = hosts_["4"].is_isolated = false;
+  EXPECT_FALSE(write_document("3", {"a/2"}));
+}
+
 TEST_F(DocumentReplicatorTest, ASuspensionLastsWhileAServerOfTheMapListsTheTruck) {
   start_servers(4);
   for (const char* name : {"0", "1", "2"}) get_process(name).access->set_local_lists({}, {name});

@@ -15,15 +15,20 @@ DocumentStore::DocumentStore(DocumentTable table, BucketWriter write_buckets,
       write_buckets_(std::move(write_buckets)),
       handle_change_(std::move(handle_change)) {}
 
+Expected<> DocumentStore::merge_document(Document document) {
+  const auto shared = std::make_shared<const Document>(std::move(document));
+  return table_.merge_document(shared).map([&](bool has_changed) {
+    if (!has_changed) return;
+    dirty_buckets_.insert(DocumentTable::compute_bucket_index(shared->key));
+    handle_change_(*shared);
+  });
+}
+
 Expected<> DocumentStore::merge_documents(std::vector<Document> documents) {
   Expected<> result;
-  for (Document& value : documents) {
-    const auto document = std::make_shared<const Document>(std::move(value));
-    const Expected<bool> has_changed = table_.merge_document(document);
-    if (!has_changed && result) result = make_unexpected(has_changed.error());
-    if (!has_changed.value_or(false)) continue;
-    dirty_buckets_.insert(DocumentTable::compute_bucket_index(document->key));
-    handle_change_(*document);
+  for (Document& document : documents) {
+    Expected<> merged = merge_document(std::move(document));
+    if (result) result = std::move(merged);
   }
   return result;
 }

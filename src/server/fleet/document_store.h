@@ -23,6 +23,7 @@ class DocumentStore final : public Task {
 
   DocumentStore(DocumentTable table, BucketWriter write_buckets, Observer handle_change);
 
+  Expected<> merge_document(Document document);
   // Merges every document that fits, and returns the first error.
   Expected<> merge_documents(std::vector<Document> documents);
   void expire_documents(std::int64_t unix_seconds);

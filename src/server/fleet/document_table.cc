@@ -1,6 +1,7 @@
 #include "server/fleet/document_table.h"
 
 #include "base/sha256.h"
+#include "server/fleet/revocations.h"
 
 namespace haul::fleet {
 
@@ -25,10 +26,15 @@ Expected<bool> DocumentTable::merge_document(const DocumentPtr& document) {
   if (has_previous && previous->second.revision >= revision) return false;
   const std::size_t new_size =
       size_ + document->get_size() - (has_previous ? previous->second.document->get_size() : 0);
-  if (new_size > max_size_) {
+  const bool is_access_document = affects_access(*document);
+  const std::size_t max_size = is_access_document ? 2 * max_size_ : max_size_;
+  if (new_size > std::max(max_size, size_)) {
     return make_error(ErrorCause::kLimitExceeded,
                       "document {:?} exceeds the limit of {} bytes for all documents", key,
-                      max_size_);
+                      max_size);
+  }
+  if (is_access_document) {
+    access_digest_ ^= revision.hash ^ (has_previous ? previous->second.revision.hash : 0);
   }
   if (has_previous) {
     bucket.digest ^= previous->second.revision.hash;

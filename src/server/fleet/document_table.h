@@ -14,7 +14,8 @@ namespace haul::fleet {
 
 inline constexpr std::size_t kMaxDocumentKeySize = 256;
 inline constexpr std::size_t kMaxDocumentContentSize = kMebibyte;
-// Of all documents together, as Document::get_size() counts them.
+// Of all documents together, as Document::get_size() counts them. Revocations and suspensions may
+// raise it to twice this, so that other documents never keep one out.
 inline constexpr std::size_t kMaxDocumentTableSize = 256 * kMebibyte;
 // The unit of comparison between servers, and of storage. Part of both formats.
 inline constexpr std::size_t kBucketCount = 256;
@@ -82,10 +83,13 @@ class DocumentTable {
   [[nodiscard]] const std::array<Bucket, kBucketCount>& get_buckets() const { return buckets_; }
   // Equal for equal tables.
   [[nodiscard]] std::uint64_t compute_digest() const;
+  // Equal for tables with the same revocations and suspensions.
+  [[nodiscard]] std::uint64_t get_access_digest() const { return access_digest_; }
 
  private:
   std::array<Bucket, kBucketCount> buckets_;
   std::size_t size_ = 0;
+  std::uint64_t access_digest_ = 0;  // Its documents never expire.
   std::int64_t unix_seconds_ = 0;
   std::size_t max_size_ = kMaxDocumentTableSize;
 };

@@ -19,20 +19,31 @@ std::optional<std::string> OrderIndex::update_document(const Document& document,
   const std::optional<admin::RequestRecord> record = parse_request_document(document);
   if (!record) return std::nullopt;
   OpenRequests& requests = requests_[record->truck];
-  const bool has_changed = record->is_open(unix_seconds)
-                               ? requests.emplace(record->request.id, *record).second
-                               : requests.erase(record->request.id) > 0;
+  const bool has_changed =
+      record->state <= admin::RequestState::kUploading
+          ? requests.emplace(record->request.id, Request{*record, record->is_open(unix_seconds)})
+                .second
+          : requests.erase(record->request.id) > 0;
   if (!has_changed) return std::nullopt;
   publish_requests(record->truck);
   return record->truck;
 }
 
-std::vector<std::string> OrderIndex::expire_requests(std::int64_t unix_seconds) {
+std::vector<std::string> OrderIndex::expire_requests(const DocumentTable& table,
+                                                     std::int64_t unix_seconds) {
   const std::lock_guard lock(mutex_);
   std::vector<std::string> trucks;
-  const auto is_expired = [&](const auto& entry) { return !entry.second.is_open(unix_seconds); };
   for (auto& [truck, requests] : requests_) {
-    if (std::erase_if(requests, is_expired) == 0) continue;
+    bool has_changed = false;
+    for (auto& [id, request] : requests) {
+      const bool is_open = request.record.is_open(unix_seconds);
+      has_changed |= std::exchange(request.is_open, is_open) != is_open;
+    }
+    std::erase_if(requests, [&](const auto& entry) {
+      return !entry.second.is_open &&
+             !table.find_document(make_request_key(entry.second.record.truck, entry.first));
+    });
+    if (!has_changed) continue;
     publish_requests(truck);
     trucks.push_back(truck);
   }
@@ -42,9 +53,9 @@ std::vector<std::string> OrderIndex::expire_requests(std::int64_t unix_seconds) 
 // Concurrent operators can exceed the limit. The later requests then wait for the earlier ones.
 void OrderIndex::publish_requests(const std::string& truck) {
   upload::RequestList list;
-  for (const auto& [id, record] : requests_[truck]) {
-    if (list.requests.size() < upload::kMaxOpenRequestCount)
-      list.requests.push_back(record.request);
+  for (const auto& [id, request] : requests_[truck]) {
+    if (request.is_open && list.requests.size() < upload::kMaxOpenRequestCount)
+      list.requests.push_back(request.record.request);
   }
   Buffer content = encode_tagged(list);
   const std::uint64_t version =

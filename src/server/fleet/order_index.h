@@ -13,13 +13,18 @@ class OrderIndex {
   // Call it for each document of the table, and after each change. Returns the truck whose
   // documents have changed, which is empty for all.
   std::optional<std::string> update_document(const Document& document, std::int64_t unix_seconds);
-  // Returns the trucks whose documents have changed.
-  std::vector<std::string> expire_requests(std::int64_t unix_seconds);
+  // Also restores those that `table` still has, after the clock was set back. Returns the trucks
+  // whose documents have changed.
+  std::vector<std::string> expire_requests(const DocumentTable& table, std::int64_t unix_seconds);
   [[nodiscard]] std::vector<upload::TruckDocumentPtr> list_documents(
       const std::string& truck) const;
 
  private:
-  using OpenRequests = std::map<std::uint64_t, admin::RequestRecord>;  // The oldest first.
+  struct Request {
+    admin::RequestRecord record;
+    bool is_open = false;
+  };
+  using OpenRequests = std::map<std::uint64_t, Request>;  // The oldest first, with expired ones.
 
   void publish_requests(const std::string& truck);
 

@@ -75,10 +75,8 @@ void OrderService::cancel_request(const admin::RequestKey& key, Callback<Request
 
 void OrderService::list_requests(const admin::RequestsQuery& query,
                                  Callback<admin::RequestPage> callback) {
-  // Comparing all requests would cost megabytes for each server and page. An unused key still shows
-  // that this server is in touch with a majority.
   replicator_.read_documents(
-      query.truck.empty() ? make_request_prefix("") + "/" : make_request_prefix(query.truck),
+      make_request_prefix(query.truck),
       [this, query, callback = std::move(callback)](const Expected<>& result) {
         callback(result.map([&] { return read_request_page(query); }));
       });
@@ -123,7 +121,9 @@ void OrderService::set_configuration(const std::string& truck, const std::string
   find_configuration(truck, [this, truck, text, callback = std::move(callback)](
                                 const Expected<admin::Configuration>& previous) {
     if (!previous) return callback(previous);
-    const Document document = make_order(make_configuration_key(truck), text, read_clock_());
+    Document document = make_order(make_configuration_key(truck), text, read_clock_());
+    // A truck would keep the first of two concurrent writes with one version, and servers either.
+    document.version = replicator_.select_unique_version(document.version);
     write_orders({document},
                  bind_value(callback, admin::Configuration{truck, document.version, text}));
   });
@@ -174,7 +174,8 @@ void OrderService::order_listing(const std::string& truck, Callback<admin::Listi
 }
 
 std::optional<RequestRecord> OrderService::read_request(const DocumentPtr& document) const {
-  std::optional<RequestRecord> record = document ? parse_request_document(*document) : std::nullopt;
+  if (!document || document->is_expired(read_unix_seconds())) return std::nullopt;
+  std::optional<RequestRecord> record = parse_request_document(*document);
   if (record) record->state = record->get_state(read_unix_seconds());
   return record;
 }

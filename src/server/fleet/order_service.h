@@ -30,7 +30,6 @@ class OrderService {
   void create_request(admin::RequestRecord record, Callback<admin::RequestRecord> callback);
   void find_request(const admin::RequestKey& key, Callback<admin::RequestRecord> callback);
   void cancel_request(const admin::RequestKey& key, Callback<admin::RequestRecord> callback);
-  // The list of all trucks' requests may lag behind by one exchange between servers.
   void list_requests(const admin::RequestsQuery& query, Callback<admin::RequestPage> callback);
   // Records what each truck has reported about its own open requests.
   void record_progress(const std::vector<admin::TruckStatus>& trucks);
@@ -48,7 +47,7 @@ class OrderService {
   [[nodiscard]] std::int64_t read_unix_seconds() const {
     return absl::ToUnixSeconds(read_clock_());
   }
-  // Its state is kExpired if its time has passed. Empty if `document` is null.
+  // Its state is kExpired if its time has passed. Empty if `document` is null or no longer listed.
   [[nodiscard]] std::optional<admin::RequestRecord> read_request(const DocumentPtr& document) const;
   [[nodiscard]] admin::RequestPage read_request_page(const admin::RequestsQuery& query) const;
   [[nodiscard]] Document make_order(const OrderKey& key, const std::string& content,

@@ -56,7 +56,7 @@ class OrderServiceTest : public DocumentCluster {
     for (const DocumentPtr& document : get_process(server).store->get_table().list_documents("")) {
       index.update_document(*document, 0);
     }
-    index.expire_requests(absl::ToUnixSeconds(wall_time_));
+    index.expire_requests(get_process(server).store->get_table(), absl::ToUnixSeconds(wall_time_));
     const auto list =
         decode_tagged<upload::RequestList>(Bytes(index.list_documents(truck).at(0)->content));
     std::vector<std::string> patterns;
@@ -153,7 +153,10 @@ TEST_F(OrderServiceTest, LimitsTheOpenRequestsOfOneTruck) {
 TEST_F(OrderServiceTest, ListsEachRequestOnceAcrossPages) {
   std::vector<Document> documents;
   for (std::uint64_t id = 0; id < 2500; ++id)
-    documents.push_back(make_request_document({std::to_string(id % 7), {id}}));
+    documents.push_back(
+        make_request_document({.truck = std::to_string(id % 7),
+                               .request = {id},
+                               .expiry_unix_seconds = absl::ToUnixSeconds(wall_time_)}));
   ASSERT_TRUE(get_process("0").store->merge_documents(documents));
   std::multiset<std::uint64_t> ids;
   admin::RequestsQuery query;
@@ -165,6 +168,46 @@ TEST_F(OrderServiceTest, ListsEachRequestOnceAcrossPages) {
   } while (!query.cursor.empty());
   EXPECT_EQ(ids.size(), 2500U);
   EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), 2500U);
+}
+
+TEST_F(OrderServiceTest, TheListOfAllRequestsHasThoseThatTheServerMissed) {
+  set_isolated({"4"});
+  ASSERT_TRUE(create_request("truck", "*"));
+  set_isolated({});
+  std::optional<Expected<admin::RequestPage>> page;
+  make_service("4").list_requests({}, [&](const auto& result) { page = result; });
+  // Without process(), no periodic comparison delivers the request.
+  while (!page) events_.extract(events_.begin()).mapped()();
+  EXPECT_EQ(page->value().requests.size(), 1U);
+}
+
+TEST_F(OrderServiceTest, ConcurrentConfigurationsHaveDifferentVersions) {
+  std::set<std::uint64_t> versions;
+  for (int round = 0; round < 20; ++round) {
+    versions.clear();
+    for (const auto& [name, host] : hosts_) {
+      make_service(name).set_configuration(
+          "truck", name, [&](const auto& result) { versions.insert(result.value().version); });
+    }
+    advance_time(1s);
+    ASSERT_EQ(versions.size(), hosts_.size());
+  }
+}
+
+TEST_F(OrderServiceTest, ARequestReturnsWhenAFastClockIsCorrected) {
+  const RequestRecord record = create_request("truck", "*").value();
+  const DocumentTable& table = get_process("0").store->get_table();
+  const auto is_sent = [](const OrderIndex& index) {
+    return index.list_documents("truck").at(0)->id.version != 0;
+  };
+  OrderIndex index;
+  index.update_document(make_request_document(record), record.expiry_unix_seconds);
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(is_sent(index));
+    EXPECT_THAT(index.expire_requests(table, record.creation_unix_seconds), ElementsAre("truck"));
+    EXPECT_TRUE(is_sent(index));
+    index.expire_requests(table, record.expiry_unix_seconds);
+  }
 }
 
 TEST_F(OrderServiceTest, AnOlderCertificateReplacesNoNewerOne) {

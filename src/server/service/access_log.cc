@@ -1,13 +1,17 @@
 #include "server/service/access_log.h"
 
 #include <absl/time/clock.h>
+#include <fcntl.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
+#include "base/file.h"
 #include "base/sha256.h"
 #include "base/text.h"
+#include "server/api/responses.h"
 
 namespace haul::server {
 namespace {
@@ -17,6 +21,7 @@ using Json = nlohmann::ordered_json;
 constexpr std::size_t kMaxFileSize = 32 * kMebibyte;
 constexpr std::size_t kOldFileCount = 7;
 constexpr unsigned kFirstErrorStatus = 400;
+constexpr Duration kWriteTimeout = 5s;
 
 Json describe_request(const HttpRequest& request) {
   const tls::Identity client = request.client.value_or(tls::Identity{});
@@ -37,40 +42,93 @@ std::string format_entry(std::string_view event, const Json& fields) {
   return dump_json(entry);
 }
 
+std::string format_failure(Json fields, const HttpResponse& response) {
+  fields["status"] = response.status;
+  return format_entry("failed", fields);
+}
+
+Expected<> sync_file(const std::filesystem::path& path) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.is_valid() && ::fdatasync(file.get()) == 0) return {};
+  return make_system_error(ErrorCause::kIo, "cannot sync {}", path.string());
+}
+
 }  // namespace
 
 void AccessLog::record_request(const HttpRequest& request, HttpResponder respond,
                                std::function<void(HttpResponder)> handle) {
   const Json fields = describe_request(request);
-  auto log_and_respond = [this, fields, respond = std::move(respond)](HttpResponse response) {
+  auto log_and_respond = [this, fields, respond](HttpResponse response) {
     if (response.status < kFirstErrorStatus) return respond(std::move(response));
-    Json failure = fields;
-    failure["status"] = response.status;
-    writer_.submit([this, line = format_entry("failed", failure), respond, response] {
-      write_line(line);
-      respond(response);
-    });
+    wait_for_line(format_failure(fields, response),
+                  [respond, response](bool /*is_finished*/) { respond(response); });
   };
-  writer_.submit([this, line = format_entry("requested", fields), log_and_respond,
-                  handle = std::move(handle)] {
-    write_line(line);
-    handle(log_and_respond);
+  wait_for_line(format_entry("requested", fields), [this, fields, log_and_respond,
+                                                    respond = std::move(respond),
+                                                    handle = std::move(handle)](bool is_finished) {
+    if (is_finished) return handle(log_and_respond);
+    HttpResponse response = admin::make_error_response(
+        {ErrorCause::kUnavailable, fmt::format("the disk has not synced {} within {} s",
+                                               path_.string(), kWriteTimeout / 1s)});
+    submit_line(format_failure(fields, response));
+    respond(std::move(response));
   });
 }
 
-void AccessLog::write_line(const std::string& line) {
+std::future<void> AccessLog::submit_line(std::string text) {
+  const std::lock_guard lock(mutex_);
+  if (pending_lines_.empty()) writer_.submit([this] { write_pending_lines(); });
+  return pending_lines_.emplace_back(PendingLine{std::move(text)}).completion.get_future();
+}
+
+void AccessLog::wait_for_line(std::string text, std::function<void(bool is_finished)> callback) {
+  waiter_.submit([completion = submit_line(std::move(text)).share(),
+                  deadline = std::chrono::steady_clock::now() + kWriteTimeout,
+                  callback = std::move(callback)] {
+    callback(completion.wait_until(deadline) == std::future_status::ready);
+  });
+}
+
+void AccessLog::write_pending_lines() {
+  std::vector<PendingLine> lines;
+  {
+    const std::lock_guard lock(mutex_);
+    lines.swap(pending_lines_);
+  }
+  const Expected<> result = write_lines(lines);
+  if (!result) sink_.reset();
+  for (PendingLine& line : lines) {
+    if (!result) {
+      spdlog::error("cannot write the access log ({}): {}", result.error().message, line.text);
+    }
+    line.completion.set_value();
+  }
+}
+
+Expected<> AccessLog::write_lines(const std::vector<PendingLine>& lines) {
   try {
     if (!sink_) {
-      sink_ = std::make_shared<spdlog::sinks::rotating_file_sink_st>(path_, kMaxFileSize,
-                                                                     kOldFileCount);
+      spdlog::file_event_handlers handlers;
+      handlers.after_open = [this](const spdlog::filename_t&, std::FILE*) {
+        is_directory_synced_ = false;
+      };
+      // A rotation may come between two of `lines`.
+      handlers.before_close = [](const spdlog::filename_t&, std::FILE* file) {
+        if (std::fflush(file) == 0) ::fdatasync(::fileno(file));
+      };
+      sink_ = std::make_shared<spdlog::sinks::rotating_file_sink_st>(
+          path_, kMaxFileSize, kOldFileCount, /*rotate_on_open=*/false, handlers);
       sink_->set_pattern("%v");
     }
-    sink_->log({"", spdlog::level::info, line});
+    for (const PendingLine& line : lines) sink_->log({"", spdlog::level::info, line.text});
     sink_->flush();
   } catch (const spdlog::spdlog_ex& error) {
-    sink_.reset();
-    spdlog::error("cannot write the access log ({}): {}", error.what(), line);
+    return make_error(ErrorCause::kIo, "{}", error.what());
   }
+  HAUL_TRY(sync_file(path_));
+  is_directory_synced_ = is_directory_synced_ || sync_directory(path_.parent_path());
+  if (is_directory_synced_) return {};
+  return make_system_error(ErrorCause::kIo, "cannot sync the directory of {}", path_.string());
 }
 
 }  // namespace haul::server

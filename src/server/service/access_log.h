@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 
 #include "os/runtime/worker_pool.h"
 #include "server/api/http_message.h"
@@ -18,19 +19,33 @@ class AccessLog {
  public:
   explicit AccessLog(std::filesystem::path path) : path_(std::move(path)) {}
 
-  // Writes an entry for `request`, and then calls `handle` on the log's thread, so that a crash of
-  // the process hides no action. `handle` receives a responder that also logs a failure. An entry
+  // Writes and syncs an entry for `request`, and then calls `handle` on a thread of the log, so
+  // that no crash hides an action. `handle` receives a responder that also logs a failure. An entry
   // that cannot be written goes to the process's log, since a full disk must not stop a removal.
+  // While the disk is blocked, the request fails with kUnavailable.
   // Precondition: `request` has a client.
   void record_request(const HttpRequest& request, HttpResponder respond,
                       std::function<void(HttpResponder)> handle);
 
  private:
-  void write_line(const std::string& line);
+  struct PendingLine {
+    std::string text;
+    std::promise<void> completion;
+  };
+
+  std::future<void> submit_line(std::string text);
+  // Calls `callback` once the line is durable or has failed, or with false after a timeout.
+  void wait_for_line(std::string text, std::function<void(bool is_finished)> callback);
+  void write_pending_lines();
+  Expected<> write_lines(const std::vector<PendingLine>& lines);
 
   std::filesystem::path path_;
+  bool is_directory_synced_ = false;  // Only `writer_` uses it and `sink_`.
   std::shared_ptr<spdlog::sinks::sink> sink_;
+  std::mutex mutex_;
+  std::vector<PendingLine> pending_lines_;  // They share one sync.
   runtime::WorkerPool writer_{1, "haul-access"};
+  runtime::WorkerPool waiter_{1, "haul-log-wait"};
 };
 
 }  // namespace haul::server

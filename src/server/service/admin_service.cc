@@ -13,11 +13,19 @@ namespace {
 constexpr unsigned kHttpOk = 200;
 constexpr unsigned kHttpNotFound = 404;
 constexpr unsigned kHttpMethodNotAllowed = 405;
+constexpr unsigned kHttpGone = 410;
 constexpr unsigned kHttpUnavailable = 503;
+// The commands of release 0.1 report every status 404 as an absent upload.
+constexpr std::array<std::string_view, 4> kRemovedPaths{"/v1/find", "/v1/read", "/v1/list",
+                                                        "/v1/remove"};
 
 // Its cause is not kNotFound, which a client would report as a missing upload.
 HttpResponse make_routing_error(const HttpRequest& request,
                                 const std::vector<std::string_view>& allowed_methods) {
+  if (std::ranges::count(kRemovedPaths, request.path) > 0) {
+    return make_text_response(kHttpGone,
+                              "this command is from haul 0.1; upgrade it to " HAUL_VERSION);
+  }
   HttpResponse response = admin::make_error_response(
       {ErrorCause::kInvalidArgument,
        fmt::format("this listener does not serve {} {:?}", request.method, request.path)});
@@ -31,10 +39,12 @@ HttpResponse make_routing_error(const HttpRequest& request,
 }  // namespace
 
 AdminService::AdminService(catalog::Catalog& catalog, const FleetView& fleet,
-                           CallbackPoster post_callback, std::filesystem::path access_log_path)
+                           CallbackPoster post_callback, Authorizer authorize,
+                           std::filesystem::path access_log_path)
     : catalog_(catalog),
       fleet_(fleet),
       post_callback_(std::move(post_callback)),
+      authorize_(std::move(authorize)),
       access_log_(std::move(access_log_path)) {
   routes_ = {
       {"GET", "/healthz", std::bind_front(&AdminService::check_health, this), false},
@@ -76,11 +86,17 @@ void AdminService::dispatch_request(const Route& route, HttpRequest request,
   }
   auto parameters = parse_query(request.query);
   if (!parameters) return respond(admin::make_error_response(parameters.error()));
+  // `haul status` must explain a server that has no contact with the others.
+  const bool needs_authorization = route.needs_certificate && route.path != admin::kStatusPath &&
+                                   route.path != admin::kTrucksPath;
   post_callback_(
-      [handle = route.handle,
+      [this, needs_authorization, handle = route.handle,
        exchange = Exchange{std::move(request), std::move(*parameters), std::move(respond)}] {
-        const Expected<> result = handle(exchange);
-        if (!result) exchange.respond(admin::make_error_response(result.error()));
+        const auto run_handler = [handle, exchange](const Expected<>& authorization) {
+          const Expected<> result = authorization ? handle(exchange) : authorization;
+          if (!result) exchange.respond(admin::make_error_response(result.error()));
+        };
+        needs_authorization ? authorize_(*exchange.request.client, run_handler) : run_handler({});
       });
 }
 

@@ -16,6 +16,8 @@ class AdminService {
  public:
   // Runs a callback on the thread of the catalog and the fleet view. Thread-safe.
   using CallbackPoster = std::function<void(runtime::Callback)>;
+  // Decides, on that thread, whether a certificate that this server has accepted is still valid.
+  using Authorizer = std::function<void(const tls::Identity&, fleet::ResultCallback)>;
 
   struct Exchange {
     HttpRequest request;
@@ -33,7 +35,7 @@ class AdminService {
 
   // `catalog` and `fleet` must outlive the service.
   AdminService(catalog::Catalog& catalog, const FleetView& fleet, CallbackPoster post_callback,
-               std::filesystem::path access_log_path);
+               Authorizer authorize, std::filesystem::path access_log_path);
 
   // Only before the first request.
   void add_route(Route route) { routes_.push_back(std::move(route)); }
@@ -71,6 +73,7 @@ class AdminService {
   PagePrefetcher prefetcher_{catalog_};
   const FleetView& fleet_;
   CallbackPoster post_callback_;
+  Authorizer authorize_;
   std::vector<Route> routes_;
   AccessLog access_log_;  // The workers' responders use it.
   runtime::WorkerPool worker_pool_{2, "haul-admin"};

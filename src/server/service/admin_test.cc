@@ -102,8 +102,10 @@ class AdminTest : public testing::Test {
                    {.list_names = [] { return std::vector<std::string>{}; }}};
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),
                    std::bind_front(&AdminService::handle_request, &service_)};
-  AdminService service_{catalog_, fleet_, [](runtime::Callback callback) { callback(); },
-                        testing::TempDir() + "haul_admin_test_access.log"};
+  AdminService service_{
+      catalog_, fleet_, [](runtime::Callback callback) { callback(); },
+      [](const tls::Identity&, const fleet::ResultCallback& callback) { callback({}); },
+      testing::TempDir() + "haul_admin_test_access.log"};
   std::string output_;
   admin::OutputWriter write_ = [this](std::string_view text) {
     output_ += text;
@@ -115,6 +117,15 @@ TEST_F(AdminTest, DownloadsInBlocks) {
   admin::Client client = connect();
   ASSERT_TRUE(download(client));
   EXPECT_EQ(output_, to_string_view(catalog_.content));
+}
+
+TEST_F(AdminTest, ThePathsOfTheFirstReleaseAreNotAbsentUploads) {
+  for (const char* path : {"/v1/find", "/v1/read", "/v1/list", "/v1/remove"}) {
+    unsigned status = 0;
+    service_.handle_request({.method = "POST", .path = path, .client = tls::Identity{}},
+                            [&](const HttpResponse& response) { status = response.status; });
+    EXPECT_EQ(status, 410U) << path;
+  }
 }
 
 TEST_F(AdminTest, AnUploadThatIsRemovedBeforeItsFirstReadIsAbsent) {

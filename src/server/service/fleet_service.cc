@@ -6,6 +6,9 @@ namespace haul::server {
 namespace {
 
 constexpr Duration kExpiryInterval = 1min;
+// A clock that is far ahead expires requests, and no peer restores those of a single server. So it
+// only hides them, unless its table is larger than this.
+constexpr std::size_t kMaxRetainedTableSize = fleet::kMaxDocumentTableSize / 4;
 
 }  // namespace
 
@@ -30,7 +33,7 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       access_task_(loop.add_task(access_)),
       expiry_timer_(loop.add_timer(kExpiryInterval, [this](TimePoint) { expire_orders(); })) {
   const tls::UnixTime now = tls::read_system_clock().seconds;
-  documents_.get_store().expire_documents(now);
+  expire_orders();
   for (const fleet::DocumentPtr& document : documents_.get_store().get_table().list_documents("")) {
     order_index_.update_document(*document, now);
   }
@@ -52,6 +55,15 @@ std::optional<std::vector<std::string>> FleetService::list_peers() const {
   return names;
 }
 
+std::set<std::string> FleetService::list_drained_servers() const {
+  std::set<std::string> names;
+  if (!placement_) return names;
+  for (const cluster::ServerEntry& server : placement_->get_map().servers) {
+    if (server.state == cluster::ServerState::kDrained) names.insert(server.name);
+  }
+  return names;
+}
+
 std::vector<std::string> FleetService::list_replicas(const std::string& truck) const {
   std::vector<std::string> names;
   if (!placement_) return names;
@@ -65,7 +77,7 @@ std::vector<std::string> FleetService::list_replicas(const std::string& truck) c
 void FleetService::update_peers() {
   placement_ = backend_.get_placement();
   if (const auto names = list_peers()) {
-    documents_.get_replicator().set_peers(*names);
+    documents_.get_replicator().set_peers(*names, list_drained_servers());
     access_.set_peers(*names);
   }
 }
@@ -94,8 +106,11 @@ void FleetService::handle_document_change(const fleet::Document& document) {
 
 void FleetService::expire_orders() {
   const tls::UnixTime now = tls::read_system_clock().seconds;
-  documents_.get_store().expire_documents(now);
-  for (const std::string& truck : order_index_.expire_requests(now))
+  fleet::DocumentStore& store = documents_.get_store();
+  const bool is_retained =
+      backend_.is_single() && store.get_table().get_size() <= kMaxRetainedTableSize;
+  store.expire_documents(is_retained ? 0 : now);
+  for (const std::string& truck : order_index_.expire_requests(store.get_table(), now))
     hooks_.handle_order_change(truck);
 }
 

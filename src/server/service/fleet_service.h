@@ -29,6 +29,8 @@ class FleetService final : private Task {
   [[nodiscard]] fleet::OrderService& get_orders() { return orders_; }
   [[nodiscard]] ListingService& get_listings() { return listings_; }
   [[nodiscard]] const FleetView& get_view() const { return view_; }
+  // Without this server.
+  [[nodiscard]] std::vector<std::string> list_replicas(const std::string& truck) const;
   // These two are thread-safe.
   [[nodiscard]] TruckRegistry& get_trucks() { return trucks_; }
   [[nodiscard]] const fleet::OrderIndex& get_order_index() const { return order_index_; }
@@ -40,7 +42,7 @@ class FleetService final : private Task {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
   [[nodiscard]] std::optional<std::vector<std::string>> list_peers() const;
-  [[nodiscard]] std::vector<std::string> list_replicas(const std::string& truck) const;
+  [[nodiscard]] std::set<std::string> list_drained_servers() const;
   void update_peers();
   void answer_query(Bytes request, QueryResponder respond);
   void handle_document_change(const fleet::Document& document);

@@ -7,6 +7,7 @@
 #include "os/runtime/heap.h"
 #include "os/runtime/thread_attributes.h"
 #include "server/api/http_server.h"
+#include "server/fleet/ingest_gate.h"
 #include "server/service/admin_service.h"
 #include "server/service/backend.h"
 #include "server/service/fleet_routes.h"
@@ -71,21 +72,30 @@ class Service {
   Expected<> start(AgentConfigCheck check_agent_config) {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(check_map_entry(settings, get_identity().name));
-    auto backend = Backend::open(
-        loop_, settings, configuration_.credentials, [this](ingest::IngestReply reply) {
-          Shard& shard = *shards_.at(reply.writer_id >> ingest::kWriterShardShift);
-          shard.get_ingest().send_reply(std::move(reply));
-        });
+    auto backend = Backend::open(loop_, settings, configuration_.credentials,
+                                 [this](ingest::IngestReply reply) {
+                                   ingest_gate_->observe_reply(reply);
+                                   send_reply(std::move(reply));
+                                 });
     HAUL_TRY(backend);
     backend_ = std::move(*backend);
     fleet_.emplace(loop_, *backend_, settings.startup.data_directory, get_identity().name,
                    FleetService::Hooks{std::bind_front(&Service::collect_status, this),
                                        [this] { apply_configuration([] {}); },
                                        std::bind_front(&Service::send_documents, this)});
+    ingest_gate_.emplace(fleet_->get_access(),
+                         std::bind_front(&FleetService::list_replicas, &*fleet_),
+                         std::bind_front(&Backend::handle_request, backend_.get()),
+                         std::bind_front(&Service::send_reply, this));
     publish_access_lists();
-    admin_.emplace(backend_->get_catalog(), fleet_->get_view(),
-                   std::bind_front(&runtime::EventLoop::post, &loop_),
-                   settings.startup.data_directory / "access.log");
+    admin_.emplace(
+        backend_->get_catalog(), fleet_->get_view(),
+        std::bind_front(&runtime::EventLoop::post, &loop_),
+        [this](const tls::Identity& client, fleet::ResultCallback callback) {
+          fleet_->get_access().authorize_holder(loop_.get_time(), client.serial,
+                                                std::move(callback));
+        },
+        settings.startup.data_directory / "access.log");
     fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(),
                           configuration_.credentials, std::move(check_agent_config));
 
@@ -144,12 +154,19 @@ class Service {
     return configuration_.credentials->get_identity();
   }
 
+  void send_reply(ingest::IngestReply reply) {
+    Shard& shard = *shards_.at(reply.writer_id >> ingest::kWriterShardShift);
+    shard.get_ingest().send_reply(std::move(reply));
+  }
+
   void create_shards() {
     const Settings& settings = configuration_.settings;
     const Shard::Environment environment{
         .host = *host_,
         .ingest = {settings.startup, shard_directory_, loop_,
-                   std::bind_front(&Backend::handle_request, backend_.get())},
+                   [this](ingest::IngestRequest request) {
+                     ingest_gate_->handle_request(loop_.get_time(), std::move(request));
+                   }},
         .backend = *backend_,
         .handshake_pool = handshake_pool_.emplace(settings.startup.handshake_thread_count),
         .fleet = *fleet_};
@@ -217,7 +234,7 @@ class Service {
     backend_->describe(status, metrics);
     const fleet::AccessState& access = fleet_->get_access().get_state();
     if (status.unready_cause.empty() && !access.is_current) {
-      status.unready_cause = "catching up: no other server has sent its revocations yet";
+      status.unready_cause = "catching up: too few servers have sent their revocations";
     }
     if (status.unready_cause.empty() && !fleet_->has_all_orders()) {
       status.unready_cause = "catching up: too few servers have sent their orders to trucks";
@@ -310,6 +327,7 @@ class Service {
   std::vector<std::unique_ptr<Shard>> shards_;
   std::unique_ptr<Backend> backend_;
   std::optional<FleetService> fleet_;
+  std::optional<fleet::IngestGate> ingest_gate_;
   std::optional<FleetRoutes> fleet_routes_;  // The workers of `admin_` use it.
   std::optional<AdminService> admin_;
   std::optional<HandshakePool> handshake_pool_;

@@ -95,7 +95,7 @@ class DocumentCluster : public testing::Test {
       for (const auto& [peer, peer_host] : hosts_) {
         if (peer != name) peers.push_back(peer);
       }
-      host.process->replicator->set_peers(peers);
+      host.process->replicator->set_peers(peers, drained_servers_);
       host.process->access->set_peers(peers);
     }
   }
@@ -142,6 +142,7 @@ class DocumentCluster : public testing::Test {
   TimePoint now_;
   std::multimap<TimePoint, std::function<void()>> events_;
   std::map<std::string, Host> hosts_;
+  std::set<std::string> drained_servers_;
   double loss_probability_ = 0;
   std::size_t sent_byte_count_ = 0;
 };

@@ -1,0 +1,45 @@
+"""access.log when the disk loses power or blocks."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from harness.admin_api import call_api, send_request
+from harness.monitoring import MonitoredServer
+from harness.mounts import mount_file_system
+from harness.namespaces import SEARCH_PATH, run_checked
+
+pytestmark = pytest.mark.privileged
+FILE = {"truck": "truck-1", "name": "file.bin"}
+
+
+def start_server_on_image(testbed):
+    image = testbed.make_path("disk.img")
+    run_checked([shutil.which("mkfs.ext4", path=SEARCH_PATH), "-q", image, "256M"])
+    directory = mount_file_system(testbed, testbed.make_path("disk"), "-o", "loop", image)
+    return MonitoredServer(testbed, data_directory=directory / "data"), image
+
+
+def test_entry_of_a_removal_survives_a_power_loss(testbed):
+    server, image = start_server_on_image(testbed)
+    digest = server.save_file()
+    call_api(server, "/v1/upload", FILE | {"sha256": digest}, "DELETE")
+    server.process.kill()
+    copy = testbed.make_path("copy.img")
+    run_checked(["cp", image, copy])
+    recovered = mount_file_system(testbed, testbed.make_path("recovered"), "-o", "loop", copy)
+    assert digest in (recovered / "data/access.log").read_text()
+
+
+def test_blocked_log_makes_a_download_unavailable(testbed):
+    server, _ = start_server_on_image(testbed)
+    server.save_file()
+    fsfreeze, directory = shutil.which("fsfreeze", path=SEARCH_PATH), server.data_directory.parent
+    run_checked([fsfreeze, "--freeze", directory])
+    try:
+        response, body = send_request(server, "/v1/upload/content", FILE)
+    finally:
+        subprocess.run([fsfreeze, "--unfreeze", directory])
+    assert response.status == 503 and b"access.log" in body
+    assert send_request(server, "/v1/upload/content", FILE)[0].status == 200
