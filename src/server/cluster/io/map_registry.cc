@@ -1,5 +1,6 @@
 #include "server/cluster/io/map_registry.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "server/cluster/io/map_json.h"
@@ -105,23 +106,22 @@ Expected<> MapRegistry::publish_report(const std::string& name, const cluster::S
                                        Duration replacement_timeout) {
   const std::string prefix = std::string(kServersPrefix) + name;
   const std::string key = prefix + std::string(kEpochSuffix);
-  // A restored snapshot keeps the lease but has an older epoch, which would block the handoff.
-  if (stored_map_.map && stored_map_.map->find_handoff_server() != nullptr) {
-    const Expected<std::vector<EtcdEntry>> entries = client_.read_entries(key);
-    HAUL_TRY(entries);
-    if (entries->empty() || entries->front().value != epoch_key_.value) epoch_key_.value.reset();
+  const std::string alive_key = prefix + std::string(kAliveSuffix);
+  // A lease outlives the deletion of its key, and a restored snapshot has it with an older value.
+  const Expected<std::vector<EtcdEntry>> entries = client_.read_entries(prefix + '/');
+  HAUL_TRY(entries);
+  for (const auto& [leased_key, state] : {std::pair(key, &epoch_key_), {alive_key, &alive_key_}}) {
+    const auto entry = std::ranges::find(*entries, leased_key, &EtcdEntry::key);
+    if (entry == entries->end() || entry->value != state->value) state->value.reset();
   }
   HAUL_TRY(refresh_key(epoch_key_, key, format_report(report), replacement_timeout));
-  return refresh_key(alive_key_, prefix + std::string(kAliveSuffix), "",
-                     std::min(kAliveLifetime, replacement_timeout));
+  return refresh_key(alive_key_, alive_key, "", std::min(kAliveLifetime, replacement_timeout));
 }
 
 Expected<> MapRegistry::refresh_key(LeasedKey& state, const std::string& key,
                                     const std::string& value, Duration lifetime) {
   if (state.lease) {
     const Expected<bool> is_renewed = client_.renew_lease(*state.lease);
-    // After a failure etcd may have been restored with an older value.
-    if (!is_renewed) state.value.reset();
     HAUL_TRY(is_renewed);
     if (!*is_renewed) state = {};
   }
