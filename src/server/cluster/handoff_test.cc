@@ -395,5 +395,24 @@ TEST_F(FenceTest, AdditionNeedsAMissingMemberToBeDeclaredLost) {
   EXPECT_TRUE(is_content(cluster_.read_local_copy(3, file), file));
 }
 
+TEST_F(FenceTest, RepeatedAdditionDeclaresAMissingMemberLost) {
+  const TestFile file = make_test_file("file", 20'000);
+  ASSERT_TRUE(cluster_.upload_file(0, file).is_completed);
+  cluster_.cut_power(0);
+  cluster_.publish_map(add_server(cluster_.get_map(), cluster_.make_entry(3)).value());
+  ASSERT_FALSE(cluster_.run_handoff(5s));
+  const auto repeat_addition = [&](const ServerEntry& server) {
+    return plan_addition(cluster_.get_map(), cluster_.collect_reports(), server, "server-0")
+        .value();
+  };
+  ServerEntry moved = cluster_.make_entry(3);
+  ++moved.peer_address.port;
+  EXPECT_EQ(repeat_addition(moved).find_server("server-0")->state, ServerState::kLost);
+  cluster_.publish_map(repeat_addition(cluster_.make_entry(3)));
+  EXPECT_EQ(repeat_addition(cluster_.make_entry(3)), cluster_.get_map());
+  ASSERT_TRUE(cluster_.run_handoff());
+  EXPECT_TRUE(is_content(cluster_.read_local_copy(3, file), file));
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing

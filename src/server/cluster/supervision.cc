@@ -117,6 +117,15 @@ Expected<ClusterMap> check_handoff(const ClusterMap& map, Expected<ClusterMap> n
   return next;
 }
 
+// An earlier run of the same command may have done it.
+Expected<ClusterMap> declare_lost(ClusterMap map, std::string_view name) {
+  const ServerEntry* server = map.find_server(name);
+  if (name.empty() || (server != nullptr && !server->is_member() && !map.is_leaving(name))) {
+    return map;
+  }
+  return drain_server(std::move(map), name, /*is_lost=*/true);
+}
+
 }  // namespace
 
 bool is_alive(const ServerReports& reports, std::string_view name) {
@@ -145,21 +154,25 @@ std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
 
 Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,
                                    const ServerEntry& server, std::string_view lost_name) {
+  if (lost_name == server.name) {
+    return make_error(ErrorCause::kInvalidArgument, "server {} cannot replace itself", server.name);
+  }
   const ServerEntry* existing = map.find_server(server.name);
   if (existing != nullptr && existing->zone == server.zone) {
     // A server at another address than the map's holds no lease.
     if (existing->listen_address != server.listen_address ||
         existing->peer_address != server.peer_address || existing->aliases != server.aliases) {
-      return change_addresses(map, server);
+      Expected<ClusterMap> next = change_addresses(map, server);
+      return next && existing->is_member() ? declare_lost(std::move(*next), lost_name) : next;
     }
-    if (existing->is_member()) return map;
+    if (existing->is_member()) return declare_lost(map, lost_name);
   }
   if (!is_alive(reports, server.name)) {
     return make_error(ErrorCause::kUnavailable,
                       "server {} has no lease in etcd; start it before adding it", server.name);
   }
   Expected<ClusterMap> next = check_handoff(map, add_server(map, server), reports);
-  if (next && !lost_name.empty()) next = drain_server(*next, lost_name, /*is_lost=*/true);
+  if (next) next = declare_lost(*next, lost_name);
   if (next && !map.is_leaving(server.name)) HAUL_TRY(require_fence(*next, reports));
   return next;
 }

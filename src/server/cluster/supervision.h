@@ -43,7 +43,7 @@ std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
 // two replicas of a partition would then be stale. A cancellation, and the declaration of a lost
 // server, need no space. For a server that the map lists at other addresses, plan_addition() only
 // changes these. It fails with kUnavailable if the living members cannot fence the present map;
-// `lost_name` declares one of the others lost in the same change.
+// `lost_name` declares one of the others lost in the same change, also if `server` is a member.
 Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,
                                    const ServerEntry& server, std::string_view lost_name = {});
 Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,
