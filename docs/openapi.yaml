@@ -40,6 +40,10 @@ paths:
                 properties:
                   uploads: {type: array, items: {$ref: "#/components/schemas/Upload"}}
                   next_cursor: {type: [string, "null"]}
+                  missing_servers:
+                    type: array
+                    items: {type: string}
+                    description: Only with hidden, if these servers may hold further versions.
         default: {$ref: "#/components/responses/Error"}
   /v1/upload:
     parameters:
@@ -67,6 +71,7 @@ paths:
         - {name: keep_exported, in: query, schema: {type: boolean, default: false}}
         - {name: hidden, in: query, schema: {type: boolean}, description: Also match removed versions.}
         - {name: completion_sequence, in: query, schema: {type: integer}, description: Only while it has this one.}
+        - {name: append_time, in: query, schema: {type: string}, description: Only while its append_time is not later.}
       responses:
         "200":
           description: The removal is durable.
@@ -340,8 +345,9 @@ components:
         completion_sequence: {type: integer, description: Orders one name's versions; 0 if partial.}
         export_key: {type: [string, "null"]}
         replicated: {type: boolean, description: "False if only one disk has the listed size, which may then never have been committed."}
-        modification_time: {type: [string, "null"], format: date-time, description: On the truck.}
+        modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}
         completion_time: {type: [string, "null"], format: date-time}
+        append_time: {type: string, format: date-time, description: When a server stored the last byte of an incomplete version.}
     Status:
       type: object
       required: [name, version, listen, time, ready, unready_cause, warnings, servers, metrics]

@@ -77,11 +77,14 @@ def test_erased_truck_leaves_no_byte_even_after_an_old_disk_returns(testbed, s3)
     assert all(any(kind in path for path in find_marked_files(directory))
                for directory in directories for kind in ("/data-", "/index-"))
 
-    assert run_erase(first, "--truck", "truck-1", "--yes")[1]["version_count"] == 4
+    # The killed server may hold uploads that the others do not know.
+    summary = run_erase(first, "--truck", "truck-1", "--yes", expected_exit_code=75)[1]
+    assert (summary["version_count"], summary["failure_count"]) == (4, 0)
     for _ in range(2):
         returning.start()
         wait_until(lambda: read_status(returning)["ready"], "the returning server")
         assert list_names(returning) == [("truck-10", "other")]
+        run_erase(returning, "--truck", "truck-1", "--dry-run")
         wait_until(lambda: not find_marked_files(*directories), "the disks to hold no erased byte")
         returning.process.kill()
         shutil.rmtree(returning.data_directory)
@@ -134,6 +137,18 @@ def test_age_counts_from_the_completion_whatever_the_trucks_clock(testbed):
     assert run_erase(server, "--older-than", "1d", "--yes")[0] == []
     run_erase(server, "--before", boundary, "--yes")
     assert list_names(server) == [("truck-1", "new")]
+
+
+def test_age_of_an_incomplete_version_counts_from_its_last_append(testbed):
+    tier = IngestTier(testbed, "", 3)
+    server = tier.servers[0]
+    start_time = int(time.time())
+    leave_marked_prefix(tier)
+    assert run_erase(server, "--before", start_time, "--yes")[0] == []
+    boundary = int(time.time()) + 2
+    wait_until(lambda: time.time() > boundary, "the boundary")
+    assert run_erase(server, "--before", boundary, "--yes")[1]["version_count"] == 1
+    assert list_names(server) == []
 
 
 def test_lists_kept_and_locked_objects_and_finishes_after_the_lock_ends(testbed, s3):

@@ -26,11 +26,12 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
     entry.key.name = absl::HexStringToBytes(upload.at("name_hex").get<std::string>());
   }
   const auto read_time = [&](const char* name) {
-    if (upload.at(name).is_null()) return absl::UnixEpoch();
+    if (!upload.contains(name) || upload.at(name).is_null()) return absl::UnixEpoch();
     return parse_time(upload.at(name).get<std::string>()).value_or(absl::UnixEpoch());
   };
   entry.modification_time_ns = absl::ToUnixNanos(read_time("modification_time"));
   entry.completion_unix_seconds = absl::ToUnixSeconds(read_time("completion_time"));
+  entry.append_unix_seconds = absl::ToUnixSeconds(read_time("append_time"));
   entry.is_removed = upload.contains("removed");
   if (!upload.at("sha256").is_null()) {
     const auto sha256 = parse_sha256(upload.at("sha256").get<std::string>());
@@ -179,6 +180,7 @@ Expected<catalog::ListPage> Client::list_versions(const catalog::ListQuery& quer
     for (const Json& upload : response.at("uploads")) {
       HAUL_TRY(read_entry(upload, page.entries.emplace_back()));
     }
+    page.missing_servers = response.value("missing_servers", std::vector<std::string>());
     const Json& cursor = response.at("next_cursor");
     if (cursor.is_null()) return {};
     return parse_cursor(cursor.get<std::string>()).map([&](auto key) { page.next = key; });

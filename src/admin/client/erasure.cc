@@ -1,8 +1,11 @@
 #include "admin/client/erasure.h"
 
+#include <fmt/ranges.h>
+
 #include <atomic>
 #include <deque>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
 #include "base/text.h"
@@ -15,21 +18,11 @@ using catalog::CatalogEntry;
 constexpr std::size_t kConnectionCount = 64;
 // After this many temporary failures in a row, the server or its archive is probably down.
 constexpr int kMaxConsecutiveFailureCount = 16;
-// 2001. An earlier modification time comes from a clock that was not set.
-constexpr std::int64_t kMinModificationTimeNs = 978'307'200'000'000'000;
 
 struct Removal {
   CatalogEntry entry;
   std::optional<Expected<catalog::RemoveResult>> result;  // Empty if it was not attempted.
 };
-
-std::optional<absl::Time> get_save_time(const CatalogEntry& entry) {
-  if (entry.completion_unix_seconds != 0) {
-    return absl::FromUnixSeconds(entry.completion_unix_seconds);
-  }
-  if (entry.is_complete() || entry.modification_time_ns < kMinModificationTimeNs) return {};
-  return absl::FromUnixNanos(entry.modification_time_ns);
-}
 
 class Erasure {
  public:
@@ -42,7 +35,8 @@ class Erasure {
     do {
       Expected<catalog::ListPage> page = client_.list_versions(query);
       HAUL_TRY(page);
-      std::vector<Removal> removals = select_versions(std::move(page->entries));
+      missing_servers_.insert(page->missing_servers.begin(), page->missing_servers.end());
+      std::vector<Removal> removals = select_versions(*page);
       run_removals(removals);
       std::string text;
       for (const auto& [entry, result] : removals) {
@@ -52,21 +46,32 @@ class Erasure {
       query.after = std::move(page->next);
     } while (query.after && !is_stopped_);
     HAUL_TRY(write_(format_summary()));
+    if (!missing_servers_.empty()) {
+      return make_error(ErrorCause::kUnavailable,
+                        "the erasure is incomplete: {} may hold further uploads; run it again once "
+                        "each is ready or has left the cluster map, and no handoff is running",
+                        fmt::join(missing_servers_, ", "));
+    }
     if (!failure_) return {};
     return make_error(failure_->cause, "the erasure is incomplete; run it again to continue: {}",
                       failure_->message);
   }
 
  private:
-  std::vector<Removal> select_versions(std::vector<CatalogEntry> entries) {
+  std::vector<Removal> select_versions(const catalog::ListPage& page) {
     std::vector<Removal> removals;
-    for (CatalogEntry& entry : entries) {
+    for (const CatalogEntry& entry : page.entries) {
       if (request_.saved_before) {
-        const std::optional<absl::Time> time = get_save_time(entry);
-        if (!time && !entry.is_removed) ++undated_count_;
-        if (!time || *time >= *request_.saved_before) continue;
+        const std::int64_t unix_seconds = entry.get_save_unix_seconds();
+        if (unix_seconds == 0 && !entry.is_removed) ++undated_count_;
+        // The time is truncated to seconds.
+        if (unix_seconds == 0 || absl::FromUnixSeconds(unix_seconds + 1) > *request_.saved_before) {
+          continue;
+        }
+        // Its removal would wait for the missing server, and stop the erasure of the others.
+        if (!entry.is_complete() && !entry.is_removed && !page.missing_servers.empty()) continue;
       }
-      removals.push_back({std::move(entry)});
+      removals.push_back({entry});
     }
     return removals;
   }
@@ -94,6 +99,9 @@ class Erasure {
                                .includes_hidden = true};
     // A version that was saved again since the list is no longer old.
     if (request_.saved_before) query.completion_sequence = entry.completion_sequence;
+    if (request_.saved_before && entry.append_unix_seconds != 0) {
+      query.append_unix_seconds = entry.append_unix_seconds;
+    }
     Expected<catalog::RemoveResult> result = client.remove_versions(query);
     if (result || !result.error().is_temporary()) {
       consecutive_failure_count_ = 0;
@@ -177,6 +185,7 @@ class Erasure {
   std::uint64_t failure_count_ = 0;
   std::uint64_t kept_object_count_ = 0;
   std::uint64_t undated_count_ = 0;
+  std::set<std::string> missing_servers_;
   std::optional<Error> failure_;  // A temporary one if there is any.
 };
 

@@ -131,6 +131,9 @@ Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
   reader.read_optional("keep_exported", query.keep_exported, parse_flag);
   reader.read_optional("hidden", query.includes_hidden, parse_flag);
   reader.read_optional("completion_sequence", query.completion_sequence, parse_unsigned);
+  std::optional<absl::Time> append_time;
+  reader.read_optional("append_time", append_time, parse_time);
+  if (append_time) query.append_unix_seconds = absl::ToUnixSeconds(*append_time);
   HAUL_TRY(reader.finish_reading());
   if (query.filter.sha256 || query.filter.upload_id) return query;
   return make_error(ErrorCause::kInvalidArgument,
@@ -174,6 +177,11 @@ QueryParameters to_parameters(const catalog::RemoveQuery& query) {
   if (query.includes_hidden) parameters.emplace("hidden", "true");
   if (query.completion_sequence) {
     parameters.emplace("completion_sequence", std::to_string(*query.completion_sequence));
+  }
+  if (query.append_unix_seconds) {
+    parameters.emplace(
+        "append_time",
+        absl::FormatTime(absl::FromUnixSeconds(*query.append_unix_seconds), absl::UTCTimeZone()));
   }
   return parameters;
 }

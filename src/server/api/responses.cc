@@ -52,6 +52,7 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   json.add_text_or_null("export_key", entry.export_key);
   json.add_time("modification_time", absl::FromUnixNanos(entry.modification_time_ns));
   json.add_unix_time("completion_time", entry.completion_unix_seconds);
+  if (entry.append_unix_seconds != 0) json.add_unix_time("append_time", entry.append_unix_seconds);
 }
 
 void add_member(JsonWriter& json, const MemberStatus& member) {
@@ -187,6 +188,7 @@ server::HttpResponse make_json_response(const UploadPage& page) {
   json.add_objects("uploads", page.entries, add_upload);
   json.add_text_or_null("next_cursor",
                         page.next ? format_cursor(*page.next, page.next_page_id) : "");
+  if (!page.missing_servers.empty()) json.add_texts("missing_servers", page.missing_servers);
   return json.finish_response();
 }
 

@@ -25,6 +25,14 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
     entry.completion_sequence = entry.ordinal.value;
     entry.completion_unix_seconds = state.completions.back().unix_seconds;
   }
+  if (const storage::LastAppend& append = state.last_append; !entry.is_complete()) {
+    entry.append_unix_seconds = append.unix_seconds;
+    // The file has grown since the truck declared its size and time.
+    if (!state.seal && append.size > state.expected_size && entry.modification_time_ns != 0) {
+      entry.modification_time_ns =
+          std::max(entry.modification_time_ns, append.unix_seconds * 1'000'000'000);
+    }
+  }
   if (object != nullptr && !(object->is_partial && entry.is_complete())) {
     entry.export_key = object->key;
   }

@@ -30,8 +30,14 @@ struct CatalogEntry {
   // From find_version(), for an incomplete version: the hash of what read_data() has returned from
   // offset 0. Its replicas can differ, and a read fails where it would change to another content.
   std::shared_ptr<Sha256State> read_state;
+  // Of an incomplete version: when a server stored its last byte. 0 if unknown.
+  std::int64_t append_unix_seconds = 0;
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
+  // The time from which its age counts, by a server's clock. 0 if unknown.
+  [[nodiscard]] std::int64_t get_save_unix_seconds() const {
+    return std::max(completion_unix_seconds, append_unix_seconds);
+  }
   bool operator==(const CatalogEntry&) const = default;
 };
 
@@ -55,7 +61,9 @@ struct RemoveQuery {
   bool keep_exported = false;
   // Also repeats the deletion for a version that is already removed, and returns its kept keys.
   bool includes_hidden = false;
-  std::optional<std::uint64_t> completion_sequence;  // If set, a version must still have it.
+  // Conditions. They still hold for everything that was committed when the tombstone is written.
+  std::optional<std::uint64_t> completion_sequence;
+  std::optional<std::int64_t> append_unix_seconds;  // CatalogEntry's is not later.
 };
 
 struct RemoveResult {
@@ -69,6 +77,7 @@ struct ListQuery {
   std::uint32_t limit = storage::kMaxPageSize;
   // Lists all that may hold bytes: also versions without a commit, and removed ones whose objects
   // may remain. It reads and replicates no bytes, so an offset may never have been committed.
+  // It asks every replica. See ListPage::missing_servers.
   bool includes_hidden = false;
 
   bool operator==(const ListQuery&) const = default;
@@ -78,6 +87,8 @@ struct ListQuery {
 struct ListPage {
   std::vector<CatalogEntry> entries;
   std::optional<upload::VersionKey> next;  // Empty on the last page.
+  // Only with ListQuery::includes_hidden: the servers that may hold further versions.
+  std::vector<std::string> missing_servers;
 };
 
 // Errors: kNotFound if certainly absent, kDamaged if no copy of committed bytes is intact, and a

@@ -42,6 +42,11 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
   return {restarted_peers.begin(), restarted_peers.end()};
 }
 
+void CatchUpState::permit_blank_replicas() {
+  are_blank_replicas_permitted_ = true;
+  for (const PartitionIndex index : own_partitions_) update_partition(index);
+}
+
 void CatchUpState::note_map_holder(ServerId server) {
   const bool had_fence = has_fence();
   map_holders_.add_holder(server);
@@ -70,6 +75,8 @@ void CatchUpState::note_merge(ServerId peer, SourceStanding source) {
 void CatchUpState::update_partition(PartitionIndex index) {
   if (is_current(index) || !is_recovered(index)) return;
   const ReplicaSet& replicas = placement_->get_partitions()[index];
+  const bool lacks_history = has_only_blank_sources(replicas);
+  if (lacks_history && !are_blank_replicas_permitted_) return;
   if (!replicas.is_gaining(self_)) {
     // It has missed the handoff that gave it the partition, or has just started.
     if (!has_merged_all(replicas, replicas.servers)) return;
@@ -85,7 +92,11 @@ void CatchUpState::update_partition(PartitionIndex index) {
   HAUL_CHECK(stale_count_ > 0 && replicas.contains(self_));
   partitions_[index] = {.is_current = true, .current_epoch = placement_->get_map().epoch};
   --stale_count_;
-  lacks_history_ |= std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
+  lacks_history_ |= lacks_history;
+}
+
+bool CatchUpState::has_only_blank_sources(const ReplicaSet& replicas) const {
+  return std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
     const SourceStanding* merge = find_merge(source);
     return merge == nullptr || merge->is_blank;
   });
@@ -174,6 +185,7 @@ bool CatchUpState::are_paired(ServerId first, ServerId second) const {
 bool CatchUpState::may_commit(PartitionIndex partition) const {
   if (is_current(partition) || partitions_[partition].has_merged_earlier_sets) return true;
   const ReplicaSet& replicas = placement_->get_partitions()[partition];
+  if (!are_blank_replicas_permitted_ && has_only_blank_sources(replicas)) return false;
   // An old disk may have forgotten that it refused this map. One other replica has not, nor has one
   // member of each majority. The source of maps covers a server that was wrongly declared lost.
   return replicas.contains(self_) && !replicas.is_gaining(self_) &&

@@ -24,9 +24,13 @@ class CatchUpState {
   std::vector<ServerId> adopt_placement(std::shared_ptr<const Placement> placement);
   // This disk has history, and the source of maps has shown its map after this server started.
   void confirm_map() { is_map_confirmed_ = true; }
+  // Until this call, replicas that all have blank disks neither become current nor commit.
+  void permit_blank_replicas();
+  [[nodiscard]] bool are_blank_replicas_permitted() const { return are_blank_replicas_permitted_; }
   // `server` has stored the present map.
   void note_map_holder(ServerId server);
   [[nodiscard]] bool has_fence() const { return map_holders_.has_fence(); }
+  [[nodiscard]] bool has_majority() const { return map_holders_.has_majority(); }
   // `peer` was caught up under the present map at some time after this server started.
   void note_witness(ServerId peer);
   // All of `peer`'s changes are merged and durable, from a pass that began under the present map
@@ -69,6 +73,7 @@ class CatchUpState {
   };
 
   void update_partition(PartitionIndex index);
+  [[nodiscard]] bool has_only_blank_sources(const ReplicaSet& replicas) const;
   [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
   [[nodiscard]] const SourceStanding* find_merge(ServerId peer) const;
   [[nodiscard]] bool has_merged_all(const ReplicaSet& replicas, const ServerList& servers) const;
@@ -81,6 +86,7 @@ class CatchUpState {
   ServerId self_;
   std::shared_ptr<const Placement> placement_;
   bool is_map_confirmed_ = false;
+  bool are_blank_replicas_permitted_ = false;
   MapHolders map_holders_;
   bool had_majority_ = false;                           // For any map since this server started.
   std::map<ServerId, std::uint64_t> witnessed_epochs_;  // The lowest of each peer.

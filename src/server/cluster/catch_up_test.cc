@@ -53,6 +53,48 @@ TEST_F(CatchUpTest, CaughtUpReplicaWithoutTheBytesDoesNotLowerTheOffset) {
   EXPECT_TRUE(is_prefix(cluster_.read_file(2, file_), file_, 300'000));
 }
 
+TEST_F(CatchUpTest, WriterDoesNotOpenBelowTheCommitWhileItsOnlySourceIsSilent) {
+  cluster_.isolate_servers({2});
+  ASSERT_EQ(cluster_.upload_prefix(0, file_, 300'000).committed_offset, 300'000U);
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ReadReply>(message.body);
+  });
+  cluster_.run_for(3s);
+  cluster_.cut_power(1);
+  const ingest::WriterId writer = cluster_.open_writer(2, file_);
+  cluster_.run_for(200ms);
+  cluster_.isolate_servers({0});
+  cluster_.run_for(1500ms);
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer).opened.has_value(); }));
+  EXPECT_EQ(cluster_.get_log(writer).opened.value().committed_offset, 300'000U);
+}
+
+TEST(StaticMapTest, AppendedServersFormNoSecondCluster) {
+  for (const std::size_t new_count : {3, 4}) {
+    TestCluster cluster({.spare_count = new_count, .partition_count = 256});
+    ClusterMap map = cluster.get_map();
+    ++map.version;
+    map.cluster_id = cluster.get_node(0).get_cluster_id();
+    for (std::size_t index = 3; index < 3 + new_count; ++index) {
+      cluster.cut_power(index);
+      map.servers.push_back(cluster.make_entry(index));
+    }
+    cluster.publish_map(map, {0, 1, 2});
+    TestFile file;
+    for (int number = 0; std::ranges::min(cluster.get_replicas(file.key.truck)) < 3 || number == 0;
+         ++number) {
+      file = make_test_file("file", 1000, 1, fmt::format("truck-{}", number));
+    }
+    ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+    for (std::size_t index = 3; index < 3 + new_count; ++index) cluster.wipe_server(index);
+    cluster.run_for(10s);
+    EXPECT_TRUE(has_error(cluster.read_file(3, file), ErrorCause::kUnavailable));
+    EXPECT_FALSE(cluster.upload_file(3, file).is_completed);
+    EXPECT_TRUE(is_content(cluster.read_file(0, file), file));
+  }
+}
+
 TEST_F(CatchUpTest, AcknowledgementOfAWipedIncarnationDoesNotCount) {
   // Server 0 is the entry server and the second to sync. Server 2 never receives the bytes.
   bool is_wiped = false;

@@ -5,6 +5,8 @@ namespace {
 
 // Between the questions to a server whose answer did not suffice.
 constexpr Duration kPollInterval = 250ms;
+// ListScope::kEveryServer waits this long for a server that is not silent.
+constexpr Duration kLastServerTimeout = 3s;
 
 // Delivers a page once the write-backs for its versions have ended.
 struct PageBuilder {
@@ -35,8 +37,10 @@ struct PageBuilder {
 class ListOperation final : public Operation {
  public:
   ListOperation(Context& context, ListRequest request, GoalSelector select_goal,
-                Callback<VersionPage> callback)
+                Callback<VersionPage> callback, ListScope scope)
       : Operation(context),
+        scope_(scope),
+        start_time_(context.now),
         request_(std::move(request)),
         select_goal_(std::move(select_goal)),
         callback_(std::move(callback)),
@@ -53,6 +57,12 @@ class ListOperation final : public Operation {
     } else {
       for (const ServerEntry& server : placement.get_map().servers) {
         if (server.is_member()) servers_[compute_server_id(server.name)];
+      }
+    }
+    // After a handoff, any server may have a copy that it will offer to the replicas.
+    if (scope_ == ListScope::kEveryServer && placement.get_map().epoch > 1) {
+      for (const ServerEntry& server : placement.get_map().servers) {
+        if (server.state != ServerState::kLost) servers_[compute_server_id(server.name)];
       }
     }
     reply_counts_.clear();
@@ -83,12 +93,11 @@ class ListOperation final : public Operation {
       if (++reply_counts_[partition] == quorum_size) --uncovered_count_;
     }
     server->second = {.has_answered = true, .reply = std::move(*reply)};
-    if (uncovered_count_ > 0) return;
-    finish();
-    build_page();
+    if (has_enough_replies()) build_page();
   }
 
   void handle_timeout() override {
+    if (context_.placement && has_enough_replies()) return build_page();
     if (context_.now < expiry_time_) {
       for (const auto& [id, server] : servers_) {
         if (!server.is_awaited && is_stale(id, server.reply)) ask_server(id);
@@ -126,9 +135,39 @@ class ListOperation final : public Operation {
   // True if `reply` leaves out one of the server's partitions.
   [[nodiscard]] bool is_stale(ServerId server, const ListReply& reply) const {
     const auto is_own = [&](const ReplicaSet& replicas) { return replicas.contains(server); };
+    const Placement& placement = *context_.placement;
+    if (request_.truck) {
+      return reply.current_partitions.empty() && is_own(placement.get_replicas(*request_.truck));
+    }
     return std::ssize(reply.current_partitions) <
-           (request_.truck ? 1
-                           : std::ranges::count_if(context_.placement->get_partitions(), is_own));
+           std::ranges::count_if(placement.get_partitions(), is_own);
+  }
+
+  [[nodiscard]] bool has_enough_replies() const {
+    if (uncovered_count_ > 0) return false;
+    return scope_ == ListScope::kQuorum || context_.now - start_time_ >= kLastServerTimeout ||
+           std::ranges::all_of(servers_, [&](const auto& entry) {
+             return entry.second.has_answered || context_.is_silent(entry.first);
+           });
+  }
+
+  // A reply leaves out the partitions from which its server departs.
+  [[nodiscard]] std::vector<std::string> list_missing_servers() const {
+    const Placement& placement = *context_.placement;
+    const std::span<const ReplicaSet> partitions =
+        request_.truck ? std::span(&placement.get_replicas(*request_.truck), 1)
+                       : std::span(placement.get_partitions());
+    std::set<ServerId> departing_servers;
+    for (const ReplicaSet& replicas : partitions) {
+      departing_servers.insert(replicas.departing.begin(), replicas.departing.end());
+    }
+    std::vector<std::string> names;
+    for (const auto& [id, server] : servers_) {
+      if (!server.has_answered || is_stale(id, server.reply) || departing_servers.contains(id)) {
+        names.push_back(context_.get_server_name(id));
+      }
+    }
+    return names;
   }
 
   // The keys up to the point that every reply reaches, which becomes `next`.
@@ -179,17 +218,30 @@ class ListOperation final : public Operation {
   }
 
   void build_page() {
+    finish();
     const auto builder = std::make_shared<PageBuilder>();
+    if (scope_ == ListScope::kEveryServer) builder->page.missing_servers = list_missing_servers();
     builder->callback = std::move(callback_);
     builder->page.versions.reserve(request_.limit);
     for (const VersionKey& key : collect_keys(builder->page.next)) {
       const ReadQuorum quorum = build_quorum(key);
-      const std::optional<SyncGoal> goal = select_goal_(key, quorum.get_merged_state());
+      const UploadState merged = quorum.get_merged_state();
+      const std::optional<SyncGoal> goal = select_goal_(key, merged);
       if (!goal) continue;
       const std::size_t index = builder->page.versions.size();
       builder->page.versions.push_back({key});
       ++builder->pending_count;
-      if (auto version = quorum.find_committed_version(goal != SyncGoal::kState)) {
+      if (scope_ == ListScope::kEveryServer && !quorum.is_committed(merged)) {
+        commit_state(context_, key, merged,
+                     [&context = context_, key, goal, builder, index](const Expected<>& result) {
+                       if (!result) {
+                         return builder->set_result(index,
+                                                    make_unexpected(SyncFailure{result.error()}));
+                       }
+                       read_version(context, key, *goal,
+                                    std::bind_front(&PageBuilder::set_result, builder, index));
+                     });
+      } else if (auto version = quorum.find_committed_version(goal != SyncGoal::kState)) {
         builder->set_result(index, std::move(*version));
       } else {
         read_version(context_, key, *goal,
@@ -199,6 +251,8 @@ class ListOperation final : public Operation {
     builder->finish_version();
   }
 
+  const ListScope scope_;
+  const TimePoint start_time_;
   ListRequest request_;
   GoalSelector select_goal_;
   Callback<VersionPage> callback_;
@@ -225,12 +279,12 @@ void collect_pages(Context& context, const ListRequest& request, const GoalSelec
 }  // namespace
 
 void list_page(Context& context, ListRequest request, GoalSelector select_goal,
-               Callback<VersionPage> callback) {
+               Callback<VersionPage> callback, ListScope scope) {
   if (const std::optional<Error> error = context.find_suspension()) {
     return callback(make_unexpected(*error));
   }
   context.start_operation(std::make_unique<ListOperation>(
-      context, std::move(request), std::move(select_goal), std::move(callback)));
+      context, std::move(request), std::move(select_goal), std::move(callback), scope));
 }
 
 void list_versions(Context& context, std::string truck, std::string name,

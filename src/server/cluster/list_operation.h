@@ -15,15 +15,22 @@ struct ListedVersion {
 struct VersionPage {
   std::vector<ListedVersion> versions;
   std::optional<VersionKey> next;
+  std::vector<std::string> missing_servers;  // Only with ListScope::kEveryServer.
 };
 
 // What the caller needs of a version, given the merged states of its replicas. Empty to omit it, so
 // that its write-back cannot delay or fail the others.
 using GoalSelector = std::function<std::optional<SyncGoal>(const VersionKey&, const UploadState&)>;
 
+enum class ListScope : std::uint8_t {
+  kQuorum,
+  // Also commits the states that only one replica has, and names the servers that may have more.
+  kEveryServer,
+};
+
 // Returns one page. Where the replicas differ, it first writes back.
 void list_page(Context& context, ListRequest request, GoalSelector select_goal,
-               Callback<VersionPage> callback);
+               Callback<VersionPage> callback, ListScope scope = ListScope::kQuorum);
 
 // Returns every selected version of one name.
 void list_versions(Context& context, std::string truck, std::string name,

@@ -85,11 +85,18 @@ void LocalCopies::forget_stale_partitions() {
 
 CopyStatus LocalCopies::describe_copy(const UploadRecord& record) const {
   const storage::ExportRecord* object = find_archived_copy(record.state);
-  return {
+  CopyStatus status{
       .state = record.state,
       .stored_size = get_stored_size(record),
       .required_size = get_required_size(record),
       .intact_size = std::max(get_usable_size(record.copy), object != nullptr ? object->size : 0)};
+  // Earlier releases dated only the copy.
+  UploadState& state = status.state;
+  if (state.last_append.size < status.stored_size &&
+      (state.completions.empty() || state.completions.back().attempt < state.latest_attempt)) {
+    state.last_append = {state.latest_attempt, status.stored_size, record.update_unix_seconds};
+  }
+  return status;
 }
 
 std::uint64_t LocalCopies::get_required_size(const UploadRecord& record) const {

@@ -121,9 +121,10 @@ struct WriteStatus {
   std::uint64_t removal_count = 0;
   bool is_repairing = false;       // It is fetching the requested repair_size.
   std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
+  bool is_unrepairable = false;  // Its latest repair has shown that no source can extend its copy.
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
               required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
-              appended_state)
+              appended_state, is_unrepairable)
 };
 
 // One server's durable record of a version.

@@ -106,6 +106,9 @@ void Node::Components::update_condition() {
   if (has_read_latest_map_ && !metadata.is_blank()) catch_up_state.confirm_map();
   condition.is_map_durable |= context.placement && metadata.is_durable();
   if (condition.is_map_durable) catch_up_state.note_map_holder(context.self);
+  if (!catch_up_state.are_blank_replicas_permitted() && may_trust_map()) {
+    catch_up_state.permit_blank_replicas();
+  }
   condition.is_caught_up = catch_up_state.is_caught_up();
   condition.is_rebuilding = is_rebuild_requested || restoration.is_needed();
   condition.is_congested = writers.get_buffered_bytes() * (condition.is_congested ? 3 : 2) >
@@ -114,6 +117,23 @@ void Node::Components::update_condition() {
   for (const ServerId peer : context.links.list_peers()) {
     context.links.use_link(peer).send_ping(context.now);
   }
+}
+
+// A blank disk has no earlier map with which to compare. If members were appended to a static one,
+// the partitions of the new servers belong to members that refuse it.
+bool Node::Components::may_trust_map() const {
+  if (context.config.is_single || !metadata.is_blank()) return true;
+  if (!context.placement || !catch_up_state.has_majority()) return false;
+  return std::ranges::all_of(context.placement->get_map().servers, [&](const ServerEntry& server) {
+    const ServerId id = compute_server_id(server.name);
+    if (!server.is_member() || context.shares_map(id)) return true;
+    const PeerLink* link = context.links.find_link(id);
+    if (link != nullptr && link->get_condition().map_version != 0 &&
+        context.condition.shares_cluster(link->get_condition())) {
+      return false;
+    }
+    return health.is_down(id);
+  });
 }
 
 void Node::Components::process_inputs(TimePoint now) {
@@ -260,8 +280,11 @@ std::string Node::Components::find_unready_cause() const {
   }
   if (!catch_up_state.is_caught_up()) {
     return fmt::format(
-        "catching up: {} of {} partitions need an answer from another replica{}{}",
+        "catching up: {} of {} partitions need an answer from another replica{}{}{}",
         catch_up_state.get_stale_partition_count(), catch_up_state.get_own_partitions().size(),
+        catch_up_state.are_blank_replicas_permitted()
+            ? ""
+            : "; an empty disk needs most members, and none with another map",
         context.counters.map_conflict_count > 0 ? "; a peer has a conflicting map" : "",
         context.counters.foreign_frame_count > 0
             ? "; a peer has another cluster_id than this data directory"

@@ -60,6 +60,7 @@ struct Node::Components {
   // Fails if `map` contradicts the known one. Ignores an older one.
   Expected<> offer_map(ClusterMap map);
   void adopt_map(const ClusterMap& map);
+  [[nodiscard]] bool may_trust_map() const;
   // Ends every subscription, and repeats every request, in both directions.
   void restart_exchanges();
   void handle_frame(ServerId sender, PeerFrame& frame);

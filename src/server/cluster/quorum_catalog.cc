@@ -139,9 +139,10 @@ void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::Lis
                 includes_hidden
                     ? make_entries_with_hidden(listed.versions, context_.archive != nullptr)
                     : make_entries(listed.versions),
-                listed.next};
+                listed.next, listed.missing_servers};
           }));
-        });
+        },
+        includes_hidden ? ListScope::kEveryServer : ListScope::kQuorum);
   });
 }
 

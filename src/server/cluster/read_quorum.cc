@@ -3,9 +3,12 @@
 namespace haul::cluster {
 namespace {
 
-// Synced sizes would oblige a replica to bytes that may exist on only one disk.
-UploadState omit_synced_prefixes(UploadState state) {
+// Synced sizes would oblige a replica to bytes that may exist on only one disk. A replica of
+// release 0.2.0 cannot store the other two fields.
+UploadState select_written_back_fields(UploadState state) {
   state.synced_prefixes.clear();
+  state.last_append = {};
+  state.fenced_attempt = {};
   return state;
 }
 
@@ -36,10 +39,24 @@ bool ReadQuorum::is_committed(const UploadState& state) const {
   return find_holders(version);
 }
 
+// With only two, one that gets an old disk could commit with the third. See models/fence.m.
+bool ReadQuorum::is_fenced(const storage::Attempt& attempt) const {
+  const auto has_fence = [&](const Source& source) {
+    return source.latest && source.latest->state.fenced_attempt >= attempt;
+  };
+  bool is_complete = true;
+  visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
+    is_complete &=
+        has_fence(sources_[first]) && has_fence(sources_[second]) &&
+        can_commit_together(first, sources_[first].standing, second, sources_[second].standing);
+  });
+  return is_complete;
+}
+
 bool ReadQuorum::find_holders(CommittedVersion& version) const {
   const auto has_state = [&](const CopyStatus& copy) {
     return copy.state == version.state ||
-           includes_state(copy.state, omit_synced_prefixes(version.state));
+           includes_state(copy.state, select_written_back_fields(version.state));
   };
   bool is_held = false;
   visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
@@ -100,7 +117,7 @@ UploadState ReadQuorum::get_merged_state() const {
   for (const Source& source : sources_) {
     if (source.requirement) merged = merge_states(merged, source.requirement->state);
   }
-  return omit_synced_prefixes(std::move(merged));
+  return select_written_back_fields(std::move(merged));
 }
 
 std::uint64_t ReadQuorum::get_target_size() const {

@@ -27,6 +27,8 @@ class ReadQuorum {
   }
 
   [[nodiscard]] bool is_committed(const UploadState& state) const;
+  // Every replica has fenced `attempt`.
+  [[nodiscard]] bool is_fenced(const storage::Attempt& attempt) const;
   // Without `needs_bytes`, only the state must be on a quorum, and the sizes prove nothing.
   [[nodiscard]] std::optional<CommittedVersion> find_committed_version(bool needs_bytes) const;
   // The same for bytes that only one server has, and that may have been committed.

@@ -37,9 +37,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
     // A version that is already removed remains if an earlier call failed to delete its objects.
     std::erase_if(versions_, [&](const ListedVersion& version) {
       const UploadState& state = version.committed.state;
-      const std::uint64_t sequence =
-          catalog::make_catalog_entry(version.key, state, 0).completion_sequence;
-      if (query_.completion_sequence.value_or(sequence) != sequence) return true;
+      if (!meets_conditions(version)) return true;
       return !query_.includes_hidden && !state.is_live() && !version.write_back_failure &&
              (query_.keep_exported || !has_deletable_object(state));
     });
@@ -47,6 +45,9 @@ class Removal : public std::enable_shared_from_this<Removal> {
       return callback_(
           make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query_.filter)));
     }
+    const auto unfenced = std::ranges::find_if(
+        versions_, [this](const ListedVersion& version) { return needs_fence(version); });
+    if (unfenced != versions_.end()) return fence_version(*unfenced);
     if (context_.archive == nullptr && !query_.keep_exported &&
         std::ranges::any_of(versions_, [](const ListedVersion& version) {
           return has_deletable_object(version.committed.state);
@@ -57,6 +58,35 @@ class Removal : public std::enable_shared_from_this<Removal> {
                                   describe_filter(query_.filter), context_.config.name));
     }
     commit_tombstone(0);
+  }
+
+  [[nodiscard]] bool meets_conditions(const ListedVersion& version) const {
+    const catalog::CatalogEntry entry =
+        catalog::make_catalog_entry(version.key, version.committed.state, 0);
+    // An attempt that began after the fence shows that a truck is still saving the version.
+    const auto fence = fences_.find(version.key);
+    return query_.completion_sequence.value_or(entry.completion_sequence) ==
+               entry.completion_sequence &&
+           entry.append_unix_seconds <= query_.append_unix_seconds.value_or(INT64_MAX) &&
+           (fence == fences_.end() || version.committed.state.latest_attempt <= fence->second);
+  }
+
+  // Otherwise the tombstone would also cover what the attempt commits after the read. See
+  // models/fence.m.
+  [[nodiscard]] bool needs_fence(const ListedVersion& version) const {
+    const UploadState& state = version.committed.state;
+    return (query_.completion_sequence || query_.append_unix_seconds) && state.is_live() &&
+           state.find_completion(state.latest_attempt) == nullptr && !fences_.contains(version.key);
+  }
+
+  void fence_version(const ListedVersion& version) {
+    const storage::Attempt& attempt = version.committed.state.latest_attempt;
+    fences_[version.key] = attempt;
+    fence_attempt(context_, version.key, attempt,
+                  [self = shared_from_this()](const Expected<>& result) {
+                    if (!result) return self->callback_(make_unexpected(result.error()));
+                    self->read_versions();
+                  });
   }
 
   // Every tombstone precedes the first deletion, since the versions may share a key.
@@ -97,6 +127,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
   const catalog::RemoveQuery query_;
   Callback<catalog::RemoveResult> callback_;
   std::vector<ListedVersion> versions_;
+  std::map<VersionKey, storage::Attempt> fences_;
   catalog::RemoveResult result_;
 };
 

@@ -95,7 +95,7 @@ void ReplicaWriter::handle_record(const UploadRecord& record) {
 
 void ReplicaWriter::start_attempt() {
   status_.required_size = services_.copies.get_required_size(record_);
-  if (!record_.state.is_covered(attempt_state_.latest_attempt)) {
+  if (!record_.state.is_stopped(attempt_state_.latest_attempt)) {
     // While it is open, the store evicts nothing.
     open_copy_writer();
     // Otherwise the attempt is stored with its first bytes.
@@ -154,7 +154,7 @@ void ReplicaWriter::append_chunk(std::uint64_t offset, SharedBytes chunk,
   const bool is_full = services_.buffered_bytes >= context_.config.max_replica_buffered_bytes;
   context_.counters.discarded_append_count += is_full ? 1 : 0;
   if (is_full || offset > accepted_size || status_.refusal ||
-      record_.state.is_covered(attempt_state_.latest_attempt)) {
+      record_.state.is_stopped(attempt_state_.latest_attempt)) {
     return mark_changed();
   }
   if (!writer_) open_copy_writer();
@@ -216,7 +216,7 @@ void ReplicaWriter::refuse_writes(Error error) {
 }
 
 void ReplicaWriter::advance_attempt() {
-  if (record_.state.is_covered(attempt_state_.latest_attempt)) return;
+  if (record_.state.is_stopped(attempt_state_.latest_attempt)) return;
   if (contradicts_exported_seal(record_)) drop_mismatched_copy();
   if (object_check_ == Step::kIdle && record_.copy.is_absent()) check_object();
   if (object_check_ == Step::kRunning) return;
@@ -255,9 +255,10 @@ void ReplicaWriter::check_object() {
 
 void ReplicaWriter::start_repair() {
   const std::uint64_t size = std::exchange(repair_size_, 0);
-  auto report_result = [writer = weak_from_this()](const Expected<>&) {
+  auto report_result = [writer = weak_from_this()](const Expected<>& result) {
     const auto self = writer.lock();
     if (!self) return;
+    self->status_.is_unrepairable = !result && !result.error().is_temporary();
     self->status_.is_repairing = false;
     self->mark_changed();
   };
@@ -347,7 +348,7 @@ bool ReplicaWriter::send_status() {
   status_.appended_state.reset();
   if (is_loaded_) status.standing = services_.copies.get_standing(partition_);
   if (sealing_ == Step::kSucceeded) status.phase = AttemptPhase::kCompleted;
-  if (record_.state.is_covered(attempt_state_.latest_attempt))
+  if (record_.state.is_stopped(attempt_state_.latest_attempt))
     status.phase = AttemptPhase::kRemoved;
   if (status.phase != AttemptPhase::kOpen) {
     status.refusal.reset();

@@ -10,13 +10,14 @@ constexpr ExponentialBackoff kPollBackoff{.first_delay = 100ms, .max_delay = 600
 
 class SyncOperation final : public Operation {
  public:
-  // Without a goal, it only commits `desired_state`.
+  // Without a goal, it only commits `desired_state`; with `is_fence`, on every replica.
   SyncOperation(Context& context, VersionKey key, std::optional<SyncGoal> goal,
-                UploadState desired_state, SyncCallback callback)
+                UploadState desired_state, SyncCallback callback, bool is_fence = false)
       : Operation(context),
         key_(std::move(key)),
         goal_(goal),
         desired_state_(std::move(desired_state)),
+        is_fence_(is_fence),
         callback_(std::move(callback)),
         progress_time_(context.now) {}
 
@@ -92,7 +93,9 @@ class SyncOperation final : public Operation {
 
   [[nodiscard]] std::optional<CommittedVersion> find_result() const {
     if (goal_) return quorum_.find_committed_version(goal_ != SyncGoal::kState);
-    return quorum_.is_committed(desired_state_) ? std::optional(CommittedVersion{}) : std::nullopt;
+    const bool is_stored = is_fence_ ? quorum_.is_fenced(desired_state_.fenced_attempt)
+                                     : quorum_.is_committed(desired_state_);
+    return is_stored ? std::optional(CommittedVersion{}) : std::nullopt;
   }
 
   void write_back(bool should_poll) {
@@ -125,11 +128,16 @@ class SyncOperation final : public Operation {
     }
     if (!copy) return "does not answer";
     if (!quorum_.is_current(rank)) return "is catching up";
+    if (is_fence_ && copy->state.fenced_attempt < desired_state_.fenced_attempt) {
+      return "needs an upgrade";
+    }
     return copy->stored_size < quorum_.get_target_size() ? "is repairing its copy" : "answers";
   }
 
   [[nodiscard]] std::string describe_replicas() const {
-    std::string text = fmt::format("no two replicas of truck {:?} agree", key_.truck);
+    std::string text =
+        is_fence_ ? fmt::format("not every replica of truck {:?} stops the upload", key_.truck)
+                  : fmt::format("no two replicas of truck {:?} agree", key_.truck);
     for (std::size_t rank = 0; rank < replica_count_; ++rank) {
       text += fmt::format("; {} {}", context_.get_server_name(sources_[rank].server),
                           describe_replica(rank));
@@ -140,6 +148,7 @@ class SyncOperation final : public Operation {
   const VersionKey key_;
   const std::optional<SyncGoal> goal_;
   const UploadState desired_state_;
+  const bool is_fence_;
   SyncCallback callback_;
   std::size_t replica_count_ = 0;
   std::vector<Source> sources_;
@@ -147,6 +156,12 @@ class SyncOperation final : public Operation {
   TimePoint progress_time_;
   std::uint32_t poll_count_ = 0;
 };
+
+SyncCallback discard_version(Callback<> callback) {
+  return [callback = std::move(callback)](const Expected<CommittedVersion, SyncFailure>& result) {
+    callback(result ? Expected<>() : make_unexpected(result.error().error));
+  };
+}
 
 }  // namespace
 
@@ -156,11 +171,17 @@ void read_version(Context& context, VersionKey key, SyncGoal goal, SyncCallback 
 }
 
 void commit_state(Context& context, VersionKey key, UploadState state, Callback<> callback) {
+  context.start_operation(std::make_unique<SyncOperation>(context, std::move(key), std::nullopt,
+                                                          std::move(state),
+                                                          discard_version(std::move(callback))));
+}
+
+void fence_attempt(Context& context, VersionKey key, const storage::Attempt& attempt,
+                   Callback<> callback) {
   context.start_operation(std::make_unique<SyncOperation>(
-      context, std::move(key), std::nullopt, std::move(state),
-      [callback = std::move(callback)](const Expected<CommittedVersion, SyncFailure>& result) {
-        callback(result ? Expected<>() : make_unexpected(result.error().error));
-      }));
+      context, std::move(key), std::nullopt,
+      UploadState{.latest_attempt = attempt, .fenced_attempt = attempt},
+      discard_version(std::move(callback)), /*is_fence=*/true));
 }
 
 }  // namespace haul::cluster

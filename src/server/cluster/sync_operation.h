@@ -23,5 +23,8 @@ using SyncCallback = std::function<void(Expected<CommittedVersion, SyncFailure>)
 void read_version(Context& context, VersionKey key, SyncGoal goal, SyncCallback callback);
 // Needs no current replica.
 void commit_state(Context& context, VersionKey key, UploadState state, Callback<> callback);
+// After a success nothing further commits for the attempts up to `attempt`. Needs every replica.
+void fence_attempt(Context& context, VersionKey key, const storage::Attempt& attempt,
+                   Callback<> callback);
 
 }  // namespace haul::cluster

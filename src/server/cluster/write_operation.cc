@@ -9,7 +9,7 @@ namespace {
 constexpr std::uint64_t kMaxControlFileSize = 256 * kKibibyte;
 // After this long without progress, a replica that is behind is needed for the quorum.
 constexpr Duration kRecoveryInterval = 150ms;
-// After this long without progress, the truck sends again what only one replica holds.
+// After this long without progress, the truck sends again what no answering replica holds.
 constexpr Duration kWriteBackTimeout = 3s;
 // Reopening cannot speed up replicas that are only slow, so they get this many operation timeouts.
 constexpr int kSlowReplicaTimeoutFactor = 4;
@@ -163,19 +163,25 @@ void WriteOperation::try_open() {
   const WriteStatus* commit = quorum_.find_commit();
   if (commit == nullptr) return;
   const std::uint64_t required_size = quorum_.get_highest(&WriteStatus::required_size);
-  if (!quorum_.is_completed() && (!has_enough_statuses() || (commit->held_size < required_size &&
-                                                             request_write_back(required_size)))) {
+  if (!quorum_.is_completed() &&
+      (!has_enough_statuses(commit->held_size) ||
+       (commit->held_size < required_size && request_write_back(required_size)))) {
     return;
   }
   report_open(required_size > 0 ? commit : nullptr);
 }
 
-// Fewer than two current replicas may all have missed a commit, which only costs the truck time.
-bool WriteOperation::has_enough_statuses() const {
+// Two replicas with a damaged or an old disk among them may lack a commit that the third one has.
+bool WriteOperation::has_enough_statuses(std::uint64_t committed_size) const {
+  const Duration waiting_time = context_.now - progress_time_;
+  if (committed_size < known_committed_offset_ && waiting_time < kWriteBackTimeout) {
+    return std::ranges::all_of(followers_, &WriteFollower::has_answered) ||
+           quorum_.can_restore_commit();
+  }
   return quorum_.count_statuses([](const WriteStatus& status) {
     return status.standing.is_current;
   }) >= get_quorum_size(followers_.size()) ||
-         context_.now - progress_time_ >= kRecoveryInterval ||
+         waiting_time >= kRecoveryInterval ||
          std::ranges::all_of(followers_, [&](const WriteFollower& follower) {
            return follower.has_answered() || context_.is_silent(follower.get_server());
          });
@@ -192,8 +198,9 @@ bool WriteOperation::request_write_back(std::uint64_t size) {
     }
     candidate_count += context_.is_silent(follower.get_server()) ? 0 : 1;
   }
-  return candidate_count >= get_quorum_size(followers_.size()) &&
-         context_.now - progress_time_ < kWriteBackTimeout;
+  // A silent or slow source proves nothing, so that wait ends only with the operation's timeout.
+  return quorum_.can_restore_commit() || (candidate_count >= get_quorum_size(followers_.size()) &&
+                                          context_.now - progress_time_ < kWriteBackTimeout);
 }
 
 // `commit` is null for a version that had no bytes when it was opened.

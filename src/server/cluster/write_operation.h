@@ -45,7 +45,7 @@ class WriteOperation final : public Operation {
   void mark_changed();
   void apply_statuses();
   void try_open();
-  [[nodiscard]] bool has_enough_statuses() const;
+  [[nodiscard]] bool has_enough_statuses(std::uint64_t committed_size) const;
   // Returns false if no replica can still reach `size`.
   bool request_write_back(std::uint64_t size);
   void report_open(const WriteStatus* commit);

@@ -30,6 +30,22 @@ bool WriteQuorum::is_completed() const {
   return is_committed;
 }
 
+bool WriteQuorum::can_restore_commit() const {
+  std::uint64_t size =
+      std::min(get_highest(&WriteStatus::held_size), get_highest(&WriteStatus::required_size));
+  // Any two current replicas together know every commit.
+  visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {
+    if (left.standing.is_current && right.standing.is_current) {
+      size = std::min(size, std::max(left.required_size, right.required_size));
+    }
+  });
+  const WriteStatus* commit = find_commit();
+  return commit != nullptr && commit->held_size < size &&
+         count_statuses([&](const WriteStatus& status) {
+           return status.held_size < size && !status.refusal && !status.is_unrepairable;
+         }) > 0;
+}
+
 bool WriteQuorum::is_forked() const {
   bool has_difference = false;
   visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {

@@ -32,6 +32,9 @@ class WriteQuorum {
   // The status whose held_size is the committed offset; null if no two count together.
   [[nodiscard]] const WriteStatus* find_commit() const;
   [[nodiscard]] bool is_completed() const;
+  // One replica holds bytes beyond the commit that an earlier writer may have committed, and
+  // another can still fetch them.
+  [[nodiscard]] bool can_restore_commit() const;
   // Two replicas hold different bytes of the same length.
   [[nodiscard]] bool is_forked() const;
   // The prefix that a quorum has taken out of memory.

@@ -142,6 +142,11 @@ void UploadState::add_synced_size(std::uint64_t size) {
   normalize_prefixes(synced_prefixes, removed_attempt);
 }
 
+void UploadState::record_append(std::uint64_t size, std::int64_t unix_seconds) {
+  if (size <= get_known_size()) return;
+  last_append = std::max(last_append, {latest_attempt, size, unix_seconds});
+}
+
 UploadState UploadState::make_tombstone(bool keeps_objects) const {
   Attempt covered = latest_attempt;
   // Replicas may have migrated one generation with different completion sequence numbers.
@@ -165,7 +170,9 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
       .reserved_ordinal = std::max(left.reserved_ordinal, right.reserved_ordinal),
       .archived_attempt = std::max(left.archived_attempt, right.archived_attempt),
       .purged_attempt = std::max(left.purged_attempt, right.purged_attempt),
-      .manifest = std::max(left.manifest, right.manifest)};
+      .manifest = std::max(left.manifest, right.manifest),
+      .fenced_attempt = std::max(left.fenced_attempt, right.fenced_attempt),
+      .last_append = std::max(left.last_append, right.last_append)};
   for (const UploadState* state : {&left, &right}) {
     if (state->latest_attempt != merged.latest_attempt) continue;
     merged.expected_size = std::max(merged.expected_size, state->expected_size);
@@ -175,6 +182,11 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
   }
   normalize_completions(merged.completions);
   keep_archived_times(merged, left, right);
+  // The replicas' clocks differ, and their states of a completed version should not.
+  if (!merged.completions.empty() &&
+      merged.last_append.attempt <= merged.completions.back().attempt) {
+    merged.last_append = {};
+  }
   normalize_prefixes(merged.synced_prefixes, merged.removed_attempt);
   normalize_exports(merged.exports);
   return merged;

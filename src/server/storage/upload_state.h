@@ -50,6 +50,16 @@ struct SyncedPrefix {
   bool operator==(const SyncedPrefix&) const = default;
 };
 
+// When a server, by its own clock, stored the end of the longest prefix. The highest one remains.
+struct LastAppend {
+  Attempt attempt;
+  std::uint64_t size = 0;
+  std::int64_t unix_seconds = 0;
+
+  HAUL_FIELDS(attempt, size, unix_seconds)
+  auto operator<=>(const LastAppend&) const = default;
+};
+
 enum class ObjectStatus : std::uint8_t { kVerified = 0, kLost = 1, kDeleted = 2 };
 
 // An object in the archive with the first `size` bytes. Of two records with one key, the one that
@@ -107,7 +117,15 @@ struct UploadState {
   Attempt purged_attempt;    // The tombstone whose manifest is written and objects are deleted.
   std::optional<ManifestReference> manifest;  // The latest that restores the version.
 
+  // A conditional removal has stopped the attempts up to this one. Their bytes stay.
+  Attempt fenced_attempt;
+  LastAppend last_append;  // Empty once its attempt, or a later one, has completed.
+
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
+  // A replica acknowledges nothing further for `attempt`, whose truck must start another.
+  [[nodiscard]] bool is_stopped(const Attempt& attempt) const {
+    return is_covered(attempt) || attempt <= fenced_attempt;
+  }
   // Some attempt is uncovered.
   [[nodiscard]] bool is_live() const { return !is_covered(latest_attempt); }
   // It has a tombstone that covers every attempt, so its bytes are freed.
@@ -128,12 +146,16 @@ struct UploadState {
 
   // Records that a disk which knows latest_attempt has synced `size` bytes.
   void add_synced_size(std::uint64_t size);
+  // Precedes add_synced_size() for new bytes. Repair, which stays within the known size, is no
+  // append.
+  void record_append(std::uint64_t size, std::int64_t unix_seconds);
   // A state that covers exactly the attempts up to latest_attempt.
   [[nodiscard]] UploadState make_tombstone(bool keeps_objects) const;
 
   HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
-              reserved_ordinal, archived_attempt, purged_attempt, manifest)
+              reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
+              last_append)
   bool operator==(const UploadState&) const = default;
 };
 

@@ -1,0 +1,128 @@
+// What `haul erase` needs: ages, conditional removals, and a list of all that may hold bytes.
+#include <gtest/gtest.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+class ErasureTest : public ::testing::Test {
+ protected:
+  static constexpr std::uint64_t kPrefixSize = 50'000;
+
+  catalog::ListPage list_hidden(std::size_t entry) {
+    return cluster_
+        .wait_for_result<catalog::ListPage>([&](auto callback) {
+          cluster_.get_node(entry).get_catalog().list_uploads({.includes_hidden = true}, callback);
+        })
+        .value();
+  }
+  [[nodiscard]] static catalog::RemoveQuery make_query(const catalog::CatalogEntry& entry) {
+    return {.filter = {entry.key.truck, entry.key.name, std::nullopt, entry.key.upload_id},
+            .includes_hidden = true,
+            .completion_sequence = entry.completion_sequence,
+            .append_unix_seconds = entry.append_unix_seconds};
+  }
+  Expected<catalog::RemoveResult> remove_listed(const catalog::CatalogEntry& entry) {
+    return cluster_.wait_for_result<catalog::RemoveResult>([&](auto callback) {
+      cluster_.get_node(0).get_catalog().remove_versions(make_query(entry), callback);
+    });
+  }
+
+  TestCluster cluster_;
+  const TestFile file_ = make_test_file("file", 100'000);
+};
+
+TEST_F(ErasureTest, RemovalOfAnOldPrefixDeletesNothingThatCommitsMeanwhile) {
+  int removal_count = 0;
+  int commit_count = 0;
+  for (int step = 0; step < 200; ++step) {
+    const TestFile file = make_test_file("file", 100'000, 1, fmt::format("truck-{}", step));
+    const ingest::WriterId writer = cluster_.open_writer(1, file);
+    cluster_.append_range(writer, file, 0, kPrefixSize);
+    cluster_.run_for(3s);
+    const catalog::CatalogEntry entry = cluster_.list_uploads(0, {file.key.truck}).value().at(0);
+    // The removal starts from 5 ms before the truck's next bytes until 5 ms after them.
+    const std::uint64_t end = step % 2 == 0 ? file.seal.size : file.seal.size - 1;
+    const auto append_rest = [&] {
+      cluster_.append_data(writer, {kPrefixSize, file.content.slice(kPrefixSize, end - kPrefixSize),
+                                    /*should_flush=*/true});
+      cluster_.append_range(writer, file, end, end);
+    };
+    const Duration delay = 50us * (step - 100);
+    if (delay > 0us) append_rest();
+    cluster_.run_for(std::max<Duration>(delay, {}));
+    std::optional<bool> is_removed;
+    cluster_.get_node(0).get_catalog().remove_versions(
+        make_query(entry), [&](const auto& result) { is_removed = result.has_value(); });
+    cluster_.run_for(std::max<Duration>(-delay, {}));
+    if (delay <= 0us) append_rest();
+    cluster_.run_for(1s);
+    const WriterLog& log = cluster_.get_log(writer);
+    if (log.is_completed || log.committed_offset > kPrefixSize) {
+      ++commit_count;
+      EXPECT_TRUE(is_prefix(cluster_.read_file(2, file), file, end)) << step;
+    }
+    removal_count += is_removed.value() ? 1 : 0;
+  }
+  EXPECT_GT(removal_count, 0);
+  EXPECT_GT(commit_count, 0);
+}
+
+TEST_F(ErasureTest, FailedRemovalKeepsTheBytesForANewAttempt) {
+  const upload::Ordinal ordinal = cluster_.take_ordinal();
+  cluster_.upload_prefix(0, file_, kPrefixSize, ordinal);
+  const catalog::CatalogEntry entry = list_hidden(0).entries.at(0);
+  cluster_.isolate_servers({2});
+  EXPECT_TRUE(has_error(remove_listed(entry), ErrorCause::kUnavailable));
+  EXPECT_EQ(cluster_.upload_file(0, file_, ordinal).failure.value().error.cause,
+            ErrorCause::kRemoved);
+  EXPECT_EQ(cluster_.upload_prefix(0, file_, 0).opened.value().committed_offset, kPrefixSize);
+  EXPECT_TRUE(cluster_.upload_file(0, file_).is_completed);
+}
+
+TEST_F(ErasureTest, AgeOfAPrefixCountsFromItsLastAppendAndSurvivesRepair) {
+  constexpr std::int64_t kDeclaredTimeNs = 1'800'000'000'000'000'000;
+  const ingest::WriterId writer =
+      cluster_.send_request(0, ingest::OpenRequest{.key = file_.key,
+                                                   .ordinal = cluster_.take_ordinal(),
+                                                   .expected_size = kPrefixSize,
+                                                   .modification_time_ns = kDeclaredTimeNs});
+  cluster_.append_range(writer, file_, 0, kPrefixSize);
+  cluster_.run_for(60s);
+  const catalog::CatalogEntry first = list_hidden(0).entries.at(0);
+  EXPECT_EQ(first.modification_time_ns, kDeclaredTimeNs);
+  cluster_.append_range(writer, file_, kPrefixSize, kPrefixSize + 1);
+  cluster_.run_for(60s);
+  const catalog::CatalogEntry second = list_hidden(0).entries.at(0);
+  EXPECT_NEAR(second.append_unix_seconds - first.append_unix_seconds, 60, 1);
+  EXPECT_EQ(second.modification_time_ns / 1'000'000'000, second.append_unix_seconds);
+  EXPECT_TRUE(has_error(remove_listed(first), ErrorCause::kNotFound));
+
+  cluster_.wipe_server(1);
+  cluster_.run_for(10s);
+  EXPECT_EQ(list_hidden(1).entries.at(0).append_unix_seconds, second.append_unix_seconds);
+  EXPECT_TRUE(remove_listed(second));
+}
+
+TEST_F(ErasureTest, HiddenListNamesAnAbsentServerOrHasItsUncommittedUpload) {
+  cluster_.isolate_servers({0});
+  ASSERT_FALSE(cluster_.upload_file(0, file_).is_completed);
+  const catalog::ListPage page = list_hidden(1);
+  EXPECT_TRUE(page.entries.empty());
+  EXPECT_EQ(page.missing_servers, std::vector<std::string>{"server-0"});
+
+  // Server 0 answers last, and its state has not spread.
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ChangesReply>(message.body) &&
+           !std::holds_alternative<WriteRequest>(message.body);
+  });
+  cluster_.set_send_delay(0, 50ms);
+  cluster_.run_for(5s);
+  const catalog::ListPage complete_page = list_hidden(1);
+  EXPECT_TRUE(complete_page.missing_servers.empty());
+  EXPECT_EQ(complete_page.entries.size(), 1U);
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing
