@@ -54,6 +54,17 @@ TEST_F(RouterTest, DelayedServerGivesSaturatedOnesItsSessionsGradually) {
   EXPECT_NEAR(count_redirections(100), 12, 1);
 }
 
+TEST_F(RouterTest, ServerThatItsOwnSessionsCongestIsOnlyBalanced) {
+  set_healths({.delay_us = 400'000, .busy_session_count = 600}, {.peak_delay_us = 300});
+  EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), 0);
+  EXPECT_NEAR(count_redirections(600), 75, 1);
+  // The delay fades for seconds after the load has. One that lasts has another cause.
+  for (int view = 1; view <= 40; ++view) {
+    set_healths({.delay_us = 400'000, .busy_session_count = 200}, {.busy_session_count = 200});
+    EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), view < 40 ? 0 : 100) << view;
+  }
+}
+
 TEST_F(RouterTest, LoadMovesNobodyWhereThatCannotHelp) {
   for (const auto& [own, other] : std::initializer_list<std::pair<ServerHealth, ServerHealth>>{
            {kSaturated, {.cpu_percent = 97, .busy_session_count = 85}},
