@@ -80,6 +80,18 @@ Expected<> drain_server(MapRegistry& registry, const MapOptions& options) {
                        cluster::ServerState::kDrained);
 }
 
+Expected<> remove_server(const MapOptions& options) {
+  MapRegistry registry(options.etcd);
+  const Expected<ClusterMap> map = registry.require_map();
+  HAUL_TRY(map);
+  if (map->find_server(options.server.name) == nullptr) {
+    fmt::print("{} is not in the cluster map, so nothing was removed\n", options.server.name);
+    return {};
+  }
+  HAUL_TRY(drain_server(registry, options));
+  return erase_drained_server(registry, options.server.name);
+}
+
 Expected<> show_map(const MapOptions& options) {
   MapRegistry registry(options.etcd);
   const Expected<ClusterMap> map = registry.require_map();
@@ -196,12 +208,7 @@ void add_remove_command(Command& parent) {
   auto options = add_handoff_options(command);
   command.add_option("--lost", &options->is_lost,
                      "Its disk is gone: do not wait for it even where it may hold the only copy");
-  command.set_action([options] {
-    MapRegistry registry(options->etcd);
-    return drain_server(registry, *options).and_then([&] {
-      return erase_drained_server(registry, options->server.name);
-    });
-  });
+  command.set_action([options] { return remove_server(*options); });
 }
 
 const CommandRegistration kRegistration([](Command& root) {
