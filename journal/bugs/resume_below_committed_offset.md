@@ -6,7 +6,9 @@
 **Cause.** The open gave up the write-back after 400 ms of silence, one failed repair or 3 s, and reported what the lagging replica had. It took a timeout for proof that the bytes were gone.
 
 **Fix.** `WriteQuorum::can_restore_commit()`: while one replica holds bytes that may be committed and another can fetch them, the open waits, and otherwise ends as unavailable. It opens lower only on evidence: two current replicas
-do not know those bytes, the other replica refuses writes, or its repair reports damage or a fork. If the truck names a higher committed offset than the first two replicas hold, the open also waits up to 3 s for the third, where it waited 150 ms.
+do not know those bytes, or the other replica's repair reports damage or a fork. If the truck names a higher committed offset than the first two replicas hold, the open also waits up to 3 s for the third, where it waited 150 ms.
+
+**Wrong guess.** The first fix also opened lower if the other replica refused writes: [full_replica_ends_stream_upload](full_replica_ends_stream_upload.md).
 
 **Not covered.** If no answering replica holds the bytes, which takes two faults, the upload still opens lower so that the truck can send them again.
 

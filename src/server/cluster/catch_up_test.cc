@@ -70,6 +70,18 @@ TEST_F(CatchUpTest, WriterDoesNotOpenBelowTheCommitWhileItsOnlySourceIsSilent) {
   EXPECT_EQ(cluster_.get_log(writer).opened.value().committed_offset, 300'000U);
 }
 
+TEST_F(CatchUpTest, WriterDoesNotOpenAtTheSizeOfAReplicaThatRefusesWrites) {
+  cluster_.get_disk(2).get_conditions().capacity_bytes = 1;
+  cluster_.run_for(10s);
+  ASSERT_EQ(cluster_.upload_prefix(0, file_, 300'000).committed_offset, 300'000U);
+  cluster_.cut_power(1);
+  cluster_.run_for(1s);
+  EXPECT_FALSE(cluster_.upload_prefix(0, file_, 0).opened);
+  cluster_.start_server(1);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(0));
+  EXPECT_EQ(cluster_.upload_prefix(0, file_, 0).opened.value().committed_offset, 300'000U);
+}
+
 TEST(StaticMapTest, AppendedServersFormNoSecondCluster) {
   for (const std::size_t new_count : {3, 4}) {
     TestCluster cluster({.spare_count = new_count, .partition_count = 256});

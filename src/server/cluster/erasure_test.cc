@@ -124,5 +124,19 @@ TEST_F(ErasureTest, HiddenListNamesAnAbsentServerOrHasItsUncommittedUpload) {
   EXPECT_EQ(complete_page.entries.size(), 1U);
 }
 
+TEST(ErasureInHandoffTest, LeavingServerFreesARemovedCopy) {
+  TestCluster cluster({.server_count = 4});
+  const TestFile file = make_test_file("file", 100'000);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  const std::size_t leaving = cluster.get_replicas(file.key.truck)[0];
+  cluster.publish_map(
+      drain_server(cluster.get_map(), cluster.make_entry(leaving).name, false).value());
+  cluster.run_for(5s);
+  ASSERT_TRUE(cluster.find_record(leaving, file).copy.is_verified());
+  ASSERT_TRUE(cluster.remove_file((leaving + 1) % 4, file));
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.find_record(leaving, file).copy.is_absent());
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing

@@ -92,7 +92,12 @@ class Removal : public std::enable_shared_from_this<Removal> {
   // Every tombstone precedes the first deletion, since the versions may share a key.
   void commit_tombstone(std::size_t index) {
     if (index == versions_.size()) return delete_objects(0);
-    commit_state(context_, versions_[index].key, make_tombstone(versions_[index].committed.state),
+    const VersionKey& key = versions_[index].key;
+    const UploadState tombstone = make_tombstone(versions_[index].committed.state);
+    for (const ServerId server : context_.placement->get_replicas(key.truck).departing) {
+      context_.send_message(server, 0, SyncRequest{key, tombstone});
+    }
+    commit_state(context_, key, tombstone,
                  [self = shared_from_this(), index](const Expected<>& result) {
                    if (!result) return self->callback_(make_unexpected(result.error()));
                    self->commit_tombstone(index + 1);

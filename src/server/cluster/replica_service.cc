@@ -18,8 +18,11 @@ bool can_serve_read(const UploadRecord& record, const ReadRequest& request) {
 }  // namespace
 
 void ReplicaService::handle_request(const Requester& requester, SyncRequest request) {
-  if (!context_.placement->get_replicas(request.key.truck).contains(context_.self)) {
-    request = {request.key};
+  const ReplicaSet& replicas = context_.placement->get_replicas(request.key.truck);
+  if (!replicas.contains(context_.self)) {
+    // A departing server keeps its copies until the handoff ends, but not those that were removed.
+    const bool is_removal = replicas.is_departing(context_.self) && request.state.is_removed();
+    request = {request.key, is_removal ? std::move(request.state) : UploadState{}};
   }
   if (request.is_offer) {
     context_.offering_servers[context_.placement->get_partition(request.key.truck)].insert(

@@ -42,7 +42,7 @@ bool WriteQuorum::can_restore_commit() const {
   const WriteStatus* commit = find_commit();
   return commit != nullptr && commit->held_size < size &&
          count_statuses([&](const WriteStatus& status) {
-           return status.held_size < size && !status.refusal && !status.is_unrepairable;
+           return status.held_size < size && !status.is_unrepairable;
          }) > 0;
 }
 

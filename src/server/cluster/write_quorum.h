@@ -33,7 +33,7 @@ class WriteQuorum {
   [[nodiscard]] const WriteStatus* find_commit() const;
   [[nodiscard]] bool is_completed() const;
   // One replica holds bytes beyond the commit that an earlier writer may have committed, and
-  // another can still fetch them.
+  // another may yet fetch them. One that refuses writes would not take them from the truck either.
   [[nodiscard]] bool can_restore_commit() const;
   // Two replicas hold different bytes of the same length.
   [[nodiscard]] bool is_forked() const;
