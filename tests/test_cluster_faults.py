@@ -101,6 +101,12 @@ def test_flipped_bits(testbed, prefix):
         load.wait_for_uploads()
         with damaged.end_process():
             pass
+        # A server that has lost both copies of an index frame must say so, and is then refilled.
+        if cluster.wait_for_index_check(damaged):
+            assert prefix == "index-"
+            damaged.process.kill()
+            damaged.replace_disk()
+            damaged.start()
         cluster.wait_until_healthy()
         with other.end_process():
             load.wait_for_uploads()

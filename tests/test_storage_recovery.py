@@ -4,10 +4,15 @@ import os
 import shutil
 import time
 from datetime import datetime
+from pathlib import Path
+
+import pytest
 
 from harness import wait_until, write_random_file
 from harness.fault_cluster import FAKETIME_LIBRARY
 from harness.ingest_tier import IngestTier, list_uploads
+from harness.mounts import mount_ext4
+from harness.namespaces import run_checked
 
 
 def write_file(testbed, name, size=1000):
@@ -54,3 +59,34 @@ def test_the_store_that_replaced_a_deleted_one_stays_in_use_after_a_restart(test
     tier.send_files([write_file(testbed, "third")[0]])
     assert server.fetch_sha256("second") == second_sha256
     assert server.run_admin("get", "--truck", "truck-1", "first").returncode == 75
+
+
+@pytest.mark.privileged
+def test_files_stay_readable_after_the_kernel_remounts_the_disk_read_only(testbed):
+    disk = mount_ext4(testbed, testbed.make_path("disk"), "-e", "remount-ro")
+    tier = IngestTier(testbed, "", data_directory=disk / "data")
+    path, sha256 = write_file(testbed, "clip")
+    tier.send_files([path])
+    device = Path(run_checked(["findmnt", "-no", "SOURCE", "--mountpoint", disk]).strip())
+    assert device.name.startswith("loop")
+    Path("/sys/fs/ext4", device.name, "trigger_fs_error").write_text("test")
+    with pytest.raises(OSError, match="Read-only file system"):
+        (disk / "probe").touch()
+    assert tier.servers[0].fetch_sha256("clip") == sha256
+
+
+def test_no_file_is_denied_after_the_end_of_the_journal_is_overwritten(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    for index in range(5):
+        tier.send_files([write_file(testbed, f"clip-{index}")[0]])
+    tier.kill()
+    journal_path = max(server.data_directory.glob("index-journal-*"))
+    used_size = len(journal_path.read_bytes().rstrip(b"\0"))
+    with journal_path.open("r+b") as file:
+        file.seek(used_size - 30_000)
+        file.write(os.urandom(30_000))
+    server.start()
+    result = server.run_admin("get", "--truck", "truck-1", "clip-4")
+    assert result.returncode == 75
+    assert "at the end of the journal are unreadable" in result.stderr

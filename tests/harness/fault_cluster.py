@@ -27,20 +27,6 @@ replacement_timeout = "{replacement_timeout_s}s"
 """
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 BUSY_METRICS = ("cluster_handoff_running", "cluster_pending_repairs", "cluster_audit_running")
-FRAME_HEADER_SIZE = 24
-FRAME_ALIGNMENT = 4096
-
-
-def map_to_damaged_copy(index_file: bytes, offset: int) -> int:
-    """Maps `offset` into the first copy of an even-numbered frame, or the second of an odd one."""
-    frame_start = frame_number = 0
-    while True:
-        payload_size = int.from_bytes(index_file[frame_start + 12:frame_start + 16], "big")
-        copy_size = -(-(FRAME_HEADER_SIZE + payload_size) // FRAME_ALIGNMENT) * FRAME_ALIGNMENT
-        if offset < frame_start + 2 * copy_size:
-            return frame_start + frame_number % 2 * copy_size + (offset - frame_start) % copy_size
-        frame_start += 2 * copy_size
-        frame_number += 1
 
 
 class Member:
@@ -118,19 +104,12 @@ class Member:
             shutil.copytree(old_disk, self.data_directory)
 
     def flip_bits(self, prefix: str, count: int, generator: random.Random) -> None:
-        """Flips bits in the files named `prefix`*, except in their preallocated ends.
-
-        One copy of each index frame stays intact: with both damaged, the server refuses to start.
-        """
+        """Flips bits in the files named `prefix`*, except in their preallocated ends."""
         paths = sorted(self.data_directory.glob(f"{prefix}*"))
-        contents = [path.read_bytes().rstrip(b"\0") for path in paths]
-        sizes = [len(content) for content in contents]
+        sizes = [len(path.read_bytes().rstrip(b"\0")) for path in paths]
         for index in generator.choices(range(len(paths)), sizes, k=count):
-            offset = generator.randrange(sizes[index])
-            if paths[index].name.startswith("index-"):
-                offset = map_to_damaged_copy(contents[index], offset)
             with paths[index].open("r+b") as file:
-                file.seek(offset)
+                offset = file.seek(generator.randrange(sizes[index]))
                 byte = file.read(1)[0] ^ 1 << generator.randrange(8)
                 file.seek(offset)
                 file.write(bytes([byte]))
@@ -194,6 +173,14 @@ class FaultCluster:
         for member in self.members:
             member.process.wait_while_running(functools.partial(self._is_healthy, member),
                                               f"{member.name} to be healthy", TIMEOUT_S)
+
+    def wait_for_index_check(self, member: Member) -> bool:
+        """Waits until `member` is healthy, or has logged the loss of index records: then True."""
+        def has_lost_records() -> bool:
+            return "the index is damaged" in member.process.read_stderr()
+        wait_until(lambda: has_lost_records() or self._is_healthy(member),
+                   f"{member.name} to be healthy or to report a damaged index", TIMEOUT_S)
+        return has_lost_records()
 
     def wait_for_state(self, server: Member, state: str) -> None:
         """`state` is a word in the server's row of `haul cluster show`."""

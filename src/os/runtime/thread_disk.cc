@@ -141,6 +141,10 @@ class PosixFileSystem final : public FileSystem {
   Expected<std::shared_ptr<File>> open_with_flags(const std::string& name, int flags) {
     FileDescriptor descriptor(
         ::openat(directory_.get(), name.c_str(), flags | O_RDWR | O_CLOEXEC, 0640));
+    // After errors=remount-ro the stored files must stay readable. Writes then fail with EBADF.
+    if (!descriptor.is_valid() && errno == EROFS && flags == 0) {
+      descriptor = FileDescriptor(::openat(directory_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+    }
     if (!descriptor.is_valid()) return make_disk_error("open", path_ / name);
     // A file system without O_DIRECT refuses this call and stays buffered, which is also correct.
     ::fcntl(descriptor.get(), F_SETFL, O_DIRECT);

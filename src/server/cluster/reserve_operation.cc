@@ -49,6 +49,12 @@ class ReserveOperation final : public Operation {
     highest_ordinal_ = std::max(highest_ordinal_, reply->highest_ordinal);
     if (!replica->reply.is_granted) replica->reply = std::move(*reply);
     if (is_granted()) return end_reservation(request_.ordinal);
+    const auto full_count = std::ranges::count_if(replicas_, [](const Replica& entry) {
+      return entry.reply.failure && entry.reply.failure->cause == ErrorCause::kNoSpace;
+    });
+    if (static_cast<std::size_t>(full_count) >= get_quorum_size(replicas_.size())) {
+      return end_reservation(make_unexpected(describe_failure()));
+    }
     const auto current_count = std::ranges::count_if(
         replicas_, [](const Replica& entry) { return entry.reply.standing.is_current; });
     if (is_denied() &&

@@ -187,6 +187,7 @@ Expected<Settings> load_settings(const SettingsSource& source) {
                       startup.receive_buffer_size, kMinReceiveBufferSize, kMaxReceiveBufferSize);
   }
   settings->store.reserve_bytes = storage::kServerReserveSize;
+  settings->store.is_single_server = !settings->cluster.is_enabled();
   apply_memory_limit(*settings);
   return settings;
 }

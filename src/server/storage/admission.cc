@@ -79,7 +79,8 @@ Expected<> Admission::check_space(const upload::VersionKey& key, std::uint64_t b
 Expected<> Admission::check_quota(const upload::VersionKey& key, std::uint64_t byte_count,
                                   std::uint64_t reserved_bytes) const {
   if (config_.truck_quota_bytes == 0) return {};
-  const std::uint64_t used_bytes = records_.get_truck_usage(key.truck).copy_bytes +
+  const TruckUsage usage = records_.get_truck_usage(key.truck);
+  const std::uint64_t used_bytes = usage.copy_bytes + usage.excess_padding_bytes +
                                    get_truck_claim(key.truck).unsynced_bytes + reserved_bytes;
   if (used_bytes + byte_count <= config_.truck_quota_bytes) return {};
   return make_error(ErrorCause::kQuotaExceeded,

@@ -174,5 +174,17 @@ TEST_F(AdmissionTest, AdmitsNothingWhileTheFreeSpaceIsUnknown) {
   EXPECT_TRUE(upload_file(file).is_completed);
 }
 
+TEST_F(AdmissionTest, TheQuotaCountsThePaddingOfSmallCommits) {
+  get_store().reload_config({.truck_quota_bytes = 100'000});
+  const TestFile file = make_test_file("log", 10'000);
+  std::uint64_t commit_count = 0;
+  while (commit_count < 100 && !upload_prefix(file, 55 * (commit_count + 1)).failure)
+    ++commit_count;
+  EXPECT_GT(commit_count, 20U);
+  EXPECT_LE(commit_count * kDiskBlockSize, 100'000U);
+  ASSERT_TRUE(remove_file(file));
+  EXPECT_TRUE(upload_file(make_test_file("file", 100'000)).is_completed);
+}
+
 }  // namespace
 }  // namespace haul::storage::testing

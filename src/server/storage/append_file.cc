@@ -33,6 +33,17 @@ Expected<> AppendFile::adopt_file(const std::string& name) {
   return {};
 }
 
+Expected<> AppendFile::resume_file(std::uint64_t size) {
+  auto file = file_system_.open_file(name_);
+  HAUL_TRY(file);
+  const Expected<std::uint64_t> file_size = write_zeros(**file, size);
+  HAUL_TRY(file_size);
+  file_ = std::move(*file);
+  size_ = size;
+  file_size_ = std::max(size, *file_size);
+  return {};
+}
+
 Expected<> AppendFile::check_size() {
   const Expected<std::uint64_t> size = file_->get_size();
   HAUL_TRY(size);
@@ -98,6 +109,19 @@ Expected<> AppendFile::write_and_sync(std::uint64_t offset, Bytes data) {
   HAUL_TRY(file_->write(offset, data));
   HAUL_TRY(file_->sync());
   return size_ == 0 ? file_system_.sync_directory() : Expected<>();
+}
+
+Expected<std::uint64_t> write_zeros(File& file, std::uint64_t offset) {
+  Expected<std::uint64_t> size = file.get_size();
+  HAUL_TRY(size);
+  const std::uint64_t end_offset = *size / kDiskBlockSize * kDiskBlockSize;
+  for (const AlignedBuffer zeros = make_zero_buffer(kMaxPreallocationSize); offset < end_offset;
+       offset += kMaxPreallocationSize) {
+    HAUL_TRY(file.write(
+        offset, zeros.get_bytes().first(std::min(kMaxPreallocationSize, end_offset - offset))));
+  }
+  HAUL_TRY(file.sync());
+  return size;
 }
 
 }  // namespace haul::storage

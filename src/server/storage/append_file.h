@@ -21,6 +21,10 @@ class AppendFile {
   // Before the first append: renames a file of zeros, so that appends need no free space.
   Expected<> adopt_file(const std::string& name);
 
+  // Before the first append: continues the existing file at `size`, which is not 0, and overwrites
+  // the rest of it with zeros.
+  Expected<> resume_file(std::uint64_t size);
+
   // Returns once `data` is durable. After a failure the file's unsynced content is undefined, so
   // the caller must continue in a new file; an empty one is removed.
   Expected<> append_and_sync(Bytes data);
@@ -55,5 +59,8 @@ class AppendFile {
   std::uint64_t file_size_ = 0;  // With the zeros that follow them.
   bool has_failed_ = false;
 };
+
+// Blocks. Overwrites `file` with zeros from `offset` to its end, syncs it, and returns its size.
+Expected<std::uint64_t> write_zeros(File& file, std::uint64_t offset);
 
 }  // namespace haul::storage

@@ -112,6 +112,8 @@ void BatchCommitter::record_piece(ActiveUpload& upload, const BatchPiece& piece)
   HAUL_CHECK(piece.hash_state.byte_count == offset + piece.size);
   if (stored.copy_id == 0) stored.copy_id = parts_.records.allocate_copy_id();
   parts_.data_log.add_extents(stored.copy_id, offset, piece.extents);
+  for (const Extent& extent : piece.extents)
+    stored.padding_bytes += round_up(extent.size) - extent.size;
   update_unchecked_segments(upload, piece);
   parts_.counters.committed_byte_count += piece.size;
   record.copy.state = PrefixCopy{piece.hash_state};

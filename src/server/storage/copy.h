@@ -4,7 +4,7 @@
 //   NoCopy, PrefixCopy    appended bytes are synced                           PrefixCopy
 //   NoCopy, PrefixCopy    the bytes reach the Seal's size and match its hash  VerifiedCopy
 //   NoCopy, PrefixCopy    they reach or exceed that size and do not match     MismatchedCopy
-//   Prefix, VerifiedCopy  an extent fails its checksum, or two reads          DamagedCopy
+//   Prefix, VerifiedCopy  an extent fails its checksum, or every read         DamagedCopy
 //   DamagedCopy           extents are replaced, or can be read again          DamagedCopy
 //   DamagedCopy           the last extent is intact                           as from PrefixCopy
 //   any but NoCopy        intact extents do not have the stored hash          MismatchedCopy

@@ -3,8 +3,15 @@
 namespace haul::storage {
 namespace {
 
-// A truck waits 61 s for progress. The rest of a longer copy is left to the scrub.
-constexpr Duration kMaxCheckDuration = 20s;
+// The truck may have timed out during a check this long, and would do so during each further one.
+// The next check of that copy therefore skips the bytes that this one has read.
+constexpr Duration kLongCheckDuration = 20s;
+constexpr Duration kLongCheckLifetime = 1h;
+// Damage lowers the resume offset, which ends a stream whose truck has discarded those bytes. A
+// read error in a prefix therefore counts as damage only once it has lasted this long, unless the
+// upload is closed and a replica can supply the bytes.
+constexpr Duration kPrefixRetryTimeout = 15s;
+constexpr Duration kReadRetryInterval = 250ms;
 
 Error describe_read_error(const upload::VersionKey& key, const Error& error) {
   return {error.cause,
@@ -55,8 +62,16 @@ void CopyReader::handle_read_error(const StoredRecord& stored, std::uint64_t off
           upload, [=, this, key = upload.get_key()] { read_copy(key, offset, callback); });
     }
     parts_.errors.record_error(error);
-    repair_.locate_damage(upload, offset);
     parts_.jobs.post_result(callback, make_unexpected(error));
+    if (error.cause != ErrorCause::kIo || offset >= upload.get_copy().get_intact_size()) {
+      return repair_.locate_damage(upload, offset);
+    }
+    upload.is_busy = true;
+    read_with_retries(upload, offset, compute_retry_deadline(upload),
+                      [this, &upload, offset](const Expected<CopyRange>& bytes) {
+                        uploads_.resume_upload(upload);
+                        if (!bytes) repair_.locate_damage(upload, offset);
+                      });
   };
   uploads_.enqueue_operation(stored.record.key, false, std::move(operation));
 }
@@ -67,26 +82,68 @@ void CopyReader::check_copy(ActiveUpload& upload) {
   if (!upload.unchecked_segments.empty()) {
     return parts_.data_log.check_segments(
         std::exchange(upload.unchecked_segments, {}), [this, &upload](bool is_intact) {
-          if (!is_intact) upload.unchecked_size = upload.get_copy().get_intact_size();
+          if (!is_intact) {
+            upload.unchecked_size = upload.get_copy().get_intact_size();
+            long_checks_.erase(upload.stored.copy_id);
+          }
           uploads_.resume_upload(upload);
         });
   }
-  check_range(upload, 0, parts_.jobs.get_time() + kMaxCheckDuration);
+  const TimePoint now = parts_.jobs.get_time();
+  const auto previous = long_checks_.extract(upload.stored.copy_id);
+  check_range(upload, previous && now < previous.mapped().expiry_time ? previous.mapped().size : 0,
+              now);
 }
 
-void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoint deadline) {
-  parts_.data_log.read(
-      upload.stored.copy_id, offset, [=, this, &upload](const Expected<CopyRange>& bytes) {
-        if (bytes && offset + bytes->data.size() < upload.unchecked_size &&
-            parts_.jobs.get_time() < deadline) {
-          return check_range(upload, offset + bytes->data.size(), deadline);
-        }
+void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoint start_time) {
+  if (offset >= upload.unchecked_size) return finish_check(upload, start_time);
+  read_with_retries(
+      upload, offset, compute_retry_deadline(upload),
+      [=, this, &upload](const Expected<CopyRange>& bytes) {
+        if (bytes) return check_range(upload, offset + bytes->data.size(), start_time);
         upload.unchecked_size = 0;
         uploads_.resume_upload(upload);
-        if (bytes) return;
         parts_.errors.record_error(describe_read_error(upload.get_key(), bytes.error()));
         repair_.locate_damage(upload, offset);
       });
+}
+
+void CopyReader::finish_check(ActiveUpload& upload, TimePoint start_time) {
+  const std::uint64_t size = std::exchange(upload.unchecked_size, 0);
+  if (const TimePoint now = parts_.jobs.get_time(); now - start_time >= kLongCheckDuration) {
+    std::erase_if(long_checks_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
+    long_checks_[upload.stored.copy_id] = {size, now + kLongCheckLifetime};
+  }
+  uploads_.resume_upload(upload);
+}
+
+void CopyReader::read_with_retries(const ActiveUpload& upload, std::uint64_t offset,
+                                   TimePoint deadline, Callback<CopyRange> callback) {
+  parts_.data_log.read(
+      upload.stored.copy_id, offset,
+      [this, &upload, offset, deadline, callback = std::move(callback)](Expected<CopyRange> bytes) {
+        const TimePoint now = parts_.jobs.get_time();
+        if (bytes || bytes.error().cause != ErrorCause::kIo || now >= deadline) {
+          return callback(std::move(bytes));
+        }
+        retries_.emplace_back(now + kReadRetryInterval, [=, this, &upload] {
+          read_with_retries(upload, offset, deadline, callback);
+        });
+      });
+}
+
+TimePoint CopyReader::compute_retry_deadline(const ActiveUpload& upload) const {
+  const bool is_prefix = std::holds_alternative<PrefixCopy>(upload.get_copy().state);
+  const bool should_wait = is_prefix && (parts_.config.is_single_server || !upload.writers.empty());
+  return should_wait ? parts_.jobs.get_time() + kPrefixRetryTimeout : TimePoint{};
+}
+
+void CopyReader::process(TimePoint now) {
+  for (; now >= get_next_deadline(); retries_.pop_front()) retries_.front().second();
+}
+
+TimePoint CopyReader::get_next_deadline() const {
+  return retries_.empty() ? kNever : retries_.front().first;
 }
 
 }  // namespace haul::storage

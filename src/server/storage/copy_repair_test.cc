@@ -148,5 +148,59 @@ TEST_F(CopyRepairTest, KeepsTheOtherExtentsThroughAPowerLossAtAnyStep) {
   }
 }
 
+TEST_F(CopyRepairTest, KeepsTheResumeOffsetThroughABriefReadError) {
+  upload_extents(3);
+  const WriterId writer_id = open_writer(file_);
+  run_for(1s);
+  get_disk().get_conditions().unreadable_offset = 0;
+  EXPECT_EQ(read_file(file_).error().cause, ErrorCause::kIo);
+  append_range(writer_id, file_, 3 * kExtentSize, 4 * kExtentSize);
+  run_for(10s);
+  EXPECT_EQ(find_record(file_.key).copy.get_intact_size(), 3 * kExtentSize);
+  get_disk().get_conditions() = {};
+  run_for(2s);
+  EXPECT_FALSE(get_log(writer_id).failure);
+  EXPECT_EQ(get_log(writer_id).committed_offset, 4 * kExtentSize);
+}
+
+TEST_F(CopyRepairTest, FindsDamageAtTheEndOfALongReadBack) {
+  file_ = make_test_file("file", 40 * kExtentSize);
+  upload_extents(40);
+  damage_extent(39);
+  get_disk().get_conditions().bytes_per_second = 2 * kExtentSize / 3.0;
+  const WriterId writer_id = open_writer(file_);
+  seal_file(writer_id, file_);
+  ASSERT_TRUE(run_until([&] { return get_log(writer_id).is_ended(); }, 10min));
+  EXPECT_FALSE(get_log(writer_id).is_completed);
+}
+
+TEST_F(CopyRepairTest, DoesNotRepeatALongReadBackForTheNextAttemptAlone) {
+  upload_extents(6);
+  get_disk().get_conditions().bytes_per_second = kExtentSize / 5.0;
+  for (const bool is_read_expected : {true, false, true}) {
+    const TimePoint start_time = get_time();
+    EXPECT_FALSE(check_copy().is_damaged());
+    EXPECT_EQ(get_time() - start_time >= 30s, is_read_expected);
+    run_for(1min);
+  }
+}
+
+TEST_F(CopyRepairTest, ScrubContinuesAfterItWasDisabledDuringARead) {
+  upload_extents(1);
+  file_.key.name = "later";
+  upload_extents(1);
+  damage_extent(1);
+  run_for(20s);
+  get_disk().get_conditions().bytes_per_second = kExtentSize;
+  get_store().reload_config({});
+  run_for(500ms);
+  get_store().reload_config({.scrub_bytes_per_second = 0});
+  run_for(5s);
+  ASSERT_EQ(get_store().get_statistics().damaged_upload_count, 0U);
+  get_store().reload_config({});
+  run_for(10s);
+  EXPECT_EQ(get_store().get_statistics().damaged_upload_count, 1U);
+}
+
 }  // namespace
 }  // namespace haul::storage::testing

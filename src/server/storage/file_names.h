@@ -10,6 +10,7 @@
 namespace haul::storage {
 
 inline constexpr std::string_view kFormatFileName = "index-format";
+inline constexpr std::string_view kSequenceFileName = "index-sequence";
 inline constexpr std::string_view kReserveFileName = "reserve";
 inline constexpr std::string_view kJournalPrefix = "index-journal-";
 inline constexpr std::string_view kTablePrefix = "index-table-";

@@ -6,6 +6,7 @@ namespace haul::storage {
 namespace {
 
 constexpr Duration kWriteRetryInterval = 200ms;
+constexpr Duration kReserveRetryInterval = 1s;
 constexpr Duration kMaintenanceRetryInterval = 5s;
 // Tables are merged when this many have a similar size, so their count grows logarithmically until
 // they reach StoreConfig::max_merge_bytes.
@@ -53,13 +54,17 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
       next_table_number_(recovered.next_table_number),
       journal_(std::make_shared<JournalWriter>(file_system, recovered.format,
                                                std::move(recovered.journal_numbers),
-                                               config.journal_bytes)),
+                                               recovered.newest_journal_end, config.journal_bytes)),
+      sequence_file_(std::make_shared<SequenceFile>(file_system, recovered.format.store_id)),
       journal_bytes_(recovered.journal_bytes),
       memory_table_(std::move(recovered.memory_table)),
       tables_(std::move(recovered.tables)) {
   if (recovered.loss) {
     handle_loss(*recovered.loss);
     return;
+  }
+  if (const Expected<> result = allocate_reserve_file(file_system_); !result) {
+    errors_.record_error(result.error());
   }
   // A new journal makes the result of the recovery final. It repeats the last record, since that
   // may have been read from a cache that a killed process never synced. A disk that cannot be
@@ -177,18 +182,34 @@ void Index::scrub_files(std::function<void(std::uint64_t)> callback) {
 }
 
 void Index::replenish_reserve() {
-  if (reserve_bytes_ == 0 || std::exchange(is_replenishing_reserve_, true)) return;
+  reserve_retry_time_ = kNever;
+  if (reserve_bytes_ == 0) return;
+  if (std::exchange(is_replenishing_reserve_, true)) {
+    if (is_reserve_missing_) handle_missing_reserve();
+    return;
+  }
   jobs_.submit([&file_system = file_system_,
                 size = reserve_bytes_] { return create_reserve_file(file_system, size); },
-               [this](const Expected<>& result) {
+               [this](const Expected<bool>& has_reserve) {
                  is_replenishing_reserve_ = false;
-                 if (!result) errors_.record_error(result.error());
+                 if (!has_reserve) errors_.record_error(has_reserve.error());
+                 if (!has_reserve.value_or(!is_reserve_missing_)) return handle_missing_reserve();
+                 // The journal may have taken the reserve during the job.
+                 is_reserve_missing_ = reserve_retry_time_ != kNever;
                });
+}
+
+void Index::handle_missing_reserve() {
+  is_reserve_missing_ = true;
+  reserve_retry_time_ = jobs_.get_time() + kReserveRetryInterval;
 }
 
 void Index::process(TimePoint now) {
   if (has_lost_records_) return;
-  if (!unwritten_ && !is_writing_ && !frozen_ &&
+  if (now >= reserve_retry_time_) replenish_reserve();
+  // A full disk has no room for another journal.
+  const bool depends_on_reserve = is_reserve_missing_ && unused_reserve_fraction_ > 0.0;
+  if (!unwritten_ && !is_writing_ && !frozen_ && !depends_on_reserve &&
       (is_flush_requested_ || journal_bytes_ >= max_journal_bytes_ ||
        journal_->get_journals().size() > kMaxJournalCount)) {
     freeze_memory_table();
@@ -211,8 +232,8 @@ void Index::process(TimePoint now) {
 
 TimePoint Index::get_next_deadline() const {
   if (has_lost_records_) return kNever;
-  if (is_writing_ || is_idle()) return maintenance_retry_time_;
-  return std::min(maintenance_retry_time_, write_retry_time_);
+  const TimePoint deadline = std::min(maintenance_retry_time_, reserve_retry_time_);
+  return is_writing_ || is_idle() ? deadline : std::min(deadline, write_retry_time_);
 }
 
 std::uint64_t Index::get_table_bytes() const {
@@ -284,7 +305,11 @@ void Index::handle_loss(const Error& cause) {
 
 void Index::handle_record_written(const Expected<>& result) {
   is_writing_ = false;
-  for (const Error& error : journal_->take_corrected_errors()) errors_.record_error(error);
+  for (const Error& error : journal_->take_corrected_errors()) {
+    errors_.record_error(error);
+    if (error.cause == ErrorCause::kNoSpace && reserve_bytes_ > 0) handle_missing_reserve();
+  }
+  unused_reserve_fraction_ = journal_->get_unused_reserve_fraction();
   if (!result && result.error().cause == ErrorCause::kDamaged) return handle_loss(result.error());
   if (!result) {
     Error error = result.error();
@@ -304,7 +329,20 @@ void Index::handle_record_written(const Expected<>& result) {
   for (IndexEntry& entry : written.content->record.entries) {
     memory_table_.put_entry(std::move(entry));
   }
+  write_sequence();
   for (const auto& callback : written.callbacks) callback();
+}
+
+// Beside the next record, so that commits do not wait for it.
+void Index::write_sequence() {
+  if (std::exchange(is_writing_sequence_, true)) return;
+  const std::uint64_t sequence = durable_sequence_;
+  jobs_.submit([file = sequence_file_, sequence] { return file->write_sequence(sequence); },
+               [this, sequence](const Expected<>& result) {
+                 is_writing_sequence_ = false;
+                 if (!result) errors_.record_error(result.error());
+                 if (durable_sequence_ > sequence) write_sequence();
+               });
 }
 
 // Only between records, so a busy journal, whose syncs are shared anyway, writes no zeros.

@@ -11,6 +11,7 @@
 #include "server/storage/job_queue.h"
 #include "server/storage/journal_writer.h"
 #include "server/storage/lookup_cache.h"
+#include "server/storage/sequence_file.h"
 #include "server/storage/store_config.h"
 
 namespace haul::storage {
@@ -59,6 +60,10 @@ class Index {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
+  // The disk is full, and what is left of the reserve is for the changes that free space.
+  [[nodiscard]] bool is_reserve_low() const {
+    return is_reserve_missing_ && unused_reserve_fraction_.value_or(0) < 0.5;
+  }
   // Index files were deleted or truncated. From then on get_failure() is set, reads fail, and
   // nothing is written, so that no answer rests on an incomplete index.
   [[nodiscard]] bool has_lost_records() const { return has_lost_records_; }
@@ -76,6 +81,7 @@ class Index {
   [[nodiscard]] bool is_idle() const {
     return has_lost_records_ || (!unwritten_ && !has_pending_changes());
   }
+  [[nodiscard]] bool is_writing_sequence() const { return is_writing_sequence_; }
 
  private:
   struct UnwrittenRecord {
@@ -105,9 +111,11 @@ class Index {
   void seal_record();
   void write_record();
   void handle_record_written(const Expected<>& result);
+  void write_sequence();
   void handle_loss(const Error& cause);
   [[nodiscard]] std::vector<std::string> list_required_files() const;
   void replenish_reserve();
+  void handle_missing_reserve();
   void preallocate_journal();
   void freeze_memory_table();
   void flush_frozen_table();
@@ -139,8 +147,13 @@ class Index {
   bool has_lost_records_ = false;
   TimePoint file_check_time_;
   bool is_replenishing_reserve_ = false;
+  bool is_reserve_missing_ = false;  // For lack of space.
+  TimePoint reserve_retry_time_ = kNever;
+  std::optional<double> unused_reserve_fraction_;  // Of `journal_`, after its last record.
 
   std::shared_ptr<JournalWriter> journal_;  // A job uses it while is_writing_.
+  std::shared_ptr<SequenceFile> sequence_file_;
+  bool is_writing_sequence_ = false;
   std::uint64_t journal_bytes_;
   MemoryTable memory_table_;
   std::shared_ptr<const FrozenTable> frozen_;

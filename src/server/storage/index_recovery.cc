@@ -4,6 +4,7 @@
 #include <map>
 
 #include "server/storage/file_names.h"
+#include "server/storage/sequence_file.h"
 
 namespace haul::storage {
 namespace {
@@ -65,13 +66,15 @@ using PayloadMap = std::map<std::uint64_t, Buffer>;  // By sequence.
 
 // A file overrides the earlier ones from its first record on: a record whose write failed can be
 // invisible at one start, have its sequence number reused, and appear after a power loss.
-Expected<> read_journal(FileSystem& file_system, const std::string& name,
-                        const DirectoryFormat& format, PayloadMap& payloads) {
+// Returns an offset beyond which the file has no record.
+Expected<std::uint64_t> read_journal(FileSystem& file_system, const std::string& name,
+                                     const DirectoryFormat& format, PayloadMap& payloads) {
   const auto file = file_system.open_file(name);
   HAUL_TRY(file);
   const Expected<AlignedBuffer> buffer = read_used_bytes(**file);
   HAUL_TRY(buffer);
   std::uint64_t last_sequence = 0;
+  std::uint64_t end_offset = 0;
   for (std::size_t offset = 0; offset < buffer->get_bytes().size(); offset += kDiskBlockSize) {
     const auto frame = parse_frame(format.store_id, buffer->get_bytes().subspan(offset));
     if (!frame || frame->format_version != format.version) continue;
@@ -80,15 +83,18 @@ Expected<> read_journal(FileSystem& file_system, const std::string& name,
     payloads.erase(payloads.lower_bound(sequence), payloads.end());
     payloads[sequence].assign(frame->payload.begin(), frame->payload.end());
     last_sequence = sequence;
+    end_offset = offset + 2 * get_frame_size(frame->payload.size());
   }
-  return {};
+  return end_offset;
 }
 
 Expected<> replay_journals(FileSystem& file_system, RecoveredIndex& index) {
   PayloadMap payloads;
   for (const std::uint64_t number : index.journal_numbers) {
-    HAUL_TRY(
-        read_journal(file_system, make_file_name(kJournalPrefix, number), index.format, payloads));
+    const Expected<std::uint64_t> end_offset =
+        read_journal(file_system, make_file_name(kJournalPrefix, number), index.format, payloads);
+    HAUL_TRY(end_offset);
+    index.newest_journal_end = *end_offset;
   }
   for (auto& [sequence, payload] : payloads) {
     if (sequence <= index.last_sequence) continue;
@@ -120,7 +126,20 @@ Expected<> check_newest_journal(FileSystem& file_system, RecoveredIndex& index) 
       fmt::format("{0} {1}; restore it, or accept the loss with `truncate -s {2} {0}`", name,
                   size ? fmt::format("was truncated to {} bytes", *size) : "is missing",
                   format.journal_size)};
+  // The journal's size is now the evidence, so one command accepts the loss.
+  file_system.remove_file(std::string(kSequenceFileName));
   return {};
+}
+
+// Sets `index.loss` if a record that was reported could not be read.
+void check_last_sequence(FileSystem& file_system, RecoveredIndex& index) {
+  const std::uint64_t sequence = SequenceFile(file_system, index.format.store_id).read_sequence();
+  if (sequence <= index.last_sequence) return;
+  index.loss = {
+      ErrorCause::kDamaged,
+      fmt::format("records {} to {} at the end of the journal are unreadable; restore the "
+                  "directory, or accept the loss with `rm {}`",
+                  index.last_sequence + 1, sequence, kSequenceFileName)};
 }
 
 }  // namespace
@@ -150,6 +169,7 @@ Expected<RecoveredIndex> read_index(FileSystem& file_system, const StoreConfig& 
                       "the index is damaged: the directory has been used, but has no index record");
   }
   HAUL_TRY(check_newest_journal(file_system, index));
+  if (!index.loss) check_last_sequence(file_system, index);
   // A killed process may have renamed a file without syncing the directory.
   HAUL_TRY(file_system.sync_directory());
   for (const std::string& name : obsolete_names) file_system.remove_file(name);

@@ -25,8 +25,11 @@ struct RecoveredIndex {
   Buffer last_payload;  // Empty if the tables hold every record.
   std::vector<std::uint64_t> journal_numbers;
   std::uint64_t journal_bytes = 0;
+  std::uint64_t newest_journal_end =
+      0;  // No record of the last journal extends beyond this offset.
   std::uint64_t next_table_number = 1;
-  // Set if the newest journal is missing or truncated, so that reported records may be lost.
+  // Set if the newest journal is missing, truncated or damaged at its end, so that reported records
+  // may be lost.
   std::optional<Error> loss;
 };
 

@@ -15,9 +15,10 @@ namespace haul::storage {
 // Blocking, and used by one job at a time.
 class JournalWriter {
  public:
-  // `numbers` are the existing journals, ascending.
+  // `numbers` are the existing journals, ascending. The last has no record beyond `newest_end`.
   JournalWriter(FileSystem& file_system, const DirectoryFormat& format,
-                std::vector<std::uint64_t> numbers, std::uint64_t file_size);
+                std::vector<std::uint64_t> numbers, std::uint64_t newest_end,
+                std::uint64_t file_size);
 
   // After a failure, the next call must have the same `payload`. ErrorCause::kDamaged means that
   // reported records are no longer in the directory.
@@ -25,6 +26,9 @@ class JournalWriter {
   // See AppendFile. Only the second blocks.
   [[nodiscard]] std::uint64_t compute_preallocation_size() const;
   Expected<> preallocate(std::uint64_t size);
+
+  // The fraction of the reserve that is unused, if the current journal was made from it.
+  [[nodiscard]] std::optional<double> get_unused_reserve_fraction() const;
 
   // Returns the journals so far. The next record starts another one.
   std::vector<std::uint64_t> take_journals();
@@ -35,20 +39,28 @@ class JournalWriter {
  private:
   Expected<> append_frame(Bytes frame);
   Expected<> start_journal(Bytes frame, bool uses_reserve);
+  Expected<> resume_newest_journal(Bytes frame);
+  void use_journal(std::unique_ptr<AppendFile> file, bool uses_reserve);
   Expected<> register_journal();
 
   FileSystem& file_system_;
   DirectoryFormat format_;  // Its journal is file_, if that is set.
   std::vector<std::uint64_t> numbers_;
+  std::uint64_t newest_end_;  // 0 once this object has written a record.
   std::uint64_t file_size_;
   std::uint64_t last_number_;
   std::unique_ptr<AppendFile> file_;
+  bool uses_reserve_ = false;
   bool is_registration_due_ = false;  // file_ has one record, and the format file does not name it.
   std::vector<Error> corrected_errors_;
 };
 
 // Blocks. Unless it exists or space is short, creates the file of `size` zeros that becomes the
-// journal when the disk is full, so that evictions and removals can still be recorded.
-Expected<> create_reserve_file(FileSystem& file_system, std::uint64_t size);
+// journal when the disk is full, so that evictions and removals can still be recorded. Returns
+// false if space is short.
+Expected<bool> create_reserve_file(FileSystem& file_system, std::uint64_t size);
+// Blocks, and no journal may be written meanwhile. A copy of the directory may have made the
+// reserve sparse, so it is written again.
+Expected<> allocate_reserve_file(FileSystem& file_system);
 
 }  // namespace haul::storage

@@ -121,5 +121,76 @@ TEST_F(LostFilesTest, FreesACopyOnADiskWithoutAFreeBlock) {
   EXPECT_TRUE(file_system_.open_file(std::string(kReserveFileName)));
 }
 
+TEST_F(LostFilesTest, GivesNoAnswerAfterTheLastRecordIsDamagedUntilTheLossIsAccepted) {
+  const TestFile lost = make_test_file("lost", 1000);
+  upload_file(lost);
+  run_until([&] { return get_store().is_idle(); });
+  close_store();
+  get_disk().kill_process();
+  const auto journal = file_system_.open_file(find_newest_file(kJournalPrefix)).value();
+  ASSERT_TRUE(journal->punch_hole(4 * kDiskBlockSize, 64 * kKibibyte) && journal->sync());
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    ASSERT_TRUE(open_store());
+    run_for(20min);
+    expect_no_answers("rm index-sequence");
+    close_store();
+    get_disk().kill_process();
+  }
+  ASSERT_TRUE(file_system_.remove_file("index-sequence"));
+  ASSERT_TRUE(open_store());
+  EXPECT_TRUE(is_content(read_file(file_), file_));
+  EXPECT_TRUE(find_record(lost.key).copy.is_absent());
+}
+
+class FullDiskTest : public ::testing::Test, public StoreHarness {
+ protected:
+  FullDiskTest() : StoreHarness(1, {.journal_bytes = kMebibyte, .reserve_bytes = 256 * kKibibyte}) {
+    upload_file(file_);
+    run_for(20s);
+  }
+
+  void fill_disk() { get_disk().get_conditions().capacity_bytes = get_disk().get_used_bytes(); }
+  Expected<UploadRecord> grant_ordinal() {
+    return merge_state(make_reservation_key("truck", "name"),
+                       {.reserved_ordinal = {++grant_count_}});
+  }
+  void expect_removal_to_end_the_refusals() {
+    ASSERT_TRUE(remove_file(file_));
+    run_for(3s);
+    EXPECT_TRUE(grant_ordinal());
+    restart_after_power_loss();
+    EXPECT_TRUE(find_record(file_.key).state.is_removed());
+  }
+
+  TestFile file_ = make_test_file("file", 2'000'000);
+  std::uint64_t grant_count_ = 0;
+};
+
+TEST_F(FullDiskTest, GrantsLeaveTheReserveForARemoval) {
+  fill_disk();
+  for (int count = 0; count < 100; ++count) grant_ordinal();
+  EXPECT_EQ(grant_ordinal().error().cause, ErrorCause::kNoSpace);
+  expect_removal_to_end_the_refusals();
+}
+
+TEST_F(FullDiskTest, RestartsAndScrubsLeaveTheReserveForARemoval) {
+  fill_disk();
+  for (int count = 0; count < 4; ++count) {
+    restart_after_power_loss();
+    run_for(15min);
+    fill_disk();
+  }
+  expect_removal_to_end_the_refusals();
+}
+
+TEST_F(FullDiskTest, AllocatesAReserveThatACopyMadeSparse) {
+  const auto reserve =
+      get_disk().get_file_system().open_file(std::string(kReserveFileName)).value();
+  ASSERT_TRUE(reserve->punch_hole(0, reserve->get_size().value()) && reserve->sync());
+  restart_after_power_loss();
+  fill_disk();
+  expect_removal_to_end_the_refusals();
+}
+
 }  // namespace
 }  // namespace haul::storage::testing

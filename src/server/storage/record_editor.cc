@@ -16,6 +16,21 @@ bool is_unchanged(const ActiveUpload& upload, const UploadRecord& record) {
   return upload.stored.record.state == record.state && upload.get_copy() == record.copy;
 }
 
+// True if merging `state` only records the progress of uploads, or the export of a copy that this
+// disk lacks, and so cannot lead to free space.
+bool frees_no_space(const UploadRecord& record, const UploadState& state) {
+  const UploadState& old_state = record.state;
+  UploadState merged = merge_states(old_state, state);
+  if (merged == old_state) return false;
+  if (record.copy.is_absent()) return !merged.removed_attempt.is_set() || merged.is_live();
+  merged.latest_attempt = old_state.latest_attempt;
+  merged.expected_size = old_state.expected_size;
+  merged.expected_sha256 = old_state.expected_sha256;
+  merged.modification_time_ns = old_state.modification_time_ns;
+  merged.synced_prefixes = old_state.synced_prefixes;
+  return merged == old_state;
+}
+
 Expected<> check_seal(const UploadRecord& record, const upload::Seal& seal) {
   Copy copy = record.copy;
   copy.apply_seal(seal);
@@ -45,10 +60,11 @@ ActiveUpload& RecordEditor::enqueue_edit(upload::VersionKey&& key, bool commits_
       [this, edit = std::move(edit),
        callback = std::move(callback)](Expected<ActiveUpload*> upload) mutable {
         if (const auto& failure = parts_.index.get_failure()) upload = make_unexpected(*failure);
-        if (!upload) {
-          return parts_.jobs.post_result(std::move(callback), make_unexpected(upload.error()));
+        if (const Expected<> result =
+                upload.and_then([&](ActiveUpload* found) { return edit(*found); });
+            !result) {
+          return parts_.jobs.post_result(std::move(callback), make_unexpected(result.error()));
         }
-        edit(**upload);
         uploads_.report_record(**upload, std::move(callback));
       });
 }
@@ -102,9 +118,15 @@ void RecordEditor::apply_merge(ActiveUpload& upload, const UploadState& state) {
 void RecordEditor::merge_state(upload::VersionKey key, UploadState state,
                                Callback<UploadRecord> callback) {
   const std::optional<upload::Seal> seal = state.seal;
-  auto edit = [this, state = std::move(state)](ActiveUpload& upload) {
+  auto edit = [this, state = std::move(state)](ActiveUpload& upload) -> Expected<> {
     if (state.seal) upload.queued_seal_size = UINT64_MAX;
+    if (parts_.index.is_reserve_low() && frees_no_space(upload.stored.record, state)) {
+      return make_error(
+          ErrorCause::kNoSpace,
+          "the server's disk is full: it records only removals and evictions (no space left)");
+    }
     apply_merge(upload, state);
+    return {};
   };
   ActiveUpload& upload = enqueue_edit(std::move(key), true, std::move(edit), std::move(callback));
   if (seal) upload.queued_seal_size = seal->size;
@@ -113,6 +135,7 @@ void RecordEditor::merge_state(upload::VersionKey key, UploadState state,
 void RecordEditor::erase_record(upload::VersionKey key, Callback<> callback) {
   const auto edit = [this](ActiveUpload& upload) {
     free_copy(upload, {.record = {.key = upload.get_key()}}, DropReason::kHandedOff);
+    return Expected<>();
   };
   enqueue_edit(std::move(key), true, edit, discard_record(std::move(callback)));
 }
@@ -121,12 +144,16 @@ void RecordEditor::mark_processed(UploadRecord record, Callback<> callback) {
   upload::VersionKey key = record.key;
   auto edit = [this, record = std::move(record)](ActiveUpload& upload) {
     if (is_unchanged(upload, record)) set_processed(upload, true);
+    return Expected<>();
   };
   enqueue_edit(std::move(key), false, std::move(edit), discard_record(std::move(callback)));
 }
 
 void RecordEditor::mark_unprocessed(upload::VersionKey key, Callback<> callback) {
-  const auto edit = [this](ActiveUpload& upload) { set_processed(upload, false); };
+  const auto edit = [this](ActiveUpload& upload) {
+    set_processed(upload, false);
+    return Expected<>();
+  };
   enqueue_edit(std::move(key), false, edit, discard_record(std::move(callback)));
 }
 
@@ -174,9 +201,10 @@ void RecordEditor::drop_copy(UploadRecord record, DropReason reason,
   auto edit = [this, reason, record = std::move(record)](ActiveUpload& upload) {
     if (reason == DropReason::kEvicted &&
         (evictable_keys_.erase(record.key) == 0 || upload.pending_size > 0)) {
-      return;
+      return Expected<>();
     }
     if (is_unchanged(upload, record)) free_copy(upload, upload.stored, reason);
+    return Expected<>();
   };
   enqueue_edit(std::move(key), false, std::move(edit), std::move(callback));
 }
@@ -185,7 +213,7 @@ void RecordEditor::free_copy(ActiveUpload& upload, StoredRecord stored, DropReas
   if (!upload.get_copy().is_absent()) {
     for (const auto& observer : drop_observers_) observer(upload.stored.record, reason);
   }
-  stored.copy_id = 0;
+  stored.copy_id = stored.padding_bytes = 0;
   stored.record.copy = {};
   uploads_.write_record(upload, std::move(stored));
   const bool is_removal = reason == DropReason::kRemoved;

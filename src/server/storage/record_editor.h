@@ -26,7 +26,8 @@ class RecordEditor {
   void add_drop_observer(std::function<void(const UploadRecord&, DropReason)> observer);
 
  private:
-  // Runs `edit(upload)` as an operation, and reports the record when it is durable.
+  // Runs `edit(upload)`, which may fail, as an operation, and reports the record when it is
+  // durable.
   template <typename Edit>
   ActiveUpload& enqueue_edit(upload::VersionKey&& key, bool commits_first, Edit edit,
                              Callback<UploadRecord> callback);

@@ -68,7 +68,12 @@ void TruckUsage::count_record(const StoredRecord& stored, Sign sign) {
   // An empty copy cannot be evicted, so it counts until it is exported.
   const std::uint64_t stored_size = stored.record.copy.get_stored_size();
   if (stored_size == 0 && !stored.record.state.exports.empty()) return;
-  copy_bytes += sign * std::max(stored_size, record_bytes);
+  const std::uint64_t counted_size = std::max(stored_size, record_bytes);
+  copy_bytes += sign * counted_size;
+  std::uint64_t excess_size = std::max(stored.padding_bytes, counted_size) - counted_size;
+  // Release 0.2.0 drops the sum when it writes this entry.
+  if (sign == kSubtract) excess_size = std::min(excess_size, excess_padding_bytes);
+  excess_padding_bytes += sign * excess_size;
 }
 
 void StoreTotals::count_record(const StoredRecord& stored, Sign sign) {

@@ -28,10 +28,12 @@ struct StoredRecord {
   UploadRecord record;        // Its key is stored only in the index key.
   std::uint64_t copy_id = 0;  // Names this disk's extents of the version; 0 if it has none.
   bool is_processed = false;
+  std::uint64_t padding_bytes = 0;  // After its extents. Release 0.2.0 did not count it.
 
   [[nodiscard]] bool is_member(RecordSet set) const;
 
-  HAUL_FIELDS(record.state, record.copy.state, record.update_unix_seconds, copy_id, is_processed)
+  HAUL_FIELDS(record.state, record.copy.state, record.update_unix_seconds, copy_id, is_processed,
+              padding_bytes)
   bool operator==(const StoredRecord&) const = default;
 };
 
@@ -64,10 +66,12 @@ struct TruckUsage {
   std::uint64_t copy_bytes = 0;     // For the quota. A copy counts at least as much as its record.
   std::uint64_t index_bytes = 0;    // Of all records, with or without a copy.
   std::uint64_t highest_epoch = 0;  // Never decreases.
+  // For the quota too. A copy that has more padding than bytes counts as its padding.
+  std::uint64_t excess_padding_bytes = 0;
 
   void count_record(const StoredRecord& stored, Sign sign);
 
-  HAUL_FIELDS(copy_bytes, index_bytes, highest_epoch)
+  HAUL_FIELDS(copy_bytes, index_bytes, highest_epoch, excess_padding_bytes)
   bool operator==(const TruckUsage&) const = default;
 };
 

@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kStartDelay = 10s;
 constexpr Duration kIndexStartDelay = 1min;
 // The index is verified at full speed, and then waits for this multiple of its time at the rate.
-constexpr int kIndexPauseFactor = 10;
+constexpr std::uint64_t kIndexPauseFactor = 10;
 constexpr Duration kPassInterval = 10min;
 constexpr Duration kSaveInterval = 10min;
 constexpr std::uint32_t kPageSize = 256;
@@ -37,13 +37,16 @@ TimePoint Scrubber::get_damaged_deadline() const {
 }
 
 TimePoint Scrubber::get_index_deadline() const {
-  return parts_.config.scrub_bytes_per_second > 0 ? index_time_ : kNever;
+  if (parts_.config.scrub_bytes_per_second == 0 || index_time_ == kNever) return kNever;
+  return std::max(index_time_, index_time_ - kPassInterval +
+                                   compute_read_duration(kIndexPauseFactor * index_bytes_));
 }
 
 TimePoint Scrubber::get_data_deadline() const {
   const bool has_work =
       parts_.config.scrub_bytes_per_second > 0 && parts_.records.get_totals().stored_bytes > 0;
-  return has_work ? step_time_ : kNever;
+  return has_work && step_time_ != kNever ? step_time_ + compute_read_duration(step_bytes_)
+                                          : kNever;
 }
 
 void Scrubber::process(TimePoint now) {
@@ -52,6 +55,7 @@ void Scrubber::process(TimePoint now) {
   if (now >= get_damaged_deadline()) check_damaged_copies();
   if (now < get_data_deadline()) return;
   step_time_ = kNever;
+  step_bytes_ = 0;
   if (!records_.empty()) return read_next_bytes();
   if (now >= save_time_) {
     save_time_ = now + kSaveInterval;
@@ -68,8 +72,8 @@ void Scrubber::process(TimePoint now) {
 void Scrubber::scrub_index() {
   index_time_ = kNever;
   parts_.index.scrub_files([this](std::uint64_t byte_count) {
-    index_time_ = parts_.jobs.get_time() +
-                  std::max(kPassInterval, kIndexPauseFactor * compute_read_duration(byte_count));
+    index_time_ = parts_.jobs.get_time() + kPassInterval;
+    index_bytes_ = byte_count;
   });
 }
 
@@ -115,12 +119,14 @@ void Scrubber::read_next_bytes() {
 }
 
 void Scrubber::schedule_next_step(std::uint64_t byte_count) {
-  step_time_ = parts_.jobs.get_time() + compute_read_duration(std::max(byte_count, kMinStepBytes));
+  step_time_ = parts_.jobs.get_time();
+  step_bytes_ = std::max(byte_count, kMinStepBytes);
 }
 
 Duration Scrubber::compute_read_duration(std::uint64_t byte_count) const {
-  const std::uint64_t rate = std::max<std::uint64_t>(parts_.config.scrub_bytes_per_second, 1);
-  return from_seconds(static_cast<double>(byte_count) / static_cast<double>(rate));
+  constexpr double kMaxSeconds = 1e9;  // A Duration overflows at 9e9.
+  const auto rate = static_cast<double>(parts_.config.scrub_bytes_per_second);
+  return from_seconds(std::min(static_cast<double>(byte_count) / rate, kMaxSeconds));
 }
 
 }  // namespace haul::storage

@@ -23,6 +23,7 @@ class Scrubber {
   [[nodiscard]] TimePoint get_data_deadline() const;
   [[nodiscard]] TimePoint get_index_deadline() const;
   [[nodiscard]] TimePoint get_damaged_deadline() const;
+  // Precondition: the rate is not 0.
   [[nodiscard]] Duration compute_read_duration(std::uint64_t byte_count) const;
   void scrub_index();
   void check_damaged_copies();
@@ -34,8 +35,11 @@ class Scrubber {
   MetadataStore& metadata_;
   CopyReader& reader_;
   CopyRepair& repair_;
-  TimePoint step_time_ = kNever;   // kNever during a step.
+  // The pauses for these byte counts follow these times, and depend on the current rate.
+  TimePoint step_time_ = kNever;  // kNever during a step.
+  std::uint64_t step_bytes_ = 0;
   TimePoint index_time_ = kNever;  // kNever while the index is verified.
+  std::uint64_t index_bytes_ = 0;
   TimePoint save_time_;
   std::optional<upload::VersionKey> position_;  // Of the next page.
   bool is_pass_finished_ = false;

@@ -37,6 +37,7 @@ class DiskStore final : public Store {
     do {
       jobs_.run_callbacks(now);
       writers_.process(now);
+      reader_.process(now);
       scrubber_.process(now);
       purger_.process(now);
       while (uploads_.has_woken_uploads()) advance_upload(uploads_.take_woken_upload(), now);
@@ -52,7 +53,8 @@ class DiskStore final : public Store {
     if (has_immediate_work()) return TimePoint{};
     return std::min({index_.get_next_deadline(), writers_.get_next_deadline(),
                      committer_.get_next_deadline(), data_log_.get_next_deadline(),
-                     scrubber_.get_next_deadline(), purger_.get_next_deadline()});
+                     reader_.get_next_deadline(), scrubber_.get_next_deadline(),
+                     purger_.get_next_deadline()});
   }
 
   void find_record(upload::VersionKey key, Callback<UploadRecord> callback) override {
@@ -142,7 +144,8 @@ class DiskStore final : public Store {
     return wall_clock_(jobs_.get_time());
   }
   [[nodiscard]] bool is_idle() const override {
-    return counters_.buffered_bytes == 0 && index_.is_idle() && !has_immediate_work();
+    return counters_.buffered_bytes == 0 && index_.is_idle() && !index_.is_writing_sequence() &&
+           !has_immediate_work();
   }
 
   [[nodiscard]] StorageStatistics get_statistics() const override {

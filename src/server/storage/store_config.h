@@ -18,6 +18,7 @@ inline constexpr std::uint64_t kServerReserveSize = 4 * kMebibyte;
 struct StoreConfig {
   // If set, the store leaves the directory as it is, and every call fails with this.
   std::optional<Error> directory_fault;
+  bool is_single_server = false;  // No replica can supply the bytes that this disk cannot read.
 
   // Admission. These may change while the store runs.
   std::uint64_t max_upload_bytes = 1024 * kGibibyte;
