@@ -61,6 +61,8 @@ class SpoolAgent final : public Agent {
 
   void set_config(TimePoint now, AgentConfig config) override {
     context_.now = std::max(context_.now, now);
+    const std::vector<OpenLog> logs =
+        pipeline_ ? pipeline_->list_open_logs() : std::vector<OpenLog>();
     pipeline_.reset();
     // The control connection uses the old TLS context until it is replaced.
     const AgentConfig old_config = std::exchange(config_, std::move(config));
@@ -86,8 +88,15 @@ class SpoolAgent final : public Agent {
     budget_.set_time(estimate_unix_seconds());
     control_.restart_channel();
     pipeline_.emplace(context_, environment_, budget_, [this] { return read_clocks(); });
+    resume_logs(logs);
     update_policies();
     next_report_time_ = now;
+  }
+
+  void resume_logs(const std::vector<OpenLog>& logs) { pipeline_->resume_logs(logs); }
+
+  [[nodiscard]] Handover make_handover() const override {
+    return {pipeline_->list_open_logs(), store_->get_state().documents};
   }
 
   void apply_stored_settings(TimePoint now) override {
@@ -303,12 +312,14 @@ class SpoolAgent final : public Agent {
 }  // namespace
 
 Expected<std::unique_ptr<Agent>> Agent::open(TimePoint now, AgentEnvironment environment,
-                                             AgentConfig config) {
+                                             AgentConfig config, const Handover& handover) {
   auto store =
       std::make_unique<StateStore>(environment.state_disk, environment.driver.get_random());
   HAUL_TRY(store->load_state());
+  if (handover.documents) store->set_documents(*handover.documents);
   auto agent = std::make_unique<SpoolAgent>(now, std::move(environment), std::move(store));
   agent->set_config(now, std::move(config));
+  agent->resume_logs(handover.logs);
   return agent;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "truck/agent/agent_config.h"
+#include "truck/agent/handover.h"
 #include "truck/agent/status.h"
 
 namespace haul::agent {
@@ -13,7 +14,9 @@ class Agent : public Task {
  public:
   // Blocks while it reads the state. Fails only for the state of a later release.
   static Expected<std::unique_ptr<Agent>> open(TimePoint now, AgentEnvironment environment,
-                                               AgentConfig config);
+                                               AgentConfig config, const Handover& handover = {});
+  // For the next agent of this process.
+  [[nodiscard]] virtual Handover make_handover() const = 0;
 
   // Running uploads resume at their committed offsets.
   virtual void set_config(TimePoint now, AgentConfig config) = 0;

@@ -1,5 +1,7 @@
 #include "truck/agent/dispatcher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace haul::agent {
@@ -15,6 +17,8 @@ constexpr std::size_t kMaxIdleCount = 256;
 constexpr std::size_t kMaxFollowedCount = 1024;
 // A failing client tries one file in this time.
 constexpr Duration kProbeInterval = 5s;
+// How long a finished file waits for an earlier one of its name that is open, held or failing.
+constexpr Duration kPredecessorTimeout = 30s;
 
 }  // namespace
 
@@ -35,6 +39,7 @@ bool Dispatcher::QueueLoad::has_room(bool is_bulk) const {
 
 TimePoint Dispatcher::update_transfers() {
   deadline_ = kNever;
+  if (updates_all_ && has_scanned_spool_) supersede_stalled_instances();
   std::erase_if(followed_transfers_, [this](auto& transfer) { return update_transfer(*transfer); });
   std::erase_if(transfers_, [this](auto& entry) { return update_transfer(*entry.second); });
   updates_all_ = false;
@@ -75,6 +80,30 @@ bool Dispatcher::update_transfer(Transfer& transfer) {
   return true;
 }
 
+void Dispatcher::supersede_stalled_instances() {
+  InstanceTable& instances = context_.instances;
+  const std::vector<Transfer*> transfers = list_transfers();
+  const auto is_stalled = [&](std::uint64_t number) {
+    const auto transfer = std::ranges::find(transfers, number, &Transfer::get_record_number);
+    if (transfer == transfers.end()) return !instances.is_claimed(number);
+    return !(*transfer)->is_finished() || (*transfer)->is_backing_off() || (*transfer)->is_held();
+  };
+  auto start_times = std::exchange(wait_start_times_, {});
+  for (const Transfer* transfer : transfers) {
+    if (!transfer->waits_for_predecessor()) continue;
+    const std::uint64_t number = transfer->get_record_number().value();
+    const TimePoint start_time = start_times.try_emplace(number, context_.now).first->second;
+    wait_start_times_[number] = start_time;
+    if (context_.now - start_time < kPredecessorTimeout) continue;
+    for (const std::uint64_t earlier : instances.list_blocking_predecessors(number)) {
+      if (!is_stalled(earlier)) continue;
+      spdlog::warn("later versions of {:?} no longer wait for {:?}, which is open, held or failing",
+                   transfer->get_name(), instances.get_record(earlier).path);
+      instances.mark_superseded(earlier);
+    }
+  }
+}
+
 void Dispatcher::take_files(QueueKey key, QueueLoad load) {
   const PolicyClient& policy_client = policy_clients_.get_policy_client(key.upload_class);
   while (backlog_.get_ready_count(key) > 0 && load.has_room(key.is_bulk)) {
@@ -97,12 +126,21 @@ void Dispatcher::take_files(QueueKey key, QueueLoad load) {
 }
 
 bool Dispatcher::route_observation(const std::string& path, const std::optional<FileStat>& stat) {
+  const auto has_file = [&](const FollowedTransfer& transfer) {
+    return stat && !transfer.get_outcome() && is_same_file(*stat, transfer.get_file().stat);
+  };
+  // Each hard link may have a transfer.
+  const bool has_owner = std::ranges::any_of(followed_transfers_, [&](const auto& transfer) {
+    return has_file(*transfer) && transfer->get_path() == path;
+  });
   bool is_routed = false;
   for (const auto& transfer : followed_transfers_) {
-    const bool is_its_file = stat && is_same_file(*stat, transfer->get_file().stat);
-    if (transfer->get_outcome() || (!is_its_file && transfer->get_path() != path)) continue;
+    const bool is_link = transfer->has_link(path);
+    const bool is_concerned =
+        transfer->get_path() == path || is_link || (has_file(*transfer) && !has_owner);
+    if (transfer->get_outcome() || !is_concerned) continue;
+    is_routed |= has_file(*transfer) && !is_link;
     transfer->handle_observation(path, stat);
-    is_routed |= is_its_file;
   }
   const auto entry = transfers_.find(path);
   if (entry == transfers_.end()) return is_routed;
@@ -118,11 +156,16 @@ bool Dispatcher::follow_file(const std::string& path, const QueuedFile& file) {
   return true;
 }
 
-void Dispatcher::cancel_transfer(const std::string& path) {
-  transfers_.erase(path);
-  std::erase_if(followed_transfers_, [&](const auto& transfer) {
-    return transfer->get_path() == path && transfer->is_in_spool();
-  });
+void Dispatcher::resume_log(const OpenLog& log, const QueuedFile& file) {
+  if (follow_file(log.path, file)) followed_transfers_.back()->resume_log(log);
+}
+
+void Dispatcher::cancel_transfer(const Transfer& transfer) {
+  if (transfer.is_followed()) {
+    std::erase_if(followed_transfers_, [&](const auto& other) { return other.get() == &transfer; });
+  } else {
+    transfers_.erase(transfers_.find(transfer.get_path()));
+  }
 }
 
 std::vector<Transfer*> Dispatcher::list_transfers() const {

@@ -26,7 +26,8 @@ class Dispatcher {
   bool route_observation(const std::string& path, const std::optional<FileStat>& stat);
   // Returns false if too many files are followed.
   bool follow_file(const std::string& path, const QueuedFile& file);
-  void cancel_transfer(const std::string& path);
+  void resume_log(const OpenLog& log, const QueuedFile& file);
+  void cancel_transfer(const Transfer& transfer);
   void handle_scan_end() { has_scanned_spool_ = true; }
 
   [[nodiscard]] std::vector<Transfer*> list_transfers() const;
@@ -47,6 +48,8 @@ class Dispatcher {
 
   // Returns true if it has ended.
   bool update_transfer(Transfer& transfer);
+  // Lets finished files complete before an earlier one of their name that cannot.
+  void supersede_stalled_instances();
   void take_files(QueueKey key, QueueLoad load);
   [[nodiscard]] bool is_paused() const { return context_.store.get_state().truck.is_paused; }
 
@@ -58,6 +61,8 @@ class Dispatcher {
   bool has_scanned_spool_ = false;
   bool updates_all_ = false;
   TimePoint deadline_;
+  // By record: since when it waits for a predecessor.
+  std::map<std::uint64_t, TimePoint> wait_start_times_;
   std::map<const PolicyClient*, TimePoint> next_probe_times_;   // Of failing clients.
   std::map<std::string, std::unique_ptr<Transfer>> transfers_;  // By path.
   std::vector<std::unique_ptr<FollowedTransfer>> followed_transfers_;

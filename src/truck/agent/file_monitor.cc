@@ -58,10 +58,11 @@ struct InspectionJob {
 
   Expected<> find_path(Inspection& inspection) const {
     for (const std::string& path : paths) {
-      if (inspection.path || path.empty()) break;
+      if (path.empty() || path == inspection.path) break;
       const Expected<FileStat> stat = file_system->read_stat(path);
-      if (!stat && stat.error().cause != ErrorCause::kNotFound) HAUL_TRY(stat);
-      if (stat && is_same_file(*stat, inspection.version.stat)) inspection.path = path;
+      if (!stat && stat.error().cause != ErrorCause::kNotFound && !inspection.path) HAUL_TRY(stat);
+      if (!stat || !is_same_file(*stat, inspection.version.stat)) continue;
+      (inspection.path ? inspection.link_path : inspection.path) = path;
     }
     return {};
   }
@@ -102,6 +103,11 @@ void FileMonitor::inspect_file(InspectionOptions options, Handler handler) {
 
 void FileMonitor::add_path(const std::string& path) {
   if (path != path_) other_path_ = path;
+}
+
+void FileMonitor::adopt_file(std::shared_ptr<SpoolFile> file, bool is_in_spool) {
+  file_ = std::move(file);
+  if (!is_in_spool) inspection_.path.reset();
 }
 
 void FileMonitor::apply_inspection(Inspection inspection, TimePoint start_time) {

@@ -15,7 +15,8 @@ struct InspectionOptions {
 
 struct Inspection {
   FileVersion version;
-  std::optional<std::string> path;  // Empty if no known path leads to the file.
+  std::optional<std::string> path;       // Empty if no known path leads to the file.
+  std::optional<std::string> link_path;  // Another path that leads to it.
   // Also true if writers cannot be detected, and false if they were not probed.
   bool is_closed = false;
   std::optional<Error> lease_error;
@@ -36,6 +37,11 @@ class FileMonitor {
   void inspect_file(InspectionOptions options, Handler handler);
   // The file was seen at `path`, which is used once its present path no longer leads to it.
   void add_path(const std::string& path);
+  void forget_added_path() { other_path_.clear(); }
+  // The next inspection prefers the added path.
+  void swap_paths() { path_.swap(other_path_); }
+  // Replaces the opening of the file. Precondition: no inspection has started.
+  void adopt_file(std::shared_ptr<SpoolFile> file, bool is_in_spool);
 
   [[nodiscard]] bool is_inspecting() const { return is_inspecting_; }
   // Null until the first inspection has succeeded.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "truck/agent/spool_path.h"
+
 namespace haul::agent {
 namespace {
 
@@ -16,17 +18,45 @@ bool has_common_prefix(Bytes left, Bytes right) {
   return size > 0 && std::ranges::equal(left.first(size), right.first(size));
 }
 
+// "engine.log.1" or "engine.log-20270108", in the directory of the log `name`.
+bool has_rotation_suffix(const std::string& path, const std::string& name) {
+  return path.starts_with(name) && get_directory(path) == get_directory(name);
+}
+
 }  // namespace
 
 FollowedTransfer::FollowedTransfer(SpoolContext& context, TransferObserver& observer,
                                    const std::string& path, const QueuedFile& file,
                                    const bool& has_scanned_spool)
     : Transfer(context, observer, path, file), has_scanned_spool_(has_scanned_spool) {
-  start_identification();
+  start_identification(path);
 }
 
-void FollowedTransfer::start_identification() {
-  first_path_ = get_path();
+void FollowedTransfer::resume_log(const OpenLog& log) {
+  monitor_.adopt_file(log.file, log.is_in_spool);
+  erase_provisional_record();
+  first_path_ = log.name;
+  // A volatile record does not outlive its agent.
+  const auto& records = context_.store.get_state().records;
+  const auto record = records.find(log.record_number.value_or(0));
+  file_.is_original = had_record_ = log.record_number.has_value();
+  is_resumed_ = record != records.end() && record->second.name == log.name &&
+                !context_.instances.is_claimed(record->first);
+  if (!is_resumed_) return start_identification(log.name);
+  claim_record(record->first);
+  context_.instances.mark_followed(record->first);
+  // A copy that was not yet confirmed must pass the same check as after a start.
+  is_matched_by_stat_ = true;
+}
+
+std::optional<OpenLog> FollowedTransfer::make_open_log() const {
+  std::optional<OpenLog> log = Transfer::make_open_log();
+  if (log && !has_record()) log->name = first_path_;
+  return log;
+}
+
+void FollowedTransfer::start_identification(const std::string& first_path) {
+  first_path_ = first_path;
   start_time_ = context_.now;
   provisional_number_ = context_.instances.create_record(first_path_);
   context_.store.set_volatile(*provisional_number_, true);
@@ -48,6 +78,10 @@ void FollowedTransfer::handle_missing_file() {
 void FollowedTransfer::handle_observation(const std::string& path,
                                           const std::optional<FileStat>& stat) {
   const bool is_this_file = stat && is_same_file(*stat, file_.stat);
+  if (has_link(path)) {
+    if (!is_this_file) link_paths_.erase(path);
+    return;
+  }
   const bool is_present_path = path == monitor_.get_inspection().path;
   if (is_this_file) monitor_.add_path(path);
   // Appends are left to the polls, which batch them.
@@ -81,6 +115,11 @@ TimePoint FollowedTransfer::get_finish_time() const {
 }
 
 bool FollowedTransfer::admit_file() {
+  // The claim compares the record with the file, which may have changed during the handover.
+  if (const auto number = get_record_number(); std::exchange(is_resumed_, false) && number) {
+    release_record();
+    claim_record(*number);
+  }
   if (has_record()) update_head();
   if (!has_record()) identify_file();
   if (get_outcome()) return false;
@@ -88,12 +127,61 @@ bool FollowedTransfer::admit_file() {
     schedule_inspection(context_.now + kFollowInterval);
   }
   if (!has_record()) return false;
+  if (!check_link() || !check_position()) {
+    schedule_inspection({});
+    return false;
+  }
   context_.instances.set_path(get_record().number, get_path());
+  update_rule();
+  if (is_held() && is_in_spool()) {
+    finish({FileState::kHeld, kNever});
+    return false;
+  }
   if (rewrite_ && !has_rewrite_ended(*rewrite_)) return false;
   rewrite_.reset();
   update_head();
   max_size_ = std::max(max_size_, file_.stat.size);
   return has_record() && (file_.stat.size == 0 || !get_record().head.empty());
+}
+
+// A rotation may link the new name before it removes the old one, so a link must last.
+bool FollowedTransfer::check_link() {
+  const std::optional<std::string>& link_path = monitor_.get_inspection().link_path;
+  link_time_ = link_path ? std::min(link_time_, context_.now) : kNever;
+  if (!link_path) return true;
+  // After a start, the link may have been observed first.
+  if (link_path == get_record().name) {
+    monitor_.swap_paths();
+    return false;
+  }
+  if (context_.now - link_time_ < kDefaultSettleTime) {
+    schedule_inspection(context_.now + kFollowInterval);
+    return true;
+  }
+  link_paths_.insert(*link_path);
+  link_time_ = kNever;
+  monitor_.forget_added_path();
+  observer_.request_scan();
+  return true;
+}
+
+// A logger that reuses its oldest file returns it to the name. It is then the latest instance, if
+// an inspection that began after the observation of all the others finds it there.
+bool FollowedTransfer::check_position() {
+  const std::uint64_t last_number = context_.instances.find_last_instance(get_record().number);
+  if (is_rotated() || is_saved() || last_number == get_record().number) {
+    overtaken_number_.reset();
+    return true;
+  }
+  if (std::exchange(overtaken_number_, last_number) == last_number) start_new_instance();
+  return false;
+}
+
+void FollowedTransfer::update_rule() {
+  const Rule& rule = find_log_rule(context_.config.spool.rules, get_record().name, get_path());
+  if (std::exchange(file_.rule, &rule) == &rule) return;
+  file_.deadline = kNever;
+  observer_.apply_age(get_path(), file_);
 }
 
 void FollowedTransfer::identify_file() {
@@ -110,14 +198,14 @@ void FollowedTransfer::identify_file() {
   file_.is_original = true;
   if (has_record()) {
     erase_provisional_record();
-    file_.rule = &context_.config.spool.rules.find_rule(get_record().name);
-  } else if (file_.rule->follows) {
+  } else if (file_.rule->follows || (had_record_ && !is_in_spool())) {
     context_.instances.release_record(provisional_number_.value());
     context_.store.set_volatile(*provisional_number_, false);
     initialize_record(*std::exchange(provisional_number_, {}));
   } else {
     return finish({FileState::kSettling, file_.modification_time + file_.settle_time});
   }
+  had_record_ = true;
   context_.instances.mark_followed(get_record().number);
 }
 
@@ -128,23 +216,47 @@ bool FollowedTransfer::may_continue_record(std::uint64_t number) const {
                               context_.instances.find_successor(number) == provisional_number_);
 }
 
-bool FollowedTransfer::identify_copy() {
-  const Inspection& inspection = monitor_.get_inspection();
-  bool may_be_copy = false;
+std::vector<std::uint64_t> FollowedTransfer::list_matching_sources() const {
+  std::vector<std::uint64_t> numbers;
+  std::ptrdiff_t max_length = 0;
   for (const std::uint64_t number : context_.instances.list_copy_sources(first_path_)) {
     const FileRecord& record = context_.instances.get_record(number);
-    may_be_copy |= inspection.head.empty();
-    if (!has_common_prefix(record.head, inspection.head)) continue;
+    if (!has_common_prefix(record.head, monitor_.get_inspection().head)) continue;
+    const std::ptrdiff_t length =
+        std::ranges::mismatch(first_path_, record.name).in1 - first_path_.begin();
+    if (length > max_length) numbers.clear();
+    max_length = std::max(max_length, length);
+    if (length == max_length) numbers.push_back(number);
+  }
+  const auto has_other_name = [&](std::uint64_t number) {
+    return context_.instances.get_record(number).name !=
+           context_.instances.get_record(numbers.front()).name;
+  };
+  if (std::ranges::any_of(numbers, has_other_name)) numbers.clear();
+  return numbers;
+}
+
+bool FollowedTransfer::identify_copy() {
+  const Inspection& inspection = monitor_.get_inspection();
+  bool may_be_copy =
+      inspection.head.empty() && !context_.instances.list_copy_sources(first_path_).empty();
+  for (const std::uint64_t number : list_matching_sources()) {
+    const FileRecord& record = context_.instances.get_record(number);
+    needs_hash_match_ = !has_rotation_suffix(first_path_, record.name);
+    // The claim of a sealed record would discard its hash.
+    if (needs_hash_match_ && (record.seal || !record.hashed_state)) continue;
     may_be_copy = true;
     const bool is_left = record.is_truncated ||
                          (has_scanned_spool_ && context_.now - start_time_ >= kDefaultSettleTime);
     if (!is_left || context_.instances.is_claimed(number) || !inspection.is_closed) continue;
     context_.store.edit_record(number).is_truncated = false;
     claim_record(number);
-    context_.store.edit_record(number).stat =
-        make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
+    FileRecord& claimed_record = context_.store.edit_record(number);
+    claimed_record.stat = make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
+    claimed_record.is_stat_proof = false;
     return true;
   }
+  needs_hash_match_ = false;
   const Duration waiting_time = context_.now - start_time_;
   return !may_be_copy || waiting_time >= kCopyTimeout ||
          (waiting_time >= kTruncationTimeout && is_closed_for(kTruncationTimeout) &&
@@ -167,16 +279,45 @@ void FollowedTransfer::handle_rewrite() {
   // A change that happened while the agent was stopped tells nothing about the writer.
   if (has_confirmed_content() && !get_record().seal) rewrite_ = {get_record().number, max_size_};
   max_size_ = 0;
+  if (std::exchange(needs_hash_match_, false) && !has_confirmed_content()) {
+    start_new_instance();
+    file_.is_original = true;
+    return;
+  }
   // Otherwise a rotated file may merely have reused the inode number or the path of the record.
   const bool is_same_instance = !is_matched_by_stat_ || has_confirmed_content() || !is_in_spool();
   if ((is_rotated() && is_same_instance) ||
       (!is_rotated() && context_.instances.find_successor(get_record().number))) {
     return restart_version();
   }
+  start_new_instance();
+}
+
+void FollowedTransfer::start_new_instance() {
   leave_record_to_copy(get_record().number);
   release_record();
+  overtaken_number_.reset();
+  max_size_ = 0;
+  retry_time_ = {};
+  file_.failure_count = 0;
   file_.is_original = false;
-  start_identification();
+  file_.deadline = kNever;
+  observer_.apply_age(get_path(), file_);
+  start_identification(get_path());
+}
+
+// No observation leads to a deleted log again, so it takes a rotated name at once.
+void FollowedTransfer::replace_superseded_record() {
+  if (is_in_spool()) return Transfer::replace_superseded_record();
+  const std::uint64_t number = get_record().number;
+  const std::string& path = get_path();
+  const std::string name = path != get_record().name
+                               ? path
+                               : get_directory(path) + add_number_suffix(get_base_name(path), 1);
+  release_record();
+  context_.instances.erase_record(number);
+  initialize_record(context_.instances.create_record(name));
+  context_.instances.mark_followed(get_record().number);
 }
 
 bool FollowedTransfer::has_head(const FileRecord& record) const {

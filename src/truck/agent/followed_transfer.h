@@ -15,10 +15,14 @@ class FollowedTransfer final : public Transfer {
                    const QueuedFile& file, const bool& has_scanned_spool);
   ~FollowedTransfer() override { erase_provisional_record(); }
 
+  // Continues a log of an earlier pipeline. Call it before the first update.
+  void resume_log(const OpenLog& log);
   void handle_observation(const std::string& path, const std::optional<FileStat>& stat) override;
   [[nodiscard]] bool is_idle() const override;
-  // It may yet turn out to be the copy of a truncated log.
-  [[nodiscard]] bool is_unidentified() const { return !has_record() && !get_outcome(); }
+  [[nodiscard]] bool is_followed() const override { return true; }
+  [[nodiscard]] std::optional<OpenLog> make_open_log() const override;
+  // `path` is a hard link to the log, and thus a file of its own.
+  [[nodiscard]] bool has_link(const std::string& path) const { return link_paths_.contains(path); }
 
  private:
   // The file was changed below its sent length, as a preallocated log is at every write.
@@ -34,15 +38,24 @@ class FollowedTransfer final : public Transfer {
   void handle_rewrite() override;
   void handle_missing_file() override;
   void handle_refusal(const Error& error) override { retry_time_ = report_failure(error); }
+  void replace_superseded_record() override;
 
   [[nodiscard]] bool is_rotated() const;
-  void start_identification();
+  void start_identification(const std::string& first_path);
+  // Leaves the record to a copy; the file's present content is another instance.
+  void start_new_instance();
+  // Each returns false if the file must be inspected again before it is read.
+  bool check_link();
+  bool check_position();
+  void update_rule();
   void erase_provisional_record();
   void identify_file();
   [[nodiscard]] bool may_continue_record(std::uint64_t number) const;
   // Claims the record of the log that this file is a copy of. Returns false while that is
   // undecided.
   bool identify_copy();
+  // The records whose first bytes the file has, of the one log whose name is closest to its path.
+  [[nodiscard]] std::vector<std::uint64_t> list_matching_sources() const;
   void update_head();
   [[nodiscard]] bool has_head(const FileRecord& record) const;
   void leave_record_to_copy(std::uint64_t number);
@@ -58,6 +71,14 @@ class FollowedTransfer final : public Transfer {
   bool is_matched_by_stat_ = false;  // To a record that an earlier transfer left.
   std::uint64_t max_size_ = 0;       // Under the present record.
   std::optional<Rewrite> rewrite_;
+  bool had_record_ = false;  // Once it is deleted, the file is then followed under any rule.
+  bool is_resumed_ = false;  // Until the first inspection after resume_log().
+  // Its path does not prove it a copy of the record's log, so it must have the hashed bytes.
+  bool needs_hash_match_ = false;
+  // The last instance of the name, if the previous inspection found this earlier one at the name.
+  std::optional<std::uint64_t> overtaken_number_;
+  TimePoint link_time_ = kNever;  // Since when two paths lead to the file.
+  std::set<std::string> link_paths_;
 };
 
 }  // namespace haul::agent

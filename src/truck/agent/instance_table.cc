@@ -43,6 +43,12 @@ bool is_rotated_path(std::string_view path, std::string_view name) {
          (has_number_after(name) || has_number_after(name.substr(0, name.rfind('.'))));
 }
 
+const Rule& find_log_rule(const RuleSet& rules, const std::string& name, const std::string& path) {
+  const Rule& path_rule = rules.find_rule(path);
+  return &path_rule == &rules.default_rule || is_rotated_path(path, name) ? rules.find_rule(name)
+                                                                          : path_rule;
+}
+
 InstanceTable::InstanceTable(StateStore& store) : store_(store) {
   for (const auto& [number, record] : store_.get_state().records) {
     add_to_indexes(record);
@@ -217,6 +223,14 @@ bool InstanceTable::may_seal(std::uint64_t number) const {
   const std::set<std::uint64_t>& numbers = numbers_by_name_.at(get_record(number).name);
   return std::all_of(numbers.begin(), numbers.find(number),
                      [this](std::uint64_t earlier) { return get_record(earlier).is_superseded; });
+}
+
+std::vector<std::uint64_t> InstanceTable::list_blocking_predecessors(std::uint64_t number) const {
+  std::vector<std::uint64_t> numbers;
+  std::ranges::copy_if(
+      numbers_by_name_.at(get_record(number).name), std::back_inserter(numbers),
+      [&](std::uint64_t other) { return other < number && !get_record(other).is_superseded; });
+  return numbers;
 }
 
 void InstanceTable::mark_superseded(std::uint64_t number) {

@@ -12,6 +12,10 @@ FileStat make_persistent_stat(FileStat stat, FileTraits traits);
 // "engine.1.log", in any directory.
 bool is_rotated_path(std::string_view path, std::string_view name);
 
+// The rule of the log `name`, which is now at `path`: that of its name, unless it was moved, rather
+// than rotated, to a path that matches a rule.
+const Rule& find_log_rule(const RuleSet& rules, const std::string& name, const std::string& path);
+
 // Instances of one name take ordinals, and complete, in the order of their numbers. See
 // models/instances.m and models/rotation.m.
 class InstanceTable {
@@ -25,6 +29,10 @@ class InstanceTable {
   std::uint64_t create_record(const std::string& path);
   // The next instance of the same name.
   [[nodiscard]] std::optional<std::uint64_t> find_successor(std::uint64_t number) const;
+  // The last instance of the same name, which may be `number` itself.
+  [[nodiscard]] std::uint64_t find_last_instance(std::uint64_t number) const {
+    return *numbers_by_name_.at(get_record(number).name).rbegin();
+  }
   // Precondition: the file has durably left the spool.
   void erase_record(std::uint64_t number);
   // The same for a file that another program has deleted, or renamed unnoticed.
@@ -58,6 +66,8 @@ class InstanceTable {
   void discard_ordinal(std::uint64_t number);
   // No earlier instance of the name is left, except for superseded ones.
   [[nodiscard]] bool may_seal(std::uint64_t number) const;
+  // The earlier instances because of which may_seal() is false.
+  [[nodiscard]] std::vector<std::uint64_t> list_blocking_predecessors(std::uint64_t number) const;
   // See FileRecord::is_superseded. Its user erases the record once it has no ordinal.
   void mark_superseded(std::uint64_t number);
 

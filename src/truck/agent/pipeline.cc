@@ -99,10 +99,23 @@ Expected<> Pipeline::set_requests(const upload::TruckDocument& document) {
   return {};
 }
 
-bool Pipeline::has_unlinked_file() const {
-  return std::ranges::any_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
-    return !transfer->is_in_spool() && !transfer->is_saved();
-  });
+std::vector<OpenLog> Pipeline::list_open_logs() const {
+  std::vector<OpenLog> logs;
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    if (std::optional<OpenLog> log = transfer->make_open_log()) logs.push_back(std::move(*log));
+  }
+  return logs;
+}
+
+void Pipeline::resume_logs(const std::vector<OpenLog>& logs) {
+  for (const OpenLog& log : logs) {
+    if (scanner_.is_excluded(log.path, false)) continue;
+    QueuedFile file = make_queued_file(
+        log.path, log.stat, find_log_rule(context_.config.spool.rules, log.name, log.path));
+    apply_age(log.path, file);
+    context_.remover.request_sync(get_directory(log.path), log.stat.device, context_.now);
+    dispatcher_.resume_log(log, file);
+  }
 }
 
 void Pipeline::handle_change(const std::string& path, bool is_directory) {
@@ -137,11 +150,10 @@ void Pipeline::handle_observation(const std::string& path, const std::optional<F
   if (!dispatcher_.route_observation(path, stat) && stat) add_file(path, *stat);
 }
 
-void Pipeline::add_file(const std::string& path, const FileStat& stat) {
-  const SpoolPolicy& policy = context_.config.spool;
-  const Rule& rule = policy.rules.find_rule(path);
+QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& stat,
+                                      const Rule& rule) const {
   const bool is_temporary =
-      std::ranges::any_of(policy.temporary_patterns,
+      std::ranges::any_of(context_.config.spool.temporary_patterns,
                           [&](const auto& pattern) { return matches_pattern(pattern, path); });
   QueuedFile file{
       .stat = stat,
@@ -151,13 +163,22 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
       .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
       .is_temporary = is_temporary};
   file.is_requested = inventory_.is_requested(path, file);
+  return file;
+}
+
+void Pipeline::add_file(const std::string& path, const FileStat& stat) {
+  const SpoolPolicy& policy = context_.config.spool;
   InstanceTable& instances = context_.instances;
   const std::optional<std::uint64_t> number = instances.find_record(path, stat);
   if (number) instances.set_path(*number, path);
+  const bool is_log = number && instances.get_record(*number).is_followed;
+  const Rule& rule = is_log ? find_log_rule(policy.rules, instances.get_record(*number).name, path)
+                            : policy.rules.find_rule(path);
+  QueuedFile file = make_queued_file(path, stat, rule);
   // A possible copy is opened at once, since a rotation may compress and delete it.
-  const bool continues_log = number ? instances.get_record(*number).is_followed
-                                    : !instances.list_copy_sources(path).empty();
-  const bool follows = continues_log || (rule.follows && !is_temporary);
+  const bool continues_log =
+      number ? is_log && !file.is_held() : !instances.list_copy_sources(path).empty();
+  const bool follows = continues_log || (rule.follows && !file.is_temporary);
   if (get_file_count() >= policy.max_file_count && rule.upload_class.priority == 0 && !number &&
       !follows && !file.is_requested) {
     has_skipped_file_ = true;

@@ -35,8 +35,9 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   [[nodiscard]] control::SpoolWalker get_walker() const {
     return std::bind_front(&SpoolInventory::visit_files, &inventory_);
   }
-  // An unsaved file has left the spool, so another pipeline could not open it.
-  [[nodiscard]] bool has_unlinked_file() const;
+  [[nodiscard]] std::vector<OpenLog> list_open_logs() const;
+  // Continues those of the previous pipeline. Call it before process().
+  void resume_logs(const std::vector<OpenLog>& logs);
   // Fails if `document` is not a valid RequestList.
   Expected<> set_requests(const upload::TruckDocument& document);
   // The last error, if there has been one since the previous call.
@@ -63,11 +64,12 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   }
   void handle_saved_file(const Transfer& transfer, const upload::Seal& seal) override;
   void record_error(const Error& error) override;
+  void apply_age(const std::string& path, QueuedFile& file) override;
 
+  [[nodiscard]] QueuedFile make_queued_file(const std::string& path, const FileStat& stat,
+                                            const Rule& rule) const;
   void add_file(const std::string& path, const FileStat& stat);
   void refresh_entry(const std::string& path, const Backlog::Entry& entry);
-  // Moves the times that depend on the file's age forward, if the clocks now show a greater age.
-  void apply_age(const std::string& path, QueuedFile& file);
   void update_inventory();
   void forget_vanished_files(const ScanResult& scan);
   [[nodiscard]] std::size_t get_file_count() const;

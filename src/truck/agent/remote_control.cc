@@ -22,8 +22,6 @@ constexpr ExponentialBackoff kReservationBackoff{.first_delay = 2s, .max_delay =
 constexpr Duration kConnectionWaitTime = 10s;
 constexpr Duration kDocumentWaitTime = 1500ms;
 constexpr Duration kInstallationRetryInterval = 1h;
-// How long new settings wait for a log that only its open descriptor can still save.
-constexpr Duration kMaxSettingsDelay = 10min;
 
 }  // namespace
 
@@ -119,6 +117,7 @@ void RemoteControl::handle_connection() {
   channel_->send_message(subscribe);
   channel_->send_message(upload::Heartbeat{});  // Its answer is immediate.
   assembler_ = {};
+  has_all_documents_ = false;
   reports_.handle_connection();
   reservation_count_ = 0;
   reservation_time_ = activity_time_ = context_.now;
@@ -142,7 +141,6 @@ Expected<> RemoteControl::handle_message(const upload::ServerMessage& message) {
     lister_.handle_order(document.id.version);
   } else {
     trial_.add_document(document);
-    settings_time_ = std::min(settings_time_, context_.now);
   }
   store_state();
   return {};
@@ -156,10 +154,10 @@ void RemoteControl::handle_reservation(const upload::UploadReply& reply) {
 }
 
 void RemoteControl::update_documents() {
-  trial_.update(
-      context_.now, find_connected_channel() != nullptr,
-      !pipeline_->has_unlinked_file() || settings_time_ <= context_.now - kMaxSettingsDelay);
-  if (!trial_.has_state(State::kPending)) settings_time_ = kNever;
+  // A server sends its documents before it confirms the Subscribe.
+  const upload::Connection* connection = channel_ ? channel_->get_connection() : nullptr;
+  has_all_documents_ |= connection != nullptr && !connection->has_unconfirmed_bytes();
+  trial_.update(context_.now, connection != nullptr, has_all_documents_);
   install_certificate();
   store_state();
 }

@@ -61,8 +61,8 @@ class RemoteControl final : public Task {
   std::uint32_t reservation_count_ = 0;  // On this connection.
   TimePoint reservation_time_;           // Of the next one.
   TimePoint activity_time_;
-  TimePoint settings_time_ = kNever;  // Since when a document waits for its trial.
-  bool was_over_quota_ = false;       // The connection before the last change of the settings.
+  bool has_all_documents_ = false;  // That the server had when this connection began.
+  bool was_over_quota_ = false;     // The connection before the last change of the settings.
   TimePoint start_time_ = context_.now;
   bool was_uploading_ = false;
   std::uint64_t installed_version_ = 0;  // Of the certificate.

@@ -22,13 +22,17 @@ bool ScanResult::has_covered(const std::string& path) const {
 Scanner::Scanner(SpoolContext& context, ScanObserver& observer)
     : context_(context), observer_(observer), jobs_(context.jobs.make_unlimited_executor()) {}
 
-void Scanner::handle_change(const std::string& path, bool is_directory) {
-  if (is_ignored(path, is_directory)) return;
-  // A watched directory may have been renamed to an ignored name.
+bool Scanner::is_excluded(const std::string& path, bool is_directory) const {
   for (std::string parent = get_directory(path); !parent.empty();
        parent = get_parent_directory(parent)) {
-    if (is_ignored(remove_final_slash(parent), true)) return;
+    if (is_ignored(remove_final_slash(parent), true)) return true;
   }
+  return is_ignored(path, is_directory);
+}
+
+void Scanner::handle_change(const std::string& path, bool is_directory) {
+  // A watched directory may have been renamed to an ignored name.
+  if (is_excluded(path, is_directory)) return;
   const std::string directory = get_directory(path);
   observer_.handle_directory(directory, /*is_changed=*/true);
   if (is_directory) return request_listing(path + '/');

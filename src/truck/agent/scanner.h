@@ -32,6 +32,8 @@ class Scanner final : public Task {
   Scanner(SpoolContext& context, ScanObserver& observer);
 
   void handle_change(const std::string& path, bool is_directory);
+  // It, or one of its directories, is ignored.
+  [[nodiscard]] bool is_excluded(const std::string& path, bool is_directory) const;
   // A new scan starts as soon as the running one ends.
   void request_scan() { next_scan_time_ = {}; }
   // No scan is running or requested, and every reported change has been observed.

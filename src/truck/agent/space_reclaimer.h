@@ -18,8 +18,22 @@ class SpaceReclaimer {
   [[nodiscard]] const SpoolSpace& get_space() const { return space_; }
 
  private:
-  void drop_oldest_files(std::uint64_t byte_count);
-  void drop_file(const std::string& path, const FileStat& stat);
+  struct Candidate {
+    std::string path;
+    FileStat stat;
+    const Transfer* transfer = nullptr;  // Valid until the dispatcher next changes.
+  };
+  // By modification time, path and inode.
+  using CandidateKey = std::tuple<std::int64_t, std::string, std::uint64_t>;
+  // What the removal of each of the oldest candidates frees; empty if it must stay.
+  using Gains = std::map<CandidateKey, std::optional<std::uint64_t>>;
+
+  [[nodiscard]] bool is_expendable(const std::string& name, const std::string& path) const;
+  [[nodiscard]] std::map<CandidateKey, Candidate> list_oldest_files() const;
+  void measure_oldest_files(std::uint64_t byte_count);
+  void drop_oldest_files(const Gains& gains);
+  void drop_file(const Candidate& file);
+  void record_drop(const std::string& path, std::uint64_t size);
 
   SpoolContext& context_;
   Backlog& backlog_;

@@ -21,6 +21,12 @@ struct FileTraits {
   bool has_reliable_times = true;
 };
 
+// Not part of FileStat, since these change without a change of the content.
+struct FileUsage {
+  std::uint64_t allocated_bytes = 0;
+  bool is_linked = true;  // A directory has an entry for the file.
+};
+
 // An open descriptor: it follows the file through renames, and outlives its deletion.
 class SpoolFile : public upload::ReadableFile {
  public:
@@ -32,6 +38,9 @@ class SpoolFile : public upload::ReadableFile {
   virtual bool release_lease() = 0;
   // Without FileTraits::has_reliable_times, rises whenever a writer closes or unmaps the file.
   virtual std::uint64_t count_write_closes() { return 0; }
+  virtual Expected<FileUsage> read_usage() {
+    return read_stat().map([](const FileStat& stat) { return FileUsage{stat.size}; });
+  }
   // Makes what other programs have written durable.
   virtual Expected<> sync() = 0;
 };

@@ -34,8 +34,7 @@ SpoolFileView make_view(const std::string& path, const Backlog::Entry& entry) {
 SpoolFileView make_view(const Transfer& transfer) {
   FileStatus status = transfer.is_finished() ? FileStatus::kUploading : FileStatus::kOpen;
   if (transfer.is_idle() && transfer.has_record() &&
-      transfer.get_committed_bytes() >= transfer.get_file().stat.size &&
-      transfer.get_file().rule->follows) {
+      transfer.get_committed_bytes() >= transfer.get_file().stat.size && transfer.is_followed()) {
     status = FileStatus::kCaughtUp;
   }
   return make_view(transfer.get_path(), transfer.get_name(), transfer.get_file(),
@@ -84,8 +83,11 @@ void SpoolInventory::apply_requests() {
     if (file.is_requested) file.failure_count = 0;
     const bool is_due = entry.state == FileState::kReady || entry.state == FileState::kHeld ||
                         (entry.state == FileState::kFailed && file.is_requested);
-    backlog_.put_file(path, file, is_due ? FileState::kSettling : entry.state,
-                      is_due ? compute_ready_time(file) : entry.timer);
+    FileState state = is_due ? FileState::kSettling : entry.state;
+    // A saved file is removed even if its request has ended.
+    if (file.is_held() && context_.instances.is_saved(path, file.stat))
+      state = FileState::kRetained;
+    backlog_.put_file(path, file, state, is_due ? compute_ready_time(file) : entry.timer);
   }
   for (Transfer* transfer : dispatcher_.list_transfers()) {
     transfer->set_requested(context_.requests.is_requested(make_view(*transfer), clocks));

@@ -1,6 +1,6 @@
 #include "truck/agent/spool_source.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 namespace haul::agent {
 namespace {
@@ -229,17 +229,36 @@ void SpoolSource::update_record() {
   const Permission permission{reader_.get_hashed_size(), has_seal, record.ordinal};
   if (permission == synced_ || (derives_id_ && !has_seal)) return;
   is_syncing_ = true;
+  if (!record.is_followed && has_seal && !is_seal_irrevocable_ &&
+      durable_version_ != condition_.version) {
+    // Otherwise a power loss could leave a part of the saved file, which would become the latest.
+    return sync_file([this, version = condition_.version] {
+      durable_version_ = version;
+      is_syncing_ = false;
+      advance();
+    });
+  }
   if (!record.is_followed || permission.size == synced_.size) {
     return write_record(permission, reader_.get_end_state());
   }
   // Otherwise each power loss would cut the log below the recorded state, and restart its upload.
+  sync_file([this, permission, state = reader_.get_end_state()] {
+    write_record({.size = permission.size,
+                  .has_seal = is_seal_irrevocable_,
+                  .ordinal = get_record().ordinal},
+                 state);
+  });
+}
+
+// After a failure the page cache may hold the only copy, so the upload must not wait. Linux reports
+// a write error once, so the success of another sync would prove nothing.
+void SpoolSource::sync_file(std::function<void()> handler) {
   jobs_.submit_job([file = file_] { return file->sync(); },
-                   [this, permission, state = reader_.get_end_state()](const Expected<>&) {
-                     if (!failure_)
-                       write_record({.size = permission.size,
-                                     .has_seal = is_seal_irrevocable_,
-                                     .ordinal = get_record().ordinal},
-                                    state);
+                   [this, handler = std::move(handler)](const Expected<>& result) {
+                     if (failure_) return;
+                     if (!result && !std::exchange(has_sync_failed_, true))
+                       spdlog::warn("uploading unsynced bytes: {}", result.error().message);
+                     handler();
                    });
 }
 

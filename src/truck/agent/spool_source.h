@@ -104,6 +104,8 @@ class SpoolSource final : public upload::Source {
   void hash_bytes(upload::HashingReader& reader, std::uint64_t end_offset, bool caches_bytes);
   void compare_hashes();
   void update_record();
+  // Calls `handler` once the file's bytes are durable, or cannot be made so.
+  void sync_file(std::function<void()> handler);
   void write_record(const Permission& permission, const Sha256State& state);
   // Returns false, and fails the source, if the reader started above `offset`.
   bool check_reachable(std::uint64_t offset);
@@ -135,6 +137,8 @@ class SpoolSource final : public upload::Source {
 
   Permission synced_;
   bool is_syncing_ = false;
+  std::optional<FileVersion> durable_version_;  // Of a file that is not followed.
+  bool has_sync_failed_ = false;
   StateStore::SyncRequest sync_request_;
 
   upload::SourceDescription description_;

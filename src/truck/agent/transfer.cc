@@ -47,7 +47,8 @@ void Transfer::update(PolicyClient* policy_client) {
       context_.may_remove_files)
     start_removal();
   if (outcome_) return;
-  if (source_ && phase_ == Phase::kUploading) update_upload(policy_client);
+  // A held file that has left the spool cannot wait in the backlog.
+  if (source_ && phase_ == Phase::kUploading) update_upload(is_held() ? nullptr : policy_client);
 
   const TimePoint now = context_.now;
   const bool may_inspect = !monitor_.is_inspecting() && phase_ != Phase::kRemoving;
@@ -69,10 +70,27 @@ void Transfer::check_order() {
   if (has_confirmed_content() && monitor_.get_inspection().path == record.name) {
     context_.instances.confirm_order(record.number);
   } else if (record.is_superseded && !record.ordinal.is_assigned()) {
-    // The next observation makes the file a new instance, named after its present path.
-    finish({});
-    context_.instances.erase_record(record.number);
+    replace_superseded_record();
   }
+}
+
+// The next observation makes the file a new instance, named after its present path.
+void Transfer::replace_superseded_record() {
+  const std::uint64_t number = get_record().number;
+  finish({});
+  context_.instances.erase_record(number);
+}
+
+std::optional<OpenLog> Transfer::make_open_log() const {
+  if (!get_open_file() || outcome_ || is_saved() || (!is_followed() && is_in_spool()))
+    return std::nullopt;
+  return OpenLog{get_open_file(), file_.stat,    get_name(),
+                 get_path(),      is_in_spool(), record_number_};
+}
+
+bool Transfer::waits_for_predecessor() const {
+  return source_ && is_finished() && committed_offset_ >= file_.stat.size &&
+         get_record().ordinal.is_assigned() && !context_.instances.may_seal(get_record().number);
 }
 
 void Transfer::request_update() {
@@ -93,9 +111,14 @@ void Transfer::handle_observation(const std::string& path, const std::optional<F
 
 void Transfer::set_requested(bool is_requested) {
   if (std::exchange(file_.is_requested, is_requested) == is_requested || outcome_) return;
-  if (file_.is_held() && !is_saved() && !was_removed_) return finish({FileState::kHeld, kNever});
+  if (is_held() && is_in_spool()) return finish({FileState::kHeld, kNever});
   stop_upload();
   request_update();
+}
+
+bool Transfer::is_held() const {
+  if (!file_.is_held() || was_removed_) return false;
+  return has_record() ? !is_saved() : !context_.instances.is_saved(get_path(), file_.stat);
 }
 
 bool Transfer::is_idle() const {
@@ -384,7 +407,15 @@ void Transfer::retire_record(std::uint64_t number) {
                                                     : context_.remover.retire_record(number);
 }
 
-void Transfer::fail(const Error& error) { finish({FileState::kFailed, report_failure(error)}); }
+void Transfer::fail(const Error& error) {
+  const TimePoint time = report_failure(error);
+  if (is_in_spool() || !has_record() || time == kNever || file_.failure_count == kMaxFailureCount)
+    return finish({FileState::kFailed, time});
+  // The file could not be opened again.
+  drop_source();
+  retry_time_ = inspection_time_ = time;
+  request_update();
+}
 
 TimePoint Transfer::report_failure(const Error& error) {
   const TimePoint time = draw_retry_time();

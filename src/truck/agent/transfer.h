@@ -2,6 +2,7 @@
 #pragma once
 
 #include "truck/agent/file_monitor.h"
+#include "truck/agent/handover.h"
 #include "truck/agent/policy_client.h"
 #include "truck/agent/spool_source.h"
 
@@ -18,6 +19,8 @@ class TransferObserver {
   virtual void request_scan() = 0;
   virtual void handle_saved_file(const Transfer& transfer, const upload::Seal& seal) = 0;
   virtual void record_error(const Error& error) = 0;
+  // Moves the times that depend on the file's age forward, if the clocks now show a greater age.
+  virtual void apply_age(const std::string& path, QueuedFile& file) = 0;
 };
 
 // How a transfer has ended.
@@ -44,7 +47,7 @@ class Transfer {
   void set_policy_deadline(TimePoint deadline) { file_.deadline = deadline; }
   // A file that only a request had released returns to the backlog without one.
   void set_requested(bool is_requested);
-  // Returns the file to the backlog, to be tried again after a backoff.
+  // The file is tried again after a backoff, from the backlog if it is still in the spool.
   void fail(const Error& error);
 
   [[nodiscard]] const std::optional<TransferOutcome>& get_outcome() const { return outcome_; }
@@ -57,9 +60,23 @@ class Transfer {
   // It waits for a writer, and has nothing to send.
   [[nodiscard]] virtual bool is_idle() const;
   [[nodiscard]] bool has_record() const { return record_number_.has_value(); }
+  [[nodiscard]] std::optional<std::uint64_t> get_record_number() const { return record_number_; }
+  [[nodiscard]] virtual bool is_followed() const { return false; }
+  // It may yet turn out to be the copy of a truncated log.
+  [[nodiscard]] bool is_unidentified() const { return is_followed() && !has_record() && !outcome_; }
+  // Null until the file has been opened.
+  [[nodiscard]] const std::shared_ptr<SpoolFile>& get_open_file() const {
+    return monitor_.get_file();
+  }
+  // Empty unless another pipeline needs the descriptor.
+  [[nodiscard]] virtual std::optional<OpenLog> make_open_log() const;
+  // Only an earlier instance of its name prevents its completion.
+  [[nodiscard]] bool waits_for_predecessor() const;
   // The unclaimed record that matches the file.
   [[nodiscard]] std::optional<std::uint64_t> find_record() const;
   [[nodiscard]] bool is_saved() const { return record_number_ && get_record().is_complete; }
+  // It is unsaved, and waits for a request.
+  [[nodiscard]] bool is_held() const;
   [[nodiscard]] bool is_backing_off() const { return context_.now < retry_time_; }
   // No further write is expected.
   [[nodiscard]] bool is_finished() const;
@@ -78,6 +95,8 @@ class Transfer {
   // The file could not be opened at any known path.
   virtual void handle_missing_file() { forget_file(); }
   virtual void handle_refusal(const Error& error) { fail(error); }
+  // The record is superseded and has no ordinal, so the file cannot be saved under its name.
+  virtual void replace_superseded_record();
 
   [[nodiscard]] const FileRecord& get_record() const {
     return context_.instances.get_record(record_number_.value());

@@ -5,6 +5,7 @@
 
 #include "truck/agent/io/descriptor_path.h"
 #include "truck/agent/io/testing/agent_fixture.h"
+#include "truck/agent/io/testing/faulty_spool.h"
 
 namespace haul::agent {
 namespace {
@@ -220,6 +221,15 @@ TEST_F(AgentTest, RefusalsAreRateLimitedAndDelayNoNewFile) {
   spool_.write_file("engine.log", "content");
   EXPECT_TRUE(
       run_agent(8s, [&] { return get_ingest().open_requests.back().key.name == "engine.log"; }));
+}
+
+TEST_F(AgentTest, FileIsDurableBeforeItsCompletion) {
+  const auto file_system = std::make_shared<FaultySpool>(spool_.file_system);
+  config_.file_system = file_system;
+  spool_.write_file("video", "content");
+  start_agent();
+  ASSERT_TRUE(run_agent(1min, [&] { return !list_complete_versions("video").empty(); }));
+  EXPECT_THAT(file_system->faults->synced_paths, ElementsAre("video"));
 }
 
 }  // namespace

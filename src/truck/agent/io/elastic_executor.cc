@@ -31,8 +31,11 @@ class ElasticExecutor::Pool : public std::enable_shared_from_this<Pool> {
 
   // A job takes all waiting descriptors, so that a burst of them starts few threads.
   void close_descriptor(FileDescriptor descriptor) {
+    std::vector<FileDescriptor> closed_descriptors;
     std::unique_lock lock(mutex_);
     descriptors_.push_back(std::move(descriptor));
+    // A file that was handed over to another agent has outlived the threads.
+    if (loop_ == nullptr) return closed_descriptors.swap(descriptors_);
     if (descriptors_.size() > 1) return;
     lock.unlock();
     add_job([this] {

@@ -1,7 +1,9 @@
 // Followed logs, through each kind of rotation.
 #include <fstream>
+#include <ranges>
 
 #include "truck/agent/io/testing/agent_fixture.h"
+#include "truck/agent/io/testing/faulty_spool.h"
 
 namespace haul::agent {
 namespace {
@@ -241,6 +243,203 @@ TEST_F(FollowTest, PreallocatedLogWaitsUntilItIsClosed) {
   writer.close();
   run_until_removed("engine.log");
   EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre(content));
+}
+
+TEST_F(FollowTest, DeletedLogSurvivesAReload) {
+  network_->add_outage(0, {0s, 10s});
+  start_agent();
+  append_line("one");
+  remove(path_);
+  append_line("next");
+  for (int count = 0; count < 2; ++count) agent_->set_config(now_, config_);
+  expect_versions({"one", "next"});
+}
+
+TEST_F(FollowTest, DeletedLogSurvivesTheReplacementOfTheAgent) {
+  network_->add_outage(0, {0s, 10s});
+  start_agent();
+  append_line("one");
+  remove(path_);
+  append_line("next");
+  start_agent(agent_->make_handover());
+  expect_versions({"one", "next"});
+}
+
+TEST_F(FollowTest, DeletedLogSurvivesAReadError) {
+  const auto file_system = std::make_shared<FaultySpool>(spool_.file_system);
+  config_.file_system = file_system;
+  network_->add_outage(0, {0s, 10s});
+  start_agent();
+  append_line("one");
+  remove(path_);
+  run_agent(1s);
+  file_system->faults->fails_reads = true;
+  run_agent(1s);
+  file_system->faults->fails_reads = false;
+  run_agent(1min);
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("one"));
+}
+
+TEST_F(FollowTest, PreallocatedLogThatIsWrittenAndRotatedWhileTheAgentIsStoppedIsReadAgain) {
+  std::string content = generate_content(4'000'000);
+  spool_.write_file("engine.log", content);
+  start_agent();
+  run_until_committed(content.size());
+  // After a rewrite the log is read only once it is closed and stable, so its stat is a proof.
+  content[100'000] ^= 1;
+  spool_.overwrite_start("engine.log", content);
+  run_agent(20s);
+  stop_agent();
+  content[200'000] ^= 1;
+  spool_.overwrite_start("engine.log", content);
+  rotate_by_rename();
+  start_agent();
+  run_until_removed("engine.log.1");
+  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content});
+}
+
+TEST_F(FollowTest, CopiesOfLogsWithEqualHeadsKeepTheirNames) {
+  const std::string header(2000, 'h');
+  const std::vector<std::string> names{"b/engine.log", "a/engine.log", "a/engine-2.log"};
+  start_agent();
+  for (const std::string& name : names) {
+    spool_.write_file(name, header + name);
+    run_agent(5s);
+  }
+  for (const std::string& name : names | std::views::reverse) {
+    copy_file(spool_.directory / name, spool_.directory / (name + ".1"));
+    resize_file(spool_.directory / name, 0);
+  }
+  for (const std::string& name : names) {
+    run_until_removed(name + ".1");
+    EXPECT_THAT(list_complete_versions(name), ElementsAre(header + name));
+  }
+}
+
+TEST_F(FollowTest, FileInAnotherDirectoryContinuesALogOnlyWithItsBytes) {
+  const std::string header(2000, 'h');
+  start_agent();
+  append_line(header + "log");
+  spool_.write_file("other/engine.log.1", header + "other");
+  spool_.write_file("engine.log", "");
+  run_until_removed("other/engine.log.1");
+  EXPECT_THAT(list_complete_versions("other/engine.log.1"), ElementsAre(header + "other"));
+  append_line("next");
+  create_directory(spool_.directory / "old");
+  copy_file(path_, spool_.directory / "old/engine.log.1");
+  resize_file(path_, 0);
+  run_until_removed("old/engine.log.1");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+}
+
+TEST_F(FollowTest, ReusedFileIsTheLatestVersion) {
+  network_->add_outage(0, {0s, 20s});
+  start_agent();
+  append_line("generation 1");
+  rotate_by_rename();
+  append_line("generation 2");
+  rename(path_, get_path(2));
+  rename(get_path(1), path_);
+  spool_.write_file("engine.log", "generation 3");
+  expect_versions({"generation 2", "generation 3"});
+}
+
+TEST_F(FollowTest, RotatedLogThatStaysOpenBlocksNoLaterVersion) {
+  std::ofstream writer(path_);
+  writer << "one" << std::flush;
+  start_agent();
+  run_agent(1s);
+  rotate_by_rename();
+  append_line("next");
+  rotate_by_rename();
+  run_until_removed("engine.log.1");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+  writer << " two";
+  writer.close();
+  expect_versions({"one two", "next"});
+}
+
+TEST_F(FollowTest, DeletedLogThatWasOvertakenSurvivesAReload) {
+  std::ofstream writer(path_);
+  writer << "one" << std::flush;
+  start_agent();
+  run_agent(1s);
+  remove(path_);
+  append_line("next");
+  run_until_removed("engine.log");
+  agent_->set_config(now_, config_);
+  writer << " two";
+  writer.close();
+  run_agent(10s);
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+  EXPECT_THAT(list_complete_versions("engine.log.1"), ElementsAre("one two"));
+}
+
+TEST_F(FollowTest, RefusedLogBlocksNoLaterVersion) {
+  get_ingest().max_upload_size = 10;
+  start_agent();
+  append_line("above the limit");
+  rotate_by_rename();
+  append_line("next");
+  rotate_by_rename();
+  run_until_removed("engine.log.1");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+  EXPECT_TRUE(spool_.has_file("engine.log.2"));
+}
+
+TEST_F(FollowTest, HardLinkIsAFileOfItsOwn) {
+  start_agent();
+  append_line("one");
+  create_hard_link(path_, spool_.directory / "incident");
+  run_agent(10s);
+  remove(path_);
+  run_agent(10s);
+  EXPECT_THAT(list_complete_versions("incident"), ElementsAre("one"));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("one"));
+}
+
+TEST_F(FollowTest, LogIsHeldOnceItsRuleIsOnRequest) {
+  for (const bool restarts : {false, true}) {
+    config_.spool.rules.rules = {{.pattern = "*.log", .settle_time = 2min, .follows = true}};
+    start_agent();
+    append_line("sent");
+    run_agent(2s);
+    config_.spool.rules.rules = {{.pattern = "*.log", .is_on_request = true}};
+    restarts ? start_agent() : agent_->set_config(now_, config_);
+    agent_events_.clear();
+    append_line("held");
+    run_agent(5s);
+    EXPECT_THAT(agent_events_, IsEmpty());
+    EXPECT_EQ(agent_->get_status().on_request_file_count, 1U);
+  }
+}
+
+TEST_F(FollowTest, MovedLogTakesTheRuleOfItsNewPath) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules = {
+      {.pattern = "incidents/*"},
+      {.pattern = "*.log", .upload_class = {0, LinkPolicy::kUnmeteredOnly}, .follows = true}};
+  create_directory(spool_.directory / "incidents");
+  std::ofstream writer(path_);
+  writer << "one" << std::flush;
+  start_agent();
+  run_agent(2s);
+  rename(path_, spool_.directory / "incidents/engine.log");
+  writer.close();
+  run_until_removed("incidents/engine.log");
+}
+
+TEST_F(FollowTest, ContentAfterATruncationHasItsOwnDeadline) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules[0].upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
+  config_.spool.rules.rules[0].deadline = 20s;
+  start_agent();
+  append_line("one");
+  run_until_committed(3);
+  rotate_by_copy();
+  append_line("next");
+  run_agent(10s);
+  EXPECT_THAT(get_ingest().contents, SizeIs(1));
 }
 
 }  // namespace

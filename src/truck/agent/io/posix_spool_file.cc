@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -89,6 +90,12 @@ class PosixSpoolFile final : public SpoolFile {
 
   std::uint64_t count_write_closes() override {
     return watch_ < 0 ? 0 : close_counter_->count_closes(watch_);
+  }
+
+  Expected<FileUsage> read_usage() override {
+    struct stat status {};
+    if (::fstat(descriptor_.get(), &status) != 0) return upload::make_file_error("stat", path_);
+    return FileUsage{static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE, status.st_nlink > 0};
   }
 
   Expected<> sync() override {

@@ -46,6 +46,14 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void report_lost_logs(const std::vector<OpenLog>& logs) {
+  for (const OpenLog& log : logs) {
+    if (log.is_in_spool) continue;
+    spdlog::error("the upload of {:?} size={} stays partial: the log has left the spool", log.name,
+                  log.stat.size);
+  }
+}
+
 class Service final : private Task {
  public:
   Service(const SettingsSource& source, const Launch& launch, bool runs_once)
@@ -54,7 +62,7 @@ class Service final : private Task {
         failure_(launch.failure),
         runs_once_(runs_once) {}
 
-  Expected<> start() {
+  Expected<> start(const Handover& handover) {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(start_control_server());
     start_resolver();
@@ -70,7 +78,7 @@ class Service final : private Task {
     auto agent = Agent::open(runtime::read_clock(),
                              {*driver_, executor_, *state_disk_, read_system_time, nullptr,
                               std::bind_front(&Service::apply_settings, this)},
-                             make_config());
+                             make_config(), handover);
     HAUL_TRY(agent);
     agent_ = std::move(*agent);
     update_link_devices();
@@ -114,6 +122,8 @@ class Service final : private Task {
     driver_registration_.reset();
     loop_.run_until([&] { return is_saved; }, runtime::read_clock() + kFinalSaveTimeout);
   }
+
+  [[nodiscard]] Handover make_handover() const { return agent_->make_handover(); }
 
   // Call it after stop(). Returns what the next service starts with, if one is needed.
   Expected<std::optional<Launch>> prepare_restart() {
@@ -356,22 +366,28 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
   // Each worker thread would otherwise keep the free memory of an arena of its own.
   ::mallopt(M_ARENA_MAX, 2);
 
+  Handover handover;
   for (Launch launch{std::move(*configuration)};;) {
     config::apply_log_config(launch.configuration.settings.log);
     Service service(source, launch, exits_when_drained);
-    if (Expected<> result = service.start(); !result) {
+    if (Expected<> result = service.start(handover); !result) {
       if (!launch.previous) return result;
       launch = {*launch.previous,
                 std::nullopt,
                 {{launch.configuration.settings.startup, result.error()}}};
       continue;
     }
+    handover = {};
     Expected<> result =
         exits_when_drained ? service.run_until_drained() : service.run_until_stopped();
     service.stop();
     const Expected<std::optional<Launch>> next_launch = service.prepare_restart();
     HAUL_TRY(next_launch);
-    if (!*next_launch) return result;
+    if (!*next_launch) {
+      report_lost_logs(service.make_handover().logs);
+      return result;
+    }
+    handover = service.make_handover();
     launch = **next_launch;
   }
 }

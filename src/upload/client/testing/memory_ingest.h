@@ -27,6 +27,7 @@ class MemoryIngest {
   std::optional<ingest::FailedReply> reservation_failure;  // The answer to every reservation.
   std::optional<std::string> blocked_name;                 // Never committed.
   bool is_blocked = false;                                 // Nothing is committed or released.
+  std::uint64_t max_upload_size = UINT64_MAX;              // Checked at each open.
   std::uint64_t appended_bytes = 0;
   std::uint64_t reservation_count = 0;
   std::vector<ingest::OpenRequest> open_requests;
@@ -93,6 +94,8 @@ class MemoryIngest {
     HAUL_CHECK(open.ordinal.is_assigned());
     open_requests.push_back(open);
     if (open_failure) return reply_sink_({id, *open_failure});
+    if (open.expected_size > max_upload_size)
+      return reply_sink_({id, ingest::FailedReply{{ErrorCause::kLimitExceeded, "too large"}}});
     Content& content = contents[open.key];
     content.ordinal = open.ordinal;
     writers_[id] = {open.key, content.committed_offset};

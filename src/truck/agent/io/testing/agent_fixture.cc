@@ -18,13 +18,14 @@ AgentFixture::AgentFixture() {
              .identity = {.not_before = kNow, .not_after = kNow + 1'000'000}};
 }
 
-void AgentFixture::start_agent() {
+void AgentFixture::start_agent(const Handover& handover) {
   stop_agent();
   const auto read_system_time = [] { return std::chrono::system_clock::now().time_since_epoch(); };
   const auto record_event = [this](TimePoint, const upload::UploadEvent& event) {
     agent_events_.push_back(event);
   };
-  agent_ = Agent::open(now_, {driver_, *this, state_disk_, read_system_time, record_event}, config_)
+  agent_ = Agent::open(now_, {driver_, *this, state_disk_, read_system_time, record_event}, config_,
+                       handover)
                .value();
 }
 

@@ -16,7 +16,7 @@ class AgentFixture : public upload::UploadFixture, private Executor {
   AgentFixture();
 
   // A running agent loses power first.
-  void start_agent();
+  void start_agent(const Handover& handover = {});
   void stop_agent();
   // Returns the last value of `is_done`.
   bool run_agent(

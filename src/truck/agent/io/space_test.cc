@@ -1,0 +1,83 @@
+// spool.min_free_space, on a truck without a link.
+#include <fstream>
+
+#include "truck/agent/io/testing/agent_fixture.h"
+#include "truck/agent/io/testing/faulty_spool.h"
+
+namespace haul::agent {
+namespace {
+
+class SpaceTest : public AgentFixture {
+ protected:
+  SpaceTest() {
+    network_->add_outage(0, {0s, 1h});
+    config_.file_system = file_system_;
+    config_.spool.min_free_bytes = kGibibyte;
+    file_system_->faults->get_free_bytes = [this] {
+      return kGibibyte - missing_bytes_ + agent_->get_status().dropped_file_count * 4096;
+    };
+  }
+
+  std::uint64_t count_drops(std::uint64_t missing_bytes) {
+    run_agent(5s);
+    missing_bytes_ = missing_bytes;
+    run_agent(5s);
+    return agent_->get_status().dropped_file_count;
+  }
+
+  std::shared_ptr<FaultySpool> file_system_ = std::make_shared<FaultySpool>(spool_.file_system);
+  std::uint64_t missing_bytes_ = 0;
+};
+
+TEST_F(SpaceTest, SmallFilesCountWithTheirBlocks) {
+  config_.spool.rules.rules = {{.pattern = "*", .is_expendable = true}};
+  for (int index = 0; index < 100; ++index)
+    spool_.write_file(std::to_string(index), generate_content(200));
+  start_agent();
+  EXPECT_EQ(count_drops(5 * 4096), 5U);
+}
+
+TEST_F(SpaceTest, LogThatIsMovedToAProtectedPathStays) {
+  config_.spool.rules.rules = {
+      {.pattern = "incidents/*"},
+      {.pattern = "logs/*.log", .settle_time = 1h, .follows = true, .is_expendable = true}};
+  const std::map<std::string, std::string> moves{{"logs/a.log", "incidents/a.log"},
+                                                 {"logs/b.log", "incidents/b.log.1"},
+                                                 {"logs/c.log", "kept"},
+                                                 {"logs/d.log", "logs/d.log.1"}};
+  create_directory(spool_.directory / "incidents");
+  for (const auto& [name, path] : moves) spool_.write_file(name, name);
+  start_agent();
+  run_agent(1s);
+  for (const auto& [name, path] : moves) rename(spool_.directory / name, spool_.directory / path);
+  EXPECT_EQ(count_drops(kMebibyte), 1U);
+  EXPECT_FALSE(spool_.has_file("logs/d.log.1"));
+}
+
+TEST_F(SpaceTest, CopyOfAProtectedLogStaysWhileItIsUnidentified) {
+  config_.spool.rules.rules = {{.pattern = "*.log", .settle_time = 1h, .follows = true},
+                               {.pattern = "*", .settle_time = 250ms, .is_expendable = true}};
+  spool_.write_file("engine.log", "line");
+  start_agent();
+  EXPECT_EQ(count_drops(kMebibyte), 0U);
+  copy_file(spool_.directory / "engine.log", spool_.directory / "engine.log.1");
+  run_agent(2s);
+  resize_file(spool_.directory / "engine.log", 0);
+  EXPECT_EQ(count_drops(kMebibyte), 0U);
+}
+
+TEST_F(SpaceTest, DeletedExpendableLogIsReleased) {
+  config_.spool.rules.rules = {
+      {.pattern = "*.log", .settle_time = 1h, .follows = true, .is_expendable = true}};
+  const TemporarySpool outside;
+  for (const char* name : {"deleted.log", "moved.log"}) spool_.write_file(name, "line");
+  start_agent();
+  run_agent(1s);
+  remove(spool_.directory / "deleted.log");
+  rename(spool_.directory / "moved.log", outside.directory / "moved.log");
+  EXPECT_EQ(count_drops(kMebibyte), 1U);
+  EXPECT_EQ(agent_->get_status().backlog_file_count, 1U);
+}
+
+}  // namespace
+}  // namespace haul::agent
