@@ -93,3 +93,13 @@ def test_standard_input_waits_for_the_server_that_has_its_prefix(testbed):
     server.process.popen.send_signal(signal.SIGCONT)
     assert client.wait() == 0, client.describe()
     assert server.fetch_sha256("log") == hashlib.sha256(block * 2).hexdigest()
+
+
+def test_a_path_in_brackets_is_not_a_list(testbed):
+    route = open_route(testbed)
+    hashes = {name: write_random_file(testbed.directory / name, size)
+              for size, name in enumerate(("[a,b]", "a", "b"))}
+    client = route.start_client("send", "--json", "[a,b]", cwd=testbed.directory)
+    assert client.wait() == 0, client.describe()
+    assert [event["name"] for event in client.read_events("completed")] == ["[a,b]"]
+    assert route.server.fetch_sha256("[a,b]") == hashes["[a,b]"]

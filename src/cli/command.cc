@@ -83,6 +83,18 @@ struct OptionBinder {
   }
 };
 
+// CLI11 splits a positional argument such as "[a,b]" into a list. A NUL, which no argument can
+// contain, hides the closing bracket until the value is bound.
+std::string escape_brackets(std::string argument) {
+  if (argument.starts_with('[') && argument.ends_with(']')) argument += '\0';
+  return argument;
+}
+
+std::string unescape_brackets(std::string argument) {
+  if (argument.ends_with('\0')) argument.pop_back();
+  return argument;
+}
+
 // Each value of Exception::Kind is the documented exit code of that kind of failure.
 int get_exit_code(const Error& error) {
   return static_cast<int>(library::to_exception(error).get_kind());
@@ -137,7 +149,8 @@ Command Command::add_subcommand(const std::string& name, const std::string& desc
 
 Option Command::add_option(const std::string& name, OptionTarget target,
                            const std::string& description) {
-  return Option(std::visit(OptionBinder{*application_, name, description}, target));
+  return Option(std::visit(OptionBinder{*application_, name, description}, target)
+                    ->transform(unescape_brackets));
 }
 
 void Command::set_action(Action action) {
@@ -159,8 +172,12 @@ int run_command_line(int argument_count, char** arguments) {
   Command::Action selected_action;
   Command root(&application, &selected_action);
   for (const auto add_commands : get_registrations()) add_commands(root);
+  std::vector<std::string> reversed_arguments;
+  for (int index = argument_count - 1; index > 0; --index) {
+    reversed_arguments.push_back(escape_brackets(arguments[index]));
+  }
   try {
-    application.parse(argument_count, arguments);
+    application.parse(std::move(reversed_arguments));
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? 0 : get_exit_code({ErrorCause::kInvalidArgument});
   }
