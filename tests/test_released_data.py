@@ -17,8 +17,10 @@ from harness.ingest_tier import list_uploads, read_status
 from harness.released_data import (DEPLOYMENTS, PARTIAL_FILE_SIZE, REMOVED_FILE_SIZE, REMOVED_NAMES,
                                    SPOOLED_SIZES, SampleTier, write_source_file)
 
+# Their samples have every deployment, an agent's state and the answers after an export.
+RELEASES = ("0.1.1", "0.2.0")
 SAMPLES = [("0.1.0", "servers-1"), ("0.1.0", "servers-3"),
-           *(("0.1.1", deployment) for deployment in DEPLOYMENTS)]
+           *((release, deployment) for release in RELEASES for deployment in DEPLOYMENTS)]
 # The samples' prefixes are old enough to be exported at once otherwise.
 EXPORT_SETTINGS = 'partial_idle_time = "3650d"'
 WRITING_SYSTEM_CALLS = ("pwrite64", "fdatasync", "fsync", "/^rename", "/^unlink")
@@ -123,8 +125,9 @@ def test_gives_the_same_answers_and_continues_every_upload(testbed, release, dep
 
 
 @pytest.mark.parametrize("deployment", DEPLOYMENTS)
-def test_keeps_the_export_keys_and_event_ids(testbed, deployment):
-    tier, expected = extract_sample(testbed, "0.1.1", deployment)
+@pytest.mark.parametrize("release", RELEASES)
+def test_keeps_the_export_keys_and_event_ids(testbed, release, deployment):
+    tier, expected = extract_sample(testbed, release, deployment)
     old_objects = hash_objects(tier)
     tier.write_config(EXPORT_SETTINGS)
     tier.start()
@@ -133,8 +136,9 @@ def test_keeps_the_export_keys_and_event_ids(testbed, deployment):
 
 
 @pytest.mark.parametrize("deployment", DEPLOYMENTS)
-def test_rebuilds_the_same_index_from_the_archive(testbed, deployment):
-    tier, expected = extract_sample(testbed, "0.1.1", deployment)
+@pytest.mark.parametrize("release", RELEASES)
+def test_rebuilds_the_same_index_from_the_archive(testbed, release, deployment):
+    tier, expected = extract_sample(testbed, release, deployment)
     tier.rebuild_index()
     check_rows(list_uploads(tier.servers[0]), expected["rebuilt_uploads"])
     check_downloads(tier, expected["rebuilt_uploads"])
@@ -158,8 +162,9 @@ def test_the_migration_of_a_store_survives_a_kill_at_each_write(testbed, system_
 
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize("deployment", DEPLOYMENTS)
-def test_the_upgrade_survives_repeated_kills_at_random_points(testbed, deployment, seed):
-    tier, expected = extract_sample(testbed, "0.1.1", deployment)
+@pytest.mark.parametrize("release", RELEASES)
+def test_the_upgrade_survives_repeated_kills_at_random_points(testbed, release, deployment, seed):
+    tier, expected = extract_sample(testbed, release, deployment)
     old_objects = hash_objects(tier)
     tier.write_config(EXPORT_SETTINGS)
     generator = random.Random(seed)
@@ -177,8 +182,9 @@ def test_the_upgrade_survives_repeated_kills_at_random_points(testbed, deploymen
 
 @pytest.mark.parametrize(("deployment", "system_call"), [
     ("etcd", None), ("servers-1", "/^f(data)?sync"), ("servers-3", "/^(rename|pwrite64)")])
-def test_an_agent_continues_from_its_state_and_spool(testbed, deployment, system_call):
-    tier, expected = extract_sample(testbed, "0.1.1", deployment)
+@pytest.mark.parametrize("release", RELEASES)
+def test_an_agent_continues_from_its_state_and_spool(testbed, release, deployment, system_call):
+    tier, expected = extract_sample(testbed, release, deployment)
     tier.start()
     agent = tier.create_agent()
     for call_number in range(1, 4) if system_call else ():

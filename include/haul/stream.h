@@ -21,7 +21,8 @@ struct StreamOptions {
   std::string network = "packet";
   // Client only. Empty selects every interface that has a route to the server.
   std::vector<std::string> interfaces;
-  // The stream fails if connecting, sent data or closing makes no progress for this long.
+  // The stream fails if connecting or sent data makes no progress, or the peer's host does not
+  // answer, for this long. Without TLS, so does a close that the peer does not return. Positive.
   std::chrono::milliseconds progress_timeout{61'000};
 };
 

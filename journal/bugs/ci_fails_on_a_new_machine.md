@@ -1,0 +1,15 @@
+# CI failed on a new machine
+
+**Found by.** The acceptance checks.
+
+**How it showed.** ESLint lacked `js-yaml`, and eleven tests against the kernel were skipped, which fails CI.
+
+**Cause.** Debian's `eslint` only recommends `node-js-yaml`. Some kernels disable Multipath TCP in each new network namespace, and
+the harness probed the host's.
+
+**Fix.** The package is installed by name. Each test namespace enables Multipath TCP, and the probe runs in one. The host's
+setting is not touched.
+
+**Cost.** None.
+
+**Test.** The eleven tests marked `kernel_mptcp` run and pass.
