@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from harness import wait_until
 from harness.namespaces import run_checked
 from harness.streams import SERVER_V4, SERVER_V6, Topology, Transfer, wait_for_counter
 
@@ -169,3 +170,23 @@ def test_listener_keeps_an_idle_kernel_client(testbed):
     time.sleep(10)
     transfer.send_bytes(1000)
     transfer.finish()
+
+
+def test_listener_outputs_no_repetition_when_stripping_starts_after_the_first_data_ack(testbed):
+    topology = Topology(testbed)
+    configure_kernel(topology.client)
+    listener = topology.start_haul_listener()
+    client = topology.start_kernel_client()
+    Transfer(client, listener).send_bytes(100)
+    wait_until(lambda: "ESTAB 0 0" in " ".join(topology.client.run_command("ss", "-HM").split()),
+               "the DATA_ACK")
+    topology.client.run_command("nft", "add table ip strip; " + "".join(
+        f"add chain ip strip {hook} {{ type filter hook {hook} priority 0; }}; "
+        f"add rule ip strip {hook} meta l4proto tcp reset tcp option mptcp; "
+        for hook in ("input", "output")))
+    client.popen.stdin.write(b"second")
+    client.popen.stdin.flush()
+    wait_until(lambda: not listener.is_running() or listener.stdout_path.stat().st_size > 106,
+               "the kernel's repetition")
+    assert listener.stdout_path.read_bytes()[100:] == b"second"
+    assert listener.wait() == 75

@@ -104,6 +104,8 @@ haul_result haul_listener_create(const char* address, const haul_stream_options*
 /* `*address` is valid while the listener exists. */
 haul_result haul_listener_get_address(const haul_listener* listener, const char** address);
 haul_result haul_listener_accept(haul_listener* listener, haul_stream** stream);
+/* Thread-safe. Makes waiting and later calls of haul_listener_accept fail. */
+haul_result haul_listener_abort(haul_listener* listener);
 void haul_listener_destroy(haul_listener* listener);
 
 /* NOLINTEND(readability-identifier-naming) */

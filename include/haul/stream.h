@@ -66,12 +66,15 @@ class Listener {
   Listener(const std::string& address, const StreamOptions& options);
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
-  // Refuses further clients. Accepted streams continue.
+  // Calls abort().
   ~Listener();
 
   [[nodiscard]] const std::string& get_address() const { return address_; }
   // Waits for the next client that authenticates.
   Stream accept();
+  // Refuses further clients, and makes accept() throw, also where it waits in another thread.
+  // Accepted streams continue.
+  void abort();
 
  private:
   std::shared_ptr<StreamThread> thread_;

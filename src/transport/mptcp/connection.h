@@ -102,7 +102,10 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void set_read_threshold(std::uint32_t size) override {
     protocol_.receiver.set_read_threshold(size);
   }
-  void set_authenticated() override { protocol_.fallback.set_authenticated(); }
+  void set_authenticated() override {
+    protocol_.fallback.set_authenticated();
+    protocol_.receiver.set_authenticated();
+  }
   [[nodiscard]] bool has_peer_finished() const override {
     return protocol_.receiver.has_peer_finished();
   }

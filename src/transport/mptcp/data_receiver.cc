@@ -219,6 +219,8 @@ void DataReceiver::insert_data(DataOffset offset, Bytes data) {
     data = data.first(
         std::min<std::uint64_t>(data.size(), *fin_offset_ - std::min(offset, *fin_offset_)));
   }
+  has_conflict_ |= !is_authenticated_ && buffer_.has_different_copy(offset.value, data);
+  if (has_conflict_) return;
   const std::size_t prior_size = buffer_.get_readable_size();
   buffer_.insert(offset.value, data);
   const std::size_t size = buffer_.get_readable_size();

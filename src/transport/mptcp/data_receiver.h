@@ -29,6 +29,10 @@ class DataReceiver {
   [[nodiscard]] bool deliver_unmapped_data(Subflow& subflow);
   // After fallback, the subflow's FIN ends the stream.
   void handle_plain_fin();
+  // The application detects wrong bytes by itself, so copies are not compared.
+  void set_authenticated() { is_authenticated_ = true; }
+  // Two copies of a byte differed, so one was rewritten. Nothing is stored from then on.
+  [[nodiscard]] bool has_conflict() const { return has_conflict_; }
   // True once after the application has something new to read.
   bool take_event() { return std::exchange(has_event_, false); }
 
@@ -74,6 +78,8 @@ class DataReceiver {
   std::uint32_t read_threshold_ = 0;
   bool peer_uses_64_bit_sequence_ = false;
   bool has_event_ = false;
+  bool is_authenticated_ = false;
+  bool has_conflict_ = false;
 };
 
 }  // namespace haul::mptcp

@@ -43,7 +43,7 @@ void Fallback::handle_unmapped_data(TimePoint now) {
 }
 
 bool Fallback::detect_repetition(Bytes payload, DataOffset acked_offset) {
-  if (!is_opener_ || is_authenticated_ ||
+  if (is_authenticated_ ||
       !(can_start() || (is_announcing() && acked_offset <= *infinite_mapping_offset_))) {
     return false;
   }

@@ -46,7 +46,7 @@ class Fallback {
   // Precondition: !has_joined().
   void handle_infinite_mapping();
   void handle_unmapped_data(TimePoint now);
-  // Rule 3 fails if DSS is stripped both ways: a Linux listener then sends its data again, until
+  // Rule 3 fails if DSS is stripped both ways: a Linux peer then sends its data again, until
   // it receives a byte that followed the fallback. Call this with each unmapped, in-order
   // `payload` and the ACK of its segment. Returns true if it starts as the first one did.
   bool detect_repetition(Bytes payload, DataOffset acked_offset);

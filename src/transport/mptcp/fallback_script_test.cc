@@ -137,6 +137,29 @@ TEST_F(FallbackScriptTest, ARepetitionFailsTheStreamWhileThePeerCannotKnowOfTheF
   EXPECT_EQ(stream_->get_failure(), StreamFailure::kProtocolError);
 }
 
+TEST_F(FallbackScriptTest, AListenerFailsOnARepetitionOnlyAfterAPause) {
+  establish_listener();
+  inject_segment(0, {.payload = "line"});
+  advance_time(50ms);
+  inject_segment(0, {.payload = "line"});
+  advance_time(200ms);
+  inject_segment(0, {.payload = "line"});
+  EXPECT_EQ(read_text(), "lineline");
+  EXPECT_EQ(stream_->get_failure(), StreamFailure::kProtocolError);
+}
+
+// Swapped 16-bit words keep the checksum.
+TEST_F(FallbackScriptTest, TwoDifferentCopiesWithOneChecksumFailTheStream) {
+  establish_listener();
+  inject_segment(0, make_data(0, 1, "1234"));
+  inject_segment(0, make_data(6, 5, "abcd"));
+  inject_segment(0, make_data(6, 9, "abcd"));
+  EXPECT_EQ(stream_->get_state(), StreamState::kEstablished);
+  inject_segment(0, make_data(4, 13, "56cdab"));
+  EXPECT_EQ(read_text(), "1234");
+  EXPECT_EQ(stream_->get_failure(), StreamFailure::kChecksumFailure);
+}
+
 TEST_F(FallbackScriptTest, ARepetitionIsDataOnceThePeerHasSeenTheFallback) {
   fall_back_opener();
   inject_segment(0, {.payload = "reply"});

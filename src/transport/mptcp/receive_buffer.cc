@@ -122,11 +122,29 @@ void ReceiveBuffer::prefetch_tables() const {
 
 Bytes ReceiveBuffer::peek(std::size_t offset) const {
   if (offset >= get_readable_size()) return {};
-  const std::size_t position = read_offset_ % kChunkSize + offset;
-  const Chunk& chunk = chunks_[position / kChunkSize];
-  const Bytes rest =
-      Bytes(chunk.bytes.get(), chunk.get_size()).subspan(position % kChunkSize - chunk.begin);
+  const Bytes rest = get_chunk_bytes(read_offset_ + offset);
   return rest.first(std::min(rest.size(), get_readable_size() - offset));
+}
+
+Bytes ReceiveBuffer::get_chunk_bytes(std::uint64_t offset) const {
+  const Chunk& chunk = chunks_[offset / kChunkSize - read_offset_ / kChunkSize];
+  return Bytes(chunk.bytes.get(), chunk.get_size()).subspan(offset % kChunkSize - chunk.begin);
+}
+
+bool ReceiveBuffer::has_different_copy(std::uint64_t offset, Bytes data) const {
+  const std::vector<tcp::Range>& ranges = out_of_order_.get_ranges();
+  const std::uint64_t end_offset = offset + data.size();
+  for (auto range = std::ranges::upper_bound(ranges, offset, {}, &tcp::Range::end);
+       range != ranges.end() && range->begin < end_offset; ++range) {
+    const std::uint64_t overlap_end = std::min(range->end, end_offset);
+    for (std::uint64_t position = std::max(range->begin, offset); position < overlap_end;) {
+      const Bytes held = get_chunk_bytes(position);
+      const std::size_t size = std::min<std::uint64_t>(held.size(), overlap_end - position);
+      if (!std::ranges::equal(held.first(size), data.subspan(position - offset, size))) return true;
+      position += size;
+    }
+  }
+  return false;
 }
 
 void ReceiveBuffer::consume(std::size_t size) {

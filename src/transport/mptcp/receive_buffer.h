@@ -47,6 +47,8 @@ class ReceiveBuffer {
   [[nodiscard]] bool is_in_window(tcp::Range range) const { return range.end <= window_end_; }
   // The budget's second half is reserved for data that lets a reader progress.
   [[nodiscard]] bool has_memory(bool is_in_order) const;
+  // True if `data` differs from bytes at the same offsets that are held out of order.
+  [[nodiscard]] bool has_different_copy(std::uint64_t offset, Bytes data) const;
   // Keeps the first copy of each byte. Precondition: the range is in the window.
   void insert(std::uint64_t offset, Bytes data);
 
@@ -69,6 +71,8 @@ class ReceiveBuffer {
     [[nodiscard]] std::size_t get_size() const { return end - begin; }
   };
 
+  // From `offset` to the end of its chunk, of which only the stored bytes are valid.
+  [[nodiscard]] Bytes get_chunk_bytes(std::uint64_t offset) const;
   void store(std::uint64_t offset, Bytes data);
   // Makes the chunk at `index` cover the positions `begin` to `end`.
   Chunk& extend_chunk(std::size_t index, std::uint32_t begin, std::uint32_t end);

@@ -191,12 +191,15 @@ std::optional<wire::DssMapping> SegmentProcessor::find_mapping_option() const {
 
 // Linux repeats data only on an idle subflow.
 bool SegmentProcessor::detect_repetition() {
+  // Half of Linux's minimum RTO. A listener that sends nothing never stops checking.
+  constexpr Duration kMinOpenerPause = 100ms;
+  const Duration min_pause = std::max(subflow_.get_sender().get_rtt().get_minimum() / 2,
+                                      state_.is_opener ? Duration{} : kMinOpenerPause);
   return !segment_.payload.empty() &&
          arrival_.payload_range.begin == subflow_.flow.get_receiver().get_next_offset() &&
          state_.fallback.detect_repetition(segment_.payload,
                                            to_fallback_offset(arrival_.ack_offset)) &&
-         now_ - subflow_.liveness.get_last_data_time() >=
-             subflow_.get_sender().get_rtt().get_minimum() / 2;
+         now_ - subflow_.liveness.get_last_data_time() >= min_pause;
 }
 
 void SegmentProcessor::handle_payload() {
@@ -215,6 +218,10 @@ void SegmentProcessor::handle_payload() {
   const auto result = state_.fallback.has_fallen_back()
                           ? receiver.receive_plain(now_, subflow_, segment_, range, option)
                           : receiver.receive_mapped(now_, subflow_, segment_, range, option);
+  if (receiver.has_conflict()) {
+    ++state_.context.counters[Counter::kResetChecksumFailure];
+    return connection_.fail(StreamFailure::kChecksumFailure);
+  }
   if (!result) return connection_.reset_subflow(subflow_, result.error());
   if (segment_.has_flag(wire::kFin)) subflow_.flow.get_receiver().record_fin(range.end);
   if (subflow_.get_unmapped_size() > 0) handle_unmapped_data();

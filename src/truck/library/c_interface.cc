@@ -214,4 +214,8 @@ haul_result haul_listener_accept(haul_listener* listener, haul_stream** stream) 
       stream, [&] { return new haul_stream{require_pointer(listener, "listener")->accept()}; });
 }
 
+haul_result haul_listener_abort(haul_listener* listener) {
+  return convert_exceptions([&] { require_pointer(listener, "listener")->abort(); });
+}
+
 void haul_listener_destroy(haul_listener* listener) { delete listener; }

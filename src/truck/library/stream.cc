@@ -24,7 +24,7 @@ StreamOptions limit_progress_timeout(StreamOptions options) {
 
 struct StreamHandle {
   explicit StreamHandle(std::shared_ptr<StreamThread> stream_thread)
-      : thread(std::move(stream_thread)), channel(thread->take_channel()) {}
+      : thread(std::move(stream_thread)), channel(get_value_or_throw(thread->take_channel())) {}
   ~StreamHandle() { channel->abort(); }
 
   std::shared_ptr<StreamThread> thread;
@@ -65,7 +65,9 @@ Listener::Listener(const std::string& address, const StreamOptions& options)
           [&] { return StreamThread::listen(address, limit_progress_timeout(options)); })),
       address_(thread_->get_listen_address().to_string()) {}
 
-Listener::~Listener() { thread_->stop_accepting(); }
+Listener::~Listener() { abort(); }
+
+void Listener::abort() { thread_->stop_accepting(); }
 
 Stream Listener::accept() { return Stream(std::make_unique<StreamHandle>(thread_)); }
 

@@ -140,6 +140,13 @@ TEST_P(ListenerTest, ThrowsAtEachDescriptorLimitThatIsTooLow) {
   }
 }
 
+TEST_P(ListenerTest, AbortEndsAWaitingAccept) {
+  auto result = std::async(std::launch::async, [&] { listener_->accept(); });
+  ASSERT_EQ(result.wait_for(std::chrono::milliseconds(100)), std::future_status::timeout);
+  listener_->abort();
+  EXPECT_THROW(result.get(), Exception);
+}
+
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, ListenerTest, testing::Bool());
 
 }  // namespace

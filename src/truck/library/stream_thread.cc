@@ -80,9 +80,11 @@ void StreamThread::start_thread(mptcp::Endpoint& endpoint, Duration close_timeou
   });
 }
 
-std::shared_ptr<StreamChannel> StreamThread::take_channel() {
+Expected<std::shared_ptr<StreamChannel>> StreamThread::take_channel() {
   std::unique_lock lock(mutex_);
-  condition_.wait(lock, [this] { return !unaccepted_channels_.empty(); });
+  condition_.wait(lock, [this] { return !unaccepted_channels_.empty() || !is_accepting_; });
+  if (unaccepted_channels_.empty())
+    return make_error(ErrorCause::kFailed, "the listener was aborted");
   std::shared_ptr<StreamChannel> channel = std::move(unaccepted_channels_.front());
   unaccepted_channels_.pop_front();
   return channel;
@@ -92,6 +94,7 @@ void StreamThread::stop_accepting() {
   const std::lock_guard lock(mutex_);
   is_accepting_ = false;
   for (const auto& channel : std::exchange(unaccepted_channels_, {})) channel->abort();
+  condition_.notify_all();
   loop_->post([] {});
 }
 

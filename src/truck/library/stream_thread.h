@@ -28,8 +28,9 @@ class StreamThread final : private Task {
   ~StreamThread() override;
 
   [[nodiscard]] SocketAddress get_listen_address() const { return server_host_->get_address(); }
-  // Waits for the next stream; an opener has one. The channel must not be used after the thread.
-  std::shared_ptr<StreamChannel> take_channel();
+  // Waits for the next stream; an opener has one. Fails after stop_accepting(). The channel must
+  // not be used after the thread.
+  Expected<std::shared_ptr<StreamChannel>> take_channel();
   // Aborts the streams that were not taken, and refuses new ones.
   void stop_accepting();
 
