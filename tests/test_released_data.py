@@ -47,9 +47,11 @@ def check_downloads(tier, uploads):
     for upload in uploads:
         content = write_source_file(tier.testbed, upload["name"], upload["size"]).read_bytes()
         expected_sha256 = hashlib.sha256(content[:upload["committed_offset"]]).hexdigest()
+        # An agent's version has no hash before its Seal.
+        selector = (["--sha256", upload["sha256"]] if upload["sha256"]
+                    else ["--upload-id", upload["upload_id"]])
         for server in tier.servers:
-            assert server.fetch_sha256(upload["name"], "--partial", "--sha256",
-                                       upload["sha256"]) == expected_sha256, upload
+            assert server.fetch_sha256(upload["name"], "--partial", *selector) == expected_sha256
 
 
 def check_answers(tier, expected):
@@ -199,10 +201,15 @@ def test_an_agent_continues_from_its_state_and_spool(testbed, release, deploymen
     agent.run_control("resume")
     agent.wait_until_empty()
 
-    # The saved file and the prefix keep their versions.
     uploads = [row for row in list_uploads(tier.servers[0]) if row["name"] in SPOOLED_SIZES]
-    assert [(row["name"], row["committed_offset"]) for row in uploads] == [*SPOOLED_SIZES.items()]
     check_downloads(tier, uploads)
-    missing_bytes = sum(SPOOLED_SIZES.values()) - sum(
-        row["committed_offset"] for row in expected["uploads"] if row["name"] in SPOOLED_SIZES)
+    old_offsets = [(row["name"], row["committed_offset"]) for row in expected["uploads"]
+                   if row["name"] in SPOOLED_SIZES]
+    offsets = sorted((row["name"], row["committed_offset"]) for row in uploads)
+    missing_bytes = sum(SPOOLED_SIZES.values())
+    if release == "0.1.1":  # The saved file and the prefix keep their versions.
+        assert offsets == [*SPOOLED_SIZES.items()]
+        missing_bytes -= sum(offset for _, offset in old_offsets)
+    else:  # Its records name inodes, which the extraction changed. See test_rolling_upgrade.py.
+        assert offsets == sorted([*SPOOLED_SIZES.items(), *old_offsets])
     tier.wait_for_metric("committed_bytes_total", len(tier.servers) * missing_bytes)
