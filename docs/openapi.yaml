@@ -133,16 +133,17 @@ paths:
           description: Servers not to ask. An unreachable one delays each page by 2 s.
       responses:
         "200":
-          description: One page, without the trucks that only unreachable or skipped servers know.
+          description: One page, from the servers that answered.
           content:
             application/json:
               schema:
                 type: object
-                required: [trucks, next_cursor, unreachable_servers]
+                required: [trucks, next_cursor, unreachable_servers, complete]
                 properties:
                   trucks: {type: array, items: {$ref: "#/components/schemas/Truck"}}
                   next_cursor: {type: [string, "null"]}
                   unreachable_servers: {type: array, items: {type: string}}
+                  complete: {type: boolean, description: "False if two of some truck's three replicas are unreachable or skipped, so that trucks may be missing or outdated."}
         default: {$ref: "#/components/responses/Error"}
   /v1/spool:
     get:
@@ -343,6 +344,7 @@ components:
         removed: {const: true, description: Only in a list with hidden.}
         generation: {type: integer}
         completion_sequence: {type: integer, description: Orders one name's versions; 0 if partial.}
+        sequence: {type: integer, description: "As completion_sequence, but also for a partial version."}
         export_key: {type: [string, "null"]}
         replicated: {type: boolean, description: "False if only one disk has the listed size, which may then never have been committed."}
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}

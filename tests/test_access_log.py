@@ -1,7 +1,7 @@
 """access.log when the disk loses power or blocks."""
 
+import contextlib
 import shutil
-import subprocess
 
 import pytest
 
@@ -21,6 +21,16 @@ def start_server_on_image(testbed):
     return MonitoredServer(testbed, data_directory=directory / "data"), image
 
 
+@contextlib.contextmanager
+def freeze_disk(server):
+    fsfreeze, directory = shutil.which("fsfreeze", path=SEARCH_PATH), server.data_directory.parent
+    run_checked([fsfreeze, "--freeze", directory])
+    try:
+        yield
+    finally:
+        run_checked([fsfreeze, "--unfreeze", directory])
+
+
 def test_entry_of_a_removal_survives_a_power_loss(testbed):
     server, image = start_server_on_image(testbed)
     digest = server.save_file()
@@ -35,11 +45,17 @@ def test_entry_of_a_removal_survives_a_power_loss(testbed):
 def test_blocked_log_makes_a_download_unavailable(testbed):
     server, _ = start_server_on_image(testbed)
     server.save_file()
-    fsfreeze, directory = shutil.which("fsfreeze", path=SEARCH_PATH), server.data_directory.parent
-    run_checked([fsfreeze, "--freeze", directory])
-    try:
+    with freeze_disk(server):
         response, body = send_request(server, "/v1/upload/content", FILE)
-    finally:
-        subprocess.run([fsfreeze, "--unfreeze", directory])
     assert response.status == 503 and b"access.log" in body
     assert send_request(server, "/v1/upload/content", FILE)[0].status == 200
+
+
+def test_removal_that_failed_at_a_blocked_log_does_not_run_later(testbed):
+    server, _ = start_server_on_image(testbed)
+    digest = server.save_file()
+    with freeze_disk(server):
+        result = server.run_admin("remove", "--truck", "truck-1", "--sha256", digest, "file.bin")
+    assert result.returncode == 75
+    for _ in range(3):  # Each passes the log behind the removal.
+        assert server.fetch_sha256("file.bin") == digest

@@ -3,11 +3,15 @@
 import http.client
 import json
 import os
+import shutil
+import signal
 import struct
+import time
 from pathlib import Path
 from urllib.parse import urlencode, urlsplit
 
 import pytest
+from selenium.webdriver.common.by import By
 
 from harness import wait_until
 from harness.admin_api import call_api
@@ -19,6 +23,7 @@ from harness.ingest_tier import IngestTier, list_uploads
 from harness.uploads import open_route
 
 MARKUP = "<img src=x onerror=alert(1)>\"'&amp;?#%41"
+LONG_DIRECTORY = "/".join(["d" * 250] * 6)
 FIRST_NAME = "#trucks tr:first-child td:first-child"
 
 
@@ -177,6 +182,134 @@ def test_empty_fleet_and_servers_that_are_down(testbed, browser):
     assert len(browser.list_texts("#server-list tbody tr")) == 3
     assert console.stop() == 0
     browser.wait_for_text("#notices", "haul console is not running")
+
+
+def open_spool(testbed, browser, names):
+    """Shows the listing of an agent that holds `names`, the first as its newest file."""
+    agent = Agent(open_route(testbed), '[[rule]]\npattern = "*"\non_request = true\n')
+    for index, name in enumerate(names):
+        agent.add_file(name, 10, age_s=60 + 10 * index)
+    agent.start()
+    browser.driver.get(start_console(agent.route.server)[1] + "#truck?name=truck-1")
+    browser.wait_for_text("#spool", f"of {len(names)} files")
+    return agent
+
+
+def double_click(browser, selector, text):
+    """The page has time to change between the two clicks."""
+    element = next(element for element in browser.driver.find_elements(By.CSS_SELECTOR, selector)
+                   if element.text == text)
+    browser.evaluate_script("arguments[0].scrollIntoView({block: 'center'})", element)
+    box = browser.evaluate_script("arguments[0].getBoundingClientRect()", element)
+    for click_count in (1, 2):
+        for event_type in ("mousePressed", "mouseReleased"):
+            browser.driver.execute_cdp_cmd("Input.dispatchMouseEvent", {
+                "type": event_type, "button": "left", "clickCount": click_count,
+                "x": box["x"] + box["width"] / 2, "y": box["y"] + box["height"] / 2})
+        time.sleep(0.4)
+
+
+@pytest.mark.parametrize("names", [
+    ["clip.mp4", "cam/clip.mp4"], ["]!.mp4", "cam/]!.mp4"], [".é*", "cam/.é*", ".éx"],
+    [f"{LONG_DIRECTORY}/1.mp4", f"{LONG_DIRECTORY}/2.mp4"]], ids=["base", "bracket", "dot", "long"])
+def test_request_selects_only_its_own_file(testbed, browser, names):
+    server = open_spool(testbed, browser, names).route.server
+    browser.click_element("#spool button", "Request")
+    wait_until(lambda: "done" in browser.list_texts("#requests .badge")
+               or browser.list_texts("#spool .critical"), "the end of the request")
+    assert [upload["name"] for upload in list_uploads(server)] == names[:1]
+
+
+def test_badge_marks_one_file_until_its_request_is_cancelled(testbed, browser):
+    agent = open_spool(testbed, browser, [os.fsdecode(b"a\xfe"), os.fsdecode(b"a\xff")])
+    assert agent.process.stop() == 0
+    browser.click_element("#spool button", "Request")
+    browser.wait_for_text("#spool", "requested")
+    assert browser.list_texts("#spool .badge").count("requested") == 1
+    browser.click_element("#requests button", "Cancel")
+    wait_until(lambda: "requested" not in browser.list_texts("#spool .badge"), "no badge")
+
+
+def test_double_click_requests_one_file_and_a_search_counts_its_matches(testbed, browser):
+    agent = open_spool(testbed, browser, [f"cam/{index:02}" for index in range(60)] + ["other"])
+    assert agent.process.stop() == 0
+    for row_number in (3, 6, 9):
+        double_click(browser, f"#spool tr:nth-child({row_number}) button", "Request")
+    wait_until(lambda: len(browser.list_texts("#requests tbody tr")) >= 3, "three requests")
+    assert sorted(request["pattern"] for request in call_api(
+        agent.route.server, "/v1/requests")["requests"]) == ["cam/02", "cam/05", "cam/08"]
+    browser.type_text("#spool [name=search]", "cam")
+    browser.wait_for_text("#spool", "50 of 60 matches")
+
+
+def test_saved_files_follow_the_server_and_a_double_click_turns_two_pages(testbed, browser):
+    tier = IngestTier(testbed, "")
+    [server] = tier.servers
+    tier.send_files(write_files(testbed, {f"log-{index:03}": 10 for index in range(320)}))
+    browser.driver.get(start_console(server)[1] + "#truck?name=truck-1")
+    first_row = "#saved-files tr:first-child"
+    browser.wait_for_text(first_row, "log-000")
+    double_click(browser, "#saved-files button", "Next")
+    browser.wait_for_text(first_row, "log-200")
+    upload = list_uploads(server)[200]
+    call_api(server, "/v1/upload", {key: upload[key] for key in ("truck", "name", "upload_id")},
+             "DELETE")
+    browser.wait_for_text(first_row, "log-201")
+    tier.kill()
+    browser.wait_for_text("#saved-files .notice", "may be outdated")
+    tier.start()
+    wait_until(lambda: not browser.list_texts("#saved-files .notice"), "the end of the error")
+
+
+def test_downloads_name_a_partial_file_and_one_that_is_not_utf8(testbed, browser):
+    route = open_route(testbed)
+    agent = Agent(route, 'rule = [{pattern = "*.log", follow = true}]\n')
+    agent.add_file(os.fsdecode(b"clip\xff.mp4"), 10)
+    testbed.enter_context(open(agent.spool / "engine.log", "ab", buffering=0)).write(b"line\n")
+    agent.start()
+    wait_until(lambda: [(upload["complete"], upload["committed_offset"]) for upload
+                        in list_uploads(route.server)] == [(True, 10), (False, 5)], "both uploads")
+    browser.driver.get(start_console(route.server)[1] + "#truck?name=truck-1")
+    for row_number, name in enumerate(["clip\ufffd.mp4", "engine.log.partial"], 1):
+        browser.click_element(f"#saved-files tr:nth-child({row_number}) a", "Download")
+        wait_until((browser.download_directory / name).exists, f"the download of {name}")
+
+
+def test_download_of_an_evicted_file(testbed, browser, s3):
+    tier = IngestTier(testbed, "[export]\nevict = true\n" + s3.get_config())
+    [path] = write_files(testbed, {"clip.mp4": 5_000_000})
+    tier.send_files([path])
+    tier.wait_for_metric("evicted_uploads_total", 1)
+    browser.driver.get(start_console(tier.servers[0])[1] + "#truck?name=truck-1")
+    browser.click_element("#saved-files a", "Download")
+    wait_until(lambda: [each.read_bytes() for each in browser.download_directory.glob("*.mp4")]
+               == [path.read_bytes()], "the download")
+
+
+def test_ages_ignore_the_browsers_clock_and_a_paused_console_is_reported(testbed, browser):
+    [server] = start_fleet(testbed, [GeneratedTruck("parked", 9 * DAY_S)]).servers
+    browser.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument",
+                                   {"source": "Date.now = () => 0"})
+    console, url = start_console(server)
+    browser.driver.get(url + "#truck?name=parked")
+    browser.wait_for_text(".heading .badge", "silent")
+    assert "9 d ago" in browser.list_texts("#report .tile")[0]
+    console.send_signal(signal.SIGSTOP)
+    browser.wait_for_text("#notices", "has not answered for 5 s")
+
+
+def test_empty_server_without_its_peers_does_not_call_the_fleet_empty(testbed, browser):
+    first, *others = start_fleet(testbed, [GeneratedTruck("parked")], 3).servers
+    for server in others:
+        server.process.send_signal(signal.SIGSTOP)
+    first.process.kill()
+    shutil.rmtree(first.data_directory)
+    first.start()
+    browser.driver.get(start_console(first)[1])
+    browser.wait_for_text("#trucks", "Unavailable")
+    for server in others:
+        server.process.send_signal(signal.SIGCONT)
+    browser.wait_for_text("#trucks", "parked")
 
 
 def test_refuses_other_tokens_hosts_origins_and_operations(testbed):

@@ -1,4 +1,4 @@
-"""Orders and reports when a server's clock is ahead."""
+"""Orders and renewals when much time passes, or a clock is ahead."""
 
 import os
 
@@ -29,3 +29,18 @@ def test_request_outlives_a_clock_that_was_far_ahead(testbed, monkeypatch):
     assert "clip.mp4" not in server.run_admin("fleet requests").stdout
     restart_server(server, monkeypatch, "+0d")
     assert "pending" in server.run_admin("fleet requests").stdout
+
+
+def test_renewal_names_a_forgotten_truck_whose_certificate_has_expired(testbed):
+    server = MonitoredServer(testbed)
+    testbed.run_haul("credentials", "issue", "--dir", testbed.authority_directory, "--role",
+                     "truck", "--name", "truck-1", "--days", 30,
+                     "--output", testbed.make_path("truck"))
+    arguments = ["fleet", "renew", *server.get_admin_arguments(),
+                 "--dir", testbed.authority_directory]
+    assert "renewed 1 " in testbed.run_haul(*arguments).stdout
+    result = testbed.run_haul(*arguments, wrapper=[
+        "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", "FAKETIME=+100d",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1"])
+    assert result.returncode == 1 and "skipped 'truck-1'" in result.stdout
+    assert "1 wait for their trucks" in result.stdout

@@ -50,7 +50,7 @@ struct Arguments {
 // An order may precede a new truck's first contact, so an unknown name is no error.
 Expected<> warn_about_unknown_truck(Client& client, const std::string& truck) {
   const auto check_page = [&](const Json& page) -> Expected<> {
-    if (page.at("trucks").empty()) {
+    if (page.at("trucks").empty() && admin::is_page_complete(page)) {
       fmt::print(stderr, "warning: no server has heard from truck '{}'; check its name\n",
                  escape_unprintable(truck));
     }
@@ -115,6 +115,10 @@ Expected<> run_renew(Client& client, const Arguments& arguments) {
       arguments.truck.value_or(""), {}, arguments.expiry_day_count, arguments.day_count};
   HAUL_TRY(
       admin::visit_trucks(client, {.truck = arguments.truck}, [&](const Json& page) -> Expected<> {
+        if (!admin::is_page_complete(page)) {
+          return make_error(ErrorCause::kUnavailable,
+                            "too few servers answer to know which certificates the trucks use");
+        }
         for (const Json& truck : page.at("trucks")) {
           const Json& certificate = truck.at("certificate");
           if (!certificate.is_null())

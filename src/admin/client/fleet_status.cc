@@ -70,20 +70,25 @@ Expected<> write_fleet_status(Client& client, const std::optional<std::string>& 
       is_json ? ""
               : fmt::format(kFleetRow, "TRUCK", "LAST CONTACT", "AGENT", "FLEET CONFIGURATION",
                             "TRUCK CONFIGURATION", "CERTIFICATE", "THIS MONTH");
-  return visit_trucks(client, {.truck = truck}, [&](const Json& page) -> Expected<> {
+  bool is_complete = true;
+  HAUL_TRY(visit_trucks(client, {.truck = truck}, [&](const Json& page) -> Expected<> {
+    is_complete &= is_page_complete(page);
     const Json& unreachable_servers = page.at("unreachable_servers");
     if (!unreachable_servers.empty()) {
       fmt::print(stderr, "the servers {} do not answer\n", dump_json(unreachable_servers));
     }
     if (truck && page.at("trucks").empty()) {
-      return make_error(
-          unreachable_servers.empty() ? ErrorCause::kNotFound : ErrorCause::kUnavailable,
-          "no server that answers has heard from truck '{}'", *truck);
+      return make_error(unreachable_servers.empty() && is_complete ? ErrorCause::kNotFound
+                                                                   : ErrorCause::kUnavailable,
+                        "no server that answers has heard from truck '{}'", *truck);
     }
     for (const Json& entry : page.at("trucks"))
       text += is_json ? dump_json(entry) + '\n' : format_fleet_row(entry);
     return write(std::exchange(text, {}));
-  });
+  }));
+  if (is_complete) return {};
+  return make_error(ErrorCause::kUnavailable,
+                    "too few servers answer, so trucks may be missing or outdated");
 }
 
 }  // namespace haul::admin

@@ -140,6 +140,11 @@ Expected<> visit_trucks(Client& client, TrucksRequest request,
   return {};
 }
 
+// Release 0.2.0 omits the field.
+bool is_page_complete(const Json& page) {
+  return page.value("complete", page.at("unreachable_servers").size() < 2);
+}
+
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write) {
   TrucksRequest request;
   tls::UnixTime now = 0;

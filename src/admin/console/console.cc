@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/clock.h>
 
+#include "admin/client/report.h"
 #include "admin/console/fleet_monitor.h"
 #include "admin/console/request_guard.h"
 #include "base/random.h"
@@ -70,13 +71,16 @@ HttpResponse make_web_file_response(const std::string& name) {
 }
 
 // A truck chooses a file's name and bytes, so the browser must never take it for a page or script.
-void mark_as_download(HttpResponse& response, const std::string& name) {
+void mark_as_download(HttpResponse& response, const catalog::CatalogEntry& entry) {
+  // A browser ignores a name that is not UTF-8. dump_json() replaces such bytes.
+  const std::string name = Json::parse(dump_json(Json(entry.key.name)));
   static const TextMap kTypes{
       {".mov", "video/quicktime"}, {".mp4", "video/mp4"}, {".webm", "video/webm"}};
   response.content_type = select_content_type(kTypes, name);
   response.headers["Content-Security-Policy"] = "sandbox; default-src 'none'";
   response.headers["Content-Disposition"] =
-      "attachment; filename*=UTF-8''" + server::encode_component(name.substr(name.rfind('/') + 1));
+      "attachment; filename*=UTF-8''" + server::encode_component(name.substr(name.rfind('/') + 1)) +
+      (entry.is_complete() ? "" : ".partial");
 }
 
 class LoopbackConsole final : public Console {
@@ -125,8 +129,9 @@ class LoopbackConsole final : public Console {
     if (operation == "GET /fleet") {
       respond(make_json_response(describe_fleet(*parameters)));
     } else if (operation == "GET /truck") {
-      submit_job(
-          [=](Client& client) { respond(make_json_response(fetch_truck(client, *parameters))); });
+      submit_job([=, this](Client& client) {
+        respond(make_json_response(fetch_truck(client, *parameters)));
+      });
     } else if (operation == "GET /content") {
       const Expected<catalog::VersionQuery> query = admin::parse_version_query(*parameters);
       HAUL_TRY(query);
@@ -148,6 +153,7 @@ class LoopbackConsole final : public Console {
     HAUL_TRY(page);
     page->update({{"status", snapshot.status ? *snapshot.status : Json()},
                   {"complete", snapshot.is_complete},
+                  {"has_all_trucks", snapshot.has_all_trucks},
                   {"age_seconds", absl::ToDoubleSeconds(absl::Now() - snapshot.read_time)},
                   {"error", snapshot.error ? Json(snapshot.error->message) : Json()},
                   {"endpoint", client_.get_endpoint()},
@@ -156,15 +162,18 @@ class LoopbackConsole final : public Console {
     return dump_json(*page);
   }
 
-  static Expected<std::string> fetch_truck(Client& client, const QueryParameters& parameters) {
+  Expected<std::string> fetch_truck(Client& client, const QueryParameters& parameters) {
     Json truck;
     const auto read_truck = [&](const Json& page) -> Expected<> {
       if (page.at("trucks").empty()) {
-        return make_error(ErrorCause::kNotFound,
-                          "no server that answers has a report of this truck");
+        return make_error(
+            admin::is_page_complete(page) ? ErrorCause::kNotFound : ErrorCause::kUnavailable,
+            "no server that answers has a report of this truck");
       }
       truck = page.at("trucks").front();
-      truck["problems"] = find_problems(truck, absl::Now());
+      const absl::Time server_time = absl::Now() + monitor_.get_snapshot().clock_offset;
+      truck["problems"] = find_problems(truck, server_time);
+      truck["server_time_ms"] = absl::ToUnixMillis(server_time);
       return {};
     };
     HAUL_TRY(
@@ -178,9 +187,9 @@ class LoopbackConsole final : public Console {
     if (!entry) return respond(admin::make_error_response(entry.error()));
     server::respond_with_content(request, *entry,
                                  std::bind_front(&LoopbackConsole::read_block, this),
-                                 [respond, name = entry->key.name](HttpResponse response) {
+                                 [respond, entry = *entry](HttpResponse response) {
                                    if (response.headers.contains("ETag"))
-                                     mark_as_download(response, name);
+                                     mark_as_download(response, entry);
                                    respond(std::move(response));
                                  });
   }

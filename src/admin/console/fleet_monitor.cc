@@ -5,6 +5,7 @@
 #include <deque>
 #include <future>
 
+#include "admin/client/report.h"
 #include "base/time.h"
 
 namespace haul::console {
@@ -74,6 +75,8 @@ Expected<> FleetMonitor::read_fleet(const std::stop_token& stop_token) {
   HAUL_TRY(
       admin::Client::read_json(client_.send_request("GET", admin::kStatusPath, {}), read_status));
   const absl::Time read_time = absl::Now();
+  const absl::Duration clock_offset = server_time - read_time;
+  bool has_all_trucks = true;
 
   TruckTable trucks;
   std::deque<std::future<Expected<TruckTable>>> pages;
@@ -82,6 +85,7 @@ Expected<> FleetMonitor::read_fleet(const std::stop_token& stop_token) {
     auto response = client_.send_request("GET", admin::kTrucksPath, to_parameters(request));
     HAUL_TRY(admin::Client::read_json(response.map(omit_trucks), [&](const Json& page) {
       for (const Json& name : page.at("unreachable_servers")) request.skipped_servers.insert(name);
+      has_all_trucks &= admin::is_page_complete(page);
       has_next_page = !page.at("next_cursor").is_null();
       if (has_next_page) request.cursor = page.at("next_cursor");
       return Expected<>();
@@ -93,11 +97,13 @@ Expected<> FleetMonitor::read_fleet(const std::stop_token& stop_token) {
       trucks.append_table(std::move(*page));
       // The copies take linear time in all.
       if (std::has_single_bit(++page_count)) {
-        publish_snapshot({status, std::make_shared<TruckTable>(trucks), false, read_time});
+        publish_snapshot({status, std::make_shared<TruckTable>(trucks), false, read_time,
+                          has_all_trucks, clock_offset});
       }
     }
   }
-  publish_snapshot({status, std::make_shared<TruckTable>(std::move(trucks)), true, read_time});
+  publish_snapshot({status, std::make_shared<TruckTable>(std::move(trucks)), true, read_time,
+                    has_all_trucks, clock_offset});
   return {};
 }
 

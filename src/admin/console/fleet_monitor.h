@@ -12,9 +12,11 @@ namespace haul::console {
 struct FleetSnapshot {
   std::shared_ptr<const Json> status;  // Null until the server has answered.
   std::shared_ptr<const TruckTable> trucks = std::make_shared<TruckTable>();
-  bool is_complete = false;    // False during the first read, which publishes growing tables.
-  absl::Time read_time;        // By this host's clock.
-  std::optional<Error> error;  // Of the last read, after which the other fields are older.
+  bool is_complete = false;     // False during the first read, which publishes growing tables.
+  absl::Time read_time;         // By this host's clock.
+  bool has_all_trucks = true;   // False if too few servers answered.
+  absl::Duration clock_offset;  // Of the server's clock from this host's.
+  std::optional<Error> error;   // Of the last read, after which the other fields are older.
 };
 
 // Reads on its own thread: at the start, and then periodically while get_snapshot() is called.

@@ -1,6 +1,7 @@
 // HTTP requests and responses, apart from their transport.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <optional>
@@ -17,6 +18,7 @@ struct HttpRequest {
   std::map<std::string, std::string> headers;  // By lowercase name.
   std::string body;
   std::optional<tls::Identity> client;  // Empty on a listener without TLS.
+  std::chrono::steady_clock::time_point receive_time = std::chrono::steady_clock::now();
 };
 
 using BlockCallback = std::function<void(Expected<SharedBytes>)>;

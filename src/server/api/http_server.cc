@@ -14,6 +14,7 @@
 #include <boost/beast/http/write.hpp>
 // clang-format on
 #include <absl/strings/ascii.h>
+#include <poll.h>
 
 #include <list>
 #include <optional>
@@ -122,6 +123,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return !peer_ || environment_.credentials->check_peer(*peer_, tls::read_system_clock());
   }
 
+  [[nodiscard]] bool has_peer_closed() {
+    pollfd entry{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    return ::poll(&entry, 1, 0) > 0;
+  }
+
   // Returns a function that runs `handle` on the HTTP thread.
   template <typename Value>
   std::function<void(Value)> bind_to_thread(void (Connection::*handle)(Value)) {
@@ -135,6 +141,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dispatch_request() {
     if (!is_peer_valid()) return;
     auto message = parser_->release();
+    const bool is_read =
+        message.method() == http::verb::get || message.method() == http::verb::head;
+    // A change that waited in the socket, as during a pause, could undo what its client did next.
+    if (!is_read && has_peer_closed()) return;
     is_responding_ = true;
     is_head_request_ = message.method() == http::verb::head;
     header_ = {};
@@ -196,6 +206,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   template <typename Write>
   void start_write(Write write) {
+    if (!is_peer_valid()) return close();  // A revocation also ends a running download.
     is_writing_ = true;
     set_timeout(kProgressTimeout);
     use_stream([&](auto& stream) {

@@ -79,14 +79,16 @@ struct TruckStatus {
 // In the order of names.
 struct TruckPage {
   std::vector<TruckStatus> trucks;
-  std::optional<std::string> next;  // Empty on the last page.
-  HAUL_FIELDS(trucks, next)
+  std::optional<std::string> next;           // Empty on the last page.
+  std::optional<tls::UnixTime> server_time;  // Only between servers.
+  HAUL_FIELDS(trucks, next, server_time)
 };
 
 // The trucks of all servers that answered.
 struct FleetPage {
   TruckPage page;
   std::vector<std::string> unreachable_servers;
+  bool is_complete = true;  // False if two replicas of some truck were unreachable or skipped.
 };
 
 }  // namespace haul::admin

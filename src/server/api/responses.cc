@@ -49,6 +49,7 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   json.add_flag("replicated", entry.is_replicated);
   json.add_number("generation", entry.generation);
   json.add_number("completion_sequence", entry.completion_sequence);
+  json.add_number("sequence", entry.ordinal.value);
   json.add_text_or_null("export_key", entry.export_key);
   json.add_time("modification_time", absl::FromUnixNanos(entry.modification_time_ns));
   json.add_unix_time("completion_time", entry.completion_unix_seconds);
@@ -174,6 +175,7 @@ server::HttpResponse make_json_response(const FleetPage& page) {
   json.add_objects("trucks", page.page.trucks, add_truck);
   json.add_text_or_null("next_cursor", page.page.next.value_or(""));
   json.add_texts("unreachable_servers", page.unreachable_servers);
+  json.add_flag("complete", page.is_complete);
   return json.finish_response();
 }
 

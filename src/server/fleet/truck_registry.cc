@@ -23,9 +23,17 @@ std::int64_t rank_report(const admin::TruckStatus& truck) {
 
 }  // namespace
 
-void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck) {
-  merged.name = std::move(truck.name);
+bool is_far_ahead(tls::UnixTime time, tls::UnixTime now) {
+  return time > now + kMaxClockSkewSeconds;
+}
+
+void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now) {
   merged.connection_count += truck.connection_count;
+  const bool is_merged_ahead = is_far_ahead(merged.last_contact_time, now);
+  const bool is_truck_ahead = is_far_ahead(truck.last_contact_time, now);
+  if (is_truck_ahead && !is_merged_ahead && !merged.name.empty()) return;
+  if (is_merged_ahead && !is_truck_ahead) merged = {.connection_count = merged.connection_count};
+  merged.name = std::move(truck.name);
   merged.last_contact_time = std::max(merged.last_contact_time, truck.last_contact_time);
   if (truck.handshake_time_ms >= merged.handshake_time_ms) {
     merged.handshake_time_ms = truck.handshake_time_ms;
@@ -41,11 +49,9 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
   if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck.name)) return;
   Entry& entry = entries_[truck.name];
   admin::TruckStatus merged = decode_entry(entry);
-  // A contact from a clock that was far ahead would hide every later one, and the truck's silence.
-  const tls::UnixTime max_time = tls::read_system_clock().seconds + kMaxClockSkewSeconds;
-  if (truck.last_contact_time > max_time && !merged.name.empty()) return;
-  if (merged.last_contact_time > max_time) merged = {};
+  const tls::UnixTime now = tls::read_system_clock().seconds;
   if (is_own_contact) {
+    if (is_far_ahead(merged.last_contact_time, now)) merged = {};
     // What happens now follows all that is known, although another server's clock may be ahead.
     for (const auto time :
          {&admin::TruckStatus::report_time_ms, &admin::TruckStatus::handshake_time_ms}) {
@@ -53,7 +59,7 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
     }
     if (!std::exchange(entry.is_changed, true)) changed_entries_.push_back(&entry);
   }
-  merge_truck_status(merged, std::move(truck));
+  merge_truck_status(merged, std::move(truck), now);
   merged.connection_count = 0;
   if (std::exchange(entry.encoded_status, encode_tagged(merged)) != entry.encoded_status)
     is_saved_ = false;

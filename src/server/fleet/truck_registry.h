@@ -13,8 +13,12 @@
 
 namespace haul::server {
 
-// Combines two servers' knowledge of one truck, in any order. Adds their connections.
-void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck);
+// True if a clock that was wrong must have given `time`.
+bool is_far_ahead(tls::UnixTime time, tls::UnixTime now);
+
+// Combines two servers' knowledge of one truck, in any order. Adds their connections. A contact far
+// ahead of `now` would hide every later one, and the truck's silence, so any other replaces it.
+void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now);
 
 // Thread-safe.
 class TruckRegistry {

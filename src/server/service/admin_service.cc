@@ -15,6 +15,8 @@ constexpr unsigned kHttpNotFound = 404;
 constexpr unsigned kHttpMethodNotAllowed = 405;
 constexpr unsigned kHttpGone = 410;
 constexpr unsigned kHttpUnavailable = 503;
+// A client waits 15 s for a response. A change that began later could undo what it has done since.
+constexpr Duration kMaxChangeDelay = 5s;
 // The commands of release 0.1 report every status 404 as an absent upload.
 constexpr std::array<std::string_view, 4> kRemovedPaths{"/v1/find", "/v1/read", "/v1/list",
                                                         "/v1/remove"};
@@ -34,6 +36,14 @@ HttpResponse make_routing_error(const HttpRequest& request,
     response.headers["Allow"] = fmt::to_string(fmt::join(allowed_methods, ", "));
   }
   return response;
+}
+
+Expected<> check_change_delay(const HttpRequest& request) {
+  const Duration delay = std::chrono::steady_clock::now() - request.receive_time;
+  if (request.method == "GET" || delay <= kMaxChangeDelay) return {};
+  return make_error(ErrorCause::kUnavailable,
+                    "the request has waited {:.1f} s in this server, and is not executed",
+                    to_seconds(delay));
 }
 
 }  // namespace
@@ -93,7 +103,9 @@ void AdminService::dispatch_request(const Route& route, HttpRequest request,
       [this, needs_authorization, handle = route.handle,
        exchange = Exchange{std::move(request), std::move(*parameters), std::move(respond)}] {
         const auto run_handler = [handle, exchange](const Expected<>& authorization) {
-          const Expected<> result = authorization ? handle(exchange) : authorization;
+          const Expected<> result =
+              authorization.and_then([&] { return check_change_delay(exchange.request); })
+                  .and_then([&] { return handle(exchange); });
           if (!result) exchange.respond(admin::make_error_response(result.error()));
         };
         needs_authorization ? authorize_(*exchange.request.client, run_handler) : run_handler({});

@@ -20,7 +20,8 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       hooks_(std::move(hooks)),
       peers_{std::bind_front(&FleetService::list_peers, this),
              std::bind_front(&Backend::send_query, &backend),
-             std::bind_front(&FleetService::list_replicas, this)},
+             std::bind_front(&FleetService::list_replicas, this),
+             std::bind_front(&FleetService::has_replica_majority, this)},
       documents_(loop, data_directory / "documents", server_name_, peers_,
                  std::bind_front(&FleetService::handle_document_change, this)),
       access_(server_name_, documents_.get_store(), documents_.get_replicator(),
@@ -28,6 +29,7 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_, absl::Now),
       listings_(loop, data_directory / "listings", peers_),
       reports_(loop, data_directory / "trucks", peers_, trucks_, orders_),
+      refill_(peers_, trucks_, listings_, [this] { reports_.start_snapshot(); }),
       view_(trucks_, order_index_, hooks_.collect_status, peers_),
       placement_task_(loop.add_task(*this)),
       access_task_(loop.add_task(access_)),
@@ -74,11 +76,22 @@ std::vector<std::string> FleetService::list_replicas(const std::string& truck) c
   return names;
 }
 
+bool FleetService::has_replica_majority(const std::set<std::string>& servers) const {
+  std::set<cluster::ServerId> ids;
+  for (const std::string& name : servers) ids.insert(cluster::compute_server_id(name));
+  return std::ranges::any_of(
+      placement_->get_partitions(), [&](const cluster::ReplicaSet& replicas) {
+        return std::ranges::count_if(replicas.servers, [&](auto id) { return ids.contains(id); }) >=
+               2;
+      });
+}
+
 void FleetService::update_peers() {
   placement_ = backend_.get_placement();
   if (const auto names = list_peers()) {
     documents_.get_replicator().set_peers(*names, list_drained_servers());
     access_.set_peers(*names);
+    refill_.start_passes();
   }
 }
 

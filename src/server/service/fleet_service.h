@@ -5,6 +5,7 @@
 #include "server/service/document_service.h"
 #include "server/service/fleet_view.h"
 #include "server/service/listing_service.h"
+#include "server/service/refill_service.h"
 #include "server/service/report_service.h"
 
 namespace haul::server {
@@ -26,6 +27,7 @@ class FleetService final : private Task {
   [[nodiscard]] fleet::AccessControl& get_access() { return access_; }
   [[nodiscard]] const fleet::DocumentStore& get_document_store() { return documents_.get_store(); }
   [[nodiscard]] bool has_all_orders() { return documents_.get_replicator().is_current(); }
+  [[nodiscard]] bool is_refilling() const { return refill_.count_pending_peers() > 0; }
   [[nodiscard]] fleet::OrderService& get_orders() { return orders_; }
   [[nodiscard]] ListingService& get_listings() { return listings_; }
   [[nodiscard]] const FleetView& get_view() const { return view_; }
@@ -43,6 +45,7 @@ class FleetService final : private Task {
   [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
   [[nodiscard]] std::optional<std::vector<std::string>> list_peers() const;
   [[nodiscard]] std::set<std::string> list_drained_servers() const;
+  [[nodiscard]] bool has_replica_majority(const std::set<std::string>& servers) const;
   void update_peers();
   void answer_query(Bytes request, QueryResponder respond);
   void handle_document_change(const fleet::Document& document);
@@ -61,6 +64,7 @@ class FleetService final : private Task {
   fleet::OrderService orders_;
   ListingService listings_;
   ReportService reports_;
+  RefillService refill_;
   FleetView view_;
   runtime::EventLoop::Registration placement_task_;
   runtime::EventLoop::Registration access_task_;

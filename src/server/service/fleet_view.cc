@@ -20,8 +20,21 @@ admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
 }
 
 admin::TruckPage read_page(const TruckRegistry& trucks, const TrucksQuery& query) {
-  return query.truck ? trucks.find_truck(*query.truck)
-                     : trucks.list_trucks(query.after, query.limit);
+  admin::TruckPage page =
+      query.truck ? trucks.find_truck(*query.truck) : trucks.list_trucks(query.after, query.limit);
+  page.server_time = tls::read_system_clock().seconds;
+  return page;
+}
+
+// This server's clock may be the wrong one. Its page is the first, and breaks a tie.
+tls::UnixTime compute_median_time(const std::vector<admin::TruckPage>& pages) {
+  std::vector<tls::UnixTime> times;
+  for (const admin::TruckPage& page : pages) {
+    if (page.server_time) times.push_back(*page.server_time);
+  }
+  if (times.size() % 2 == 0) times.push_back(times.front());
+  std::ranges::sort(times);
+  return times[times.size() / 2];
 }
 
 // Ends where the first of the pages ends, because that server may know more trucks after it.
@@ -30,12 +43,13 @@ admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
   for (const admin::TruckPage& page : pages) {
     if (page.next && (!result.next || *page.next < *result.next)) result.next = page.next;
   }
+  const tls::UnixTime now = compute_median_time(pages);
   std::map<std::string, admin::TruckStatus> trucks;
   for (admin::TruckPage& page : pages) {
     for (admin::TruckStatus& truck : page.trucks) {
       if (result.next && truck.name > *result.next) break;
       admin::TruckStatus& merged = trucks[truck.name];
-      merge_truck_status(merged, std::move(truck));
+      merge_truck_status(merged, std::move(truck), now);
     }
   }
   for (auto& [name, truck] : trucks) result.trucks.push_back(std::move(truck));
@@ -75,23 +89,33 @@ void FleetView::collect_status(StatusCallback callback) const {
 
 void FleetView::list_trucks(const admin::TrucksRequest& request,
                             std::function<void(admin::FleetPage)> callback) const {
-  std::vector<std::string> servers = peers_.list_names().value_or(std::vector<std::string>{});
+  const auto names = peers_.list_names();
+  std::vector<std::string> servers = names.value_or(std::vector<std::string>{});
   std::erase_if(servers, [&](const auto& name) { return request.skipped_servers.contains(name); });
   const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + servers.size()), kMinServerPageSize,
                                          TruckRegistry::kPageSize);
   const TrucksQuery query{request.cursor, limit, request.truck};
-  if (servers.empty()) return callback({annotate_page(read_page(trucks_, query))});
-  peers_.send_query(
-      servers, encode_tagged(PeerQuery(query)),
-      [this, servers, query, callback = std::move(callback)](const cluster::QueryAnswers& answers) {
-        std::vector<admin::TruckPage> pages{read_page(trucks_, query)};
-        std::vector<std::string> unreachable_servers;
-        for (const std::string& server : servers) {
-          auto page = decode_answer<admin::TruckPage>(answers, server);
-          page ? pages.push_back(std::move(*page)) : unreachable_servers.push_back(server);
-        }
-        callback({annotate_page(merge_pages(std::move(pages))), std::move(unreachable_servers)});
-      });
+  auto handle_answers = [this, names, servers, query,
+                         callback = std::move(callback)](const cluster::QueryAnswers& answers) {
+    std::vector<admin::TruckPage> pages{read_page(trucks_, query)};
+    admin::FleetPage result;
+    std::set<std::string> silent_servers;
+    if (names) silent_servers.insert(names->begin(), names->end());
+    for (const std::string& server : servers) {
+      if (auto page = decode_answer<admin::TruckPage>(answers, server)) {
+        pages.push_back(std::move(*page));
+        silent_servers.erase(server);
+      } else {
+        result.unreachable_servers.push_back(server);
+      }
+    }
+    result.page = annotate_page(merge_pages(std::move(pages)));
+    result.is_complete =
+        names && (silent_servers.size() < 2 || !peers_.has_replica_majority(silent_servers));
+    callback(std::move(result));
+  };
+  if (servers.empty()) return handle_answers({});
+  peers_.send_query(servers, encode_tagged(PeerQuery(query)), std::move(handle_answers));
 }
 
 admin::TruckPage FleetView::annotate_page(admin::TruckPage page) const {

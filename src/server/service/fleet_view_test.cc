@@ -92,6 +92,17 @@ TEST_F(FleetViewTest, AReportFromTheFutureHidesNoLaterOne) {
   EXPECT_LT(list_all("a", {}).at(0).last_contact_time, future.last_contact_time);
 }
 
+TEST_F(FleetViewTest, AReportFromTheFutureAtAnotherServerHidesNoLaterOne) {
+  const tls::UnixTime now = tls::read_system_clock().seconds;
+  registries_["a"].merge_trucks({{"truck", now + 7200, 1000 * (now + 7200)}}, now);
+  registries_["b"].record_report("truck", {.backlog_bytes = 7});
+  for (const auto& [server, peer] : {std::pair("a", "b"), {"b", "a"}}) {
+    const admin::TruckStatus truck = list_all(server, {peer}).at(0);
+    EXPECT_EQ(truck.report.backlog_bytes, 7U);
+    EXPECT_LT(truck.last_contact_time, now + 3600);
+  }
+}
+
 TEST_F(FleetViewTest, ReportsASilentServer) {
   registries_["b"];
   const FleetView view = make_view("a", {"b", "silent"});

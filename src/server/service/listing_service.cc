@@ -3,6 +3,8 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "server/fleet/truck_registry.h"
+
 namespace haul::server {
 namespace {
 
@@ -10,10 +12,16 @@ constexpr std::size_t kMaxUnsavedBytes = 8 * kMebibyte;
 constexpr std::size_t kMaxUnsavedCountPerTruck = 2;
 constexpr std::size_t kListingOverheadSize = 2 * kKibibyte;
 
+// A listing from a clock that was far ahead would hide every later one.
+std::pair<bool, std::int64_t> rank_report_time(std::int64_t time_ms) {
+  return {time_ms != 0 && !is_far_ahead(time_ms / 1000, tls::read_system_clock().seconds), time_ms};
+}
+
 Expected<fleet::StoredListing> select_latest_listing(
     const std::string& truck, std::vector<std::optional<fleet::StoredListing>> answers) {
   const std::size_t missing_count = std::erase(answers, std::nullopt);
-  const auto latest = std::ranges::max_element(answers, {}, &fleet::StoredListing::report_time_ms);
+  const auto latest = std::ranges::max_element(
+      answers, {}, [](const auto& listing) { return rank_report_time(listing->report_time_ms); });
   if (latest != answers.end() && (*latest)->report_time_ms != 0) return std::move(**latest);
   if (answers.size() <= missing_count) {
     return make_error(ErrorCause::kUnavailable,
@@ -46,15 +54,46 @@ bool ListingService::start_save(fleet::StoredListing listing) {
   const std::size_t size = listing.frame.size() + kListingOverheadSize;
   unsaved_bytes_ += size;
   file_pool_.submit([this, size, entry, listing = std::move(listing)] {
-    const Expected<> result = fleet::save_listing(directory_, listing);
-    if (!std::exchange(has_save_failed_, !result) && !result) {
-      spdlog::warn("cannot save a spool listing: {}", result.error().message);
-    }
+    save_listing(listing);
     const std::lock_guard worker_lock(mutex_);
     unsaved_bytes_ -= size;
     unsaved_trucks_.erase(entry);
   });
   return true;
+}
+
+void ListingService::save_listing(const fleet::StoredListing& listing) {
+  const Expected<> result = fleet::save_listing(directory_, listing);
+  if (!std::exchange(has_save_failed_, !result) && !result) {
+    spdlog::warn("cannot save a spool listing: {}", result.error().message);
+  }
+}
+
+std::int64_t ListingService::load_report_time(const std::string& truck) const {
+  const Expected<fleet::StoredListing> listing = fleet::load_listing(directory_, truck);
+  return listing ? listing->report_time_ms : 0;
+}
+
+void ListingService::copy_listing(const std::string& server, const std::string& truck,
+                                  std::function<void(bool has_answer)> callback) {
+  auto handle_answers = [=, this,
+                         callback = std::move(callback)](const cluster::QueryAnswers& answers) {
+    auto listing = decode_answer<fleet::StoredListing>(answers, server);
+    if (!listing || listing->report_time_ms == 0) return callback(!answers.empty());
+    file_pool_.submit(
+        loop_,
+        [this, truck, listing = std::move(*listing)] {
+          if (rank_report_time(listing.report_time_ms) > rank_report_time(load_report_time(truck)))
+            save_listing(listing);
+        },
+        [callback] { callback(true); });
+  };
+  file_pool_.submit(
+      loop_, [this, truck] { return load_report_time(truck); },
+      [this, server, truck, handle_answers = std::move(handle_answers)](std::int64_t time_ms) {
+        peers_.send_query({server}, encode_tagged(PeerQuery(ListingQuery{{truck}, time_ms})),
+                          handle_answers);
+      });
 }
 
 void ListingService::start_load(const std::string& truck, ListingCallback callback) {
@@ -83,7 +122,12 @@ void ListingService::answer_query(ListingQuery query, QueryResponder respond) {
     return respond({});
   }
   start_load(query.listing.truck,
-             [respond = std::move(respond)](const Expected<fleet::StoredListing>& listing) {
+             [known_time_ms = query.known_time_ms,
+              respond = std::move(respond)](const Expected<fleet::StoredListing>& listing) {
+               if (known_time_ms && (!listing || rank_report_time(listing->report_time_ms) <=
+                                                     rank_report_time(*known_time_ms))) {
+                 return respond(encode_tagged(fleet::StoredListing{}));
+               }
                if (listing) respond(encode_tagged(*listing));
              });
 }

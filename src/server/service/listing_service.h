@@ -21,11 +21,17 @@ class ListingService {
   bool accept_document(const std::string& truck, upload::TruckDocument document);
   // The latest that any replica has. Fails with kNotFound if the truck has reported none.
   void find_listing(const std::string& truck, ListingCallback callback);
+  // Stores the listing that `server` has, unless this server's is as new.
+  void copy_listing(const std::string& server, const std::string& truck,
+                    std::function<void(bool has_answer)> callback);
   void answer_query(ListingQuery query, QueryResponder respond);
 
  private:
   // Returns false if too many bytes, or listings of this truck, wait for the disk.
   bool start_save(fleet::StoredListing listing);
+  // These two run on the worker. A listing that cannot be read has the time 0.
+  [[nodiscard]] std::int64_t load_report_time(const std::string& truck) const;
+  void save_listing(const fleet::StoredListing& listing);
   void start_load(const std::string& truck, ListingCallback callback);
 
   runtime::EventLoop& loop_;

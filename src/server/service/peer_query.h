@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "server/api/protocol.h"
 #include "server/cluster/query_operation.h"
@@ -39,7 +40,9 @@ struct TruckUpdate {
 // fleet::StoredListing of that truck.
 struct ListingQuery {
   fleet::StoredListing listing;
-  HAUL_FIELDS(listing)
+  // If set, the answer has no report time unless the recipient can read a listing that is newer.
+  std::optional<std::int64_t> known_time_ms;
+  HAUL_FIELDS(listing, known_time_ms)
 };
 
 using PeerQuery = std::variant<SummaryQuery, TrucksQuery, DocumentQuery, TruckUpdate, ListingQuery,
@@ -54,6 +57,8 @@ struct Peers {
       send_query;
   // Without this server.
   std::function<std::vector<std::string>(const std::string& truck)> list_replicas;
+  // True if `servers` has two of the three replicas of some truck.
+  std::function<bool(const std::set<std::string>& servers)> has_replica_majority;
 };
 
 template <typename Answer>

@@ -6,7 +6,7 @@ namespace haul::server {
 namespace {
 
 constexpr Duration kChangeInterval = 200ms;
-// Unchanged trucks are sent in turn, for a replica that is new or has missed an update.
+// Unchanged trucks are sent in turn, for a replica that has missed an update.
 constexpr Duration kPageInterval = 2s;
 constexpr std::size_t kRepeatedTruckCount = 64;
 constexpr Duration kSnapshotInterval = 10s;
@@ -21,9 +21,7 @@ ReportService::ReportService(runtime::EventLoop& loop, std::filesystem::path sna
       orders_(orders),
       change_timer_(loop.add_timer(kChangeInterval, [this](TimePoint) { forward_changes(); })),
       page_timer_(loop.add_timer(kPageInterval, [this](TimePoint) { forward_next_page(); })),
-      snapshot_timer_(loop.add_timer(kSnapshotInterval, [this](TimePoint) {
-        file_pool_.submit([this] { save_snapshot(); });
-      })) {
+      snapshot_timer_(loop.add_timer(kSnapshotInterval, [this](TimePoint) { start_snapshot(); })) {
   if (const auto result = trucks_.load_snapshot(snapshot_path_, tls::read_system_clock().seconds);
       !result) {
     spdlog::warn("trucks are listed only from their next contact: {}", result.error().message);

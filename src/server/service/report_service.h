@@ -15,6 +15,9 @@ class ReportService {
   ReportService(runtime::EventLoop& loop, std::filesystem::path snapshot_path, Peers peers,
                 TruckRegistry& trucks, fleet::OrderService& orders);
 
+  void start_snapshot() {
+    file_pool_.submit([this] { save_snapshot(); });
+  }
   // Blocks. Thread-safe.
   void save_snapshot();
 

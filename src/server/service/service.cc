@@ -239,6 +239,12 @@ class Service {
     if (status.unready_cause.empty() && !fleet_->has_all_orders()) {
       status.unready_cause = "catching up: too few servers have sent their orders to trucks";
     }
+    // Operators wait for this gauge before they replace the next server.
+    constexpr std::string_view kAuditMetric = "cluster_audit_running";
+    if (fleet_->is_refilling() &&
+        admin::get_metric_value(metrics.get_metrics(), kAuditMetric) == 0) {
+      metrics.add(kAuditMetric, "", 1);
+    }
     if (status.time > get_identity().not_after)
       status.unready_cause = "the certificate has expired";
     if (access.revoked_serials.contains(get_identity().serial)) {

@@ -7,12 +7,20 @@ export function makeUrl(path, parameters) {
   return `api${path}?${pairs.map(([name, value]) => `${name}=${encodeValue(value)}`).join("&")}`;
 }
 
+// The console answers /fleet from memory, and gives up on a silent server after 15 s.
+const FLEET_TIMEOUT_S = 5;
+const SERVER_TIMEOUT_S = 30;
+
 // Rejects with an Error whose `cause` is that of the admin API, if it has one.
 export async function callApi(path, parameters, method = "GET") {
-  const response = await fetch(makeUrl(path, parameters), {method}).catch(() => {
-    throw new Error("haul console is not running. Start it again, and open the URL that it prints.");
-  });
-  const body = await response.json();
+  const timeoutSeconds = path === "/fleet" ? FLEET_TIMEOUT_S : SERVER_TIMEOUT_S;
+  const signal = AbortSignal.timeout(1000 * timeoutSeconds);
+  const explainFailure = () => {
+    throw new Error(signal.aborted ? `haul console has not answered for ${timeoutSeconds} s, so this page is outdated.`
+      : "haul console is not running. Start it again, and open the URL that it prints.");
+  };
+  const response = await fetch(makeUrl(path, parameters), {method, signal}).catch(explainFailure);
+  const body = await response.json().catch(explainFailure);
   if (!response.ok) throw new Error(body.message, {cause: body.cause});
   return body;
 }

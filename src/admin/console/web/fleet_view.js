@@ -40,6 +40,12 @@ function listColumns(nowMs) {
   ];
 }
 
+function describeEmptyList(fleet) {
+  if (!fleet.has_all_trucks) return "Unavailable: too few servers answer to list the trucks.";
+  return fleet.truck_count ? "No truck matches the search."
+    : "No truck has reported yet. Start haul agent on one, and it appears here.";
+}
+
 export function createFleetView(query, {reloadFleet}) {
   const state = {search: "", sort: "attention", descending: "true", offset: 0, ...Object.fromEntries(query)};
 
@@ -79,12 +85,10 @@ export function createFleetView(query, {reloadFleet}) {
     elements: [tiles, createSection("trucks", "Trucks", [pager, search], table)],
     getFleetParameters: () => state,
     showFleet(fleet) {
-      const emptyText = fleet.truck_count ? "No truck matches the search."
-        : "No truck has reported yet. Start haul agent on one, and it appears here.";
       setChildren(tiles, createTiles(fleet));
       setChildren(pager, createPager(fleet));
       const columns = listColumns(Date.parse(fleet.status.time)).map(makeSortable);
-      setChildren(table, createTable(columns, fleet.trucks, emptyText));
+      setChildren(table, createTable(columns, fleet.trucks, describeEmptyList(fleet)));
     },
   };
 }

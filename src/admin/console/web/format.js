@@ -21,6 +21,6 @@ export function formatDuration(seconds) {
   return seconds < 172800 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86400)} d`;
 }
 
-export function formatAge(time, nowMs = Date.now()) {
+export function formatAge(time, nowMs) {
   return `${formatDuration((nowMs - Date.parse(time)) / 1000)} ago`;
 }

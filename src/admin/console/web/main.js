@@ -19,8 +19,9 @@ function listNotices(fleet) {
   if (!fleet.complete) return createNotice(`Reading the fleet: ${formatCount(fleet.truck_count)} trucks so far.`, "");
   if (fleet.age_seconds > MAX_CURRENT_AGE_S) return createNotice(`${age} Reading it again.`, "");
   const names = listServers(fleet.status).filter((server) => !server.reachable).map((server) => server.name);
-  return names.length > 0 && createNotice(
-    `No answer from ${names.join(", ")}. Trucks that reported there may be missing or outdated.`, "warning");
+  return (names.length > 0 || !fleet.has_all_trucks) && createNotice(
+    `No answer from ${names.join(", ") || "other servers"}. Trucks that reported there may be missing or outdated.`,
+    "warning");
 }
 
 let viewController = new AbortController();

@@ -11,7 +11,10 @@ export function createPanel(load, render) {
   const reload = createLoader(load, (result) => {
     setChildren(loadError, []);
     setChildren(content, render(result));
-  }, (error) => setChildren(loadError, createNotice(error.message, error.cause === "not_found" ? "" : "critical")));
+  }, (error) => {
+    const text = content.hasChildNodes() ? `${error.message} (what follows may be outdated)` : error.message;
+    setChildren(loadError, createNotice(text, error.cause === "not_found" ? "" : "critical"));
+  });
 
   // Disables `button` while `action` runs, and shows its error until the next action.
   async function runAction(button, action) {
@@ -22,8 +25,11 @@ export function createPanel(load, render) {
     await reload();
   }
 
+  // The first click of a double click can move another row's button under the pointer.
   function createActionButton(title, action) {
-    return createElement("button.operator-only", title, {onclick: (event) => runAction(event.target, action)});
+    return createElement("button.operator-only", title, {onclick(event) {
+      if (event.detail <= 1) runAction(event.target, action);
+    }});
   }
 
   return {element: createElement("div", [actionError, loadError, content]), reload, runAction, createActionButton};
@@ -35,6 +41,7 @@ export function createRangeForm(textInput, button, submit) {
   const readTime = (input) => input.value && `${input.value}Z`;
   const fields = [textInput, createElement("label", ["modified from ", since]),
     createElement("label", ["until ", until, " UTC"]), button];
+  button.onclick = (event) => event.detail <= 1;
   return createElement("form.toolbar", fields, {onsubmit(event) {
     event.preventDefault();
     submit({since: readTime(since), until: readTime(until)}, button);

@@ -4,23 +4,16 @@ import {callApi} from "./client.js";
 import {createBadge, createElement, createNotice, createSection, createTable} from "./elements.js";
 import {formatBytes, formatCount, formatFileCount, formatLabel, formatTime} from "./format.js";
 import {createPanel, createRangeForm, createTextInput} from "./panel.js";
+import {getNameHex, makeLiteralPattern} from "./pattern.js";
 
 const MAX_ENDED_REQUEST_COUNT = 10;
 const MAX_FILE_COUNT = 50;
 const MAX_LISTING_AGE_MS = 60000;
 const STATE_TONES = new Map([["done", "good"], ["uploading", "good"], ["pending", "warning"], ["failed", "critical"]]);
-// The bytes of * ? [ and backslash, which a pattern must escape.
-const SPECIAL_BYTES = ["2a", "3f", "5b", "5c"];
 
 const isOpen = (request) => ["pending", "uploading"].includes(request.state);
 
 const createStateBadge = ({state}) => createBadge(formatLabel(state), STATE_TONES.get(state));
-
-function makeLiteralPattern(file) {
-  const bytes = file.name_hex ? file.name_hex.match(/../g)
-    : Array.from(new TextEncoder().encode(file.name), (byte) => byte.toString(16).padStart(2, "0"));
-  return {hex: bytes.map((byte) => (SPECIAL_BYTES.includes(byte) ? `5c${byte}` : byte)).join("")};
-}
 
 function describeProgress(request) {
   if (request.state === "pending") return "waiting for the truck";
@@ -40,8 +33,8 @@ async function fetchRequests(truck) {
   return requests.sort((left, right) => Date.parse(right.creation_time) - Date.parse(left.creation_time));
 }
 
-// Calls `handleSavedFiles` whenever the requests have saved more files.
-export function createRequestsSection(truck, handleSavedFiles) {
+// Calls `handleSavedFiles` whenever the requests have saved more files, and `handleRequests` with every list.
+export function createRequestsSection(truck, handleSavedFiles, handleRequests) {
   const createCancelButton = ({id}) => Object.assign(
     panel.createActionButton("Cancel", () => callApi("/v1/request", {truck, id}, "DELETE")), {value: id});
   const describeRange = ({since, until}) => (since || until ? `${formatTime(since)} to ${formatTime(until)}` : "any");
@@ -58,6 +51,7 @@ export function createRequestsSection(truck, handleSavedFiles) {
     const count = requests.reduce((sum, request) => sum + request.saved_file_count, 0);
     if (savedCount !== null && count > savedCount) handleSavedFiles();
     savedCount = count;
+    handleRequests(requests);
     const ended = requests.filter((request) => !isOpen(request)).slice(0, MAX_ENDED_REQUEST_COUNT);
     return createTable(columns, [...requests.filter(isOpen), ...ended], "No recent request.");
   });
@@ -73,28 +67,37 @@ export function createSpoolSection(truck, handleRequest) {
   let listing = null;
   let fetchTimeMs = 0;
   let orderedVersion = 0;
-  const requestedNames = new Set();
+  const requestIds = new Map(); // By the bytes of the name, since its text may be ambiguous.
 
   // A listing has up to 100,000 files, so a search or a poll uses the last one.
   async function getListing() {
-    if (listing && listing.order_version >= orderedVersion && Date.now() - fetchTimeMs < MAX_LISTING_AGE_MS) {
+    if (listing && listing.order_version >= orderedVersion && performance.now() - fetchTimeMs < MAX_LISTING_AGE_MS) {
       return listing;
     }
     return callApi("/v1/spool", {truck}).then((response) => {
       response.files.sort((left, right) => Date.parse(right.modification_time) - Date.parse(left.modification_time));
-      if (listing && listing.report_time !== response.report_time) requestedNames.clear();
-      [listing, fetchTimeMs] = [response, Date.now()];
+      if (listing && listing.report_time !== response.report_time) requestIds.clear();
+      [listing, fetchTimeMs] = [response, performance.now()];
       return response;
     });
   }
 
   function createRequestButton(file) {
-    if (requestedNames.has(file.name)) return createBadge("requested", "good");
-    return panel.createActionButton("Request", async () => {
-      await callApi("/v1/requests", {truck, pattern: makeLiteralPattern(file)}, "POST");
-      requestedNames.add(file.name);
+    const name = getNameHex(file);
+    if (requestIds.has(name)) return createBadge("requested", "good");
+    return Object.assign(panel.createActionButton("Request", async () => {
+      const {id} = await callApi("/v1/requests", {truck, pattern: makeLiteralPattern(file, listing.files)}, "POST");
+      requestIds.set(name, id);
       await handleRequest();
-    });
+    }), {value: name});
+  }
+
+  function forgetFailedRequests(requests) {
+    const failedIds = new Set(
+      requests.filter((request) => !isOpen(request) && request.saved_file_count === 0).map(({id}) => id));
+    for (const [name, id] of requestIds) {
+      if (failedIds.has(id)) requestIds.delete(name);
+    }
   }
 
   const columns = [
@@ -112,6 +115,8 @@ export function createSpoolSection(truck, handleRequest) {
     return [
       spool.order_version < orderedVersion && createNotice("Waiting for the truck to send a new list.", ""),
       createTable(columns, files, spool.files.length ? "No file matches the search." : "The spool was empty."),
+      matches.length > files.length && createNotice(
+        `Only the newest ${files.length} of ${formatCount(matches.length)} matches are shown. Narrow the search.`, ""),
       createElement("div.toolbar.muted",
         `${files.length} of ${formatFileCount(totalCount)}, as listed at ${formatTime(spool.report_time)} UTC`),
     ];
@@ -121,5 +126,5 @@ export function createSpoolSection(truck, handleRequest) {
     ({order_version: orderedVersion} = await callApi("/v1/spool/refresh", {truck}, "POST"));
   });
   const element = createSection("spool", "On the truck", [refreshButton, search], panel.element);
-  return {element, reload: panel.reload};
+  return {element, reload: panel.reload, forgetFailedRequests};
 }

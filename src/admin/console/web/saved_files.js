@@ -43,25 +43,29 @@ const COLUMNS = [
   {title: "Size", kind: "number", render: (upload) => formatBytes(upload.committed_offset)},
   {title: "State", render: describeState},
   {title: "", kind: "number", render: (upload) => [
-    /\.(mov|mp4|webm)$/i.test(upload.name) && createElement("button", "Play", {onclick: () => playClip(upload)}),
+    /\.(mov|mp4|webm)$/i.test(upload.name) && createElement("button", "Play", {
+      value: upload.upload_id, onclick: () => playClip(upload)}),
     createElement("a.button", "Download", {href: makeContentUrl(upload), download: ""}),
   ]},
 ];
 
 export function createSavedFilesSection(truck) {
-  const startListing = (filter, offset) => ({filter, offset, uploads: [], cursor: ""});
+  // A refresh reads at least `minCallCount` pages of the API again, so that it loses no search progress.
+  const startListing = (filter, offset, minCallCount = 0) => (
+    {filter, offset, uploads: [], cursor: "", callCount: 0, minCallCount});
   let listing = startListing({}, 0);
 
   // Returns `listing` with the uploads of its current page. Its cursor is null after the last one.
   async function extendListing() {
-    let {uploads, cursor} = listing;
-    const {filter, offset} = listing;
-    const endOffset = offset + PAGE_SIZE;
-    for (let count = 0; cursor !== null && uploads.length <= endOffset && count < MAX_CALLS_PER_PAGE; ++count) {
+    let {uploads, cursor, callCount, offset} = listing;
+    const {filter, minCallCount} = listing;
+    const maxCallCount = Math.max(minCallCount, callCount + MAX_CALLS_PER_PAGE);
+    for (; cursor !== null && uploads.length <= offset + PAGE_SIZE && callCount < maxCallCount; ++callCount) {
       const page = await callApi("/v1/uploads", {truck, cursor, ...filter});
       [uploads, cursor] = [uploads.concat(page.uploads), page.next_cursor];
     }
-    return {filter, offset, uploads, cursor};
+    if (cursor === null && offset >= uploads.length) offset = Math.max(0, uploads.length - PAGE_SIZE);
+    return {filter, offset, uploads, cursor, callCount, minCallCount: 0};
   }
 
   function showListing(newListing) {
@@ -73,18 +77,21 @@ export function createSavedFilesSection(truck) {
     listing = result;
     const {offset, uploads, cursor} = result;
     const rows = uploads.slice(offset, offset + PAGE_SIZE);
-    const createButton = (title, newOffset) => createElement(
-      "button", title, {value: newOffset, onclick: () => showListing({...listing, offset: newOffset})});
-    const buttons = [offset > 0 && createButton("Previous", Math.max(0, offset - PAGE_SIZE)),
-      (cursor !== null || offset + PAGE_SIZE < uploads.length) && createButton("Next", offset + rows.length)];
+    // Both keep their position, and count from the last click, so that a double click turns two pages.
+    const createButton = (title, step, isEnabled) => createElement("button", title, {
+      value: step, disabled: !isEnabled,
+      onclick: () => showListing({...listing, offset: Math.max(0, listing.offset + step)})});
+    const hasNext = cursor !== null || offset + PAGE_SIZE < uploads.length;
     return [createTable(COLUMNS, rows, cursor === null ? "No saved file matches." : "No match so far; more follow."),
-      buttons.some(Boolean) && createElement("div.toolbar", buttons)];
+      (offset > 0 || hasNext) && createElement(
+        "div.toolbar", [createButton("Previous", -PAGE_SIZE, offset > 0), createButton("Next", rows.length, hasNext)])];
   });
   const prefix = createTextInput("prefix", "Start of the name");
   const form = createRangeForm(prefix, createElement("button", "Search"),
     (range) => showListing(startListing({prefix: prefix.value, ...range}, 0)));
   return {
     element: createSection("saved-files", "Saved files", [], [form, panel.element]),
-    reload: () => showListing(startListing(listing.filter, listing.offset)),
+    reload: () => showListing(
+      startListing(listing.filter, listing.offset, Math.max(listing.callCount, listing.minCallCount))),
   };
 }

@@ -11,6 +11,7 @@ import {createRequestsSection, createSpoolSection} from "./retrieval.js";
 import {createSavedFilesSection} from "./saved_files.js";
 
 const POLL_INTERVAL_MS = 2000;
+const SAVED_FILES_POLL_INTERVAL_MS = 5000;
 const DOCUMENT_TONES = new Map([["applied", "good"], ["rejected", "critical"], ["rolled_back", "critical"]]);
 
 function describeQuota({month_bytes: usedBytes, monthly_quota_bytes: quotaBytes, quota_state: state}) {
@@ -40,10 +41,11 @@ const DOCUMENT_COLUMNS = [
 
 function createTiles(truck) {
   const {spool_used_bytes: usedBytes, spool_capacity_bytes: capacityBytes, oldest_file: oldest, certificate} = truck;
+  const describeAge = (time) => formatAge(time, truck.server_time_ms);
   return createElement("div.tiles", [
-    createTile("Last contact", formatAge(truck.last_contact), {detail: `${formatTime(truck.last_contact)} UTC`}),
+    createTile("Last contact", describeAge(truck.last_contact), {detail: `${formatTime(truck.last_contact)} UTC`}),
     createTile("Backlog", formatBytes(truck.backlog_bytes), {detail: formatFileCount(truck.backlog_file_count)}),
-    createTile("Oldest waiting file", oldest && oldest.modification_time ? formatAge(oldest.modification_time) : "–",
+    createTile("Oldest waiting file", oldest && oldest.modification_time ? describeAge(oldest.modification_time) : "–",
       {detail: oldest && oldest.name}),
     createTile("Spool", capacityBytes ? `${Math.round(100 * usedBytes / capacityBytes)}% full` : "–",
       {detail: capacityBytes > 0 && `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`}),
@@ -59,7 +61,8 @@ function describeReport(truck) {
     ([cause, count]) => createBadge(`${formatLabel(cause)}: ${count}`));
   return [
     createTiles(truck),
-    error && createNotice(`Last error${error.time ? `, ${formatAge(error.time)}` : ""}: ${error.message}`, "warning"),
+    error && createNotice(
+      `Last error${error.time ? `, ${formatAge(error.time, truck.server_time_ms)}` : ""}: ${error.message}`, "warning"),
     droppedCount > 0 && createNotice(
       `Deleted unsaved, for free space: ${formatFileCount(droppedCount)}, ${formatBytes(truck.dropped_bytes)}.`),
     createSection("links", "Links", fallbacks,
@@ -77,9 +80,9 @@ export function createTruckView(query, {signal}) {
     return describeReport(truck);
   });
   const savedFiles = createSavedFilesSection(name);
-  const requests = createRequestsSection(name, () => savedFiles.reload());
+  const requests = createRequestsSection(name, savedFiles.reload, (list) => spool.forgetFailedRequests(list));
   const spool = createSpoolSection(name, requests.reload);
-  savedFiles.reload();
+  startPolling(() => savedFiles.reload().then(() => SAVED_FILES_POLL_INTERVAL_MS), signal);
   startPolling(() => Promise.all([report.reload(), requests.reload(), spool.reload()]).then(() => POLL_INTERVAL_MS),
     signal);
   report.element.id = "report";

@@ -266,7 +266,14 @@ Expected<> renew_truck(const fs::path& directory, const LoadedAuthority& loaded,
     result.skipped_trucks[name] = "it needs the ca.pem of the new authority";
   } else if ((is_known ? installed : newest).identity.not_after < read_system_clock().seconds) {
     result.skipped_trucks[name] = "its certificate has expired, so it cannot connect";
-  } else if (!is_due) {
+  }
+  if (result.skipped_trucks.contains(name)) return {};
+  // Servers forget a silent truck, and with it which of the renewals it has installed.
+  if (!is_known && installed.identity.not_after < read_system_clock().seconds) {
+    result.skipped_trucks[name] =
+        "no server remembers it, and it cannot connect unless it has installed a renewal";
+  }
+  if (!is_due) {
     if (&installed != &newest) result.undelivered.push_back(newest);
   } else {
     SecureRandom random;

@@ -218,6 +218,8 @@ Expected<> check_fleet_config(std::string_view text, const std::string& source_n
                               {root.get_table("spool"), "saved_dir"}}) {
       if (table.has_key(key)) table.report_error(key, "only the truck's own file may name a path");
     }
+    if (root.has_key("servers") && settings.servers.empty())
+      root.report_error("servers", "expected at least one server");
   });
 }
 

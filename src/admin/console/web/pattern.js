@@ -1,0 +1,33 @@
+// The pattern of a request for exactly one file of a listing. Names and patterns are hexadecimal bytes.
+
+const MAX_PATTERN_SIZE = 1024;
+// Of a longer name. With every byte escaped they still fit, and the tail holds any base name.
+const HEAD_SIZE = 200;
+const TAIL_SIZE = 300;
+const [SLASH, ASTERISK, BACKSLASH, OPENING_BRACKET, CLOSING_BRACKET] = ["2f", "2a", "5c", "5b", "5d"];
+const SPECIAL_BYTES = [ASTERISK, "3f", OPENING_BRACKET, BACKSLASH];
+
+export const getNameHex = (file) => file.name_hex
+  || Array.from(new TextEncoder().encode(file.name), (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+const escapeBytes = (bytes) => bytes.map((byte) => (SPECIAL_BYTES.includes(byte) ? BACKSLASH + byte : byte)).join("");
+
+// A pattern without a slash matches in every directory. "[\c/]" has one, and matches only the "c" of a relative path.
+function anchorBytes([first, ...others]) {
+  return OPENING_BRACKET + BACKSLASH + first + SLASH + CLOSING_BRACKET + escapeBytes(others);
+}
+
+// Throws if the name is too long to tell it from another of `files`.
+export function makeLiteralPattern(file, files) {
+  const name = getNameHex(file);
+  const bytes = name.match(/../g);
+  const pattern = bytes.includes(SLASH) ? escapeBytes(bytes) : anchorBytes(bytes);
+  if (pattern.length <= 2 * MAX_PATTERN_SIZE) return {hex: pattern};
+  const [head, tail] = [bytes.slice(0, HEAD_SIZE), bytes.slice(-TAIL_SIZE)];
+  const [headHex, tailHex] = [head.join(""), tail.join("")];
+  if (files.map(getNameHex).some((other) => other !== name && other.startsWith(headHex) && other.endsWith(tailHex))) {
+    throw new Error(`The path exceeds the ${MAX_PATTERN_SIZE} bytes of a pattern, and another file has its start `
+      + "and end. Request it by a pattern of your own.");
+  }
+  return {hex: escapeBytes(head) + ASTERISK + escapeBytes(tail)};
+}
