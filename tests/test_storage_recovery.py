@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until, write_random_file
-from harness.fault_cluster import FAKETIME_LIBRARY
+from harness.fault_cluster import FAKETIME_LIBRARY, FaultCluster
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.mounts import mount_ext4
 from harness.namespaces import run_checked
@@ -90,3 +90,23 @@ def test_no_file_is_denied_after_the_end_of_the_journal_is_overwritten(testbed):
     result = server.run_admin("get", "--truck", "truck-1", "clip-4")
     assert result.returncode == 75
     assert "at the end of the journal are unreadable" in result.stderr
+
+
+@pytest.mark.privileged
+@pytest.mark.skipif(not shutil.which("etcd"), reason="etcd-server is not installed")
+def test_an_empty_server_is_refilled_over_a_link_that_needs_longer_than_a_read_timeout(testbed):
+    cluster = FaultCluster(testbed, 3, is_isolated=True)
+    refilled = cluster.members[2]
+    path, _ = write_file(testbed, "clip", 4_000_000)
+    result = testbed.run_haul(
+        "send", "--server", refilled.advertised, "--credentials", testbed.get_credentials("truck"),
+        path, namespace=cluster.client_namespace)
+    assert result.returncode == 0, result.stderr
+    cluster.wait_until_healthy()
+    with refilled.end_process():
+        refilled.replace_disk()
+        cluster.router.run_command(
+            *"tc qdisc add dev link3 root tbf rate 4mbit burst 16k latency 50ms".split())
+    tail = path.read_bytes()[-64:]
+    wait_until(lambda: any(tail in segment.read_bytes()
+                           for segment in refilled.data_directory.glob("data-*")), "the refill", 90)

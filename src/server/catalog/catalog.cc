@@ -1,5 +1,6 @@
 #include "server/catalog/catalog.h"
 
+#include <algorithm>
 #include <tuple>
 
 namespace haul::catalog {
@@ -58,6 +59,18 @@ Expected<CatalogEntry> select_version(const VersionQuery& query,
   if (!best->is_complete() && !query.allow_partial) {
     return make_error(ErrorCause::kNotFound, "{} is incomplete: {} of {} bytes are committed",
                       describe_filter(query.filter), best->committed_offset, best->size);
+  }
+  // Format 1 numbered only completions, so its prefixes may be older or newer than any of them.
+  const auto unordered = std::ranges::find_if(versions, [&](const CatalogEntry& entry) {
+    return &entry != best && query.filter.matches(entry) && !entry.ordinal.is_assigned();
+  });
+  if (!prefers_complete && unordered != versions.end() && best->completion_unix_seconds == 0 &&
+      (best->is_complete() || !best->ordinal.is_assigned())) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "release 0.1 did not record which version of {} is the newest; select one by "
+                      "its SHA-256, such as {} for the unfinished one",
+                      describe_filter(query.filter),
+                      to_hex(unordered->sha256.value_or(Sha256Digest{})));
   }
   return *best;
 }

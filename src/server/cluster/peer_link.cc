@@ -75,6 +75,10 @@ void PeerLink::start_challenge(TimePoint now) {
 
 PeerLink::Reception PeerLink::receive_frame(TimePoint now, const PeerFrame& frame) {
   Reception reception;
+  if (frame.incarnation == 0) {
+    transfer_time_ = now;
+    return reception;
+  }
   reception.needs_resend = reception.has_lost_requests = handle_handshake(now, frame);
   if (frame.incarnation != incarnation_ || frame.recipient_incarnation != own_incarnation_) {
     return reception;

@@ -45,6 +45,8 @@ class PeerLink {
   void discard_unsent_messages();
   // For a peer that has left the map. The next frame, in either direction, starts them again.
   void stop_pings();
+  // A frame without an incarnation is the transport's report that more of a large frame has
+  // arrived.
   Reception receive_frame(TimePoint now, const PeerFrame& frame);
   void send_frames(TimePoint now, const ServerCondition& condition,
                    const std::function<void(PeerFrame)>& sink);
@@ -59,6 +61,8 @@ class PeerLink {
   [[nodiscard]] std::uint64_t get_unacknowledged_bytes(Channel channel) const {
     return session_.channels[static_cast<std::size_t>(channel)].unacknowledged_bytes;
   }
+  // When the last such report came.
+  [[nodiscard]] TimePoint get_transfer_time() const { return transfer_time_; }
   // For how long the peer has acknowledged nothing although it was sent something.
   [[nodiscard]] Duration get_silence(TimePoint now) const {
     return silence_start_ == kNever ? Duration() : now - silence_start_;
@@ -121,6 +125,7 @@ class PeerLink {
   TimePoint challenge_time_ = kNever;
   TimePoint header_time_ = kNever;  // When a frame is due even without a message.
   TimePoint silence_start_ = kNever;
+  TimePoint transfer_time_ = TimePoint::min();
 };
 
 }  // namespace haul::cluster

@@ -61,7 +61,9 @@ class ReadOperation final : public Operation {
   }
 
   void handle_timeout() override {
-    if (context_.now >= expiry_time_ && !archive_.is_awaited) {
+    if (context_.now >= expiry_time_ && !archive_.is_awaited &&
+        std::ranges::none_of(sources_,
+                             [&](const Source& source) { return is_transferring(source); })) {
       return end_read(make_unexpected(context_.make_unavailable_error(describe_failure().message)));
     }
     start_timer(kSilentHedgeDelay);
@@ -88,6 +90,13 @@ class ReadOperation final : public Operation {
     context_.send_message(source.server, get_id(), request_);
   }
 
+  // The reply, or one before it, is arriving over a slow link, which also delays acknowledgements.
+  [[nodiscard]] bool is_transferring(const Source& source) const {
+    const PeerLink* link = context_.links.find_link(source.server);
+    return source.is_awaited && link != nullptr &&
+           link->get_transfer_time() > context_.now - context_.config.operation_timeout;
+  }
+
   [[nodiscard]] bool is_expected_soon(const Source& source) const {
     const Duration delay = source.server == context_.self ? kSilentHedgeDelay : kBusyHedgeDelay;
     return source.is_awaited && !source.failure && !context_.is_silent(source.server) &&
@@ -101,7 +110,8 @@ class ReadOperation final : public Operation {
     }
     if (archive_.request_time == kNever) ask_archive();
     if (archive_.is_awaited || std::ranges::any_of(sources_, [&](const Source& source) {
-          return source.is_awaited && !context_.is_silent(source.server);
+          return (source.is_awaited && !context_.is_silent(source.server)) ||
+                 is_transferring(source);
         })) {
       return;
     }

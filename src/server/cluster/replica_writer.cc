@@ -9,7 +9,7 @@ namespace {
 
 using storage::UploadRecord;
 
-// Smaller releases are reported with the next commit.
+// Smaller releases are reported with the next commit, which a damaged copy may not reach soon.
 constexpr std::uint64_t kMinReportedRelease = 256 * kKibibyte;
 constexpr Duration kIdleWriterTime = 5s;
 
@@ -186,7 +186,8 @@ void ReplicaWriter::handle_writer_event(const storage::WriterEvent& event) {
   if (const auto* released = std::get_if<storage::BytesReleased>(&event)) {
     unreleased_bytes_ -= released->byte_count;
     if (released->end_state) status_.appended_state = released->end_state;
-    if (appended_size_ < status_.released_size + unreleased_bytes_ + kMinReportedRelease) return;
+    const std::uint64_t min_size = record_.copy.is_damaged() ? 1 : kMinReportedRelease;
+    if (appended_size_ < status_.released_size + unreleased_bytes_ + min_size) return;
     return mark_changed();
   }
   is_writer_opening_ = false;

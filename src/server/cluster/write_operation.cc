@@ -120,8 +120,12 @@ void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
     return;
   const auto rank = static_cast<std::size_t>(follower - followers_.begin());
   const std::optional<WriteStatus>& previous = quorum_.get_status(rank);
-  if (previous && status->held_size > previous->held_size && status->is_repairing &&
-      phase_ != Phase::kDraining) {
+  // A damaged extent is replaced as a whole, so its replica collects bytes without a commit.
+  const bool is_collecting_extent = previous && status->held_size < status->required_size &&
+                                    status->released_size > previous->released_size;
+  const bool has_repaired =
+      previous && status->held_size > previous->held_size && status->is_repairing;
+  if ((is_collecting_extent || has_repaired) && phase_ != Phase::kDraining) {
     progress_time_ = std::max(progress_time_, context_.now - kRecoveryInterval);
   }
   if (status->appended_state) stream_.window.add_hash_state(*status->appended_state);

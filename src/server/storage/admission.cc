@@ -8,6 +8,9 @@ constexpr Duration kMaxSpaceAge = 1s;
 constexpr std::uint64_t kReservationShareDivisor = 2;
 // One truck's records, which eviction does not free, take at most this fraction of the disk.
 constexpr std::uint64_t kIndexShareDivisor = 4;
+// Without a quota, a truck that holds half of the disk leaves this fraction of it to the others.
+constexpr std::uint64_t kOtherTrucksShareDivisor = 8;
+constexpr Duration kShortageDuration = 30min;
 
 // Padding and index entries take space too, so an exact fit would fail on the way.
 std::uint64_t add_overhead(std::uint64_t byte_count) {
@@ -54,6 +57,7 @@ Expected<> Admission::check_opening(const StoredRecord& stored, const SpaceClaim
   HAUL_TRY(check_space(key, add_overhead(expected_size - held_size),
                        own_bytes + total_claim_.reserved_bytes - truck_claim.reserved_bytes));
   if (purpose == WriterPurpose::kRepair) return {};
+  if (copy.is_absent()) HAUL_TRY(check_default_share(key, expected_size - held_size + own_bytes));
   return check_quota(key, expected_size - held_size, own_bytes);
 }
 
@@ -74,6 +78,21 @@ Expected<> Admission::check_space(const upload::VersionKey& key, std::uint64_t b
                     "the server's disk is full: {} needs {} bytes, and of {} free bytes {} are "
                     "reserved (no space left)",
                     describe_upload(key), byte_count, space_.free_bytes, reserved_bytes);
+}
+
+Expected<> Admission::check_default_share(const upload::VersionKey& key,
+                                          std::uint64_t byte_count) const {
+  const TruckUsage usage = records_.get_truck_usage(key.truck);
+  const std::uint64_t used_bytes = usage.copy_bytes + usage.excess_padding_bytes;
+  const std::uint64_t kept_bytes = space_.capacity_bytes / kOtherTrucksShareDivisor;
+  if (config_.truck_quota_bytes > 0 || records_.get_truck_count() < 2 ||
+      used_bytes <= space_.capacity_bytes / 2 || check_space(key, byte_count, kept_bytes)) {
+    return {};
+  }
+  return make_error(ErrorCause::kQuotaExceeded,
+                    "the server's disk is full for {}: the truck holds {} of its {} bytes, and the "
+                    "last {} are for other trucks unless truck_quota is set",
+                    describe_upload(key), used_bytes, space_.capacity_bytes, kept_bytes);
 }
 
 Expected<> Admission::check_quota(const upload::VersionKey& key, std::uint64_t byte_count,
@@ -114,6 +133,21 @@ void Admission::update_claim(const std::string& truck, SpaceClaim& claim,
     sum->reserved_bytes += requested.reserved_bytes - claim.reserved_bytes;
   }
   claim = requested;
+}
+
+void Admission::record_refusal(const std::string& truck, ErrorCause cause) {
+  const TimePoint end_time = jobs_.get_time() + kShortageDuration;
+  if (cause == ErrorCause::kNoSpace) shortage_end_time_ = end_time;
+  // The condition bounds the map by the trucks in the index.
+  if (cause == ErrorCause::kQuotaExceeded && records_.get_truck_usage(truck).copy_bytes > 0) {
+    truck_shortage_end_times_[truck] = end_time;
+  }
+}
+
+bool Admission::needs_space(const std::string& truck) const {
+  const auto entry = truck_shortage_end_times_.find(truck);
+  return jobs_.get_time() < shortage_end_time_ ||
+         (entry != truck_shortage_end_times_.end() && jobs_.get_time() < entry->second);
 }
 
 void Admission::set_space(DiskSpace space) {

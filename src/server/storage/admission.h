@@ -46,6 +46,10 @@ class Admission {
   void update_claim(const std::string& truck, SpaceClaim& claim, std::uint64_t unsynced_bytes,
                     std::uint64_t expected_bytes);
 
+  void record_refusal(const std::string& truck, ErrorCause cause);
+  // See Store::needs_space().
+  [[nodiscard]] bool needs_space(const std::string& truck) const;
+
   void set_space(DiskSpace space);
   [[nodiscard]] bool is_space_current() const;
   // Measures the free space in the background, and then calls `callback`, if given.
@@ -57,6 +61,8 @@ class Admission {
   [[nodiscard]] SpaceClaim get_truck_claim(const std::string& truck) const;
   [[nodiscard]] Expected<> check_space(const upload::VersionKey& key, std::uint64_t byte_count,
                                        std::uint64_t reserved_bytes) const;
+  [[nodiscard]] Expected<> check_default_share(const upload::VersionKey& key,
+                                               std::uint64_t byte_count) const;
   [[nodiscard]] Expected<> check_quota(const upload::VersionKey& key, std::uint64_t byte_count,
                                        std::uint64_t reserved_bytes) const;
 
@@ -69,6 +75,8 @@ class Admission {
   TimePoint space_time_;
   bool is_measuring_ = false;
   std::vector<Callback<>> space_callbacks_;
+  TimePoint shortage_end_time_;
+  absl::flat_hash_map<std::string, TimePoint> truck_shortage_end_times_;
   SpaceClaim total_claim_;
   absl::flat_hash_map<std::string, SpaceClaim> truck_claims_;
 };

@@ -186,5 +186,15 @@ TEST_F(AdmissionTest, TheQuotaCountsThePaddingOfSmallCommits) {
   EXPECT_TRUE(upload_file(make_test_file("file", 100'000)).is_completed);
 }
 
+TEST_F(AdmissionTest, OneTruckLeavesSpaceToTheOthersWithoutAQuota) {
+  set_capacity(32'000'000);
+  ASSERT_TRUE(upload_file(make_test_file("first", 1000, 1, "other")).is_completed);
+  int saved_count = 0;
+  while (upload_file(make_test_file(std::to_string(saved_count), 500'000)).is_completed)
+    ++saved_count;
+  EXPECT_GE(saved_count, 48);
+  EXPECT_TRUE(upload_file(make_test_file("second", 3'000'000, 1, "other")).is_completed);
+}
+
 }  // namespace
 }  // namespace haul::storage::testing

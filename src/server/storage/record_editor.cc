@@ -28,6 +28,7 @@ bool frees_no_space(const UploadRecord& record, const UploadState& state) {
   merged.expected_sha256 = old_state.expected_sha256;
   merged.modification_time_ns = old_state.modification_time_ns;
   merged.synced_prefixes = old_state.synced_prefixes;
+  merged.last_append = old_state.last_append;
   return merged == old_state;
 }
 

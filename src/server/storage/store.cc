@@ -143,6 +143,9 @@ class DiskStore final : public Store {
   [[nodiscard]] std::int64_t get_unix_seconds() const override {
     return wall_clock_(jobs_.get_time());
   }
+  [[nodiscard]] bool needs_space(const std::string& truck) const override {
+    return admission_.needs_space(truck);
+  }
   [[nodiscard]] bool is_idle() const override {
     return counters_.buffered_bytes == 0 && index_.is_idle() && !index_.is_writing_sequence() &&
            !has_immediate_work();

@@ -35,6 +35,8 @@ class Store : public Task, public RecordStore, public CopyStore, public Metadata
   [[nodiscard]] virtual std::uint64_t get_store_id() const = 0;
   [[nodiscard]] virtual std::int64_t get_unix_seconds() const = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
+  // An upload was refused lately for lack of space, or for the quota of `truck`.
+  [[nodiscard]] virtual bool needs_space(const std::string& truck) const = 0;
   // False while received bytes or changes are not yet durable; for a graceful stop.
   [[nodiscard]] virtual bool is_idle() const = 0;
 };

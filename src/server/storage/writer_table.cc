@@ -132,6 +132,8 @@ void WriterTable::start_writer(const std::shared_ptr<Writer>& writer) {
 
 void WriterTable::refuse_writer(const std::shared_ptr<Writer>& writer, const Error& error) {
   ++parts_.counters.refused_upload_count;
+  if (writer->upload != nullptr)
+    parts_.admission.record_refusal(writer->upload->get_key().truck, error.cause);
   fail_writer(writer, error);
 }
 

@@ -11,6 +11,9 @@ constexpr std::size_t kMaxQueuedBytes = 128 * kMebibyte;
 // One connection's share of a turn of the event loop.
 constexpr int kMaxTransferCount = 4;
 constexpr Duration kHandshakeTimeout = 3s;
+// Only replies reach this size; frames with appended chunks are smaller.
+constexpr std::size_t kMinReportedFrameSize = 256 * kKibibyte;
+constexpr Duration kTransferReportInterval = 200ms;
 // The sender closes first, so no frame is lost to an idle timeout.
 constexpr Duration kSenderIdleTimeout = 5min;
 constexpr Duration kReceiverIdleTimeout = 6min;
@@ -127,7 +130,18 @@ void PeerConnection::read_frames() {
     if (input.empty()) return;
     if (handlers_ == nullptr) return close_connection("the receiving side sent data");
     activity_time_ = loop_.get_time();
+    report_transfer();
   }
+}
+
+// See PeerLink::receive_frame().
+void PeerConnection::report_transfer() {
+  if (!frame_ || load_big_endian<std::uint32_t>(header_.data()) < kMinReportedFrameSize ||
+      activity_time_ < next_report_time_) {
+    return;
+  }
+  next_report_time_ = activity_time_ + kTransferReportInterval;
+  handlers_->handle_frame(peer_, {});
 }
 
 void PeerConnection::consume_plaintext(Bytes& input) {

@@ -67,12 +67,14 @@ class PeerConnection {
   void read_frames();
   // Takes bytes of the current length or frame from the front of `input`.
   void consume_plaintext(Bytes& input);
+  void report_transfer();
   void handle_frame(const SharedBytes& frame);
   void close_if_ended();
   void close_connection(std::string failure);
 
   runtime::EventLoop& loop_;
   const TimePoint start_time_ = loop_.get_time();
+  TimePoint next_report_time_;
   const SocketAddress address_;
   const Handlers* handlers_ = nullptr;  // Null on the sending side.
   cluster::ServerId peer_ = 0;
