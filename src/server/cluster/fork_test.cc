@@ -57,6 +57,24 @@ TEST_F(ForkTest, RepairExtendsNoOtherPrefixUntilASealSelectsTheContent) {
   EXPECT_TRUE(is_content(cluster.read_local_copy(0, first_), first_));
 }
 
+TEST_F(ForkTest, QueryReturnsOnlyTheCommittedContent) {
+  for (const std::uint64_t forked_size : {30'000, 60'000, 90'000}) {
+    TestCluster cluster({.archive = std::make_shared<TestArchiveContent>()});
+    fork_server(cluster, forked_size);
+    cluster.upload_prefix(1, first_, 60'000);
+    cluster.isolate_servers({});
+    cluster.run_for(5s);
+    for (std::size_t index = 0; index < 3; ++index) {
+      EXPECT_TRUE(is_prefix(cluster.read_file(index, first_), first_, 60'000)) << forked_size;
+    }
+    cluster.isolate_servers({2});
+    EXPECT_FALSE(cluster.read_file(0, first_)) << forked_size;
+    cluster.isolate_servers({});
+    cluster.export_prefix(first_, 60'000, /*should_evict=*/true, 0);
+    EXPECT_TRUE(is_prefix(cluster.read_file(0, first_), first_, 60'000)) << forked_size;
+  }
+}
+
 TEST_F(ForkTest, RepairComparesThePrefixWithAPartialObject) {
   TestCluster cluster({.archive = std::make_shared<TestArchiveContent>()});
   fork_server(cluster, 30'000);

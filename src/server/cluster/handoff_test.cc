@@ -185,6 +185,24 @@ TEST_F(HandoffTest, ShortBranchOfARestoredEtcdBringsNoDrainedServerBack) {
   expect_placed_files({0, 1, 3});
 }
 
+TEST_F(HandoffTest, OperatorReplacesADestroyedServerThatALongBranchBringsBack) {
+  ClusterMap stored = drain_server(cluster_.get_map(), "server-1", /*is_lost=*/true).value();
+  stored = make_successor(make_successor(stored));
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-2", false).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  cluster_.cut_power(1);
+  cluster_.cut_power(2);
+  cluster_.publish_map(plan_write_back(stored, cluster_.get_map()).value().value());
+  ASSERT_TRUE(cluster_.get_map().find_server("server-2")->is_member());
+  ASSERT_FALSE(cluster_.run_handoff(10s));
+  cluster_.publish_map(plan_addition(cluster_.get_map(), cluster_.collect_reports(),
+                                     cluster_.make_entry(4), "server-2")
+                           .value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_placed_files({0, 3, 4});
+  EXPECT_TRUE(cluster_.upload_file(0, make_test_file("late", 1000)).is_completed);
+}
+
 TEST_F(HandoffTest, WaitsForAnOperatorIfALostServerMayHoldTheOnlyCopy) {
   cluster_.cut_power(1);
   cluster_.wipe_server(2);

@@ -1,5 +1,6 @@
 #include "server/cluster/quorum_catalog.h"
 
+#include "server/cluster/compared_read.h"
 #include "server/cluster/list_operation.h"
 #include "server/cluster/read_operation.h"
 #include "server/cluster/removal.h"
@@ -121,6 +122,9 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
       entry.is_seal_compared ? ReadPurpose::kSealComparedQuery : ReadPurpose::kQuery;
   context_.post_event(
       [this, purpose, request = std::move(request), trim_data = std::move(trim_data)] {
+        if (!request.seal && !context_.config.is_single) {
+          return read_compared_range(context_, request, trim_data);
+        }
         read_from_replicas(context_, request, purpose, {}, trim_data);
       });
 }
