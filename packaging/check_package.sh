@@ -61,7 +61,7 @@ install -m 0640 -g haul ingest-1/* /etc/haul/credentials/
 install -m 0640 -g haul truck-17/* /etc/haul/truck-credentials/
 sed -i 's|/etc/haul/credentials|/etc/haul/truck-credentials|' /etc/haul/agent.toml
 printf '[export]\ndirectory = "/var/lib/haul/export"\n' >> /etc/haul/server.toml
-install -d -o haul -g haul /var/lib/haul /var/lib/haul/export
+install -d -o haul -g haul /var/lib/haul /var/lib/haul/export /var/lib/haul/export/.haul
 
 systemctl enable --now haul-server haul-agent
 check_upload first

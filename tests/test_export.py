@@ -148,6 +148,7 @@ def test_does_not_evict_to_the_device_of_the_data(testbed):
 
 def test_does_not_evict_to_memory(testbed):
     target, webhook = DirectoryTarget(testbed), WebhookReceiver(testbed)
+    (target.directory / ".haul").mkdir()
     tier = IngestTier(testbed, f'[export]\ndirectory = "{target.directory}"\n'
                       + webhook.get_config())
     files = write_files(testbed, {"log": 1000})
@@ -181,6 +182,7 @@ def test_evicts_only_while_the_export_file_system_is_mounted(testbed):
     data_disk, export_image = testbed.make_path("data-disk"), make_disk_image(testbed)
     mount_disk_image(testbed, make_disk_image(testbed), data_disk)
     target, webhook = DirectoryTarget(testbed, testbed.directory), WebhookReceiver(testbed)
+    (target.directory / ".haul").mkdir()
     tier = IngestTier(testbed, f'[export]\ndirectory = "{target.directory}"\n'
                       + webhook.get_config(), data_directory=data_disk / "data")
     server = tier.servers[0]

@@ -47,7 +47,7 @@ def start_prometheus(testbed, servers):
 
 @needs_prometheus
 def test_dashboard_and_alerts_use_the_series_of_a_real_cluster(testbed):
-    (testbed.directory / "export").mkdir()
+    (testbed.directory / "export/.haul").mkdir(parents=True)
     servers = start_monitored_cluster(testbed, f'''
         [export]
         directory = "export"

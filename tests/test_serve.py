@@ -198,7 +198,7 @@ def test_middlebox_is_counted_under_its_cause(testbed, middlebox, series):
 
 @pytest.mark.threaded
 def test_reloads_queries_and_a_stop_during_concurrent_uploads(testbed):
-    (testbed.directory / "export").mkdir()
+    (testbed.directory / "export/.haul").mkdir(parents=True)
     server = MonitoredServer(testbed, '[export]\ndirectory = "export"', thread_count=4)
     load = testbed.start_haul(
         "load", "--json", "--network", "udp", "--server", server.address, "--threads", 2,

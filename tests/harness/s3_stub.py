@@ -154,6 +154,8 @@ class S3Stub:
             return Response()
         if not request.key and "uploads" in request.query:
             return Response(body=b"<ListMultipartUploadsResult/>")
+        if not request.key and "versions" in request.query:
+            return Response(body=b"<ListVersionsResult/>")
         if not request.key:
             return self._list_objects(request.query)
         if "uploads" in request.query:

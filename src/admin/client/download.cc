@@ -96,6 +96,10 @@ Expected<> download_version(Client& client, const catalog::VersionQuery& query,
         HAUL_TRY(check_digest(*entry, hash));
         return consume(bytes);
       });
+  if (!check_digest(*entry, hash)) {
+    // The server verifies this read itself, and so records the loss of an exported object.
+    std::ignore = client.read_range(entry->key, {0, 1});
+  }
   if (result || (result.error().cause != ErrorCause::kNotFound && !result.error().is_temporary())) {
     return result;
   }

@@ -35,6 +35,9 @@ class ContentStream : public std::enable_shared_from_this<ContentStream> {
     if (hash_) hash_->update(block.view);
     if (!hash_ || get_remaining_size() > 0 || hash_->compute_digest() == entry_.sha256)
       return block;
+    // The catalog verifies this read itself, and so records the loss of an exported object.
+    entry_.is_seal_compared = false;
+    read_block_(entry_, 0, [](const Expected<SharedBytes>&) {});
     return make_error(ErrorCause::kDamaged, "the stored bytes have the SHA-256 {}, expected {}",
                       to_hex(hash_->compute_digest()), to_hex(*entry_.sha256));
   }

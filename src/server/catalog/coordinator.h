@@ -1,6 +1,8 @@
 // The two interfaces between the coordinator of a server and its exporter. Both run on one thread.
 #pragma once
 
+#include <set>
+
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
 
@@ -18,6 +20,19 @@ struct Version {
 
 struct SizedVersion : Version {
   std::uint64_t committed_size = 0;
+};
+
+// A cluster, or a single server, that has used the archive.
+struct ArchivedCluster {
+  ClusterId id{};
+  std::set<std::string>
+      member_tags;             // See Coordinator::get_member_tag(). Release 0.2.0 wrote none.
+  bool is_configured = false;  // `export.cluster_id` names it.
+};
+
+enum class RestoreScope : std::uint8_t {
+  kAll,
+  kRecent,  // The manifests that a backup of this disk may lack.
 };
 
 // What the coordinator needs from the archive.
@@ -41,11 +56,11 @@ class Archive {
   // deletes the objects that no tombstone keeps. Returns the keys of those that one does.
   virtual void delete_objects(upload::VersionKey key,
                               Callback<std::vector<std::string>> callback) = 0;
-  // Empty if the archive belongs to no cluster yet.
-  virtual void read_cluster_id(Callback<std::optional<ClusterId>> callback) = 0;
-  // Commits the state of every manifest. Called, again after a failure, when an empty disk cannot
-  // get its history from other replicas; uploads and queries wait for it.
-  virtual void restore_index(Callback<> callback) = 0;
+  // Only the configured one, if there is one.
+  virtual void list_clusters(Callback<std::vector<ArchivedCluster>> callback) = 0;
+  // Commits the states of the manifests. Called, again after a failure, when a disk that is empty
+  // or may be old cannot get its history from other replicas; uploads and queries wait for it.
+  virtual void restore_index(RestoreScope scope, Callback<> callback) = 0;
 };
 
 // What the exporter needs from the coordinator.
@@ -67,6 +82,10 @@ class Coordinator {
       const std::string& truck) const = 0;
   // Empty until it is known and durable.
   [[nodiscard]] virtual std::optional<ClusterId> get_cluster_id() const = 0;
+  // Identifies this server among a cluster's members, in a key. Empty while it is none of them.
+  [[nodiscard]] virtual std::string get_member_tag() const = 0;
+  // The disk may be a backup, and neither its peers nor the archive have completed it yet.
+  [[nodiscard]] virtual bool may_lack_history() const = 0;
   // While set on any server, no server answers an upload or a query, since "not found" and the
   // order of versions could be wrong.
   virtual void set_rebuilding(bool is_rebuilding) = 0;

@@ -93,6 +93,10 @@ void CatchUpState::update_partition(PartitionIndex index) {
   partitions_[index] = {.is_current = true, .current_epoch = placement_->get_map().epoch};
   --stale_count_;
   lacks_history_ |= lacks_history;
+  has_unverified_history_ |= std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
+    const SourceStanding* merge = find_merge(source);
+    return merge == nullptr || merge->is_blank || merge->may_lack_history;
+  });
 }
 
 bool CatchUpState::has_only_blank_sources(const ReplicaSet& replicas) const {

@@ -58,6 +58,10 @@ class CatchUpState {
   [[nodiscard]] bool has_stale_gained_partition() const;
   // Some partition became current although every source of it had a blank disk.
   [[nodiscard]] bool has_partition_without_history() const { return lacks_history_; }
+  // The same, for disks that were blank or may have been backups.
+  [[nodiscard]] bool has_partition_with_unverified_history() const {
+    return has_unverified_history_;
+  }
 
  private:
   struct Partition {
@@ -96,6 +100,7 @@ class CatchUpState {
   std::size_t stale_count_ = 0;
   bool is_gaining_ = false;
   bool lacks_history_ = false;
+  bool has_unverified_history_ = false;
 };
 
 }  // namespace haul::cluster

@@ -1,6 +1,7 @@
 #include "server/cluster/cluster_identity.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 namespace haul::cluster {
 namespace {
@@ -9,16 +10,48 @@ constexpr Duration kArchiveRetryInterval = 1s;
 // An id starts with this much of a hash of the servers that created it, and the rest is random. The
 // same servers thus recognize their archive after the loss of every disk.
 constexpr std::size_t kOriginSize = 6;
+constexpr std::size_t kMemberTagSize = 8;
+// A single server may get another name with a new host.
+constexpr const char* kSingleServerTag = "single";
+
+Buffer encode_member(const ServerEntry& server) {
+  Buffer member;
+  Encoder encoder(member);
+  encoder.write(server.name);
+  encoder.write(server.peer_address);
+  return member;
+}
+
+std::string make_member_tag(const ServerEntry& server) {
+  const Sha256Digest digest = compute_sha256(encode_member(server));
+  return to_hex(Bytes(digest).first(kMemberTagSize));
+}
 
 Sha256Digest hash_members(const ClusterMap& map) {
   std::vector<Buffer> members;
-  for (const ServerEntry& server : map.servers) {
-    Encoder encoder(members.emplace_back());
-    encoder.write(server.name);
-    encoder.write(server.peer_address);
-  }
+  std::ranges::transform(map.servers, std::back_inserter(members), encode_member);
   std::ranges::sort(members);
   return compute_sha256(encode(members));
+}
+
+enum class Resemblance : std::uint8_t { kNone, kPossible, kCertain };
+
+Resemblance compare_cluster(const catalog::ArchivedCluster& cluster, const NodeConfig& config,
+                            const ClusterMap& map) {
+  if (cluster.is_configured || cluster.id == config.previous_cluster_id ||
+      std::equal(cluster.id.begin(), cluster.id.begin() + kOriginSize, hash_members(map).begin())) {
+    return Resemblance::kCertain;
+  }
+  if (config.is_single) {
+    return cluster.member_tags == std::set<std::string>{kSingleServerTag} ? Resemblance::kCertain
+                                                                          : Resemblance::kPossible;
+  }
+  const auto is_recorded = [&](const ServerEntry& server) {
+    return cluster.member_tags.contains(make_member_tag(server));
+  };
+  if (std::ranges::all_of(map.servers, is_recorded)) return Resemblance::kCertain;
+  return std::ranges::any_of(map.servers, is_recorded) ? Resemblance::kPossible
+                                                       : Resemblance::kNone;
 }
 
 }  // namespace
@@ -34,7 +67,19 @@ std::optional<Error> ClusterIdentity::find_mismatch(const ClusterMap& map) const
 
 void ClusterIdentity::prefer_archive_id() {
   prefers_archive_id_ = true;
-  needs_archive_id_ = context_.config.is_single;
+  needs_archive_id_ = context_.config.is_single && !has_uploads();
+}
+
+bool ClusterIdentity::has_uploads() const {
+  const storage::StorageStatistics statistics = context_.store.get_statistics();
+  return statistics.complete_upload_count + statistics.partial_upload_count > 0;
+}
+
+std::string ClusterIdentity::get_member_tag() const {
+  if (context_.config.is_single) return kSingleServerTag;
+  const ServerEntry* server =
+      context_.placement ? context_.placement->find_server(context_.self) : nullptr;
+  return server != nullptr ? make_member_tag(*server) : "";
 }
 
 void ClusterIdentity::advance_search() {
@@ -87,28 +132,63 @@ const ServerEntry& ClusterIdentity::get_founder() const {
 
 void ClusterIdentity::read_archive_id() {
   next_read_time_ = kNever;
-  context_.archive->read_cluster_id(
-      context_.defer_callback([this](const Expected<std::optional<ClusterId>>& id) {
-        next_read_time_ = context_.now + kArchiveRetryInterval;
-        archive_failure_ = id ? "" : id.error().message;
-        if (id && !is_final() && list_undecided_members().empty()) create_id(*id);
-      }));
+  context_.archive->list_clusters(context_.defer_callback([this](const auto& clusters) {
+    next_read_time_ = context_.now + kArchiveRetryInterval;
+    const Expected<std::optional<ClusterId>> id =
+        clusters.and_then(std::bind_front(&ClusterIdentity::select_archive_id, this));
+    const std::string failure = id ? "" : id.error().message;
+    if (std::exchange(archive_failure_, failure) != failure && clusters && !id) {
+      spdlog::error("{}", failure);
+    }
+    if (id && !is_final() && list_undecided_members().empty()) create_id(*id);
+  }));
+}
+
+Expected<std::optional<ClusterId>> ClusterIdentity::select_archive_id(
+    const std::vector<catalog::ArchivedCluster>& clusters) const {
+  const NodeConfig& config = context_.config;
+  const std::optional<ClusterId>& own_id = metadata_.get_cluster_id();
+  const auto is_own = [&](const catalog::ArchivedCluster& cluster) { return cluster.id == own_id; };
+  if (own_id && (has_uploads() || std::ranges::any_of(clusters, is_own))) return std::nullopt;
+  std::map<Resemblance, std::vector<ClusterId>> ids;
+  for (const catalog::ArchivedCluster& cluster : clusters) {
+    ids[compare_cluster(cluster, config, context_.placement->get_map())].push_back(cluster.id);
+  }
+  if (ids.empty()) return std::nullopt;
+  const auto& [resemblance, candidates] = *ids.rbegin();
+  const auto is_rebuilding = [&](ServerId peer) {
+    return context_.links.find_link(peer)->get_condition().is_rebuilding;
+  };
+  const bool is_rebuild_ordered =
+      !config.is_single &&
+      (prefers_archive_id_ || std::ranges::any_of(context_.links.list_peers(), is_rebuilding));
+  // Such a disk is from release 0.1. It is a backup, or it has continued after a rollback, and then
+  // the archive's tombstones would cover its later uploads.
+  const bool is_migrated = has_uploads() && !clusters.front().is_configured;
+  if (is_migrated && config.is_single && resemblance != Resemblance::kCertain) return std::nullopt;
+  if (candidates.size() == 1 && !is_migrated &&
+      (resemblance == Resemblance::kCertain || is_rebuild_ordered)) {
+    return candidates.front();
+  }
+  if (own_id || (resemblance == Resemblance::kNone && !is_rebuild_ordered)) return std::nullopt;
+  std::vector<std::string> texts;
+  texts.reserve(candidates.size());
+  for (const ClusterId& id : candidates) texts.push_back(to_hex(id));
+  return make_error(ErrorCause::kWrongCluster,
+                    "the archive has cluster_id={}, which may or may not be this installation; set "
+                    "export.cluster_id to the one to restore, or to 32 random hexadecimal digits "
+                    "for a new installation or an upgrade after a rollback",
+                    fmt::join(texts, ", "));
 }
 
 void ClusterIdentity::create_id(const std::optional<ClusterId>& archive_id) {
   needs_archive_id_ = false;
-  const bool has_rebuilding_peer = std::ranges::any_of(
-      context_.links.list_peers(),
-      [&](ServerId peer) { return context_.links.find_link(peer)->get_condition().is_rebuilding; });
+  if (archive_id) return metadata_.set_cluster_id(*archive_id);
+  if (metadata_.get_cluster_id()) return;
   ClusterId id;
   context_.random.fill_bytes(id);
   std::copy_n(hash_members(context_.placement->get_map()).begin(), kOriginSize, id.begin());
-  if (archive_id && (context_.config.is_single || prefers_archive_id_ || has_rebuilding_peer ||
-                     std::equal(id.begin(), id.begin() + kOriginSize, archive_id->begin()))) {
-    metadata_.set_cluster_id(*archive_id);
-  } else if (!metadata_.get_cluster_id()) {
-    metadata_.set_cluster_id(id);
-  }
+  metadata_.set_cluster_id(id);
 }
 
 std::string ClusterIdentity::describe_search() const {

@@ -13,7 +13,8 @@ class ClusterIdentity {
 
   // For a map from the file or from etcd: kWrongCluster if it names another cluster.
   [[nodiscard]] std::optional<Error> find_mismatch(const ClusterMap& map) const;
-  // The operator asks for the archive's content, so a new cluster or a single server takes its id.
+  // The exporter reads manifests, so a new cluster takes the id of the archive's only cluster, and
+  // a single server without uploads looks for its own id there.
   void prefer_archive_id();
   // Call it after each batch of frames, and periodically.
   void advance_search();
@@ -24,14 +25,21 @@ class ClusterIdentity {
                                                            : std::nullopt;
   }
   [[nodiscard]] std::string describe_search() const;
+  // As catalog::Coordinator::get_member_tag().
+  [[nodiscard]] std::string get_member_tag() const;
 
  private:
   [[nodiscard]] bool is_final() const { return metadata_.get_cluster_id() && !needs_archive_id_; }
+  // Their ordinals were granted under the disk's id, so another id's tombstones could cover them.
+  [[nodiscard]] bool has_uploads() const;
   [[nodiscard]] std::optional<ClusterId> find_peer_id() const;
   // The members that have not shown that they lack an id under this map.
   [[nodiscard]] std::vector<std::string> list_undecided_members() const;
   [[nodiscard]] const ServerEntry& get_founder() const;
   void read_archive_id();
+  // Empty if none of `clusters` is this one. Fails if the operator must decide.
+  [[nodiscard]] Expected<std::optional<ClusterId>> select_archive_id(
+      const std::vector<catalog::ArchivedCluster>& clusters) const;
   void create_id(const std::optional<ClusterId>& archive_id);
 
   Context& context_;

@@ -57,6 +57,63 @@ TEST(ClusterIdentityTest, NewClusterTakesAnotherArchivesIdOnlyForARebuild) {
   EXPECT_EQ(cluster.get_node(2).get_cluster_id(), archive->cluster_id);
 }
 
+class ArchiveIdentityTest : public ::testing::Test {
+ protected:
+  // Without the origin of any map.
+  static constexpr ClusterId kArchivedId{1, 2, 3};
+
+  static void wipe_servers(TestCluster& cluster, std::size_t server_count) {
+    for (std::size_t index = 0; index < server_count; ++index) cluster.wipe_server(index);
+    cluster.run_for(3s);
+  }
+
+  const std::shared_ptr<TestArchiveContent> archive_ = std::make_shared<TestArchiveContent>();
+};
+
+TEST_F(ArchiveIdentityTest, ClusterFindsItsIdAmongOthersByItsOriginOrItsMembers) {
+  archive_->other_clusters = {{{9}, {"other"}}};
+  TestCluster cluster({.archive = archive_});
+  archive_->cluster_id = cluster.get_node(0).get_cluster_id().value();
+  wipe_servers(cluster, 3);
+  EXPECT_EQ(cluster.get_node(2).get_cluster_id(), archive_->cluster_id);
+
+  archive_->cluster_id = kArchivedId;
+  archive_->member_tags = {"drained", cluster.get_node(0).get_member_tag()};
+  wipe_servers(cluster, 3);
+  EXPECT_THAT(cluster.get_node(0).get_status().unready_cause, HasSubstr("export.cluster_id"));
+  for (const std::size_t index : {1, 2}) {
+    archive_->member_tags.insert(cluster.get_node(index).get_member_tag());
+  }
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_node(2).get_cluster_id(), kArchivedId);
+}
+
+TEST_F(ArchiveIdentityTest, SingleServerTakesOnlyASingleServersId) {
+  TestCluster server({.server_count = 1, .archive = archive_});
+  const std::string single_tag = server.get_node(0).get_member_tag();
+  archive_->cluster_id = kArchivedId;
+  for (const std::set<std::string>& tags : {std::set<std::string>(), {"member", single_tag}}) {
+    archive_->member_tags = tags;
+    wipe_servers(server, 1);
+    EXPECT_EQ(server.get_node(0).get_cluster_id(), std::nullopt);
+    EXPECT_THAT(server.get_node(0).get_status().unready_cause, HasSubstr("export.cluster_id"));
+  }
+  archive_->member_tags = {single_tag};
+  server.run_for(3s);
+  EXPECT_EQ(server.get_node(0).get_cluster_id(), kArchivedId);
+}
+
+TEST_F(ArchiveIdentityTest, SingleServerWithUploadsKeepsItsId) {
+  TestCluster server({.server_count = 1, .archive = archive_});
+  const ClusterId id = server.get_node(0).get_cluster_id().value();
+  ASSERT_TRUE(server.upload_file(0, make_test_file("file", 10)).is_completed);
+  archive_->cluster_id = kArchivedId;
+  archive_->member_tags = {server.get_node(0).get_member_tag()};
+  server.get_node(0).set_rebuilding(true);
+  server.run_for(3s);
+  EXPECT_EQ(server.get_node(0).get_cluster_id(), id);
+}
+
 TEST(RebuildTest, SuspendsEveryServerUntilItHasFinished) {
   TestCluster cluster({.server_count = 5});
   const TestFile file = make_test_file("file", 10);

@@ -134,7 +134,8 @@ class Context {
   std::map<PartitionIndex, std::set<ServerId>> offering_servers;
   // One that falls silent stays here until it sends again, since its rebuild is then incomplete.
   std::set<ServerId> rebuilding_peers;
-  std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.
+  std::optional<Error> cluster_mismatch;           // The source of maps names another cluster.
+  bool may_lack_history = config.may_be_restored;  // Until IndexRestoration clears it.
   NodeCounters counters;
   TimePoint next_loss_log_time;
 

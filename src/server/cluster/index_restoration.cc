@@ -7,21 +7,39 @@ constexpr Duration kRestorationRetryInterval = 1s;
 
 }  // namespace
 
+std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
+  if (context_.archive == nullptr) return std::nullopt;
+  if (metadata_.is_blank() && catch_up_state_.has_partition_without_history()) {
+    return catalog::RestoreScope::kAll;
+  }
+  if (context_.may_lack_history && catch_up_state_.has_partition_with_unverified_history()) {
+    return catalog::RestoreScope::kRecent;
+  }
+  return std::nullopt;
+}
+
 void IndexRestoration::advance_restoration() {
-  if (!metadata_.is_blank()) return;
-  if (!is_needed()) {
+  if (!metadata_.is_blank() && !context_.may_lack_history) return;
+  const std::optional<catalog::RestoreScope> scope = find_scope();
+  if (!scope) {
     if (catch_up_state_.is_caught_up() && !catch_up_state_.get_own_partitions().empty()) {
-      metadata_.clear_blank();
+      accept_history();
     }
     return;
   }
   if (context_.now < next_attempt_time_) return;
   next_attempt_time_ = kNever;
-  context_.archive->restore_index(context_.defer_callback([this](const Expected<>& result) {
+  context_.archive->restore_index(*scope, context_.defer_callback([this](const Expected<>& result) {
     next_attempt_time_ = context_.now + kRestorationRetryInterval;
     failure_ = result ? "" : result.error().message;
-    if (result) metadata_.clear_blank();
+    if (result) accept_history();
   }));
+}
+
+// For a blank disk, every manifest is recent.
+void IndexRestoration::accept_history() {
+  context_.may_lack_history = false;
+  if (metadata_.is_blank()) metadata_.clear_blank();
 }
 
 }  // namespace haul::cluster

@@ -1,4 +1,5 @@
-// Gives a blank disk its history from the archive, if the other replicas have none either.
+// Gives a disk that is blank, or may be a backup, its history from the archive, if the same holds
+// for the other replicas.
 #pragma once
 
 #include "server/cluster/catch_up_state.h"
@@ -14,13 +15,13 @@ class IndexRestoration {
   // Call it after every event that may have ended a catch-up, once the cluster id is known.
   void advance_restoration();
   // While true, "not found" could be wrong, and an epoch or an ordinal could be issued again.
-  [[nodiscard]] bool is_needed() const {
-    return metadata_.is_blank() && context_.archive != nullptr &&
-           catch_up_state_.has_partition_without_history();
-  }
+  [[nodiscard]] bool is_needed() const { return find_scope().has_value(); }
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
  private:
+  [[nodiscard]] std::optional<catalog::RestoreScope> find_scope() const;
+  void accept_history();
+
   Context& context_;
   const CatchUpState& catch_up_state_;
   NodeMetadata& metadata_;

@@ -207,8 +207,9 @@ struct SourceStanding {
   std::vector<PartitionIndex> recovered_partitions;
   std::vector<PartitionIndex> current_partitions;
   std::vector<KnownIncarnation> incarnations;
+  bool may_lack_history = false;  // See catalog::Coordinator.
   HAUL_FIELDS(incarnation, change_sequence, is_blank, recovered_partitions, current_partitions,
-              incarnations)
+              incarnations, may_lack_history)
 };
 
 struct ChangesReply {

@@ -80,6 +80,10 @@ std::optional<ClusterId> Node::get_cluster_id() const {
   return components_->identity.get_durable_id();
 }
 
+std::string Node::get_member_tag() const { return components_->identity.get_member_tag(); }
+
+bool Node::may_lack_history() const { return components_->context.may_lack_history; }
+
 void Node::set_rebuilding(bool is_rebuilding) {
   if (is_rebuilding) components_->identity.prefer_archive_id();
   components_->is_rebuild_requested = is_rebuilding;

@@ -53,6 +53,8 @@ class Node final : public Task, public catalog::Coordinator {
   [[nodiscard]] std::optional<std::size_t> get_replica_rank(
       const std::string& truck) const override;
   [[nodiscard]] std::optional<ClusterId> get_cluster_id() const override;
+  [[nodiscard]] std::string get_member_tag() const override;
+  [[nodiscard]] bool may_lack_history() const override;
   void set_rebuilding(bool is_rebuilding) override;
 
   // Thread-safe. See ingest::RouteFinder.

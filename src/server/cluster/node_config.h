@@ -18,6 +18,8 @@ struct NodeConfig {
   // and `loss_message` says why.
   std::optional<catalog::ClusterId> previous_cluster_id;
   std::string loss_message;
+  // Nothing proves that the disk is the one that the previous process left, rather than a backup.
+  bool may_be_restored = false;
   // Limits background repair. Repair that a client waits for is not limited.
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
   // One peer's changes are merged per interval, so this traffic is linear in the server count.

@@ -1,11 +1,14 @@
 #include "server/exporter/archive_monitor.h"
 
 #include "server/exporter/archive_owner.h"
+#include "server/exporter/object_write.h"
 
 namespace haul::exporter {
 namespace {
 
-constexpr Duration kExternalCheckInterval = 2s;
+constexpr Duration kCheckInterval = 2s;
+// Set in the store's metadata once the target has been external.
+constexpr const char* kWasExternalKey = "export_was_external";
 
 }  // namespace
 
@@ -16,6 +19,8 @@ TimePoint ArchiveMonitor::get_next_deadline() const {
 void ArchiveMonitor::process(TimePoint now) {
   if (now < get_next_deadline()) return;
   timer_.time = kNever;
+  // A target that has been external refuses requests while it is not, so its checks end there.
+  if (context_.layout && context_.external_check) return record_membership();
   context_.target->check_external(
       context_.defer_callback([this](const Expected<>& result) { handle_external_check(result); }));
 }
@@ -31,9 +36,19 @@ void ArchiveMonitor::handle_external_check(const Expected<>& result) {
   if (std::exchange(context_.statistics.eviction_warning, warning) != warning && !result) {
     spdlog::warn("{}", warning);
   }
-  if (context_.layout) return schedule_check();
+  if (context_.layout) return record_membership();
+  const bool was_external = !context_.store.get_metadata(kWasExternalKey).empty();
+  if (result && !was_external) {
+    context_.store.put_metadata(kWasExternalKey, {1}, [](const Expected<>&) {});
+  }
+  const bool may_be_unmounted = was_external && !result;
+  if (may_be_unmounted && !context_.config.trust_directory) {
+    return handle_claim(make_error(ErrorCause::kUnavailable,
+                                   "{}; mount it, or set export.trust_directory if it has moved",
+                                   result.error().message));
+  }
   claim_archive(
-      *context_.target, *context_.coordinator.get_cluster_id(),
+      *context_.target, *context_.coordinator.get_cluster_id(), !may_be_unmounted,
       context_.defer_callback([this](const Expected<KeyLayout>& layout) { handle_claim(layout); }));
 }
 
@@ -43,21 +58,39 @@ void ArchiveMonitor::handle_claim(const Expected<KeyLayout>& layout) {
     return timer_.record_failure("the export target", layout.error(), context_.jobs.get_time());
   }
   context_.layout = layout;
+  recorded_member_tag_.clear();
   timer_.record_success();
   spdlog::info("the export target answers");
   std::string& warning = context_.statistics.ownership_warning;
   warning.clear();
+  if (context_.config.cluster_id.value_or(layout->cluster_id) != layout->cluster_id) {
+    spdlog::warn("export.cluster_id is ignored, since the data directory has cluster_id={}",
+                 to_hex(layout->cluster_id));
+  }
   if (!layout->is_owner) {
     warning = fmt::format("{} names another cluster, so this one's objects are below {}", kOwnerKey,
                           layout->get_root());
     spdlog::warn("{}", warning);
   }
-  schedule_check();
+  record_membership();
 }
 
-// A target that has been external refuses requests while it is not, so the checks end there.
-void ArchiveMonitor::schedule_check() {
-  if (!context_.external_check) timer_.time = context_.jobs.get_time() + kExternalCheckInterval;
+// By these objects, the servers recognize their archive after the loss of every disk.
+void ArchiveMonitor::record_membership() {
+  const std::string tag = context_.coordinator.get_member_tag();
+  if (tag.empty() || tag == recorded_member_tag_) return schedule_check();
+  store_metadata(context_, context_.layout->get_member_prefix() + tag, Payload::create({'\n'}),
+                 context_.defer_callback([this, tag](const Expected<StoredObject>& result) {
+                   if (!result) {
+                     return timer_.record_failure("the export target", result.error(),
+                                                  context_.jobs.get_time());
+                   }
+                   recorded_member_tag_ = tag;
+                   timer_.record_success();
+                   schedule_check();
+                 }));
 }
+
+void ArchiveMonitor::schedule_check() { timer_.time = context_.jobs.get_time() + kCheckInterval; }
 
 }  // namespace haul::exporter

@@ -1,4 +1,5 @@
-// Finds out, without waiting for an upload, whether the target is external and who owns it.
+// Finds out, without waiting for an upload, whether the target is external and who owns it, and
+// records this server there as a member of its cluster.
 #pragma once
 
 #include "server/exporter/context.h"
@@ -19,10 +20,12 @@ class ArchiveMonitor final : public Task {
  private:
   void handle_external_check(const Expected<>& result);
   void handle_claim(const Expected<KeyLayout>& layout);
+  void record_membership();
   void schedule_check();
 
   Context& context_;
   RetryTimer timer_;
+  std::string recorded_member_tag_;
 };
 
 }  // namespace haul::exporter

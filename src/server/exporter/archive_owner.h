@@ -5,11 +5,17 @@
 
 namespace haul::exporter {
 
-// Makes `cluster_id` the owner of an archive that has none.
-void claim_archive(Target& target, const catalog::ClusterId& cluster_id,
+// Makes `cluster_id` the owner of an archive that has none, unless the top level may hold another
+// cluster's objects. Without `may_create_owner`, an archive without an owner is an error.
+void claim_archive(Target& target, const catalog::ClusterId& cluster_id, bool may_create_owner,
                    Callback<KeyLayout> callback);
 
 // The owner first, and then the other clusters that have manifests.
-void list_cluster_ids(Target& target, Callback<std::vector<catalog::ClusterId>> callback);
+void list_archived_clusters(Target& target,
+                            Callback<std::vector<catalog::ArchivedCluster>> callback);
+
+// True if a cluster other than `cluster_id` has a member or a manifest in the archive.
+void find_other_cluster(Target& target, const catalog::ClusterId& cluster_id,
+                        Callback<bool> callback);
 
 }  // namespace haul::exporter

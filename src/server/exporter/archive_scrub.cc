@@ -5,7 +5,7 @@
 #include "base/tagged_codec.h"
 #include "server/exporter/manifest_check.h"
 #include "server/exporter/object_check.h"
-#include "server/exporter/object_inspection.h"
+#include "server/exporter/operation.h"
 #include "server/exporter/version_purge.h"
 
 namespace haul::exporter {
@@ -17,6 +17,8 @@ constexpr std::size_t kMaxConcurrentCheckCount = 4;
 constexpr Duration kPageInterval = 10ms;
 // After a temporary error, so that an outage does not consume the pass.
 constexpr Duration kFailurePause = 10s;
+constexpr Duration kRetryInterval = 1s;
+constexpr std::size_t kMaxFailedKeyCount = 32;
 
 }  // namespace
 
@@ -42,10 +44,15 @@ TimePoint ArchiveScrub::get_step_time() const {
   return running_count_ < (has_records ? kMaxConcurrentCheckCount : 1) ? step_time_ : kNever;
 }
 
+TimePoint ArchiveScrub::get_retry_time() const {
+  const bool has_work = !progress_.failed_keys.empty() || !failure_.empty();
+  return has_work && running_count_ == 0 && !progress_.is_requeueing ? retry_time_ : kNever;
+}
+
 TimePoint ArchiveScrub::get_next_deadline() const {
   if (!context_.layout || !context_.is_index_complete) return kNever;
   if (has_target_changed()) return running_count_ == 0 ? TimePoint{} : kNever;
-  return get_step_time();
+  return std::min(get_step_time(), get_retry_time());
 }
 
 void ArchiveScrub::process(TimePoint now) {
@@ -57,6 +64,8 @@ void ArchiveScrub::process(TimePoint now) {
       page_.reset();
       step_time_ = now;
       save_progress();
+    } else if (get_retry_time() <= now) {
+      retry_record(now);
     } else if (!page_) {
       read_page();
     } else if (page_->records.empty()) {
@@ -66,6 +75,33 @@ void ArchiveScrub::process(TimePoint now) {
       page_->records.pop_back();
     }
   }
+}
+
+void ArchiveScrub::retry_record(TimePoint now) {
+  retry_time_ = now + kRetryInterval;
+  if (progress_.failed_keys.empty()) {
+    failure_.clear();
+    return save_progress();
+  }
+  const upload::VersionKey key = progress_.failed_keys.front();
+  progress_.failed_keys.erase(progress_.failed_keys.begin());
+  ++running_count_;
+  context_.store.find_record(
+      key, context_.defer_callback([this, key](const Expected<storage::UploadRecord>& record) {
+        --running_count_;
+        if (!record) return record_failure(key, record.error());
+        scrub_record(*record, context_.jobs.get_time());
+      }));
+}
+
+void ArchiveScrub::record_failure(const upload::VersionKey& key, const Error& error) {
+  failure_ = fmt::format("the archive scrub cannot check {}: {}", storage::describe_upload(key),
+                         error.message);
+  spdlog::warn("{}", failure_);
+  retry_time_ = context_.jobs.get_time() + kFailurePause;
+  if (error.is_temporary()) step_time_ = std::max(step_time_, retry_time_);
+  std::vector<upload::VersionKey>& keys = progress_.failed_keys;
+  if (keys.size() < kMaxFailedKeyCount && std::ranges::count(keys, key) == 0) keys.push_back(key);
 }
 
 void ArchiveScrub::read_page() {
@@ -101,20 +137,19 @@ void ArchiveScrub::save_progress() {
 }
 
 template <typename Value>
-Callback<Value> ArchiveScrub::track_request() {
+Callback<Value> ArchiveScrub::track_request(const upload::VersionKey& key) {
   ++running_count_;
-  return context_.defer_callback([this](const Expected<Value>& result) {
+  return context_.defer_callback([this, key](const Expected<Value>& result) {
     --running_count_;
-    if (result || result.error().cause == ErrorCause::kDamaged) return;
-    spdlog::warn("the archive scrub skips an upload: {}", result.error().message);
-    if (result.error().is_temporary()) step_time_ = context_.jobs.get_time() + kFailurePause;
+    if (!result && result.error().cause != ErrorCause::kDamaged)
+      record_failure(key, result.error());
   });
 }
 
 void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint now) {
   const storage::UploadState& state = record.state;
   if (context_.may_evict() && record.copy.get_stored_size() > 0 && !state.exports.empty()) {
-    context_.store.mark_unprocessed(record.key, track_request<void>());
+    context_.store.mark_unprocessed(record.key, track_request<void>(record.key));
   }
   if (progress_.is_requeueing || (state.exports.empty() && !state.removed_attempt.is_set())) return;
   // A target that is not external may be this server's alone.
@@ -125,7 +160,7 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
     if (state.kept_attempt >= state.removed_attempt) return;
     charge_request(0, now);
     return purge_version(context_, manifests_, record.key, state.seal,
-                         track_request<std::vector<std::string>>());
+                         track_request<std::vector<std::string>>(record.key));
   }
   if (!context_.external_check) return;
   for (const storage::ExportRecord& object : state.exports) {
@@ -136,31 +171,30 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
 
 void ArchiveScrub::scrub_manifest(const storage::UploadRecord& record, TimePoint now) {
   charge_request(0, now);
-  check_manifest(
-      context_, manifests_, {record.key, record.state},
-      [this, callback = track_request<std::uint64_t>()](const Expected<std::uint64_t>& read_size) {
-        step_time_ += compute_read_time(read_size.value_or(0));
-        callback(read_size);
-      });
+  check_manifest(context_, manifests_, {record.key, record.state},
+                 [this, callback = track_request<std::uint64_t>(record.key)](
+                     const Expected<std::uint64_t>& read_size) {
+                   step_time_ += compute_read_time(read_size.value_or(0));
+                   callback(read_size);
+                 });
 }
 
 void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
                                 TimePoint now) {
   ++context_.statistics.scrubbed_object_count;
-  const bool has_reliable_tags = context_.target->has_reliable_tags();
-  charge_request(has_reliable_tags ? 0 : object.size, now);
-  auto callback = track_request<storage::ExportRecord>();
-  if (!has_reliable_tags || !object.tag.empty() ||
-      object.status != storage::ObjectStatus::kVerified) {
-    return check_recorded_object(context_, key, object, callback);
-  }
-  // A migrated record has no tag, and a whole bucket is too much to download.
-  inspect_object(context_, {object.key, object.size},
-                 [this, key, object, callback](const Expected<Inspection>& inspection) {
-                   if (!inspection) return callback(make_unexpected(inspection.error()));
-                   if (inspection->is_intact()) return callback(object);
-                   check_recorded_object(context_, key, object, callback);
-                 });
+  // A migrated record has no tag until its object was read.
+  const bool is_read = !context_.target->has_reliable_tags() || object.tag.empty() ||
+                       object.status != storage::ObjectStatus::kVerified;
+  charge_request(is_read ? object.size : 0, now);
+  const auto handle_result = [this, object, is_read, callback = track_request<void>(key)](
+                                 const Expected<storage::ExportRecord>& current) {
+    const bool has_changed =
+        current ? current->tag != object.tag : current.error().cause == ErrorCause::kDamaged;
+    if (has_changed && !is_read) charge_request(object.size, context_.jobs.get_time());
+    callback(get_outcome(current));
+  };
+  check_recorded_object(context_, key, object, CheckDepth::kTag,
+                        context_.defer_callback(handle_result));
 }
 
 Duration ArchiveScrub::compute_read_time(std::uint64_t byte_count) const {

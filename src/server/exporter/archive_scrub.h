@@ -13,6 +13,8 @@ class ArchiveScrub final : public Task {
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
+  // Empty unless the check of some version has failed, and has not succeeded since.
+  [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
  private:
   // In the store's metadata, so a pass continues after a restart.
@@ -23,12 +25,17 @@ class ArchiveScrub final : public Task {
     bool could_evict = false;
     // Eviction has become possible, so this pass only queues the copies that were kept.
     bool is_requeueing = false;
+    std::vector<upload::VersionKey> failed_keys;  // These are checked again without a new pass.
 
-    HAUL_FIELDS(last_pass_unix_seconds, after, was_external, could_evict, is_requeueing)
+    HAUL_FIELDS(last_pass_unix_seconds, after, was_external, could_evict, is_requeueing,
+                failed_keys)
   };
 
   [[nodiscard]] bool has_target_changed() const;
   [[nodiscard]] TimePoint get_step_time() const;
+  [[nodiscard]] TimePoint get_retry_time() const;
+  void retry_record(TimePoint now);
+  void record_failure(const upload::VersionKey& key, const Error& error);
   void read_page();
   void handle_page(Expected<storage::ScanPage> page);
   void finish_page(TimePoint now);
@@ -40,7 +47,7 @@ class ArchiveScrub final : public Task {
   [[nodiscard]] Duration compute_read_time(std::uint64_t byte_count) const;
   void charge_request(std::uint64_t byte_count, TimePoint now);
   template <typename Value>
-  Callback<Value> track_request();
+  Callback<Value> track_request(const upload::VersionKey& key);
 
   Context& context_;
   ManifestWriter& manifests_;
@@ -48,6 +55,8 @@ class ArchiveScrub final : public Task {
   std::optional<storage::ScanPage> page_;  // Its remaining records, in reverse.
   std::size_t running_count_ = 0;
   TimePoint step_time_;
+  TimePoint retry_time_;
+  std::string failure_;
 };
 
 }  // namespace haul::exporter

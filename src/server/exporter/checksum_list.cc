@@ -22,7 +22,7 @@ class ChecksumPass final : public Operation<Buffer> {
         size_(size) {}
 
   void start() {
-    context_.memory.request_lease(std::min(size_, kChecksumBlockSize),
+    context_.memory.request_lease(key_.truck, std::min(size_, kChecksumBlockSize),
                                   bind_step([this](MemoryLease lease) {
                                     lease_ = std::move(lease);
                                     read_block();

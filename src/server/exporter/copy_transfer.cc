@@ -54,6 +54,7 @@ class SingleTransfer final : public Operation<WriteResult> {
 
   void start() {
     context_.memory.request_lease(
+        get_truck_component(header_.key),
         std::max(content_.size, context_.config.get_buffer_bytes() / kMaxConcurrentPutCount),
         bind_step([this](MemoryLease lease) {
           lease_ = std::move(lease);
@@ -116,7 +117,8 @@ class MultipartTransfer final : public Operation<WriteResult> {
     is_preparing_part_ = true;
     const std::uint64_t size = std::min(upload_.part_size, content_.size - hash_.byte_count);
     context_.memory.request_lease(
-        size, bind_step([this, size](const MemoryLease& lease) { read_part(size, lease); }));
+        get_truck_component(upload_.header.key), size,
+        bind_step([this, size](const MemoryLease& lease) { read_part(size, lease); }));
   }
 
   void read_part(std::uint64_t size, const MemoryLease& lease) {

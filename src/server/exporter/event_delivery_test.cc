@@ -82,6 +82,22 @@ TEST_F(EventTest, RejectedEventsDelayNoOtherTruck) {
   EXPECT_THAT(webhook_->accepted_events, SizeIs(520));
 }
 
+TEST_F(EventTest, StalledEventsDelayNeitherTheEventsNorTheRetriesOfAnotherTruck) {
+  bool is_refused = false;
+  webhook_->select_fault = [&](const nlohmann::json& event) {
+    if (event["truck"] == "truck") return RequestFault{60s, Error{ErrorCause::kTimeout}};
+    return std::exchange(is_refused, false) ? make_fault(ErrorCause::kUnavailable) : RequestFault();
+  };
+  for (int index = 0; index < 100; ++index) save_file(make_test_file(std::to_string(index), 10));
+  run_for(1s);
+  export_file(make_test_file("first", 10, 1, "valid"));
+  EXPECT_THAT(webhook_->accepted_events, SizeIs(1));
+  run_for(70s);
+  is_refused = true;
+  export_file(make_test_file("second", 10, 1, "valid"));
+  EXPECT_THAT(webhook_->accepted_events, SizeIs(2));
+}
+
 TEST(VersionDescriptionTest, HasTheRecordingTimesAndAContentType) {
   const TestFile file = make_test_file("front.MP4", 10);
   catalog::Version version{file.key, file.make_complete_state()};

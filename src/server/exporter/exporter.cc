@@ -1,12 +1,10 @@
-#include <absl/strings/str_join.h>
-
 #include "server/exporter/archive_monitor.h"
 #include "server/exporter/archive_owner.h"
 #include "server/exporter/archive_scrub.h"
 #include "server/exporter/backlog_scan.h"
+#include "server/exporter/content_checker.h"
 #include "server/exporter/index_rebuild.h"
 #include "server/exporter/object_check.h"
-#include "server/exporter/operation.h"
 #include "server/exporter/version_purge.h"
 #include "server/exporter/version_rules.h"
 #include "server/exporter/work_planner.h"
@@ -14,6 +12,7 @@
 namespace haul::exporter {
 namespace {
 
+using catalog::ArchivedCluster;
 using catalog::ClusterId;
 using storage::RecordSet;
 
@@ -59,6 +58,7 @@ class StoreExporter final : public Exporter {
       statistics.export_failure_count += timer->total_failure_count;
       if (statistics.export_failure.empty()) statistics.export_failure = timer->failure;
     }
+    if (statistics.export_failure.empty()) statistics.export_failure = scrub_.get_failure();
     statistics.webhook_failure_count = events_.get_failure_count();
     statistics.webhook_failure = events_.get_failure();
     statistics.unexported_age_seconds = get_age_seconds(exports_);
@@ -75,15 +75,14 @@ class StoreExporter final : public Exporter {
     if (!context_.target || !context_.config.evict) {
       return post_result(callback, make_error(ErrorCause::kFailed, "eviction is off"));
     }
-    check_recorded_object(context_, std::move(key), std::move(object),
-                          [callback](const auto& result) { callback(get_outcome(result)); });
+    checker_.check_object(key, object, callback);
   }
 
   void read_object(upload::VersionKey key, storage::ExportRecord object, std::uint64_t offset,
                    bool is_seal_compared, Callback<SharedBytes> callback) override {
     if (!context_.target) return post_result(callback, make_missing_target_error(object.key));
-    read_recorded_object(context_, is_seal_compared ? nullptr : &reader_, std::move(key),
-                         std::move(object), offset, std::move(callback));
+    read_recorded_object(context_, reader_, std::move(key), std::move(object), offset,
+                         is_seal_compared, std::move(callback));
   }
 
   void delete_objects(upload::VersionKey key,
@@ -105,23 +104,26 @@ class StoreExporter final : public Exporter {
                            });
   }
 
-  void read_cluster_id(Callback<std::optional<ClusterId>> callback) override {
-    if (!context_.target || context_.config.cluster_id) {
-      return post_result(callback, context_.config.cluster_id);
+  void list_clusters(Callback<std::vector<ArchivedCluster>> callback) override {
+    if (const std::optional<ClusterId>& id = context_.config.cluster_id) {
+      return post_result(callback,
+                         std::vector<ArchivedCluster>{{.id = *id, .is_configured = true}});
     }
-    const auto handle_ids = [this, callback](const Expected<std::vector<ClusterId>>& ids) {
-      const auto id = ids.and_then([this](const auto& list) { return select_cluster_id(list); });
-      if (id) identity_timer_.record_success();
-      if (!id)
-        identity_timer_.record_failure("the export target", id.error(), context_.jobs.get_time());
-      callback(id);
+    if (!context_.target) return post_result(callback, std::vector<ArchivedCluster>());
+    const auto handle_list = [this, callback](const Expected<std::vector<ArchivedCluster>>& list) {
+      if (list) {
+        identity_timer_.record_success();
+      } else {
+        identity_timer_.record_failure("the export target", list.error(), context_.jobs.get_time());
+      }
+      callback(list);
     };
-    list_cluster_ids(*context_.target, context_.defer_callback(handle_ids));
+    list_archived_clusters(*context_.target, context_.defer_callback(handle_list));
   }
 
-  void restore_index(Callback<> callback) override {
+  void restore_index(catalog::RestoreScope scope, Callback<> callback) override {
     if (!context_.target) return post_result(callback, Expected<>());
-    rebuild_.restore_index(std::move(callback));
+    rebuild_.restore_index(scope, std::move(callback));
   }
 
  private:
@@ -140,26 +142,16 @@ class StoreExporter final : public Exporter {
     if (context_.event_sender != nullptr) events_.handle_change(record, context_.jobs.get_time());
   }
 
-  [[nodiscard]] Expected<std::optional<ClusterId>> select_cluster_id(
-      const std::vector<ClusterId>& ids) const {
-    if (ids.empty()) return std::nullopt;
-    const bool will_adopt = context_.is_single_server || context_.config.rebuild_index;
-    if (ids.size() == 1 || !will_adopt) return ids.front();
-    const auto append_id = [](std::string* text, const ClusterId& id) { *text += to_hex(id); };
-    return make_error(ErrorCause::kWrongCluster,
-                      "clusters {} share the archive; set export.cluster_id to this server's",
-                      absl::StrJoin(ids, ", ", append_id));
-  }
-
   [[nodiscard]] std::uint64_t get_age_seconds(const WorkQueue& queue) const {
     const std::int64_t oldest = queue.get_oldest_unix_seconds();
     return oldest == 0 ? 0 : std::max<std::int64_t>(context_.store.get_unix_seconds() - oldest, 0);
   }
 
   Context context_;
-  RetryTimer identity_timer_;  // Only reports: the coordinator repeats read_cluster_id().
+  RetryTimer identity_timer_;  // Only reports: the coordinator repeats list_clusters().
   ArchiveMonitor monitor_{context_};
   VerifiedReader reader_{context_};
+  ContentChecker checker_{context_};
   IndexRebuild rebuild_;
   ManifestWriter manifests_{context_};
   ArchiveScrub scrub_;

@@ -1,12 +1,18 @@
 #include "server/exporter/index_rebuild.h"
 
+#include "server/exporter/manifest.h"
 #include "server/exporter/manifest_restore.h"
 #include "server/exporter/manifest_writer.h"
 
 namespace haul::exporter {
 namespace {
 
+using catalog::RestoreScope;
+
 constexpr Duration kStartupGracePeriod = 5s;
+// Each server finds its own later manifests whatever its clock says. This is for those of a server
+// that has joined, or lost its disk, since the backup.
+constexpr std::uint64_t kMaxClockSkewMilliseconds = 60'000;
 
 }  // namespace
 
@@ -14,27 +20,44 @@ IndexRebuild::IndexRebuild(Context& context, const RetryTimer& monitor_timer, Ti
     : context_(context), monitor_timer_(monitor_timer) {
   if (!context.target) return;
   if (context.config.rebuild_index) {
-    start_full_pass();
+    request_pass(RestoreScope::kAll);
   } else if (context.is_single_server) {
-    const Buffer last_key = context.store.get_metadata(kLastManifestKey);
-    pass_ = Pass{.last_key = {last_key.begin(), last_key.end()}};
-    context.is_index_complete = false;
+    request_pass(RestoreScope::kRecent);
+    is_pass_required_ = false;
     grace_end_ = now + kStartupGracePeriod;
-    set_rebuilding(true);
   }
 }
 
-void IndexRebuild::restore_index(Callback<> callback) {
+void IndexRebuild::restore_index(RestoreScope scope, Callback<> callback) {
   callbacks_.push_back(std::move(callback));
-  if (!pass_ || !pass_->is_full) start_full_pass();
+  // That pass reads every manifest.
+  if (context_.config.rebuild_index && !context_.is_index_complete) return;
+  request_pass(scope);
 }
 
-// A page of a partial pass may be in progress, so list_page() replaces that pass.
-void IndexRebuild::start_full_pass() {
-  is_full_pass_requested_ = true;
+// A page of another pass may be in progress, so list_page() replaces that pass.
+void IndexRebuild::request_pass(RestoreScope scope) {
+  if (context_.is_index_complete) timer_.time = TimePoint{};
+  if (requested_scope_ != RestoreScope::kAll) requested_scope_ = scope;
+  is_pass_required_ = true;
   context_.is_index_complete = false;
   grace_end_ = kNever;
   set_rebuilding(true);
+}
+
+std::string IndexRebuild::get_last_manifest_key() const {
+  const std::string key(to_string_view(context_.store.get_metadata(kLastManifestKey)));
+  return key.starts_with(context_.layout->get_manifest_prefix()) ? key : "";
+}
+
+IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
+  const std::string last_key = scope == RestoreScope::kAll ? "" : get_last_manifest_key();
+  if (last_key.empty()) return {.is_in_format1 = context_.layout->is_owner};
+  if (context_.is_single_server) return {.last_key = last_key};
+  const std::uint64_t sequence =
+      std::max(get_manifest_sequence(last_key), kMaxClockSkewMilliseconds);
+  return {.last_key =
+              make_manifest_key(*context_.layout, sequence - kMaxClockSkewMilliseconds, {})};
 }
 
 void IndexRebuild::set_rebuilding(bool is_rebuilding) {
@@ -62,9 +85,8 @@ void IndexRebuild::process(TimePoint now) {
 
 void IndexRebuild::list_page() {
   timer_.time = kNever;
-  if (std::exchange(is_full_pass_requested_, false)) {
-    pass_ = Pass{.is_full = true, .is_in_format1 = context_.layout->is_owner};
-  }
+  if (const auto scope = std::exchange(requested_scope_, std::nullopt)) pass_ = plan_pass(*scope);
+  if (pass_->is_listed) return restore_keys(pass_->damaged_keys, {});
   context_.target->list_objects(
       pass_->is_in_format1 ? kFormat1ManifestDirectory : context_.layout->get_manifest_prefix(),
       pass_->last_key,
@@ -76,15 +98,20 @@ void IndexRebuild::restore_page(const Expected<KeyPage>& page) {
   std::vector<std::string> keys = page->keys;
   // Some S3 tools create an empty object for each directory.
   std::erase_if(keys, [](const std::string& key) { return key.ends_with('/'); });
-  if (keys.empty()) return finish_page(*page);
+  restore_keys(std::move(keys), *page);
+}
+
+void IndexRebuild::restore_keys(std::vector<std::string> keys, KeyPage page) {
+  if (keys.empty()) return finish_page(page);
   grace_end_ = kNever;
   set_rebuilding(true);
-  const auto handle_result = [this, page,
-                              count = keys.size()](const Expected<std::size_t>& result) {
-    if (!result) return handle_failure(result.error());
-    pass_->manifest_count += count - *result;
-    pass_->damaged_count += *result;
-    finish_page(*page);
+  const auto handle_result = [this, page = std::move(page), count = keys.size()](
+                                 const Expected<std::vector<std::string>>& damaged_keys) {
+    if (!damaged_keys) return handle_failure(damaged_keys.error());
+    pass_->manifest_count += count - damaged_keys->size();
+    if (pass_->is_listed) pass_->damaged_keys.clear();
+    std::ranges::copy(*damaged_keys, std::back_inserter(pass_->damaged_keys));
+    finish_page(page);
   };
   restore_manifests(context_, std::move(keys), context_.defer_callback(handle_result));
 }
@@ -94,32 +121,38 @@ void IndexRebuild::finish_page(const KeyPage& page) {
   if (!page.keys.empty()) pass_->last_key = page.keys.back();
   if (page.is_truncated) return timer_.record_success();
   if (std::exchange(pass_->is_in_format1, false)) return pass_->last_key.clear();
-  if (!is_full_pass_requested_) finish_pass();
+  pass_->is_listed = true;
+  if (!requested_scope_) finish_pass();
 }
 
 void IndexRebuild::finish_pass() {
-  // An operator expects manifests. An empty mount point must not read as an archive without any.
-  if (context_.config.rebuild_index && pass_->manifest_count == 0) {
-    is_full_pass_requested_ =
-        !context_.external_check || !context_.layout || !context_.layout->is_owner;
+  if (!context_.layout) return;  // The target was just mounted.
+  // Any upload, or any removal, may be in a damaged manifest alone.
+  if (is_pass_required_ && !pass_->damaged_keys.empty()) {
+    return handle_failure(
+        {ErrorCause::kDamaged,
+         fmt::format("{} manifests are damaged, such as {}; restore each, or delete it to accept "
+                     "that the index may lack its uploads and removals",
+                     pass_->damaged_keys.size(), pass_->damaged_keys.front())});
+  }
+  // An operator expects manifests.
+  if (context_.config.rebuild_index && pass_->manifest_count == 0 &&
+      (!context_.external_check || !context_.layout->is_owner)) {
+    requested_scope_ = RestoreScope::kAll;
     if (!context_.external_check) return handle_failure(context_.external_check.error());
-    if (is_full_pass_requested_) {
-      return handle_failure(
-          {ErrorCause::kWrongCluster,
-           fmt::format("the archive has no manifest of cluster {}; see its {}",
-                       to_hex(*context_.coordinator.get_cluster_id()), kOwnerKey)});
-    }
+    return handle_failure({ErrorCause::kWrongCluster,
+                           fmt::format("the archive has no manifest of cluster {}; see its {}",
+                                       to_hex(context_.layout->cluster_id), kOwnerKey)});
   }
   const Pass pass = *std::exchange(pass_, std::nullopt);
   timer_.record_success();
-  if (pass.damaged_count > 0) {
-    timer_.failure = fmt::format("the index may lack uploads, since {} manifests are damaged",
-                                 pass.damaged_count);
+  if (pass.manifest_count > 0 || context_.config.rebuild_index) {
+    spdlog::info("the index is rebuilt from {} manifests", pass.manifest_count);
   }
-  if (pass.manifest_count + pass.damaged_count > 0 || context_.config.rebuild_index) {
-    spdlog::info("the index is rebuilt from {} manifests; {} others were damaged",
-                 pass.manifest_count, pass.damaged_count);
-    context_.store.put_metadata(kLastManifestKey, {pass.last_key.begin(), pass.last_key.end()},
+  // The prefix alone records that the manifests of format 1 were read.
+  const std::string last_key = std::max(pass.last_key, context_.layout->get_manifest_prefix());
+  if (pass.manifest_count > 0 && pass.damaged_keys.empty() && last_key > get_last_manifest_key()) {
+    context_.store.put_metadata(kLastManifestKey, {last_key.begin(), last_key.end()},
                                 [](const Expected<>&) {});
   }
   grace_end_ = kNever;

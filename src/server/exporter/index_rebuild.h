@@ -1,6 +1,6 @@
 // Restores the records of exported uploads from the archive's manifests: all of them for an empty
-// disk or with `rebuild_index`, and at the start of a single server those that its disk has not
-// written, since the disk may be an old backup.
+// disk or with `rebuild_index`, and for a disk that may be a backup those after its last one. A
+// single server looks for the latter at every start, since another host may have replaced it.
 #pragma once
 
 #include "server/exporter/context.h"
@@ -14,7 +14,7 @@ class IndexRebuild final : public Task {
   IndexRebuild(Context& context, const RetryTimer& monitor_timer, TimePoint now);
 
   // As catalog::Archive::restore_index(). It retries until it succeeds.
-  void restore_index(Callback<> callback);
+  void restore_index(catalog::RestoreScope scope, Callback<> callback);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -22,18 +22,22 @@ class IndexRebuild final : public Task {
 
  private:
   struct Pass {
-    bool is_full = false;
     bool is_in_format1 = false;
     std::string last_key;
     std::uint64_t manifest_count = 0;
-    std::uint64_t damaged_count = 0;
+    bool is_listed = false;
+    std::vector<std::string> damaged_keys;
   };
 
-  void start_full_pass();
+  void request_pass(catalog::RestoreScope scope);
+  [[nodiscard]] Pass plan_pass(catalog::RestoreScope scope) const;
+  // Empty if this disk has written or restored none under the present cluster id.
+  [[nodiscard]] std::string get_last_manifest_key() const;
   void set_rebuilding(bool is_rebuilding);
   [[nodiscard]] TimePoint get_grace_end() const;
   void list_page();
   void restore_page(const Expected<KeyPage>& page);
+  void restore_keys(std::vector<std::string> keys, KeyPage page);
   void finish_page(const KeyPage& page);
   void finish_pass();
   void handle_failure(const Error& error);
@@ -42,7 +46,8 @@ class IndexRebuild final : public Task {
   const RetryTimer& monitor_timer_;
   RetryTimer timer_;
   std::optional<Pass> pass_;
-  bool is_full_pass_requested_ = false;
+  std::optional<catalog::RestoreScope> requested_scope_;  // Of the pass that replaces `pass_`.
+  bool is_pass_required_ = false;                         // Answers would be wrong without it.
   // An outage of the archive must not stop a server that has its disk, so it waits only this long.
   TimePoint grace_end_ = kNever;
   std::vector<Callback<>> callbacks_;

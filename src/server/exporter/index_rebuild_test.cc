@@ -54,14 +54,32 @@ TEST_F(RebuildTest, StaysUnavailableUntilEveryManifestWasRead) {
   EXPECT_TRUE(get_record(file).state.is_complete());
 }
 
-TEST_F(RebuildTest, ReportsADamagedManifestAndRestoresTheOthers) {
-  export_file(make_test_file("first", 100));
-  const TestFile file = export_file(make_test_file("second", 100));
-  bucket_.replace_object(bucket_.list_objects(std::string(kManifestDirectory), "").keys.at(0), {1});
+class DamagedManifestTest : public ExporterFixture, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsRepaired, DamagedManifestTest, ::testing::Bool());
+
+TEST_P(DamagedManifestTest, RebuildWaitsUntilTheOperatorRestoresOrDeletesIt) {
+  const TestFile first = export_file(make_test_file("first", 100));
+  const TestFile second = export_file(make_test_file("second", 100));
+  std::erase_if(bucket_.objects, [&](const auto& object) {
+    return object.first > bucket_.list_objects(std::string(kManifestDirectory), "").keys.at(0) &&
+           to_string_view(object.second.content.view).find("first") != std::string::npos;
+  });
+  const std::string key = bucket_.list_objects(std::string(kManifestDirectory), "").keys.at(0);
+  const MemoryBucket::Object original = bucket_.objects.at(key);
+  bucket_.replace_object(key, {1});
   replace_disk();
-  restore_index();
-  EXPECT_TRUE(get_record(file).state.is_complete());
-  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("1 manifests are damaged"));
+  bool is_restored = false;
+  exporter_->restore_index(catalog::RestoreScope::kAll, [&](const auto&) { is_restored = true; });
+  run_for(1min);
+  EXPECT_TRUE(!is_restored && coordinator_->is_rebuilding);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr(key));
+  bucket_.objects.erase(key);
+  if (GetParam()) bucket_.objects[key] = original;
+  run_for(1min);
+  EXPECT_TRUE(is_restored && !coordinator_->is_rebuilding);
+  EXPECT_EQ(get_record(first).state.is_complete(), GetParam());
+  EXPECT_TRUE(get_record(second).state.is_complete());
 }
 
 class ManifestScrubTest : public ExporterFixture, public ::testing::WithParamInterface<bool> {
@@ -85,7 +103,8 @@ TEST_P(ManifestScrubTest, WritesTheManifestsOfObjectsPrefixesAndTombstonesAgain)
   EXPECT_TRUE(remove_file(removed) && remove_file(kept, /*keeps_objects=*/true));
   harness_->upload_prefix(partial, 50);
   run_for(2min);
-  for (const std::string& key : list_manifest_keys()) {
+  const std::vector<std::string> damaged_keys = list_manifest_keys();
+  for (const std::string& key : damaged_keys) {
     bucket_.objects.erase(key);
     if (GetParam()) bucket_.replace_object(key, {1});
   }
@@ -95,6 +114,7 @@ TEST_P(ManifestScrubTest, WritesTheManifestsOfObjectsPrefixesAndTombstonesAgain)
   run_for(2 * config_.scrub_interval);
   EXPECT_EQ(list_manifest_keys(), keys_after_repair);
 
+  for (const std::string& key : damaged_keys) bucket_.objects.erase(key);
   replace_disk();
   restore_index();
   EXPECT_TRUE(is_content(read_object(complete), complete));
@@ -135,7 +155,7 @@ TEST_F(RebuildTest, ReadsAManifestOfFormat1) {
   const std::string digest = to_hex(compute_sha256(to_bytes(bytes)));
   bucket_.replace_object(kFormat1ManifestDirectory + digest.substr(0, 3) + "/" + digest,
                          {bytes.begin(), bytes.end()});
-  restore_index();
+  restore_index(catalog::RestoreScope::kRecent);
   run_for(1min);
   const auto state = harness_->find_record({"t", "n", upload::derive_upload_id({7, {9}})}).state;
   ASSERT_TRUE(state.is_complete());
@@ -143,6 +163,14 @@ TEST_F(RebuildTest, ReadsAManifestOfFormat1) {
   EXPECT_EQ(state.get_generation(), 2U);
   EXPECT_EQ(state.exports.at(0).key, "k");
   EXPECT_THAT(webhook_->accepted_events, IsEmpty());
+  std::erase_if(bucket_.objects,
+                [](const auto& object) { return object.first.starts_with(kManifestDirectory); });
+  restart_server();
+  restore_index(catalog::RestoreScope::kRecent);
+  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
+  replace_disk();
+  restore_index();
+  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 1U);
 }
 
 TEST_F(RebuildTest, ASingleServerReadsTheManifestsThatItsDiskLacksBeforeItAnswers) {
@@ -167,13 +195,18 @@ TEST_F(RebuildTest, ASingleServerWithItsDiskDoesNotWaitForAHangingArchive) {
 }
 
 TEST_F(RebuildTest, ASecondClusterNeitherReadsNorDeletesTheObjectsOfTheFirst) {
-  const auto read_cluster_id = [&] {
-    return harness_->wait_for_result<std::optional<catalog::ClusterId>>(
-        std::bind_front(&Exporter::read_cluster_id, exporter_.get()));
+  const auto list_clusters = [&] {
+    return harness_
+        ->wait_for_result<std::vector<catalog::ArchivedCluster>>(
+            std::bind_front(&Exporter::list_clusters, exporter_.get()))
+        .value();
+  };
+  const auto is_cluster = [](const catalog::ClusterId& id) {
+    return ::testing::FieldsAre(id, ElementsAre("member"), false);
   };
   const TestFile shared = export_file(make_test_file("shared", 100));
   const catalog::ClusterId owner_id = coordinator_->id;
-  EXPECT_EQ(read_cluster_id().value(), owner_id);
+  EXPECT_THAT(list_clusters(), ElementsAre(is_cluster(owner_id)));
 
   replace_disk();
   coordinator_->id = {2};
@@ -190,13 +223,25 @@ TEST_F(RebuildTest, ASecondClusterNeitherReadsNorDeletesTheObjectsOfTheFirst) {
   run_for(1min);
   EXPECT_THAT(harness_->scan_records({}), SizeIs(1));
   EXPECT_TRUE(get_record(shared).state.is_complete());
-  EXPECT_THAT(read_cluster_id().error().message, HasSubstr("export.cluster_id"));
+  EXPECT_THAT(list_clusters(), ElementsAre(is_cluster(owner_id), is_cluster({2})));
 
   replace_disk();
   coordinator_->id = {3};
   run_for(1min);
   EXPECT_TRUE(coordinator_->is_rebuilding);
   EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("no manifest of cluster 03"));
+}
+
+TEST_F(RebuildTest, OnlyTheFormerOwnerReplacesADamagedOwnerObject) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  bucket_.replace_object(kOwnerKey, {1});
+  replace_disk();
+  coordinator_->id = {2};
+  export_file(make_test_file("other", 100));
+  replace_disk();
+  restore_index();
+  EXPECT_THAT(remove_file(file).value(), IsEmpty());
+  EXPECT_THAT(list_data_keys(), ElementsAre(HasSubstr(".clusters/02")));
 }
 
 }  // namespace

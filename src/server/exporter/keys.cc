@@ -2,6 +2,9 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -72,6 +75,16 @@ std::string make_labelled_path(const upload::VersionKey& key, std::string_view l
   return fmt::format("{}/{}{}", truck ? *truck : hash_text(key.truck), directories, *file_name);
 }
 
+std::string escape_format1_component(std::string_view component) {
+  return escape_short_component(component, kMaxComponentLength).value_or(hash_text(component));
+}
+
+std::size_t get_root_length(std::string_view object_key) {
+  return object_key.starts_with(kClusterDirectory)
+             ? object_key.find('/', kClusterDirectory.size()) + 1
+             : 0;
+}
+
 }  // namespace
 
 std::string escape_bytes(std::string_view text, std::string_view kept_characters) {
@@ -104,6 +117,10 @@ std::string KeyLayout::get_manifest_prefix() const {
   return fmt::format("{}{}/", kManifestDirectory, to_hex(cluster_id));
 }
 
+std::string KeyLayout::get_member_prefix() const {
+  return fmt::format("{}{}/", kMemberDirectory, to_hex(cluster_id));
+}
+
 std::string KeyLayout::make_content_key(const upload::VersionKey& key,
                                         const Sha256Digest& sha256) const {
   return get_root() + make_labelled_path(key, to_hex(sha256), 0);
@@ -132,10 +149,49 @@ std::string KeyLayout::make_partial_key(const catalog::Version& version, std::ui
                      hash_checksum_list(checksum_list));
 }
 
+std::string_view get_truck_component(std::string_view object_key) {
+  object_key.remove_prefix(get_root_length(object_key));
+  if (object_key.starts_with(kPartialDirectory)) object_key.remove_prefix(kPartialDirectory.size());
+  return object_key.substr(0, object_key.find('/'));
+}
+
+// The prefix of `a` also starts the keys of `a.bak`, so the rest must be exactly
+// OFFSET-of-SIZE.GENERATION, and from release 0.1.1 on .LIST.
+std::optional<std::uint64_t> find_partial_generation(std::string_view object_key,
+                                                     std::string_view partial_prefix) {
+  if (!object_key.starts_with(partial_prefix)) return std::nullopt;
+  const std::vector<std::string> fields =
+      absl::StrSplit(std::string(object_key.substr(partial_prefix.size())), '.');
+  std::uint64_t generation = 0;
+  const bool is_valid = fields.size() >= 2 && fields[0].find("-of-") != std::string::npos &&
+                        absl::SimpleAtoi(fields[1], &generation);
+  return is_valid ? std::optional(generation) : std::nullopt;
+}
+
+std::string make_format1_content_key(const upload::VersionKey& key, const Sha256Digest& sha256) {
+  std::vector<std::string> components = absl::StrSplit(key.name, '/');
+  for (std::string& component : components) component = escape_format1_component(component);
+  std::string path = fmt::format("{}", fmt::join(components, "/"));
+  if (path.size() > kMaxPathLength) path = "%long/" + hash_text(key.name);
+  path = escape_format1_component(key.truck) + "/" + path;
+  const std::size_t separator = path.find_last_of("./");
+  return path.insert(path[separator] == '.' ? separator : path.size(), "@" + to_hex(sha256));
+}
+
+std::vector<std::string> make_format1_partial_prefixes(const upload::VersionKey& key,
+                                                       const Sha256Digest& sha256) {
+  const std::string content_key = make_format1_content_key(key, sha256);
+  std::vector prefixes{fmt::format("{}{}.", kPartialDirectory, content_key)};
+  if (content_key.size() - content_key.rfind('/') + kMaxPartialSuffixLength > kMaxFileNameLength) {
+    prefixes.push_back(fmt::format("{}{}/~{}@{}.", kPartialDirectory,
+                                   escape_format1_component(key.truck), hash_text(key.name),
+                                   to_hex(sha256)));
+  }
+  return prefixes;
+}
+
 std::optional<std::string> find_checksum_list_key(std::string_view object_key) {
-  const std::size_t root_length = object_key.starts_with(kClusterDirectory)
-                                      ? object_key.find('/', kClusterDirectory.size()) + 1
-                                      : 0;
+  const std::size_t root_length = get_root_length(object_key);
   const std::string_view hash = object_key.substr(object_key.rfind('.') + 1);
   if (!object_key.substr(root_length).starts_with(kPartialDirectory) ||
       hash.size() != kChecksumListHashLength) {

@@ -8,6 +8,8 @@ namespace haul::exporter {
 // Holds the hexadecimal id of the cluster that owns the top level of the archive.
 inline constexpr const char* kOwnerKey = ".haul/cluster-id";
 inline constexpr std::string_view kManifestDirectory = ".haul/index/";
+// CLUSTER_ID/TAG, for each server that has ever been a member.
+inline constexpr std::string_view kMemberDirectory = ".haul/members/";
 inline constexpr const char* kFormat1ManifestDirectory = ".haul/manifests/";
 
 // Replaces each byte that is neither an ASCII letter, a digit nor in `kept_characters` with %XX.
@@ -23,6 +25,7 @@ struct KeyLayout {
   // Empty for the owner, and otherwise .clusters/CLUSTER_ID/.
   [[nodiscard]] std::string get_root() const;
   [[nodiscard]] std::string get_manifest_prefix() const;
+  [[nodiscard]] std::string get_member_prefix() const;
 
   // TRUCK/DIRECTORIES/STEM@SHA256.EXTENSION: the documented key, which at most one version gets.
   [[nodiscard]] std::string make_content_key(const upload::VersionKey& key,
@@ -32,13 +35,23 @@ struct KeyLayout {
                                              const Sha256Digest& sha256,
                                              upload::Ordinal ordinal) const;
 
-  // The start of every partial key of one version, and of no other key.
+  // The start of every partial key of one version, and of those of some other names.
   [[nodiscard]] std::string make_partial_prefix(const catalog::Version& version) const;
   // Ends with the hash of `checksum_list`; see checksum_list.h.
   [[nodiscard]] std::string make_partial_key(const catalog::Version& version, std::uint64_t size,
                                              Bytes checksum_list) const;
 };
 
+// The keys of release 0.1, which had no root and hashed more names.
+std::string make_format1_content_key(const upload::VersionKey& key, const Sha256Digest& sha256);
+std::vector<std::string> make_format1_partial_prefixes(const upload::VersionKey& key,
+                                                       const Sha256Digest& sha256);
+
+// The component of a complete or partial key that stands for the truck.
+std::string_view get_truck_component(std::string_view object_key);
+// Empty unless `object_key` is a partial key of the version that has `partial_prefix`.
+std::optional<std::uint64_t> find_partial_generation(std::string_view object_key,
+                                                     std::string_view partial_prefix);
 // Empty for a complete object, and for a prefix that release 0.1.0 exported.
 std::optional<std::string> find_checksum_list_key(std::string_view object_key);
 // The end of both the list's key and its object's.

@@ -11,7 +11,7 @@ namespace {
 constexpr std::size_t kMaxConcurrentReadCount = 32;
 constexpr std::size_t kMaxConcurrentCommitCount = 256;
 
-class ManifestRestore final : public Operation<std::size_t> {
+class ManifestRestore final : public Operation<std::vector<std::string>> {
  public:
   ManifestRestore(Context& context, std::vector<std::string> keys, ResultCallback callback)
       : Operation(std::move(callback)), context_(context), keys_(std::move(keys)) {}
@@ -30,27 +30,29 @@ class ManifestRestore final : public Operation<std::size_t> {
       keys_.pop_back();
     }
     if (read_count_ + commit_count_ > 0) return;
-    finish(failure_ ? make_unexpected(*failure_) : Expected<std::size_t>(damaged_count_));
+    if (failure_) return finish(make_unexpected(*failure_));
+    finish(std::move(damaged_keys_));
   }
 
   void read_manifest(const std::string& key) {
     ++read_count_;
-    context_.target->get_object(key, 0, kMaxManifestSize,
-                                bind_step([this, key](const Expected<ObjectRange>& range) {
-                                  --read_count_;
-                                  handle_manifest(range.and_then([&](const ObjectRange& manifest) {
-                                    return parse_manifest(key, manifest.bytes.view);
-                                  }));
-                                  send_requests();
-                                }));
+    context_.target->get_object(
+        key, 0, kMaxManifestSize, bind_step([this, key](const Expected<ObjectRange>& range) {
+          --read_count_;
+          handle_manifest(key, range.and_then([&](const ObjectRange& manifest) {
+            return parse_manifest(key, manifest.bytes.view);
+          }));
+          send_requests();
+        }));
   }
 
-  void handle_manifest(Expected<std::vector<catalog::Version>> versions) {
+  void handle_manifest(const std::string& key, Expected<std::vector<catalog::Version>> versions) {
     if (versions) {
       std::ranges::move(*versions, std::back_inserter(versions_));
-    } else if (versions.error().cause == ErrorCause::kDamaged ||
-               versions.error().cause == ErrorCause::kNotFound) {
-      ++damaged_count_;
+    } else if (versions.error().cause == ErrorCause::kNotFound) {
+      spdlog::warn("manifest {} was deleted during the rebuild", key);
+    } else if (versions.error().cause == ErrorCause::kDamaged) {
+      damaged_keys_.push_back(key);
       spdlog::error("cannot restore the uploads of a manifest: {}", versions.error().message);
     } else {
       failure_ = versions.error();
@@ -73,14 +75,14 @@ class ManifestRestore final : public Operation<std::size_t> {
   std::vector<catalog::Version> versions_;
   std::size_t read_count_ = 0;
   std::size_t commit_count_ = 0;
-  std::size_t damaged_count_ = 0;
+  std::vector<std::string> damaged_keys_;
   std::optional<Error> failure_;
 };
 
 }  // namespace
 
 void restore_manifests(Context& context, std::vector<std::string> keys,
-                       Callback<std::size_t> callback) {
+                       Callback<std::vector<std::string>> callback) {
   start_operation<ManifestRestore>(context, std::move(keys), std::move(callback));
 }
 

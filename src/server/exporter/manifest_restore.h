@@ -5,8 +5,8 @@
 
 namespace haul::exporter {
 
-// Returns how many of `keys` were missing or damaged. Precondition: `keys` is not empty.
+// Returns those of `keys` that are damaged. Precondition: `keys` is not empty.
 void restore_manifests(Context& context, std::vector<std::string> keys,
-                       Callback<std::size_t> callback);
+                       Callback<std::vector<std::string>> callback);
 
 }  // namespace haul::exporter

@@ -44,19 +44,22 @@ void ManifestWriter::process(TimePoint now) {
   const Payload payload = Payload::create(std::move(batch.manifest));
   const std::string key =
       make_manifest_key({*context_.coordinator.get_cluster_id()}, last_sequence_, payload.sha256);
-  store_metadata(context_, key, payload,
-                 [this, key, sha256 = payload.sha256,
-                  callbacks = std::move(batch.callbacks)](const auto& result) {
-                   is_writing_ = false;
-                   for (const auto& [revision, callback] : callbacks) {
-                     const storage::ManifestReference reference{revision, last_sequence_, sha256};
-                     callback(result.map([&](const StoredObject&) { return reference; }));
-                   }
-                   // If this is lost, the next start only reads the manifest again.
-                   if (!result || !context_.is_index_complete) return;
-                   context_.store.put_metadata(kLastManifestKey, {key.begin(), key.end()},
-                                               [](const Expected<>&) {});
-                 });
+  store_metadata(
+      context_, key, payload,
+      [this, key, sha256 = payload.sha256,
+       callbacks = std::move(batch.callbacks)](const auto& result) {
+        is_writing_ = false;
+        for (const auto& [revision, callback] : callbacks) {
+          const storage::ManifestReference reference{revision, last_sequence_, sha256};
+          callback(result.map([&](const StoredObject&) { return reference; }));
+        }
+        // If this is lost, the next start only reads the manifest again.
+        if (!result || !context_.is_index_complete || context_.coordinator.may_lack_history()) {
+          return;
+        }
+        context_.store.put_metadata(kLastManifestKey, {key.begin(), key.end()},
+                                    [](const Expected<>&) {});
+      });
 }
 
 }  // namespace haul::exporter

@@ -2,52 +2,49 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 
 #include "base/task.h"
+#include "server/exporter/fair_queue.h"
 
 namespace haul::exporter {
 
 // Returns its bytes to the budget when its last copy is destroyed. May outlive the budget.
 using MemoryLease = std::shared_ptr<void>;
 
-// Grants requests in order, so a large file gets one part's memory at a time.
+// Grants each truck's requests in order, so a large file gets one part's memory at a time.
 class MemoryBudget final : public Task {
  public:
   explicit MemoryBudget(std::uint64_t capacity)
-      : capacity_(capacity), free_bytes_(std::make_shared<std::uint64_t>(capacity)) {}
+      : capacity_(capacity), queue_(std::make_shared<Queue>(capacity)) {}
 
   // `callback` runs inside process(). A request above the capacity gets the whole budget.
-  void request_lease(std::uint64_t byte_count, std::function<void(MemoryLease)> callback) {
-    requests_.push_back({std::min(byte_count, capacity_), std::move(callback)});
+  void request_lease(std::string_view truck, std::uint64_t byte_count,
+                     std::function<void(MemoryLease)> callback) {
+    queue_->push_request(std::string(truck),
+                         {std::move(callback), std::min(byte_count, capacity_)});
   }
 
-  void process(TimePoint now) override {
-    while (get_next_deadline() <= now) {
-      const Request request = std::move(requests_.front());
-      requests_.pop_front();
-      *free_bytes_ -= request.byte_count;
-      request.callback(MemoryLease(nullptr, [free_bytes = free_bytes_, count = request.byte_count](
-                                                void*) { *free_bytes += count; }));
+  void process(TimePoint /*now*/) override {
+    while (queue_->has_ready_request()) {
+      const auto [truck, request] = queue_->pop_request();
+      request.item(MemoryLease(
+          nullptr, [weak_queue = std::weak_ptr(queue_), truck = truck, cost = request.cost](void*) {
+            if (const auto queue = weak_queue.lock()) queue->release_capacity(truck, cost);
+          }));
     }
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
-    return !requests_.empty() && requests_.front().byte_count <= *free_bytes_ ? TimePoint{}
-                                                                              : kNever;
+    return queue_->has_ready_request() ? TimePoint{} : kNever;
   }
 
  private:
-  struct Request {
-    std::uint64_t byte_count = 0;
-    std::function<void(MemoryLease)> callback;
-  };
+  using Queue = FairQueue<std::function<void(MemoryLease)>>;
 
   std::uint64_t capacity_;
-  std::shared_ptr<std::uint64_t> free_bytes_;
-  std::deque<Request> requests_;
+  std::shared_ptr<Queue> queue_;
 };
 
 }  // namespace haul::exporter

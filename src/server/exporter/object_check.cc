@@ -5,6 +5,7 @@
 #include "server/exporter/checksum_list.h"
 #include "server/exporter/object_inspection.h"
 #include "server/exporter/operation.h"
+#include "server/exporter/version_rules.h"
 
 namespace haul::exporter {
 namespace {
@@ -16,21 +17,37 @@ bool is_defect(const Error& error) {
   return error.cause == ErrorCause::kNotFound || error.cause == ErrorCause::kDamaged;
 }
 
+// The check may have used a record from before a removal. The result of the read is not awaited,
+// since it may need a repair that awaits the check.
+void report_loss(Context& context, const upload::VersionKey& key, const ExportRecord& object,
+                 const std::string& message) {
+  read_committed_version(context.coordinator, key, {},
+                         [&context, object, message](const Expected<CommittedVersion>& committed) {
+                           if (committed && committed->version.state.is_covered(object.attempt)) {
+                             return;
+                           }
+                           ++context.statistics.lost_object_count;
+                           spdlog::error("{}", message);
+                         });
+}
+
 class ObjectCheck final : public Operation<ExportRecord> {
  public:
-  ObjectCheck(Context& context, upload::VersionKey key, ExportRecord object,
+  ObjectCheck(Context& context, upload::VersionKey key, ExportRecord object, CheckDepth depth,
               ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         key_(std::move(key)),
-        object_(std::move(object)) {}
+        object_(std::move(object)),
+        depth_(depth) {}
 
   void start() {
     context_.target->check_external(bind_success_step([this] {
       // A lost object may have kept its tag.
-      const bool is_verified = object_.status == ObjectStatus::kVerified;
+      const bool trusts_tag =
+          object_.status == ObjectStatus::kVerified && depth_ == CheckDepth::kTag;
       inspect_object(
-          context_, {object_.key, object_.size, object_.sha256, is_verified ? object_.tag : ""},
+          context_, {object_.key, object_.size, object_.sha256, trusts_tag ? object_.tag : ""},
           bind_success_step([this](const Inspection& result) { handle_inspection(result); }));
     }));
   }
@@ -69,16 +86,18 @@ class ObjectCheck final : public Operation<ExportRecord> {
     const auto error = make_error(ErrorCause::kDamaged, "the archive has lost object {} of {}: {}",
                                   object_.key, storage::describe_upload(key_), defect);
     if (object_.status != ObjectStatus::kVerified) return finish(error);
-    ++context_.statistics.lost_object_count;
-    spdlog::error("{}", error.value().message);
     object_.status = ObjectStatus::kLost;
     context_.coordinator.commit_state(key_, {.exports = {object_}},
-                                      bind_success_step([this, error] { finish(error); }));
+                                      bind_step([this, error](const Expected<>& result) {
+                                        report_loss(context_, key_, object_, error.value().message);
+                                        finish(result ? error : make_unexpected(result.error()));
+                                      }));
   }
 
   Context& context_;
   upload::VersionKey key_;
   ExportRecord object_;
+  CheckDepth depth_;
   std::string tag_;
 };
 
@@ -86,25 +105,25 @@ class ObjectCheck final : public Operation<ExportRecord> {
 // settled by a check of the whole object.
 class ObjectRead final : public Operation<SharedBytes> {
  public:
-  ObjectRead(Context& context, VerifiedReader* reader, upload::VersionKey key, ExportRecord object,
-             std::uint64_t offset, ResultCallback callback)
+  ObjectRead(Context& context, VerifiedReader& reader, upload::VersionKey key, ExportRecord object,
+             std::uint64_t offset, bool is_seal_compared, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         reader_(reader),
         key_(std::move(key)),
         object_(std::move(object)),
-        offset_(offset) {}
+        offset_(offset),
+        is_seal_compared_(is_seal_compared) {}
 
   void start() {
     if (object_.status != ObjectStatus::kVerified) return check_object();
     const auto callback =
         bind_step([this](const Expected<ObjectRange>& range) { handle_range(range); });
-    // A migrated record has no tag.
-    const bool is_tag_proof = context_.target->has_reliable_tags() && !object_.tag.empty();
-    if (reader_ != nullptr && !is_tag_proof && !object_.is_partial && object_.sha256) {
-      return reader_->read_range(object_, offset_, callback);
+    const bool is_left_to_caller = is_seal_compared_ && object_.size > storage::kMaxReadSize;
+    if (is_left_to_caller || object_.is_partial || !object_.sha256) {
+      return read_checked_range(context_, object_, offset_, callback);
     }
-    read_checked_range(context_, object_, offset_, callback);
+    reader_.read_range(object_, offset_, callback);
   }
 
  private:
@@ -113,7 +132,6 @@ class ObjectRead final : public Operation<SharedBytes> {
     if (range && (object_.tag.empty() || range->info.tag == object_.tag)) {
       return finish(range->bytes);
     }
-    if (!range) object_.tag.clear();  // The defect counts even if the tag is unchanged.
     check_object();
   }
 
@@ -122,32 +140,35 @@ class ObjectRead final : public Operation<SharedBytes> {
       return finish(
           make_error(ErrorCause::kUnavailable, "object {} changed while it was read", object_.key));
     }
-    check_recorded_object(context_, key_, object_, bind_success_step([this](ExportRecord current) {
+    check_recorded_object(context_, key_, object_, CheckDepth::kContent,
+                          bind_success_step([this](ExportRecord current) {
                             object_ = std::move(current);
                             start();
                           }));
   }
 
   Context& context_;
-  VerifiedReader* reader_;
+  VerifiedReader& reader_;
   upload::VersionKey key_;
   ExportRecord object_;
   std::uint64_t offset_;
+  bool is_seal_compared_;
   bool is_checked_ = false;
 };
 
 }  // namespace
 
 void check_recorded_object(Context& context, upload::VersionKey key, ExportRecord object,
-                           Callback<ExportRecord> callback) {
-  start_operation<ObjectCheck>(context, std::move(key), std::move(object), std::move(callback));
+                           CheckDepth depth, Callback<ExportRecord> callback) {
+  start_operation<ObjectCheck>(context, std::move(key), std::move(object), depth,
+                               std::move(callback));
 }
 
-void read_recorded_object(Context& context, VerifiedReader* reader, upload::VersionKey key,
-                          ExportRecord object, std::uint64_t offset,
+void read_recorded_object(Context& context, VerifiedReader& reader, upload::VersionKey key,
+                          ExportRecord object, std::uint64_t offset, bool is_seal_compared,
                           Callback<SharedBytes> callback) {
   start_operation<ObjectRead>(context, reader, std::move(key), std::move(object), offset,
-                              std::move(callback));
+                              is_seal_compared, std::move(callback));
 }
 
 }  // namespace haul::exporter

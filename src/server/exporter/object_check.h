@@ -6,15 +6,20 @@
 
 namespace haul::exporter {
 
+enum class CheckDepth : std::uint8_t {
+  kTag,      // An unchanged tag suffices, if the target's tags are reliable.
+  kContent,  // The object is read.
+};
+
 // Returns the object's current record, which is committed. Fails with kDamaged, after committing
 // the loss, if the object is missing or altered. Fails with another cause if the check cannot be
 // made, as on a target that is not external: there, absence proves nothing.
 void check_recorded_object(Context& context, upload::VersionKey key, storage::ExportRecord object,
-                           Callback<storage::ExportRecord> callback);
+                           CheckDepth depth, Callback<storage::ExportRecord> callback);
 
-// As catalog::Archive::read_object(). `reader` is null if the caller compares the Seal.
-void read_recorded_object(Context& context, VerifiedReader* reader, upload::VersionKey key,
-                          storage::ExportRecord object, std::uint64_t offset,
+// As catalog::Archive::read_object().
+void read_recorded_object(Context& context, VerifiedReader& reader, upload::VersionKey key,
+                          storage::ExportRecord object, std::uint64_t offset, bool is_seal_compared,
                           Callback<SharedBytes> callback);
 
 }  // namespace haul::exporter

@@ -48,6 +48,7 @@ TEST_P(ObjectCheckTest, RewritesADamagedObjectBeforeItEvictsTheLastCopy) {
 }
 
 TEST_P(ObjectCheckTest, ChecksAgainIfTheEvictionComesLongAfterTheWrite) {
+  run_for(1s);  // The claim of a new archive lists the manifests.
   select_fault_ = [](RequestKind, const std::string& key) {
     return RequestFault{key.starts_with(kManifestDirectory) ? 20s : 0s};
   };
@@ -142,6 +143,104 @@ TEST_F(ObjectReadTest, TakesNeitherAnOutageNorARefusalForALoss) {
     run_for(2 * config_.scrub_interval);
     EXPECT_EQ(get_record(file).state.exports.at(0).status, ObjectStatus::kVerified);
   }
+}
+
+class UnchangedTagTest : public ExporterFixture {
+ protected:
+  void corrupt_object(const TestFile& file) {
+    bucket_.objects.at(make_content_key(file)).content = SharedBytes::take(Buffer(file.seal.size));
+  }
+};
+
+TEST_F(UnchangedTagTest, RefusesACompletionWithoutBytesAndRewritesTheObject) {
+  TestFile file = export_file(make_test_file("log", 100));
+  ASSERT_TRUE(check_object(file));
+  corrupt_object(file);
+  EXPECT_FALSE(check_object(file));
+  file.attempt.ordinal = {2};
+  EXPECT_TRUE(has_object(export_file(file)));
+  EXPECT_EQ(exporter_->get_statistics().lost_object_count, 1U);
+}
+
+TEST_F(UnchangedTagTest, ReturnsNoAlteredRange) {
+  const TestFile file = export_file(make_test_file("log", storage::kMaxReadSize + 1));
+  corrupt_object(file);
+  EXPECT_FALSE(read_object(file));
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, ObjectStatus::kLost);
+}
+
+TEST_F(UnchangedTagTest, ReadsAnOldObjectBeforeItEvictsTheCopy) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = export_file(make_test_file("log", 100));
+  run_for(20min);
+  corrupt_object(file);
+  config_.evict = true;
+  restart_server();
+  run_for(10s);
+  EXPECT_TRUE(!has_copy(file) && has_object(file));
+}
+
+TEST_F(ObjectReadTest, RepeatedChecksShareOneSlowRead) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return RequestFault{kind == RequestKind::kGet ? 20s : 0s};
+  };
+  exporter_->check_object(file.key, get_record(file).state.exports.at(0), [](const auto&) {});
+  run_for(5s);
+  EXPECT_TRUE(check_object(file));
+  EXPECT_TRUE(check_object(file));
+  EXPECT_EQ(data_request_counts_[RequestKind::kGet], 1U);
+  bucket_.objects.erase(make_content_key(file));
+  EXPECT_FALSE(check_object(file));
+}
+
+TEST_F(ObjectReadTest, CountsNoLossForAnObjectThatWasRemovedMeanwhile) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  const storage::ExportRecord object = get_record(file).state.exports.at(0);
+  ASSERT_TRUE(remove_file(file));
+  exporter_->check_object(file.key, object, [](const auto&) {});
+  run_for(1s);
+  EXPECT_EQ(exporter_->get_statistics().lost_object_count, 0U);
+}
+
+TEST_F(ObjectReadTest, TheScrubReportsAnUnreadableObjectUntilItIsReadable) {
+  export_file(make_test_file("log", 100));
+  fail_requests("truck/", ErrorCause::kPermissionDenied);
+  run_for(config_.scrub_interval + 1min);
+  for (int second = 0; second < 30; ++second) {
+    run_for(1s);
+    ASSERT_THAT(exporter_->get_statistics().export_failure, HasSubstr("cannot check"));
+  }
+  restart_server();
+  run_for(5s);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("cannot check"));
+  select_fault_ = nullptr;
+  run_for(1min);
+  EXPECT_EQ(exporter_->get_statistics().export_failure, "");
+}
+
+TEST_F(ObjectReadTest, TheScrubKeepsItsRateWhenEveryTagHasChanged) {
+  config_.scrub_bytes_per_second = 1000;
+  restart_server();
+  for (int index = 0; index < 30; ++index) {
+    const TestFile file = export_file(make_test_file(std::to_string(index), 50'000));
+    bucket_.objects.at(make_content_key(file)).tag += "-copy";
+  }
+  while (data_request_counts_[RequestKind::kGet] == 0) run_for(1s);
+  run_for(100s);
+  EXPECT_LE(data_request_counts_[RequestKind::kGet], 6U);
+}
+
+TEST_F(ObjectReadTest, TheScrubReadsAnObjectWithoutARecordedTag) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  storage::ExportRecord migrated = get_record(file).state.exports.at(0);
+  migrated.tag.clear();
+  ++migrated.revision;
+  ASSERT_TRUE(harness_->merge_state(file.key, {.exports = {migrated}}));
+  bucket_.replace_object(migrated.key, Buffer(100));
+  run_for(config_.scrub_interval + 1min);
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, ObjectStatus::kLost);
 }
 
 }  // namespace

@@ -33,7 +33,8 @@ class ObjectInspection final : public Operation<Inspection> {
     const std::uint64_t length = std::min<std::uint64_t>(
         {object_.size - hash.byte_count, context_.config.part_bytes, storage::kMaxReadSize});
     if (object_.is_metadata) return read_range(hash, object_.size - hash.byte_count, nullptr);
-    context_.memory.request_lease(length, bind_step([this, hash, length](const MemoryLease& lease) {
+    context_.memory.request_lease(get_truck_component(object_.key), length,
+                                  bind_step([this, hash, length](const MemoryLease& lease) {
                                     read_range(hash, length, lease);
                                   }));
   }

@@ -96,7 +96,8 @@ class Target {
   virtual void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) = 0;
 
   // Succeeds if the objects survive a restart of this machine and the loss of its data disk. After
-  // one success, every other request fails with ErrorCause::kUnavailable while this one would.
+  // one success, every other request fails with ErrorCause::kUnavailable while this one would. So
+  // do those on a target that is not external and may be an empty mount point.
   virtual void check_external(Callback<> callback) = 0;
   // True if the target protects stored bytes with its own checksums, so that an unchanged tag
   // proves unchanged bytes. Otherwise a check reads the object.

@@ -1,4 +1,4 @@
-// Verifies a range of a complete object whose tag proves nothing, as in a directory.
+// Verifies a range of a complete object, since its bytes can change under an unchanged tag.
 #pragma once
 
 #include <list>

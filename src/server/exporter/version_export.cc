@@ -12,6 +12,8 @@ namespace {
 
 // A verified write serves as the check before an eviction only for this long.
 constexpr Duration kMaxEvidenceAge = 5s;
+// Its writer has verified a younger object, so the other replicas only compare its tag.
+constexpr Duration kMaxUnreadObjectAge = 10min;
 
 class VersionExport final : public Operation<> {
  public:
@@ -116,12 +118,21 @@ class VersionExport final : public Operation<> {
   void check_object() {
     if (!may_evict_ || record_.copy.get_stored_size() == 0) return merge_local_state();
     if (context_.jobs.get_time() < evidence_expiry_time_) return evict_copy();
-    check_recorded_object(context_, record_.key, *object_,
+    check_recorded_object(context_, record_.key, *object_, select_check_depth(),
                           bind_step([this](const Expected<storage::ExportRecord>& object) {
                             if (!object) return handle_failed_check(object.error());
                             object_ = *object;
                             evict_copy();
                           }));
+  }
+
+  // No object of a version precedes its first completion.
+  [[nodiscard]] CheckDepth select_check_depth() const {
+    if (!version_.state.is_complete()) return CheckDepth::kContent;
+    const std::int64_t age_seconds =
+        context_.store.get_unix_seconds() - version_.state.completions.front().unix_seconds;
+    return std::abs(age_seconds) < kMaxUnreadObjectAge / 1s ? CheckDepth::kTag
+                                                            : CheckDepth::kContent;
   }
 
   // The committed loss makes the next run write the object again.

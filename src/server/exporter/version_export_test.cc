@@ -94,7 +94,7 @@ TEST_F(ExportTest, HoldsNoMorePartsThanTheBudget) {
     return RequestFault{kind == RequestKind::kPutPart ? 1h : 0h};
   };
   for (int index = 0; index < 12; ++index) {
-    export_file(make_test_file(std::to_string(index), 5 * kPartSize));
+    export_file(make_test_file("video", 5 * kPartSize, 1, fmt::format("truck-{}", index)));
   }
   EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], config_.concurrency - 1);
 }
@@ -226,6 +226,19 @@ TEST_F(ExportTest, RefusedKeysDelayNoOtherFile) {
     EXPECT_TRUE(has_object(file)) << truck;
   }
   EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("refused-"));
+}
+
+TEST_F(ExportTest, StalledWritesDelayNoOtherTruck) {
+  select_fault_ = [](RequestKind, const std::string& key) {
+    return RequestFault{key.starts_with("truck/") ? 1h : 0h};
+  };
+  for (int index = 0; index < 200; ++index) {
+    save_file(make_test_file(std::to_string(index), index < 30 ? kPartSize : 10));
+  }
+  for (int index = 200; index < 3500; ++index) save_file(make_test_file(std::to_string(index), 10));
+  for (const std::size_t size : {10UL, kPartSize, 3 * kPartSize}) {
+    EXPECT_TRUE(has_object(export_file(make_test_file("log", size, 1, "other")))) << size;
+  }
 }
 
 }  // namespace

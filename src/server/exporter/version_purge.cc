@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/exporter/archive_owner.h"
 #include "server/exporter/operation.h"
 #include "server/exporter/version_rules.h"
 
@@ -23,7 +24,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
           bind_step([this, error = context_.layout.error()] { finish(make_unexpected(error)); }));
     }
     layout_ = *context_.layout;
-    read_state(&VersionPurge::list_partial_keys);
+    read_state(&VersionPurge::inspect_archive);
   }
 
  private:
@@ -37,19 +38,38 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
                            }));
   }
 
+  void inspect_archive() {
+    if (!get_state().is_removed()) return write_manifest();
+    unlisted_prefixes_ = list_partial_prefixes(layout_, committed_.version);
+    if (!layout_.is_owner || !has_migrated_attempt(get_state())) return list_partial_keys("");
+    find_other_cluster(*context_.target, layout_.cluster_id,
+                       bind_success_step([this](bool is_shared) {
+                         findings_.is_shared = is_shared;
+                         list_partial_keys("");
+                       }));
+  }
+
   // The key of a prefix that was never recorded cannot be derived. A listed key may belong to an
   // attempt that began after the read, so the state is then read again.
-  void list_partial_keys() {
-    if (!get_state().is_removed()) return write_manifest();
-    context_.target->list_objects(layout_.make_partial_prefix(committed_.version),
-                                  partial_keys_.empty() ? "" : partial_keys_.back(),
-                                  bind_success_step([this](const KeyPage& page) {
-                                    partial_keys_.insert(partial_keys_.end(), page.keys.begin(),
-                                                         page.keys.end());
-                                    if (page.is_truncated) return list_partial_keys();
-                                    if (partial_keys_.empty()) return write_manifest();
-                                    read_state(&VersionPurge::write_manifest);
-                                  }));
+  void list_partial_keys(const std::string& after) {
+    if (unlisted_prefixes_.empty()) {
+      if (findings_.partial_keys.empty()) return write_manifest();
+      return read_state(&VersionPurge::write_manifest);
+    }
+    context_.target->list_objects(
+        *unlisted_prefixes_.begin(), after,
+        bind_success_step([this](const KeyPage& page) { handle_partial_keys(page); }));
+  }
+
+  void handle_partial_keys(const KeyPage& page) {
+    for (const std::string& key : page.keys) {
+      if (const auto generation = find_partial_generation(key, *unlisted_prefixes_.begin())) {
+        findings_.partial_keys[key] = *generation;
+      }
+    }
+    if (page.is_truncated) return list_partial_keys(page.keys.back());
+    unlisted_prefixes_.erase(unlisted_prefixes_.begin());
+    list_partial_keys("");
   }
 
   // It precedes the deletion, so that a rebuild never restores a version without its object.
@@ -58,19 +78,40 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
         std::ranges::any_of(get_state().exports, &storage::ExportRecord::is_copy)) {
       return finish(make_unexpected(context_.external_check.error()));
     }
-    plan_ = plan_deletion(layout_, committed_, partial_keys_);
+    plan_ = plan_deletion(layout_, committed_, findings_);
     if (get_state().purged_attempt >= get_state().removed_attempt) return delete_next_object();
     manifests_.write_entry(committed_.version,
-                           bind_success_step([this](storage::ManifestReference manifest) {
-                             changes_.manifest = manifest;
-                             delete_next_object();
+                           bind_step([this](const Expected<storage::ManifestReference>& manifest) {
+                             handle_manifest(manifest);
                            }));
   }
 
-  // One locked object does not keep the others.
+  // Only a deletion can make room in a full archive. The purge then still needs the manifest.
+  void handle_manifest(const Expected<storage::ManifestReference>& manifest) {
+    if (manifest) {
+      changes_.manifest = *manifest;
+    } else if (manifest.error().cause == ErrorCause::kNoSpace) {
+      is_manifest_deferred_ = true;
+    } else {
+      return finish(make_unexpected(manifest.error()));
+    }
+    delete_next_object();
+  }
+
+  void write_deferred_manifest() {
+    manifests_.write_entry(committed_.version,
+                           bind_step([this](const Expected<storage::ManifestReference>& manifest) {
+                             if (manifest) changes_.manifest = *manifest;
+                             if (!manifest) failure_ = manifest.error();
+                             commit_changes();
+                           }));
+  }
+
+  // One locked object does not keep the others. The prefixes come last, since a repeated purge
+  // plans by them.
   void delete_next_object() {
     if (plan_.deleted_keys.empty()) return find_next_kept_object();
-    const std::string key = plan_.deleted_keys.extract(plan_.deleted_keys.begin()).value();
+    const std::string key = plan_.deleted_keys.extract(std::prev(plan_.deleted_keys.end())).value();
     context_.target->delete_object(
         key, bind_step([this, key](const Expected<>& result) {
           if (!result) {
@@ -102,6 +143,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   }
 
   void commit_changes() {
+    if (std::exchange(is_manifest_deferred_, false)) return write_deferred_manifest();
     if (failure_) changes_.kept_attempt = {};
     if (!failure_) changes_.purged_attempt = get_state().removed_attempt;
     if (storage::includes_state(get_state(), changes_)) return report_result();
@@ -112,6 +154,12 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
 
   void report_result() {
     if (failure_) return finish(make_unexpected(*failure_));
+    if (const storage::ExportRecord* object = find_retained_object(get_state())) {
+      return finish(make_error(ErrorCause::kUnavailable,
+                               "object {} remains, since the file is being sent again; repeat the "
+                               "removal",
+                               object->key));
+    }
     finish(std::move(kept_keys_));
   }
 
@@ -119,10 +167,12 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   ManifestWriter& manifests_;
   KeyLayout layout_;
   CommittedVersion committed_;
-  std::vector<std::string> partial_keys_;
+  std::set<std::string> unlisted_prefixes_;
+  ArchiveFindings findings_;
   DeletionPlan plan_;
   storage::UploadState changes_;
   std::vector<std::string> kept_keys_;
+  bool is_manifest_deferred_ = false;
   std::optional<Error> failure_;
 };
 

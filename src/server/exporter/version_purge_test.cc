@@ -1,4 +1,5 @@
 #include "server/exporter/testing/exporter_fixture.h"
+#include "server/storage/format1_state.h"
 
 namespace haul::exporter {
 namespace {
@@ -107,6 +108,122 @@ TEST_F(PurgeTest, TheScrubDeletesTheLateWritesOfADeadExporter) {
   }
   run_for(config_.scrub_interval);
   EXPECT_THAT(list_data_keys(), IsEmpty());
+}
+
+TEST_F(PurgeTest, KeepsThePrefixOfANameThatOnlyAddsAnExtension) {
+  const TestFile removed = export_file(make_test_file("capture", 1000));
+  for (const char* name : {"capture.bak", "capture.500-of-1000", "capture."}) {
+    TestFile other = removed;
+    other.key.name = name;
+    harness_->upload_prefix(other, 500);
+    run_for(2min);
+    EXPECT_TRUE(remove_file(removed));
+    EXPECT_TRUE(is_prefix(read_object(other), other, 500)) << name;
+  }
+  const catalog::Version version{removed.key, removed.make_open_state()};
+  const std::string key = KeyLayout().make_partial_key(version, 500, {});
+  EXPECT_FALSE(
+      find_partial_generation(key, KeyLayout().make_partial_prefix(version) + "500-of-1000."));
+}
+
+TEST_F(PurgeTest, FreesAFullArchiveBeforeItWritesTheManifest) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  select_fault_ = [this](RequestKind kind, const std::string&) {
+    const bool is_full = kind == RequestKind::kPut && !list_data_keys().empty();
+    return is_full ? make_fault(ErrorCause::kNoSpace) : RequestFault();
+  };
+  EXPECT_TRUE(remove_file(file));
+  replace_disk();
+  restore_index();
+  EXPECT_TRUE(get_record(file).state.is_removed());
+}
+
+TEST_F(PurgeTest, DeletesAWriteThatArrivesAfterTheRemovalAndARestart) {
+  fail_requests("truck/log", ErrorCause::kTimeout);
+  const TestFile file = export_file(make_test_file("log", 100));
+  select_fault_ = nullptr;
+  ASSERT_TRUE(remove_file(file));
+  run_for(10s);
+  restart_server();
+  run_for(1min);
+  bucket_.replace_object(make_content_key(file), Buffer(100));
+  run_for(1min);
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+  run_for(10min);
+  EXPECT_THAT(harness_->scan_records({.set = storage::RecordSet::kUnprocessed}), IsEmpty());
+}
+
+TEST_F(PurgeTest, NamesTheObjectThatALaterAttemptRetains) {
+  TestFile file = export_file(make_test_file("log", 100));
+  ASSERT_TRUE(harness_->remove_file(file));
+  file.attempt.ordinal = {2};
+  ASSERT_TRUE(harness_->merge_state(file.key, file.make_open_state()));
+  const auto result = harness_->wait_for_result<std::vector<std::string>>(
+      std::bind_front(&Exporter::delete_objects, exporter_.get(), file.key));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr(make_content_key(file)));
+  EXPECT_TRUE(remove_file(file));
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+}
+
+TEST_F(PurgeTest, FailsWhileAFormerMountIsMissing) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = export_file(make_test_file("log", 100));
+  bucket_.objects.clear();
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return kind == RequestKind::kCheckExternal ? make_fault(ErrorCause::kUnavailable)
+                                               : RequestFault();
+  };
+  for (const bool is_trusted : {false, true}) {
+    config_.trust_directory = is_trusted;
+    restart_server();
+    run_for(1s);
+    EXPECT_FALSE(remove_file(file));
+    EXPECT_THAT(bucket_.objects, IsEmpty());
+  }
+}
+
+class MigratedPurgeTest : public ExporterFixture {
+ protected:
+  // Release 0.1 has exported a prefix in generation 1, and the whole file in `generation`.
+  TestFile migrate_file(const std::string& name, std::uint64_t generation) {
+    TestFile file = make_test_file(name, 100);
+    const std::string key = make_format1_content_key(file.key, file.seal.sha256);
+    bucket_.replace_object(key, {file.content.view.begin(), file.content.view.end()});
+    bucket_.replace_object(".partial/" + key + ".50-of-100.1", Buffer(50));
+    const storage::format1::UploadIdentity identity{file.key.truck, name, 100, file.seal.sha256};
+    file.key = storage::format1::migrate_key(identity);
+    storage::format1::UploadState state{.generation = generation, .completion_sequence = 1};
+    state.export_record.emplace().key = key;
+    state.export_record->size = 100;
+    EXPECT_TRUE(harness_->merge_state(file.key, storage::format1::migrate_state(identity, state)));
+    run_for(5s);
+    return file;
+  }
+};
+
+TEST_F(MigratedPurgeTest, DeletesThePrefixOfANameWhoseKeyHasChanged) {
+  const TestFile file = migrate_file(std::string(50, ' ') + ".mp4", 1);
+  ASSERT_THAT(list_data_keys(), ::testing::Each(HasSubstr("truck/%hash-")));
+  EXPECT_THAT(remove_file(file).value(), IsEmpty());
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+}
+
+TEST_F(MigratedPurgeTest, DeletesAResumedFileButNotOneThatARemovalHasKept) {
+  EXPECT_THAT(remove_file(migrate_file("resumed", 2)).value(), IsEmpty());
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+  EXPECT_THAT(remove_file(migrate_file("resent", 3)).value(), SizeIs(2));
+  EXPECT_THAT(list_data_keys(), SizeIs(2));
+}
+
+TEST_F(MigratedPurgeTest, KeepsTheKeysThatAnotherClusterMayShare) {
+  const TestFile file = migrate_file("log", 1);
+  bucket_.replace_object(KeyLayout{{2}}.get_member_prefix() + "member", {1});
+  EXPECT_THAT(remove_file(file).value(), SizeIs(2));
+  EXPECT_TRUE(remove_file(export_file(make_test_file("later", 100))));
+  run_for(2 * config_.scrub_interval);
+  EXPECT_THAT(list_data_keys(), SizeIs(2));
 }
 
 }  // namespace

@@ -23,12 +23,34 @@ bool has_prefix(const ExportRecord& object, const storage::Copy& copy) {
 
 bool is_migrated(const storage::Attempt& attempt) { return attempt.migrated_generation != 0; }
 
+bool is_undeleted(const UploadState& state, const ExportRecord& object) {
+  return object.status != ObjectStatus::kDeleted && object.attempt > state.kept_attempt;
+}
+
+bool needs_manifest_entry(const UploadState& state) {
+  return !state.completions.empty() && state.archived_attempt < state.completions.back().attempt;
+}
+
+// Release 0.1 also ended a generation when its truck returned after the prefix was evicted. That
+// migrates to a tombstone that keeps objects, although nobody has removed anything.
+bool was_only_resumed(const UploadState& state, const ArchiveFindings& findings) {
+  const std::uint64_t ended_generation = state.kept_attempt.migrated_generation;
+  if (ended_generation == 0 || state.completions.empty() ||
+      state.completions.front().attempt.migrated_generation <= ended_generation) {
+    return false;
+  }
+  std::set<std::uint64_t> generations;
+  for (const auto& [key, generation] : findings.partial_keys) {
+    if (generation <= ended_generation) generations.insert(generation);
+  }
+  return generations.size() == ended_generation;
+}
+
 // An unrecorded object under the content key may belong to any version, and a tombstone from
 // format 1 has no export record.
-void plan_content_key(const std::string& key, const CommittedVersion& committed,
+void plan_content_key(const std::string& key, const CommittedVersion& committed, bool is_kept,
                       DeletionPlan& plan) {
   const UploadState& state = committed.version.state;
-  bool is_kept = state.kept_attempt.is_set();
   if (find_export_record(state, key) == nullptr) {
     for (const UploadState& sibling : committed.siblings) {
       if (sibling.is_live() || find_export_record(sibling, key) != nullptr) return;
@@ -81,16 +103,27 @@ bool needs_object(const UploadState& state, const storage::Copy& copy) {
 }
 
 bool needs_manifest(const UploadState& state) {
-  return state.is_complete() && state.archived_attempt < state.completions.back().attempt;
+  return state.is_complete() && needs_manifest_entry(state);
 }
 
 bool needs_purge(const UploadState& state) {
   // An exporter that was overtaken by the removal records its object after the first purge.
-  const auto is_left = [&](const ExportRecord& object) {
-    return object.status != ObjectStatus::kDeleted && object.attempt > state.kept_attempt;
-  };
+  const auto is_left = [&](const ExportRecord& object) { return is_undeleted(state, object); };
   return state.purged_attempt < state.removed_attempt ||
          (state.is_removed() && std::ranges::any_of(state.exports, is_left));
+}
+
+bool may_get_late_object(const UploadState& state) {
+  return state.is_removed() && state.kept_attempt < state.removed_attempt &&
+         needs_manifest_entry(state);
+}
+
+const ExportRecord* find_retained_object(const UploadState& state) {
+  if (!state.is_live() || state.is_complete()) return nullptr;
+  const auto object = std::ranges::find_if(state.exports, [&](const ExportRecord& candidate) {
+    return state.is_covered(candidate.attempt) && is_undeleted(state, candidate);
+  });
+  return object == state.exports.end() ? nullptr : &*object;
 }
 
 ExportRecord plan_complete_object(const KeyLayout& layout, const CommittedVersion& committed) {
@@ -116,34 +149,60 @@ ExportRecord plan_complete_object(const KeyLayout& layout, const CommittedVersio
           .sha256 = state.seal->sha256};
 }
 
+bool has_migrated_attempt(const UploadState& state) {
+  return is_migrated(state.latest_attempt) || is_migrated(state.kept_attempt) ||
+         std::ranges::any_of(state.completions, is_migrated, &storage::Completion::attempt) ||
+         std::ranges::any_of(state.exports, is_migrated, &ExportRecord::attempt);
+}
+
+std::set<std::string> list_partial_prefixes(const KeyLayout& layout,
+                                            const catalog::Version& version) {
+  std::set prefixes{layout.make_partial_prefix(version)};
+  const std::optional<Sha256Digest>& sha256 = version.state.expected_sha256;
+  if (sha256 && has_migrated_attempt(version.state)) {
+    const std::vector<std::string> old_prefixes =
+        make_format1_partial_prefixes(version.key, *sha256);
+    prefixes.insert(old_prefixes.begin(), old_prefixes.end());
+  }
+  return prefixes;
+}
+
 DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& committed,
-                           const std::vector<std::string>& partial_keys) {
+                           const ArchiveFindings& findings) {
   const auto& [key, state] = committed.version;
   DeletionPlan plan;
   if (!state.is_removed()) return plan;
-  const auto add_key = [&plan](const std::string& object_key, bool is_kept) {
+  // In format 1, clusters shared their keys.
+  const bool shares_keys = findings.is_shared && layout.is_owner && has_migrated_attempt(state);
+  const auto add_key = [&](const std::string& object_key, bool is_kept) {
+    is_kept |= !object_key.starts_with(layout.get_root());
     (is_kept ? plan.kept_keys : plan.deleted_keys).insert(object_key);
   };
+  const storage::Attempt kept_attempt =
+      was_only_resumed(state, findings) ? storage::Attempt{} : state.kept_attempt;
+  const bool keeps_unrecorded = shares_keys || kept_attempt.is_set();
   for (const ExportRecord& object : state.exports) {
-    // In format 1, clusters shared their keys, and prefixes with equal bytes their checksum list.
-    const bool is_kept =
-        object.attempt <= state.kept_attempt || !object.key.starts_with(layout.get_root());
+    const bool is_kept = object.attempt <= kept_attempt || shares_keys;
     add_key(object.key, is_kept);
+    // In format 1, prefixes with equal bytes shared their checksum list.
     const std::optional<std::string> list_key = find_checksum_list_key(object.key);
     if (list_key && !is_kept && object.sha256) add_key(*list_key, false);
   }
-  for (const std::string& partial_key : partial_keys) {
-    if (find_export_record(state, partial_key) != nullptr) continue;
-    add_key(partial_key, state.kept_attempt.is_set());
+  for (const auto& [partial_key, generation] : findings.partial_keys) {
+    if (find_export_record(state, partial_key) == nullptr) add_key(partial_key, keeps_unrecorded);
   }
   if (state.seal) {
     for (const storage::Completion& completion : state.completions) {
       add_key(layout.make_attempt_key(key, state.seal->sha256, completion.attempt.ordinal),
               completion.attempt <= state.kept_attempt);
     }
-    plan_content_key(layout.make_content_key(key, state.seal->sha256), committed, plan);
-  } else if (is_migrated(state.kept_attempt) && state.expected_sha256) {
-    add_key(layout.make_content_key(key, *state.expected_sha256), true);
+    plan_content_key(layout.make_content_key(key, state.seal->sha256), committed, keeps_unrecorded,
+                     plan);
+  }
+  if (state.expected_sha256 && has_migrated_attempt(state) && layout.is_owner) {
+    const std::string old_key = make_format1_content_key(key, *state.expected_sha256);
+    if (state.seal) plan_content_key(old_key, committed, keeps_unrecorded, plan);
+    if (!state.seal && is_migrated(state.kept_attempt)) add_key(old_key, true);
   }
   for (const std::string& kept_key : plan.kept_keys) plan.deleted_keys.erase(kept_key);
   return plan;

@@ -2,6 +2,7 @@
 // deletions are those of models/archive.m.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "server/exporter/keys.h"
@@ -36,18 +37,37 @@ bool needs_object(const storage::UploadState& state, const storage::Copy& copy);
 bool needs_manifest(const storage::UploadState& state);
 // The tombstone is in no manifest yet, or an object of a removed version remains.
 bool needs_purge(const storage::UploadState& state);
+// The version was removed before its export had finished, so a write may still arrive.
+bool may_get_late_object(const storage::UploadState& state);
+// A removed object that no purge deletes, since a later, incomplete attempt may have begun before
+// the tombstone and may rely on it. Null if there is none.
+const storage::ExportRecord* find_retained_object(const storage::UploadState& state);
 
 // The key, attempt and revision of the next object of a complete version.
 storage::ExportRecord plan_complete_object(const KeyLayout& layout,
                                            const CommittedVersion& committed);
+
+// Release 0.1 has stored some attempt of the version.
+bool has_migrated_attempt(const storage::UploadState& state);
+// Where the unrecorded prefixes of a version may be.
+std::set<std::string> list_partial_prefixes(const KeyLayout& layout,
+                                            const catalog::Version& version);
+
+// What the archive showed before the committed state was read.
+struct ArchiveFindings {
+  // With the generation of each.
+  std::map<std::string, std::uint64_t> partial_keys;
+  // Another cluster uses the archive, and may rely on the same keys of release 0.1.
+  bool is_shared = false;
+};
 
 struct DeletionPlan {
   std::set<std::string> deleted_keys;
   std::set<std::string> kept_keys;  // Some may never have been written.
 };
 
-// Empty unless the version is removed. `partial_keys` were listed before `committed` was read.
+// Empty unless the version is removed.
 DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& committed,
-                           const std::vector<std::string>& partial_keys);
+                           const ArchiveFindings& findings);
 
 }  // namespace haul::exporter

@@ -22,6 +22,8 @@ constexpr std::size_t kEventSlotCount = 32;
 constexpr std::uint64_t kAssumedBytesPerSecond = 16 * kMebibyte;
 // The server that commits a tombstone purges it itself.
 constexpr Duration kPurgeDelay = 1s;
+// A request cannot be recalled, so a purge is repeated for this long if a write may be in progress.
+constexpr Duration kLateWritePeriod = 5min;
 constexpr Duration kCatchUpPollInterval = 1s;
 // The wall clock is read again after this long, since it may have been set.
 constexpr Duration kMaxIdleWait = 1h;
@@ -64,15 +66,17 @@ std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& r
 std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record) const {
   const storage::UploadState& state = record.state;
   const std::string& truck = record.key.truck;
-  if (needs_purge(state)) return add_replica_delay({.delay = kPurgeDelay}, truck, 0);
+  const std::int64_t age_seconds = context_.store.get_unix_seconds() - record.update_unix_seconds;
+  const bool is_recent = std::abs(age_seconds) < kLateWritePeriod / 1s;
+  if (needs_purge(state) || (is_recent && may_get_late_object(state))) {
+    return add_replica_delay({.delay = kPurgeDelay}, truck, 0);
+  }
   const std::uint64_t size = record.copy.get_stored_size();
   if (!state.is_live() || (!state.is_complete() && size == 0)) return std::nullopt;
 
   Work work;
   if (!state.is_complete()) {
-    const std::int64_t wait_seconds =
-        context_.config.partial_idle_time / 1s -
-        (context_.store.get_unix_seconds() - record.update_unix_seconds);
+    const std::int64_t wait_seconds = context_.config.partial_idle_time / 1s - age_seconds;
     if (wait_seconds > context_.config.partial_idle_time / 1s) {
       work.delay = context_.config.partial_idle_time;  // The clock was set back.
     } else if (wait_seconds > 0) {
@@ -97,7 +101,7 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
 }
 
 void WorkPlanner::run_export_work(const storage::UploadRecord& record, Callback<> callback) {
-  if (!needs_purge(record.state)) {
+  if (!needs_purge(record.state) && !record.state.is_removed()) {
     return export_version(context_, manifests_, record, std::move(callback));
   }
   purge_version(

@@ -13,9 +13,12 @@ namespace {
 
 constexpr std::size_t kMaxWaitingCount = 2048;  // Of each class.
 constexpr std::size_t kMaxTimerCount = 100'000;
-constexpr std::size_t kQuarantineSlotCount = 4;
+// A truck with fewer waiting entries is admitted even if others have filled the class.
+constexpr std::size_t kMinWaitingCountPerTruck = 8;
+constexpr std::size_t kQuarantineSlotCount = 64;
+constexpr std::size_t kQuarantineSlotCountPerTruck = 4;
 constexpr std::size_t kMaxQuarantinedCountPerTruck = 64;
-constexpr Duration kQuarantineInterval = 100ms;  // Between starts, until one succeeds.
+constexpr Duration kQuarantineInterval = 150ms;  // Between starts, until one succeeds.
 constexpr ExponentialBackoff kTemporaryBackoff{.first_delay = 500ms, .max_delay = 30s};
 constexpr ExponentialBackoff kPermanentBackoff{.first_delay = 5s, .max_delay = 5min};
 // While work is deferred, a scan follows at least this often, and refreshes its age.
@@ -35,8 +38,13 @@ std::int64_t select_older(std::int64_t left, std::int64_t right) {
 
 WorkQueue::WorkQueue(std::string name, const std::vector<std::size_t>& slot_counts,
                      Handlers handlers)
-    : name_(std::move(name)), handlers_(std::move(handlers)), quarantine_{kQuarantineSlotCount} {
-  for (const std::size_t slot_count : slot_counts) classes_.push_back({slot_count});
+    : name_(std::move(name)),
+      handlers_(std::move(handlers)),
+      quarantine_{
+          FairQueue<Entries::iterator>(kQuarantineSlotCount, kQuarantineSlotCountPerTruck)} {
+  for (const std::size_t slot_count : slot_counts) {
+    classes_.push_back({FairQueue<Entries::iterator>(slot_count)});
+  }
 }
 
 void WorkQueue::handle_change(const storage::UploadRecord& record, TimePoint now) {
@@ -47,7 +55,7 @@ void WorkQueue::handle_change(const storage::UploadRecord& record, TimePoint now
 
 bool WorkQueue::has_room(std::size_t record_count) const {
   return std::ranges::all_of(classes_, [&](const WorkClass& work_class) {
-    return work_class.waiting.size() + record_count <= kMaxWaitingCount;
+    return work_class.slots.get_waiting_count() + record_count <= kMaxWaitingCount;
   });
 }
 
@@ -99,18 +107,17 @@ void WorkQueue::enqueue_entry(Entries::iterator entry, TimePoint now) {
   const bool is_quarantined = &work_class == &quarantine_;
   const bool is_first_try = !retries_.contains(hash_key(entry->first));
   // Retries leave half of a truck's share to the versions that have not failed themselves.
+  const std::size_t truck_count = work_class.slots.get_waiting_count(entry->first.truck);
   const bool is_share_used =
-      is_quarantined &&
-      failing_trucks_[entry->first.truck] >= kMaxQuarantinedCountPerTruck / (is_first_try ? 1 : 2);
-  if (is_share_used || work_class.waiting.size() >= kMaxWaitingCount) {
+      is_quarantined && truck_count >= kMaxQuarantinedCountPerTruck / (is_first_try ? 1 : 2);
+  const std::size_t max_count = kMaxWaitingCount * (truck_count < kMinWaitingCountPerTruck ? 2 : 1);
+  if (is_share_used || work_class.slots.get_waiting_count() >= max_count) {
     work_class.has_overflowed = true;
     defer_work(entry->second.work, kNever, now);
     entries_.erase(entry);
     return;
   }
-  if (is_quarantined) ++failing_trucks_[entry->first.truck];
-  if (is_quarantined && is_first_try) return work_class.waiting.push_front(entry);
-  work_class.waiting.push_back(entry);
+  work_class.slots.push_request(entry->first.truck, {entry}, is_quarantined && is_first_try);
 }
 
 void WorkQueue::begin_scan() {
@@ -128,7 +135,7 @@ void WorkQueue::end_scan() {
 }
 
 TimePoint WorkQueue::get_start_time(const WorkClass& work_class) const {
-  if (is_paused_ || work_class.waiting.empty() || work_class.free_slot_count == 0) return kNever;
+  if (is_paused_ || !work_class.slots.has_ready_request()) return kNever;
   return &work_class == &quarantine_ ? quarantine_start_time_ : TimePoint{};
 }
 
@@ -149,21 +156,23 @@ void WorkQueue::process(TimePoint now) {
 }
 
 void WorkQueue::start_next(WorkClass& work_class, TimePoint now) {
-  const auto entry = work_class.waiting.front();
-  work_class.waiting.pop_front();
+  const auto [truck, request] = work_class.slots.pop_request();
+  const auto entry = request.item;
   const bool is_quarantined = &work_class == &quarantine_;
-  if (is_quarantined) --failing_trucks_[entry->first.truck];
   const std::size_t refill_count = is_quarantined ? 0 : kMaxWaitingCount / 2;
-  if (work_class.waiting.size() <= refill_count &&
-      std::exchange(work_class.has_overflowed, false)) {
+  // A truck whose work stalls never lets the quarantine become empty.
+  const std::size_t waiting_count = is_quarantined ? work_class.slots.get_waiting_count(truck)
+                                                   : work_class.slots.get_waiting_count();
+  if (waiting_count <= refill_count && std::exchange(work_class.has_overflowed, false)) {
     scan_time_ = std::min(scan_time_, now);
   }
-  if (!handlers_.find_work(entry->second.record)) {
+  const bool has_work = handlers_.find_work(entry->second.record).has_value();
+  if (!has_work || &select_class(entry->second) != &work_class) {
+    work_class.slots.release_capacity(truck);
+    if (has_work) return enqueue_entry(entry, now);
     return handle_record(entries_.extract(entry).mapped().record, now);
   }
-  if (&select_class(entry->second) != &work_class) return enqueue_entry(entry, now);
   if (is_quarantined) quarantine_start_time_ = now + kQuarantineInterval;
-  --work_class.free_slot_count;
   entry->second.has_changed = false;
   handlers_.run_work(entry->second.record, [this, entry, &work_class](Expected<> outcome) {
     results_.push_back({entry, &work_class, std::move(outcome)});
@@ -171,7 +180,7 @@ void WorkQueue::start_next(WorkClass& work_class, TimePoint now) {
 }
 
 void WorkQueue::handle_result(const Result& result, TimePoint now) {
-  ++result.work_class->free_slot_count;
+  result.work_class->slots.release_capacity(result.entry->first.truck);
   const Entry entry = std::move(entries_.extract(result.entry).mapped());
   const upload::VersionKey& key = entry.record.key;
   const Expected<>& outcome = result.outcome;
@@ -192,7 +201,7 @@ void WorkQueue::handle_result(const Result& result, TimePoint now) {
 }
 
 void WorkQueue::record_failure(const upload::VersionKey& key, const Error& error, TimePoint now) {
-  failing_trucks_.try_emplace(key.truck);
+  failing_trucks_.insert(key.truck);
   ++failure_count_;
   failure_ = fmt::format("{}: {}", storage::describe_upload(key), error.message);
   if (now < next_log_time_) return;
@@ -204,11 +213,9 @@ void WorkQueue::release_truck(const std::string& truck, TimePoint now) {
   if (failing_trucks_.erase(truck) == 0) return;
   quarantine_start_time_ = now;
   if (quarantine_.has_overflowed) scan_time_ = std::min(scan_time_, now);
-  std::deque<Entries::iterator>& waiting = quarantine_.waiting;
-  const auto released = std::ranges::stable_partition(
-      waiting, [&](const Entries::iterator& entry) { return entry->first.truck != truck; });
-  for (const Entries::iterator& entry : released) enqueue_entry(entry, now);
-  waiting.erase(released.begin(), waiting.end());
+  for (const auto& request : quarantine_.slots.extract_requests(truck)) {
+    enqueue_entry(request.item, now);
+  }
 }
 
 std::int64_t WorkQueue::get_oldest_unix_seconds() const {

@@ -2,7 +2,7 @@
 // queue holds a bounded part of it, and asks for a scan to find the rest.
 //
 // A failed version is retried with its own backoff. Until a truck's next success, its work is in
-// quarantine, which has few slots and a low rate. A failing object or truck therefore takes no
+// quarantine, which has its own slots and a low rate. A failing object or truck therefore takes no
 // capacity from the others, and an outage of the destination causes only a few requests a second.
 #pragma once
 
@@ -10,8 +10,10 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/task.h"
+#include "server/exporter/fair_queue.h"
 #include "server/storage/callback.h"
 #include "server/storage/record.h"
 
@@ -66,8 +68,7 @@ class WorkQueue final : public Task {
   using Entries = std::map<upload::VersionKey, Entry>;
 
   struct WorkClass {
-    std::size_t free_slot_count = 0;
-    std::deque<Entries::iterator> waiting;
+    FairQueue<Entries::iterator> slots;
     bool has_overflowed = false;
   };
 
@@ -105,7 +106,7 @@ class WorkQueue final : public Task {
 
   WorkClass quarantine_;
   TimePoint quarantine_start_time_;
-  std::map<std::string, std::size_t> failing_trucks_;  // With their entries in `quarantine_`.
+  std::set<std::string> failing_trucks_;
 
   Timers delay_starts_;
   Timers retries_;

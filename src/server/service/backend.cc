@@ -62,10 +62,17 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   HAUL_TRY(store);
   backend->store_ = std::move(*store);
   backend->store_task_ = loop.add_task(*backend->store_);
+  if (!store_config.directory_fault && marker->get_cluster_id()) {
+    // The new store may wait for the archive across restarts. save_marker() logs a failure.
+    std::ignore = marker->save_marker(backend->store_->get_store_id(), std::nullopt);
+  }
   cluster_runtime::ServiceConfig cluster_config = settings.cluster;
   cluster_config.node.has_webhook = settings.startup.export_config.webhook.has_value();
   cluster_config.node.previous_cluster_id = marker->get_cluster_id();
   cluster_config.node.loss_message = marker->describe_loss();
+  backend->restore_detector_.emplace(settings.startup.data_directory,
+                                     backend->get_store_position());
+  cluster_config.node.may_be_restored = backend->restore_detector_->may_be_restored();
   backend->node_config_ = cluster_config.node;
   backend->is_single_ = !cluster_config.is_enabled();
   auto cluster =
@@ -77,7 +84,22 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
     HAUL_TRY(backend->start_exporter(loop, settings));
   backend->marker_timer_ = loop.add_timer(
       kMarkerPollInterval, [self = backend.get()](TimePoint /*now*/) { self->save_marker(); });
+  const auto record_position = [self = backend.get()](const auto&) {
+    self->record_store_position();
+  };
+  backend->store_->add_observer(record_position);
+  backend->position_timer_ = loop.add_timer(kMarkerPollInterval, record_position);
   return backend;
+}
+
+RestoreDetector::Position Backend::get_store_position() const {
+  return {store_->get_store_id(), store_->get_change_sequence()};
+}
+
+void Backend::record_store_position() {
+  if (cluster_->get_node().may_lack_history()) return;
+  restore_detector_->record_position(get_store_position());
+  position_timer_.reset();
 }
 
 void Backend::save_marker() {

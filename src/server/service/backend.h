@@ -9,6 +9,7 @@
 #include "server/exporter/io/destinations.h"
 #include "server/service/directory_marker.h"
 #include "server/service/metrics.h"
+#include "server/service/restore_detector.h"
 #include "server/service/settings.h"
 #include "server/storage/store.h"
 
@@ -47,6 +48,8 @@ class Backend {
   Backend() = default;
   Expected<> start_exporter(runtime::EventLoop& loop, const Settings& settings);
   void save_marker();
+  [[nodiscard]] RestoreDetector::Position get_store_position() const;
+  void record_store_position();
 
   SecureRandom random_;
   DirectoryMarker marker_;
@@ -56,6 +59,8 @@ class Backend {
   runtime::EventLoop::Registration store_task_;
   std::unique_ptr<cluster_runtime::Service> cluster_;
   runtime::EventLoop::Registration marker_timer_;  // Until the cluster id is known.
+  std::optional<RestoreDetector> restore_detector_;
+  runtime::EventLoop::Registration position_timer_;  // Until the store has its whole history.
   bool is_single_ = false;
   exporter::Destinations destinations_;
   std::unique_ptr<Executor> export_executor_;

@@ -83,9 +83,9 @@ std::string DirectoryMarker::describe_fault(std::string_view fault) const {
 }
 
 Expected<> DirectoryMarker::save_marker(std::uint64_t store_id,
-                                        const catalog::ClusterId& cluster_id) const {
+                                        const std::optional<catalog::ClusterId>& cluster_id) const {
   Content content{store_id, actual_.mount_point, cluster_id};
-  if (get_cluster_id().value_or(cluster_id) != cluster_id) {
+  if (get_cluster_id() && get_cluster_id() != cluster_id) {
     content = {recorded_.store_id, actual_.mount_point, recorded_.cluster_id, store_id};
   }
   if (content == recorded_) return {};

@@ -24,9 +24,10 @@ class DirectoryMarker {
   // peers or its archive, so it cannot tell that a file is absent.
   [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const;
   [[nodiscard]] std::string describe_loss() const;
-  // Blocks. If get_cluster_id() is another id, the lost store stays recorded beside the new one.
+  // Blocks. If get_cluster_id() is set and is not `cluster_id`, the lost store stays recorded
+  // beside the new one.
   [[nodiscard]] Expected<> save_marker(std::uint64_t store_id,
-                                       const catalog::ClusterId& cluster_id) const;
+                                       const std::optional<catalog::ClusterId>& cluster_id) const;
 
  private:
   struct Content {

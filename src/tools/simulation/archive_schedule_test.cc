@@ -104,6 +104,34 @@ TEST_F(ArchiveScheduleTest, NoServerDeniesAFileDuringTheRebuild) {
   archive_.get_conditions() = {};
 }
 
+TEST_F(ArchiveScheduleTest, BackupsOfEveryDiskDenyNoLaterFile) {
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+  std::map<std::size_t, std::shared_ptr<const storage::DiskImage>> backups;
+  for (const std::size_t index : {first_, second_, third_}) {
+    backups[index] = cluster_.get_server(index).get_disk().take_snapshot();
+  }
+  ASSERT_TRUE(upload_file(file_y_) && wait_for_eviction());
+  archive_.get_conditions().refusal_probability = 1;
+  for (const auto& [index, backup] : backups) restore_disk(index, *backup);
+  cluster_.run_for(20s);
+  EXPECT_EQ(get_latest(first_), Outcome::kUnknown);
+  archive_.get_conditions() = {};
+  ASSERT_TRUE(wait_until_healthy());
+  expect_latest(second_, file_y_);
+}
+
+TEST_F(ArchiveScheduleTest, RestartsAndRollingRebootsDoNotWaitForTheArchive) {
+  archive_.get_conditions().refusal_probability = 1;
+  for (const std::size_t index : {first_, second_, third_}) restart_server(index, CrashKind::kKill);
+  for (const std::size_t index : {first_, second_, third_}) {
+    cluster_.run_for(5s);
+    restart_server(index, CrashKind::kPowerLoss);
+  }
+  ASSERT_TRUE(upload_file(file_x_));
+  expect_latest(first_, file_x_);
+  archive_.get_conditions() = {};
+}
+
 TEST_F(ArchiveScheduleTest, RebuildKeepsTheOrderAndTheRemovals) {
   const SeededFile& file_z = cluster_.create_file(0, "clip", 1000, 3);
   for (const SeededFile* file : {&file_x_, &file_y_, &file_x_, &file_z}) {

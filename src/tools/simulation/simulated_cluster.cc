@@ -180,7 +180,7 @@ Expected<> SimulatedCluster::start_server(std::size_t index) {
 
 void SimulatedCluster::crash_server(std::size_t index, CrashKind kind) {
   SimulatedServer& server = get_server(index);
-  server.kill_process();
+  kind == CrashKind::kKill ? server.kill_process() : server.reboot_host();
   if (kind == CrashKind::kPowerLoss) server.get_disk().lose_power();
   if (kind == CrashKind::kWipe) {
     server.get_disk().wipe();

@@ -74,6 +74,10 @@ Expected<> SimulatedServer::start_process() {
       tls::kSimulatedWallTime.seconds + (now.time_since_epoch() + wall_clock_offset_) / 1s;
   auto store = storage::Store::open(config_.store, disk_, random_, now, unix_seconds);
   HAUL_TRY(store);
+  config_.node.may_be_restored = !store_position_ ||
+                                 store_position_->first != (*store)->get_store_id() ||
+                                 store_position_->second > (*store)->get_change_sequence();
+  store_position_.reset();
   auto node = cluster::Node::create(config_.node, **store, random_, now, config_.peer_sink);
   HAUL_TRY(node);
   process_id_ = random_.draw_u64();
@@ -124,7 +128,15 @@ void SimulatedServer::start_exporter() {
   process_->node->set_archive(process_->exporter.get());
 }
 
+void SimulatedServer::reboot_host() {
+  kill_process();
+  store_position_.reset();
+}
+
 void SimulatedServer::kill_process() {
+  if (process_ && !process_->node->may_lack_history()) {
+    store_position_ = {process_->store->get_store_id(), process_->store->get_change_sequence()};
+  }
   process_.reset();
   disk_.kill_process();
   is_paused_ = false;

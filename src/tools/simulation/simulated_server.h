@@ -81,6 +81,8 @@ class SimulatedServer final : private Task {
   Expected<> start_process();
   // SIGKILL. Follow it with get_disk().lose_power(), wipe() or restore_snapshot() if needed.
   void kill_process();
+  // Kills the process, and forgets what server::RestoreDetector keeps in shared memory.
+  void reboot_host();
   // SIGSTOP and SIGCONT. A paused process keeps its input in a bounded buffer.
   void set_paused(bool is_paused);
   // The wall clock of the next process differs from the true time by `offset`.
@@ -134,6 +136,8 @@ class SimulatedServer final : private Task {
   TimePoint idle_time_;
   bool has_deferred_turn_ = false;
   bool is_paused_ = false;
+  std::optional<std::pair<std::uint64_t, std::uint64_t>>
+      store_position_;  // Id and change sequence.
   std::unique_ptr<Process> process_;
   ScheduledTask task_;
 };

@@ -41,11 +41,13 @@ void TestArchive::delete_objects(upload::VersionKey key,
   }));
 }
 
-void TestArchive::read_cluster_id(Callback<std::optional<catalog::ClusterId>> callback) {
-  callback(check_availability().map([&] { return content_.cluster_id; }));
+void TestArchive::list_clusters(Callback<std::vector<catalog::ArchivedCluster>> callback) {
+  std::vector<catalog::ArchivedCluster> clusters = content_.other_clusters;
+  if (content_.cluster_id) clusters.push_back({*content_.cluster_id, content_.member_tags});
+  callback(check_availability().map([&] { return clusters; }));
 }
 
-void TestArchive::restore_index(Callback<> callback) {
+void TestArchive::restore_index(catalog::RestoreScope /*scope*/, Callback<> callback) {
   if (content_.is_down || !content_.manifest ||
       content_.cluster_id != coordinator_.get_cluster_id()) {
     return callback(check_availability());

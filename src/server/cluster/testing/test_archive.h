@@ -10,6 +10,8 @@ namespace haul::cluster::testing {
 struct TestArchiveContent {
   bool is_down = false;
   std::optional<catalog::ClusterId> cluster_id;
+  std::set<std::string> member_tags;
+  std::vector<catalog::ArchivedCluster> other_clusters;
   std::map<std::string, SharedBytes> objects;
   std::optional<catalog::Version> manifest;
 };
@@ -27,8 +29,8 @@ class TestArchive final : public catalog::Archive {
                    bool is_seal_compared, storage::Callback<SharedBytes> callback) override;
   void delete_objects(upload::VersionKey key,
                       storage::Callback<std::vector<std::string>> callback) override;
-  void read_cluster_id(storage::Callback<std::optional<catalog::ClusterId>> callback) override;
-  void restore_index(storage::Callback<> callback) override;
+  void list_clusters(storage::Callback<std::vector<catalog::ArchivedCluster>> callback) override;
+  void restore_index(catalog::RestoreScope scope, storage::Callback<> callback) override;
 
  private:
   [[nodiscard]] Expected<> check_availability() const;

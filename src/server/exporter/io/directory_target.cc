@@ -108,7 +108,8 @@ class DirectoryTarget final : public Target, private Task {
   }
 
   void check_external(Callback<> callback) override {
-    submit_request(0, std::move(callback), [this] { return check_mount(); });
+    submit_request(
+        0, std::move(callback), [this] { return check_mount(); }, /*needs_archive=*/false);
   }
 
   [[nodiscard]] bool has_reliable_tags() const override { return false; }
@@ -119,7 +120,8 @@ class DirectoryTarget final : public Target, private Task {
   // The timeout handler owns the operation, so a request that times out in the workers' queue frees
   // its payload and never runs.
   template <typename Value, typename Operation>
-  void submit_request(std::uint64_t byte_count, Callback<Value> callback, Operation operation) {
+  void submit_request(std::uint64_t byte_count, Callback<Value> callback, Operation operation,
+                      bool needs_archive = true) {
     const auto request = std::make_shared<Operation>(std::move(operation));
     const auto shared_callback = std::make_shared<Callback<Value>>(std::move(callback));
     const Duration timeout =
@@ -132,10 +134,10 @@ class DirectoryTarget final : public Target, private Task {
     };
     workers_.submit(
         loop_,
-        [this, weak_request = std::weak_ptr(request)]() -> Expected<Value> {
+        [this, needs_archive, weak_request = std::weak_ptr(request)]() -> Expected<Value> {
           const auto pending_request = weak_request.lock();
           if (!pending_request) return make_error(ErrorCause::kCancelled, "it has timed out");
-          if (was_external_) HAUL_TRY(check_mount());
+          if (needs_archive) HAUL_TRY(check_presence());
           return (*pending_request)();
         },
         [this, id, weak_callback = std::weak_ptr(shared_callback)](Expected<Value> result) {
@@ -164,6 +166,20 @@ class DirectoryTarget final : public Target, private Task {
     }
     was_external_ = true;
     return {};
+  }
+
+  // Blocking. An empty mount point must not read as an empty archive.
+  Expected<> check_presence() {
+    if (was_external_) return check_mount();
+    std::error_code error;
+    if (config_.is_trusted || std::filesystem::exists(config_.directory / ".haul", error))
+      return {};
+    return check_mount().map_error([&](Error failure) {
+      failure.message += fmt::format(
+          ", and holds no archive; mount it, or confirm a new archive there with `mkdir {}`",
+          (config_.directory / ".haul").native());
+      return failure;
+    });
   }
 
   runtime::EventLoop& loop_;

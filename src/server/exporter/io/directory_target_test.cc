@@ -38,8 +38,15 @@ class DirectoryTargetTest : public ::testing::Test {
 
   fs::path root_ = fs::temp_directory_path() / fmt::format("haul-directory-target-{}", ::getpid());
   runtime::EventLoop loop_;
-  std::unique_ptr<Target> target_ = open_directory_target(loop_, {root_, root_}).value();
+  std::unique_ptr<Target> target_ = open_directory_target(loop_, {root_, root_, true}).value();
 };
+
+TEST_F(DirectoryTargetTest, APlainDirectoryWithoutAnArchiveAnswersNothing) {
+  target_ = open_directory_target(loop_, {root_, root_}).value();
+  EXPECT_EQ(get_object("key", 0).error().cause, ErrorCause::kUnavailable);
+  fs::create_directory(root_ / ".haul");
+  EXPECT_EQ(get_object("key", 0).error().cause, ErrorCause::kNotFound);
+}
 
 TEST_F(DirectoryTargetTest, WritesOnlyUnderItsCondition) {
   EXPECT_FALSE(put_object({"a/b/c", "tag"}, {1}));
@@ -84,7 +91,9 @@ TEST_F(DirectoryTargetTest, ListsAPrefixInByteOrderAcrossPages) {
 
 // Opening a FIFO blocks as a call on a hung mount does.
 TEST_F(DirectoryTargetTest, EndsARequestThatBlocks) {
-  target_ = open_directory_target(loop_, {.directory = root_, .request_timeout = 50ms}).value();
+  target_ = open_directory_target(loop_,
+                                  {.directory = root_, .is_trusted = true, .request_timeout = 50ms})
+                .value();
   ASSERT_EQ(::mkfifo((root_ / "fifo").c_str(), 0600), 0);
   EXPECT_EQ(get_object("fifo", 0).error().cause, ErrorCause::kTimeout);
   const FileDescriptor writer(::open((root_ / "fifo").c_str(), O_RDWR));

@@ -1,5 +1,7 @@
 #include "server/exporter/io/s3_client.h"
 
+#include <fmt/format.h>
+
 #include <pugixml.hpp>
 #include <set>
 
@@ -30,10 +32,13 @@ ErrorCause classify_error(const HttpResponse& response, const std::string& code)
       {"NoSuchUpload", ErrorCause::kNotFound},
       {"NoSuchVersion", ErrorCause::kNotFound},
       {"OperationAborted", ErrorCause::kUnavailable},
+      {"QuotaExceeded", ErrorCause::kNoSpace},  // Ceph
       {"RequestTimeout", ErrorCause::kTimeout},
       {"SlowDown", ErrorCause::kOverloaded},
       {"XAmzContentChecksumMismatch", ErrorCause::kIo},
-      {"XAmzContentSHA256Mismatch", ErrorCause::kIo}};
+      {"XAmzContentSHA256Mismatch", ErrorCause::kIo},
+      {"XMinioAdminBucketQuotaExceeded", ErrorCause::kNoSpace},
+      {"XMinioStorageFull", ErrorCause::kNoSpace}};
   if (const auto cause = kCauses.find(code); cause != kCauses.end()) return cause->second;
   if (response.is_success() || response.is_temporary_failure()) return ErrorCause::kUnavailable;
   return response.status == 403 ? ErrorCause::kPermissionDenied : ErrorCause::kFailed;
@@ -41,7 +46,29 @@ ErrorCause classify_error(const HttpResponse& response, const std::string& code)
 
 std::string encode_url_value(std::string_view value) { return escape_bytes(value, "-._~"); }
 
+// As libcurl does in the path of an object's URL (RFC 3986 section 5.2.4), but not in a query.
+// `prefix` is empty or ends with "/". A ".." that leaves the bucket stays.
+std::string remove_dot_segments(std::string_view prefix) {
+  std::vector<std::string_view> segments;
+  while (!prefix.empty()) {
+    const std::string_view segment = prefix.substr(0, prefix.find('/') + 1);
+    prefix.remove_prefix(segment.size());
+    if (segment == "../" && !segments.empty() && segments.back() != segment) {
+      segments.pop_back();
+    } else if (segment != "./") {
+      segments.push_back(segment);
+    }
+  }
+  return fmt::format("{}", fmt::join(segments, ""));
+}
+
 }  // namespace
+
+std::string normalize_prefix(std::string prefix) {
+  prefix.erase(0, prefix.find_first_not_of('/'));
+  if (!prefix.empty() && !prefix.ends_with('/')) prefix += '/';
+  return remove_dot_segments(prefix);
+}
 
 std::string find_xml_value(Bytes xml, const char* name) {
   pugi::xml_document document;
@@ -52,8 +79,7 @@ std::string find_xml_value(Bytes xml, const char* name) {
 S3Client::S3Client(runtime::EventLoop& loop, S3Config config)
     : config_(std::move(config)), credentials_(loop, config_.credentials), http_(loop) {
   while (config_.endpoint.ends_with('/')) config_.endpoint.pop_back();
-  config_.prefix.erase(0, config_.prefix.find_first_not_of('/'));
-  if (!config_.prefix.empty() && !config_.prefix.ends_with('/')) config_.prefix += '/';
+  config_.prefix = normalize_prefix(config_.prefix);
 }
 
 void S3Client::send_request(S3Request request, Callback<HttpResponse> callback) {

@@ -32,6 +32,10 @@ class S3Client {
   HttpClient http_;
 };
 
+// The start of the keys that requests with the configured `prefix` reach: empty, or ending with
+// "/".
+std::string normalize_prefix(std::string prefix);
+
 // The text of `name`, a child of the root element; empty if absent.
 std::string find_xml_value(Bytes xml, const char* name);
 

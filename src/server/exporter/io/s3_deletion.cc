@@ -11,30 +11,43 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   ObjectDeletion(S3Client& client, std::string key, Callback<> callback)
       : client_(client), key_(std::move(key)), callback_(std::move(callback)) {}
 
-  // In a versioned bucket this only adds a delete marker, which the response reports.
+  // In a versioned bucket this only adds a delete marker. Not every server reports that while
+  // versioning is suspended, so the versions are listed in any case.
   void delete_current_version() {
     client_.send_request({.key = key_, .http = {.method = "DELETE"}},
                          [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
-                           if (!response && response.error().cause == ErrorCause::kNotFound)
-                             return callback_({});
-                           if (!response) return callback_(make_unexpected(response.error()));
-                           if (response->get_header("x-amz-delete-marker") != "true")
-                             return callback_({});
+                           if (!response && response.error().cause != ErrorCause::kNotFound) {
+                             return callback_(make_unexpected(response.error()));
+                           }
+                           is_versioned_ = response && reports_versioning(*response);
                            list_versions();
                          });
   }
 
  private:
+  static bool reports_versioning(const HttpResponse& response) {
+    return response.get_header("x-amz-delete-marker") == "true" ||
+           !response.get_header("x-amz-version-id").empty();
+  }
+
   // The key sorts before all others that start with it, so its versions begin the first page.
   void list_versions() {
     client_.send_request({.query = {{"prefix", client_.get_prefix() + key_}, {"versions", ""}},
                           .http = {.method = "GET"}},
                          [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
-                           const Expected<> result = response.and_then(
-                               [this](const HttpResponse& page) { return parse_versions(page); });
-                           if (!result) return callback_(result);
-                           delete_next_version();
+                           handle_versions(response);
                          });
+  }
+
+  // A bucket without versioning needs neither the permission nor the operation.
+  void handle_versions(const Expected<HttpResponse>& response) {
+    const Expected<> result =
+        response.and_then([this](const HttpResponse& page) { return parse_versions(page); });
+    if (result) return delete_next_version();
+    // A server may also ignore the parameter, and list the current objects.
+    const bool is_unsupported = response ? !find_xml_value(response->body, "IsTruncated").empty()
+                                         : !result.error().is_temporary();
+    callback_(is_unsupported && !is_versioned_ ? Expected<>() : result);
   }
 
   // Puts the delete markers last, so that a locked version does not become current again.
@@ -75,6 +88,7 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   std::string key_;
   Callback<> callback_;
   std::deque<std::string> version_ids_;
+  bool is_versioned_ = false;
   bool may_have_more_versions_ = false;
 };
 

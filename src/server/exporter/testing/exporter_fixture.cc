@@ -107,9 +107,9 @@ Expected<Buffer> ExporterFixture::read_object(const TestFile& file) {
   return content;
 }
 
-void ExporterFixture::restore_index() {
-  EXPECT_TRUE(
-      harness_->wait_for_result<void>(std::bind_front(&Exporter::restore_index, exporter_.get())));
+void ExporterFixture::restore_index(catalog::RestoreScope scope) {
+  EXPECT_TRUE(harness_->wait_for_result<void>(
+      std::bind_front(&Exporter::restore_index, exporter_.get(), scope)));
 }
 
 bool ExporterFixture::has_object(const TestFile& file, const std::string& key) const {

@@ -30,6 +30,8 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const override {
     return is_id_known ? std::optional(id) : std::nullopt;
   }
+  [[nodiscard]] std::string get_member_tag() const override { return "member"; }
+  [[nodiscard]] bool may_lack_history() const override { return false; }
   void set_rebuilding(bool value) override { is_rebuilding = value; }
 
   std::map<upload::VersionKey, storage::UploadState> peer_states;
@@ -76,7 +78,7 @@ class ExporterFixture : public ::testing::Test {
   Expected<std::vector<std::string>> remove_file(const TestFile& file, bool keeps_objects = false);
   Expected<> check_object(const TestFile& file);
   Expected<Buffer> read_object(const TestFile& file);
-  void restore_index();
+  void restore_index(catalog::RestoreScope scope = catalog::RestoreScope::kAll);
 
   storage::UploadRecord get_record(const TestFile& file) { return harness_->find_record(file.key); }
   bool has_copy(const TestFile& file) { return !get_record(file).copy.is_absent(); }

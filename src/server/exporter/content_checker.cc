@@ -1,0 +1,51 @@
+#include "server/exporter/content_checker.h"
+
+#include "server/exporter/object_check.h"
+#include "server/exporter/operation.h"
+
+namespace haul::exporter {
+namespace {
+
+constexpr Duration kMinReusedReadDuration = 2s;
+constexpr Duration kReadReusePeriod = 1min;
+
+}  // namespace
+
+void ContentChecker::check_object(const upload::VersionKey& key,
+                                  const storage::ExportRecord& object, const Callback<>& callback) {
+  context_.jobs.post([=, this] { start_check(key, object, callback); });
+}
+
+void ContentChecker::start_check(const upload::VersionKey& key, const storage::ExportRecord& object,
+                                 const Callback<>& callback) {
+  const auto run_check = [this, key, object](CheckDepth depth, const Callback<>& result_callback) {
+    check_recorded_object(context_, key, object, depth,
+                          context_.defer_callback([result_callback](const auto& result) {
+                            result_callback(get_outcome(result));
+                          }));
+  };
+  if (!context_.target->has_reliable_tags()) return run_check(CheckDepth::kContent, callback);
+  const TimePoint now = context_.jobs.get_time();
+  std::erase_if(reads_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  const auto [read, is_new] = reads_.try_emplace(object.key, Read{now});
+  if (is_new) {
+    return run_check(CheckDepth::kContent, [this, object, callback](const Expected<>& result) {
+      finish_read(object.key, result);
+      callback(result);
+    });
+  }
+  if (read->second.expiry_time != kNever) return run_check(CheckDepth::kTag, callback);
+  read->second.waiting_callbacks.emplace_back([run_check, callback](const Expected<>& result) {
+    result ? run_check(CheckDepth::kTag, callback) : callback(result);
+  });
+}
+
+void ContentChecker::finish_read(const std::string& object_key, const Expected<>& result) {
+  Read& read = reads_.at(object_key);
+  const TimePoint now = context_.jobs.get_time();
+  const bool is_reused = result && now - read.start_time >= kMinReusedReadDuration;
+  read.expiry_time = is_reused ? now + kReadReusePeriod : now;
+  for (const Callback<>& callback : std::exchange(read.waiting_callbacks, {})) callback(result);
+}
+
+}  // namespace haul::exporter

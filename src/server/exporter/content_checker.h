@@ -1,0 +1,36 @@
+// Checks an object by reading it, before a server relies on it in place of a copy.
+#pragma once
+
+#include <map>
+
+#include "server/exporter/context.h"
+
+namespace haul::exporter {
+
+// The read of a large object outlasts its caller, which then asks again. Where tags are reliable,
+// such a call waits for the running read, or uses a long one that has just ended, and then compares
+// the tag.
+class ContentChecker {
+ public:
+  explicit ContentChecker(Context& context) : context_(context) {}
+
+  // As catalog::Archive::check_object().
+  void check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
+                    const Callback<>& callback);
+
+ private:
+  struct Read {
+    TimePoint start_time;
+    TimePoint expiry_time = kNever;  // Until it ends.
+    std::vector<Callback<>> waiting_callbacks;
+  };
+
+  void start_check(const upload::VersionKey& key, const storage::ExportRecord& object,
+                   const Callback<>& callback);
+  void finish_read(const std::string& object_key, const Expected<>& result);
+
+  Context& context_;
+  std::map<std::string, Read> reads_;  // By the object's key.
+};
+
+}  // namespace haul::exporter

@@ -1,0 +1,125 @@
+"""Backups, empty mount points and shared archives: no server answers from an incomplete index."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from harness import wait_until
+from harness.export_checks import (check_downloads, export_files, make_config, wait_for_eviction,
+                                   write_files)
+from harness.export_targets import BUCKET, DirectoryTarget
+from harness.ingest_tier import IngestTier, list_uploads, read_status
+from harness.s3_stub import S3Stub, make_error
+from test_archive import remove_file, run_get
+from test_export import make_disk_image, mount_disk_image
+
+
+def wait_for_readiness(tier):
+    wait_until(lambda: all(read_status(server)["ready"] for server in tier.servers), "readiness")
+
+
+def start_on_empty_disks(tier):
+    tier.kill()
+    for server in tier.servers:
+        shutil.rmtree(server.data_directory)
+        server.start()
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_servers_on_backups_wait_for_the_archive(testbed, server_count):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    removed_files = export_files(tier, {"removed": 1000})
+    tier.kill()
+    backups = [shutil.copytree(server.data_directory, testbed.make_path("backup"))
+               for server in tier.servers]
+    tier.start()
+    files = export_files(tier, {"later": 1000})
+    assert remove_file(tier.servers[0], removed_files).returncode == 0
+    tier.kill()
+    stub.intercept_request = lambda request: make_error(503, "SlowDown")
+    for server, backup in zip(tier.servers, backups):
+        shutil.rmtree(server.data_directory)
+        backup.rename(server.data_directory)
+    for _ in range(2):
+        tier.kill()
+        for server in tier.servers:
+            server.start()
+        tier.wait_for_warning("SlowDown")
+        assert run_get(tier.servers[0], "later").returncode == 75
+        assert tier.start_send(removed_files).wait() == 75
+    stub.intercept_request = lambda request: None
+    wait_for_readiness(tier)
+    assert [upload["name"] for upload in list_uploads(tier.servers[0])] == ["later"]
+    check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_empty_disks_wait_until_the_archive_is_mounted(testbed, server_count):
+    image, target = make_disk_image(testbed), DirectoryTarget(testbed, testbed.directory)
+    mount_disk_image(testbed, image, target.directory)
+    tier = IngestTier(testbed, f'[export]\ndirectory = "{target.directory}"\n', server_count)
+    files = export_files(tier, {"clip": 1000})
+    tier.kill()
+    wait_until(lambda: subprocess.run(["umount", target.directory]).returncode == 0, "umount")
+    start_on_empty_disks(tier)
+    tier.wait_for_warning("holds no archive")
+    assert run_get(tier.servers[0], "clip").returncode == 75
+    assert not list(target.directory.iterdir())
+    mount_disk_image(testbed, image, target.directory)
+    wait_for_readiness(tier)
+    check_downloads(tier.servers[0], files)
+
+
+def test_a_single_server_needs_its_own_id_in_a_clusters_archive(testbed):
+    stub = S3Stub(testbed)
+    single = IngestTier(testbed, "")
+    single.kill()
+    cluster = IngestTier(testbed, make_config(stub), 3)
+    files = export_files(cluster, {"clip": 1000})
+    single.config_path.write_text(make_config(stub))
+    start_on_empty_disks(single)
+    wait_until(lambda: "export.cluster_id" in str(read_status(single.servers[0])), "the refusal")
+    assert run_get(single.servers[0], "clip").returncode == 75
+
+    single.restart_with_config(make_config(stub, f'cluster_id = "{"ab" * 16}"'))
+    export_files(single, {"clip": 1000})
+    assert remove_file(single.servers[0], files).returncode == 0
+    check_downloads(cluster.servers[0], files)
+    export_files(single, {"first": 1000})
+    single.restart_with_config(make_config(stub))
+    export_files(single, {"second": 1000})
+
+
+def test_a_prefix_with_dot_segments_is_rebuilt(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub) + 'prefix = "./old/../fleet"\n')
+    files = export_files(tier, {"clip": 1000})
+    start_on_empty_disks(tier)
+    wait_for_readiness(tier)
+    check_downloads(tier.servers[0], files)
+
+
+def test_remove_deletes_noncurrent_objects_while_versioning_is_suspended(testbed, s3):
+    tier = IngestTier(testbed, make_config(s3))
+    files = export_files(tier, {"clip": 1000})
+    s3.client.put_bucket_versioning(Bucket=BUCKET, VersioningConfiguration={"Status": "Suspended"})
+    assert remove_file(tier.servers[0], files).returncode == 0
+    assert s3.list_keys() == []
+
+
+def test_a_failed_get_records_corruption_under_an_unchanged_etag(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub))
+    files = write_files(testbed, {"clip": 20_000_000})
+    tier.send_files(files)
+    wait_for_eviction(tier)
+    [key] = stub.list_keys()
+    stub.objects[key].content = bytes(20_000_000)
+    assert run_get(tier.servers[0], "clip").returncode == 1
+    tier.wait_for_metric("archive_lost_uploads", 1)
+    tier.send_files(files)
+    wait_for_eviction(tier)
+    check_downloads(tier.servers[0], files)
