@@ -80,11 +80,9 @@ Expected<> DataLog::load() {
   const auto names = file_system_.list_files();
   HAUL_TRY(names);
   if (!usages_.empty()) next_segment_number_ = usages_.rbegin()->first + 1;
-  // Until the index has written a record, a later recovery may still find more records.
-  const bool is_index_final = index_.is_idle();
   for (const std::uint64_t number : find_file_numbers(*names, kSegmentPrefix)) {
     next_segment_number_ = std::max(next_segment_number_, number + 1);
-    if (!is_index_final) continue;
+    if (!index_.is_recovery_final()) continue;
     const auto usage = usages_.find(number);
     if (usage == usages_.end()) {
       file_system_.remove_file(make_file_name(kSegmentPrefix, number));

@@ -48,6 +48,7 @@ class DataLog {
   // The extents that read() would read.
   void find_extents(std::uint64_t copy_id, std::uint64_t offset, Callback<ExtentRange> callback);
 
+  [[nodiscard]] std::uint64_t get_next_segment_number() const { return next_segment_number_; }
   // For a segment that the caller writes, and then passes to one of the next two functions.
   std::uint64_t allocate_segment_number() { return next_segment_number_++; }
   void discard_segment(std::uint64_t segment_number) { set_usage(segment_number, {}); }

@@ -111,6 +111,26 @@ TEST_F(FormatTest, LeavesFormatOneUnchangedOnADiskWithoutSpaceForTheMigration) {
   EXPECT_EQ(file_system.list_files().value(), names);
 }
 
+TEST_F(FormatTest, FreesWhatACrashOfFormatOneLeftAfterASegmentsLastExtent) {
+  load_sample(1);
+  FileSystem& file_system = get_disk().get_file_system();
+  const std::uint64_t number = find_file_numbers(*file_system.list_files(), kSegmentPrefix).at(0);
+  const auto segment = file_system.open_file(make_file_name(kSegmentPrefix, number)).value();
+  const std::uint64_t position = segment->get_size().value();
+  const AlignedBuffer block(kDiskBlockSize);
+  std::ranges::fill(block.get_bytes(), 'x');
+  ASSERT_TRUE(segment->write(position, block.get_bytes()) && segment->sync());
+  ASSERT_TRUE(open_store());
+  EXPECT_TRUE(upload_file(partial_).is_completed);
+  run_for(1s);
+  restart_after_power_loss();
+  ASSERT_TRUE(segment->read(position, block.get_bytes()));
+  EXPECT_EQ(std::ranges::count(block.get_bytes(), 'x'), 0);
+  for (const TestFile* file : {&in_table_, &in_journal_, &partial_}) {
+    EXPECT_TRUE(is_content(read_file(*file), *file));
+  }
+}
+
 TEST_F(FormatTest, RefusesANewerVersion) {
   load_sample(kFormatVersion);
   const AlignedBuffer frames = encode_frame(0, encode(std::uint64_t{1}));

@@ -81,6 +81,8 @@ class Index {
   [[nodiscard]] bool is_idle() const {
     return has_lost_records_ || (!unwritten_ && !has_pending_changes());
   }
+  // During the start: a record has been written, so no later recovery finds other records.
+  [[nodiscard]] bool is_recovery_final() const { return !has_lost_records_ && !unwritten_; }
   [[nodiscard]] bool is_writing_sequence() const { return is_writing_sequence_; }
 
  private:

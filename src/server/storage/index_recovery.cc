@@ -78,12 +78,13 @@ Expected<std::uint64_t> read_journal(FileSystem& file_system, const std::string&
   for (std::size_t offset = 0; offset < buffer->get_bytes().size(); offset += kDiskBlockSize) {
     const auto frame = parse_frame(format.store_id, buffer->get_bytes().subspan(offset));
     if (!frame || frame->format_version != format.version) continue;
+    const std::uint64_t frame_size = get_frame_size(frame->payload.size());
+    end_offset = std::max(end_offset, offset + 2 * frame_size);  // It may be a first copy.
     std::uint64_t sequence = 0;
     if (!Decoder(frame->payload).read(sequence) || sequence <= last_sequence) continue;
     payloads.erase(payloads.lower_bound(sequence), payloads.end());
     payloads[sequence].assign(frame->payload.begin(), frame->payload.end());
     last_sequence = sequence;
-    end_offset = offset + 2 * get_frame_size(frame->payload.size());
   }
   return end_offset;
 }

@@ -6,6 +6,7 @@
 #include "server/storage/migration.h"
 #include "server/storage/record_editor.h"
 #include "server/storage/scrubber.h"
+#include "server/storage/tail_purger.h"
 
 namespace haul::storage {
 namespace {
@@ -23,11 +24,12 @@ class DiskStore final : public Store {
         jobs_(disk, now),
         index_(jobs_, file_system_, errors_, config_, std::move(recovered)) {}
 
-  Expected<> load(DiskSpace space) {
+  Expected<> load(DiskSpace space, bool is_migrated) {
     HAUL_TRY(records_.load());
     HAUL_TRY(metadata_.load());
     HAUL_TRY(data_log_.load());
     admission_.set_space(space);
+    if (is_migrated) tail_purger_.start_purge();
     scrubber_.start(jobs_.get_time());
     return {};
   }
@@ -241,6 +243,7 @@ class DiskStore final : public Store {
   CopyReader reader_{parts_, uploads_, repair_};
   Scrubber scrubber_{parts_, metadata_, reader_, repair_};
   IndexPurger purger_{parts_};
+  TailPurger tail_purger_{parts_, file_system_, metadata_};
 };
 
 }  // namespace
@@ -264,9 +267,10 @@ Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& di
   StoreConfig sized_config = config;
   sized_config.journal_bytes = std::min(
       config.journal_bytes, std::max(get_free_space_margin(config, *space) / 4, kMinJournalBytes));
+  const bool is_migrated = recovered->format.migrated_sequence > 0;
   auto store = std::make_unique<DiskStore>(sized_config, disk, std::move(*recovered), now,
                                            std::move(wall_clock));
-  HAUL_TRY(store->load(*space));
+  HAUL_TRY(store->load(*space, is_migrated));
   return store;
 }
 
