@@ -133,6 +133,21 @@ TEST_F(ExportTest, ExportsACompletedUploadAgainEvenIfItsPrefixHadEveryByte) {
   EXPECT_TRUE(has_object(export_file(file)));
 }
 
+TEST_F(ExportTest, EvictsAnIdlePrefixEarlyOnceAnUploadIsRefused) {
+  config_.partial_idle_time = 7 * 24h;
+  restart_server();
+  harness_->get_disk().get_conditions().capacity_bytes = 20'000'000;
+  const TestFile abandoned = make_test_file("abandoned", 15'000'000);
+  const TestFile refused = make_test_file("refused", 10'000'000, 2, "other");
+  harness_->upload_prefix(abandoned, 14'000'000);
+  run_for(2h);
+  ASSERT_TRUE(has_copy(abandoned));
+  ASSERT_FALSE(harness_->upload_file(refused).is_completed);
+  run_for(15min);
+  EXPECT_TRUE(harness_->upload_file(refused).is_completed);
+  EXPECT_TRUE(is_prefix(read_object(abandoned), abandoned, 14'000'000));
+}
+
 TEST_F(ExportTest, ExportsAPrefixOnlyAfterItsCommit) {
   coordinator_->max_committed_size = 300;
   const TestFile file = make_test_file("clip.mp4", 1000);

@@ -25,8 +25,11 @@ constexpr Duration kPurgeDelay = 1s;
 // A request cannot be recalled, so a purge is repeated for this long if a write may be in progress.
 constexpr Duration kLateWritePeriod = 5min;
 constexpr Duration kCatchUpPollInterval = 1s;
-// The wall clock is read again after this long, since it may have been set.
-constexpr Duration kMaxIdleWait = 1h;
+// A prefix is examined again after this long, since the clock may have been set or the disk filled.
+constexpr Duration kMaxIdleWait = 10min;
+// Replaces partial_idle_time while uploads are refused, so that abandoned prefixes do not block
+// them.
+constexpr Duration kShortageIdleTime = 5min;
 
 // A migrated completion has no time.
 std::int64_t get_completion_seconds(const storage::UploadRecord& record,
@@ -76,9 +79,15 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
 
   Work work;
   if (!state.is_complete()) {
-    const std::int64_t wait_seconds = context_.config.partial_idle_time / 1s - age_seconds;
-    if (wait_seconds > context_.config.partial_idle_time / 1s) {
-      work.delay = context_.config.partial_idle_time;  // The clock was set back.
+    Duration idle_time = context_.config.partial_idle_time;
+    // A stream ends for good if its truck times out while the prefix is read back.
+    const bool is_stream = state.expected_size == 0 && state.modification_time_ns == 0;
+    if (!is_stream && context_.may_evict() && context_.store.needs_space(truck)) {
+      idle_time = std::min(idle_time, kShortageIdleTime);
+    }
+    const std::int64_t wait_seconds = idle_time / 1s - age_seconds;
+    if (wait_seconds > idle_time / 1s) {
+      work.delay = idle_time;  // The clock was set back.
     } else if (wait_seconds > 0) {
       return Work{.postponement = std::min(wait_seconds, kMaxIdleWait / 1s) * 1s};
     }

@@ -137,7 +137,9 @@ void Admission::update_claim(const std::string& truck, SpaceClaim& claim,
 
 void Admission::record_refusal(const std::string& truck, ErrorCause cause) {
   const TimePoint end_time = jobs_.get_time() + kShortageDuration;
-  if (cause == ErrorCause::kNoSpace) shortage_end_time_ = end_time;
+  // On an emptier disk, the refusal only shows that the file is too large.
+  if (cause == ErrorCause::kNoSpace && space_.free_bytes < space_.capacity_bytes / 2)
+    shortage_end_time_ = end_time;
   // The condition bounds the map by the trucks in the index.
   if (cause == ErrorCause::kQuotaExceeded && records_.get_truck_usage(truck).copy_bytes > 0) {
     truck_shortage_end_times_[truck] = end_time;
