@@ -19,6 +19,7 @@ constexpr Duration kReportInterval = 1s;
 // Between writes for the link counts and the run time.
 constexpr Duration kMinSaveInterval = 100ms;
 constexpr Duration kMaxSaveInterval = 30s;
+constexpr std::size_t kMaxClockStepCount = 8;
 
 class SpoolAgent final : public Agent {
  public:
@@ -32,9 +33,9 @@ class SpoolAgent final : public Agent {
         context_{now,      config_,  environment_.driver.get_random(), *store_, instances_, jobs_,
                  remover_, requests_},
         budget_(get_truck_state().link_usage, get_truck_state().link_bindings),
-        clock_(now, get_truck_state().time_lower_bound),
+        clock_(now, get_truck_state().time_lower_bound, get_truck_state().confirmed_unix_seconds),
         run_time_origin_(now - std::chrono::milliseconds(get_truck_state().run_time_ms)),
-        control_(context_, environment_, budget_, pipeline_) {
+        control_(context_, environment_, budget_, pipeline_, [this] { learn_server_time(); }) {
     store_->set_write_handler(std::bind_front(&SpoolAgent::refresh_truck_state, this));
   }
 
@@ -85,7 +86,7 @@ class SpoolAgent final : public Agent {
     link_statistics_ = {};
     clock_.set_identity(config_.identity);
     budget_.set_settings(config_.links);
-    budget_.set_time(estimate_unix_seconds());
+    update_billing_time();
     control_.restart_channel();
     pipeline_.emplace(context_, environment_, budget_, [this] { return read_clocks(); });
     resume_logs(logs);
@@ -99,9 +100,9 @@ class SpoolAgent final : public Agent {
     return {pipeline_->list_open_logs(), store_->get_state().documents};
   }
 
-  void apply_stored_settings(TimePoint now) override {
+  Expected<> apply_stored_settings(TimePoint now, bool is_reload) override {
     context_.now = now;
-    control_.apply_stored_settings();
+    return control_.apply_stored_settings(is_reload);
   }
 
   void set_servers(std::vector<SocketAddress> servers) override {
@@ -196,14 +197,34 @@ class SpoolAgent final : public Agent {
  private:
   [[nodiscard]] const TruckState& get_truck_state() const { return store_->get_state().truck; }
 
-  [[nodiscard]] ClockReading read_clocks() const {
+  ClockReading read_clocks() {
+    const TimePoint now = context_.now;
+    const Duration suspended_time =
+        environment_.read_suspended_time ? environment_.read_suspended_time() : Duration{};
     const Duration system_time = environment_.read_system_time();
-    return {system_time, clock_.find_time(context_.now, system_time / 1s),
-            context_.now - run_time_origin_};
+    if (const std::optional<ClockStep> step = clock_.update(now, suspended_time, system_time)) {
+      std::vector<ClockStep>& steps = store_->edit_truck_state().clock_steps;
+      steps.push_back(*step);
+      if (steps.size() > kMaxClockStepCount) steps.erase(steps.begin());
+    }
+    return {.system_time = system_time,
+            .unix_seconds = clock_.find_time(now, system_time / 1s),
+            .run_time = now - run_time_origin_,
+            .is_confirmed = clock_.has_server_time(now),
+            .uptime = now.time_since_epoch() + suspended_time,
+            .steps = get_truck_state().clock_steps};
   }
 
-  [[nodiscard]] tls::UnixTime estimate_unix_seconds() const {
+  tls::UnixTime estimate_unix_seconds() {
     return read_clocks().unix_seconds.value_or(clock_.get_lower_bound(context_.now));
+  }
+
+  // The system clock alone never starts a billing period.
+  void update_billing_time() {
+    const bool is_confirmed = read_clocks().is_confirmed;
+    budget_.set_time(
+        clock_.find_confirmed_time(context_.now).value_or(clock_.get_lower_bound(context_.now)));
+    if (is_confirmed) budget_.confirm_time();
   }
 
   void update_policies() {
@@ -220,7 +241,7 @@ class SpoolAgent final : public Agent {
     next_report_time_ = now + kReportInterval;
     learn_from_server();
     const tls::UnixTime unix_seconds = estimate_unix_seconds();
-    budget_.set_time(unix_seconds);
+    update_billing_time();
     PolicyClientSet& policy_clients = pipeline_->get_policy_clients();
     link_statistics_.add_sample(policy_clients.list_paths());
     const AgentStatus status = get_status();
@@ -242,15 +263,22 @@ class SpoolAgent final : public Agent {
     save_state_if_due();
   }
 
-  void learn_from_server() {
+  void learn_server_time() {
     const upload::Client* client = pipeline_->get_policy_clients().find_connected_client();
     const control::Channel* channel = control_.find_connected_channel();
     if (client == nullptr && channel == nullptr) return;
     if (const auto server_time =
             client != nullptr ? client->get_server_unix_seconds(context_.now)
                               : channel->get_connection()->get_server_unix_seconds(context_.now)) {
-      clock_.set_server_time(context_.now, *server_time, environment_.read_system_time() / 1s);
+      clock_.set_server_time(context_.now, *server_time, read_clocks().system_time / 1s);
     }
+  }
+
+  void learn_from_server() {
+    learn_server_time();
+    const upload::Client* client = pipeline_->get_policy_clients().find_connected_client();
+    const control::Channel* channel = control_.find_connected_channel();
+    if (client == nullptr && channel == nullptr) return;
     const std::vector<SocketAddress> servers =
         client != nullptr ? client->get_learned_servers() : channel->get_learned_servers();
     config_.client.learned_servers = servers;
@@ -282,6 +310,8 @@ class SpoolAgent final : public Agent {
     last_save_time_ = context_.now;
     learn_from_server();
     truck.time_lower_bound = clock_.get_lower_bound(context_.now);
+    update_billing_time();
+    truck.confirmed_unix_seconds = clock_.find_confirmed_time(context_.now);
     truck.link_usage = budget_.take_snapshot(/*is_final=*/is_stopping_);
     truck.link_bindings = budget_.get_bindings();
     truck.run_time_ms = (context_.now - run_time_origin_) / 1ms;

@@ -22,7 +22,9 @@ class Agent : public Task {
   virtual void set_config(TimePoint now, AgentConfig config) = 0;
   // Passes the certificate and the configurations that servers have sent to
   // AgentEnvironment::apply_settings. Call it before process(), and after the truck's files change.
-  virtual void apply_stored_settings(TimePoint now) = 0;
+  // A configuration that conflicts with those files fails a reload or a single run, without an
+  // effect. Otherwise no file is uploaded or deleted until the conflict ends.
+  virtual Expected<> apply_stored_settings(TimePoint now, bool is_reload) = 0;
   // Replaces AgentConfig::client.servers.
   virtual void set_servers(std::vector<SocketAddress> servers) = 0;
   // The learned servers, the configured ones, and then the aliases.

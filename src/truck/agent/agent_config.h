@@ -51,9 +51,11 @@ struct AgentEnvironment {
   std::function<Duration()> read_system_time;
   upload::EventHandler event_observer;  // May be null.
   // Combines `settings` with the truck's own and calls Agent::set_config(), or fails without an
-  // effect. Without `is_state_writable`, a new agent would not remember them.
-  std::function<Expected<>(const control::RemoteSettings& settings, bool is_state_writable)>
+  // effect. Without `may_restart`, it must not replace the agent, which could not store its state.
+  std::function<Expected<>(const control::RemoteSettings& settings, bool may_restart)>
       apply_settings;
+  // For how long the machine has been suspended since the agent's start. May be null.
+  std::function<Duration()> read_suspended_time;
 };
 
 }  // namespace haul::agent

@@ -76,7 +76,7 @@ bool Dispatcher::update_transfer(Transfer& transfer) {
     backlog_.put_file(transfer.get_path(), transfer.get_file(), *outcome->state,
                       outcome->ready_time);
   }
-  end_handler_(transfer.get_path());
+  end_handler_(transfer.get_path(), transfer.get_file().stat);
   return true;
 }
 

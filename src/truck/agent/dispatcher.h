@@ -9,9 +9,11 @@ namespace haul::agent {
 // Performs no I/O and reads no clock. The references must outlive it.
 class Dispatcher {
  public:
-  // `end_handler` receives the path of each transfer that has ended.
+  using EndHandler = std::function<void(const std::string& path, const FileStat& stat)>;
+
+  // `end_handler` receives the file of each transfer that has ended.
   Dispatcher(SpoolContext& context, Backlog& backlog, PolicyClientSet& policy_clients,
-             TransferObserver& observer, std::function<void(const std::string& path)> end_handler)
+             TransferObserver& observer, EndHandler end_handler)
       : context_(context),
         backlog_(backlog),
         policy_clients_(policy_clients),
@@ -57,7 +59,7 @@ class Dispatcher {
   Backlog& backlog_;
   PolicyClientSet& policy_clients_;
   TransferObserver& observer_;
-  std::function<void(const std::string& path)> end_handler_;
+  EndHandler end_handler_;
   bool has_scanned_spool_ = false;
   bool updates_all_ = false;
   TimePoint deadline_;

@@ -9,10 +9,20 @@ namespace {
 constexpr Duration kMinPlausibleTime = std::chrono::seconds(978'307'200);
 constexpr Duration kClockTolerance = 1min;
 
+// Converts a date to the system clock's present setting.
+Duration correct_date(Duration date, const ClockReading& clock) {
+  for (const ClockStep& step : clock.steps) {
+    if (date.count() >= step.start_ns && date.count() <= step.end_ns)
+      date += Duration(step.size_ns);
+  }
+  return date;
+}
+
 }  // namespace
 
-Duration compute_system_age(const FileStat& stat, Duration system_time) {
-  const Duration time(stat.modification_time_ns);
+Duration compute_system_age(const FileStat& stat, const ClockReading& clock) {
+  const Duration time = correct_date(Duration(stat.modification_time_ns), clock);
+  const Duration system_time = clock.system_time;
   if (time < Duration{} || time >= system_time ||
       (time < kMinPlausibleTime) != (system_time < kMinPlausibleTime)) {
     return {};
@@ -26,7 +36,7 @@ Duration compute_persistent_age(StateStore& store, const std::string& path, cons
                                 const ClockReading& clock) {
   const Duration time(stat.modification_time_ns);
   const Duration wall_time = std::chrono::seconds(clock.unix_seconds.value_or(0));
-  const Duration system_age = compute_system_age(stat, clock.system_time);
+  const Duration system_age = compute_system_age(stat, clock);
   const auto& observations = store.get_state().first_observations;
   const auto entry = observations.find(path);
   const bool is_recorded =
@@ -37,13 +47,19 @@ Duration compute_persistent_age(StateStore& store, const std::string& path, cons
   }
   FirstObservation observation =
       is_recorded ? entry->second : FirstObservation{path, time.count(), clock.run_time / 1ms};
+  if (!is_recorded && clock.is_confirmed && clock.system_time < wall_time - kClockTolerance &&
+      time <= clock.system_time + kClockTolerance && time >= clock.system_time - clock.uptime) {
+    observation.has_slow_date = true;
+    observation.run_time_ms -= system_age / 1ms;
+  }
   Duration age = clock.run_time - std::chrono::milliseconds(observation.run_time_ms);
   if (clock.unix_seconds) {
     if (!observation.unix_seconds) observation.unix_seconds = (wall_time - age) / 1s + 1;
-    age = std::max(age, wall_time - std::chrono::seconds(*observation.unix_seconds));
+    const Duration date = std::chrono::seconds(*observation.unix_seconds);
+    age = std::max(age, wall_time - (observation.has_slow_date ? date : correct_date(date, clock)));
   }
   if (!is_recorded || observation != entry->second) store.put_first_observation(observation);
-  return std::max(age, system_age);
+  return observation.has_slow_date ? age : std::max(age, system_age);
 }
 
 }  // namespace haul::agent

@@ -1,24 +1,41 @@
 #include "truck/agent/link_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace haul::agent {
 namespace {
 
-// Earlier months are kept in case the clock has jumped ahead and returns.
-constexpr std::size_t kMaxMonthCount = 4;
+// More than a month, in case a server's clock has jumped ahead and returns.
+constexpr std::size_t kMaxDayCount = 36;
+constexpr std::int64_t kSecondsPerDay = 86'400;
 // An allowance follows the traffic, so that little of it is unused at a power loss. It is renewed
 // when half of it is used, which leaves the other half for the duration of the write.
 constexpr std::uint64_t kMinAllowance = 8 * kKibibyte;
 constexpr std::uint64_t kMaxGrownAllowance = 768 * kKibibyte;
 constexpr std::uint64_t kAllowanceGrowth = 4;
 
+std::int64_t get_first_day(std::int64_t month, unsigned reset_day) {
+  const std::chrono::sys_days date = std::chrono::year(static_cast<int>(month / 12)) /
+                                     static_cast<int>(month % 12 + 1) / static_cast<int>(reset_day);
+  return date.time_since_epoch().count();
+}
+
 }  // namespace
 
 LinkBudget::LinkBudget(const std::vector<LinkUsage>& usage, std::vector<LinkBinding> bindings)
     : bindings_(std::move(bindings)) {
-  for (const LinkUsage& entry : usage)
-    monthly_bytes_[entry.link][entry.month] = entry.byte_count + entry.allowance_bytes;
+  for (const LinkUsage& entry : usage) {
+    Counts& counts = counts_[entry.link];
+    std::uint64_t undated_bytes = entry.byte_count;
+    for (const auto& [day, byte_count] : entry.days) {
+      counts.daily_bytes[day] = byte_count;
+      undated_bytes -= std::min(undated_bytes, byte_count);
+    }
+    (entry.days.empty() ? undated_bytes : counts.daily_bytes[entry.days.back().day]) +=
+        entry.allowance_bytes;
+    if (undated_bytes > 0) counts.undated_bytes[entry.month] = undated_bytes;
+  }
 }
 
 void LinkBudget::set_settings(LinkSettingsMap settings) {
@@ -33,22 +50,45 @@ void LinkBudget::set_devices(std::vector<LinkDevice> devices) {
 }
 
 void LinkBudget::set_time(std::int64_t unix_seconds) {
-  unix_seconds_ = unix_seconds;
-  for (auto& [link, months] : monthly_bytes_) {
-    const std::int64_t current_month = get_month(link);
-    while (months.rbegin()->first > current_month) {
-      const std::uint64_t byte_count = months.extract(std::prev(months.end())).mapped();
-      months[current_month] += byte_count;
-    }
+  const std::int64_t old_day = std::exchange(day_, unix_seconds / kSecondsPerDay);
+  if (old_day == 0 || old_day == day_) return;
+  for (auto& [link, counts] : counts_) {
+    const std::int64_t month = get_month(link, day_);
+    if (month <= get_month(link, old_day)) continue;
+    counts.daily_bytes.erase(counts.daily_bytes.upper_bound(day_), counts.daily_bytes.end());
+    std::erase_if(counts.undated_bytes, [&](const auto& entry) { return entry.first != month; });
   }
+}
+
+void LinkBudget::confirm_time() {
+  if (!unconfirmed_bytes_) return;
+  for (const auto& [link, byte_count] : *unconfirmed_bytes_) {
+    auto& days = counts_[link].daily_bytes;
+    std::uint64_t remaining_bytes = byte_count;
+    for (auto day = days.rbegin(); day != days.rend(); ++day) {
+      const std::uint64_t moved_bytes = std::min(remaining_bytes, day->second);
+      day->second -= moved_bytes;
+      remaining_bytes -= moved_bytes;
+    }
+    add_to_latest_day(link, byte_count);
+  }
+  unconfirmed_bytes_.reset();
 }
 
 void LinkBudget::add_bytes(const std::string& link, std::uint64_t byte_count) {
   if (byte_count == 0) return;
-  auto& months = monthly_bytes_[link];
-  months[get_month(link)] += byte_count;
-  if (months.size() > kMaxMonthCount) months.erase(months.begin());
+  add_to_latest_day(link, byte_count);
   unsaved_bytes_[link] += byte_count;
+  if (unconfirmed_bytes_) (*unconfirmed_bytes_)[link] += byte_count;
+}
+
+// If the time has moved backward, the bytes must still count once it returns.
+void LinkBudget::add_to_latest_day(const std::string& link, std::uint64_t byte_count) {
+  auto& [days, undated_bytes] = counts_[link];
+  if (const auto undated = undated_bytes.extract(get_month(link, day_)))
+    byte_count += undated.mapped();
+  days[days.empty() ? day_ : std::max(day_, days.rbegin()->first)] += byte_count;
+  if (days.size() > kMaxDayCount) days.erase(days.begin());
 }
 
 std::string LinkBudget::get_link(const std::string& interface_name) const {
@@ -67,10 +107,18 @@ LinkSettings LinkBudget::get_settings(const std::string& link) const {
 }
 
 std::uint64_t LinkBudget::get_used_bytes(const std::string& link) const {
-  const auto months = monthly_bytes_.find(link);
-  if (months == monthly_bytes_.end()) return 0;
-  const auto month = months->second.find(get_month(link));
-  return month == months->second.end() ? 0 : month->second;
+  const auto counts = counts_.find(link);
+  if (counts == counts_.end()) return 0;
+  const std::int64_t current_month = get_month(link, day_);
+  const std::int64_t first_day = get_first_day(current_month, get_settings(link).reset_day);
+  std::uint64_t total = 0;
+  for (const auto& [day, byte_count] : counts->second.daily_bytes) {
+    if (day >= first_day) total += byte_count;
+  }
+  for (const auto& [month, byte_count] : counts->second.undated_bytes) {
+    if (month >= current_month) total += byte_count;
+  }
+  return total;
 }
 
 bool LinkBudget::is_exhausted(const std::string& link) const {
@@ -89,6 +137,11 @@ bool LinkBudget::has_link_in_reserve() const {
                              [this](const auto& entry) { return is_in_reserve(entry.first); });
 }
 
+bool LinkBudget::is_reset_due(const std::string& link, std::int64_t unix_seconds) const {
+  return (is_exhausted(link) || is_in_reserve(link)) &&
+         get_month(link, unix_seconds / kSecondsPerDay) > get_month(link, day_);
+}
+
 mptcp::InterfacePolicy LinkBudget::make_policy(LinkPolicy link_policy,
                                                const std::vector<NetworkInterface>& interfaces,
                                                bool uses_reserve) const {
@@ -105,7 +158,7 @@ mptcp::InterfacePolicy LinkBudget::make_policy(LinkPolicy link_policy,
 std::set<std::string> LinkBudget::list_links() const {
   std::set<std::string> links;
   for (const auto& [link, settings] : settings_) links.insert(link);
-  for (const auto& [link, months] : monthly_bytes_) {
+  for (const auto& [link, counts] : counts_) {
     if (get_used_bytes(link) > 0) links.insert(link);
   }
   return links;
@@ -145,22 +198,31 @@ std::uint64_t LinkBudget::compute_allowance(const std::string& link) {
 std::vector<LinkUsage> LinkBudget::take_snapshot(bool is_final) {
   std::vector<LinkUsage> usage;
   std::map<std::string, std::uint64_t> allowances;
-  for (const auto& [link, months] : monthly_bytes_) {
-    for (const auto& [month, byte_count] : months) {
-      usage.push_back({link, month, byte_count});
-      const bool is_in_use = unsaved_bytes_.contains(link) || allowances_.contains(link);
-      if (is_final || month != get_month(link) || !is_billed(link) || !is_in_use) continue;
-      usage.back().allowance_bytes = allowances[link] = compute_allowance(link);
+  for (const auto& [link, counts] : counts_) {
+    std::map<std::int64_t, LinkUsage> months;
+    for (const auto& [month, byte_count] : counts.undated_bytes)
+      months[month] = {link, month, byte_count};
+    for (const auto& [day, byte_count] : counts.daily_bytes) {
+      const std::int64_t month = get_month(link, day);
+      LinkUsage& entry = months.try_emplace(month, LinkUsage{link, month}).first->second;
+      entry.byte_count += byte_count;
+      entry.days.push_back({day, byte_count});
     }
+    for (auto& [month, entry] : months) usage.push_back(std::move(entry));
+    const bool is_in_use = unsaved_bytes_.contains(link) || allowances_.contains(link);
+    if (is_final || months.empty() || usage.back().month < get_month(link, day_) ||
+        !is_billed(link) || !is_in_use) {
+      continue;
+    }
+    usage.back().allowance_bytes = allowances[link] = compute_allowance(link);
   }
   allowances_ = std::move(allowances);
   unsaved_bytes_.clear();
   return usage;
 }
 
-std::int64_t LinkBudget::get_month(const std::string& link) const {
-  const std::chrono::sys_seconds time{std::chrono::seconds(unix_seconds_)};
-  const std::chrono::year_month_day date(std::chrono::floor<std::chrono::days>(time));
+std::int64_t LinkBudget::get_month(const std::string& link, std::int64_t day) const {
+  const std::chrono::year_month_day date{std::chrono::sys_days{std::chrono::days(day)}};
   const bool is_before_reset = static_cast<unsigned>(date.day()) < get_settings(link).reset_day;
   return std::int64_t{12} * static_cast<int>(date.year()) + static_cast<unsigned>(date.month()) -
          (is_before_reset ? 2 : 1);

@@ -24,6 +24,14 @@ struct LinkSettings {
 // By link; see bind_links().
 using LinkSettingsMap = std::map<std::string, LinkSettings>;
 
+struct DailyUsage {
+  std::int64_t day = 0;  // Since 1970, in UTC.
+  std::uint64_t byte_count = 0;
+
+  HAUL_FIELDS(day, byte_count)
+  bool operator==(const DailyUsage&) const = default;
+};
+
 // The bytes of one link in one billing month.
 struct LinkUsage {
   std::string link;
@@ -31,8 +39,11 @@ struct LinkUsage {
   std::uint64_t byte_count = 0;
   // What the link may carry before the next write. It counts as used if there is none.
   std::uint64_t allowance_bytes = 0;
+  // The part of `byte_count` that is dated, so that it is valid for any reset day. Release 0.2
+  // stored none.
+  std::vector<DailyUsage> days;
 
-  HAUL_FIELDS(link, month, byte_count, allowance_bytes)
+  HAUL_FIELDS(link, month, byte_count, allowance_bytes, days)
   bool operator==(const LinkUsage&) const = default;
 };
 
@@ -44,8 +55,10 @@ class LinkBudget {
   // Once any link is metered, so is a modem or a tunnel without settings.
   void set_settings(LinkSettingsMap settings);
   void set_devices(std::vector<LinkDevice> devices);
-  // Bytes that a wrong clock put into a later month move to the current one.
+  // Bytes that are dated later count too, until a new billing month starts before their date.
   void set_time(std::int64_t unix_seconds);
+  // The time is now a server's. The first call moves the bytes of this run to the present day.
+  void confirm_time();
   void add_bytes(const std::string& link, std::uint64_t byte_count);
 
   [[nodiscard]] std::string get_link(const std::string& interface_name) const;
@@ -56,6 +69,8 @@ class LinkBudget {
   // Only its reserve is left.
   [[nodiscard]] bool is_in_reserve(const std::string& link) const;
   [[nodiscard]] bool has_link_in_reserve() const;
+  // The link is exhausted or in its reserve, and `unix_seconds` lies in a later billing month.
+  [[nodiscard]] bool is_reset_due(const std::string& link, std::int64_t unix_seconds) const;
   // Disables every interface that it does not list, so a new one carries nothing until it is known.
   [[nodiscard]] mptcp::InterfacePolicy make_policy(LinkPolicy link_policy,
                                                    const std::vector<NetworkInterface>& interfaces,
@@ -70,18 +85,26 @@ class LinkBudget {
   std::vector<LinkUsage> take_snapshot(bool is_final);
 
  private:
+  struct Counts {
+    std::map<std::int64_t, std::uint64_t> daily_bytes;
+    std::map<std::int64_t, std::uint64_t> undated_bytes;  // By billing month.
+  };
+
+  void add_to_latest_day(const std::string& link, std::uint64_t byte_count);
   [[nodiscard]] bool is_billed(const std::string& link) const;
   std::uint64_t compute_allowance(const std::string& link);
-  [[nodiscard]] std::int64_t get_month(const std::string& link) const;
+  [[nodiscard]] std::int64_t get_month(const std::string& link, std::int64_t day) const;
 
   LinkSettingsMap settings_;
   std::vector<LinkDevice> devices_;
   std::vector<LinkBinding> bindings_;
   std::map<std::string, std::string> links_;  // By interface name.
-  std::map<std::string, std::map<std::int64_t, std::uint64_t>> monthly_bytes_;
+  std::map<std::string, Counts> counts_;
+  // Of this run; empty once the time is confirmed.
+  std::optional<std::map<std::string, std::uint64_t>> unconfirmed_bytes_{std::in_place};
   std::map<std::string, std::uint64_t> unsaved_bytes_;
   std::map<std::string, std::uint64_t> allowances_;  // Of the billed links.
-  std::int64_t unix_seconds_ = 0;
+  std::int64_t day_ = 0;                             // 0 until the time is set.
 };
 
 }  // namespace haul::agent

@@ -131,5 +131,45 @@ TEST(LinkBudgetTest, AllowanceOfAnIdleLinkCoversItsHeartbeats) {
   EXPECT_TRUE(budget.needs_saving());
 }
 
+TEST(LinkBudgetTest, CountFollowsEachChangeOfTheResetDay) {
+  LinkBudget first = make_budget();
+  first.add_bytes("modem", 100);
+  first.set_time(kFirstOfJanuary + 9 * kDay);
+  first.add_bytes("modem", 500);
+  LinkBudget second(first.take_snapshot(true));
+  for (const auto& [reset_day, byte_count] : {std::pair(5U, 500U), {20, 600}, {5, 500}}) {
+    second.set_settings({{"modem", {.reset_day = reset_day}}});
+    second.set_time(kFirstOfJanuary + 9 * kDay);
+    EXPECT_EQ(second.get_used_bytes("modem"), byte_count);
+  }
+}
+
+TEST(LinkBudgetTest, ClockThatFallsBehindAndReturnsLosesNoByte) {
+  LinkBudget budget = make_budget();
+  budget.add_bytes("modem", 600);
+  budget.set_time(kFirstOfJanuary - 200 * kDay);
+  budget.add_bytes("modem", 300);
+  budget.set_time(kFirstOfJanuary);
+  EXPECT_EQ(budget.get_used_bytes("modem"), 900);
+}
+
+TEST(LinkBudgetTest, BytesOfAClockThatWasAheadEndWithTheMonth) {
+  LinkBudget budget = make_budget();
+  budget.set_time(kFirstOfJanuary + 200 * kDay);
+  budget.add_bytes("modem", 300);
+  budget.set_time(kFirstOfJanuary);
+  budget.set_time(kFirstOfJanuary + 14 * kDay);
+  EXPECT_EQ(budget.get_used_bytes("modem"), 0);
+}
+
+TEST(LinkBudgetTest, BytesBeforeTheFirstServerTimeBelongToItsMonth) {
+  LinkBudget budget = make_budget({{"modem", 2026 * 12 + 11, 600}});
+  budget.add_bytes("modem", 30);
+  EXPECT_EQ(budget.get_used_bytes("modem"), 630);
+  budget.set_time(kFirstOfJanuary + 14 * kDay);
+  budget.confirm_time();
+  EXPECT_EQ(budget.get_used_bytes("modem"), 30);
+}
+
 }  // namespace
 }  // namespace haul::agent

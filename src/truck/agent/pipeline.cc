@@ -48,7 +48,7 @@ Pipeline::Pipeline(SpoolContext& context, const AgentEnvironment& environment,
                       [this](const Error& error) { record_error(error); }),
       scanner_(context, *this),
       dispatcher_(context, backlog_, policy_clients_, *this,
-                  [this](const std::string& path) { scanner_.handle_change(path, false); }),
+                  std::bind_front(&Scanner::observe_again, &scanner_)),
       space_reclaimer_(context, backlog_, dispatcher_),
       pruner_(context),
       inventory_(context, backlog_, dispatcher_, read_clocks_) {}
@@ -89,7 +89,11 @@ void Pipeline::update_inventory() {
       std::ranges::none_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
         return transfer->get_outcome().has_value();
       });
-  inventory_.update(is_settled ? last_scan_.value().start_time : TimePoint::min());
+  std::vector<std::string> unread_directories;
+  for (const auto& [directory, error] : last_scan_.value().directory_errors)
+    unread_directories.push_back(directory);
+  inventory_.update(is_settled ? last_scan_.value().start_time : TimePoint::min(),
+                    unread_directories);
 }
 
 Expected<> Pipeline::set_requests(const upload::TruckDocument& document) {
@@ -159,7 +163,7 @@ QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& s
       .stat = stat,
       .rule = &rule,
       .observation_time = context_.now,
-      .modification_time = context_.now - compute_system_age(stat, read_clocks_().system_time),
+      .modification_time = context_.now - compute_system_age(stat, read_clocks_()),
       .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
       .is_temporary = is_temporary};
   file.is_requested = inventory_.is_requested(path, file);

@@ -21,30 +21,42 @@ constexpr ExponentialBackoff kReservationBackoff{.first_delay = 2s, .max_delay =
 // How long --once and a new state wait for a connection, and --once then for a document.
 constexpr Duration kConnectionWaitTime = 10s;
 constexpr Duration kDocumentWaitTime = 1500ms;
+// A new state uploads without its orders if only the control connection fails, since that one
+// tolerates less delay.
+constexpr unsigned kMaxUploadOnlyCount = 120;
 constexpr Duration kInstallationRetryInterval = 1h;
 
 }  // namespace
 
 RemoteControl::RemoteControl(SpoolContext& context, const AgentEnvironment& environment,
-                             const LinkBudget& budget, std::optional<Pipeline>& pipeline)
+                             const LinkBudget& budget, std::optional<Pipeline>& pipeline,
+                             std::function<void()> connection_handler)
     : context_(context),
       environment_(environment),
       budget_(budget),
       pipeline_(pipeline),
-      trial_(
-          context.store.get_state().documents.settings,
-          [this](const control::RemoteSettings& settings) {
-            was_over_quota_ = find_connected_channel() != nullptr &&
-                              channel_->get_cost() == control::LinkCost::kOverQuota;
-            return environment_.apply_settings(settings, context_.store.is_writable()).map([this] {
-              restart_channel();
-            });
-          }),
+      connection_handler_(std::move(connection_handler)),
+      truck_name_(context.store.get_state().documents.truck_name),
+      trial_(context.store.get_state().documents.settings,
+             [this](const control::RemoteSettings& settings) {
+               was_over_quota_ = find_connected_channel() != nullptr &&
+                                 channel_->get_cost() == control::LinkCost::kOverQuota;
+               // Nothing may prevent the return to confirmed settings.
+               const bool may_restart =
+                   context_.store.is_writable() || !trial_.has_state(State::kOnTrial);
+               return environment_.apply_settings(settings, may_restart).map([this] {
+                 restart_channel();
+               });
+             }),
       lister_(context.store.get_state().documents.listing_order_version) {}
 
 void RemoteControl::restart_channel() {
   const AgentConfig& config = context_.config;
-  if (!channel_ && config.runs_once &&
+  // Only a server's time resets a quota.
+  const bool needs_time = std::ranges::any_of(budget_.list_links(), [this](const auto& link) {
+    return budget_.is_reset_due(link, environment_.read_system_time() / 1s);
+  });
+  if (!channel_ && config.runs_once && !needs_time &&
       std::ranges::none_of(config.spool.rules.rules, &Rule::is_on_request))
     return;
   const bool has_subscribed = context_.store.get_state().truck.has_subscribed;
@@ -57,9 +69,41 @@ void RemoteControl::restart_channel() {
   update_links();
 }
 
-void RemoteControl::apply_stored_settings() {
-  trial_.apply_stored_documents(context_.now, /*resumes_trial=*/channel_.has_value());
+Expected<> RemoteControl::apply_stored_settings(bool is_reload) {
+  const auto apply_documents = [this](bool may_suspend) {
+    return trial_.apply_stored_documents(context_.now, /*resumes_trial=*/channel_.has_value(),
+                                         may_suspend && !context_.config.runs_once);
+  };
+  check_truck_name();
+  Expected<> result = apply_documents(!is_reload);
+  // A reload has just replaced the credentials.
+  if (check_truck_name()) result = apply_documents(true);
+  update_permissions();
   store_state();
+  return result;
+}
+
+bool RemoteControl::check_truck_name() {
+  const std::string old_name = std::exchange(truck_name_, context_.config.identity.name);
+  if (old_name.empty() || old_name == truck_name_) return false;
+  spdlog::info("forgetting the orders for the truck's previous name {:?}", old_name);
+  trial_.forget_truck_documents();
+  lister_ = control::SpoolLister(0);
+  context_.requests = control::RequestTable({});
+  context_.store.edit_truck_state().has_subscribed = false;
+  installed_version_ = 0;
+  installation_error_.clear();
+  start_time_ = context_.now;
+  upload_only_count_ = 0;
+  return true;
+}
+
+bool RemoteControl::has_allowance(const std::string& link) {
+  const Allowance renewal{budget_.get_used_bytes(link), context_.now};
+  Allowance& allowance = allowances_.try_emplace(link, renewal).first->second;
+  // An outage may have used it up.
+  if (context_.now - allowance.start_time >= kExhaustionReportInterval) allowance = renewal;
+  return renewal.start_count < allowance.start_count + kExhaustionReportBytes;
 }
 
 void RemoteControl::update_links() {
@@ -70,17 +114,15 @@ void RemoteControl::update_links() {
   for (const NetworkInterface& interface : environment_.driver.get_endpoint().get_interfaces()) {
     const std::string link = budget_.get_link(interface.name);
     const LinkSettings settings = budget_.get_settings(link);
-    const std::uint64_t used_bytes = budget_.get_used_bytes(link);
     if (!budget_.is_exhausted(link)) {
-      exhaustion_counts_.erase(link);
+      allowances_.erase(link);
       costs[interface.id] =
           settings.is_metered ? control::LinkCost::kMetered : control::LinkCost::kUnmetered;
     } else if (settings.monthly_quota > 0U &&
                (trial_.has_state(State::kOnTrial)
                     ? was_over_quota_
                     : std::ranges::count(reported_links, link) == 0) &&
-               used_bytes < exhaustion_counts_.try_emplace(link, used_bytes).first->second +
-                                kExhaustionReportBytes) {
+               has_allowance(link)) {
       costs[interface.id] = control::LinkCost::kOverQuota;
     }
   }
@@ -91,6 +133,7 @@ void RemoteControl::process(TimePoint now) {
   if (!channel_) return;
   channel_->process(now);
   if (!context_.store.get_state().truck.has_subscribed) check_first_subscription();
+  update_permissions();
 }
 
 // A server sends its documents before it confirms the Subscribe.
@@ -102,12 +145,22 @@ void RemoteControl::check_first_subscription() {
     is_finished = false;
   }
   if (is_finished) context_.store.edit_truck_state().has_subscribed = true;
-  const bool may_remove_files = is_finished || context_.now - start_time_ >= kConnectionWaitTime;
-  if (!std::exchange(context_.may_remove_files, may_remove_files) && may_remove_files)
+}
+
+void RemoteControl::update_permissions() {
+  const bool is_unknown = channel_ && !context_.store.get_state().truck.has_subscribed &&
+                          upload_only_count_ < kMaxUploadOnlyCount;
+  const bool is_suspended = trial_.has_suspended_document();
+  // A truck that has never been online must still keep its free space.
+  context_.may_drop_files =
+      !is_suspended && (!is_unknown || context_.now - start_time_ >= kConnectionWaitTime);
+  const bool may_save_files = !is_suspended && !is_unknown;
+  if (!std::exchange(context_.may_save_files, may_save_files) && may_save_files)
     pipeline_->request_full_update();
 }
 
 void RemoteControl::handle_connection() {
+  connection_handler_();
   upload::Subscribe subscribe{
       {{DocumentKind::kRequests, context_.requests.get_state().list_version},
        {DocumentKind::kListingOrder, lister_.get_order_version()}}};
@@ -158,13 +211,16 @@ void RemoteControl::update_documents() {
   const upload::Connection* connection = channel_ ? channel_->get_connection() : nullptr;
   has_all_documents_ |= connection != nullptr && !connection->has_unconfirmed_bytes();
   trial_.update(context_.now, connection != nullptr, has_all_documents_);
+  update_permissions();
   install_certificate();
   store_state();
 }
 
 void RemoteControl::install_certificate() {
   const control::SettingsSlot::Text& certificate = trial_.get_confirmed_certificate();
-  if (certificate.version <= installed_version_ || context_.now < installation_time_) return;
+  if (certificate.content.empty() || certificate.version <= installed_version_ ||
+      context_.now < installation_time_)
+    return;
   installation_time_ = kNever;
   jobs_.submit_job([install = context_.config.install_certificate,
                     text = certificate.content] { return install(text); },
@@ -196,6 +252,10 @@ void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t
   const TimePoint now = context_.now;
   const bool is_uploading = pipeline_->get_policy_clients().find_connected_client() != nullptr;
   if (!std::exchange(was_uploading_, is_uploading) && is_uploading) channel_->reset_backoff();
+  if (is_uploading && channel_->get_connection() == nullptr &&
+      upload_only_count_ < kMaxUploadOnlyCount) {
+    ++upload_only_count_;
+  }
   record_reported_quotas(unix_seconds);
   if (channel_->get_connection() == nullptr) return;
   // An idle agent reserves its epoch too, so that a later outage of replicas does not stop it.
@@ -222,9 +282,13 @@ void RemoteControl::record_reported_quotas(std::int64_t unix_seconds) {
   const upload::Connection* connection = channel_->get_connection();
   if (connection != nullptr && !connection->has_unconfirmed_bytes() && reports_.get_last_report()) {
     links = list_exhausted_links(*reports_.get_last_report());
-  } else if (connection == nullptr && !links.empty() && report_age >= kExhaustionReportInterval) {
+  } else if (connection == nullptr && !links.empty() &&
+             (report_age >= kExhaustionReportInterval ||
+              std::ranges::any_of(links, [&](const std::string& link) {
+                return budget_.is_reset_due(link, unix_seconds);
+              }))) {
     links.clear();
-    exhaustion_counts_.clear();
+    allowances_.clear();
   }
   std::erase_if(links, [this](const std::string& link) { return !budget_.is_exhausted(link); });
   // After a backward jump of the clock, the interval starts again.
@@ -245,7 +309,7 @@ bool RemoteControl::is_idle() const {
 }
 
 void RemoteControl::store_state() {
-  context_.store.set_documents({trial_.get_slots(), lister_.get_order_version()});
+  context_.store.set_documents({trial_.get_slots(), lister_.get_order_version(), truck_name_});
   if (context_.store.get_state().requests == context_.requests.get_state()) return;
   activity_time_ = context_.now;
   context_.store.set_requests(context_.requests.get_state());

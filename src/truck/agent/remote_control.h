@@ -12,14 +12,16 @@ namespace haul::agent {
 // Outlives reloads. Performs no I/O and reads no monotonic clock.
 class RemoteControl final : public Task {
  public:
-  // The references must outlive this object.
+  // The references must outlive this object. `connection_handler` runs before the first message of
+  // each connection is handled, and must not change this object.
   RemoteControl(SpoolContext& context, const AgentEnvironment& environment,
-                const LinkBudget& budget, std::optional<Pipeline>& pipeline);
+                const LinkBudget& budget, std::optional<Pipeline>& pipeline,
+                std::function<void()> connection_handler);
 
   // Call it after each change of the configuration. Replaces the connection.
   void restart_channel();
   // See Agent.
-  void apply_stored_settings();
+  Expected<> apply_stored_settings(bool is_reload);
   // Call it after each change of the interfaces or of a quota's state.
   void update_links();
   // Call both about once a second, in this order. The first may replace the pipeline.
@@ -40,10 +42,20 @@ class RemoteControl final : public Task {
   [[nodiscard]] bool is_idle() const;
 
  private:
+  // What an exhausted link may carry, until a server has been told.
+  struct Allowance {
+    std::uint64_t start_count = 0;
+    TimePoint start_time;
+  };
+
   void handle_connection();
   Expected<> handle_message(const upload::ServerMessage& message);
   void handle_reservation(const upload::UploadReply& reply);
   void check_first_subscription();
+  void update_permissions();
+  // Returns true if the truck has a new name, and forgets the orders for the previous one.
+  bool check_truck_name();
+  [[nodiscard]] bool has_allowance(const std::string& link);
   void record_reported_quotas(std::int64_t unix_seconds);
   void install_certificate();
   void store_state();
@@ -52,19 +64,22 @@ class RemoteControl final : public Task {
   const AgentEnvironment& environment_;
   const LinkBudget& budget_;
   std::optional<Pipeline>& pipeline_;
+  std::function<void()> connection_handler_;
+  std::string truck_name_;  // See DocumentState.
   control::SettingsTrial trial_;
   control::SpoolLister lister_;
   control::ReportSchedule reports_;
   upload::DocumentAssembler assembler_;
-  // By link: its count when it was found exhausted, until a server has been told.
-  std::map<std::string, std::uint64_t> exhaustion_counts_;
-  std::uint32_t reservation_count_ = 0;  // On this connection.
-  TimePoint reservation_time_;           // Of the next one.
+  std::map<std::string, Allowance> allowances_;  // By link.
+  std::uint32_t reservation_count_ = 0;          // On this connection.
+  TimePoint reservation_time_;                   // Of the next one.
   TimePoint activity_time_;
   bool has_all_documents_ = false;  // That the server had when this connection began.
   bool was_over_quota_ = false;     // The connection before the last change of the settings.
   TimePoint start_time_ = context_.now;
   bool was_uploading_ = false;
+  // The updates, one per second, at which only an upload connection has worked.
+  unsigned upload_only_count_ = 0;
   std::uint64_t installed_version_ = 0;  // Of the certificate.
   TimePoint installation_time_;          // Of the next attempt.
   std::string installation_error_;

@@ -41,6 +41,13 @@ void Scanner::handle_change(const std::string& path, bool is_directory) {
   if (!work.job_start_time) waiting_directories_.emplace(false, directory);
 }
 
+void Scanner::observe_again(const std::string& path, const FileStat& stat) {
+  handle_change(path, false);
+  const auto work = directories_.find(get_directory(path));
+  if (work != directories_.end() && work->second.job_start_time)
+    work->second.outdated_files[path] = stat;
+}
+
 bool Scanner::is_idle() const {
   return !scan_ && next_scan_time_ > context_.now && waiting_directories_.empty() &&
          active_directories_.empty();
@@ -129,6 +136,7 @@ void Scanner::finish_job(const std::string& directory) {
   DirectoryWork& work = directories_.at(directory);
   work.job_start_time.reset();
   work.is_observing_changes = false;
+  work.outdated_files.clear();
   const bool is_scanned = !work.needs_listing && work.listed_names.empty();
   if (is_scanned) {
     unscanned_directories_.erase(directory);
@@ -203,6 +211,10 @@ void Scanner::observe_files(const std::string& directory, DirectoryWork& work) {
           if (!stat && stat.error().cause != ErrorCause::kNotFound) {
             record_error(directory, stat.error());
           }
+          const auto& outdated_files = directories_.at(directory).outdated_files;
+          const auto outdated = outdated_files.find(paths[index]);
+          if (stat && outdated != outdated_files.end() && is_unmodified(*stat, outdated->second))
+            continue;
           observer_.handle_observation(paths[index], stat ? std::optional(*stat) : std::nullopt);
         }
         finish_job(directory);

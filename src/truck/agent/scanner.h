@@ -32,6 +32,9 @@ class Scanner final : public Task {
   Scanner(SpoolContext& context, ScanObserver& observer);
 
   void handle_change(const std::string& path, bool is_directory);
+  // Like handle_change(). A running job may have seen the file before its removal, so its
+  // observation of that file is discarded.
+  void observe_again(const std::string& path, const FileStat& stat);
   // It, or one of its directories, is ignored.
   [[nodiscard]] bool is_excluded(const std::string& path, bool is_directory) const;
   // A new scan starts as soon as the running one ends.
@@ -50,6 +53,7 @@ class Scanner final : public Task {
     bool is_observing_changes = false;
     std::set<std::string> changed_names;
     std::vector<std::string> listed_names;
+    std::map<std::string, FileStat> outdated_files;  // By path; see observe_again().
     std::optional<TimePoint> job_start_time;
     std::uint64_t restoration_count = 0;  // The remover's, before the latest listing.
     Remover::Request restore_request;

@@ -125,6 +125,7 @@ void SpaceReclaimer::measure_oldest_files(std::uint64_t byte_count) {
 
 // A file may have been requested, moved or saved during the measurement.
 void SpaceReclaimer::drop_oldest_files(const Gains& gains) {
+  if (!context_.may_drop_files) return;
   for (const auto& [key, file] : list_oldest_files()) {
     const auto gain = gains.find(key);
     if (gain == gains.end()) return;

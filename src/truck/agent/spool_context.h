@@ -16,8 +16,9 @@ struct SpoolContext {
   JobQueue& jobs;
   Remover& remover;
   control::RequestTable& requests;
-  // False while a new state may lack a configuration that protects some files.
-  bool may_remove_files = true;
+  // Both are false while a configuration that may protect some files is not in effect.
+  bool may_save_files = true;  // Upload them, and then remove them.
+  bool may_drop_files = true;  // Delete them unsaved.
 };
 
 }  // namespace haul::agent

@@ -31,10 +31,12 @@ SpoolFileView make_view(const std::string& path, const Backlog::Entry& entry) {
   return make_view(path, path, entry.file, status);
 }
 
-SpoolFileView make_view(const Transfer& transfer) {
+// A log is caught up only by a size that was read after `request_time`.
+SpoolFileView make_view(const Transfer& transfer, TimePoint request_time = {}) {
   FileStatus status = transfer.is_finished() ? FileStatus::kUploading : FileStatus::kOpen;
   if (transfer.is_idle() && transfer.has_record() &&
-      transfer.get_committed_bytes() >= transfer.get_file().stat.size && transfer.is_followed()) {
+      transfer.get_committed_bytes() >= transfer.get_file().stat.size && transfer.is_followed() &&
+      transfer.get_inspection_time() >= request_time) {
     status = FileStatus::kCaughtUp;
   }
   return make_view(transfer.get_path(), transfer.get_name(), transfer.get_file(),
@@ -65,12 +67,14 @@ void SpoolInventory::handle_saved_file(const Transfer& transfer) {
   context_.store.set_requests(context_.requests.get_state());
 }
 
-void SpoolInventory::update(TimePoint scan_start_time) {
+void SpoolInventory::update(TimePoint scan_start_time,
+                            const std::vector<std::string>& unread_directories) {
   if (context_.now < next_update_time_) return;
   next_update_time_ = context_.now + kIntervalPerFile * std::ssize(backlog_.get_entries());
   const auto walker = std::bind_front(&SpoolInventory::visit_files, this);
   summary_ = control::summarize_spool(walker);
-  if (context_.requests.update_progress(walker, scan_start_time >= request_time_, read_clocks()))
+  if (context_.requests.update_progress(walker, scan_start_time >= request_time_, read_clocks(),
+                                        unread_directories))
     apply_requests();
 }
 
@@ -106,13 +110,16 @@ void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
     if (transfer->is_saved() || is_counted(transfer->get_path(), transfer->get_file())) continue;
     // One that has ended without returning to the backlog is gone, or will be observed again.
-    if (!transfer->get_outcome() || transfer->get_outcome()->state) visitor(make_view(*transfer));
+    if (!transfer->get_outcome() || transfer->get_outcome()->state)
+      visitor(make_view(*transfer, request_time_));
   }
 }
 
 control::Clocks SpoolInventory::read_clocks() const {
   const ClockReading reading = read_clocks_();
-  return {reading.system_time, reading.run_time};
+  control::Clocks clocks{reading.system_time, reading.run_time};
+  if (reading.is_confirmed) clocks.server_time = std::chrono::seconds(reading.unix_seconds.value());
+  return clocks;
 }
 
 }  // namespace haul::agent

@@ -18,7 +18,7 @@ class SpoolInventory {
   [[nodiscard]] bool is_requested(const std::string& path, const QueuedFile& file) const;
   void handle_saved_file(const Transfer& transfer);
   // `scan_start_time` is that of the last finished scan. Visits the files at a bounded rate.
-  void update(TimePoint scan_start_time);
+  void update(TimePoint scan_start_time, const std::vector<std::string>& unread_directories);
 
   void visit_files(const control::FileVisitor& visitor) const;
   [[nodiscard]] const control::SpoolSummary& get_summary() const { return summary_; }

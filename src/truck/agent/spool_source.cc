@@ -106,7 +106,8 @@ void SpoolSource::set_committed_offset(std::uint64_t offset, upload::Ordinal ord
 
 void SpoolSource::advance() {
   if (failure_) return;
-  context_.instances.get_ordinal(record_number_);
+  // Without an ordinal the client connects, and reports an outage, but sends nothing of the file.
+  if (context_.may_save_files) context_.instances.get_ordinal(record_number_);
   if (!ordinal_.is_assigned() && get_synced_ordinal().is_assigned()) {
     ordinal_ = get_synced_ordinal();
     notify_handlers();

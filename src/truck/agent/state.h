@@ -7,6 +7,7 @@
 
 #include "truck/agent/link_budget.h"
 #include "truck/agent/spool_file_system.h"
+#include "truck/agent/truck_clock.h"
 #include "truck/control/request_table.h"
 #include "truck/control/settings_trial.h"
 #include "upload/protocol/protocol.h"
@@ -50,8 +51,10 @@ struct FirstObservation {
   std::int64_t modification_time_ns = 0;
   std::int64_t run_time_ms = 0;
   std::optional<std::int64_t> unix_seconds;
+  // A server has shown the clock that dated the file to be slow, so the date never tells its age.
+  bool has_slow_date = false;
 
-  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds)
+  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds, has_slow_date)
   bool operator==(const FirstObservation&) const = default;
 };
 
@@ -77,20 +80,23 @@ struct TruckState {
   std::int64_t last_drop_unix_seconds = 0;
   std::int64_t exhaustion_report_unix_seconds = 0;
   bool has_subscribed = false;  // A server has sent its documents to this state.
+  std::optional<std::int64_t> confirmed_unix_seconds;  // See TruckClock::find_confirmed_time().
+  std::vector<ClockStep> clock_steps;                  // The latest, in their order.
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
               dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links,
               learned_aliases, last_drop_unix_seconds, exhaustion_report_unix_seconds,
-              has_subscribed)
+              has_subscribed, confirmed_unix_seconds, clock_steps)
   bool operator==(const TruckState&) const = default;
 };
 
 struct DocumentState {
   std::vector<control::SettingsSlot> settings;
   std::uint64_t listing_order_version = 0;
+  std::string truck_name;  // To which the documents and the requests were sent; empty if unknown.
 
-  HAUL_FIELDS(settings, listing_order_version)
+  HAUL_FIELDS(settings, listing_order_version, truck_name)
   bool operator==(const DocumentState&) const = default;
 };
 

@@ -44,7 +44,7 @@ void Transfer::update(PolicyClient* policy_client) {
   // An earlier instance has taken a new ordinal, so this one must complete again.
   if (phase_ == Phase::kSaved && !is_saved()) phase_ = Phase::kUploading;
   if (phase_ == Phase::kSaved && source_->is_proven() && !monitor_.is_inspecting() &&
-      context_.may_remove_files)
+      context_.may_save_files)
     start_removal();
   if (outcome_) return;
   // A held file that has left the spool cannot wait in the backlog.

@@ -80,6 +80,8 @@ class Transfer {
   [[nodiscard]] bool is_backing_off() const { return context_.now < retry_time_; }
   // No further write is expected.
   [[nodiscard]] bool is_finished() const;
+  // The start of the inspection that has read get_file().stat.
+  [[nodiscard]] TimePoint get_inspection_time() const { return last_inspection_time_; }
   [[nodiscard]] std::uint64_t get_unsent_bytes() const;
   [[nodiscard]] std::uint64_t get_committed_bytes() const { return committed_offset_; }
 

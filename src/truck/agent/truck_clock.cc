@@ -1,15 +1,35 @@
 #include "truck/agent/truck_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace haul::agent {
 namespace {
 
-// The monotonic clock stops during a suspend, so an old sample may lag.
 constexpr Duration kServerSampleLifetime = 24h;
 constexpr tls::UnixTime kDriftToleranceSeconds = 300;
+// Far above the delay between the readings of two clocks.
+constexpr Duration kMinStepSize = 30s;
+constexpr Duration kSampleTolerance = 5s;
 
 }  // namespace
+
+TruckClock::TruckClock(TimePoint now, tls::UnixTime lower_bound,
+                       std::optional<tls::UnixTime> confirmed_time)
+    : lower_bound_{now, lower_bound} {
+  if (confirmed_time) stored_sample_ = {now, *confirmed_time};
+}
+
+std::optional<ClockStep> TruckClock::update(TimePoint now, Duration suspended_time,
+                                            Duration system_time) {
+  suspended_time_ = suspended_time;
+  const Duration boot_date = system_time - now.time_since_epoch() - suspended_time;
+  const Duration old_boot_date = std::exchange(boot_date_, boot_date).value_or(boot_date);
+  const Duration size = boot_date - old_boot_date;
+  if (size < kMinStepSize) return std::nullopt;
+  return ClockStep{old_boot_date.count(), (system_time - size + kSampleTolerance).count(),
+                   size.count()};
+}
 
 void TruckClock::set_identity(const tls::Identity& identity) {
   not_before_ = identity.not_before;
@@ -19,22 +39,35 @@ void TruckClock::set_identity(const tls::Identity& identity) {
 void TruckClock::set_server_time(TimePoint now, tls::UnixTime server_time,
                                  tls::UnixTime system_time) {
   if (server_time < not_before_ || server_time > not_after_) return;
-  server_sample_ = {now, server_time};
+  // A connection from before a suspend continues its time on the monotonic clock.
+  if (server_sample_ && suspended_time_ - server_sample_->suspended_time > kSampleTolerance) {
+    const std::chrono::seconds advance(server_time - server_sample_->seconds);
+    if (std::chrono::abs(advance - (now - server_sample_->time)) <= kSampleTolerance) return;
+  }
+  server_sample_ = {now, server_time, suspended_time_};
   // The bound outlives this run, so one clock that is ahead must not set it.
-  lower_bound_ = {
-      now, is_plausible(now, system_time) ? std::min(server_time, system_time) : server_time};
+  lower_bound_ = {now,
+                  is_plausible(now, system_time) ? std::min(server_time, system_time) : server_time,
+                  suspended_time_};
+}
+
+bool TruckClock::has_server_time(TimePoint now) const {
+  return server_sample_ && get_age(*server_sample_, now) < kServerSampleLifetime;
+}
+
+std::optional<tls::UnixTime> TruckClock::find_confirmed_time(TimePoint now) const {
+  const std::optional<Sample>& sample = server_sample_ ? server_sample_ : stored_sample_;
+  return sample ? std::optional(extrapolate(*sample, now)) : std::nullopt;
 }
 
 std::optional<tls::UnixTime> TruckClock::find_time(TimePoint now, tls::UnixTime system_time) const {
-  if (server_sample_ && now - server_sample_->time < kServerSampleLifetime) {
-    return server_sample_->extrapolate(now);
-  }
+  if (has_server_time(now)) return find_confirmed_time(now);
   if (is_plausible(now, system_time)) return system_time;
   return std::nullopt;
 }
 
 tls::UnixTime TruckClock::get_lower_bound(TimePoint now) const {
-  return std::max(lower_bound_.extrapolate(now), not_before_);
+  return std::max(extrapolate(lower_bound_, now), not_before_);
 }
 
 tls::UnixTime TruckClock::get_certificate_time(TimePoint now, tls::UnixTime system_time) const {

@@ -3,22 +3,42 @@
 
 #include <optional>
 
+#include "base/codec.h"
 #include "base/time.h"
 #include "transport/tls/identity.h"
 
 namespace haul::agent {
 
+// A forward step of the system clock. The dates from `start_ns` to `end_ns` precede it.
+struct ClockStep {
+  std::int64_t start_ns = 0;
+  std::int64_t end_ns = 0;
+  std::int64_t size_ns = 0;
+
+  HAUL_FIELDS(start_ns, end_ns, size_ns)
+  bool operator==(const ClockStep&) const = default;
+};
+
 // Reads no clock.
 class TruckClock {
  public:
   // `lower_bound` is a result of get_lower_bound() from an earlier run, or 0.
-  TruckClock(TimePoint now, tls::UnixTime lower_bound) : lower_bound_{now, lower_bound} {}
+  // `confirmed_time` is one of find_confirmed_time().
+  TruckClock(TimePoint now, tls::UnixTime lower_bound,
+             std::optional<tls::UnixTime> confirmed_time = std::nullopt);
+
+  // `suspended_time` is the total since the construction, which `now` omits. Returns the step that
+  // the system clock has made since the previous call, if any.
+  std::optional<ClockStep> update(TimePoint now, Duration suspended_time, Duration system_time);
 
   // A system time outside the validity of the truck's own certificate is not plausible.
   void set_identity(const tls::Identity& identity);
   // `server_time` lies within the validity of the certificate of the server that told it.
   void set_server_time(TimePoint now, tls::UnixTime server_time, tls::UnixTime system_time);
 
+  [[nodiscard]] bool has_server_time(TimePoint now) const;
+  // The last server's time, of any run, plus the time for which the agent has run since.
+  [[nodiscard]] std::optional<tls::UnixTime> find_confirmed_time(TimePoint now) const;
   // A server's time from the last day, or else the system time if it is plausible.
   [[nodiscard]] std::optional<tls::UnixTime> find_time(TimePoint now,
                                                        tls::UnixTime system_time) const;
@@ -31,16 +51,22 @@ class TruckClock {
   struct Sample {
     TimePoint time;
     tls::UnixTime seconds = 0;
-
-    [[nodiscard]] tls::UnixTime extrapolate(TimePoint now) const {
-      return seconds + std::chrono::floor<std::chrono::seconds>(now - time).count();
-    }
+    Duration suspended_time{};
   };
 
+  [[nodiscard]] Duration get_age(const Sample& sample, TimePoint now) const {
+    return now - sample.time + suspended_time_ - sample.suspended_time;
+  }
+  [[nodiscard]] tls::UnixTime extrapolate(const Sample& sample, TimePoint now) const {
+    return sample.seconds + std::chrono::floor<std::chrono::seconds>(get_age(sample, now)).count();
+  }
   [[nodiscard]] bool is_plausible(TimePoint now, tls::UnixTime system_time) const;
 
   Sample lower_bound_;
   std::optional<Sample> server_sample_;
+  std::optional<Sample> stored_sample_;  // Of an earlier run.
+  Duration suspended_time_{};
+  std::optional<Duration> boot_date_;  // On the system clock, at the previous update().
   tls::UnixTime not_before_ = 0;
   tls::UnixTime not_after_ = 0;
 };

@@ -48,5 +48,16 @@ TEST(TruckClockTest, OneClockThatIsAheadDoesNotRaiseTheStoredBound) {
   }
 }
 
+TEST(TruckClockTest, SuspendIsNoStepAndOutdatesAnOpenConnection) {
+  TruckClock clock = make_clock(0);
+  const Duration system_time = std::chrono::seconds(kIssueTime);
+  clock.update(kBootTime, {}, system_time);
+  clock.set_server_time(kBootTime, kIssueTime, kIssueTime);
+  EXPECT_EQ(clock.update(kBootTime + 1s, 1h, system_time + 1h + 1s), std::nullopt);
+  clock.set_server_time(kBootTime + 1s, kIssueTime + 1, kIssueTime + 3601);
+  EXPECT_EQ(clock.find_confirmed_time(kBootTime + 1s), kIssueTime + 3601);
+  EXPECT_NE(clock.update(kBootTime + 2s, 1h, system_time + 2h), std::nullopt);
+}
+
 }  // namespace
 }  // namespace haul::agent

@@ -11,6 +11,7 @@ namespace {
 
 // A server that is behind may omit a request for a while, so unlisted ones keep their progress.
 constexpr std::size_t kMaxRecordCount = 2 * upload::kMaxOpenRequestCount;
+constexpr Duration kServerTimeTolerance = 2s;
 
 struct UnsavedFiles {
   std::uint64_t file_count = 0;
@@ -29,9 +30,22 @@ struct UnsavedFiles {
   }
 };
 
-// A name from a listing matches itself, whatever characters it has.
+// A name from a listing matches itself, unless it has the backslash of a pattern that is escaped.
 bool matches_request(const std::string& pattern, const std::string& name) {
-  return pattern == name || matches_pattern(pattern, name);
+  return (pattern == name && pattern.find('\\') == std::string::npos) ||
+         matches_pattern(pattern, name);
+}
+
+bool may_match_below(std::string_view pattern, std::string_view directory) {
+  const std::string_view prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
+  return pattern.find('/') == std::string_view::npos || prefix.starts_with(directory) ||
+         (prefix != pattern && directory.starts_with(prefix));
+}
+
+std::optional<std::int64_t> compute_arrival_bound(const Clocks& clocks) {
+  if (!clocks.server_time) return std::nullopt;
+  const bool is_slow = *clocks.server_time > clocks.system_time + kServerTimeTolerance;
+  return (is_slow ? *clocks.server_time + kServerTimeTolerance : clocks.system_time).count();
 }
 
 bool is_match(const RequestRecord& record, const SpoolFileView& file, const Clocks& clocks) {
@@ -39,11 +53,12 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
   const std::int64_t time_ns = file.modification_time_ns;
   const std::int64_t creation_time_ns =
       file.birth_time_ns == 0 ? time_ns : std::min(file.birth_time_ns, time_ns);
-  // Both clocks must agree, so that a jump of the system clock excludes no older file.
+  // The run time or a server must agree, so that a jump of the system clock excludes no older file.
   const Duration file_age =
       clocks.system_time - Duration(std::max<std::int64_t>(creation_time_ns, 0));
   const bool is_newer = creation_time_ns > record.arrival_system_time_ns && file_age >= 0s &&
-                        file_age < clocks.run_time - Duration(record.arrival_run_time_ns);
+                        (file_age < clocks.run_time - Duration(record.arrival_run_time_ns) ||
+                         creation_time_ns > record.arrival_bound_ns.value_or(INT64_MAX));
   return !is_newer && time_ns >= request.since_ns.value_or(INT64_MIN) &&
          (!request.until_ns || time_ns < *request.until_ns) &&
          (matches_request(request.pattern, file.path) ||
@@ -74,7 +89,8 @@ Expected<> RequestTable::set_requests(const upload::TruckDocument& document, con
     spdlog::info("received the request id={:016x} pattern={:?}", request.id, request.pattern);
     records.push_back({.request = request,
                        .arrival_system_time_ns = clocks.system_time.count(),
-                       .arrival_run_time_ns = clocks.run_time.count()});
+                       .arrival_run_time_ns = clocks.run_time.count(),
+                       .arrival_bound_ns = compute_arrival_bound(clocks)});
   }
   while (records.size() > kMaxRecordCount) {
     records.erase(std::ranges::find(records, false, &RequestRecord::is_listed));
@@ -100,7 +116,8 @@ bool RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& cl
 }
 
 bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
-                                   const Clocks& clocks) {
+                                   const Clocks& clocks,
+                                   const std::vector<std::string>& unread_directories) {
   if (!has_open_request()) return false;
   std::vector<UnsavedFiles> totals(state_.records.size());
   walker([&](const SpoolFileView& file) {
@@ -119,6 +136,10 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     if (!is_complete || !record.is_open() || files.has_waiting_file) continue;
     has_ended = record.is_done = true;
     record.saved_file_count += files.caught_up_count;
+    if (std::ranges::any_of(unread_directories,
+                            std::bind_front(may_match_below, record.request.pattern))) {
+      ++record.matched_file_count;
+    }
     spdlog::info("finished the request id={:016x} matched_file_count={} saved_file_count={}",
                  record.request.id, record.matched_file_count, record.saved_file_count);
   }

@@ -10,6 +10,7 @@ namespace haul::control {
 struct Clocks {
   Duration system_time{};  // Since 1970, on the clock that dates the files. It may jump.
   Duration run_time{};     // Monotonic, and summed over all runs.
+  std::optional<Duration> server_time;  // Since 1970, to the second.
 };
 
 struct RequestRecord {
@@ -23,11 +24,13 @@ struct RequestRecord {
   // Neither ever falls, so a file that vanishes unsaved stays counted.
   std::uint64_t matched_file_count = 0;
   std::uint64_t matched_bytes = 0;
+  // At the arrival, the later of the system time and a server's; empty if that was unknown.
+  std::optional<std::int64_t> arrival_bound_ns;
 
   [[nodiscard]] bool is_open() const { return is_listed && !is_done; }
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
-              saved_file_count, saved_bytes, matched_file_count, matched_bytes)
+              saved_file_count, saved_bytes, matched_file_count, matched_bytes, arrival_bound_ns)
   bool operator==(const RequestRecord&) const = default;
 };
 
@@ -53,7 +56,9 @@ class RequestTable {
   bool record_saved_file(const SpoolFileView& file, const Clocks& clocks);
   // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
   // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
-  bool update_progress(const SpoolWalker& walker, bool is_complete, const Clocks& clocks);
+  // If it could match below one of `unread_directories`, it then has one more unsaved file.
+  bool update_progress(const SpoolWalker& walker, bool is_complete, const Clocks& clocks,
+                       const std::vector<std::string>& unread_directories = {});
 
   [[nodiscard]] bool has_open_request() const;
   [[nodiscard]] const RequestState& get_state() const { return state_; }

@@ -103,5 +103,27 @@ TEST_F(RequestTableTest, RefusesAnInvalidListAndBoundsItsRecords) {
   EXPECT_EQ(table_.get_state().records.size(), 2 * upload::kMaxOpenRequestCount);
 }
 
+TEST_F(RequestTableTest, FileThatIsCreatedWhileTheAgentIsStoppedIsNotCovered) {
+  clocks_.server_time = 100h;
+  ASSERT_TRUE(set_requests({{1, "*"}}));
+  clocks_ = {110h, 1h + 1s};
+  EXPECT_FALSE(is_requested("new", 101h));
+  EXPECT_TRUE(is_requested("old", 99h));
+}
+
+TEST_F(RequestTableTest, SlowClockAtTheArrivalExcludesNoFile) {
+  clocks_ = {1min, 1h, 100h};
+  ASSERT_TRUE(set_requests({{1, "*"}}));
+  clocks_ = {110h, 1h + 1s};
+  EXPECT_FALSE(is_requested("new", 101h));
+  EXPECT_TRUE(is_requested("old", 99h));
+}
+
+TEST_F(RequestTableTest, EscapedPatternMatchesOneName) {
+  ASSERT_TRUE(set_requests({{1, R"(a\*.mp4)"}}));
+  EXPECT_TRUE(is_requested("a*.mp4", 1h));
+  EXPECT_FALSE(is_requested(R"(a\*.mp4)", 1h));
+}
+
 }  // namespace
 }  // namespace haul::control

@@ -18,10 +18,6 @@ std::string describe_latest(const SettingsSlot& slot) {
   return fmt::format("{} version={}", get_document_name(slot.kind), slot.latest.version);
 }
 
-const SettingsSlot::Text& get_effective_text(const SettingsSlot& slot) {
-  return slot.state == State::kOnTrial ? slot.latest : slot.confirmed;
-}
-
 void reject_document(SettingsSlot& slot, const Error& error) {
   spdlog::error("rejected the {}: {}", describe_latest(slot), error.message);
   slot.state = State::kRejected;
@@ -44,26 +40,58 @@ SettingsTrial::SettingsTrial(const std::vector<SettingsSlot>& slots, Applier app
   }
 }
 
-void SettingsTrial::apply_stored_documents(TimePoint now, bool resumes_trial) {
-  change_time_ = now;
-  const auto trial = std::ranges::find(slots_, State::kOnTrial, &SettingsSlot::state);
-  if (trial != slots_.end()) {
-    trial->state = State::kPending;
-    if (resumes_trial) start_trial(now, *trial);
-    if (trial->state == State::kOnTrial) return;
-  }
-  // Each bit drops one document, and the certificate is kept the longest.
-  const std::vector<SettingsSlot> stored_slots = slots_;
-  for (const unsigned dropped_bits :
-       {0b000U, 0b010U, 0b100U, 0b110U, 0b001U, 0b011U, 0b101U, 0b111U}) {
-    slots_ = stored_slots;
-    for (std::size_t index = 0; index < slots_.size(); ++index) {
-      SettingsSlot& slot = slots_[index];
-      if ((dropped_bits >> index & 1U) == 0 || std::exchange(slot.confirmed, {}).version == 0)
-        continue;
-      if (slot.state == State::kApplied) slot.state = State::kPending;
+Expected<> SettingsTrial::apply_stored_documents(TimePoint now, bool resumes_trial,
+                                                 bool may_suspend) {
+  const std::vector<SettingsSlot*> trials = list_slots(State::kOnTrial);
+  if (may_suspend || !resumes_trial) {
+    for (SettingsSlot* slot : trials) slot->state = State::kPending;
+    if (resumes_trial && !trials.empty()) {
+      const Expected<> result = start_trial(now, trials);
+      if (result) return {};
+      if (trials.size() == 1) reject_document(*trials.front(), result.error());
     }
-    if (applier_(get_settings())) return;
+  }
+  return apply_valid_documents(may_suspend).map([&] { change_time_ = now; });
+}
+
+Expected<> SettingsTrial::apply_valid_documents(bool may_suspend) {
+  const auto old_conflicts = conflicts_;
+  const SettingsSlot old_certificate = slots_[0];
+  std::array<std::string, 2> errors;  // With both configurations, by the certificate's bit.
+  Expected<> result;
+  // Each bit omits one document, and the certificate is kept the longest.
+  for (const unsigned omitted_bits :
+       {0b000U, 0b010U, 0b100U, 0b110U, 0b001U, 0b011U, 0b101U, 0b111U}) {
+    if (omitted_bits > 1 && !may_suspend) continue;
+    conflicts_.clear();
+    for (const std::size_t index : {1, 2}) {
+      if ((omitted_bits >> index & 1U) != 0 && !slots_[index].confirmed.content.empty())
+        conflicts_[slots_[index].kind] = errors.at(omitted_bits & 1U);
+    }
+    // The order was carried out, so it stays applied after the operator has replaced its result.
+    if ((omitted_bits & 1U) != 0) {
+      slots_[0].confirmed.content.clear();
+      if (slots_[0].state == State::kOnTrial) slots_[0].state = State::kPending;
+    }
+    result = applier_(get_settings());
+    if (result) break;
+    if (omitted_bits <= 1) errors.at(omitted_bits) = result.error().message;
+  }
+  if (!result) {
+    conflicts_ = old_conflicts;
+    slots_[0] = old_certificate;
+    return result;
+  }
+  for (const auto& [kind, error] : conflicts_) {
+    spdlog::error("no file is uploaded or deleted while the {} cannot be applied: {}",
+                  get_document_name(kind), error);
+  }
+  return {};
+}
+
+void SettingsTrial::forget_truck_documents() {
+  for (SettingsSlot& slot : slots_) {
+    if (slot.kind != DocumentKind::kFleetConfiguration) slot = {slot.kind};
   }
 }
 
@@ -79,32 +107,74 @@ void SettingsTrial::add_document(const upload::TruckDocument& document) {
 }
 
 void SettingsTrial::update(TimePoint now, bool is_connected, bool may_start) {
-  const auto trial = std::ranges::find(slots_, State::kOnTrial, &SettingsSlot::state);
-  if (trial != slots_.end() && is_connected) {
-    confirm_trial(*trial);
-  } else if (trial != slots_.end() && now - change_time_ >= kTrialTimeout) {
-    trial->state = State::kRolledBack;
-    trial->error = fmt::format("no server was reachable within {} s", kTrialTimeout / 1s);
-    ++trial->rollback_count;
-    spdlog::error("rolling back the {}: {}", describe_latest(*trial), trial->error);
-    apply_stored_documents(now, false);
+  if (is_connected) {
+    for (SettingsSlot* slot : list_slots(State::kOnTrial)) confirm_trial(*slot);
+  } else if (has_state(State::kOnTrial) && now - change_time_ >= kTrialTimeout) {
+    roll_back(now);
   }
   if (!is_connected || !may_start) return;
-  const auto next = std::ranges::find_if(slots_, [&](const SettingsSlot& slot) {
-    return slot.state == State::kPending ||
-           (slot.state == State::kRolledBack && slot.rollback_count < kMaxRollbackCount &&
-            now - change_time_ >= kRetrialDelay);
+  std::vector<SettingsSlot*> slots = list_slots(State::kPending);
+  const auto is_new_configuration = [](const SettingsSlot* slot) {
+    return slot->kind != DocumentKind::kCertificate && slot->rollback_count == 0;
+  };
+  if (slots.size() == 2 && std::ranges::all_of(slots, is_new_configuration) &&
+      start_trial(now, slots)) {
+    return;
+  }
+  for (SettingsSlot* slot : list_slots(State::kRolledBack)) {
+    if (slot->rollback_count < kMaxRollbackCount && now - change_time_ >= kRetrialDelay)
+      slots.push_back(slot);
+  }
+  if (slots.empty()) return;
+  SettingsSlot* next = *std::ranges::min_element(slots, {}, [](const SettingsSlot* slot) {
+    return std::pair(slot->kind != DocumentKind::kCertificate, slot->latest.version);
   });
-  if (next != slots_.end()) start_trial(now, *next);
+  if (const Expected<> result = start_trial(now, {next}); !result)
+    reject_document(*next, result.error());
 }
 
-void SettingsTrial::start_trial(TimePoint now, SettingsSlot& slot) {
-  slot.state = State::kOnTrial;
-  if (const Expected<> result = applier_(get_settings()); !result) {
-    return reject_document(slot, result.error());
+Expected<> SettingsTrial::start_trial(TimePoint now, const std::vector<SettingsSlot*>& slots) {
+  std::vector<State> old_states;
+  old_states.reserve(slots.size());
+  for (SettingsSlot* slot : slots)
+    old_states.push_back(std::exchange(slot->state, State::kOnTrial));
+  // The new document may end a conflict.
+  const auto old_conflicts = std::exchange(conflicts_, {});
+  Expected<> result = applier_(get_settings());
+  if (!result && !old_conflicts.empty()) {
+    conflicts_ = old_conflicts;
+    for (const SettingsSlot* slot : slots) conflicts_.erase(slot->kind);
+    if (!conflicts_.empty()) result = applier_(get_settings());
   }
-  slot.error.clear();
+  if (!result) {
+    conflicts_ = old_conflicts;
+    for (std::size_t index = 0; index < slots.size(); ++index)
+      slots[index]->state = old_states[index];
+    return result;
+  }
+  for (SettingsSlot* slot : slots) slot->error.clear();
   change_time_ = now;
+  return {};
+}
+
+void SettingsTrial::roll_back(TimePoint now) {
+  const std::vector<SettingsSlot*> slots = list_slots(State::kOnTrial);
+  for (SettingsSlot* slot : slots) {
+    slot->state = slots.size() == 1 ? State::kRolledBack : State::kPending;
+    slot->error = fmt::format("no server was reachable within {} s", kTrialTimeout / 1s);
+    ++slot->rollback_count;
+    spdlog::error("rolling back the {}: {}", describe_latest(*slot), slot->error);
+  }
+  if (const Expected<> result = apply_stored_documents(now, false); !result)
+    spdlog::error("cannot roll back: {}", result.error().message);
+}
+
+std::vector<SettingsSlot*> SettingsTrial::list_slots(State state) {
+  std::vector<SettingsSlot*> slots;
+  for (SettingsSlot& slot : slots_) {
+    if (slot.state == state) slots.push_back(&slot);
+  }
+  return slots;
 }
 
 void SettingsTrial::confirm_trial(SettingsSlot& slot) {
@@ -114,7 +184,8 @@ void SettingsTrial::confirm_trial(SettingsSlot& slot) {
   if (slot.kind == DocumentKind::kCertificate) return;
   // The other configuration may have failed only in combination with the previous one.
   for (SettingsSlot& other : slots_) {
-    if (other.kind != DocumentKind::kCertificate && other.state != State::kApplied)
+    if (other.kind != DocumentKind::kCertificate && other.state != State::kApplied &&
+        other.state != State::kOnTrial)
       other.state = State::kPending;
   }
 }
@@ -124,8 +195,11 @@ bool SettingsTrial::has_state(SettingsSlot::State state) const {
 }
 
 RemoteSettings SettingsTrial::get_settings() const {
-  return {get_effective_text(slots_[0]).content, get_effective_text(slots_[1]).content,
-          get_effective_text(slots_[2]).content};
+  const auto get_text = [this](const SettingsSlot& slot) {
+    if (slot.state == State::kOnTrial) return slot.latest.content;
+    return conflicts_.contains(slot.kind) ? std::string() : slot.confirmed.content;
+  };
+  return {get_text(slots_[0]), get_text(slots_[1]), get_text(slots_[2])};
 }
 
 std::vector<upload::DocumentReport> SettingsTrial::list_reports() const {
@@ -137,6 +211,12 @@ std::vector<upload::DocumentReport> SettingsTrial::list_reports() const {
                        .state = kStateNames.at(static_cast<std::size_t>(slot.state)),
                        .applied_version = slot.confirmed.version,
                        .error = slot.error.substr(0, upload::kMaxReportTextSize)});
+    const auto conflict = conflicts_.find(slot.kind);
+    if (conflict == conflicts_.end()) continue;
+    reports.back().applied_version = 0;
+    if (slot.state != State::kApplied) continue;
+    reports.back().state = "rejected";
+    reports.back().error = conflict->second.substr(0, upload::kMaxReportTextSize);
   }
   return reports;
 }

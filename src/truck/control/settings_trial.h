@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/time.h"
 #include "upload/protocol/truck_report.h"
@@ -47,8 +48,9 @@ struct SettingsSlot {
   bool operator==(const SettingsSlot&) const = default;
 };
 
-// Tries one document at a time, so that a failure names its cause. Performs no I/O and reads no
-// clock.
+// Tries two pending configurations together, since either alone may be a combination that the
+// operator never ordered. Otherwise, and after a failure, it tries one document at a time, so that
+// a failure names its cause. Performs no I/O and reads no clock.
 class SettingsTrial {
  public:
   // If it succeeds, it has closed the connection to the server. If it fails, it has changed
@@ -58,16 +60,21 @@ class SettingsTrial {
   // `slots` is a result of get_slots() from an earlier run, or empty.
   SettingsTrial(const std::vector<SettingsSlot>& slots, Applier applier);
 
-  // Applies the stored documents, and drops those that the truck's own files have made invalid.
+  // Applies the stored documents, without a certificate that the truck's own files have replaced.
   // Call it first, and after each change of those files. An interrupted trial continues only if
-  // `resumes_trial`.
-  void apply_stored_documents(TimePoint now, bool resumes_trial);
+  // `resumes_trial`. A configuration that conflicts with the files is suspended if `may_suspend`;
+  // otherwise the call fails without an effect.
+  Expected<> apply_stored_documents(TimePoint now, bool resumes_trial, bool may_suspend = true);
+  // Forgets the documents that were addressed to the truck's previous name.
+  void forget_truck_documents();
   // Ignores other kinds, and a version that is not above the latest.
   void add_document(const upload::TruckDocument& document);
   // Call it about once a second. A trial starts only if `may_start`.
   void update(TimePoint now, bool is_connected, bool may_start);
 
   [[nodiscard]] bool has_state(SettingsSlot::State state) const;
+  // A confirmed configuration is not in effect.
+  [[nodiscard]] bool has_suspended_document() const { return !conflicts_.empty(); }
   [[nodiscard]] const std::vector<SettingsSlot>& get_slots() const { return slots_; }
   [[nodiscard]] const SettingsSlot::Text& get_confirmed_certificate() const {
     return slots_[0].confirmed;
@@ -77,12 +84,19 @@ class SettingsTrial {
 
  private:
   [[nodiscard]] RemoteSettings get_settings() const;
-  void start_trial(TimePoint now, SettingsSlot& slot);
+  // Applies the effective texts, if necessary without the certificate and, if `may_suspend`,
+  // without the configurations.
+  Expected<> apply_valid_documents(bool may_suspend);
+  // Fails without an effect.
+  Expected<> start_trial(TimePoint now, const std::vector<SettingsSlot*>& slots);
+  void roll_back(TimePoint now);
+  [[nodiscard]] std::vector<SettingsSlot*> list_slots(SettingsSlot::State state);
   void confirm_trial(SettingsSlot& slot);
 
   Applier applier_;
   std::vector<SettingsSlot> slots_;  // In the order of the fields of RemoteSettings.
-  TimePoint change_time_;            // When the applier last succeeded.
+  std::map<upload::DocumentKind, std::string> conflicts_;  // The error of each suspended document.
+  TimePoint change_time_;                                  // When the applier last succeeded.
 };
 
 }  // namespace haul::control

@@ -22,10 +22,10 @@ class SettingsTrialTest : public testing::Test {
         return make_error(ErrorCause::kInvalidArgument, "line 1");
       }
       isolation_count_ += settings.fleet_configuration == "isolating" ? 1 : 0;
-      applied_ = settings;
+      history_.push_back(applied_ = settings);
       return {};
     });
-    trial_->apply_stored_documents(now_, resumes_trial);
+    EXPECT_TRUE(trial_->apply_stored_documents(now_, resumes_trial));
   }
 
   void send_document(std::uint64_t version, std::string_view text,
@@ -52,6 +52,7 @@ class SettingsTrialTest : public testing::Test {
   TimePoint now_{1h};
   std::string refused_text_ = "invalid";
   RemoteSettings applied_;
+  std::vector<RemoteSettings> history_;
   int isolation_count_ = 0;
   std::optional<SettingsTrial> trial_;
 };
@@ -109,7 +110,7 @@ TEST_F(SettingsTrialTest, CertificateOfAReplacedKeyIsDroppedWithoutTheConfigurat
   restart_agent();
   EXPECT_EQ(applied_, RemoteSettings{.fleet_configuration = "good"});
   run_for(2s);
-  EXPECT_EQ(trial_->list_reports().front().state, "rejected");
+  EXPECT_EQ(trial_->list_reports().front().state, "applied");
 }
 
 // The truck's own certificate may have expired, so it could not connect to try the renewed one
@@ -120,6 +121,45 @@ TEST_F(SettingsTrialTest, ConfigurationThatHasBecomeInvalidIsDroppedWithoutTheCe
   refused_text_ = "good";
   restart_agent();
   EXPECT_EQ(applied_, RemoteSettings{.certificate = "certificate"});
+}
+
+TEST_F(SettingsTrialTest, PendingConfigurationsApplyTogether) {
+  send_document(1, "rule", DocumentKind::kTruckConfiguration);
+  history_.clear();
+  trial_->add_document({{DocumentKind::kTruckConfiguration, 3}, {}});
+  send_document(2, "rule");
+  EXPECT_THAT(history_, testing::ElementsAre(RemoteSettings{.fleet_configuration = "rule"}));
+  EXPECT_FALSE(trial_->has_state(SettingsSlot::State::kPending));
+}
+
+TEST_F(SettingsTrialTest, FailureOfAJointTrialIsLeftToItsCause) {
+  for (const char* text : {"invalid", "isolating"}) {
+    trial_.reset();
+    restart_agent();
+    trial_->add_document({{DocumentKind::kTruckConfiguration, 3}, {}});
+    send_document(2, text);
+    run_for(2min);
+    EXPECT_EQ(trial_->list_reports().front().state, "applied");
+    EXPECT_THAT(describe_fleet_report(), testing::MatchesRegex("2 (rejected|rolled_back), .* 0"));
+  }
+}
+
+TEST_F(SettingsTrialTest, ConflictFailsAReloadAndSuspendsAtAStart) {
+  send_document(1, "good");
+  refused_text_ = "good";
+  EXPECT_FALSE(trial_->apply_stored_documents(now_, true, /*may_suspend=*/false));
+  EXPECT_EQ(applied_.fleet_configuration, "good");
+  EXPECT_FALSE(trial_->has_suspended_document());
+  restart_agent();
+  EXPECT_TRUE(trial_->has_suspended_document());
+  EXPECT_EQ(describe_fleet_report(), "1 rejected, applied 0");
+  refused_text_ = "invalid";
+  EXPECT_TRUE(trial_->apply_stored_documents(now_, true, /*may_suspend=*/false));
+  EXPECT_EQ(describe_fleet_report(), "1 applied, applied 1");
+  refused_text_ = "good";
+  restart_agent();
+  send_document(2, "new");
+  EXPECT_FALSE(trial_->has_suspended_document());
 }
 
 }  // namespace

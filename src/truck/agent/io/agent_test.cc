@@ -232,5 +232,19 @@ TEST_F(AgentTest, FileIsDurableBeforeItsCompletion) {
   EXPECT_THAT(file_system->faults->synced_paths, ElementsAre("video"));
 }
 
+TEST_F(AgentTest, StepOfTheClockAgesNoFile) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules = {
+      {.pattern = "*.mp4", .upload_class = {0, LinkPolicy::kUnmeteredOnly}, .deadline = 2h}};
+  start_agent();
+  for (const char* name : {"clip.part", "clip.mp4"}) spool_.write_file(name, "content");
+  run_agent(5s);
+  clock_offset_ = 3h;
+  run_agent(70s);
+  start_agent();
+  run_agent(70s);
+  EXPECT_THAT(get_ingest().contents, SizeIs(0));
+}
+
 }  // namespace
 }  // namespace haul::agent

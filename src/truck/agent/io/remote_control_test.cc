@@ -1,7 +1,9 @@
 // Requests, configuration and reports between a whole agent and a server, in virtual time.
 #include <fstream>
 
+#include "transport/tls/authority/authority.h"
 #include "truck/agent/io/testing/agent_fixture.h"
+#include "truck/agent/io/testing/faulty_spool.h"
 
 namespace haul::agent {
 namespace {
@@ -200,6 +202,122 @@ TEST_F(RemoteControlTest, ReportNamesTheOldestFileAndTheErrorOfAnEarlierRun) {
   EXPECT_EQ(report_.oldest_file_name, "old");
   EXPECT_THAT(report_.last_error, testing::HasSubstr("links=unmetered_only"));
   EXPECT_THAT(report_.agent_version, testing::StartsWith("0."));
+}
+
+TEST_F(RemoteControlTest, RequestForAnOpenLogCoversTheLineJustBeforeIt) {
+  config_.spool.rules.rules = {{.pattern = "*.log",
+                                .upload_class = {0, LinkPolicy::kUnmeteredOnly},
+                                .settle_time = 1h,
+                                .follows = true}};
+  std::ofstream writer(spool_.directory / "engine.log");
+  start_agent();
+  for (std::uint64_t id = 1; id <= 10; ++id) {
+    run_agent(5s + id * 70ms);
+    writer << "line" << std::flush;
+    send_requests({{id, "engine.log"}});
+    ASSERT_TRUE(run_agent(1min, [&] {
+      return !report_.requests.empty() && report_.requests[0].id == id &&
+             report_.requests[0].is_done;
+    }));
+    EXPECT_EQ(agent_events_.back().committed_offset, 4 * id);
+  }
+}
+
+TEST_F(RemoteControlTest, UnreadableDirectoryThatCouldMatchCountsAsAnUnsavedFile) {
+  const auto file_system = std::make_shared<FaultySpool>(spool_.file_system);
+  file_system->faults->unreadable_directory = "camera/";
+  config_.file_system = file_system;
+  spool_.write_file("camera/a.mp4", "video");
+  send_requests({{1, "camera/*.mp4"}, {2, "a.mp4"}, {3, "cam*/a.mp4"}, {4, "radar/*"}});
+  start_agent();
+  ASSERT_TRUE(wait_until_done(10s));
+  using upload::RequestReport;
+  EXPECT_THAT(report_.requests,
+              ElementsAre(RequestReport{1, 1, 0, 0, true}, RequestReport{2, 1, 0, 0, true},
+                          RequestReport{3, 1, 0, 0, true}, RequestReport{4, 0, 0, 0, true}));
+}
+
+TEST_F(RemoteControlTest, LateObservationOfARemovedFileIsNotCounted) {
+  spool_.write_file("a.mp4", "video");
+  start_agent();
+  agent_->set_paused(true);
+  send_requests({{1, "*"}});
+  run_agent(3500ms);
+  delays_jobs_ = true;
+  agent_->handle_change("a.mp4", false);
+  run_agent(10ms);
+  delays_jobs_ = false;
+  agent_->set_paused(false);
+  run_until_removed("a.mp4");
+  run_agent(100ms);
+  delays_jobs_ = true;
+  finish_delayed_jobs();
+  run_agent(1100ms);
+  delays_jobs_ = false;
+  finish_delayed_jobs();
+  ASSERT_TRUE(wait_until_done(10s));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, 5, 1, true}));
+}
+
+TEST_F(RemoteControlTest, NewStateUploadsNothingBeforeItHasItsConfiguration) {
+  config_.spool.rules.rules.clear();
+  apply_settings_ = [this](const control::RemoteSettings&, bool) -> Expected<> {
+    config_.spool.rules.rules = {{.pattern = "*.mp4", .is_on_request = true}};
+    agent_->set_config(now_, config_);
+    return {};
+  };
+  documents_ = {std::make_shared<upload::TruckDocument>(
+      upload::TruckDocument{{DocumentKind::kFleetConfiguration, 1}, Buffer(30'000)})};
+  for (const char* name : {"a.mp4", "other"}) spool_.write_file(name, "content");
+  network_->add_outage(0, {0s, 70s});
+  start_agent();
+  run_agent(69s);
+  EXPECT_NE(agent_->get_status().last_error, "");
+  run_until_removed("other");
+  EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
+}
+
+TEST_F(RemoteControlTest, ExhaustedLinkConnectsAgainAfterAnOutageHasUsedItsAllowance) {
+  config_.links["link0"].monthly_quota = 1'000'000;
+  network_->add_outage(0, {0s, 1min});
+  start_agent();
+  agent_->add_link_bytes("link0", 1'000'000, 0);
+  agent_->add_link_bytes("link0", 40'000, 0);
+  run_agent(2min);
+  EXPECT_THAT(report_.links, IsEmpty());
+  run_until(get_time() + 6h);
+  EXPECT_TRUE(run_agent(5s, [this] { return !report_.links.empty(); }));
+}
+
+TEST_F(RemoteControlTest, SystemClockAloneResetsNoQuota) {
+  config_.identity.not_before -= 100 * 86'400;
+  config_.identity.not_after += 100 * 86'400;
+  config_.links["link0"].monthly_quota = 1'000'000;
+  const Duration correct_offset = std::chrono::seconds(tls::kSimulatedWallTime.seconds) -
+                                  std::chrono::system_clock::now().time_since_epoch();
+  for (const Duration error : {-40 * 24h, 40 * 24h}) {
+    clock_offset_ = correct_offset + error;
+    start_agent();
+    run_agent(5s);
+    if (error < 0s) agent_->add_link_bytes("link0", 1'000'000, 0);
+    run_agent(5s);
+    spool_.write_file("clip", "content");
+    start_agent();
+    run_agent(10s);
+    EXPECT_EQ(agent_->get_status().links.at(0).month_bytes, 1'000'000U);
+    EXPECT_TRUE(spool_.has_file("clip"));
+  }
+}
+
+TEST_F(RemoteControlTest, QuotaIsResetAfterASuspendIntoTheNextMonth) {
+  config_.links["link0"].monthly_quota = 1'000'000;
+  start_agent();
+  run_agent(5s);
+  agent_->add_link_bytes("link0", 1'000'000, 0);
+  run_agent(10s);
+  clock_offset_ = suspended_time_ = 32 * 24h;
+  run_agent(1s);
+  EXPECT_EQ(agent_->get_status().links.at(0).month_bytes, 0U);
 }
 
 }  // namespace

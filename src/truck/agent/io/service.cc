@@ -46,6 +46,14 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Since the boot.
+Duration read_suspended_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec) -
+         runtime::read_clock().time_since_epoch();
+}
+
 void report_lost_logs(const std::vector<OpenLog>& logs) {
   for (const OpenLog& log : logs) {
     if (log.is_in_spool) continue;
@@ -75,16 +83,18 @@ class Service final : private Task {
     const auto read_system_time = [] {
       return std::chrono::system_clock::now().time_since_epoch();
     };
-    auto agent = Agent::open(runtime::read_clock(),
-                             {*driver_, executor_, *state_disk_, read_system_time, nullptr,
-                              std::bind_front(&Service::apply_settings, this)},
-                             make_config(), handover);
+    auto agent =
+        Agent::open(runtime::read_clock(),
+                    {*driver_, executor_, *state_disk_, read_system_time, nullptr,
+                     std::bind_front(&Service::apply_settings, this),
+                     [start = read_suspended_time()] { return read_suspended_time() - start; }},
+                    make_config(), handover);
     HAUL_TRY(agent);
     agent_ = std::move(*agent);
     update_link_devices();
     host_->set_interface_handler([this](auto...) { update_link_devices(); });
     host_->set_servers(agent_->list_servers());
-    agent_->apply_stored_settings(runtime::read_clock());
+    HAUL_TRY(agent_->apply_stored_settings(runtime::read_clock(), /*is_reload=*/false));
     add_registrations();
     spdlog::info("truck {:?} watches {:?}, first server {}{}",
                  configuration_.credentials->get_identity().name,
@@ -244,14 +254,16 @@ class Service final : private Task {
       local = make_error(ErrorCause::kInvalidArgument,
                          "a change of spool_dir, state_dir, network or interfaces needs a restart");
     }
-    if (!local)
-      return spdlog::error("keeping the previous configuration: {}", local.error().message);
-    reloaded_files_ = local->files;
-    agent_->apply_stored_settings(loop_.get_time());
-    spdlog::info("reloaded the configuration");
+    const Expected<> result = local.and_then([this](const Configuration& configuration) {
+      reloaded_files_ = configuration.files;
+      return agent_->apply_stored_settings(loop_.get_time(), /*is_reload=*/true);
+    });
+    if (result) return spdlog::info("reloaded the configuration");
+    reloaded_files_.reset();
+    spdlog::error("keeping the previous configuration: {}", result.error().message);
   }
 
-  Expected<> apply_settings(const control::RemoteSettings& remote, bool is_state_writable) {
+  Expected<> apply_settings(const control::RemoteSettings& remote, bool may_restart) {
     next_configuration_.reset();
     if (remote == configuration_.remote && !reloaded_files_) return {};
     Expected<Configuration> configuration =
@@ -260,7 +272,7 @@ class Service final : private Task {
     const StartupSettings& startup = configuration->settings.startup;
     if (startup != configuration_.settings.startup) {
       if (failure_ && failure_->first == startup) return make_unexpected(failure_->second);
-      if (!is_state_writable) {
+      if (!may_restart) {
         return make_error(ErrorCause::kUnavailable,
                           "a change of network or interfaces needs a writable state directory");
       }

@@ -19,7 +19,7 @@ class SpaceTest : public AgentFixture {
   }
 
   std::uint64_t count_drops(std::uint64_t missing_bytes) {
-    run_agent(5s);
+    run_agent(10s);
     missing_bytes_ = missing_bytes;
     run_agent(5s);
     return agent_->get_status().dropped_file_count;
@@ -77,6 +77,17 @@ TEST_F(SpaceTest, DeletedExpendableLogIsReleased) {
   rename(spool_.directory / "moved.log", outside.directory / "moved.log");
   EXPECT_EQ(count_drops(kMebibyte), 1U);
   EXPECT_EQ(agent_->get_status().backlog_file_count, 1U);
+}
+
+TEST_F(SpaceTest, NewStateWaitsForItsOrders) {
+  config_.spool.rules.rules = {{.pattern = "*", .is_expendable = true}};
+  spool_.write_file("clip", "content");
+  missing_bytes_ = 4096;
+  start_agent();
+  run_agent(9s);
+  EXPECT_TRUE(spool_.has_file("clip"));
+  run_agent(3s);
+  EXPECT_FALSE(spool_.has_file("clip"));
 }
 
 }  // namespace

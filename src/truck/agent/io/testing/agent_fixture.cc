@@ -20,12 +20,16 @@ AgentFixture::AgentFixture() {
 
 void AgentFixture::start_agent(const Handover& handover) {
   stop_agent();
-  const auto read_system_time = [] { return std::chrono::system_clock::now().time_since_epoch(); };
+  const auto read_system_time = [this] {
+    return std::chrono::system_clock::now().time_since_epoch() + clock_offset_;
+  };
   const auto record_event = [this](TimePoint, const upload::UploadEvent& event) {
     agent_events_.push_back(event);
   };
-  agent_ = Agent::open(now_, {driver_, *this, state_disk_, read_system_time, record_event}, config_,
-                       handover)
+  agent_ = Agent::open(now_,
+                       {driver_, *this, state_disk_, read_system_time, record_event,
+                        apply_settings_, [this] { return suspended_time_; }},
+                       config_, handover)
                .value();
 }
 
@@ -39,7 +43,7 @@ bool AgentFixture::run_agent(Duration timeout, const std::function<bool()>& is_d
   for (const Duration end_time = get_time() + timeout; get_time() < end_time && !is_done();) {
     for (const auto& [job, completion] : std::exchange(jobs_, {})) {
       job();
-      completion();
+      delays_jobs_ ? delayed_completions_.push_back(completion) : completion();
     }
     for (const auto& [path, is_directory] : spool_.watcher->read_changes().paths) {
       agent_->handle_change(path, is_directory);
@@ -49,6 +53,10 @@ bool AgentFixture::run_agent(Duration timeout, const std::function<bool()>& is_d
     run_until(get_time() + 2ms);
   }
   return is_done();
+}
+
+void AgentFixture::finish_delayed_jobs() {
+  for (const auto& completion : std::exchange(delayed_completions_, {})) completion();
 }
 
 void AgentFixture::run_until_committed(std::uint64_t offset) {

@@ -21,6 +21,8 @@ class AgentFixture : public upload::UploadFixture, private Executor {
   // Returns the last value of `is_done`.
   bool run_agent(
       Duration timeout, const std::function<bool()>& is_done = [] { return false; });
+  // Delivers the results of the jobs that have run while `delays_jobs_`.
+  void finish_delayed_jobs();
   void run_until_committed(std::uint64_t offset);
   void run_until_removed(const std::string& path);
 
@@ -32,12 +34,17 @@ class AgentFixture : public upload::UploadFixture, private Executor {
   storage::SimulatedDisk state_disk_{1};
   AgentConfig config_;
   std::vector<upload::UploadEvent> agent_events_;
+  Duration clock_offset_{};  // Of the agent's system clock, against the dates of new files.
+  Duration suspended_time_{};
+  bool delays_jobs_ = false;
+  std::function<Expected<>(const control::RemoteSettings&, bool)> apply_settings_;
   std::unique_ptr<Agent> agent_;
 
  private:
   void submit(std::function<void()> job, std::function<void()> completion) override;
 
   std::vector<std::pair<std::function<void()>, std::function<void()>>> jobs_;
+  std::vector<std::function<void()>> delayed_completions_;
 };
 
 }  // namespace haul::agent
