@@ -1,5 +1,6 @@
 """`haul agent` and the files of its spool: what is uploaded, and what is removed when."""
 
+import glob
 import hashlib
 import os
 import random
@@ -175,13 +176,17 @@ def test_ignore_pattern_protects_its_file_or_is_refused(testbed, pattern, exit_c
     assert agent.list_files() == {"keep/recorder.db"}
 
 
+@pytest.mark.skipif("HAUL_BINARY" in os.environ, reason="sanitizers allow no preloaded library")
 @pytest.mark.parametrize("config, remaining_files", [
     ("", {"new.tmp"}), ('[spool]\nignore = ["*.tmp"]\n', {"new.tmp", "old.tmp"})])
 def test_saves_an_abandoned_temporary_file_unless_it_is_listed(testbed, config, remaining_files):
     agent = Agent(open_route(testbed), config)
-    agent.add_file("new.tmp", 100)
-    agent.add_file("old.tmp", 100, age_s=3700)
-    assert agent.start("--once").wait() == 0, agent.process.describe()
+    # No program can set a change time, so the agent's clock is advanced instead.
+    agent.add_file("new.tmp", 100, age_s=-3640)
+    agent.add_file("old.tmp", 100)
+    wrapper = ["env", "LD_PRELOAD=" + glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+               "FAKETIME=+3700", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
+    assert agent.start("--once", wrapper=wrapper).wait() == 0, agent.process.describe()
     assert agent.list_files() == remaining_files
 
 

@@ -20,7 +20,7 @@ std::uint64_t count_unsaved_bytes(const Backlog::Entry& entry) {
 TimePoint compute_ready_time(const QueuedFile& file) {
   const Duration granularity =
       std::min(get_timestamp_granularity(file.stat), file.settle_time + kFineGranularity);
-  // A program that copies a file gives it the old date just before it renames it.
+  // FAT has no change time that would reveal a copy with an old date.
   const Duration min_observation = file.is_temporary ? kDefaultSettleTime : Duration{};
   return std::max(file.modification_time + file.settle_time,
                   file.observation_time + std::max(granularity, min_observation));

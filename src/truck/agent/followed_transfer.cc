@@ -18,9 +18,13 @@ bool has_common_prefix(Bytes left, Bytes right) {
   return size > 0 && std::ranges::equal(left.first(size), right.first(size));
 }
 
-// "engine.log.1" or "engine.log-20270108", in the directory of the log `name`.
-bool has_rotation_suffix(const std::string& path, const std::string& name) {
-  return path.starts_with(name) && get_directory(path) == get_directory(name);
+// Whether a file may continue `record` even without its hashed bytes. Its path must have a suffix
+// like that of "engine.log.1". It was then either copied after a rewrite of the log, or before the
+// last lines; an earlier generation with the same head is neither.
+bool is_evident_copy(const std::string& path, const FileStat& stat, const FileRecord& record) {
+  return path.starts_with(record.name) && get_directory(path) == get_directory(record.name) &&
+         (stat.modification_time_ns > record.stat.modification_time_ns ||
+          stat.size < record.hashed_state.value_or(Sha256State{}).byte_count);
 }
 
 }  // namespace
@@ -179,9 +183,16 @@ bool FollowedTransfer::check_position() {
 
 void FollowedTransfer::update_rule() {
   const Rule& rule = find_log_rule(context_.config.spool.rules, get_record().name, get_path());
-  if (std::exchange(file_.rule, &rule) == &rule) return;
-  file_.deadline = kNever;
-  observer_.apply_age(get_path(), file_);
+  const bool is_new_record =
+      std::exchange(dated_number_, get_record().number) != get_record().number;
+  if (std::exchange(file_.rule, &rule) == &rule && !is_new_record) return;
+  // The deadline counts from the start of the log, so that a log which keeps growing reaches it.
+  QueuedFile first_file = file_;
+  first_file.deadline = kNever;
+  first_file.stat.modification_time_ns =
+      get_record().first_modification_time_ns.value_or(file_.stat.modification_time_ns);
+  observer_.apply_age(get_path(), first_file);
+  file_.deadline = first_file.deadline;
 }
 
 void FollowedTransfer::identify_file() {
@@ -221,7 +232,11 @@ std::vector<std::uint64_t> FollowedTransfer::list_matching_sources() const {
   std::ptrdiff_t max_length = 0;
   for (const std::uint64_t number : context_.instances.list_copy_sources(first_path_)) {
     const FileRecord& record = context_.instances.get_record(number);
-    if (!has_common_prefix(record.head, monitor_.get_inspection().head)) continue;
+    // An older file is an earlier generation, which a rotation has just renamed.
+    if (!has_common_prefix(record.head, monitor_.get_inspection().head) ||
+        file_.stat.modification_time_ns < record.first_modification_time_ns) {
+      continue;
+    }
     const std::ptrdiff_t length =
         std::ranges::mismatch(first_path_, record.name).in1 - first_path_.begin();
     if (length > max_length) numbers.clear();
@@ -242,7 +257,7 @@ bool FollowedTransfer::identify_copy() {
       inspection.head.empty() && !context_.instances.list_copy_sources(first_path_).empty();
   for (const std::uint64_t number : list_matching_sources()) {
     const FileRecord& record = context_.instances.get_record(number);
-    needs_hash_match_ = !has_rotation_suffix(first_path_, record.name);
+    needs_hash_match_ = !is_evident_copy(first_path_, file_.stat, record);
     // The claim of a sealed record would discard its hash.
     if (needs_hash_match_ && (record.seal || !record.hashed_state)) continue;
     may_be_copy = true;
@@ -294,15 +309,14 @@ void FollowedTransfer::handle_rewrite() {
 }
 
 void FollowedTransfer::start_new_instance() {
+  // A log at its own name is no copy, even if that name resembles a rotated one.
+  file_.is_original = !is_rotated();
   leave_record_to_copy(get_record().number);
   release_record();
   overtaken_number_.reset();
   max_size_ = 0;
   retry_time_ = {};
   file_.failure_count = 0;
-  file_.is_original = false;
-  file_.deadline = kNever;
-  observer_.apply_age(get_path(), file_);
   start_identification(get_path());
 }
 

@@ -73,11 +73,12 @@ class FollowedTransfer final : public Transfer {
   std::optional<Rewrite> rewrite_;
   bool had_record_ = false;  // Once it is deleted, the file is then followed under any rule.
   bool is_resumed_ = false;  // Until the first inspection after resume_log().
-  // Its path does not prove it a copy of the record's log, so it must have the hashed bytes.
+  // Its path and date do not prove it a copy of the record's log, so it must have the hashed bytes.
   bool needs_hash_match_ = false;
   // The last instance of the name, if the previous inspection found this earlier one at the name.
   std::optional<std::uint64_t> overtaken_number_;
-  TimePoint link_time_ = kNever;  // Since when two paths lead to the file.
+  std::uint64_t dated_number_ = 0;  // The record from which the deadline was computed.
+  TimePoint link_time_ = kNever;    // Since when two paths lead to the file.
   std::set<std::string> link_paths_;
 };
 

@@ -113,7 +113,8 @@ void InstanceTable::reset_record(std::uint64_t number) {
             .stat = record.stat,
             .is_followed = record.is_followed,
             .is_superseded = record.is_superseded,
-            .highest_name_ordinal = record.highest_name_ordinal};
+            .highest_name_ordinal = record.highest_name_ordinal,
+            .first_modification_time_ns = record.first_modification_time_ns};
   store_.set_volatile(number, false);
   discard_ordinal(number);
 }

@@ -29,6 +29,13 @@ FileState get_settling_state(const QueuedFile& file, TimePoint now) {
              : FileState::kSettling;
 }
 
+// A program that copies a file gives it the old modification time before it renames it.
+FileStat get_dated_stat(FileStat stat, bool is_temporary) {
+  if (is_temporary)
+    stat.modification_time_ns = std::max(stat.modification_time_ns, stat.change_time_ns);
+  return stat;
+}
+
 bool is_same_entry(const Backlog::Entry& entry, const FileStat& stat) {
   // A failed removal moves the change time, and each append to a failed log its size.
   if (entry.state == FileState::kRetained) return is_unmodified(stat, entry.file.stat);
@@ -163,7 +170,8 @@ QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& s
       .stat = stat,
       .rule = &rule,
       .observation_time = context_.now,
-      .modification_time = context_.now - compute_system_age(stat, read_clocks_()),
+      .modification_time =
+          context_.now - compute_system_age(get_dated_stat(stat, is_temporary), read_clocks_()),
       .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
       .is_temporary = is_temporary};
   file.is_requested = inventory_.is_requested(path, file);
@@ -221,7 +229,9 @@ void Pipeline::refresh_entry(const std::string& path, const Backlog::Entry& entr
 void Pipeline::apply_age(const std::string& path, QueuedFile& file) {
   if (!file.rule->deadline && !file.is_temporary) return;
   const TimePoint time =
-      context_.now - compute_persistent_age(context_.store, path, file.stat, read_clocks_());
+      context_.now - compute_persistent_age(context_.store, path,
+                                            get_dated_stat(file.stat, file.is_temporary),
+                                            read_clocks_());
   if (file.is_temporary) file.modification_time = std::min(file.modification_time, time);
   if (file.rule->deadline) file.deadline = std::min(file.deadline, time + *file.rule->deadline);
 }

@@ -20,7 +20,8 @@ SpoolFileView make_view(const std::string& path, const std::string& name, const 
           file.stat.birth_time_ns,
           status,
           file.is_requested,
-          file.failure_count >= kMaxRequestedFailureCount};
+          file.failure_count >= kMaxRequestedFailureCount,
+          file.is_temporary};
 }
 
 SpoolFileView make_view(const std::string& path, const Backlog::Entry& entry) {
@@ -104,7 +105,7 @@ void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
     return file.is_requested && context_.instances.is_saved(path, file.stat);
   };
   for (const auto& [path, entry] : backlog_.get_entries()) {
-    if (entry.state == FileState::kRetained || entry.state == FileState::kTemporary) continue;
+    if (entry.state == FileState::kRetained) continue;
     if (!is_counted(path, entry.file)) visitor(make_view(path, entry));
   }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {

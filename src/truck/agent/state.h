@@ -38,10 +38,12 @@ struct FileRecord {
   bool is_superseded = false;
   // No attempt under the name is higher, unless this state is older than the last one.
   upload::Ordinal highest_name_ordinal;
+  // When the record was created. Absent in a record of release 0.2.
+  std::optional<std::int64_t> first_modification_time_ns;
 
   HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
               resume_state, seal, is_complete, is_followed, head, is_truncated, is_superseded,
-              highest_name_ordinal)
+              highest_name_ordinal, first_modification_time_ns)
   bool operator==(const FileRecord&) const = default;
 };
 

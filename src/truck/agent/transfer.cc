@@ -11,6 +11,8 @@ namespace {
 // A close is normally reported at once; this covers a missing notification.
 constexpr Duration kWriterPollInterval = 2s;
 constexpr std::uint8_t kMaxFailureCount = 16;
+// The descriptor of a log may have become stale.
+constexpr std::uint8_t kReopenFailureCount = 4;
 constexpr Duration kMaxExtendedSettleTime = 1min;
 constexpr unsigned kMaxForeignVersionCount = 3;
 constexpr unsigned kMaxRemovalAttemptCount = 8;
@@ -229,8 +231,9 @@ std::optional<std::uint64_t> Transfer::find_record() const {
 
 void Transfer::initialize_record(std::uint64_t number) {
   InstanceTable& instances = context_.instances;
-  context_.store.edit_record(number).stat =
-      make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
+  FileRecord& new_record = context_.store.edit_record(number);
+  new_record.stat = make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
+  new_record.first_modification_time_ns = file_.stat.modification_time_ns;
   claim_record(number);
   for (const std::uint64_t earlier : instances.list_unclaimed_predecessors(number)) {
     // The file has replaced that one. Only a scan can tell whether a followed file has moved.
@@ -409,9 +412,11 @@ void Transfer::retire_record(std::uint64_t number) {
 
 void Transfer::fail(const Error& error) {
   const TimePoint time = report_failure(error);
-  if (is_in_spool() || !has_record() || time == kNever || file_.failure_count == kMaxFailureCount)
-    return finish({FileState::kFailed, time});
-  // The file could not be opened again.
+  // A log may be deleted during the backoff, and a deleted file could not be opened again.
+  const bool keeps_descriptor =
+      is_in_spool() ? is_followed() && get_open_file() && file_.failure_count < kReopenFailureCount
+                    : file_.failure_count < kMaxFailureCount;
+  if (!keeps_descriptor || time == kNever) return finish({FileState::kFailed, time});
   drop_source();
   retry_time_ = inspection_time_ = time;
   request_update();

@@ -47,7 +47,7 @@ class Transfer {
   void set_policy_deadline(TimePoint deadline) { file_.deadline = deadline; }
   // A file that only a request had released returns to the backlog without one.
   void set_requested(bool is_requested);
-  // The file is tried again after a backoff, from the backlog if it is still in the spool.
+  // The file is tried again after a backoff, from the backlog unless it needs its descriptor.
   void fail(const Error& error);
 
   [[nodiscard]] const std::optional<TransferOutcome>& get_outcome() const { return outcome_; }

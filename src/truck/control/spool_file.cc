@@ -11,7 +11,9 @@ SpoolSummary summarize_spool(const SpoolWalker& walker) {
     const std::uint64_t detail =
         is_open ? 0 : 1 + static_cast<std::uint64_t>(file.status) + 8 * file.size;
     summary.hash += std::hash<std::string>()(file.path) * (2 * detail + 1);
-    if (file.status == FileStatus::kOnRequest || file.status == FileStatus::kCaughtUp) return;
+    if (file.status == FileStatus::kOnRequest || file.status == FileStatus::kCaughtUp ||
+        (is_open && file.is_temporary))
+      return;
     if (summary.oldest_path.empty() ||
         file.modification_time_ns < summary.oldest_modification_time_ns) {
       summary.oldest_path = file.path;

@@ -26,6 +26,7 @@ struct SpoolFileView {
   FileStatus status = FileStatus::kQueued;
   bool is_requested = false;
   bool keeps_failing = false;  // For minutes, and not because of an outage.
+  bool is_temporary = false;   // Its name suggests that its writer will rename it.
 };
 
 using FileVisitor = std::function<void(const SpoolFileView& file)>;

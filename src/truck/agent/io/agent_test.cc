@@ -183,7 +183,7 @@ TEST_F(AgentTest, EachHardLinkCompletesOnce) {
 
 TEST_F(AgentTest, TemporaryFileIsUploadedOnceItIsAnHourOld) {
   spool_.write_file("clip.part", "last minute");
-  last_write_time(spool_.directory / "clip.part", std::chrono::file_clock::now() - 59min);
+  clock_offset_ = 59min;
   start_agent();
   run_agent(50s);
   EXPECT_THAT(get_ingest().contents, SizeIs(0));
@@ -242,6 +242,14 @@ TEST_F(AgentTest, StepOfTheClockAgesNoFile) {
   clock_offset_ = 3h;
   run_agent(70s);
   start_agent();
+  run_agent(70s);
+  EXPECT_THAT(get_ingest().contents, SizeIs(0));
+}
+
+TEST_F(AgentTest, TemporaryCopyWithAnOldDateWaitsForItsRename) {
+  start_agent();
+  spool_.write_file("clip.part", "content");
+  last_write_time(spool_.directory / "clip.part", std::chrono::file_clock::now() - 2h);
   run_agent(70s);
   EXPECT_THAT(get_ingest().contents, SizeIs(0));
 }

@@ -442,5 +442,76 @@ TEST_F(FollowTest, ContentAfterATruncationHasItsOwnDeadline) {
   EXPECT_THAT(get_ingest().contents, SizeIs(1));
 }
 
+TEST_F(FollowTest, EarlierGenerationWithTheSameHeadContinuesNoLog) {
+  network_->add_outage(0, {0s, 20s});
+  const std::string header(2000, 'h');
+  spool_.write_file("engine.log.1", header + "old");
+  last_write_time(get_path(1), std::chrono::file_clock::now() - 1h);
+  append_line(header + "newer");
+  start_agent();
+  run_agent(6s);
+  shift_old_logs();
+  run_agent(1s);
+  rotate_by_copy();
+  run_until_removed("engine.log.1");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre(header + "newer"));
+}
+
+TEST_F(FollowTest, TruncatedLogWithANumberedNameIsNoCopy) {
+  const std::vector<std::string> names{"can.log", "can-2.log"};
+  start_agent();
+  for (const std::string& name : names) spool_.write_file(name, "header," + name);
+  run_agent(5s);
+  for (const std::string& name : names) spool_.write_file(name, "header,");
+  run_agent(1500ms);
+  for (const std::string& name : names) spool_.append_to_file(name, "next " + name);
+  for (const std::string& name : names) run_until_removed(name);
+  for (const std::string& name : names)
+    EXPECT_THAT(list_complete_versions(name), ElementsAre("header,next " + name));
+}
+
+TEST_F(FollowTest, LogThatIsDeletedDuringABackoffIsSaved) {
+  const auto file_system = std::make_shared<FaultySpool>(spool_.file_system);
+  config_.file_system = file_system;
+  start_agent();
+  append_line("one");
+  file_system->faults->fails_reads = true;
+  append_line(" two");
+  remove(path_);
+  file_system->faults->fails_reads = false;
+  run_agent(1min);
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("one two"));
+}
+
+TEST_F(FollowTest, GrowingLogReachesItsDeadlineAcrossARestart) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules[0] = {.pattern = "*.log",
+                                  .upload_class = {0, LinkPolicy::kUnmeteredOnly},
+                                  .deadline = 2h,
+                                  .settle_time = 1h,
+                                  .follows = true};
+  append_line("one");
+  start_agent();
+  run_agent(5s);
+  stop_agent();
+  clock_offset_ = 3h;
+  append_line(" two");
+  last_write_time(path_, std::chrono::file_clock::now() + clock_offset_);
+  start_agent();
+  run_until_committed(7);
+}
+
+TEST_F(FollowTest, CopyTakesNoDeadlineFromTheRuleOfItsPath) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules[0].upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
+  config_.spool.rules.rules.push_back(
+      {.pattern = "*", .upload_class = {0, LinkPolicy::kUnmeteredOnly}, .deadline = 5s});
+  start_agent();
+  append_line("one");
+  rotate_by_copy();
+  run_agent(20s);
+  EXPECT_THAT(get_ingest().contents, IsEmpty());
+}
+
 }  // namespace
 }  // namespace haul::agent

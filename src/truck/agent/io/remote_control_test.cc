@@ -320,5 +320,14 @@ TEST_F(RemoteControlTest, QuotaIsResetAfterASuspendIntoTheNextMonth) {
   EXPECT_EQ(agent_->get_status().links.at(0).month_bytes, 0U);
 }
 
+TEST_F(RemoteControlTest, RequestWaitsForATemporaryFile) {
+  spool_.write_file("a.mp4.part", "video");
+  clock_offset_ = 59min;
+  send_requests({{1, "a.mp4.part"}});
+  start_agent();
+  ASSERT_TRUE(wait_until_done(2min));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, 5, 1, true}));
+}
+
 }  // namespace
 }  // namespace haul::agent
