@@ -24,11 +24,15 @@ def test_starting_server_refuses_a_revoked_operator(testbed):
     first, second, late = start_monitored_cluster(testbed)
     digest = first.save_file()
     revoked = testbed.get_credentials("operator", "former")
+    late.wait_for_metric("trucks")
     assert late.process.stop() == 0
     revoke_holder(testbed, "former", first, second)
     for server in (first, second):
         server.process.send_signal(signal.SIGSTOP)
     late.start()
+    result = testbed.run_haul("fleet", "status", "--json", "--admin", late.admin_address,
+                              "--credentials", revoked)
+    assert (result.returncode, result.stdout) == (75, "")
     removal = testbed.start_haul("remove", "--admin", late.admin_address, "--credentials", revoked,
                                  "--truck", "truck-1", "--sha256", digest, "file.bin")
     wait_until((late.data_directory / "access.log").exists, "the request")

@@ -70,12 +70,21 @@ Expected<> check_digest(const CatalogEntry& entry, const Sha256State& hash) {
 
 // The current entry of `key`. A truck abandons an upload whose file was rewritten, so the
 // completion of a newer version ends the wait.
-Expected<CatalogEntry> poll_version(Client& client, const catalog::VersionFilter& filter,
-                                    const upload::VersionKey& key) {
+Expected<CatalogEntry> poll_version(Client& client, const upload::VersionKey& key) {
+  const catalog::VersionFilter filter{key.truck, key.name};
   auto newest = client.find_version({filter, /*allow_partial=*/true});
-  if (!newest || newest->key == key) return newest;
+  // With kInvalidArgument, versions from release 0.1 have no order.
+  if (newest ? newest->key == key : newest.error().cause != ErrorCause::kInvalidArgument)
+    return newest;
+  const bool is_newest_complete = newest && newest->is_complete();
+  if (!is_newest_complete) newest = client.find_version({filter, /*allow_partial=*/false});
+  if (!newest && newest.error().cause != ErrorCause::kNotFound) return newest;
   auto entry = client.find_version(make_exact_query(key));
-  if (!entry || entry->is_complete() || !newest->is_complete()) return entry;
+  if (!entry || entry->is_complete() || !newest) return entry;
+  // A server of release 0.2.0 reports no ordinal of an incomplete version.
+  const bool is_overtaken =
+      entry->ordinal.value == 0 ? is_newest_complete : newest->ordinal > entry->ordinal;
+  if (!is_overtaken) return entry;
   return make_error(ErrorCause::kFailed,
                     "upload {} of {:?} stopped at committed_offset={}, and the newer upload {} is "
                     "complete",
@@ -127,7 +136,7 @@ Expected<> follow_version(Client& client, const catalog::VersionFilter& filter,
     last_success_time = std::chrono::steady_clock::now();
     return {};
   };
-  for (;; entry = poll_version(client, filter, key)) {
+  for (;; entry = poll_version(client, key)) {
     Expected<> result = entry.and_then([&](const CatalogEntry& current) {
       return fetch_bytes(client, current, hash.byte_count, /*is_seal_compared=*/false,
                          consume_verified);

@@ -113,6 +113,11 @@ void TruckRegistry::set_access_state(fleet::AccessState access) {
   access_ = std::move(access);
 }
 
+bool TruckRegistry::is_access_current() const {
+  const std::lock_guard lock(mutex_);
+  return access_.is_current;
+}
+
 bool TruckRegistry::is_revoked(const admin::TruckStatus& truck) const {
   const std::lock_guard lock(mutex_);
   return access_.suspended_trucks.contains(truck.name) ||

@@ -35,6 +35,7 @@ class TruckRegistry {
   // kRetentionSeconds.
   void merge_trucks(std::vector<admin::TruckStatus> trucks, tls::UnixTime now);
   void set_access_state(fleet::AccessState access);
+  [[nodiscard]] bool is_access_current() const;
   [[nodiscard]] bool is_revoked(const admin::TruckStatus& truck) const;
 
   // Up to `limit` trucks, and at most kPageSize, whose names follow `after`.
@@ -65,7 +66,7 @@ class TruckRegistry {
   mutable std::mutex mutex_;
   std::map<std::string, Entry> entries_;
   std::deque<Entry*> changed_entries_;
-  fleet::AccessState access_;
+  fleet::AccessState access_{.is_current = true};
   std::atomic<bool> is_saved_ = true;
   std::mutex snapshot_mutex_;
 };

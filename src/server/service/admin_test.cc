@@ -70,7 +70,8 @@ class AdminTest : public testing::Test {
                                 .size = catalog_.content.size(),
                                 .sha256 = compute_sha256(catalog_.content),
                                 .committed_offset = catalog_.content.size(),
-                                .completion_sequence = 1});
+                                .completion_sequence = 1,
+                                .ordinal = {1}});
   }
 
   // Starts the server, so the catalog must not change afterwards.

@@ -89,6 +89,8 @@ void FleetView::collect_status(StatusCallback callback) const {
 
 void FleetView::list_trucks(const admin::TrucksRequest& request,
                             std::function<void(admin::FleetPage)> callback) const {
+  // The client may be revoked. An error would keep `haul status` from explaining this server.
+  if (!trucks_.is_access_current()) return callback({.is_complete = false});
   const auto names = peers_.list_names();
   std::vector<std::string> servers = names.value_or(std::vector<std::string>{});
   std::erase_if(servers, [&](const auto& name) { return request.skipped_servers.contains(name); });
