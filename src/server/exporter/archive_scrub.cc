@@ -191,7 +191,10 @@ void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::Ex
     const bool has_changed =
         current ? current->tag != object.tag : current.error().cause == ErrorCause::kDamaged;
     if (has_changed && !is_read) charge_request(object.size, context_.jobs.get_time());
-    callback(get_outcome(current));
+    // Its size was compared, and cold storage refuses the read.
+    const bool is_cold =
+        !current && current.error().cause == ErrorCause::kFailed && object.tag.empty();
+    callback(is_cold ? Expected<>() : get_outcome(current));
   };
   check_recorded_object(context_, key, object, CheckDepth::kTag,
                         context_.defer_callback(handle_result));

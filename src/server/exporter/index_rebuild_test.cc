@@ -82,6 +82,22 @@ TEST_P(DamagedManifestTest, RebuildWaitsUntilTheOperatorRestoresOrDeletesIt) {
   EXPECT_TRUE(get_record(second).state.is_complete());
 }
 
+TEST_F(RebuildTest, ReadsAManifestWithOneDamagedHalf) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  const std::map original_objects = bucket_.objects;
+  for (const bool damages_first_half : {true, false}) {
+    for (const auto& [key, object] : original_objects) {
+      if (!key.starts_with(kManifestDirectory)) continue;
+      Buffer content(object.content.view.begin(), object.content.view.end());
+      std::fill_n(damages_first_half ? content.begin() : content.end() - 20, 20, 0xFF);
+      bucket_.replace_object(key, content);
+    }
+    replace_disk();
+    restore_index();
+    EXPECT_TRUE(get_record(file).state.is_complete());
+  }
+}
+
 class ManifestScrubTest : public ExporterFixture, public ::testing::WithParamInterface<bool> {
  protected:
   std::vector<std::string> list_manifest_keys() const {

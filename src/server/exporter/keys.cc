@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kPartialDirectory = ".partial/";
 constexpr std::string_view kChecksumDirectory = ".haul/checksums/";
+constexpr std::string_view kIntentDirectory = ".haul/prefixes/";
 constexpr std::string_view kClusterDirectory = ".clusters/";
 // Hexadecimal digits of a SHA-256. More than the 20 digits of a generation.
 constexpr std::size_t kChecksumListHashLength = 32;
@@ -140,6 +141,11 @@ std::string KeyLayout::make_partial_prefix(const catalog::Version& version) cons
   const auto label = is_named_by_content ? to_hex(*state.expected_sha256) : to_hex(key.upload_id);
   return fmt::format("{}{}{}.", get_root(), kPartialDirectory,
                      make_labelled_path(key, label, kMaxPartialSuffixLength));
+}
+
+std::string KeyLayout::make_intent_directory(const catalog::Version& version) const {
+  return fmt::format("{}{}{}/", get_root(), kIntentDirectory,
+                     to_hex(compute_sha256(to_bytes(make_partial_prefix(version)))));
 }
 
 std::string KeyLayout::make_partial_key(const catalog::Version& version, std::uint64_t size,

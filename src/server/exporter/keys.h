@@ -37,6 +37,9 @@ struct KeyLayout {
 
   // The start of every partial key of one version, and of those of some other names.
   [[nodiscard]] std::string make_partial_prefix(const catalog::Version& version) const;
+  // Has an object for each prefix whose export has begun, named as the rest of its partial key. No
+  // listing shows an unfinished write.
+  [[nodiscard]] std::string make_intent_directory(const catalog::Version& version) const;
   // Ends with the hash of `checksum_list`; see checksum_list.h.
   [[nodiscard]] std::string make_partial_key(const catalog::Version& version, std::uint64_t size,
                                              Bytes checksum_list) const;

@@ -45,6 +45,20 @@ void append_manifest_entry(Buffer& manifest, const catalog::Version& version) {
   append_tagged(manifest, Manifest{{{version.key, version.state}}});
 }
 
+Buffer duplicate_entries(Bytes entries) {
+  Buffer manifest(entries.begin(), entries.end());
+  manifest.insert(manifest.end(), entries.begin(), entries.end());
+  return manifest;
+}
+
+std::optional<Buffer> repair_manifest(const std::string& key, Bytes damaged) {
+  for (const Bytes half : {damaged.first(damaged.size() / 2), damaged.last(damaged.size() / 2)}) {
+    Buffer manifest = duplicate_entries(half);
+    if (key.ends_with(to_hex(compute_sha256(manifest)))) return manifest;
+  }
+  return std::nullopt;
+}
+
 // Sequence numbers are milliseconds, so the two directories change every 28 h and every 100 s.
 std::string make_manifest_key(const KeyLayout& layout, std::uint64_t sequence,
                               const Sha256Digest& sha256) {
@@ -63,6 +77,10 @@ Expected<std::vector<catalog::Version>> parse_manifest(const std::string& key, B
   std::optional<Manifest> decoded;
   const Sha256Digest sha256 = compute_sha256(manifest);
   if (key.ends_with(to_hex(sha256))) {
+    const std::size_t half_size = manifest.size() / 2;
+    if (std::ranges::equal(manifest.first(half_size), manifest.subspan(half_size))) {
+      manifest = manifest.first(half_size);
+    }
     decoded = key.starts_with(kFormat1ManifestDirectory) ? decode_format1(manifest)
                                                          : decode_tagged<Manifest>(manifest);
   }

@@ -10,6 +10,8 @@ inline constexpr std::size_t kMaxManifestSize = 2 * kMebibyte;
 
 // Adds a version to the encoded `manifest`, which starts empty.
 void append_manifest_entry(Buffer& manifest, const catalog::Version& version);
+// A manifest holds its entries twice, since a damaged one stops a rebuild.
+Buffer duplicate_entries(Bytes entries);
 
 // The keys of one cluster sort by `sequence`, and end with the manifest's SHA-256.
 std::string make_manifest_key(const KeyLayout& layout, std::uint64_t sequence,
@@ -17,6 +19,8 @@ std::string make_manifest_key(const KeyLayout& layout, std::uint64_t sequence,
 // 0 if `key` does not come from make_manifest_key().
 std::uint64_t get_manifest_sequence(std::string_view key);
 
+// The manifest that `key` names, from either half of `damaged`. Empty if both were altered.
+std::optional<Buffer> repair_manifest(const std::string& key, Bytes damaged);
 // Also reads format 1, which has one version per manifest. Fails with kDamaged.
 Expected<std::vector<catalog::Version>> parse_manifest(const std::string& key, Bytes manifest);
 

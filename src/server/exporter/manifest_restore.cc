@@ -11,6 +11,16 @@ namespace {
 constexpr std::size_t kMaxConcurrentReadCount = 32;
 constexpr std::size_t kMaxConcurrentCommitCount = 256;
 
+Expected<std::vector<catalog::Version>> parse_or_repair_manifest(const std::string& key,
+                                                                 Bytes manifest) {
+  Expected<std::vector<catalog::Version>> versions = parse_manifest(key, manifest);
+  if (versions) return versions;
+  const std::optional<Buffer> repaired = repair_manifest(key, manifest);
+  if (!repaired) return versions;
+  spdlog::warn("manifest {} is damaged, and is read from its intact half", key);
+  return parse_manifest(key, *repaired);
+}
+
 class ManifestRestore final : public Operation<std::vector<std::string>> {
  public:
   ManifestRestore(Context& context, std::vector<std::string> keys, ResultCallback callback)
@@ -40,7 +50,7 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
         key, 0, kMaxManifestSize, bind_step([this, key](const Expected<ObjectRange>& range) {
           --read_count_;
           handle_manifest(key, range.and_then([&](const ObjectRange& manifest) {
-            return parse_manifest(key, manifest.bytes.view);
+            return parse_or_repair_manifest(key, manifest.bytes.view);
           }));
           send_requests();
         }));

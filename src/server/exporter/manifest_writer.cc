@@ -17,7 +17,7 @@ void ManifestWriter::write_entry(catalog::Version version, EntryCallback callbac
   for (storage::Completion& completion : version.state.completions) {
     completion.is_notified |= context_.event_sender == nullptr;
   }
-  if (batches_.empty() || batches_.back().manifest.size() > kMaxManifestSize / 2) {
+  if (batches_.empty() || batches_.back().manifest.size() > kMaxManifestSize / 4) {
     batches_.emplace_back();
   }
   const std::uint32_t revision = version.state.manifest ? version.state.manifest->revision + 1 : 1;
@@ -41,7 +41,7 @@ void ManifestWriter::process(TimePoint now) {
   last_sequence_ = std::max<std::uint64_t>(
       std::max(last_sequence_, get_manifest_sequence(to_string_view(last_key))) + 1,
       std::max<std::int64_t>(context_.store.get_unix_seconds(), 0) * 1000);
-  const Payload payload = Payload::create(std::move(batch.manifest));
+  const Payload payload = Payload::create(duplicate_entries(batch.manifest));
   const std::string key =
       make_manifest_key({*context_.coordinator.get_cluster_id()}, last_sequence_, payload.sha256);
   store_metadata(

@@ -17,6 +17,11 @@ bool is_defect(const Error& error) {
   return error.cause == ErrorCause::kNotFound || error.cause == ErrorCause::kDamaged;
 }
 
+// A prefix from release 0.1.0, until its first check records its hash.
+bool lacks_checksum(const ExportRecord& object) {
+  return !object.sha256 && !find_checksum_list_key(object.key);
+}
+
 // The check may have used a record from before a removal. The result of the read is not awaited,
 // since it may need a repair that awaits the check.
 void report_loss(Context& context, const upload::VersionKey& key, const ExportRecord& object,
@@ -46,8 +51,11 @@ class ObjectCheck final : public Operation<ExportRecord> {
       // A lost object may have kept its tag.
       const bool trusts_tag =
           object_.status == ObjectStatus::kVerified && depth_ == CheckDepth::kTag;
+      ExpectedObject expected{object_.key, object_.size, object_.sha256,
+                              trusts_tag ? object_.tag : ""};
+      expected.needs_hash = lacks_checksum(object_);
       inspect_object(
-          context_, {object_.key, object_.size, object_.sha256, trusts_tag ? object_.tag : ""},
+          context_, std::move(expected),
           bind_success_step([this](const Inspection& result) { handle_inspection(result); }));
     }));
   }
@@ -56,6 +64,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
   void handle_inspection(const Inspection& inspection) {
     if (!inspection.is_intact()) return commit_loss("it " + inspection.defect);
     tag_ = inspection.tag;
+    if (!inspection.block_hashes.empty()) sha256_ = inspection.block_hashes.back().compute_digest();
     if (!find_checksum_list_key(object_.key)) return commit_changes();
     // A prefix is unreadable without its list, and a migrated one has no other checksum.
     check_blocks(object_.sha256 ? object_.size - 1 : 0);
@@ -76,6 +85,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
     current.status = ObjectStatus::kVerified;
     current.is_copy |= context_.config.evict;
     current.tag = tag_;
+    if (lacks_checksum(current)) current.sha256 = sha256_;
     if (current == object_) return finish(current);
     ++current.revision;
     context_.coordinator.commit_state(key_, {.exports = {current}},
@@ -99,6 +109,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
   ExportRecord object_;
   CheckDepth depth_;
   std::string tag_;
+  std::optional<Sha256Digest> sha256_;  // If the object was read.
 };
 
 // Returns bytes at once only if they come from the object that was verified. Any other result is
@@ -116,11 +127,12 @@ class ObjectRead final : public Operation<SharedBytes> {
         is_seal_compared_(is_seal_compared) {}
 
   void start() {
-    if (object_.status != ObjectStatus::kVerified) return check_object();
+    if (object_.status != ObjectStatus::kVerified || lacks_checksum(object_)) return check_object();
     const auto callback =
         bind_step([this](const Expected<ObjectRange>& range) { handle_range(range); });
-    const bool is_left_to_caller = is_seal_compared_ && object_.size > storage::kMaxReadSize;
-    if (is_left_to_caller || object_.is_partial || !object_.sha256) {
+    const bool is_left_to_caller =
+        is_seal_compared_ && !object_.is_partial && object_.size > storage::kMaxReadSize;
+    if (is_left_to_caller || find_checksum_list_key(object_.key)) {
       return read_checked_range(context_, object_, offset_, callback);
     }
     reader_.read_range(object_, offset_, callback);

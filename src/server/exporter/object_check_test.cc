@@ -243,5 +243,21 @@ TEST_F(ObjectReadTest, TheScrubReadsAnObjectWithoutARecordedTag) {
   EXPECT_EQ(get_record(file).state.exports.at(0).status, ObjectStatus::kLost);
 }
 
+TEST_F(ObjectReadTest, RecordsTheHashOfAPrefixWithoutAChecksumList) {
+  const TestFile file = make_test_file("log", 100);
+  storage::UploadState state = file.make_open_state();
+  state.exports = {{.key = ".partial/truck/log@0.50-of-100.1",
+                    .attempt = file.attempt,
+                    .size = 50,
+                    .is_partial = true}};
+  const Bytes prefix = file.content.view.first(50);
+  bucket_.replace_object(state.exports[0].key, {prefix.begin(), prefix.end()});
+  ASSERT_TRUE(harness_->merge_state(file.key, state));
+  EXPECT_TRUE(is_prefix(read_object(file), file, 50));
+  bucket_.replace_object(state.exports[0].key, Buffer(50));
+  EXPECT_FALSE(read_object(file));
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, ObjectStatus::kLost);
+}
+
 }  // namespace
 }  // namespace haul::exporter

@@ -24,7 +24,7 @@ class ObjectInspection final : public Operation<Inspection> {
       return report_defect(fmt::format("has {} bytes, expected {}", info.size, object_.size));
     }
     const bool is_unchanged = context_.target->has_reliable_tags() && tag_ == object_.verified_tag;
-    if (is_unchanged || !object_.sha256) return finish(Inspection{tag_});
+    if (object_.sha256 ? is_unchanged : !object_.needs_hash) return finish(Inspection{tag_});
     request_range({});
   }
 
@@ -57,7 +57,9 @@ class ObjectInspection final : public Operation<Inspection> {
   }
 
   void compare_digest(const Sha256Digest& digest) {
-    if (digest == object_.sha256) return finish(Inspection{tag_, "", std::move(block_hashes_)});
+    if (digest == object_.sha256.value_or(digest)) {
+      return finish(Inspection{tag_, "", std::move(block_hashes_)});
+    }
     report_defect(
         fmt::format("has SHA-256 {}, expected {}", to_hex(digest), to_hex(*object_.sha256)));
   }

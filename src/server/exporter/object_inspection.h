@@ -12,6 +12,7 @@ struct ExpectedObject {
   std::string verified_tag;            // If it is unchanged and reliable, the object is not read.
   // It is small and other exports wait for it, so it takes nothing from the memory budget.
   bool is_metadata = false;
+  bool needs_hash = false;  // It is read even without `sha256`.
 };
 
 struct Inspection {

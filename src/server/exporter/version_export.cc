@@ -74,6 +74,13 @@ class VersionExport final : public Operation<> {
       object.revision = lost->revision + 1;
     }
     store_metadata(context_, *find_checksum_list_key(object.key), Payload::create(std::move(list)),
+                   bind_success_step([this, object] { write_intent(object); }));
+  }
+
+  void write_intent(const storage::ExportRecord& object) {
+    const std::string name = object.key.substr(layout_.make_partial_prefix(version_).size());
+    store_metadata(context_, layout_.make_intent_directory(version_) + name,
+                   Payload::create({'\n'}),
                    bind_success_step([this, object] { write_object(object); }));
   }
 

@@ -53,8 +53,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   // attempt that began after the read, so the state is then read again.
   void list_partial_keys(const std::string& after) {
     if (unlisted_prefixes_.empty()) {
-      if (findings_.partial_keys.empty()) return write_manifest();
-      return read_state(&VersionPurge::write_manifest);
+      return list_intents("");
     }
     context_.target->list_objects(
         *unlisted_prefixes_.begin(), after,
@@ -70,6 +69,27 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     if (page.is_truncated) return list_partial_keys(page.keys.back());
     unlisted_prefixes_.erase(unlisted_prefixes_.begin());
     list_partial_keys("");
+  }
+
+  void list_intents(const std::string& after) {
+    context_.target->list_objects(
+        layout_.make_intent_directory(committed_.version), after,
+        bind_success_step([this](const KeyPage& page) { handle_intents(page); }));
+  }
+
+  // Deleting the key of an intent also deletes the parts that a killed server has left.
+  void handle_intents(const KeyPage& page) {
+    const std::string prefix = layout_.make_partial_prefix(committed_.version);
+    for (const std::string& intent_key : page.keys) {
+      const std::string key = prefix + intent_key.substr(intent_key.rfind('/') + 1);
+      if (const auto generation = find_partial_generation(key, prefix)) {
+        findings_.partial_keys[key] = *generation;
+        findings_.intent_keys.push_back(intent_key);
+      }
+    }
+    if (page.is_truncated) return list_intents(page.keys.back());
+    if (findings_.partial_keys.empty()) return write_manifest();
+    read_state(&VersionPurge::write_manifest);
   }
 
   // It precedes the deletion, so that a rebuild never restores a version without its object.

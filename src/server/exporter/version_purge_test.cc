@@ -184,6 +184,25 @@ TEST_F(PurgeTest, FailsWhileAFormerMountIsMissing) {
   }
 }
 
+TEST_F(PurgeTest, DeletesTheUnfinishedWriteOfAPrefix) {
+  std::string written_key;
+  std::set<std::string> deleted_keys;
+  select_fault_ = [&](RequestKind kind, const std::string& key) {
+    if (kind == RequestKind::kDelete) deleted_keys.insert(key);
+    if (kind == RequestKind::kCompleteMultipart) written_key = key;
+    return RequestFault{kind == RequestKind::kCompleteMultipart ? 1h : 0h};
+  };
+  const TestFile file = make_test_file("log", 3 * kPartSize);
+  harness_->upload_prefix(file, 2 * kPartSize);
+  run_for(2min);
+  coordinator_->rank = 1;
+  restart_server();
+  run_for(1s);
+  ASSERT_TRUE(remove_file(file));
+  EXPECT_THAT(deleted_keys, ::testing::Contains(written_key));
+  EXPECT_THAT(bucket_.list_objects(".haul/prefixes/", "").keys, IsEmpty());
+}
+
 class MigratedPurgeTest : public ExporterFixture {
  protected:
   // Release 0.1 has exported a prefix in generation 1, and the whole file in `generation`.

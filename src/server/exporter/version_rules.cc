@@ -191,6 +191,7 @@ DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& comm
   for (const auto& [partial_key, generation] : findings.partial_keys) {
     if (find_export_record(state, partial_key) == nullptr) add_key(partial_key, keeps_unrecorded);
   }
+  plan.deleted_keys.insert(findings.intent_keys.begin(), findings.intent_keys.end());
   if (state.seal) {
     for (const storage::Completion& completion : state.completions) {
       add_key(layout.make_attempt_key(key, state.seal->sha256, completion.attempt.ordinal),

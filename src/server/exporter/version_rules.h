@@ -57,6 +57,7 @@ std::set<std::string> list_partial_prefixes(const KeyLayout& layout,
 struct ArchiveFindings {
   // With the generation of each.
   std::map<std::string, std::uint64_t> partial_keys;
+  std::vector<std::string> intent_keys;  // See KeyLayout::make_intent_directory().
   // Another cluster uses the archive, and may rely on the same keys of release 0.1.
   bool is_shared = false;
 };
