@@ -7,7 +7,7 @@ whose last line had just committed, and `erase --older-than 2d` deleted it.
 
 **Fix.** A version's state has `last_append`: the time at which a server stored the end of the longest prefix. `erase` counts an incomplete version's age from it, and never
 from a truck's clock. For a file that has grown beyond its declared size, the listed `modification_time` is at least that time. A prefix from an earlier release is dated
-by its copy's `update_unix_seconds`.
+by its copy's `update_unix_seconds`. The agent also keeps the time of its source current: the Seal had repeated the time of the Open.
 
 **Rejected.** The copy's time alone rises with each repair, so replacing a disk would have renewed every abandoned prefix. Raising
 `modification_time_ns` in the state would have left the server's time in the completed version.

@@ -179,5 +179,20 @@ TEST_P(ArchiveTest, EmptyDisksReadTheArchiveBeforeTheyAnswer) {
   EXPECT_EQ(cluster_.reserve_ordinal(0, {"truck"}).value().get_epoch(), 2U);
 }
 
+TEST(ArchiveOutageTest, OpenSaysWhetherAnEvictedPrefixMayReturn) {
+  const auto archive = std::make_shared<TestArchiveContent>();
+  TestCluster cluster({.server_count = 1, .archive = archive});
+  const TestFile file = make_test_file("file", 100'000);
+  cluster.upload_prefix(0, file, 50'000);
+  cluster.export_prefix(file, 50'000, /*should_evict=*/true);
+  archive->is_down = true;
+  const ingest::OpenedReply opened = cluster.upload_prefix(0, file, 0).opened.value();
+  EXPECT_EQ(opened.resume_offset, 0U);
+  EXPECT_TRUE(opened.may_restore_prefix);
+  archive->is_down = false;
+  archive->objects.clear();
+  EXPECT_FALSE(cluster.upload_prefix(0, file, 0).opened.value().may_restore_prefix);
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing

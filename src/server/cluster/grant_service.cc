@@ -1,5 +1,7 @@
 #include "server/cluster/grant_service.h"
 
+#include "server/cluster/highest_ordinal.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -26,25 +28,18 @@ void GrantService::start_grant(Queues::iterator queue) {
   GrantReply& reply = queue->second.front().reply;
   reply.standing = copies_.get_standing(queue->first.truck);
   if (!reply.standing.is_current) return finish_grant(queue, std::nullopt);
-  if (!queue->first.name.empty()) return read_page(queue, std::nullopt);
+  if (!queue->first.name.empty()) {
+    return find_highest_ordinal(context_, queue->first,
+                                [this, queue](const Expected<upload::Ordinal>& highest) {
+                                  if (!highest) return finish_grant(queue, highest.error());
+                                  queue->second.front().reply.highest_ordinal = *highest;
+                                  decide_grant(queue);
+                                });
+  }
   reply.highest_ordinal =
       upload::Ordinal::create(context_.store.get_highest_epoch(queue->first.truck), 0)
           .value_or(upload::Ordinal{});
   decide_grant(queue);
-}
-
-void GrantService::read_page(Queues::iterator queue, std::optional<VersionKey> after) {
-  context_.store.scan_records(
-      {.truck = queue->first.truck, .name = queue->first.name, .after = std::move(after)},
-      context_.defer_callback([this, queue](Expected<storage::ScanPage> page) {
-        if (!page) return finish_grant(queue, page.error());
-        upload::Ordinal& highest = queue->second.front().reply.highest_ordinal;
-        for (const storage::UploadRecord& record : page->records) {
-          highest = std::max(highest, record.state.get_highest_ordinal());
-        }
-        if (page->next) return read_page(queue, std::move(page->next));
-        decide_grant(queue);
-      }));
 }
 
 void GrantService::decide_grant(Queues::iterator queue) {

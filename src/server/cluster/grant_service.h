@@ -21,7 +21,6 @@ class GrantService {
   using Queues = std::map<VersionKey, std::vector<PendingGrant>>;
 
   void start_grant(Queues::iterator queue);
-  void read_page(Queues::iterator queue, std::optional<VersionKey> after);
   void decide_grant(Queues::iterator queue);
   void finish_grant(Queues::iterator queue, const std::optional<Error>& error);
 

@@ -72,7 +72,8 @@ struct WriteOpening {
   std::uint64_t expected_size = 0;
   std::optional<Sha256Digest> expected_sha256;
   std::int64_t modification_time_ns = 0;
-  HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns)
+  bool checks_order = false;
+  HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order)
 };
 
 struct WriteSeal {
@@ -122,9 +123,10 @@ struct WriteStatus {
   bool is_repairing = false;       // It is fetching the requested repair_size.
   std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
   bool is_unrepairable = false;  // Its latest repair has shown that no source can extend its copy.
+  std::uint64_t outranking_epoch = 0;  // For `checks_order`.
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
               required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
-              appended_state, is_unrepairable)
+              appended_state, is_unrepairable, outranking_epoch)
 };
 
 // One server's durable record of a version.

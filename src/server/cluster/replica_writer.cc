@@ -1,5 +1,6 @@
 #include "server/cluster/replica_writer.h"
 
+#include "server/cluster/highest_ordinal.h"
 #include "server/cluster/sync_operation.h"
 
 #include "base/prefetch.h"
@@ -72,6 +73,7 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
                      .expected_size = opening.expected_size,
                      .expected_sha256 = opening.expected_sha256,
                      .modification_time_ns = opening.modification_time_ns},
+      checks_order_(opening.checks_order),
       record_{opening.key} {}
 
 void ReplicaWriter::load_record() {
@@ -99,8 +101,9 @@ void ReplicaWriter::start_attempt() {
     // While it is open, the store evicts nothing.
     open_copy_writer();
     // Otherwise the attempt is stored with its first bytes.
-    is_storing_attempt_ =
-        status_.required_size > 0 && record_.state.latest_attempt < attempt_state_.latest_attempt;
+    const bool is_empty = checks_order_ && attempt_state_.expected_size == 0;
+    is_storing_attempt_ = (status_.required_size > 0 || is_empty) &&
+                          record_.state.latest_attempt < attempt_state_.latest_attempt;
   }
   if (is_storing_attempt_) {
     context_.store.merge_state(get_key(), attempt_state_,
@@ -110,7 +113,23 @@ void ReplicaWriter::start_attempt() {
                                  mark_changed();
                                }));
   }
+  if (checks_order_) find_outranking_epoch();
   for (WriteRequest& request : std::exchange(early_requests_, {})) apply_request(request);
+}
+
+// Only an agent that started before another one of its truck pays for the scan.
+void ReplicaWriter::find_outranking_epoch() {
+  const std::uint64_t epoch = attempt_state_.latest_attempt.ordinal.get_epoch();
+  if (context_.store.get_highest_epoch(get_key().truck) <= epoch) return;
+  is_reading_name_ = true;
+  find_highest_ordinal(context_, get_key(),
+                       bind_callback([this, epoch](const Expected<upload::Ordinal>& highest) {
+                         is_reading_name_ = false;
+                         if (!highest) return refuse_writes(highest.error());
+                         if (highest->get_epoch() > epoch)
+                           status_.outranking_epoch = highest->get_epoch();
+                         mark_changed();
+                       }));
 }
 
 void ReplicaWriter::handle_request(WriteRequest request) {
@@ -338,7 +357,7 @@ void ReplicaWriter::describe_prefix(WriteStatus& status) const {
 bool ReplicaWriter::send_status() {
   is_changed_ = false;
   // Each of these ends with another change.
-  if (is_writer_opening_ || is_storing_attempt_ ||
+  if (is_writer_opening_ || is_storing_attempt_ || is_reading_name_ ||
       (sealing_ == Step::kRunning && (record_.copy.is_absent() || record_.copy.is_verified()))) {
     return false;
   }

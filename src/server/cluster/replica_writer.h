@@ -44,6 +44,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   auto bind_callback(Handler handler);
 
   void start_attempt();
+  void find_outranking_epoch();
   void apply_request(WriteRequest& request);
   void append_chunk(std::uint64_t offset, SharedBytes chunk,
                     const std::optional<Sha256State>& base_state);
@@ -66,6 +67,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   const OperationId operation_id_;
   const PartitionIndex partition_;
   const UploadState attempt_state_;
+  const bool checks_order_;
 
   storage::UploadRecord record_;
   bool is_loaded_ = false;
@@ -75,6 +77,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   bool needs_hash_state_ = false;
   bool is_changed_ = false;
   bool is_storing_attempt_ = false;
+  bool is_reading_name_ = false;
 
   std::unique_ptr<storage::CopyWriter> writer_;
   std::uint64_t writer_number_ = 0;

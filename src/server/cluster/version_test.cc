@@ -79,6 +79,19 @@ TEST_F(VersionTest, SendAndAgentOvertakeEachOther) {
   EXPECT_TRUE(is_content(read_latest(2), first_));
 }
 
+TEST_F(VersionTest, AgentLearnsOfAHigherEpochOnlyUnderTheSameName) {
+  ASSERT_TRUE(cluster_.upload_file(0, first_, Ordinal::create(2, 1).value()).is_completed);
+  const auto find_outranking_epoch = [&](const TestFile& file) {
+    const ingest::WriterId writer = cluster_.send_request(
+        1, ingest::OpenRequest{
+               .key = file.key, .ordinal = cluster_.take_ordinal(), .checks_order = true});
+    cluster_.run_for(1s);
+    return cluster_.get_log(writer).opened.value().outranking_epoch;
+  };
+  EXPECT_EQ(find_outranking_epoch(second_), 2U);
+  EXPECT_EQ(find_outranking_epoch(make_test_file("other", 10)), 0U);
+}
+
 TEST_F(VersionTest, AttemptThatCommitsLateDoesNotBecomeTheLatest) {
   const Ordinal early_ordinal = cluster_.reserve_ordinal(0, {"truck", "name"}).value();
   send_file(1, second_);

@@ -27,10 +27,11 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
       resources_(resources),
       writer_id_(writer_id),
       known_committed_offset_(request.known_committed_offset),
-      stream_{.channel = select_channel(request),
-              .opening = {std::move(request.key), request.ordinal, request.expected_size,
-                          request.expected_sha256, request.modification_time_ns},
-              .window = AppendWindow(resources.retained_bytes)},
+      stream_{
+          .channel = select_channel(request),
+          .opening = {std::move(request.key), request.ordinal, request.expected_size,
+                      request.expected_sha256, request.modification_time_ns, request.checks_order},
+          .window = AppendWindow(resources.retained_bytes)},
       progress_time_(context.now) {}
 
 void WriteOperation::append_data(const ingest::AppendRequest& request) {
@@ -215,7 +216,10 @@ void WriteOperation::report_open(const WriteStatus* commit) {
       .resume_offset = committed_offset_,
       .resume_state = committed_offset_ > 0 ? commit->hash_state : Sha256State{},
       .seal = quorum_.get_highest(&WriteStatus::seal),
-      .generation = quorum_.get_highest(&WriteStatus::removal_count) + 1};
+      .generation = quorum_.get_highest(&WriteStatus::removal_count) + 1,
+      .outranking_epoch = quorum_.get_highest(&WriteStatus::outranking_epoch),
+      .may_restore_prefix = committed_offset_ < quorum_.get_highest(&WriteStatus::required_size) &&
+                            !quorum_.get_highest(&WriteStatus::is_unrepairable)};
   if (!reply.resume_state && !reply.seal && stream_.seal) reply.seal = stream_.seal->seal;
   if (committed_offset_ < known_committed_offset_) {
     context_.record_lost_commit(stream_.opening.key, known_committed_offset_, committed_offset_);

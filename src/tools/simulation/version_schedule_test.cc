@@ -39,12 +39,15 @@ class VersionScheduleTest : public ClusterFixture {
     set_others_reachable(true);
     cluster_.get_truck(0).start_process();
   }
-  InodePtr spool_and_kill(const Buffer& content) {
+  // Only first_ has received the file's first bytes, or with `awaits_seal` its Seal.
+  InodePtr spool_and_kill(const Buffer& content, bool awaits_seal = false) {
     set_others_reachable(false);
     cluster_.run_for(5s);
     InodePtr inode = spool_file(content);
-    EXPECT_TRUE(
-        cluster_.run_until(30s, [&] { return !get_agent().get_checker().get_keys().empty(); }));
+    EXPECT_TRUE(cluster_.run_until(30s, [&] {
+      return !get_agent().get_checker().get_keys().empty() &&
+             (!awaits_seal || cluster_.get_world().get_history().uploads.back().may_complete);
+    }));
     begin_delay();
     get_agent().kill_process();
     set_others_reachable(true);
@@ -114,6 +117,22 @@ TEST_F(VersionScheduleTest, SealOfAKilledSendArrivesAfterTheNextSend) {
   end_delay();
   expect_latest(first_, file_y_);
 }
+
+class AbandonedFileScheduleTest
+    : public VersionScheduleTest,
+      public testing::WithParamInterface<std::tuple<std::size_t, bool>> {};
+
+TEST_P(AbandonedFileScheduleTest, DoesNotOvertakeALaterSend) {
+  const auto [size, awaits_seal] = GetParam();
+  spool_and_kill(Buffer(size, 'a'), awaits_seal);
+  get_agent().get_spool().delete_file("clip");
+  ASSERT_TRUE(upload_file(file_y_));
+  end_delay();
+  expect_latest(first_, file_y_);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, AbandonedFileScheduleTest,
+                         testing::Combine(testing::Values(0, 1000), testing::Bool()));
 
 TEST_F(VersionScheduleTest, OrderDoesNotDependOnTheClockOfTheEntryServer) {
   set_others_reachable(false);
@@ -341,14 +360,14 @@ TEST_F(VersionScheduleTest, FileIsRewrittenWhileItsAppendIsDelayed) {
 
 // C8
 TEST_F(VersionScheduleTest, FileGrowsWhileItsSealIsDelayed) {
-  const InodePtr inode = spool_and_kill(Buffer(1000, 'a'));
+  const InodePtr inode = spool_and_kill(Buffer(1000, 'a'), /*awaits_seal=*/true);
   get_agent().get_spool().write_file(*inode, Buffer(2000, 'a'));
   restart_agent_and_drain();
   expect_latest_size(first_, 2000);
 }
 
 TEST_F(VersionScheduleTest, RestartAfterTheSealCausesNoSecondEvent) {
-  spool_and_kill(Buffer(1000, 'a'));
+  spool_and_kill(Buffer(1000, 'a'), /*awaits_seal=*/true);
   restart_agent_and_drain();
   cluster_.run_for(5min);
   EXPECT_EQ(cluster_.get_webhook().get_event_count(), 1U);

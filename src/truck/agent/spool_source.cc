@@ -80,6 +80,7 @@ void SpoolSource::set_condition(const FileCondition& condition) {
   if (is_modified && is_seal_irrevocable_) return fail_with_mismatch("it was already sealed");
   const bool is_longer = stat.size > old_version.stat.size;
   has_grown_ |= is_longer;
+  description_.modification_time_ns = stat.modification_time_ns;
   if (get_record().is_followed) {
     // write() moves the modification time before the size, so an append can cause a needless pass.
     needs_verification_ |= is_modified && !is_longer;
@@ -130,7 +131,12 @@ void SpoolSource::prepare_upload(upload::Rank rank) {
                   .is_resumed = std::exchange(was_offered_, true),
                   .supplies_ordinal = true,
                   .opens_at_once = record.is_followed,
-                  .rank = rank};
+                  .rank = rank,
+                  .checks_order = true};
+}
+
+bool SpoolSource::check_order(std::uint64_t outranking_epoch) {
+  return !failure_ && context_.instances.check_epoch(record_number_, outranking_epoch);
 }
 
 bool SpoolSource::is_proven() const {

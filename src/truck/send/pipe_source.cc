@@ -7,7 +7,7 @@
 namespace haul::send {
 
 PipeSource::PipeSource(runtime::EventLoop& loop, std::string name)
-    : loop_(loop), description_{.name = std::move(name)} {
+    : loop_(loop), description_{.name = std::move(name), .is_single_pass = true} {
   SecureRandom().fill_bytes(description_.upload_id);
 }
 

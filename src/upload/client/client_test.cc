@@ -1,5 +1,6 @@
 // The queue, resumption, the deadline and the choice of server.
 #include "transport/tls/authority/authority.h"
+#include "upload/client/testing/growing_source.h"
 #include "upload/client/testing/upload_fixture.h"
 
 namespace haul::upload {
@@ -135,6 +136,37 @@ TEST_F(ClientTest, ReportsTheServersRefusal) {
   EXPECT_EQ(failure.error.cause, ErrorCause::kUnavailable);
   EXPECT_THAT(failure.error.message, HasSubstr("the disk is full"));
   EXPECT_LT(get_time(), 1s);
+}
+
+TEST_F(ClientTest, ASinglePassSourceOpensAgainAfterATemporaryRefusal) {
+  start_two_paths();
+  servers_[0].ingest->open_failure = ingest::FailedReply{{ErrorCause::kIo, "a write failed"}};
+  const auto source = std::make_shared<GrowingSource>("stream");
+  source->description.is_single_pass = true;
+  source->append_bytes(1000);
+  source->finish_content();
+  enqueue_source(source);
+  run_until(3s);
+  servers_[0].ingest->open_failure.reset();
+  run_until(10s);
+  EXPECT_EQ(find_events(EventKind::kCompleted).size(), 1U);
+}
+
+TEST_F(ClientTest, WaitsForAPrefixThatTheServerMayRestore) {
+  start_two_paths();
+  const auto source = std::make_shared<GrowingSource>("stream");
+  source->append_bytes(1000);
+  enqueue_source(source);
+  run_until(5s);
+  source->first_offset = 1000;
+  servers_[0].ingest->is_prefix_unavailable = true;
+  source->append_bytes(1000);
+  source->finish_content();
+  run_until(8s);
+  EXPECT_EQ(find_events(EventKind::kOpened).size(), 1U);
+  servers_[0].ingest->is_prefix_unavailable = false;
+  run_until(15s);
+  EXPECT_EQ(find_events(EventKind::kCompleted).size(), 1U);
 }
 
 TEST_F(ClientTest, FailsAtOnceWithAnotherAuthority) {

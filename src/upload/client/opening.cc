@@ -23,7 +23,7 @@ Opening::Opening(TimePoint now, Handle handle, const Upload& upload, OutgoingStr
                        upload.open_count > (is_content_addressed_ ? 2 : 1) ||
                        upload.source->get_description().is_resumed),
       has_ordinal_(upload.ordinal.is_assigned()),
-      has_seal_(upload.seal) {}
+      has_seal_(upload.get_sendable_seal()) {}
 
 void Opening::attach_connection(Connection& connection, const Upload& upload) {
   if (std::ranges::count(connection_ids_, connection.get_id()) > 0) return;
@@ -33,22 +33,22 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
     connection.queue_message(Attach{handle_, opened_.reassembler_id});
     if (!description.supplies_ordinal)
       connection.queue_message(AssignOrdinal{handle_, upload.ordinal});
-    if (!upload.seal) return;
-    return connection.queue_message(
-        SealUpload{handle_, *upload.seal, description.modification_time_ns});
+    const std::optional<Seal> seal = upload.get_sendable_seal();
+    if (!seal) return;
+    return connection.queue_message(SealUpload{handle_, *seal, description.modification_time_ns});
   }
-  connection.queue_message(
-      Open{.handle = handle_,
-           .name = description.name,
-           .upload_id = description.upload_id,
-           .ordinal = upload.ordinal,
-           .should_reserve = !description.supplies_ordinal,
-           .priority = upload.rank.priority,
-           .expected_size = upload.get_size(),
-           .modification_time_ns = description.modification_time_ns,
-           .known_committed_offset = upload.committed_offset,
-           .seal = upload.seal,
-           .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_});
+  connection.queue_message(Open{.handle = handle_,
+                                .name = description.name,
+                                .upload_id = description.upload_id,
+                                .ordinal = upload.ordinal,
+                                .should_reserve = !description.supplies_ordinal,
+                                .priority = upload.rank.priority,
+                                .expected_size = upload.get_size(),
+                                .modification_time_ns = description.modification_time_ns,
+                                .known_committed_offset = upload.committed_offset,
+                                .seal = upload.get_sendable_seal(),
+                                .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_,
+                                .checks_order = upload.needs_order_check()});
 }
 
 void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {
@@ -59,9 +59,9 @@ void Opening::update_connections(TimePoint now, const ConnectionPool& pool, cons
     activity_time_ = now;
     for (const ConnectionId id : connection_ids_) pool.find_connection(id)->queue_message(message);
   };
-  if (upload.seal && !std::exchange(has_seal_, true)) {
-    send_message(
-        SealUpload{handle_, *upload.seal, upload.source->get_description().modification_time_ns});
+  if (const std::optional<Seal> seal = upload.get_sendable_seal();
+      seal && !std::exchange(has_seal_, true)) {
+    send_message(SealUpload{handle_, *seal, upload.source->get_description().modification_time_ns});
   }
   if (upload.ordinal.is_assigned() && !std::exchange(has_ordinal_, true)) {
     send_message(AssignOrdinal{handle_, upload.ordinal});
@@ -109,6 +109,8 @@ Expected<std::optional<Opened>> Opening::check_opening(Upload& upload) {
                       "the server has {} bytes of an upload of size={}", stored_size,
                       upload.seal->size);
   }
+  upload.is_attempt_committed |=
+      opened_.committed_offset > 0 || (upload.seal && upload.seal->size == 0);
   if (state_ == State::kOpen) return std::nullopt;
   if (opened_.resume_state) {
     const Expected<bool> is_checked = upload.source->check_prefix(*opened_.resume_state);
@@ -119,6 +121,11 @@ Expected<std::optional<Opened>> Opening::check_opening(Upload& upload) {
     return std::nullopt;
   }
   state_ = State::kOpen;
+  if (upload.needs_order_check()) {
+    // A stored Seal under a random id is this file's own, whose completion may precede the others.
+    const bool is_saved = stored_seal && !is_content_addressed_;
+    upload.is_order_checked = upload.source->check_order(is_saved ? 0 : opened_.outranking_epoch);
+  }
   upload.sent_offset = std::max(upload.sent_offset, opened_.resume_offset);
   upload.received_offset = std::max(upload.received_offset, opened_.resume_offset);
   return opened_;

@@ -71,7 +71,8 @@ void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
   } else if (const auto* opened = std::get_if<Opened>(&reply)) {
     // Only a server that has the discarded bytes can continue, so the client waits for one.
     const std::uint64_t first_offset = upload->source->get_first_offset();
-    if (opened->resume_offset < first_offset && pool_.get_server_count() > 1) {
+    if (opened->resume_offset < first_offset &&
+        (pool_.get_server_count() > 1 || opened->may_restore_prefix)) {
       close_handle(handle);
       return delay_reopening(
           now, *upload,
@@ -112,7 +113,8 @@ void Sender::handle_failure(TimePoint now, Upload& upload, const Failed& failed)
   const SocketAddress server = pool_.get_server();
   const Error error{failed.cause, fmt::format("server {}: {}", server.to_string(), failed.message)};
   if (error.cause == ErrorCause::kRemoved) return queue_.record_removal(upload, server, error);
-  if (!failed.should_reopen) return queue_.fail_upload(upload, server, error);
+  const bool must_wait = error.is_temporary() && upload.source->get_description().is_single_pass;
+  if (!failed.should_reopen && !must_wait) return queue_.fail_upload(upload, server, error);
   delay_reopening(now, upload, error.message);
 }
 

@@ -33,7 +33,18 @@ struct Upload {
   std::uint32_t reopen_count = 0;
   TimePoint reopen_time;
   Handle handle = 0;  // 0 while it is not open.
+  // See SourceDescription::checks_order.
+  bool is_order_checked = false;
+  bool is_attempt_committed = false;
 
+  [[nodiscard]] bool needs_order_check() const {
+    return source->get_description().checks_order && !is_order_checked;
+  }
+  [[nodiscard]] std::optional<Seal> get_sendable_seal() const {
+    const bool is_held =
+        source->get_description().checks_order && !(is_order_checked && is_attempt_committed);
+    return is_held ? std::nullopt : seal;
+  }
   [[nodiscard]] std::uint64_t get_size() const {
     return seal ? seal->size : std::max(available_size, source->get_description().expected_size);
   }

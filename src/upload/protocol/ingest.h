@@ -38,6 +38,9 @@ struct OpenRequest {
   std::int64_t modification_time_ns = 0;  // Since 1970.
   // The highest offset that the truck was told. It only counts bytes that have been lost.
   std::uint64_t known_committed_offset = 0;
+  // Asks for OpenedReply::outranking_epoch. With an expected_size of 0, that reply also follows the
+  // commit of the attempt.
+  bool checks_order = false;
 };
 
 // A writer's appends are one content. They may precede OpenedReply if they start at offset 0. If
@@ -80,6 +83,10 @@ struct OpenedReply {
   // Of an earlier attempt. The version takes no other Seal, and no byte beyond this one.
   std::optional<upload::Seal> seal;
   std::uint64_t generation = 1;  // One more than the number of times that it was removed.
+  // The highest epoch of the name's attempts, if that is above this attempt's; otherwise 0.
+  std::uint64_t outranking_epoch = 0;
+  // Bytes beyond resume_offset are only unavailable for now, so a later open may resume after them.
+  bool may_restore_prefix = false;
 };
 
 // Sent after each commit that raises the offset, whichever writer supplied the bytes. The last one

@@ -78,8 +78,10 @@ struct Open {
   // Data may precede the truck's check of Opened::resume_state, and another process may have sent
   // other bytes under this id. The server then refuses to skip any byte.
   bool sends_unchecked_data = false;
+  bool checks_order = false;  // See ingest::OpenRequest.
   HAUL_FIELDS(handle, name, upload_id, ordinal, should_reserve, priority, expected_size,
-              modification_time_ns, known_committed_offset, seal, sends_unchecked_data)
+              modification_time_ns, known_committed_offset, seal, sends_unchecked_data,
+              checks_order)
 };
 
 struct AssignOrdinal {
@@ -213,8 +215,11 @@ struct Opened {
   std::optional<Sha256State> resume_state;
   std::optional<Seal> seal;      // Of an earlier attempt.
   std::uint64_t generation = 1;  // One more than the number of times that the version was removed.
+  // See ingest::OpenedReply.
+  std::uint64_t outranking_epoch = 0;
+  bool may_restore_prefix = false;
   HAUL_FIELDS(handle, reassembler_id, committed_offset, resume_offset, resume_state, seal,
-              generation)
+              generation, outranking_epoch, may_restore_prefix)
 };
 
 struct Committed {

@@ -27,7 +27,8 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
                             .priority = open.priority,
                             .expected_size = open.expected_size,
                             .modification_time_ns = open.modification_time_ns,
-                            .known_committed_offset = open.known_committed_offset});
+                            .known_committed_offset = open.known_committed_offset,
+                            .checks_order = open.checks_order});
     is_reserving_ = open.should_reserve && !open.ordinal.is_assigned();
     if (is_reserving_)
       requests.emplace_back(ingest::ReserveRequest{truck, open.name, 0, open.upload_id});
@@ -120,7 +121,9 @@ UploadReply ServerUpload::handle_reply(const ingest::IngestReply& reply, Request
                .resume_offset = opened->resume_offset,
                .resume_state = opened->resume_offset > 0 ? opened->resume_state : std::nullopt,
                .seal = opened->seal,
-               .generation = opened->generation};
+               .generation = opened->generation,
+               .outranking_epoch = opened->outranking_epoch,
+               .may_restore_prefix = opened->may_restore_prefix};
     skip_to(opened->resume_offset);
     return opened_;
   }

@@ -34,6 +34,7 @@ class GrowingSource final : public Source {
 
   [[nodiscard]] const SourceDescription& get_description() const override { return description; }
   [[nodiscard]] std::uint64_t get_available_size() const override { return content_.size(); }
+  [[nodiscard]] std::uint64_t get_first_offset() const override { return first_offset; }
   [[nodiscard]] Ordinal get_ordinal() const override { return ordinal_; }
   Expected<std::optional<Seal>> poll_seal() override {
     if (!is_finished_ || hashed_size_ < content_.size()) return std::nullopt;
@@ -57,6 +58,7 @@ class GrowingSource final : public Source {
   void set_ready_handler(const std::function<void()>& handler) override { handler_ = handler; }
 
   SourceDescription description;
+  std::uint64_t first_offset = 0;
 
  private:
   void record_hashing(std::uint64_t size) {

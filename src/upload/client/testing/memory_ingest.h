@@ -28,6 +28,7 @@ class MemoryIngest {
   std::optional<std::string> blocked_name;                 // Never committed.
   bool is_blocked = false;                                 // Nothing is committed or released.
   std::uint64_t max_upload_size = UINT64_MAX;              // Checked at each open.
+  bool is_prefix_unavailable = false;  // Each open resumes at 0, with may_restore_prefix.
   std::uint64_t appended_bytes = 0;
   std::uint64_t reservation_count = 0;
   std::vector<ingest::OpenRequest> open_requests;
@@ -96,6 +97,9 @@ class MemoryIngest {
     if (open_failure) return reply_sink_({id, *open_failure});
     if (open.expected_size > max_upload_size)
       return reply_sink_({id, ingest::FailedReply{{ErrorCause::kLimitExceeded, "too large"}}});
+    if (is_prefix_unavailable) {
+      return reply_sink_({id, ingest::OpenedReply{.may_restore_prefix = true}});
+    }
     Content& content = contents[open.key];
     content.ordinal = open.ordinal;
     writers_[id] = {open.key, content.committed_offset};

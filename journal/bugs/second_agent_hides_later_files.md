@@ -1,0 +1,16 @@
+# A second agent hid the first one's later files
+
+**Found by** the developers' model check; recorded_server/second_agent_hides_later_files.py shows it. After `agent --once` on another spool, the running agent's newer file of the same name was not the latest.
+
+**Cause.** An agent kept the epoch of its start, so two agents were ordered by their starts.
+
+**Fix.** The first Open of an agent's attempt asks whether the name has an attempt of a higher epoch. If that attempt is not the agent's own, the agent sends no Seal, reserves a new epoch, and continues the same bytes under a new ordinal.
+Other names do not wait. A replica reads the name's versions only if the truck has a higher epoch than the attempt.
+
+**Rejected.** Renewing whenever the truck has a higher epoch would make two running agents use one epoch per file. Checking in the reply to the Seal gives a file two events (`CHECK_AFTER_SEAL` in `models/order.m`).
+
+**Not covered.** The check uses the replicas that answer, because running agents must save files without current ones. It misses the other agent's file if one replica that has it is unreachable and the other has an old disk.
+
+**Cost.** One field in Opened. Each change of a name's writer from the later agent to the earlier one uses an epoch, and that file waits for two current replicas.
+
+**Test.** `test_running_agent_outranks_an_agent_that_started_later`, and `VersionTest.AgentLearnsOfAHigherEpochOnlyUnderTheSameName`.
