@@ -56,17 +56,13 @@ class UpgradeScenario(Scenario):
 class LostObjectScenario(Scenario):
     """The archive loses the first object of half of the versions that `haul send` saves.
 
-    Their trucks send some of them again, which must restore them. No server is destroyed, since its
-    replacement would wait for an operator: it may have had the last copy of such a version.
+    Their trucks send some of them again, which must restore them.
     """
 
     def _apply_server_faults(self) -> None:
         with ThreadPoolExecutor(1) as pool:
             task = pool.submit(self._delete_objects)
-            self.recorder.sleep_until(25)
-            self._cycle_power([self.servers[1]], 33)
-            self.recorder.sleep_until(85)
-            self._pause_server(self.servers[2], 95)
+            super()._apply_server_faults()
             task.result()
 
     def _delete_objects(self) -> None:

@@ -90,7 +90,11 @@ class ComparedRead final : public Operation {
 
   [[nodiscard]] bool is_reply_expected() const {
     return std::ranges::any_of(sources_, [&](const Source& source) {
-      return !source.reply && !context_.is_silent(source.server);
+      // A transfer over a slow link also delays acknowledgements.
+      const PeerLink* link = context_.links.find_link(source.server);
+      return !source.reply &&
+             (!context_.is_silent(source.server) ||
+              link->get_transfer_time() > context_.now - context_.config.operation_timeout);
     });
   }
 

@@ -169,6 +169,28 @@ Error Context::make_unavailable_error(std::string_view cause) {
                       placement ? cause : "it has not received the cluster map")};
 }
 
+bool Context::has_lost_data(ServerId server) const {
+  if (server == self) return condition.has_lost_data;
+  const PeerLink* link = links.find_link(server);
+  return link != nullptr && link->get_condition().has_lost_data;
+}
+
+std::optional<Error> Context::find_data_loss(const std::optional<std::string>& truck) const {
+  if (condition.has_lost_data) return Error{ErrorCause::kUnavailable, config.loss_message};
+  for (const ServerId peer : links.list_peers()) {
+    const ServerEntry* server = placement->find_server(peer);
+    if (server == nullptr || !server->is_member() || !has_lost_data(peer) ||
+        (truck && !placement->get_replicas(*truck).contains(peer))) {
+      continue;
+    }
+    return Error{ErrorCause::kUnavailable,
+                 fmt::format("the data directory of server {} was deleted or replaced, so earlier "
+                             "files are unknown; see its status",
+                             server->name)};
+  }
+  return std::nullopt;
+}
+
 std::optional<Error> Context::find_suspension() const {
   if (cluster_mismatch) return Error{ErrorCause::kUnavailable, cluster_mismatch->message};
   const auto describe_rebuild = [](const std::string& name) {

@@ -118,6 +118,10 @@ class Context {
                           std::uint64_t resume_offset);
   // Set while no upload, reservation or query may be answered, whatever the replicas say.
   [[nodiscard]] std::optional<Error> find_suspension() const;
+  // As of its latest frame.
+  [[nodiscard]] bool has_lost_data(ServerId server) const;
+  // Set if a version of `truck`, or without one of any truck, may exist that no replica knows.
+  [[nodiscard]] std::optional<Error> find_data_loss(const std::optional<std::string>& truck) const;
 
   const NodeConfig config;
   const ServerId self;

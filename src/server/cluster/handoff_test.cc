@@ -57,6 +57,38 @@ TEST_F(HandoffTest, ReplacesAServerThatStaysLost) {
   expect_placed_files({0, 2, 3});
 }
 
+TEST_F(HandoffTest, LostObjectsDoNotBlockTheReplacementOfADeadServer) {
+  for (const TestFile& file : files_)
+    cluster_.export_prefix(file, file.seal.size, /*should_evict=*/true);
+  archive_->objects.clear();
+  for (const TestFile& file : files_) ASSERT_FALSE(cluster_.read_file(0, file));
+  cluster_.cut_power(1);
+  cluster_.publish_map(drain_server(cluster_.get_map(), "server-1", false).value());
+  EXPECT_FALSE(cluster_.run_handoff(20s));
+  EXPECT_TRUE(cluster_.run_handoff());
+  for (const TestFile& file : files_) {
+    EXPECT_TRUE(has_error(cluster_.read_file(0, file), ErrorCause::kDamaged));
+  }
+}
+
+TEST_F(HandoffTest, ReceiverReportsThatItLacksSpace) {
+  const TestFile large = make_test_file("large", 20'000'000, 1, "truck-0");
+  ASSERT_TRUE(cluster_.upload_file(0, large).is_completed);
+  const std::vector<std::size_t> replicas = cluster_.get_replicas("truck-0");
+  const std::size_t receiver = 6 - replicas[0] - replicas[1] - replicas[2];
+  std::uint64_t& capacity_bytes = cluster_.get_disk(receiver).get_conditions().capacity_bytes;
+  const std::uint64_t free_bytes = cluster_.get_store(receiver).get_statistics().free_bytes;
+  const std::uint64_t full_capacity =
+      std::exchange(capacity_bytes, capacity_bytes - free_bytes + 10'000'000);
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(replicas[0]).name, false).value());
+  ASSERT_FALSE(cluster_.run_handoff(10s));
+  EXPECT_TRUE(cluster_.get_node(receiver).get_report().lacks_space);
+  capacity_bytes = full_capacity;
+  EXPECT_TRUE(cluster_.run_handoff());
+  EXPECT_FALSE(cluster_.get_node(receiver).get_report().lacks_space);
+}
+
 TEST_F(HandoffTest, AddsAServerWhileAnotherIsDown) {
   cluster_.cut_power(1);
   cluster_.publish_map(add_spare());

@@ -18,6 +18,20 @@ std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
   return std::nullopt;
 }
 
+// An equal id proves no refill: the map, or a peer that has lost its disk too, may have supplied
+// it.
+bool IndexRestoration::has_lost_data() const {
+  const std::optional<ClusterId>& previous_id = context_.config.previous_cluster_id;
+  if (!previous_id || !metadata_.get_cluster_id()) return false;
+  return previous_id != metadata_.get_cluster_id() || lacks_refill();
+}
+
+bool IndexRestoration::lacks_refill() const {
+  return metadata_.is_blank() && context_.archive == nullptr &&
+         catch_up_state_.has_partition_without_history() &&
+         context_.config.previous_cluster_id == metadata_.get_cluster_id();
+}
+
 void IndexRestoration::advance_restoration() {
   if (!metadata_.is_blank() && !context_.may_lack_history) return;
   const std::optional<catalog::RestoreScope> scope = find_scope();
@@ -39,7 +53,8 @@ void IndexRestoration::advance_restoration() {
 // For a blank disk, every manifest is recent.
 void IndexRestoration::accept_history() {
   context_.may_lack_history = false;
-  if (metadata_.is_blank()) metadata_.clear_blank();
+  // While it is blank, no peer and no later start takes this disk for a source of history.
+  if (metadata_.is_blank() && !lacks_refill()) metadata_.clear_blank();
 }
 
 }  // namespace haul::cluster

@@ -16,10 +16,13 @@ class IndexRestoration {
   void advance_restoration();
   // While true, "not found" could be wrong, and an epoch or an ordinal could be issued again.
   [[nodiscard]] bool is_needed() const { return find_scope().has_value(); }
+  // The directory held data before, and neither replicas nor an archive can refill it.
+  [[nodiscard]] bool has_lost_data() const;
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
  private:
   [[nodiscard]] std::optional<catalog::RestoreScope> find_scope() const;
+  [[nodiscard]] bool lacks_refill() const;
   void accept_history();
 
   Context& context_;

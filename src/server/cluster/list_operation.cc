@@ -163,7 +163,8 @@ class ListOperation final : public Operation {
     }
     std::vector<std::string> names;
     for (const auto& [id, server] : servers_) {
-      if (!server.has_answered || is_stale(id, server.reply) || departing_servers.contains(id)) {
+      if (!server.has_answered || is_stale(id, server.reply) || departing_servers.contains(id) ||
+          context_.has_lost_data(id)) {
         names.push_back(context_.get_server_name(id));
       }
     }

@@ -109,7 +109,8 @@ ServerReport Node::get_report() const {
   return {.is_alive = components.health.is_working() && !context.cluster_mismatch,
           .finished_epoch = components.audit.get_finished_epoch(),
           .merged_epoch = has_merged ? context.placement->get_map().epoch : 0,
-          .space = DiskSpace{statistics.stored_bytes, statistics.free_bytes}};
+          .space = DiskSpace{statistics.stored_bytes, statistics.free_bytes},
+          .lacks_space = components.repairs.does_handoff_lack_space()};
 }
 
 NodeStatus Node::get_status(TimePoint now) const {
@@ -126,6 +127,8 @@ NodeStatus Node::get_status(TimePoint now) const {
       .repair_failure = components.repairs.describe_failure(),
       .counters = components.context.counters};
   components.health.describe_health(status);
+  status.is_blank = components.metadata.is_blank();
+  status.has_lost_data = components.restoration.has_lost_data();
   status.counters.sent_frame_count = components.context.links.get_sent_frame_count();
   status.counters.redirection_count = components.router.get_redirection_count();
   return status;

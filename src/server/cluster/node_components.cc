@@ -111,6 +111,7 @@ void Node::Components::update_condition() {
   }
   condition.is_caught_up = catch_up_state.is_caught_up();
   condition.is_rebuilding = is_rebuild_requested || restoration.is_needed();
+  condition.has_lost_data = restoration.has_lost_data();
   condition.is_congested = writers.get_buffered_bytes() * (condition.is_congested ? 3 : 2) >
                            context.config.max_replica_buffered_bytes;
   if (get_flags() == previous_flags) return;

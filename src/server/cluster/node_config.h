@@ -14,8 +14,8 @@ struct NodeConfig {
   std::string name;          // As in the cluster map and in the server's certificate.
   bool is_single = false;    // A replica set of one, without a map.
   bool has_webhook = false;  // Each completion waits for its event.
-  // That of the data that the directory held before. Under another id, no file is called absent,
-  // and `loss_message` says why.
+  // That of the data that the directory held before. Unless that data is refilled, no file is
+  // called absent, and `loss_message` says why.
   std::optional<catalog::ClusterId> previous_cluster_id;
   std::string loss_message;
   // Nothing proves that the disk is the one that the previous process left, rather than a backup.
@@ -35,9 +35,6 @@ struct NodeConfig {
   // The second replica exports after this delay if the first has not, and the third after twice it.
   Duration export_delay = 120s;
 
-  [[nodiscard]] bool has_lost_data(const std::optional<catalog::ClusterId>& cluster_id) const {
-    return previous_cluster_id && cluster_id && previous_cluster_id != cluster_id;
-  }
   bool operator==(const NodeConfig&) const = default;
 };
 
@@ -78,6 +75,8 @@ struct NodeStatus {
   // Of the cluster's partitions, those with two or three replicas that this server cannot reach.
   std::uint64_t unavailable_partition_count = 0;
   std::uint64_t delay_us = 0;  // See ServerHealth.
+  bool is_blank = false;       // See NodeMetadata.
+  bool has_lost_data = false;  // See IndexRestoration.
 
   [[nodiscard]] bool is_caught_up() const { return map_version > 0 && stale_partition_count == 0; }
 };

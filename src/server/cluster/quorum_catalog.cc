@@ -90,9 +90,9 @@ void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEn
                   [this, query, callback](const Expected<Versions>& versions) {
                     Expected<CatalogEntry> entry =
                         versions.and_then(std::bind_front(select_replicated_version, query));
-                    if (!entry && entry.error().cause == ErrorCause::kNotFound &&
-                        context_.config.has_lost_data(context_.condition.cluster_id)) {
-                      entry.error() = {ErrorCause::kUnavailable, context_.config.loss_message};
+                    if (!entry && entry.error().cause == ErrorCause::kNotFound) {
+                      entry.error() =
+                          context_.find_data_loss(query.filter.truck).value_or(entry.error());
                     }
                     callback(std::move(entry));
                   });
@@ -137,7 +137,12 @@ void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::Lis
         [includes_hidden](const VersionKey&, const UploadState&) {
           return includes_hidden ? SyncGoal::kState : SyncGoal::kBytes;
         },
-        [this, includes_hidden, callback](const Expected<VersionPage>& page) {
+        [this, includes_hidden, truck = query.truck, callback](const Expected<VersionPage>& page) {
+          // A list with hidden versions names those servers instead.
+          if (page && !includes_hidden) {
+            if (const auto loss = context_.find_data_loss(truck))
+              return callback(make_unexpected(*loss));
+          }
           callback(page.map([&](const VersionPage& listed) {
             return catalog::ListPage{
                 includes_hidden

@@ -7,6 +7,9 @@ namespace {
 // that acknowledges frames is probably busy, and a duplicate read would add to the congestion.
 constexpr Duration kSilentHedgeDelay = 400ms;
 constexpr Duration kBusyHedgeDelay = 2s;
+// After this long, repair stops counting on a server that is being replaced. If that server
+// returns, it offers what only it has.
+constexpr Duration kDepartedSilence = 30s;
 
 class ReadOperation final : public Operation {
  public:
@@ -181,6 +184,13 @@ class ReadOperation final : public Operation {
     advance_read();
   }
 
+  [[nodiscard]] bool has_departed(ServerId server) const {
+    const PeerLink* link = context_.links.find_link(server);
+    return purpose_ == ReadPurpose::kRepair && link != nullptr &&
+           link->get_silence(context_.now) >= kDepartedSilence &&
+           context_.placement->get_replicas(request_.key.truck).is_departing(server);
+  }
+
   [[nodiscard]] Error describe_failure() const {
     Error error{ErrorCause::kNotFound,
                 fmt::format("no copy of {} can be read at offset {}",
@@ -195,7 +205,7 @@ class ReadOperation final : public Operation {
     };
     for (const Source& source : sources_) {
       const Error failure = source.failure.value_or(Error{ErrorCause::kUnavailable, "no answer"});
-      if (failure.cause != ErrorCause::kNotFound) {
+      if (failure.cause != ErrorCause::kNotFound && !has_departed(source.server)) {
         add_failure(context_.get_server_name(source.server), failure);
       }
     }

@@ -42,6 +42,9 @@ class Removal : public std::enable_shared_from_this<Removal> {
              (query_.keep_exported || !has_deletable_object(state));
     });
     if (versions_.empty()) {
+      if (const std::optional<Error> loss = context_.find_data_loss(query_.filter.truck)) {
+        return callback_(make_unexpected(*loss));
+      }
       return callback_(
           make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query_.filter)));
     }

@@ -115,6 +115,13 @@ bool RepairQueue::has_pending_handoff_repair() const {
   });
 }
 
+bool RepairQueue::does_handoff_lack_space() const {
+  return std::ranges::any_of(repairs_, [&](const auto& entry) {
+    return entry.second.lacks_space &&
+           context_.placement->get_replicas(entry.first.truck).is_gaining(context_.self);
+  });
+}
+
 void RepairQueue::schedule_repair(Position repair, TimePoint due_time) {
   HAUL_CHECK(!repair->second.is_running);
   repair->second.due_time = due_time;
@@ -140,6 +147,7 @@ void RepairQueue::run_step(Position repair) {
 
 void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) {
   context_.counters.repaired_byte_count += step.fetched_bytes;
+  repair->second.lacks_space = false;
   repair->second.is_counted &= step.fetched_bytes == 0;
   if (step.fetched_bytes > 0) step_bytes_ = (3 * step_bytes_ + step.fetched_bytes) / 4;
   if (!repair->second.is_urgent) {
@@ -170,6 +178,7 @@ void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) 
 
 void RepairQueue::handle_failure(Position repair, const Error& error) {
   Repair& state = repair->second;
+  state.lacks_space = state.attempt->lacks_space();
   storage::UploadRecord record = std::exchange(state.attempt, nullptr)->get_record();
   if (state.retry_count >= kPersistentErrorRetryCount) state.failure = error.message;
   notify_callbacks(repair, make_unexpected(error));

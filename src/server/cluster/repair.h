@@ -38,6 +38,7 @@ class RepairQueue {
   [[nodiscard]] bool has_room_for_page() const;
   // True if a repair that the audit found in a partition of the running handoff is pending.
   [[nodiscard]] bool has_pending_handoff_repair() const;
+  [[nodiscard]] bool does_handoff_lack_space() const;
   // A request was dropped because the queue was full.
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
   void clear_overflow() { has_overflowed_ = false; }
@@ -50,6 +51,7 @@ class RepairQueue {
     bool is_running = false;
     bool has_new_request = false;  // Since the running step began.
     bool is_counted = false;       // As unrepairable.
+    bool lacks_space = false;      // Since its last step.
     std::uint32_t retry_count = 0;
     std::string failure;  // Of the last attempt, once several have failed.
     TimePoint due_time;

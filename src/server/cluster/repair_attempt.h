@@ -22,6 +22,9 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   void run_step(std::uint64_t requested_size, Callback<Step> callback);
   // As of the latest step.
   [[nodiscard]] const storage::UploadRecord& get_record() const { return record_; }
+  [[nodiscard]] bool lacks_space() const {
+    return writer_failure_ && writer_failure_->cause == ErrorCause::kNoSpace;
+  }
 
  private:
   [[nodiscard]] bool is_finished() const;

@@ -105,6 +105,11 @@ void Backend::record_store_position() {
 void Backend::save_marker() {
   const std::optional<catalog::ClusterId> cluster_id = cluster_->get_node().get_cluster_id();
   if (!cluster_id) return;
+  // Until the refill has ended, the marker is the only record that this directory held data.
+  if (!is_single_ && node_config_.previous_cluster_id == cluster_id &&
+      cluster_->get_node().get_status().is_blank) {
+    return;
+  }
   disk_->submit(
       [marker = marker_, store_id = store_->get_store_id(), id = *cluster_id] {
         const Expected<> result = marker.save_marker(store_id, id);
@@ -173,7 +178,7 @@ void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {
   metrics.add("cluster_lost_uploads_total",
               "Uploads that resumed below an offset that their truck was told.",
               cluster.node.counters.lost_upload_count);
-  if (node_config_.has_lost_data(cluster_->get_node().get_cluster_id())) {
+  if (cluster.node.has_lost_data) {
     status.warnings.push_back(node_config_.loss_message);
   }
   if (!is_single_) describe_cluster(cluster, status, metrics);

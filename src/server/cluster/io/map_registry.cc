@@ -19,8 +19,8 @@ constexpr int kMaxChangeAttemptCount = 10;
 
 std::string format_report(const cluster::ServerReport& report) {
   const cluster::DiskSpace space = report.space.value_or(cluster::DiskSpace{});
-  return fmt::format("{} {} {} {}", report.finished_epoch, report.merged_epoch, space.stored_bytes,
-                     space.free_bytes);
+  return fmt::format("{} {} {} {} {:d}", report.finished_epoch, report.merged_epoch,
+                     space.stored_bytes, space.free_bytes, report.lacks_space);
 }
 
 // Format 1 has only the first number.
@@ -31,6 +31,7 @@ void parse_report(const std::string& text, cluster::ServerReport& report) {
       space.free_bytes) {
     report.space = space;
   }
+  numbers >> report.lacks_space;
 }
 
 }  // namespace

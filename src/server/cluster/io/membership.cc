@@ -1,5 +1,6 @@
 #include "server/cluster/io/membership.h"
 
+#include <algorithm>
 #include <thread>
 
 #include "os/runtime/event_loop.h"
@@ -12,6 +13,8 @@ using cluster::ServerReports;
 
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kLeaseTimeout = 5s;
+// Longer than a repair's retry delay, so that space which was freed meanwhile counts.
+constexpr Duration kFullReceiverTimeout = 10s;
 
 bool has_same_servers(ClusterMap map, const ClusterMap& other) {
   map.cluster_id = other.cluster_id;
@@ -87,6 +90,7 @@ Expected<ClusterMap> wait_for_handoff(
     const std::function<void(const std::vector<std::string>&)>& report_progress) {
   const TimePoint deadline = runtime::read_clock() + timeout;
   std::vector<std::string> reported_servers;
+  TimePoint space_time = runtime::read_clock();
   for (;; std::this_thread::sleep_for(kPollInterval)) {
     Expected<ClusterMap> map = registry.require_map();
     if (map && map->find_handoff_server() == nullptr) return map;
@@ -99,6 +103,16 @@ Expected<ClusterMap> wait_for_handoff(
     const Expected<ServerReports> reports = registry.read_reports();
     if (!map || !reports) continue;
     const std::vector<std::string> servers = list_unfinished_servers(*map, *reports);
+    const auto full =
+        std::ranges::find_if(*reports, [](const auto& entry) { return entry.second.lacks_space; });
+    if (full == reports->end()) {
+      space_time = runtime::read_clock();
+    } else if (runtime::read_clock() - space_time >= kFullReceiverTimeout) {
+      return make_error(ErrorCause::kNoSpace,
+                        "server {} lacks the space for its copies; the handoff continues once it "
+                        "has more, or can be cancelled",
+                        full->first);
+    }
     if (!servers.empty() && std::exchange(reported_servers, servers) != servers) {
       report_progress(servers);
     }
