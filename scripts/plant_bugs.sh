@@ -51,7 +51,7 @@ rm -rf build/planted/{src,tests,fuzz}
 git ls-files -z | xargs -0 cp --parents -t build/planted
 cd build/planted
 cmake --preset release -DHAUL_WARNINGS_AS_ERRORS=OFF > /dev/null
-test_programs=(tools_simulation_test transport_mptcp_test transport_tls_test)
+test_programs=(tools_simulation_test server_cluster_test transport_mptcp_test transport_tls_test)
 build_programs
 cp build/release/haul "${test_programs[@]/#/build/release/}" unchanged
 
@@ -61,7 +61,7 @@ for name in "${names[@]}"; do
   suite=$(sed -n 's/^Suite: //p' "$patch_path")
   case ${suite:=transport} in
     transport | stream) batch_size=1000 test_filter='-Random*' ;;
-    *) batch_size=100 test_filter='*ScheduleTest.*:OverloadTest.*' ;;
+    *) batch_size=100 test_filter='*ScheduleTest.*:OverloadTest.*:CatchUpTest.*' ;;
   esac
   needs_seed=true
   if grep -q '^Needs no seed:' "$patch_path"; then needs_seed=false; fi
