@@ -1,4 +1,4 @@
-"""access.log when the disk loses power or blocks."""
+"""access.log when the disk loses power or blocks, or the file is replaced."""
 
 import contextlib
 import shutil
@@ -40,6 +40,17 @@ def test_entry_of_a_removal_survives_a_power_loss(testbed):
     run_checked(["cp", image, copy])
     recovered = mount_file_system(testbed, testbed.make_path("recovered"), "-o", "loop", copy)
     assert digest in (recovered / "data/access.log").read_text()
+
+
+def test_entries_follow_a_replaced_file(testbed):
+    server = MonitoredServer(testbed)
+    digest = server.save_file()
+    assert server.fetch_sha256("file.bin") == digest
+    path = server.data_directory / "access.log"
+    path.unlink()
+    path.touch()
+    call_api(server, "/v1/upload", FILE | {"sha256": digest}, "DELETE")
+    assert "DELETE" in path.read_text()
 
 
 def test_blocked_log_makes_a_download_unavailable(testbed):

@@ -56,6 +56,20 @@ def test_revoked_key_is_not_enrolled_again(testbed, name):
     assert enrol_truck().returncode == 0
 
 
+def test_revocation_covers_the_key_under_its_other_names(testbed):
+    server = MonitoredServer(testbed)
+    truck, request_path = testbed.get_credentials("truck"), testbed.make_path("request.csr")
+    request_path.write_text(
+        testbed.run_haul("enrol", "--credentials", truck, "--name", "renamed").stdout)
+    assert write_truck_certificate(testbed, "sign", testbed.make_path("signed"), request_path,
+                                   name="renamed").returncode == 0
+    assert run_credentials(testbed, "revoke", "--name", "renamed").returncode == 0
+    shutil.copy(testbed.authority_directory / "crl.pem", testbed.get_credentials("server"))
+    assert server.reload()
+    assert server.send_file().wait() == 1
+    assert write_truck_certificate(testbed, "renew", testbed.make_path("renewal")).returncode == 1
+
+
 def test_replaced_authority_changes_nothing_that_its_successor_would_miss(testbed):
     server = MonitoredServer(testbed)
     truck = testbed.get_credentials("truck")

@@ -6,7 +6,7 @@
 
 **Cause:** The log was flushed but never synced.
 
-**Fix:** The file, and after its creation or rotation its directory, are synced before the request proceeds. Concurrent
+**Fix:** The file and its directory are synced before the request proceeds. Concurrent
 requests share a sync.
 
 **Rejected and remaining:** An entry that the disk refuses still goes to the process's log, and the request proceeds: on a

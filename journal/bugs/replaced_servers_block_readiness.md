@@ -7,7 +7,7 @@ restarted member stayed unready and `fleet requests` exited 75.
 
 **Cause:** Drained servers counted towards the majority for catch-up, reads and writes of documents.
 
-**Fix:** They still receive documents, but count for no majority. Each change of that set makes every server compare its
+**Fix:** They, and those declared lost, still receive documents, but count for no majority. Each change of that set makes every server compare its
 table with all others.
 
 **Rejected and remaining:** As with `cluster remove`, no protocol proves that the smaller set has every document. A confirmed

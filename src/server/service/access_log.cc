@@ -1,7 +1,6 @@
 #include "server/service/access_log.h"
 
 #include <absl/time/clock.h>
-#include <fcntl.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -47,12 +46,6 @@ std::string format_failure(Json fields, const HttpResponse& response) {
   return format_entry("failed", fields);
 }
 
-Expected<> sync_file(const std::filesystem::path& path) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.is_valid() && ::fdatasync(file.get()) == 0) return {};
-  return make_system_error(ErrorCause::kIo, "cannot sync {}", path.string());
-}
-
 }  // namespace
 
 void AccessLog::record_request(const HttpRequest& request, HttpResponder respond,
@@ -96,7 +89,6 @@ void AccessLog::write_pending_lines() {
     lines.swap(pending_lines_);
   }
   const Expected<> result = write_lines(lines);
-  if (!result) sink_.reset();
   for (PendingLine& line : lines) {
     if (!result) {
       spdlog::error("cannot write the access log ({}): {}", result.error().message, line.text);
@@ -105,29 +97,24 @@ void AccessLog::write_pending_lines() {
   }
 }
 
-Expected<> AccessLog::write_lines(const std::vector<PendingLine>& lines) {
+// Opens the path each time, since a log shipper may have moved or replaced the file.
+Expected<> AccessLog::write_lines(const std::vector<PendingLine>& lines) const {
+  Expected<> result;
+  spdlog::file_event_handlers handlers;
+  // Also runs at a rotation.
+  handlers.before_close = [&](const spdlog::filename_t& name, std::FILE* file) {
+    if (std::fflush(file) != 0 || ::fdatasync(::fileno(file)) != 0)
+      result = make_system_error(ErrorCause::kIo, "cannot sync {}", name);
+  };
   try {
-    if (!sink_) {
-      spdlog::file_event_handlers handlers;
-      handlers.after_open = [this](const spdlog::filename_t&, std::FILE*) {
-        is_directory_synced_ = false;
-      };
-      // A rotation may come between two of `lines`.
-      handlers.before_close = [](const spdlog::filename_t&, std::FILE* file) {
-        if (std::fflush(file) == 0) ::fdatasync(::fileno(file));
-      };
-      sink_ = std::make_shared<spdlog::sinks::rotating_file_sink_st>(
-          path_, kMaxFileSize, kOldFileCount, /*rotate_on_open=*/false, handlers);
-      sink_->set_pattern("%v");
-    }
-    for (const PendingLine& line : lines) sink_->log({"", spdlog::level::info, line.text});
-    sink_->flush();
+    spdlog::sinks::rotating_file_sink_st sink(path_, kMaxFileSize, kOldFileCount,
+                                              /*rotate_on_open=*/false, handlers);
+    sink.set_pattern("%v");
+    for (const PendingLine& line : lines) sink.log({"", spdlog::level::info, line.text});
   } catch (const spdlog::spdlog_ex& error) {
     return make_error(ErrorCause::kIo, "{}", error.what());
   }
-  HAUL_TRY(sync_file(path_));
-  is_directory_synced_ = is_directory_synced_ || sync_directory(path_.parent_path());
-  if (is_directory_synced_) return {};
+  if (!result || sync_directory(path_.parent_path())) return result;
   return make_system_error(ErrorCause::kIo, "cannot sync the directory of {}", path_.string());
 }
 

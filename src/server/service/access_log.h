@@ -7,10 +7,6 @@
 #include "os/runtime/worker_pool.h"
 #include "server/api/http_message.h"
 
-namespace spdlog::sinks {
-class sink;
-}
-
 namespace haul::server {
 
 // One JSON object per line, in files that rotate. It is independent of the log level and of a
@@ -37,11 +33,9 @@ class AccessLog {
   // Calls `callback` once the line is durable or has failed, or with false after a timeout.
   void wait_for_line(std::string text, std::function<void(bool is_finished)> callback);
   void write_pending_lines();
-  Expected<> write_lines(const std::vector<PendingLine>& lines);
+  [[nodiscard]] Expected<> write_lines(const std::vector<PendingLine>& lines) const;
 
   std::filesystem::path path_;
-  bool is_directory_synced_ = false;  // Only `writer_` uses it and `sink_`.
-  std::shared_ptr<spdlog::sinks::sink> sink_;
   std::mutex mutex_;
   std::vector<PendingLine> pending_lines_;  // They share one sync.
   runtime::WorkerPool writer_{1, "haul-access"};

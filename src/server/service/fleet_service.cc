@@ -61,7 +61,9 @@ std::set<std::string> FleetService::list_drained_servers() const {
   std::set<std::string> names;
   if (!placement_) return names;
   for (const cluster::ServerEntry& server : placement_->get_map().servers) {
-    if (server.state == cluster::ServerState::kDrained) names.insert(server.name);
+    if (server.state == cluster::ServerState::kDrained ||
+        server.state == cluster::ServerState::kLost)
+      names.insert(server.name);
   }
   return names;
 }

@@ -160,29 +160,35 @@ Expected<std::vector<IssuedCertificate>> find_certificates(const fs::path& direc
   return certificates;
 }
 
-// Returns a revoked one of `certificates` that has `public_key`, or null.
-const IssuedCertificate* find_revocation(const std::vector<IssuedCertificate>& certificates,
-                                         const std::string& public_key) {
-  const auto match = std::ranges::find_if(certificates, [&](const IssuedCertificate& certificate) {
-    return certificate.is_revoked && certificate.public_key == public_key;
-  });
-  return match == certificates.end() ? nullptr : &*match;
+// The serial of a revoked certificate, by its public key. One key can have several names.
+using RevokedKeys = std::map<std::string, std::string>;
+
+Expected<RevokedKeys> find_revoked_keys(const fs::path& directory, const LoadedAuthority& loaded) {
+  RevokedKeys keys;
+  if (loaded.revoked_serials.empty()) return keys;
+  const auto certificates = find_certificates(directory, loaded, {}, Selection::kRevoked);
+  HAUL_TRY(certificates);
+  for (const IssuedCertificate& certificate : *certificates) {
+    keys[certificate.public_key] = certificate.identity.serial;
+  }
+  return keys;
 }
 
-// Fails if the key of the new certificate `pem` was revoked under any name.
-Expected<> check_requested_key(const fs::path& directory, const LoadedAuthority& loaded,
-                               const std::string& pem) {
-  if (loaded.revoked_serials.empty()) return {};
+// Fails if the key of the certificate `pem` was revoked under any name.
+Expected<> check_key(const fs::path& directory, const LoadedAuthority& loaded,
+                     const std::string& pem) {
   const auto certificate = parse_certificate(pem, kCertificateFileName);
   HAUL_TRY(certificate);
-  const auto revoked = find_certificates(directory, loaded, {}, Selection::kRevoked);
-  HAUL_TRY(revoked);
-  const IssuedCertificate* revocation = find_revocation(*revoked, certificate->public_key);
-  if (revocation == nullptr) return {};
-  return make_error(ErrorCause::kFailed,
-                    "the key of the request is revoked (serial={}); delete {} on its host, and run "
-                    "`haul enrol` again",
-                    revocation->identity.serial, kKeyFileName);
+  const auto revoked_keys = find_revoked_keys(directory, loaded);
+  HAUL_TRY(revoked_keys);
+  const auto revocation = revoked_keys->find(certificate->public_key);
+  if (revocation == revoked_keys->end()) return {};
+  return make_error(
+      ErrorCause::kFailed,
+      "the key of {} '{}' is revoked (serial={}); `haul credentials issue` creates a new "
+      "key, and so does `haul enrol` after {} is deleted",
+      to_string(certificate->identity.role), certificate->identity.name, revocation->second,
+      kKeyFileName);
 }
 
 // Returns the certificate that `output_directory` holds. Fails if it has another holder.
@@ -236,8 +242,8 @@ Expected<> write_revocations(const fs::path& directory, const Authority& authori
 
 // `history` has the certificates of one truck, the newest last.
 Expected<> renew_truck(const fs::path& directory, const LoadedAuthority& loaded,
-                       const FleetRenewal& renewal, const std::vector<IssuedCertificate>& history,
-                       FleetRenewalResult& result) {
+                       const RevokedKeys& revoked_keys, const FleetRenewal& renewal,
+                       const std::vector<IssuedCertificate>& history, FleetRenewalResult& result) {
   const auto last_valid =
       std::find_if(history.rbegin(), history.rend(),
                    [](const IssuedCertificate& certificate) { return !certificate.is_revoked; });
@@ -258,7 +264,7 @@ Expected<> renew_truck(const fs::path& directory, const LoadedAuthority& loaded,
   if (has_presented && !is_known) {
     result.skipped_trucks[name] =
         "it uses a certificate that this CA directory lacks, which may be an old copy";
-  } else if (find_revocation(history, newest.public_key) != nullptr) {
+  } else if (revoked_keys.contains(newest.public_key)) {
     result.skipped_trucks[name] = "its key was revoked";
   } else if (installed.public_key != newest.public_key) {
     result.skipped_trucks[name] = "it does not use the newest key that was issued to it";
@@ -410,12 +416,7 @@ Expected<Identity> renew_credentials(const fs::path& directory, Role role, const
                       directory.string(), to_string(role), name,
                       *existing ? " with the serial " + (*existing)->serial : "");
   }
-  if (const IssuedCertificate* revocation = find_revocation(*certificates, current->public_key)) {
-    return make_error(
-        ErrorCause::kFailed,
-        "the key of {} '{}' is revoked (serial={}); `haul credentials issue` creates a new key",
-        to_string(role), name, revocation->identity.serial);
-  }
+  HAUL_TRY(check_key(directory, *loaded, current->pem));
   SecureRandom random;
   const auto pem = loaded->authority.renew(random, current->pem, compute_validity(day_count));
   HAUL_TRY(pem);
@@ -436,7 +437,7 @@ Expected<Identity> sign_request(const fs::path& directory, Role role, const std:
       loaded->authority.sign_request(random, *request, role, name, compute_validity(day_count));
   if (!pem)
     return make_error(pem.error().cause, "{}: {}", request_path.string(), pem.error().message);
-  HAUL_TRY(check_requested_key(directory, *loaded, *pem));
+  HAUL_TRY(check_key(directory, *loaded, *pem));
   return write_credentials(directory, *loaded, {}, *pem, output_directory);
 }
 
@@ -460,9 +461,11 @@ Expected<FleetRenewalResult> renew_truck_certificates(const fs::path& directory,
     return make_error(ErrorCause::kNotFound, "{} issued no certificate to truck '{}'",
                       directory.string(), renewal.truck);
   }
+  const auto revoked_keys = find_revoked_keys(directory, *loaded);
+  HAUL_TRY(revoked_keys);
   std::vector<FleetRenewalResult> parts(histories.size());
   HAUL_TRY(run_in_parallel(histories.size(), [&](std::size_t index) {
-    return renew_truck(directory, *loaded, renewal, histories[index], parts[index]);
+    return renew_truck(directory, *loaded, *revoked_keys, renewal, histories[index], parts[index]);
   }));
   FleetRenewalResult result;
   for (FleetRenewalResult& part : parts) {
@@ -485,11 +488,12 @@ Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
   const FileDescriptor lock = wait_for_directory_lock(directory);
   auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
-  const auto certificates = find_certificates(directory, *loaded, name);
+  const auto certificates = find_certificates(directory, *loaded, {});
   HAUL_TRY(certificates);
   std::set<std::string> revoked_keys;
   for (const IssuedCertificate& certificate : *certificates) {
-    if (serial.empty() || absl::EqualsIgnoreCase(certificate.identity.serial, serial)) {
+    if ((name.empty() || certificate.identity.name == name) &&
+        (serial.empty() || absl::EqualsIgnoreCase(certificate.identity.serial, serial))) {
       revoked_keys.insert(certificate.public_key);
     }
   }

@@ -81,8 +81,8 @@ Expected<FleetRenewalResult> renew_truck_certificates(const std::filesystem::pat
                                                       const FleetRenewal& renewal);
 
 // Adds to the directory's crl.pem every certificate issued so far that has `name` and `serial`,
-// where an empty argument matches all, and the others for the same keys, and returns them. Fails
-// with kNotFound if there is none.
+// where an empty argument matches all, and the others for the same keys under any name, and returns
+// them. Fails with kNotFound if there is none.
 Expected<std::vector<Identity>> revoke_certificates(const std::filesystem::path& directory,
                                                     const std::string& name,
                                                     const std::string& serial);
