@@ -21,7 +21,7 @@ test_packages=(
 )
 develop_packages=(
   "${test_packages[@]}" clang-16 clang-format-16 clang-tidy-16 flake8 git libclang-rt-16-dev mypy
-  python3-matplotlib rumur shellcheck eslint node-js-yaml
+  python3-matplotlib rumur shellcheck eslint node-chalk node-js-yaml node-strip-ansi node-text-table
 )
 
 packaging_packages=(dpkg-dev file)

@@ -1,7 +1,9 @@
 """`haul pipe` on loopback and through the emulator."""
 
+import os
 import re
 import subprocess
+import time
 
 import pytest
 
@@ -123,3 +125,13 @@ def test_plaintext_listener_ignores_the_handshake_that_a_proxy_completed(testbed
     transfer = Transfer(client, listener)
     transfer.send_bytes(100_000)
     transfer.finish()
+
+
+def test_plaintext_listener_fails_if_its_client_is_lost_before_the_first_byte(testbed):
+    listener, address = start_listener(testbed, is_plaintext=True, arguments=["--timeout", 3])
+    client = start_client(testbed, address, is_plaintext=True, stdin=subprocess.PIPE)
+    # Its main, protocol and output threads. The last one starts once it is connected.
+    client.wait_while_running(lambda: len(os.listdir(f"/proc/{client.pid}/task")) >= 3, "3 threads")
+    time.sleep(2)
+    client.kill()
+    assert listener.wait() == 75

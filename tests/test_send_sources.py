@@ -19,7 +19,8 @@ def start_send_in_shell(route, redirection, *arguments):
         *route.client_arguments, "--credentials", testbed.get_credentials("truck"), *arguments])
 
 
-def test_a_change_after_the_last_read_fails(testbed):
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_a_change_after_the_last_read_fails(testbed, is_renamed):
     route = open_route(testbed, "udp", {"paths": [{"name": "modem", "rate_mbit": 0.4}]})
     path = testbed.directory / "clip.mp4"
     write_random_file(path, 250_000)  # One block, which is loaded before any byte is committed.
@@ -27,9 +28,11 @@ def test_a_change_after_the_last_read_fails(testbed):
     client.wait_for_event("committed")
     client.popen.send_signal(signal.SIGSTOP)
     write_random_file(path, 260_000)
+    if is_renamed:
+        path.rename(path.with_suffix(".1"))
     client.popen.send_signal(signal.SIGCONT)
     assert client.wait() == 1
-    assert "changed during its upload" in client.wait_for_event("failed")["error"]
+    assert "during its upload" in client.wait_for_event("failed")["error"]
     assert not client.read_events("completed")
 
 
@@ -95,11 +98,11 @@ def test_standard_input_waits_for_the_server_that_has_its_prefix(testbed):
     assert server.fetch_sha256("log") == hashlib.sha256(block * 2).hexdigest()
 
 
-def test_a_path_in_brackets_is_not_a_list(testbed):
+def test_brackets_and_plus_signs_are_part_of_a_path(testbed):
     route = open_route(testbed)
     hashes = {name: write_random_file(testbed.directory / name, size)
-              for size, name in enumerate(("[a,b]", "a", "b"))}
-    client = route.start_client("send", "--json", "[a,b]", cwd=testbed.directory)
+              for size, name in enumerate(("[a,b]", "++", "a", "b"))}
+    client = route.start_client("send", "--json", "[a,b]", "++", cwd=testbed.directory)
     assert client.wait() == 0, client.describe()
-    assert [event["name"] for event in client.read_events("completed")] == ["[a,b]"]
-    assert route.server.fetch_sha256("[a,b]") == hashes["[a,b]"]
+    assert {event["name"]: event["sha256"] for event in client.read_events("completed")} == {
+        name: hashes[name] for name in ("[a,b]", "++")}

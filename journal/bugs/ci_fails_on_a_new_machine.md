@@ -7,7 +7,7 @@
 **Cause.** Debian's `eslint` only recommends `node-js-yaml`. Some kernels disable Multipath TCP in each new network namespace, and
 the harness probed the host's.
 
-**Fix.** The package is installed by name. Each test namespace enables Multipath TCP, and the probe runs in one. The host's
+**Fix.** It is installed by name, as are the modules of the formatter, which only a finding loads. Each test namespace enables Multipath TCP, and the probe runs in one. The host's
 setting is not touched.
 
 **Cost.** None.

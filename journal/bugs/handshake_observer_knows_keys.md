@@ -14,3 +14,5 @@ The truck then opens a new connection with new keys.
 
 **Test.** None: no promise gives a result to expect. The simulation covers the consequences, with resets, forged DATA_ACKs and
 rewritten records.
+
+An independent review found the argument sound for peers that follow the RFCs.

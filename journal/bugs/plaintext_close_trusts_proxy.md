@@ -13,3 +13,5 @@ everything, and resets otherwise. A library application gets the same by closing
 TLS.
 
 **Test.** `tests/known_issues/recorded_truck/plaintext_close_trusts_proxy.py`.
+
+An independent review found the argument sound for peers that follow the RFCs.

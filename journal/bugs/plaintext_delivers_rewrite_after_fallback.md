@@ -11,3 +11,5 @@ A check in the payload would be data to every other TCP peer, and one in an opti
 the bug, but breaks the brief's fallback and every plain TCP peer. TLS, the default, has no such exception.
 
 **Test.** `tests/known_issues/recorded_truck/plaintext_delivers_rewrite_after_fallback.py`.
+
+An independent review found the argument sound for peers that follow the RFCs.

@@ -18,3 +18,5 @@ intact.
 
 **Test.** `FallbackScriptTest.TwoDifferentCopiesWithOneChecksumFailTheStream`;
 `tests/known_issues/recorded_truck/plaintext_delivers_swapped_words.py`.
+
+An independent review found the argument sound for peers that follow the RFCs.

@@ -8,7 +8,7 @@ sent `second`. The listener output `secondsecond`.
 **Cause.** An opener's first flight does not rule out fallback, so the listener fell back on the unmapped bytes. Linux was
 confirmed, saw no DATA_ACK, and sent the data again at the next subflow offset. Only openers checked for such a repetition.
 
-**Fix.** Listeners check too. They fail the stream if, after a pause of at least 100 ms, a segment starts as the first unmapped
+**Fix.** Listeners check too. They fail the stream if, on an idle subflow and at least 100 ms after the fallback, a segment starts as the first unmapped
 one did, and the opener has acknowledged nothing that reveals the fallback.
 
 **Alternatives and wrong guesses.** The opener's threshold of half an RTT would fail constant data in slow start. Linux repeats
@@ -17,4 +17,4 @@ only after its RTO of at least 200 ms.
 **Cost.** A [stream that really repeats its first bytes](plaintext_repetition_fails_stream.md) now fails in this direction too.
 
 **Test.** `test_kernel_interoperation.py::test_listener_outputs_no_repetition_when_stripping_starts_after_the_first_data_ack`,
-which fails without the fix, and `FallbackScriptTest.AListenerFailsOnARepetitionOnlyAfterAPause`.
+which fails without the fix, and `FallbackScriptTest.AListenerFailsOnARepetitionThatCanBeARetransmission`.

@@ -12,6 +12,7 @@ returns such a connection, as a TCP socket does.
 
 **Alternatives and wrong guesses.** Letting the first answer win the race would confine the stream to the proxied link.
 
-**Cost.** A plaintext client that aborts before its first byte leaves the listener waiting.
+**Cost.** A plaintext client that aborts before its first byte fails the listener only
+[after its timeout](plaintext_listener_outlives_lost_client.md).
 
 **Test.** `test_pipe.py::test_plaintext_listener_ignores_the_handshake_that_a_proxy_completed`. It fails without the fix.

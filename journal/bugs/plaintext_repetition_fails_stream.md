@@ -12,3 +12,6 @@ options, equal to earlier ones, after a pause. The receiver must either deliver 
 TLS streams and middleboxes that strip every option are not affected.
 
 **Test.** `tests/known_issues/recorded_truck/plaintext_repetition_fails_stream.py`.
+
+An independent review did not accept this as a proof. Two haul hosts never repeat data, and a listener delivered their streams in
+0.2.0. Not tried: a sign of the fallback, or of a haul peer, in an option other than DSS, which this middlebox passes.

@@ -13,4 +13,4 @@ value.
 
 **Cost.** None.
 
-**Test.** `test_send_sources.py::test_a_path_in_brackets_is_not_a_list`. It fails without the fix.
+**Test.** `test_send_sources.py::test_brackets_and_plus_signs_are_part_of_a_path`. It fails without the fix.

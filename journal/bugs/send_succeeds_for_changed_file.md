@@ -6,8 +6,8 @@
 
 **Cause.** Each read checked the file, but up to 2 MiB are read ahead, and no check followed the last read.
 
-**Fix.** After the server's completion, a worker reads the file's stat again. A change turns the completion into a failure. A
-deleted file is no change: its last content is saved.
+**Fix.** After the server's completion, a worker reads the file's stat again. A change turns the completion into a failure. So does
+[a file that is gone](send_succeeds_for_changed_and_renamed_file.md).
 
 **Alternatives and wrong guesses.** Holding back the Seal until a last check would keep the earlier content from completing, but
 costs each small file a round trip, and leaves the same window after the check.

@@ -83,14 +83,14 @@ struct OptionBinder {
   }
 };
 
-// CLI11 splits a positional argument such as "[a,b]" into a list. A NUL, which no argument can
-// contain, hides the closing bracket until the value is bound.
-std::string escape_brackets(std::string argument) {
-  if (argument.starts_with('[') && argument.ends_with(']')) argument += '\0';
+// CLI11 splits a positional argument such as "[a,b]" into a list, and drops "++". A final NUL,
+// which no argument can contain, hides both forms until the value is bound.
+std::string escape_argument(std::string argument) {
+  if (argument == "++" || (argument.starts_with('[') && argument.ends_with(']'))) argument += '\0';
   return argument;
 }
 
-std::string unescape_brackets(std::string argument) {
+std::string unescape_argument(std::string argument) {
   if (argument.ends_with('\0')) argument.pop_back();
   return argument;
 }
@@ -150,7 +150,7 @@ Command Command::add_subcommand(const std::string& name, const std::string& desc
 Option Command::add_option(const std::string& name, OptionTarget target,
                            const std::string& description) {
   return Option(std::visit(OptionBinder{*application_, name, description}, target)
-                    ->transform(unescape_brackets));
+                    ->transform(unescape_argument));
 }
 
 void Command::set_action(Action action) {
@@ -174,7 +174,7 @@ int run_command_line(int argument_count, char** arguments) {
   for (const auto add_commands : get_registrations()) add_commands(root);
   std::vector<std::string> reversed_arguments;
   for (int index = argument_count - 1; index > 0; --index) {
-    reversed_arguments.push_back(escape_brackets(arguments[index]));
+    reversed_arguments.push_back(escape_argument(arguments[index]));
   }
   try {
     application.parse(std::move(reversed_arguments));

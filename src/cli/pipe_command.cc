@@ -45,9 +45,10 @@ void copy_to_output(Stream& stream) {
 
 // A client starts a handshake on each link and resets all but one. A proxy has completed its own by
 // then, so a plaintext connection counts as the client only once it delivers a byte or its end.
-Stream accept_plaintext_client(Listener& listener) {
+Stream accept_plaintext_client(Listener& listener, std::chrono::milliseconds timeout) {
+  Stream stream = listener.accept();
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (true) {
-    Stream stream = listener.accept();
     std::array<std::byte, 1> first_byte{};
     std::size_t size = 0;
     const Expected<> result = library::catch_exception([&] { size = stream.read(first_byte); });
@@ -55,7 +56,13 @@ Stream accept_plaintext_client(Listener& listener) {
       write_output(std::span(first_byte).first(size));
       return stream;
     }
-    fmt::print(stderr, "ignoring a connection without data: {}\n", result.error().message);
+    auto next_stream = std::async(std::launch::async, &Listener::accept, &listener);
+    if (next_stream.wait_until(std::max(deadline, std::chrono::steady_clock::now() + 1s)) ==
+        std::future_status::timeout) {
+      listener.abort();
+      throw library::to_exception(result.error());
+    }
+    stream = next_stream.get();
   }
 }
 
@@ -79,8 +86,9 @@ void run_listener(const PipeOptions& options) {
   std::optional<Listener> listener(std::in_place, options.listen_address->to_string(),
                                    options.stream);
   fmt::print(stderr, "listening on {}\n", listener->get_address());
-  Stream stream =
-      options.stream.is_plaintext ? accept_plaintext_client(*listener) : listener->accept();
+  Stream stream = options.stream.is_plaintext
+                      ? accept_plaintext_client(*listener, options.stream.progress_timeout)
+                      : listener->accept();
   listener.reset();
   copy_to_output(stream);
   stream.close();

@@ -128,6 +128,20 @@ TEST(StreamTest, AnIdleStreamConnectsOverANewLinkBeforeTheOldOneFails) {
       TimePoint(31s), [&] { return !stream.opener.get_input().empty(); }));
 }
 
+TEST(StreamTest, DataKeepsAStreamAliveWhileItsReportsAreQueued) {
+  const emulator::Workload workload{
+      .paths = {{.name = "modem",
+                 .uplink = {.rate_mbit = 50, .rate_steps = {{2s, 0.05}}, .max_delay = 20ms},
+                 .rtt = 60ms}}};
+  World world(workload);
+  StreamHost listener(world, {}, true);
+  StreamHost opener(world, Buffer(40'000'000), true);
+  listener.listen();
+  opener.connect(workload);
+  world.get_scheduler().run_until(TimePoint(120s), [&] { return !opener.is_running(); });
+  EXPECT_TRUE(listener.is_running()) << listener.describe_result();
+}
+
 TEST(StreamTest, ASlowReaderIsNoTimeoutWhileItsHostAnswers) {
   // Below and above what the reader's host buffers.
   for (const std::size_t size : {1'000, 1'000'000}) {

@@ -42,15 +42,19 @@ void Fallback::handle_unmapped_data(TimePoint now) {
   }
 }
 
-bool Fallback::detect_repetition(Bytes payload, DataOffset acked_offset) {
+bool Fallback::detect_repetition(TimePoint now, Bytes payload, DataOffset acked_offset) {
+  // Half of Linux's minimum RTO. It spares the short streams of a listener that sends nothing.
+  constexpr Duration kMinOpenerDelay = 100ms;
   if (is_authenticated_ ||
       !(can_start() || (is_announcing() && acked_offset <= *infinite_mapping_offset_))) {
     return false;
   }
   if (first_unmapped_bytes_.empty()) {
     first_unmapped_bytes_.assign(payload.begin(), payload.end());
+    first_unmapped_time_ = now;
     return false;
   }
+  if (!is_opener_ && now - first_unmapped_time_ < kMinOpenerDelay) return false;
   const std::size_t size = std::min(payload.size(), first_unmapped_bytes_.size());
   return std::ranges::equal(payload.first(size), Bytes(first_unmapped_bytes_).first(size));
 }

@@ -49,7 +49,7 @@ class Fallback {
   // Rule 3 fails if DSS is stripped both ways: a Linux peer then sends its data again, until
   // it receives a byte that followed the fallback. Call this with each unmapped, in-order
   // `payload` and the ACK of its segment. Returns true if it starts as the first one did.
-  bool detect_repetition(Bytes payload, DataOffset acked_offset);
+  bool detect_repetition(TimePoint now, Bytes payload, DataOffset acked_offset);
 
   // Missing options may cause fallback.
   [[nodiscard]] bool can_start() const {
@@ -78,6 +78,7 @@ class Fallback {
   TimePoint start_time_;
   std::optional<DataOffset> infinite_mapping_offset_;
   Buffer first_unmapped_bytes_;
+  TimePoint first_unmapped_time_;
 };
 
 // After fallback, the two sequence spaces differ only by the SYN.

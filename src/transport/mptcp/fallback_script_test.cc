@@ -137,14 +137,16 @@ TEST_F(FallbackScriptTest, ARepetitionFailsTheStreamWhileThePeerCannotKnowOfTheF
   EXPECT_EQ(stream_->get_failure(), StreamFailure::kProtocolError);
 }
 
-TEST_F(FallbackScriptTest, AListenerFailsOnARepetitionOnlyAfterAPause) {
+TEST_F(FallbackScriptTest, AListenerFailsOnARepetitionThatCanBeARetransmission) {
   establish_listener();
   inject_segment(0, {.payload = "line"});
   advance_time(50ms);
   inject_segment(0, {.payload = "line"});
-  advance_time(200ms);
-  inject_segment(0, {.payload = "line"});
-  EXPECT_EQ(read_text(), "lineline");
+  for (const std::string_view payload : {"a", "b", "line"}) {
+    advance_time(50ms);
+    inject_segment(0, {.payload = payload});
+  }
+  EXPECT_EQ(read_text(), "linelineab");
   EXPECT_EQ(stream_->get_failure(), StreamFailure::kProtocolError);
 }
 

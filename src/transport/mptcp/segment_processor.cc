@@ -191,15 +191,12 @@ std::optional<wire::DssMapping> SegmentProcessor::find_mapping_option() const {
 
 // Linux repeats data only on an idle subflow.
 bool SegmentProcessor::detect_repetition() {
-  // Half of Linux's minimum RTO. A listener that sends nothing never stops checking.
-  constexpr Duration kMinOpenerPause = 100ms;
-  const Duration min_pause = std::max(subflow_.get_sender().get_rtt().get_minimum() / 2,
-                                      state_.is_opener ? Duration{} : kMinOpenerPause);
   return !segment_.payload.empty() &&
          arrival_.payload_range.begin == subflow_.flow.get_receiver().get_next_offset() &&
-         state_.fallback.detect_repetition(segment_.payload,
+         state_.fallback.detect_repetition(now_, segment_.payload,
                                            to_fallback_offset(arrival_.ack_offset)) &&
-         now_ - subflow_.liveness.get_last_data_time() >= min_pause;
+         now_ - subflow_.liveness.get_last_data_time() >=
+             subflow_.get_sender().get_rtt().get_minimum() / 2;
 }
 
 void SegmentProcessor::handle_payload() {

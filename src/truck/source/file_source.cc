@@ -107,7 +107,12 @@ class FileSource final : public CheckedFileSource {
     file_->jobs.submit_job(
         [file = file_->file]() -> Expected<> {
           const Expected<FileStat> stat = file->read_stat();
-          if (stat || stat.error().cause == ErrorCause::kNotFound) return {};
+          if (stat) return {};
+          if (stat.error().cause == ErrorCause::kNotFound) {
+            return make_error(
+                ErrorCause::kContentMismatch,
+                "the file was renamed or deleted during its upload, and may have changed");
+          }
           return make_unexpected(stat.error());
         },
         std::move(handler));

@@ -18,8 +18,7 @@ struct FileSourceOptions {
 class CheckedFileSource : public SealedSource {
  public:
   using SealedSource::SealedSource;
-  // For the end of the upload, since no read follows a change to bytes that are already loaded. The
-  // check succeeds for a file that was deleted.
+  // For the end of the upload, since no read follows a change to bytes that are already loaded.
   virtual void check_unmodified(std::function<void(const Expected<>&)> handler) = 0;
 };
 

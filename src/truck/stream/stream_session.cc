@@ -25,8 +25,9 @@ void StreamSession::send_output(TimePoint now) {
   }
   const std::uint64_t progress_bytes = result->delivered_size + result->received_size;
   const bool has_progress = std::exchange(progress_bytes_, progress_bytes) != progress_bytes;
+  if (has_progress) progress_time_ = now;
   if (has_progress || result->wait_start_time == kNever) wait_start_time_ = kNever;
-  wait_start_time_ = std::min(wait_start_time_, result->wait_start_time);
+  wait_start_time_ = std::min(wait_start_time_, std::max(result->wait_start_time, progress_time_));
 
   const TimePoint deadline =
       wait_start_time_ == kNever ? kNever : wait_start_time_ + progress_timeout_;

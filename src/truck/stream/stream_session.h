@@ -57,6 +57,7 @@ class StreamSession : public mptcp::StreamObserver {
 
   Duration progress_timeout_;
   TimePoint wait_start_time_;
+  TimePoint progress_time_;
   TimePoint next_turn_time_ = kNever;
   std::uint64_t progress_bytes_ = 0;
   bool has_event_ = true;
