@@ -4,8 +4,10 @@
 #include <libmnl/libmnl.h>
 #include <linux/if.h>
 #include <linux/if_arp.h>
+#include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 
+#include <cstring>
 #include <map>
 
 #include "os/runtime/socket.h"
@@ -101,11 +103,25 @@ void add_route(const nlmsghdr* message, LinkMap& links) {
   }
 }
 
+void add_queue(const nlmsghdr* message, LinkMap& links) {
+  const auto& header = get_header<tcmsg>(message);
+  const AttributeMap attributes = parse_attributes(message, sizeof(header));
+  if (header.tcm_parent != TC_H_ROOT || !links.contains(header.tcm_ifindex) ||
+      !attributes.contains(TCA_STATS)) {
+    return;
+  }
+  tc_stats stats{};
+  const Bytes payload = get_payload(attributes.at(TCA_STATS));
+  std::memcpy(&stats, payload.data(), std::min(sizeof(stats), payload.size()));
+  links[header.tcm_ifindex].queue_counts = {stats.bytes + stats.backlog, stats.drops};
+}
+
 int handle_message(const nlmsghdr* message, void* context) {
   auto& links = *static_cast<LinkMap*>(context);
   if (message->nlmsg_type == RTM_NEWLINK) add_link(message, links);
   if (message->nlmsg_type == RTM_NEWADDR) add_address(message, links);
   if (message->nlmsg_type == RTM_NEWROUTE) add_route(message, links);
+  if (message->nlmsg_type == RTM_NEWQDISC) add_queue(message, links);
   return MNL_CB_OK;
 }
 
@@ -150,6 +166,19 @@ Expected<std::vector<Link>> read_links(RouteQuery route_query) {
     if (errno != EINTR) break;
   }
   return make_system_error(ErrorCause::kUnavailable, "cannot read the interfaces through netlink");
+}
+
+std::map<std::string, QueueCounts> read_queue_counts() {
+  LinkMap links;
+  std::map<std::string, QueueCounts> counts;
+  if (!dump_table(RTM_GETLINK, sizeof(ifinfomsg), links) ||
+      !dump_table(RTM_GETQDISC, sizeof(tcmsg), links)) {
+    return counts;
+  }
+  for (const auto& [index, link] : links) {
+    if (link.queue_counts) counts[link.name] = *link.queue_counts;
+  }
+  return counts;
 }
 
 std::optional<IpAddress> find_source_address(int link_index, const IpAddress& destination) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -23,6 +24,12 @@ struct LinkRoute {
   bool is_in_main_table = true;
 };
 
+// Totals of a link's root queueing discipline, for all programs.
+struct QueueCounts {
+  std::uint64_t accepted_bytes = 0;  // Sent or still waiting, with their link-layer headers.
+  std::uint32_t drop_count = 0;
+};
+
 struct Link {
   int index = 0;
   std::string name;
@@ -31,7 +38,8 @@ struct Link {
   std::uint32_t mtu = 0;
   // Without link-local IPv6 addresses and those whose duplicate detection has not succeeded.
   std::vector<LinkAddress> addresses;
-  std::vector<LinkRoute> routes;  // Unicast, from every routing table.
+  std::vector<LinkRoute> routes;            // Unicast, from every routing table.
+  std::optional<QueueCounts> queue_counts;  // read_links() omits them.
 };
 
 enum class RouteQuery : std::uint8_t { kOmit, kInclude };
@@ -41,6 +49,9 @@ LinkType get_link_type(std::uint16_t hardware_type);
 
 // Ordered by index.
 Expected<std::vector<Link>> read_links(RouteQuery route_query);
+
+// By link name; empty after a failure. Blocks while the kernel reconfigures any link.
+std::map<std::string, QueueCounts> read_queue_counts();
 
 // The source address that the kernel gives a socket on the link. Sends no packet.
 std::optional<IpAddress> find_source_address(int link_index, const IpAddress& destination);

@@ -166,6 +166,13 @@ class SpoolAgent final : public Agent {
     update_policies();
   }
 
+  void subtract_link_bytes(const std::string& interface_name, std::uint64_t byte_count) override {
+    const std::string link = budget_.get_link(interface_name);
+    const bool was_limited = budget_.is_exhausted(link) || budget_.is_in_reserve(link);
+    budget_.subtract_bytes(link, byte_count);
+    if (was_limited && !is_stopping_) update_policies();
+  }
+
   void handle_send_error(const std::string& interface_name, const std::string& message) override {
     link_statistics_.add_send_error(budget_.get_link(interface_name), message);
   }
@@ -306,13 +313,25 @@ class SpoolAgent final : public Agent {
     }
   }
 
+  // By link. A file's bytes are sent only after a write of its record, which thus covers them too.
+  [[nodiscard]] std::map<std::string, std::uint64_t> estimate_imminent_bytes() const {
+    std::map<std::string, std::uint64_t> byte_counts;
+    const std::uint64_t unsent_bytes = pipeline_->count_unsent_metered_bytes();
+    if (unsent_bytes == 0 || get_truck_state().is_paused) return byte_counts;
+    for (const NetworkInterface& interface : environment_.driver.get_endpoint().get_interfaces()) {
+      // With headers and acknowledgements.
+      byte_counts[budget_.get_link(interface.name)] = unsent_bytes + unsent_bytes / 4;
+    }
+    return byte_counts;
+  }
+
   void refresh_truck_state(TruckState& truck) {
     last_save_time_ = context_.now;
     learn_from_server();
     truck.time_lower_bound = clock_.get_lower_bound(context_.now);
     update_billing_time();
     truck.confirmed_unix_seconds = clock_.find_confirmed_time(context_.now);
-    truck.link_usage = budget_.take_snapshot(/*is_final=*/is_stopping_);
+    truck.link_usage = budget_.take_snapshot(/*is_final=*/is_stopping_, estimate_imminent_bytes());
     truck.link_bindings = budget_.get_bindings();
     truck.run_time_ms = (context_.now - run_time_origin_) / 1ms;
   }

@@ -46,6 +46,8 @@ class Agent : public Task {
   // The IP bytes that an interface has carried since the previous call.
   virtual void add_link_bytes(const std::string& interface_name, std::uint64_t sent_bytes,
                               std::uint64_t received_bytes) = 0;
+  // The kernel has dropped sent bytes that were already added.
+  virtual void subtract_link_bytes(const std::string& interface_name, std::uint64_t byte_count) = 0;
   // The kernel has just refused to send a packet.
   virtual void handle_send_error(const std::string& interface_name, const std::string& message) = 0;
 

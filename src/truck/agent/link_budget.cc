@@ -62,17 +62,23 @@ void LinkBudget::set_time(std::int64_t unix_seconds) {
 
 void LinkBudget::confirm_time() {
   if (!unconfirmed_bytes_) return;
-  for (const auto& [link, byte_count] : *unconfirmed_bytes_) {
-    auto& days = counts_[link].daily_bytes;
-    std::uint64_t remaining_bytes = byte_count;
-    for (auto day = days.rbegin(); day != days.rend(); ++day) {
-      const std::uint64_t moved_bytes = std::min(remaining_bytes, day->second);
-      day->second -= moved_bytes;
-      remaining_bytes -= moved_bytes;
-    }
+  const std::map<std::string, std::uint64_t> byte_counts = std::move(*unconfirmed_bytes_);
+  unconfirmed_bytes_.reset();
+  for (const auto& [link, byte_count] : byte_counts) {
+    subtract_bytes(link, byte_count);
     add_to_latest_day(link, byte_count);
   }
-  unconfirmed_bytes_.reset();
+}
+
+void LinkBudget::subtract_bytes(const std::string& link, std::uint64_t byte_count) {
+  if (unconfirmed_bytes_)
+    (*unconfirmed_bytes_)[link] -= std::min((*unconfirmed_bytes_)[link], byte_count);
+  auto& days = counts_[link].daily_bytes;
+  for (auto day = days.rbegin(); day != days.rend(); ++day) {
+    const std::uint64_t part = std::min(byte_count, day->second);
+    day->second -= part;
+    byte_count -= part;
+  }
 }
 
 void LinkBudget::add_bytes(const std::string& link, std::uint64_t byte_count) {
@@ -183,19 +189,21 @@ bool LinkBudget::has_unsaved_bytes() const {
   });
 }
 
-std::uint64_t LinkBudget::compute_allowance(const std::string& link) {
+std::uint64_t LinkBudget::compute_allowance(const std::string& link, std::uint64_t expected_bytes) {
   const std::uint64_t recent_bytes = unsaved_bytes_[link];
   // Writes for other reasons can follow each other closely, and then tell little about the rate.
   const std::uint64_t decayed_allowance =
       recent_bytes < kMinAllowance / 8 ? 0 : allowances_[link] / 2;
-  const std::uint64_t allowance =
-      std::max({kMinAllowance, decayed_allowance, recent_bytes + recent_bytes / 2,
-                std::min(kAllowanceGrowth * recent_bytes, kMaxGrownAllowance)});
+  const std::uint64_t allowance = std::max(
+      {kMinAllowance, decayed_allowance, recent_bytes + recent_bytes / 2,
+       std::min(std::max(kAllowanceGrowth * recent_bytes, expected_bytes), kMaxGrownAllowance)});
   const std::uint64_t quota = get_settings(link).monthly_quota.value_or(UINT64_MAX);
   return std::min(allowance, quota - std::min(quota, get_used_bytes(link)));
 }
 
-std::vector<LinkUsage> LinkBudget::take_snapshot(bool is_final) {
+std::vector<LinkUsage> LinkBudget::take_snapshot(
+    bool is_final, const std::map<std::string, std::uint64_t>& expected_bytes) {
+  for (const auto& [link, byte_count] : expected_bytes) add_to_latest_day(link, 0);
   std::vector<LinkUsage> usage;
   std::map<std::string, std::uint64_t> allowances;
   for (const auto& [link, counts] : counts_) {
@@ -209,12 +217,14 @@ std::vector<LinkUsage> LinkBudget::take_snapshot(bool is_final) {
       entry.days.push_back({day, byte_count});
     }
     for (auto& [month, entry] : months) usage.push_back(std::move(entry));
-    const bool is_in_use = unsaved_bytes_.contains(link) || allowances_.contains(link);
+    const bool is_in_use = unsaved_bytes_.contains(link) || allowances_.contains(link) ||
+                           expected_bytes.contains(link);
     if (is_final || months.empty() || usage.back().month < get_month(link, day_) ||
         !is_billed(link) || !is_in_use) {
       continue;
     }
-    usage.back().allowance_bytes = allowances[link] = compute_allowance(link);
+    usage.back().allowance_bytes = allowances[link] =
+        compute_allowance(link, expected_bytes.contains(link) ? expected_bytes.at(link) : 0);
   }
   allowances_ = std::move(allowances);
   unsaved_bytes_.clear();

@@ -60,6 +60,8 @@ class LinkBudget {
   // The time is now a server's. The first call moves the bytes of this run to the present day.
   void confirm_time();
   void add_bytes(const std::string& link, std::uint64_t byte_count);
+  // Takes back the bytes that were added last.
+  void subtract_bytes(const std::string& link, std::uint64_t byte_count);
 
   [[nodiscard]] std::string get_link(const std::string& interface_name) const;
   [[nodiscard]] const std::vector<LinkBinding>& get_bindings() const { return bindings_; }
@@ -82,7 +84,9 @@ class LinkBudget {
   [[nodiscard]] bool needs_saving() const;
   [[nodiscard]] bool has_unsaved_bytes() const;
   // The counts to store, which are then regarded as saved. If `is_final`, they have no allowance.
-  std::vector<LinkUsage> take_snapshot(bool is_final);
+  // `expected_bytes` is what each link may be about to carry, whatever its recent rate.
+  std::vector<LinkUsage> take_snapshot(
+      bool is_final, const std::map<std::string, std::uint64_t>& expected_bytes = {});
 
  private:
   struct Counts {
@@ -92,7 +96,7 @@ class LinkBudget {
 
   void add_to_latest_day(const std::string& link, std::uint64_t byte_count);
   [[nodiscard]] bool is_billed(const std::string& link) const;
-  std::uint64_t compute_allowance(const std::string& link);
+  std::uint64_t compute_allowance(const std::string& link, std::uint64_t expected_bytes);
   [[nodiscard]] std::int64_t get_month(const std::string& link, std::int64_t day) const;
 
   LinkSettingsMap settings_;

@@ -110,6 +110,16 @@ Expected<> Pipeline::set_requests(const upload::TruckDocument& document) {
   return {};
 }
 
+std::uint64_t Pipeline::count_unsent_metered_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    const LinkPolicy policy = transfer->get_file().get_class(context_.now).link_policy;
+    if (policy != LinkPolicy::kUnmeteredOnly && !transfer->is_saved())
+      byte_count += transfer->get_unsent_bytes();
+  }
+  return byte_count;
+}
+
 std::vector<OpenLog> Pipeline::list_open_logs() const {
   std::vector<OpenLog> logs;
   for (const Transfer* transfer : dispatcher_.list_transfers()) {

@@ -35,6 +35,8 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   [[nodiscard]] control::SpoolWalker get_walker() const {
     return std::bind_front(&SpoolInventory::visit_files, &inventory_);
   }
+  // Of the open files that may use a metered link.
+  [[nodiscard]] std::uint64_t count_unsent_metered_bytes() const;
   [[nodiscard]] std::vector<OpenLog> list_open_logs() const;
   // Continues those of the previous pipeline. Call it before process().
   void resume_logs(const std::vector<OpenLog>& logs);

@@ -254,5 +254,17 @@ TEST_F(AgentTest, TemporaryCopyWithAnOldDateWaitsForItsRename) {
   EXPECT_THAT(get_ingest().contents, SizeIs(0));
 }
 
+TEST_F(AgentTest, PowerLossJustAfterTheStartOfAnUploadLowersNoCount) {
+  config_.links["link0"].is_metered = true;
+  start_agent();
+  run_agent(1min);
+  spool_.write_file("video", content_);
+  ASSERT_TRUE(run_agent(1min, [&] { return get_ingest().appended_bytes > 0; }));
+  agent_->add_link_bytes("link0", 500'000, 0);
+  start_agent();
+  EXPECT_THAT(agent_->get_status().links.at(0).month_bytes,
+              testing::AllOf(testing::Ge(500'000), testing::Lt(kMebibyte)));
+}
+
 }  // namespace
 }  // namespace haul::agent

@@ -219,6 +219,7 @@ TEST_F(RemoteControlTest, RequestForAnOpenLogCoversTheLineJustBeforeIt) {
       return !report_.requests.empty() && report_.requests[0].id == id &&
              report_.requests[0].is_done;
     }));
+    ASSERT_FALSE(agent_events_.empty());
     EXPECT_EQ(agent_events_.back().committed_offset, 4 * id);
   }
 }

@@ -16,6 +16,7 @@
 #include "truck/agent/agent.h"
 #include "truck/agent/io/configuration.h"
 #include "truck/agent/io/control_socket.h"
+#include "truck/agent/io/drop_meter.h"
 #include "truck/agent/io/elastic_executor.h"
 #include "truck/agent/io/posix_spool.h"
 #include "truck/agent/io/state_directory.h"
@@ -310,6 +311,7 @@ class Service final : private Task {
     if (now < next_meter_time_) return;
     next_meter_time_ = now + kMeterInterval;
     read_meters();
+    drop_meter_.update(now);
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
@@ -317,6 +319,7 @@ class Service final : private Task {
   void read_meters() {
     for (const auto& [name, counts] : host_->get_wire_byte_counts()) {
       const runtime::WireByteCounts previous = std::exchange(metered_bytes_[name], counts);
+      drop_meter_.add_sent_bytes(name, counts.sent_bytes - previous.sent_bytes);
       agent_->add_link_bytes(name, counts.sent_bytes - previous.sent_bytes,
                              counts.received_bytes - previous.received_bytes);
       if (counts.send_errors.last_time == previous.send_errors.last_time) continue;
@@ -348,6 +351,10 @@ class Service final : private Task {
 
   runtime::EventLoop loop_;
   ElasticExecutor executor_{loop_};
+  DropMeter drop_meter_{executor_, [this] { read_meters(); },
+                        [this](const std::string& name, std::uint64_t byte_count) {
+                          agent_->subtract_link_bytes(name, byte_count);
+                        }};
   std::shared_ptr<DirectoryWatcher> watcher_ = std::make_shared<DirectoryWatcher>();
   std::unique_ptr<Disk> state_disk_;
   std::optional<runtime::NameResolver> resolver_;
