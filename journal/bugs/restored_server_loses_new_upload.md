@@ -1,0 +1,27 @@
+# A server on a backup reused ordinals while the archive was down
+
+**Found by** the developers, and reproduced by an independent test, `recorded_server/restored_server_loses_new_upload.py`.
+
+**How it showed.** `send` exited 0. When S3 returned, an old tombstone deleted that file, and an older version of another was the latest.
+
+**Cause.** A single server waited at most 5 s for the manifests after its last one, and a cluster never looked for them.
+
+**Fix.** `RestoreDetector` keeps the store's id and change sequence number in POSIX shared memory. A store that is behind it, or finds none,
+may be a backup, and says so in its catch-up replies. If that holds for every replica of a partition, the server suspends all answers until
+it has restored the manifests after its last one. Those include all that it wrote itself, whatever its clock; a cluster starts a minute
+earlier, for those of other servers.
+
+**Rejected or failed.** Always waiting: every restart during an outage would stop uploads. The directory marker: it is part of a backup of
+the host. Ordinals that cannot collide: the lost history may have any epoch, and the field is too short for a time. Reading all manifests
+after each cold start of a cluster: that takes hours.
+
+**Cost.** After a reboot, a single server waits for the archive without limit, as does a cluster whose replicas have all rebooted. So does
+the first start after the upgrade, unless a peer runs. One appended field, `SourceStanding::may_lack_history`; release 0.2.0 counts as
+intact. One file of 16 bytes in `/dev/shm`.
+
+**What remains.** A snapshot that includes the memory, or an intact disk whose archive another host has continued, looks like a restart. A
+single server then still reads the newer manifests if the archive answers within 5 s. A manifest is missed if its writer's disk is not among
+the restored ones and its clock was over a minute behind.
+
+**Test.** `test_servers_on_backups_wait_for_the_archive`; `ArchiveScheduleTest.BackupsOfEveryDiskDenyNoLaterFile`, with the planted bug
+`restored_disks_are_trusted`; `ArchiveScheduleTest.RestartsAndRollingRebootsDoNotWaitForTheArchive` for the availability.
