@@ -13,6 +13,7 @@ from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.s3_stub import S3Stub, make_error
 from test_archive import remove_file, run_get
 from test_export import make_disk_image, mount_disk_image
+from test_released_data import EXPORT_SETTINGS, extract_sample
 
 
 def wait_for_readiness(tier):
@@ -91,6 +92,47 @@ def test_a_single_server_needs_its_own_id_in_a_clusters_archive(testbed):
     export_files(single, {"first": 1000})
     single.restart_with_config(make_config(stub))
     export_files(single, {"second": 1000})
+
+
+def test_a_repeated_upgrade_does_not_adopt_the_id_of_the_trial(testbed):
+    tier, _ = extract_sample(testbed, "0.1.1", "servers-1")
+    [server] = tier.servers
+    old_directory = shutil.copytree(server.data_directory, testbed.make_path("old"))
+    tier.write_config(EXPORT_SETTINGS)
+    tier.start()
+    tier.send_files(write_files(testbed, {"trial": 1000}))
+    tier.wait_for_export()
+    tier.kill()
+    shutil.rmtree(server.data_directory)
+    old_directory.rename(server.data_directory)
+    server.arguments += ["--state-dir", testbed.make_path("state")]
+    server.start()
+    wait_until(lambda: "export.cluster_id" in str(read_status(server)), "the refusal")
+    tier.restart(f'{EXPORT_SETTINGS}\ncluster_id = "{"ab" * 16}"')
+    assert "trial" not in {upload["name"] for upload in list_uploads(server)}
+
+
+def test_one_server_without_the_archive_does_not_suspend_a_restored_cluster(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), 3)
+    tier.kill()
+    backups = [shutil.copytree(server.data_directory, testbed.make_path("backup"))
+               for server in tier.servers]
+    tier.start()
+    files = export_files(tier, {"clip": 1000})
+    tier.kill()
+    stub.intercept_request = lambda request: make_error(503, "SlowDown")
+    for server, backup in zip(tier.servers, backups):
+        shutil.rmtree(server.data_directory)
+        backup.rename(server.data_directory)
+        server.start()
+        tier.config_path.write_text(make_config(stub) + 'region = "valid"\n')
+    wait_until(lambda: all("rebuilding" in str(read_status(server)) for server in tier.servers),
+               "every server to wait for the archive")
+    stub.intercept_request = lambda request: (
+        None if "/valid/" in request.headers["authorization"] else make_error(403, "AccessDenied"))
+    wait_for_readiness(tier)
+    check_downloads(tier.servers[1], files)
 
 
 def test_a_prefix_with_dot_segments_is_rebuilt(testbed):

@@ -68,6 +68,11 @@ void CatchUpState::note_merge(ServerId peer, SourceStanding source) {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return;
   entry->second.merge = std::move(source);
+  // A peer may have read the archive meanwhile, which this server perhaps cannot reach.
+  has_unverified_history_ =
+      has_unverified_history_ && std::ranges::any_of(own_partitions_, [&](PartitionIndex index) {
+        return is_current(index) && has_only_unverified_sources(index);
+      });
   if (stale_count_ == 0) return;
   for (const PartitionIndex index : entry->second.partitions) update_partition(index);
 }
@@ -93,7 +98,12 @@ void CatchUpState::update_partition(PartitionIndex index) {
   partitions_[index] = {.is_current = true, .current_epoch = placement_->get_map().epoch};
   --stale_count_;
   lacks_history_ |= lacks_history;
-  has_unverified_history_ |= std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
+  has_unverified_history_ |= has_only_unverified_sources(index);
+}
+
+bool CatchUpState::has_only_unverified_sources(PartitionIndex index) const {
+  const ReplicaSet& replicas = placement_->get_partitions()[index];
+  return std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
     const SourceStanding* merge = find_merge(source);
     return merge == nullptr || merge->is_blank || merge->may_lack_history;
   });

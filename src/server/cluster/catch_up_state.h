@@ -58,7 +58,7 @@ class CatchUpState {
   [[nodiscard]] bool has_stale_gained_partition() const;
   // Some partition became current although every source of it had a blank disk.
   [[nodiscard]] bool has_partition_without_history() const { return lacks_history_; }
-  // The same, for disks that were blank or may have been backups.
+  // The same, for disks that were blank or may have been backups, and have remained so.
   [[nodiscard]] bool has_partition_with_unverified_history() const {
     return has_unverified_history_;
   }
@@ -78,6 +78,7 @@ class CatchUpState {
 
   void update_partition(PartitionIndex index);
   [[nodiscard]] bool has_only_blank_sources(const ReplicaSet& replicas) const;
+  [[nodiscard]] bool has_only_unverified_sources(PartitionIndex index) const;
   [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
   [[nodiscard]] const SourceStanding* find_merge(ServerId peer) const;
   [[nodiscard]] bool has_merged_all(const ReplicaSet& replicas, const ServerList& servers) const;

@@ -114,6 +114,24 @@ TEST_F(ArchiveIdentityTest, SingleServerWithUploadsKeepsItsId) {
   EXPECT_EQ(server.get_node(0).get_cluster_id(), id);
 }
 
+TEST(RebuildTest, TellsUploadsToReopen) {
+  TestCluster server({.server_count = 1});
+  const TestFile file = make_test_file("file", 10);
+  const ingest::WriterId running_writer = server.open_writer(0, file);
+  server.run_for(100ms);
+  server.get_node(0).set_rebuilding(true);
+  server.append_range(running_writer, file, 0, 5);
+  const auto should_reopen = [&](ingest::WriterId writer) {
+    server.run_for(100ms);
+    return server.get_log(writer).failure.value().should_reopen;
+  };
+  EXPECT_TRUE(should_reopen(running_writer));
+  EXPECT_TRUE(should_reopen(server.send_request(0, ingest::ReserveRequest{"truck"})));
+  server.run_for(1min);
+  EXPECT_TRUE(should_reopen(server.open_writer(0, file)));
+  EXPECT_FALSE(should_reopen(server.send_request(0, ingest::ReserveRequest{"truck"})));
+}
+
 TEST(RebuildTest, SuspendsEveryServerUntilItHasFinished) {
   TestCluster cluster({.server_count = 5});
   const TestFile file = make_test_file("file", 10);

@@ -45,7 +45,8 @@ void EntryService::start_reservation(ingest::WriterId writer_id,
       context_, request, [this, writer_id, key](const Expected<upload::Ordinal>& ordinal) {
         if (ordinal) return report_reservation(writer_id, key, *ordinal);
         const bool should_reopen =
-            ordinal.error().cause == ErrorCause::kUnavailable && !context_.find_suspension();
+            ordinal.error().cause == ErrorCause::kUnavailable &&
+            (!context_.find_suspension() || context_.now - start_time_ < kStartupPeriod);
         session_sink_({writer_id, ingest::FailedReply{ordinal.error(), should_reopen}});
       });
 }
@@ -67,11 +68,14 @@ void EntryService::report_reservation(ingest::WriterId writer_id, const upload::
 
 void EntryService::open_writer(ingest::WriterId writer_id, ingest::OpenRequest request) {
   std::optional<Error> error = context_.find_suspension();
+  bool should_reopen = true;
   if (!request.ordinal.is_assigned() || request.key.name.empty() ||
       storage::is_reservation_key(request.key)) {
     error = {ErrorCause::kInvalidArgument, "an upload needs a name, an upload id and an ordinal"};
+    should_reopen = false;
   }
-  if (error) return session_sink_({writer_id, ingest::FailedReply{std::move(*error)}});
+  if (error)
+    return session_sink_({writer_id, ingest::FailedReply{std::move(*error), should_reopen}});
   auto operation =
       std::make_unique<WriteOperation>(context_, resources_, writer_id, std::move(request));
   HAUL_CHECK(writers_.emplace(writer_id, operation.get()).second);

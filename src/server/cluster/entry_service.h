@@ -18,6 +18,9 @@ class EntryService {
   void send_changes();
 
  private:
+  // A suspension within this time of the start is usually short, so a new upload waits for its end.
+  static constexpr Duration kStartupPeriod = 10s;
+
   void apply_request(ingest::IngestRequest request);
   void start_reservation(ingest::WriterId writer_id, const ingest::ReserveRequest& request);
   void report_reservation(ingest::WriterId writer_id, const upload::VersionKey& key,
@@ -25,6 +28,7 @@ class EntryService {
   void open_writer(ingest::WriterId writer_id, ingest::OpenRequest request);
 
   Context& context_;
+  const TimePoint start_time_ = context_.now;
   ingest::IngestReplySink session_sink_;
   OpenAdmission admission_{std::bind_front(&EntryService::apply_request, this)};
   WriteResources resources_;

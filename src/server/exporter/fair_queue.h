@@ -48,7 +48,8 @@ class FairQueue {
 
   void release_capacity(const std::string& truck, std::uint64_t cost = 1) {
     free_capacity_ += cost;
-    if ((usages_[truck] -= cost) == 0) usages_.erase(truck);
+    const std::uint64_t usage = usages_[truck] -= cost;
+    if (usage == 0) usages_.erase(truck);
     is_blocked_ = false;
   }
 

@@ -23,8 +23,8 @@ IndexRebuild::IndexRebuild(Context& context, const RetryTimer& monitor_timer, Ti
     request_pass(RestoreScope::kAll);
   } else if (context.is_single_server) {
     request_pass(RestoreScope::kRecent);
-    is_pass_required_ = false;
     grace_end_ = now + kStartupGracePeriod;
+    set_rebuilding(true);
   }
 }
 
@@ -39,8 +39,10 @@ void IndexRebuild::restore_index(RestoreScope scope, Callback<> callback) {
 void IndexRebuild::request_pass(RestoreScope scope) {
   if (context_.is_index_complete) timer_.time = TimePoint{};
   if (requested_scope_ != RestoreScope::kAll) requested_scope_ = scope;
-  is_pass_required_ = true;
   context_.is_index_complete = false;
+  // The coordinator suspends itself for recent manifests, and only until it has its history.
+  if (scope != RestoreScope::kAll) return;
+  is_full_pass_required_ = true;
   grace_end_ = kNever;
   set_rebuilding(true);
 }
@@ -103,8 +105,10 @@ void IndexRebuild::restore_page(const Expected<KeyPage>& page) {
 
 void IndexRebuild::restore_keys(std::vector<std::string> keys, KeyPage page) {
   if (keys.empty()) return finish_page(page);
-  grace_end_ = kNever;
-  set_rebuilding(true);
+  if (context_.is_single_server) {
+    grace_end_ = kNever;
+    set_rebuilding(true);
+  }
   const auto handle_result = [this, page = std::move(page), count = keys.size()](
                                  const Expected<std::vector<std::string>>& damaged_keys) {
     if (!damaged_keys) return handle_failure(damaged_keys.error());
@@ -128,7 +132,8 @@ void IndexRebuild::finish_page(const KeyPage& page) {
 void IndexRebuild::finish_pass() {
   if (!context_.layout) return;  // The target was just mounted.
   // Any upload, or any removal, may be in a damaged manifest alone.
-  if (is_pass_required_ && !pass_->damaged_keys.empty()) {
+  const bool is_required = is_full_pass_required_ || context_.coordinator.may_lack_history();
+  if (is_required && !pass_->damaged_keys.empty()) {
     return handle_failure(
         {ErrorCause::kDamaged,
          fmt::format("{} manifests are damaged, such as {}; restore each, or delete it to accept "
@@ -156,6 +161,7 @@ void IndexRebuild::finish_pass() {
                                 [](const Expected<>&) {});
   }
   grace_end_ = kNever;
+  is_full_pass_required_ = false;
   context_.is_index_complete = true;
   set_rebuilding(false);
   for (const Callback<>& callback : std::exchange(callbacks_, {})) callback({});

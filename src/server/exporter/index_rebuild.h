@@ -47,7 +47,7 @@ class IndexRebuild final : public Task {
   RetryTimer timer_;
   std::optional<Pass> pass_;
   std::optional<catalog::RestoreScope> requested_scope_;  // Of the pass that replaces `pass_`.
-  bool is_pass_required_ = false;                         // Answers would be wrong without it.
+  bool is_full_pass_required_ = false;
   // An outage of the archive must not stop a server that has its disk, so it waits only this long.
   TimePoint grace_end_ = kNever;
   std::vector<Callback<>> callbacks_;

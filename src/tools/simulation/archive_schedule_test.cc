@@ -132,6 +132,20 @@ TEST_F(ArchiveScheduleTest, RestartsAndRollingRebootsDoNotWaitForTheArchive) {
   archive_.get_conditions() = {};
 }
 
+TEST_F(ArchiveScheduleTest, ServerThatDiesAfterAPowerFailureOfAllSuspendsNoOther) {
+  archive_.get_conditions().refusal_probability = 1;
+  for (const std::size_t index : {first_, second_, third_}) {
+    restart_server(index, CrashKind::kPowerLoss);
+  }
+  cluster_.run_for(5s);
+  cluster_.crash_server(third_, CrashKind::kKill);
+  archive_.get_conditions() = {};
+  cluster_.run_for(20s);
+  ASSERT_TRUE(upload_file(file_x_));
+  expect_latest(first_, file_x_);
+  ASSERT_TRUE(cluster_.start_server(third_));
+}
+
 TEST_F(ArchiveScheduleTest, RebuildKeepsTheOrderAndTheRemovals) {
   const SeededFile& file_z = cluster_.create_file(0, "clip", 1000, 3);
   for (const SeededFile* file : {&file_x_, &file_y_, &file_x_, &file_z}) {
