@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import time
 
 import pytest
 
@@ -48,6 +49,7 @@ def test_servers_on_backups_wait_for_the_archive(testbed, server_count):
         for server in tier.servers:
             server.start()
         tier.wait_for_warning("SlowDown")
+        time.sleep(6)  # A server with its own disk waits for the archive for 5 s.
         assert run_get(tier.servers[0], "later").returncode == 75
         assert tier.start_send(removed_files).wait() == 75
     stub.intercept_request = lambda request: None
