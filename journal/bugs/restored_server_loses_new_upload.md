@@ -11,12 +11,15 @@ may be a backup, and says so in its catch-up replies. If that holds for every re
 it has restored the manifests after its last one. Those include all that it wrote itself, whatever its clock; a cluster starts a minute
 earlier, for those of other servers.
 
+The suspension ends once each of a server's partitions has a replica that has read them. A server that dies meanwhile, or alone cannot reach
+the archive, thus stops no other; the first version of the fix let it. `ServerCondition::is_rebuild_local` tells that case from `rebuild_index`.
+
 **Rejected or failed.** Always waiting: every restart during an outage would stop uploads. The directory marker: it is part of a backup of
 the host. Ordinals that cannot collide: the lost history may have any epoch, and the field is too short for a time. Reading all manifests
 after each cold start of a cluster: that takes hours.
 
 **Cost.** After a reboot, a single server waits for the archive without limit, as does a cluster whose replicas have all rebooted. So does
-the first start after the upgrade, unless a peer runs. One appended field, `SourceStanding::may_lack_history`; release 0.2.0 counts as
+the first start after the upgrade, unless a peer runs. Besides that flag, one appended field, `SourceStanding::may_lack_history`; release 0.2.0 counts as
 intact. One file of 16 bytes in `/dev/shm`.
 
 **What remains.** A snapshot that includes the memory, or an intact disk whose archive another host has continued, looks like a restart. A

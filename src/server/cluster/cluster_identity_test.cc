@@ -122,7 +122,7 @@ TEST(RebuildTest, TellsUploadsToReopen) {
   server.get_node(0).set_rebuilding(true);
   server.append_range(running_writer, file, 0, 5);
   const auto should_reopen = [&](ingest::WriterId writer) {
-    server.run_for(100ms);
+    server.run_until([&] { return server.get_log(writer).is_ended(); });
     return server.get_log(writer).failure.value().should_reopen;
   };
   EXPECT_TRUE(should_reopen(running_writer));

@@ -136,7 +136,7 @@ class Context {
   std::vector<PeerMessage> local_messages;  // From this server to itself.
   // Former replicas that have offered the only copy of some version. Reads ask them last.
   std::map<PartitionIndex, std::set<ServerId>> offering_servers;
-  // One that falls silent stays here until it sends again, since its rebuild is then incomplete.
+  // One that falls silent stays here until it sends again, unless its rebuild is local.
   std::set<ServerId> rebuilding_peers;
   std::optional<Error> cluster_mismatch;           // The source of maps names another cluster.
   bool may_lack_history = config.may_be_restored;  // Until IndexRestoration clears it.

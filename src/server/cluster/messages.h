@@ -295,6 +295,8 @@ struct ServerCondition {
   bool is_congested = false;  // Its disk is behind, so it must be sent no chunks.
   ServerHealth health;
   bool is_map_durable = false;
+  // Its rebuild only completes its own disk, as that of each other replica does.
+  bool is_rebuild_local = false;
   bool has_lost_data = false;  // See IndexRestoration.
 
   [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
@@ -304,7 +306,7 @@ struct ServerCondition {
     return shares_cluster(other) && map_version != 0 && map_fingerprint == other.map_fingerprint;
   }
   HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
-              health, is_map_durable, has_lost_data)
+              health, is_map_durable, is_rebuild_local, has_lost_data)
 };
 
 // Each keeps its own order, so that replies and small files do not wait behind bulk data.

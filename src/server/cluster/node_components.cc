@@ -109,6 +109,7 @@ void Node::Components::update_condition() {
   if (!catch_up_state.are_blank_replicas_permitted() && may_trust_map()) {
     catch_up_state.permit_blank_replicas();
   }
+  condition.is_rebuild_local = !is_rebuild_requested;
   condition.is_caught_up = catch_up_state.is_caught_up();
   condition.is_rebuilding = is_rebuild_requested || restoration.is_needed();
   condition.has_lost_data = restoration.has_lost_data();
@@ -255,6 +256,9 @@ void Node::Components::run_periodic_work() {
   audit.advance_scan();
   replica.report_repair_progress();
   health.check_health();
+  std::erase_if(context.rebuilding_peers, [this](ServerId peer) {
+    return health.is_down(peer) && context.links.find_link(peer)->get_condition().is_rebuild_local;
+  });
   // An entry server that has died leaves its subscriptions behind.
   for (const ServerId peer : context.links.list_peers()) {
     if (writers.has_subscription(peer) && health.is_down(peer)) {

@@ -147,7 +147,10 @@ void WriteOperation::apply_statuses() {
   if (quorum_.is_forked()) {
     return fail_version(ErrorCause::kContentMismatch, "has different bytes on two replicas");
   }
-  std::optional<Error> error = context_.find_suspension();
+  if (std::optional<Error> error = context_.find_suspension()) {
+    return fail_writer(std::move(*error), /*should_reopen=*/true);
+  }
+  std::optional<Error> error;
   if (quorum_.count_statuses([](const WriteStatus& status) {
         return status.refusal.has_value();
       }) >= get_quorum_size(followers_.size())) {
