@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transport/tls/authority/authority.h"
+#include "truck/agent/spool_path.h"
 
 namespace haul::simulation {
 namespace {
@@ -47,6 +48,10 @@ class SimulatedSpool::Descriptor final : public agent::SpoolFile {
     if (!leased_open_count_) return true;
     --inode_->lease_count;
     return std::exchange(leased_open_count_, std::nullopt) == inode_->write_open_count;
+  }
+  Expected<agent::FileUsage> read_usage() override {
+    const auto is_link = [this](const auto& entry) { return entry.second == inode_; };
+    return agent::FileUsage{inode_->content.size(), std::ranges::any_of(spool_.files_, is_link)};
   }
   Expected<> sync() override {
     inode_->synced_content = inode_->content;
@@ -134,6 +139,7 @@ void SimulatedSpool::move_file(const std::string& old_path, const std::string& n
 }
 
 void SimulatedSpool::delete_file(const std::string& path) {
+  files_.at(path)->instance->names.insert(path + std::string(agent::kDeletedLogSuffix));
   change_attributes(*files_.at(path));
   change_entry(path, {}, nullptr);
 }

@@ -28,6 +28,8 @@ struct InspectionJob {
     }
     HAUL_TRY(read_version(*file).map([&](FileVersion version) { inspection.version = version; }));
     HAUL_TRY(find_path(inspection));
+    if (!inspection.path)
+      inspection.is_deleted = !file->read_usage().value_or(FileUsage{}).is_linked;
     if (options.checks_removal && inspection.path) {
       const Expected<> result = file_system->prepare_discard(get_directory(*inspection.path));
       if (!result) inspection.removal_error = result.error();

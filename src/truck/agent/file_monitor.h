@@ -17,6 +17,7 @@ struct Inspection {
   FileVersion version;
   std::optional<std::string> path;       // Empty if no known path leads to the file.
   std::optional<std::string> link_path;  // Another path that leads to it.
+  bool is_deleted = false;               // Without `path`: no directory has an entry for the file.
   // Also true if writers cannot be detected, and false if they were not probed.
   bool is_closed = false;
   std::optional<Error> lease_error;

@@ -12,6 +12,8 @@ constexpr Duration kFollowInterval = 500ms;
 // How long the copy of a log waits for the truncation of its source: closed, and at most.
 constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kCopyTimeout = 1min;
+// After this time without a known path, a log that still has a link has left the spool.
+constexpr Duration kPathTimeout = 5min;
 
 bool has_common_prefix(Bytes left, Bytes right) {
   const std::size_t size = std::min(left.size(), right.size());
@@ -320,14 +322,21 @@ void FollowedTransfer::start_new_instance() {
   start_identification(get_path());
 }
 
-// No observation leads to a deleted log again, so it takes a rotated name at once.
+// No observation leads to a deleted log again, so it takes another name. One that was
+// moved may still be found by a scan.
 void FollowedTransfer::replace_superseded_record() {
   if (is_in_spool()) return Transfer::replace_superseded_record();
+  if (!monitor_.get_inspection().is_deleted &&
+      context_.now - monitor_.get_path_time() < kPathTimeout) {
+    if (!std::exchange(has_requested_scan_, true)) observer_.request_scan();
+    return;
+  }
   const std::uint64_t number = get_record().number;
   const std::string& path = get_path();
-  const std::string name = path != get_record().name
-                               ? path
-                               : get_directory(path) + add_number_suffix(get_base_name(path), 1);
+  const std::string name =
+      path != get_record().name
+          ? path
+          : get_directory(path) + add_suffix(get_base_name(path), kDeletedLogSuffix);
   release_record();
   context_.instances.erase_record(number);
   initialize_record(context_.instances.create_record(name));

@@ -78,7 +78,8 @@ class FollowedTransfer final : public Transfer {
   // The last instance of the name, if the previous inspection found this earlier one at the name.
   std::optional<std::uint64_t> overtaken_number_;
   std::uint64_t dated_number_ = 0;  // The record from which the deadline was computed.
-  TimePoint link_time_ = kNever;    // Since when two paths lead to the file.
+  bool has_requested_scan_ = false;
+  TimePoint link_time_ = kNever;  // Since when two paths lead to the file.
   std::set<std::string> link_paths_;
 };
 

@@ -26,11 +26,17 @@ inline std::string get_parent_directory(std::string_view directory) {
   return get_directory(remove_final_slash(directory));
 }
 
+// Of the upload of a deleted log that can keep neither its name nor a rotated one.
+inline constexpr std::string_view kDeletedLogSuffix = ".deleted";
+
+// Shortens `base_name`, so that the result has a valid length.
+inline std::string add_suffix(const std::string& base_name, std::string_view suffix) {
+  return base_name.substr(0, NAME_MAX - suffix.size()).append(suffix);
+}
+
 // "NAME.INDEX", shortened to a valid length; `base_name` itself for the index 0.
 inline std::string add_number_suffix(const std::string& base_name, std::uint32_t index) {
-  if (index == 0) return base_name;
-  const std::string suffix = '.' + std::to_string(index);
-  return base_name.substr(0, NAME_MAX - suffix.size()) + suffix;
+  return index == 0 ? base_name : add_suffix(base_name, '.' + std::to_string(index));
 }
 
 }  // namespace haul::agent

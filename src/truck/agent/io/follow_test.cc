@@ -372,7 +372,7 @@ TEST_F(FollowTest, DeletedLogThatWasOvertakenSurvivesAReload) {
   writer.close();
   run_agent(10s);
   EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
-  EXPECT_THAT(list_complete_versions("engine.log.1"), ElementsAre("one two"));
+  EXPECT_THAT(list_complete_versions("engine.log.deleted"), ElementsAre("one two"));
 }
 
 TEST_F(FollowTest, RefusedLogBlocksNoLaterVersion) {
@@ -511,6 +511,23 @@ TEST_F(FollowTest, CopyTakesNoDeadlineFromTheRuleOfItsPath) {
   rotate_by_copy();
   run_agent(20s);
   EXPECT_THAT(get_ingest().contents, IsEmpty());
+}
+
+TEST_F(FollowTest, OvertakenLogThatWasMovedUnnoticedTakesItsPresentPath) {
+  std::ofstream writer(path_);
+  writer << "one" << std::flush;
+  start_agent();
+  run_agent(1s);
+  const TemporarySpool outside;
+  rename(path_, outside.directory / "log");
+  append_line("next");
+  run_until_removed("engine.log");
+  agent_->set_config(now_, config_);
+  run_agent(5s);
+  rename(outside.directory / "log", get_path(7));
+  writer.close();
+  run_until_removed("engine.log.7");
+  EXPECT_THAT(list_complete_versions("engine.log.7"), ElementsAre("one"));
 }
 
 }  // namespace
