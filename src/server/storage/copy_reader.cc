@@ -109,10 +109,11 @@ void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoi
 }
 
 void CopyReader::finish_check(ActiveUpload& upload, TimePoint start_time) {
-  const std::uint64_t size = std::exchange(upload.unchecked_size, 0);
+  upload.unchecked_size = 0;
   if (const TimePoint now = parts_.jobs.get_time(); now - start_time >= kLongCheckDuration) {
     std::erase_if(long_checks_, [&](const auto& entry) { return now >= entry.second.expiry_time; });
-    long_checks_[upload.stored.copy_id] = {size, now + kLongCheckLifetime};
+    // The bytes after the checked ones have just arrived, and needed no check.
+    long_checks_[upload.stored.copy_id] = {upload.received_size, now + kLongCheckLifetime};
   }
   uploads_.resume_upload(upload);
 }

@@ -185,6 +185,19 @@ TEST_F(CopyRepairTest, DoesNotRepeatALongReadBackForTheNextAttemptAlone) {
   }
 }
 
+TEST_F(CopyRepairTest, DoesNotReadBackTheBytesThatArrivedJustBeforeALongReadBack) {
+  upload_extents(3);
+  const WriterId writer_id = open_writer(file_);
+  send_range(writer_id, 3 * kExtentSize, 6 * kExtentSize - 1);
+  get_disk().get_conditions().bytes_per_second = kExtentSize / 8.0;
+  ASSERT_FALSE(check_copy().is_damaged());
+  close_writer(writer_id);
+  run_for(1min);
+  const TimePoint start_time = get_time();
+  EXPECT_FALSE(check_copy().is_damaged());
+  EXPECT_LT(get_time() - start_time, 5s);
+}
+
 TEST_F(CopyRepairTest, ScrubContinuesAfterItWasDisabledDuringARead) {
   upload_extents(1);
   file_.key.name = "later";
