@@ -14,6 +14,7 @@ The client still connects, and reports an outage. `min_free_space` waits up to 1
 and the control connection does not. A truck that has never been online keeps its free space by its own file. `--once`
 without an `on_request` rule has no control connection, as documented.
 
-**Cost:** The first upload of a new state starts a few round trips later.
+**Cost:** The first upload of a new state starts a few round trips later. At an RTT of 3 s, where the control
+connection times out, the first file took 162 s.
 
 **Test:** `RemoteControlTest.NewStateUploadsNothingBeforeItHasItsConfiguration`, `SpaceTest.NewStateWaitsForItsOrders`.

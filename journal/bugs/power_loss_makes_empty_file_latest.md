@@ -13,6 +13,7 @@ ext4 recovered the file with size 0.
 cache may then hold the only copy, and Linux reports a write error once, so waiting for another sync would risk the data and
 prove nothing.
 
-**Cost:** One `fdatasync` per file, which makes many small files slower.
+**Cost:** One `fdatasync` per file, which makes many small files slower: 5,000 new files of 4 kB on ext4 took 4.6 and
+5.6 s instead of 2.7 s, in two runs each on a loaded machine.
 
 **Test:** `AgentTest.FileIsDurableBeforeItsCompletion`.
