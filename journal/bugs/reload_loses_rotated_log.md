@@ -11,12 +11,15 @@ did the same.
 change (`Handover`). Fleet settings therefore no longer wait 10 minutes. After a read error, a deleted log backs off with its
 descriptor open, for up to 16 attempts.
 
-**Rejected and remaining:** Delaying the reload only delays the loss. The end of the process still loses the unsent rest of a
-deleted log: Linux frees a file without links at its last close, and `linkat` refuses to give it a name again. A clean stop
-now logs each such log. Copying it would not cover a kill or a power loss, and needs the space that the deletion was meant to
-free.
+At a clean stop, each unsaved deleted log is copied back into the spool under a rotated name, where the next run continues it.
 
-**Cost:** None.
+**Rejected and remaining:** Delaying the reload only delays the loss. A kill or a power loss still loses the unsent rest of a
+deleted log: Linux frees a file without links at its last close, and `linkat` refuses to give it a name again. Only a copy
+made at each deletion could narrow that, and it would take the space that the deletion was meant to free. A copy at a stop
+that fails, as on a full disk, is logged.
+
+**Cost:** A stop may take up to 20 s longer.
 
 **Test:** `FollowTest.DeletedLogSurvivesAReload`, `DeletedLogSurvivesTheReplacementOfTheAgent`,
 `DeletedLogSurvivesAReadError`.
+`test_deleted_log_survives_a_clean_stop` in tests/test_agent_deleted_logs.py.

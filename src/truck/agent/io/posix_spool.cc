@@ -10,6 +10,7 @@
 
 #include <cstdio>
 
+#include "base/file.h"
 #include "truck/agent/quarantine.h"
 #include "truck/agent/spool_path.h"
 #include "truck/source/posix_file.h"
@@ -54,6 +55,23 @@ bool move_file(const Location& source, const Location& target, bool may_replace)
     errno = EEXIST;
   }
   return errno == ENOENT && call(::renameat2, 0);
+}
+
+Expected<> write_copy(SpoolFile& file, const FileDescriptor& copy, const std::string& path) {
+  const Expected<FileStat> stat = file.read_stat();
+  HAUL_TRY(stat);
+  Buffer buffer(kMebibyte);
+  for (std::uint64_t offset = 0; offset < stat->size; offset += buffer.size()) {
+    const Expected<std::size_t> size = file.read(offset, buffer);
+    HAUL_TRY(size);
+    if (!write_all(copy, Bytes(buffer).first(*size))) return make_file_error("write", path);
+    if (*size < buffer.size()) break;
+  }
+  const Duration time(stat->modification_time_ns);
+  const std::array<timespec, 2> times{{{.tv_nsec = UTIME_OMIT}, {time / 1s, (time % 1s).count()}}};
+  ::futimens(copy.get(), times.data());
+  if (::fsync(copy.get()) != 0) return make_file_error("sync", path);
+  return {};
 }
 
 class PosixSpool final : public SpoolFileSystem {
@@ -223,6 +241,28 @@ class PosixSpool final : public SpoolFileSystem {
 
 std::shared_ptr<SpoolFileSystem> make_posix_spool(PosixSpoolOptions options) {
   return std::make_shared<PosixSpool>(std::move(options));
+}
+
+Expected<> copy_into_spool(const std::filesystem::path& spool_directory, SpoolFile& file,
+                           const std::string& path) {
+  const FileDescriptor spool(::open(spool_directory.c_str(), kDirectoryFlags));
+  const auto locate_name = [&](const std::string& base_name) {
+    return Location{open_beneath(spool.get(), (get_directory(path) + '.').c_str(), kDirectoryFlags),
+                    base_name};
+  };
+  // The rest of an interrupted copy must not resemble a rotated log.
+  const Location source = locate_name(".haul-copy.tmp");
+  const int directory = source.directory.get();
+  ::unlinkat(directory, source.base_name.c_str(), 0);
+  const FileDescriptor copy(
+      ::openat(directory, source.base_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (!copy.is_valid()) return make_file_error("create", path);
+  Expected<> result = write_copy(file, copy, path);
+  if (result && !move_file(source, locate_name(get_base_name(path)), /*may_replace=*/false))
+    result = make_file_error("create", path);
+  if (!result) ::unlinkat(directory, source.base_name.c_str(), 0);
+  ::fsync(directory);
+  return result;
 }
 
 Expected<> check_kernel_support() {

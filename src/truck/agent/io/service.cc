@@ -20,6 +20,7 @@
 #include "truck/agent/io/elastic_executor.h"
 #include "truck/agent/io/posix_spool.h"
 #include "truck/agent/io/state_directory.h"
+#include "truck/agent/spool_path.h"
 #include "upload/client/turn_interval.h"
 
 namespace haul::agent {
@@ -55,11 +56,22 @@ Duration read_suspended_time() {
          runtime::read_clock().time_since_epoch();
 }
 
-void report_lost_logs(const std::vector<OpenLog>& logs) {
+// Blocks. Only its descriptor leads to a deleted log. The next run takes the copy for a rotated
+// one.
+void preserve_deleted_logs(const std::filesystem::path& spool_directory,
+                           const std::vector<OpenLog>& logs) {
   for (const OpenLog& log : logs) {
-    if (log.is_in_spool) continue;
-    spdlog::error("the upload of {:?} size={} stays partial: the log has left the spool", log.name,
-                  log.stat.size);
+    const bool is_deleted = !log.file->read_usage().value_or(FileUsage{}).is_linked;
+    if (!is_deleted && !log.is_in_spool)
+      spdlog::error("the upload of {:?} stays partial: the log has left the spool", log.name);
+    if (!is_deleted || log.stat.size == 0) continue;
+    const std::string suffix =
+        fmt::format(".{}-{}{}", log.record_number.value_or(0), log.stat.inode, kDeletedLogSuffix);
+    const std::string path = get_directory(log.name) + add_suffix(get_base_name(log.name), suffix);
+    const Expected<> result = copy_into_spool(spool_directory, *log.file, path);
+    result ? spdlog::info("kept the deleted log {:?} as {:?}", log.name, path)
+           : spdlog::error("the upload of the deleted log {:?} stays partial: {}", log.name,
+                           result.error().message);
   }
 }
 
@@ -135,6 +147,15 @@ class Service final : private Task {
   }
 
   [[nodiscard]] Handover make_handover() const { return agent_->make_handover(); }
+
+  // Call it after stop(), if the process ends.
+  void preserve_logs() {
+    const auto is_finished = std::make_shared<bool>();
+    executor_.submit([directory = configuration_.settings.startup.spool_directory,
+                      logs = make_handover().logs] { preserve_deleted_logs(directory, logs); },
+                     [is_finished] { *is_finished = true; });
+    loop_.run_until([&] { return *is_finished; }, runtime::read_clock() + kFinalSaveTimeout);
+  }
 
   // Call it after stop(). Returns what the next service starts with, if one is needed.
   Expected<std::optional<Launch>> prepare_restart() {
@@ -403,7 +424,7 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
     const Expected<std::optional<Launch>> next_launch = service.prepare_restart();
     HAUL_TRY(next_launch);
     if (!*next_launch) {
-      report_lost_logs(service.make_handover().logs);
+      service.preserve_logs();
       return result;
     }
     handover = service.make_handover();
