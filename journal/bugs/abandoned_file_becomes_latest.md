@@ -14,6 +14,7 @@ Refusing the late Seal on the replicas that know the reservation fails too, sinc
 
 **Not covered.** An agent of an earlier release. `get --partial` without an upload id can still select the abandoned prefix.
 
-**Cost.** One more round trip and one more sync for each small file of an agent; files overlap, so a backlog loses less. One flag in the Open.
+**Cost.** One more round trip and one more sync for each small file of an agent; files overlap, so a backlog loses less. `agent --once` with 2,000 files of 2 kB over an emulated link of 50 Mbit/s took 2.3 s
+instead of 1.4 s at an RTT of 2 ms, and 3.7 s instead of 2.6 s at 100 ms (one run each, against release 0.2.0, on a loaded machine). One flag in the Open.
 
 **Test.** `AbandonedFileScheduleTest.DoesNotOvertakeALaterSend`, and the planted bug `seal_before_commit`. Two schedule tests that needed a Seal in flight now wait until the server has received it.

@@ -6,7 +6,7 @@
 
 **Fix.** A server reports in etcd that its disk refuses a copy of the handoff. After 10 s of that, the command exits with 75 and names it. The handoff continues once it has space.
 
-**Not covered.** The receiver still fills up first, since the servers do not publish the sizes of their partitions.
+**Not covered.** The receiver still fills up first, since the servers do not publish the sizes of their partitions. The script also demands that no handoff be left running, so it still exits with 1.
 
 **Cost.** A fifth number in a server's report, which release 0.2.0 skips.
 
