@@ -10,6 +10,8 @@ do not know those bytes, or the other replica's repair reports damage or a fork.
 
 **Wrong guess.** The first fix also opened lower if the other replica refused writes: [full_replica_ends_stream_upload](full_replica_ends_stream_upload.md).
 
+The wait for the third replica at first also delayed the write-back, so an evicted prefix was not fetched while a replica was down (`EvictedPrefixResumptionTest`).
+
 **Not covered.** If no answering replica holds the bytes, which takes two faults, the upload still opens lower so that the truck can send them again.
 
 **Cost.** One flag in `WriteStatus`. With one replica down and the other two unable to reach each other, such an upload waits instead of repeating its bytes.

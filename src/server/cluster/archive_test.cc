@@ -179,6 +179,20 @@ TEST_P(ArchiveTest, EmptyDisksReadTheArchiveBeforeTheyAnswer) {
   EXPECT_EQ(cluster_.reserve_ordinal(0, {"truck"}).value().get_epoch(), 2U);
 }
 
+TEST(EvictedPrefixResumptionTest, IsFetchedWhileTheOpenWaitsForADeadReplica) {
+  TestCluster cluster({.archive = std::make_shared<TestArchiveContent>()});
+  const TestFile file = make_test_file("file", 100'000);
+  cluster.upload_prefix(0, file, 50'000);
+  cluster.export_prefix(file, 50'000, /*should_evict=*/true);
+  cluster.cut_power(2);
+  const ingest::WriterId writer = cluster.send_request(
+      0, ingest::OpenRequest{
+             .key = file.key, .ordinal = cluster.take_ordinal(), .known_committed_offset = 50'000});
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.get_log(writer).opened);
+  EXPECT_EQ(cluster.get_log(writer).committed_offset, 50'000U);
+}
+
 TEST(ArchiveOutageTest, OpenSaysWhetherAnEvictedPrefixMayReturn) {
   const auto archive = std::make_shared<TestArchiveContent>();
   TestCluster cluster({.server_count = 1, .archive = archive});

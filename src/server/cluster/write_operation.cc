@@ -172,8 +172,8 @@ void WriteOperation::try_open() {
   if (commit == nullptr) return;
   const std::uint64_t required_size = quorum_.get_highest(&WriteStatus::required_size);
   if (!quorum_.is_completed() &&
-      (!has_enough_statuses(commit->held_size) ||
-       (commit->held_size < required_size && request_write_back(required_size)))) {
+      ((commit->held_size < required_size && request_write_back(required_size)) ||
+       !has_enough_statuses(commit->held_size))) {
     return;
   }
   report_open(required_size > 0 ? commit : nullptr);
