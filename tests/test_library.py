@@ -98,3 +98,15 @@ def test_library_warns_on_stderr(testbed):
     example = testbed.start_process("example", command, testbed.create_namespace("offline"))
     example.wait_while_running(lambda: "no interface" in example.read_stderr(), "the warning")
     assert example.read_stdout() == ""
+
+
+# Not a unit test, because UndefinedBehaviorSanitizer needs descriptors of its own.
+def test_library_throws_with_one_free_descriptor(testbed):
+    program = testbed.binary.with_name("stream_example")
+    if not program.exists():
+        pytest.skip("the examples are not built")
+    example = testbed.start_process("example", [
+        "prlimit", "--nofile=4", program, f"127.0.0.1:{reserve_port()}",
+        testbed.get_credentials("truck"), "text"])
+    assert example.wait() == 75
+    assert "Too many open files" in example.read_stderr()

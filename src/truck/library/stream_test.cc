@@ -1,8 +1,6 @@
 #include "haul/stream.h"
 
 #include <gmock/gmock.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <future>
 #include <optional>
@@ -117,27 +115,6 @@ TEST_P(ListenerTest, TheTimeoutHasNoUpperLimitButMustBePositive) {
   client_options_.progress_timeout = {};
   EXPECT_THAT([&] { Stream::connect(address_, client_options_); },
               testing::ThrowsMessage<Exception>(testing::HasSubstr("not positive")));
-}
-
-TEST_P(ListenerTest, ThrowsAtEachDescriptorLimitThatIsTooLow) {
-  rlimit original_limit{};
-  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original_limit), 0);
-  const int first_free_descriptor = ::dup(STDERR_FILENO);
-  ::close(first_free_descriptor);
-  client_options_.progress_timeout = std::chrono::seconds(1);
-  for (int free_count = 16; free_count >= 0; --free_count) {
-    const rlimit limit{static_cast<rlim_t>(first_free_descriptor + free_count),
-                       original_limit.rlim_max};
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-    bool has_thrown = false;
-    try {
-      Stream::connect(address_, client_options_);
-    } catch (const Exception&) {
-      has_thrown = true;
-    }
-    ::setrlimit(RLIMIT_NOFILE, &original_limit);
-    EXPECT_TRUE(has_thrown || free_count > 1) << "free_count=" << free_count;
-  }
 }
 
 TEST_P(ListenerTest, AbortEndsAWaitingAccept) {
