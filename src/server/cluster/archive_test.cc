@@ -193,6 +193,19 @@ TEST(EvictedPrefixResumptionTest, IsFetchedWhileTheOpenWaitsForADeadReplica) {
   EXPECT_EQ(cluster.get_log(writer).committed_offset, 50'000U);
 }
 
+TEST(LostObjectReadTest, WaitsForAReplicaThatWasSilent) {
+  const auto archive = std::make_shared<TestArchiveContent>();
+  TestCluster cluster({.archive = archive});
+  const TestFile file = make_test_file("file", 100'000);
+  cluster.upload_file(0, file);
+  cluster.export_prefix(file, file.seal.size, /*should_evict=*/true, /*keeping_index=*/2);
+  archive->objects.clear();
+  cluster.isolate_servers({2});
+  cluster.run_for(30s);
+  cluster.isolate_servers({});
+  EXPECT_TRUE(is_content(cluster.read_file(0, file), file));
+}
+
 TEST(ArchiveOutageTest, OpenSaysWhetherAnEvictedPrefixMayReturn) {
   const auto archive = std::make_shared<TestArchiveContent>();
   TestCluster cluster({.server_count = 1, .archive = archive});

@@ -119,7 +119,11 @@ class ReadOperation final : public Operation {
       return;
     }
     Error error = describe_failure();
-    if (!error.is_temporary() || purpose_ == ReadPurpose::kRepair || archive_.failure) {
+    // A silent replica decides between the bytes and a permanent error, and may just have returned.
+    const bool is_archive_final =
+        archive_.failure &&
+        (archive_.failure->is_temporary() || std::ranges::none_of(sources_, &Source::is_awaited));
+    if (!error.is_temporary() || purpose_ == ReadPurpose::kRepair || is_archive_final) {
       end_read(make_unexpected(std::move(error)));
     }
   }
