@@ -11,8 +11,8 @@ file was uploaded and deleted, and a new `unmetered_only` file used a metered li
 dates between the boot and the step. A file that a server has shown to be dated by a slow clock ages only from its discovery,
 which covers a step while the agent is stopped.
 
-**Rejected and remaining:** Aging every file by run time alone would never let `--once` reach a deadline. A step is
-unknowable if it happens while the agent is stopped and no server had shown the clock to be slow.
+**Rejected and remaining:** Aging every file by run time alone would never let `--once` reach a deadline. A step between two runs was first thought
+unknowable; see [the later fix](reverted_clock_step_postpones_deadline.md). One before the first run of a boot still is.
 
 **Cost:** Two appended fields of the state.
 

@@ -14,8 +14,8 @@ descriptor open, for up to 16 attempts.
 At a clean stop, each unsaved deleted log is copied back into the spool under a rotated name, where the next run continues it.
 
 **Rejected and remaining:** Delaying the reload only delays the loss. A kill or a power loss still loses the unsent rest of a
-deleted log: Linux frees a file without links at its last close, and `linkat` refuses to give it a name again. Only a copy
-made at each deletion could narrow that, and it would take the space that the deletion was meant to free. A copy at a stop
+deleted log: Linux frees a file without links at its last close, and `linkat` refuses to give it a name again. A hidden hard link to each open log
+would keep it through both, except on FAT; that was not tried. A copy at a stop
 that fails, as on a full disk, is logged.
 
 **Cost:** A stop may take up to 20 s longer.

@@ -19,7 +19,6 @@ constexpr Duration kReportInterval = 1s;
 // Between writes for the link counts and the run time.
 constexpr Duration kMinSaveInterval = 100ms;
 constexpr Duration kMaxSaveInterval = 30s;
-constexpr std::size_t kMaxClockStepCount = 8;
 
 class SpoolAgent final : public Agent {
  public:
@@ -36,6 +35,9 @@ class SpoolAgent final : public Agent {
         clock_(now, get_truck_state().time_lower_bound, get_truck_state().confirmed_unix_seconds),
         run_time_origin_(now - std::chrono::milliseconds(get_truck_state().run_time_ms)),
         control_(context_, environment_, budget_, pipeline_, [this] { learn_server_time(); }) {
+    const TruckState& truck = get_truck_state();
+    if (truck.boot_date_ns && !truck.boot_id.empty() && truck.boot_id == environment_.boot_id)
+      clock_.set_boot_date(Duration(*truck.boot_date_ns));
     store_->set_write_handler(std::bind_front(&SpoolAgent::refresh_truck_state, this));
   }
 
@@ -210,9 +212,7 @@ class SpoolAgent final : public Agent {
         environment_.read_suspended_time ? environment_.read_suspended_time() : Duration{};
     const Duration system_time = environment_.read_system_time();
     if (const std::optional<ClockStep> step = clock_.update(now, suspended_time, system_time)) {
-      std::vector<ClockStep>& steps = store_->edit_truck_state().clock_steps;
-      steps.push_back(*step);
-      if (steps.size() > kMaxClockStepCount) steps.erase(steps.begin());
+      add_clock_step(store_->edit_truck_state().clock_steps, *step);
     }
     return {.system_time = system_time,
             .unix_seconds = clock_.find_time(now, system_time / 1s),
@@ -330,6 +330,8 @@ class SpoolAgent final : public Agent {
     learn_from_server();
     truck.time_lower_bound = clock_.get_lower_bound(context_.now);
     update_billing_time();
+    truck.boot_id = environment_.boot_id;
+    truck.boot_date_ns = clock_.get_boot_date().value().count();
     truck.confirmed_unix_seconds = clock_.find_confirmed_time(context_.now);
     truck.link_usage = budget_.take_snapshot(/*is_final=*/is_stopping_, estimate_imminent_bytes());
     truck.link_bindings = budget_.get_bindings();

@@ -54,8 +54,9 @@ struct AgentEnvironment {
   // effect. Without `may_restart`, it must not replace the agent, which could not store its state.
   std::function<Expected<>(const control::RemoteSettings& settings, bool may_restart)>
       apply_settings;
-  // For how long the machine has been suspended since the agent's start. May be null.
+  // For how long the machine has been suspended since its boot. May be null.
   std::function<Duration()> read_suspended_time;
+  std::string boot_id;  // Empty if unknown.
 };
 
 }  // namespace haul::agent

@@ -17,8 +17,11 @@ constexpr std::size_t kMaxIdleCount = 256;
 constexpr std::size_t kMaxFollowedCount = 1024;
 // A failing client tries one file in this time.
 constexpr Duration kProbeInterval = 5s;
-// How long a finished file waits for an earlier one of its name that is open, held or failing.
+// How long a finished file waits for an earlier one of its name that is open, held or failing, or
+// that has other links or another priority.
 constexpr Duration kPredecessorTimeout = 30s;
+// A single run ends a few seconds after its last progress.
+constexpr Duration kSingleRunPredecessorTimeout = 1s;
 
 }  // namespace
 
@@ -83,21 +86,26 @@ bool Dispatcher::update_transfer(Transfer& transfer) {
 void Dispatcher::supersede_stalled_instances() {
   InstanceTable& instances = context_.instances;
   const std::vector<Transfer*> transfers = list_transfers();
-  const auto is_stalled = [&](std::uint64_t number) {
-    const auto transfer = std::ranges::find(transfers, number, &Transfer::get_record_number);
-    if (transfer == transfers.end()) return !instances.is_claimed(number);
-    return !(*transfer)->is_finished() || (*transfer)->is_backing_off() || (*transfer)->is_held();
+  const auto is_stalled = [&](std::uint64_t number, const Transfer& later, Duration wait_time) {
+    const auto entry = std::ranges::find(transfers, number, &Transfer::get_record_number);
+    if (entry == transfers.end())
+      return wait_time >= kPredecessorTimeout && !instances.is_claimed(number);
+    const Transfer& transfer = **entry;
+    return !transfer.is_finished() || transfer.is_backing_off() || transfer.is_held() ||
+           transfer.get_file().get_class(context_.now) != later.get_file().get_class(context_.now);
   };
+  const Duration timeout =
+      context_.config.runs_once ? kSingleRunPredecessorTimeout : kPredecessorTimeout;
   auto start_times = std::exchange(wait_start_times_, {});
   for (const Transfer* transfer : transfers) {
     if (!transfer->waits_for_predecessor()) continue;
     const std::uint64_t number = transfer->get_record_number().value();
     const TimePoint start_time = start_times.try_emplace(number, context_.now).first->second;
     wait_start_times_[number] = start_time;
-    if (context_.now - start_time < kPredecessorTimeout) continue;
+    if (context_.now - start_time < timeout) continue;
     for (const std::uint64_t earlier : instances.list_blocking_predecessors(number)) {
-      if (!is_stalled(earlier)) continue;
-      spdlog::warn("later versions of {:?} no longer wait for {:?}, which is open, held or failing",
+      if (!is_stalled(earlier, *transfer, context_.now - start_time)) continue;
+      spdlog::warn("later versions of {:?} no longer wait for {:?}, which cannot complete now",
                    transfer->get_name(), instances.get_record(earlier).path);
       instances.mark_superseded(earlier);
     }

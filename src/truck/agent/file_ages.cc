@@ -9,13 +9,19 @@ namespace {
 constexpr Duration kMinPlausibleTime = std::chrono::seconds(978'307'200);
 constexpr Duration kClockTolerance = 1min;
 
-// Converts a date to the system clock's present setting.
+// Converts a date to the system clock's present setting. Boots without a battery-backed clock
+// repeat their dates, so any step may be the first that concerns it; the latest result is the safe
+// one.
 Duration correct_date(Duration date, const ClockReading& clock) {
-  for (const ClockStep& step : clock.steps) {
-    if (date.count() >= step.start_ns && date.count() <= step.end_ns)
-      date += Duration(step.size_ns);
+  Duration latest_date = date;
+  for (std::size_t index = 0; index < clock.steps.size(); ++index) {
+    std::int64_t date_ns = date.count();
+    for (const ClockStep& step : clock.steps.subspan(index)) {
+      if (date_ns >= step.start_ns && date_ns <= step.end_ns) date_ns += step.size_ns;
+    }
+    latest_date = std::max(latest_date, Duration(date_ns));
   }
-  return date;
+  return latest_date;
 }
 
 }  // namespace

@@ -42,6 +42,7 @@ void FollowedTransfer::resume_log(const OpenLog& log) {
   monitor_.adopt_file(log.file, log.is_in_spool);
   erase_provisional_record();
   first_path_ = log.name;
+  link_paths_ = log.link_paths;
   // A volatile record does not outlive its agent.
   const auto& records = context_.store.get_state().records;
   const auto record = records.find(log.record_number.value_or(0));
@@ -58,6 +59,7 @@ void FollowedTransfer::resume_log(const OpenLog& log) {
 std::optional<OpenLog> FollowedTransfer::make_open_log() const {
   std::optional<OpenLog> log = Transfer::make_open_log();
   if (log && !has_record()) log->name = first_path_;
+  if (log) log->link_paths = link_paths_;
   return log;
 }
 
@@ -111,6 +113,7 @@ InspectionOptions FollowedTransfer::select_inspection_options() const {
 }
 
 bool FollowedTransfer::is_rotated() const {
+  if (has_record() && get_record().keeps_former_rule) return true;
   return monitor_.get_inspection().path != (has_record() ? get_record().name : first_path_);
 }
 
@@ -133,6 +136,10 @@ bool FollowedTransfer::admit_file() {
     schedule_inspection(context_.now + kFollowInterval);
   }
   if (!has_record()) return false;
+  if (std::exchange(needs_new_name_, false) && is_in_spool() && get_path() != get_record().name &&
+      get_record().is_superseded && !get_record().ordinal.is_assigned()) {
+    rename_upload();
+  }
   if (!check_link() || !check_position()) {
     schedule_inspection({});
     return false;
@@ -184,7 +191,8 @@ bool FollowedTransfer::check_position() {
 }
 
 void FollowedTransfer::update_rule() {
-  const Rule& rule = find_log_rule(context_.config.spool.rules, get_record().name, get_path());
+  const Rule& rule =
+      find_log_rule(context_.config.spool.rules, get_record().get_rule_name(), get_path());
   const bool is_new_record =
       std::exchange(dated_number_, get_record().number) != get_record().number;
   if (std::exchange(file_.rule, &rule) == &rule && !is_new_record) return;
@@ -203,6 +211,8 @@ void FollowedTransfer::identify_file() {
     leave_record_to_copy(*number);
   }
   is_matched_by_stat_ = number.has_value();
+  // The next file of a log's own name is no copy, even if that name resembles a rotated one.
+  file_.is_original |= context_.instances.has_log_at_name(first_path_);
   if (number) {
     claim_record(*number);
   } else if (!file_.is_original && !identify_copy()) {
@@ -211,7 +221,9 @@ void FollowedTransfer::identify_file() {
   file_.is_original = true;
   if (has_record()) {
     erase_provisional_record();
-  } else if (file_.rule->follows || (had_record_ && !is_in_spool())) {
+  } else if (const std::optional<std::string> source_name = find_protected_source();
+             source_name || file_.rule->follows || (had_record_ && !is_in_spool())) {
+    context_.store.edit_record(provisional_number_.value()).former_name = source_name.value_or("");
     context_.instances.release_record(provisional_number_.value());
     context_.store.set_volatile(*provisional_number_, false);
     initialize_record(*std::exchange(provisional_number_, {}));
@@ -220,6 +232,19 @@ void FollowedTransfer::identify_file() {
   }
   had_record_ = true;
   context_.instances.mark_followed(get_record().number);
+}
+
+std::optional<std::string> FollowedTransfer::find_protected_source() const {
+  const RuleSet& rules = context_.config.spool.rules;
+  if (!rules.find_rule(first_path_).is_expendable) return std::nullopt;
+  for (const std::uint64_t number : context_.instances.list_copy_sources(first_path_)) {
+    const FileRecord& record = context_.instances.get_record(number);
+    if (has_common_prefix(record.head, monitor_.get_inspection().head) &&
+        !rules.find_rule(record.get_rule_name()).is_expendable) {
+      return record.get_rule_name();
+    }
+  }
+  return std::nullopt;
 }
 
 // Without inodes, the path and a short head also match the records of earlier logs.
@@ -289,7 +314,11 @@ void FollowedTransfer::update_head() {
                          get_record().hashed_state.value_or(Sha256State{}).byte_count == 0;
   if (was_empty && (get_record().upload_id || get_record().ordinal.is_assigned()))
     restart_version();
-  context_.store.edit_record(get_record().number).head = head;
+  FileRecord& record = context_.store.edit_record(get_record().number);
+  record.head = head;
+  if (!was_empty || record.stat.size > 0) return;
+  record.first_modification_time_ns = file_.stat.modification_time_ns;
+  dated_number_ = 0;
 }
 
 void FollowedTransfer::handle_rewrite() {
@@ -325,13 +354,23 @@ void FollowedTransfer::start_new_instance() {
 // No observation leads to a deleted log again, so it takes another name. One that was
 // moved may still be found by a scan.
 void FollowedTransfer::replace_superseded_record() {
-  if (is_in_spool()) return Transfer::replace_superseded_record();
+  if (is_in_spool() && get_path() == get_record().name)
+    return Transfer::replace_superseded_record();
+  if (is_in_spool()) {
+    if (!std::exchange(needs_new_name_, true)) schedule_inspection({});
+    return;
+  }
   if (!monitor_.get_inspection().is_deleted &&
       context_.now - monitor_.get_path_time() < kPathTimeout) {
     if (!std::exchange(has_requested_scan_, true)) observer_.request_scan();
     return;
   }
+  rename_upload();
+}
+
+void FollowedTransfer::rename_upload() {
   const std::uint64_t number = get_record().number;
+  const FileRecord old_record = get_record();
   const std::string& path = get_path();
   const std::string name =
       path != get_record().name
@@ -340,6 +379,10 @@ void FollowedTransfer::replace_superseded_record() {
   release_record();
   context_.instances.erase_record(number);
   initialize_record(context_.instances.create_record(name));
+  FileRecord& record = context_.store.edit_record(get_record().number);
+  record.keeps_former_rule = old_record.keeps_former_rule || old_record.former_name.empty();
+  record.former_name = old_record.former_name.empty() ? old_record.name : old_record.former_name;
+  record.first_modification_time_ns = old_record.first_modification_time_ns;
   context_.instances.mark_followed(get_record().number);
 }
 

@@ -48,6 +48,10 @@ class FollowedTransfer final : public Transfer {
   bool check_link();
   bool check_position();
   void update_rule();
+  // Gives the file of a superseded record a new one, under its present path.
+  void rename_upload();
+  // The name of a log with the file's head, if only that log's rule would keep the file.
+  [[nodiscard]] std::optional<std::string> find_protected_source() const;
   void erase_provisional_record();
   void identify_file();
   [[nodiscard]] bool may_continue_record(std::uint64_t number) const;
@@ -78,6 +82,7 @@ class FollowedTransfer final : public Transfer {
   // The last instance of the name, if the previous inspection found this earlier one at the name.
   std::optional<std::uint64_t> overtaken_number_;
   std::uint64_t dated_number_ = 0;  // The record from which the deadline was computed.
+  bool needs_new_name_ = false;     // At the next inspection.
   bool has_requested_scan_ = false;
   TimePoint link_time_ = kNever;  // Since when two paths lead to the file.
   std::set<std::string> link_paths_;

@@ -1,6 +1,8 @@
 // What outlives the replacement of a pipeline, or of the agent within one process.
 #pragma once
 
+#include <set>
+
 #include "truck/agent/state.h"
 
 namespace haul::agent {
@@ -13,6 +15,7 @@ struct OpenLog {
   std::string path;  // The last known one.
   bool is_in_spool = true;
   std::optional<std::uint64_t> record_number;
+  std::set<std::string> link_paths;
 };
 
 struct Handover {

@@ -54,6 +54,8 @@ InstanceTable::InstanceTable(StateStore& store) : store_(store) {
     add_to_indexes(record);
     if (!record.highest_name_ordinal.is_assigned())
       store_.edit_record(number).highest_name_ordinal = get_ordinal_bound();
+    if (!record.first_modification_time_ns)
+      store_.edit_record(number).first_modification_time_ns = record.stat.modification_time_ns;
     if (!record.is_superseded) unconfirmed_numbers_.insert(number);
     next_number_ = number + 1;
   }
@@ -114,7 +116,9 @@ void InstanceTable::reset_record(std::uint64_t number) {
             .is_followed = record.is_followed,
             .is_superseded = record.is_superseded,
             .highest_name_ordinal = record.highest_name_ordinal,
-            .first_modification_time_ns = record.first_modification_time_ns};
+            .first_modification_time_ns = record.first_modification_time_ns,
+            .former_name = record.former_name,
+            .keeps_former_rule = record.keeps_former_rule};
   store_.set_volatile(number, false);
   discard_ordinal(number);
 }
@@ -180,6 +184,13 @@ std::vector<std::uint64_t> InstanceTable::list_copy_sources(const std::string& p
     return is_rotated_path(path, get_record(number).name);
   });
   return numbers;
+}
+
+bool InstanceTable::has_log_at_name(const std::string& path) const {
+  return std::ranges::any_of(list_records_at(path), [&](std::uint64_t number) {
+    const FileRecord& record = get_record(number);
+    return record.is_followed && record.name == path && record.former_name.empty();
+  });
 }
 
 upload::Ordinal InstanceTable::get_ordinal(std::uint64_t number) {

@@ -56,6 +56,8 @@ class InstanceTable {
   [[nodiscard]] bool is_saved(const std::string& path, const FileStat& stat) const;
   // The unclaimed records of earlier instances of the same name.
   [[nodiscard]] std::vector<std::uint64_t> list_unclaimed_predecessors(std::uint64_t number) const;
+  // A log that was named after `path` was last seen there.
+  [[nodiscard]] bool has_log_at_name(const std::string& path) const;
   // Of the followed files of which `path` could be a rotated copy, oldest first.
   [[nodiscard]] std::vector<std::uint64_t> list_copy_sources(const std::string& path) const;
 

@@ -194,8 +194,9 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat) {
   const std::optional<std::uint64_t> number = instances.find_record(path, stat);
   if (number) instances.set_path(*number, path);
   const bool is_log = number && instances.get_record(*number).is_followed;
-  const Rule& rule = is_log ? find_log_rule(policy.rules, instances.get_record(*number).name, path)
-                            : policy.rules.find_rule(path);
+  const Rule& rule =
+      is_log ? find_log_rule(policy.rules, instances.get_record(*number).get_rule_name(), path)
+             : policy.rules.find_rule(path);
   QueuedFile file = make_queued_file(path, stat, rule);
   // A possible copy is opened at once, since a rotation may compress and delete it.
   const bool continues_log =

@@ -74,7 +74,12 @@ auto SpaceReclaimer::list_oldest_files() const -> std::map<CandidateKey, Candida
         transfer != nullptr && transfer->has_record()
             ? transfer->get_record_number()
             : context_.instances.find_record(path, file.stat);
-    if (!is_expendable(number ? context_.instances.get_record(*number).name : path, path)) return;
+    const FileRecord* record = number ? &context_.instances.get_record(*number) : nullptr;
+    if (!is_expendable(record != nullptr ? record->get_rule_name() : path, path) ||
+        (record != nullptr && !record->former_name.empty() &&
+         !is_expendable(record->former_name, path))) {
+      return;
+    }
     files[std::move(key)] = {path, file.stat, transfer};
     if (files.size() > kMaxRemovalCount) files.erase(std::prev(files.end()));
   };

@@ -38,12 +38,19 @@ struct FileRecord {
   bool is_superseded = false;
   // No attempt under the name is higher, unless this state is older than the last one.
   upload::Ordinal highest_name_ordinal;
-  // When the record was created. Absent in a record of release 0.2.
+  // When the file first had content. Absent in a record of release 0.2.
   std::optional<std::int64_t> first_modification_time_ns;
+  // Of the log that this file is, or may be a copy of. It is expendable only under that rule too.
+  std::string former_name;
+  bool keeps_former_rule = false;  // The file certainly is that log.
+
+  [[nodiscard]] const std::string& get_rule_name() const {
+    return keeps_former_rule ? former_name : name;
+  }
 
   HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
               resume_state, seal, is_complete, is_followed, head, is_truncated, is_superseded,
-              highest_name_ordinal, first_modification_time_ns)
+              highest_name_ordinal, first_modification_time_ns, former_name, keeps_former_rule)
   bool operator==(const FileRecord&) const = default;
 };
 
@@ -84,12 +91,14 @@ struct TruckState {
   bool has_subscribed = false;  // A server has sent its documents to this state.
   std::optional<std::int64_t> confirmed_unix_seconds;  // See TruckClock::find_confirmed_time().
   std::vector<ClockStep> clock_steps;                  // The latest, in their order.
+  std::string boot_id;
+  std::optional<std::int64_t> boot_date_ns;  // Of that boot; see TruckClock::get_boot_date().
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
               dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links,
               learned_aliases, last_drop_unix_seconds, exhaustion_report_unix_seconds,
-              has_subscribed, confirmed_unix_seconds, clock_steps)
+              has_subscribed, confirmed_unix_seconds, clock_steps, boot_id, boot_date_ns)
   bool operator==(const TruckState&) const = default;
 };
 

@@ -11,8 +11,29 @@ constexpr tls::UnixTime kDriftToleranceSeconds = 300;
 // Far above the delay between the readings of two clocks.
 constexpr Duration kMinStepSize = 30s;
 constexpr Duration kSampleTolerance = 5s;
+constexpr std::size_t kMaxStepCount = 8;
 
 }  // namespace
+
+void add_clock_step(std::vector<ClockStep>& steps, const ClockStep& step) {
+  if (step.size_ns > 0) {
+    steps.push_back(step);
+    if (steps.size() > kMaxStepCount) steps.erase(steps.begin());
+    return;
+  }
+  for (Duration boot_date(step.start_ns), size(-step.size_ns); !steps.empty(); steps.pop_back()) {
+    ClockStep& last = steps.back();
+    const Duration last_size(last.size_ns);
+    // It belongs to another boot.
+    if (std::chrono::abs(Duration(last.start_ns) + last_size - boot_date) >= kMinStepSize) return;
+    if (last_size - size >= kMinStepSize) {
+      last.size_ns -= size.count();
+      return;
+    }
+    boot_date -= last_size;
+    size = std::max(size - last_size, Duration{});
+  }
+}
 
 TruckClock::TruckClock(TimePoint now, tls::UnixTime lower_bound,
                        std::optional<tls::UnixTime> confirmed_time)
@@ -22,11 +43,15 @@ TruckClock::TruckClock(TimePoint now, tls::UnixTime lower_bound,
 
 std::optional<ClockStep> TruckClock::update(TimePoint now, Duration suspended_time,
                                             Duration system_time) {
+  if (!std::exchange(is_updated_, true)) {
+    lower_bound_.suspended_time = suspended_time;
+    if (stored_sample_) stored_sample_->suspended_time = suspended_time;
+  }
   suspended_time_ = suspended_time;
   const Duration boot_date = system_time - now.time_since_epoch() - suspended_time;
   const Duration old_boot_date = std::exchange(boot_date_, boot_date).value_or(boot_date);
   const Duration size = boot_date - old_boot_date;
-  if (size < kMinStepSize) return std::nullopt;
+  if (std::chrono::abs(size) < kMinStepSize) return std::nullopt;
   return ClockStep{old_boot_date.count(), (system_time - size + kSampleTolerance).count(),
                    size.count()};
 }

@@ -9,7 +9,7 @@
 
 namespace haul::agent {
 
-// A forward step of the system clock. The dates from `start_ns` to `end_ns` precede it.
+// A step of the system clock. The dates from `start_ns` to `end_ns` precede it.
 struct ClockStep {
   std::int64_t start_ns = 0;
   std::int64_t end_ns = 0;
@@ -19,6 +19,10 @@ struct ClockStep {
   bool operator==(const ClockStep&) const = default;
 };
 
+// Keeps the latest forward steps. A backward step only takes those back, since the dates after it
+// repeat earlier ones.
+void add_clock_step(std::vector<ClockStep>& steps, const ClockStep& step);
+
 // Reads no clock.
 class TruckClock {
  public:
@@ -27,9 +31,13 @@ class TruckClock {
   TruckClock(TimePoint now, tls::UnixTime lower_bound,
              std::optional<tls::UnixTime> confirmed_time = std::nullopt);
 
-  // `suspended_time` is the total since the construction, which `now` omits. Returns the step that
+  // `suspended_time` is the total since the boot, which `now` omits. Returns the step that
   // the system clock has made since the previous call, if any.
   std::optional<ClockStep> update(TimePoint now, Duration suspended_time, Duration system_time);
+
+  // By the system clock at the last update(). An earlier run's reveals a step between the runs.
+  [[nodiscard]] std::optional<Duration> get_boot_date() const { return boot_date_; }
+  void set_boot_date(Duration date) { boot_date_ = date; }
 
   // A system time outside the validity of the truck's own certificate is not plausible.
   void set_identity(const tls::Identity& identity);
@@ -66,6 +74,7 @@ class TruckClock {
   std::optional<Sample> server_sample_;
   std::optional<Sample> stored_sample_;  // Of an earlier run.
   Duration suspended_time_{};
+  bool is_updated_ = false;
   std::optional<Duration> boot_date_;  // On the system clock, at the previous update().
   tls::UnixTime not_before_ = 0;
   tls::UnixTime not_after_ = 0;

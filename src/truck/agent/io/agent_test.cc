@@ -266,5 +266,41 @@ TEST_F(AgentTest, PowerLossJustAfterTheStartOfAnUploadLowersNoCount) {
               testing::AllOf(testing::Ge(500'000), testing::Lt(kMebibyte)));
 }
 
+TEST_F(AgentTest, StepOfTheClockBetweenTwoRunsAgesNoFile) {
+  boot_id_ = "boot";
+  start_agent();
+  spool_.write_file("clip.part", "content");
+  run_agent(3s);
+  clock_offset_ = 3h;
+  start_agent();
+  run_agent(70s);
+  EXPECT_THAT(get_ingest().contents, SizeIs(0));
+}
+
+TEST_F(AgentTest, LargerStepOfALaterBootAgesNoFile) {
+  spool_.write_file("clip.part", "content");
+  for (const Duration step : {3h, 6h}) {
+    clock_offset_ = {};
+    start_agent();
+    run_agent(2s);
+    clock_offset_ = step;
+    run_agent(70s);
+    stop_agent();
+  }
+  EXPECT_THAT(get_ingest().contents, SizeIs(0));
+}
+
+TEST_F(AgentTest, RevertedStepOfTheClockStopsNoAging) {
+  spool_.write_file("clip.part", "content");
+  start_agent();
+  for (const Duration offset : {0h, 1000h, 0h}) {
+    clock_offset_ = offset;
+    run_agent(3s);
+  }
+  clock_offset_ = 2h;
+  start_agent();
+  run_until_removed("clip.part");
+}
+
 }  // namespace
 }  // namespace haul::agent

@@ -530,5 +530,92 @@ TEST_F(FollowTest, OvertakenLogThatWasMovedUnnoticedTakesItsPresentPath) {
   EXPECT_THAT(list_complete_versions("engine.log.7"), ElementsAre("one"));
 }
 
+TEST_F(FollowTest, OvertakenLogKeepsItsRuleUnderItsNewName) {
+  config_.spool.rules.rules.push_back({.pattern = "*", .is_expendable = true});
+  std::ofstream writer(path_);
+  writer << "one" << std::flush;
+  start_agent();
+  run_agent(1s);
+  rotate_by_rename();
+  append_line("next");
+  run_until_removed("engine.log");
+  writer.close();
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules[0].upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
+  config_.spool.min_free_bytes = UINT64_MAX;
+  for (int count = 0; count < 2; ++count) {
+    start_agent();
+    run_agent(20s);
+    EXPECT_TRUE(spool_.has_file("engine.log.1"));
+  }
+}
+
+TEST_F(FollowTest, LogThatWaitsForALinkBlocksNoLaterVersionWithAnotherRule) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules = {{.pattern = "incident"},
+                               {.pattern = "*.log",
+                                .upload_class = {0, LinkPolicy::kUnmeteredOnly},
+                                .settle_time = 1h,
+                                .follows = true}};
+  start_agent();
+  append_line("one");
+  rotate_by_rename();
+  append_line("next");
+  rename(path_, spool_.directory / "incident");
+  run_until_removed("incident");
+}
+
+TEST_F(FollowTest, SingleRunCompletesALogBehindAnOpenOne) {
+  config_.runs_once = true;
+  std::ofstream writer(path_);
+  writer << "one" << std::flush;
+  start_agent();
+  run_agent(1s);
+  rotate_by_rename();
+  append_line("next");
+  rotate_by_rename();
+  run_agent(10ms);
+  ASSERT_TRUE(run_agent(1min, [&] { return agent_->poll_drained(now_); }));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+}
+
+TEST_F(FollowTest, NumberedLogThatIsReplacedWhileTheAgentIsStoppedIsNoCopy) {
+  spool_.write_file("can.log", "header,");
+  spool_.write_file("can-2.log", "header,first");
+  start_agent();
+  run_agent(6s);
+  stop_agent();
+  remove(spool_.directory / "can.log");
+  spool_.write_file("can-2.log", "header,second");
+  start_agent();
+  run_until_removed("can-2.log");
+  EXPECT_THAT(list_complete_versions("can-2.log"), ElementsAre("header,second"));
+}
+
+TEST_F(FollowTest, HardLinkStaysAFileOfItsOwnThroughAReload) {
+  network_->add_outage(0, {0s, 20s});
+  start_agent();
+  append_line("one");
+  create_hard_link(path_, spool_.directory / "incident");
+  run_agent(6s);
+  remove(path_);
+  run_agent(3s);
+  agent_->set_config(now_, config_);
+  run_until_removed("incident");
+  EXPECT_THAT(list_complete_versions("incident"), ElementsAre("one"));
+}
+
+TEST_F(FollowTest, DeadlineOfAnEmptyLogStartsWithItsFirstBytes) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules[0].upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
+  config_.spool.rules.rules[0].deadline = 20s;
+  start_agent();
+  append_line("");
+  run_agent(25s);
+  append_line("one");
+  run_agent(5s);
+  EXPECT_THAT(get_ingest().contents, IsEmpty());
+}
+
 }  // namespace
 }  // namespace haul::agent

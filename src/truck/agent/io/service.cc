@@ -96,12 +96,11 @@ class Service final : private Task {
     const auto read_system_time = [] {
       return std::chrono::system_clock::now().time_since_epoch();
     };
-    auto agent =
-        Agent::open(runtime::read_clock(),
-                    {*driver_, executor_, *state_disk_, read_system_time, nullptr,
-                     std::bind_front(&Service::apply_settings, this),
-                     [start = read_suspended_time()] { return read_suspended_time() - start; }},
-                    make_config(), handover);
+    auto agent = Agent::open(runtime::read_clock(),
+                             {*driver_, executor_, *state_disk_, read_system_time, nullptr,
+                              std::bind_front(&Service::apply_settings, this), read_suspended_time,
+                              read_file("/proc/sys/kernel/random/boot_id", kKibibyte).value_or("")},
+                             make_config(), handover);
     HAUL_TRY(agent);
     agent_ = std::move(*agent);
     update_link_devices();

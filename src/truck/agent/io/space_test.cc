@@ -90,5 +90,18 @@ TEST_F(SpaceTest, NewStateWaitsForItsOrders) {
   EXPECT_FALSE(spool_.has_file("clip"));
 }
 
+TEST_F(SpaceTest, CopyThatLosesTheNameOfItsLogKeepsItsProtection) {
+  config_.spool.rules.rules = {{.pattern = "*.log", .settle_time = 1h, .follows = true},
+                               {.pattern = "*", .is_expendable = true}};
+  spool_.write_file("engine.log", "line");
+  start_agent();
+  run_agent(1s);
+  spool_.write_file("old/engine.log.1", "line");
+  spool_.append_to_file("engine.log", " after the copy");
+  run_agent(1s);
+  spool_.write_file("engine.log", "");
+  EXPECT_EQ(count_drops(kMebibyte), 0U);
+}
+
 }  // namespace
 }  // namespace haul::agent

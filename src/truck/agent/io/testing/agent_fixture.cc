@@ -28,7 +28,7 @@ void AgentFixture::start_agent(const Handover& handover) {
   };
   agent_ = Agent::open(now_,
                        {driver_, *this, state_disk_, read_system_time, record_event,
-                        apply_settings_, [this] { return suspended_time_; }},
+                        apply_settings_, [this] { return suspended_time_; }, boot_id_},
                        config_, handover)
                .value();
 }

@@ -36,6 +36,7 @@ class AgentFixture : public upload::UploadFixture, private Executor {
   std::vector<upload::UploadEvent> agent_events_;
   Duration clock_offset_{};  // Of the agent's system clock, against the dates of new files.
   Duration suspended_time_{};
+  std::string boot_id_;
   bool delays_jobs_ = false;
   std::function<Expected<>(const control::RemoteSettings&, bool)> apply_settings_;
   std::unique_ptr<Agent> agent_;
