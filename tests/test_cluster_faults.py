@@ -91,19 +91,20 @@ def test_each_disk_in_turn_returns_empty_or_old(testbed):
             cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("prefix", ["data-", "index-"])
-def test_flipped_bits(testbed, prefix):
+@pytest.mark.parametrize(("prefix", "spares_frame_copy"), [
+    ("data-", False), ("index-", False), ("index-", True)])
+def test_flipped_bits(testbed, prefix, spares_frame_copy):
     cluster = FaultCluster(testbed, 3)
     damaged, other, _ = cluster.members
     with run_checked_load(cluster) as load:
         load.wait_for_every_truck()
-        damaged.flip_bits(prefix, 20, random.Random(SEED))
+        damaged.flip_bits(prefix, 20, random.Random(SEED), spares_frame_copy)
         load.wait_for_uploads()
         with damaged.end_process():
             pass
         # A server that has lost both copies of an index frame must say so, and is then refilled.
         if cluster.wait_for_index_check(damaged):
-            assert prefix == "index-"
+            assert prefix == "index-" and not spares_frame_copy
             damaged.process.kill()
             damaged.replace_disk()
             damaged.start()

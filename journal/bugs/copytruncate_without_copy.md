@@ -17,3 +17,5 @@ read may join two contents.
 
 **Test:** `FollowTest.TruncationWithoutACopyBlocksNoLaterVersion` and
 `AgentTest.RewrittenFileGetsANewIdEvenIfItGrewOrKeptItsTime` (both existed).
+
+An independent review found this argument sound.

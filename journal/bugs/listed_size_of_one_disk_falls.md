@@ -6,3 +6,6 @@
 and the replicas' states are the same in both cases. The longer size may later fall, and the shorter one may be below an offset that a truck was told. Failing instead would let one version, on two full disks, hide every other file of the page.
 
 The entry therefore gives the size as an upper bound, with `replicated: false`, and `get` of that version is unavailable. Nothing was changed.
+
+An independent review found this sound for one exact number. It noted that reporting both bounds, or no size, would never be
+wrong; that was not tried.

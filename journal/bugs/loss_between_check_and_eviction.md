@@ -10,3 +10,5 @@ check or a delay only moves the last reply.
 assume to survive. Only `evict = false` avoids it. The loss is detected and reported.
 
 **Test.** `evict last_copy_survives CHECK_EVIDENCE=false ALLOW_LATE_LOSS=false` in `models/checks.txt` has the counterexample.
+
+An independent review found this argument sound.

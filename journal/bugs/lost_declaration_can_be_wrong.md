@@ -7,3 +7,5 @@ the wait is useless, and a rule that doubted it could never end that wait.
 
 **What limits it.** The command is refused while the server has a lease. Only a second fault leaves a commit on that server alone. The declaration deletes nothing: a server that returns releases a copy only once two replicas
 have it, and offers them any other (`HandoffTest.FormerReplicaReturnsTheOnlyRecordOfAnEvictedUpload`, `FormerReplicasTest.EachReturnsItsOwnLastCopyOfOnePartition`).
+
+An independent review found this argument sound.

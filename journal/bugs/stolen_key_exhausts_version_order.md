@@ -6,3 +6,6 @@
 that restarts in a loop, and tie the order to clocks. Replicas cannot refuse unreserved epochs, since a write needs no current replica. And resetting the order would let old attempts and tombstones outrank new ones.
 
 The replacement takes a new name, as docs/security.md says. A default `truck_quota` was not added here: any fixed value refuses some legitimate fleet's uploads.
+
+An independent review did not accept this as a proof. It proposed a bound on each step above the highest epoch that a replica
+knows, with a rate limit. That was not tried.

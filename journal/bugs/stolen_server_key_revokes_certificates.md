@@ -25,3 +25,6 @@ thief would claim to be one. The same key can remove the saved files in any case
 
 **What limits it:** [Security](../../docs/security.md#threats) states the threat and the recovery. Revoking the server's
 certificate ends both abilities on each host that has the list.
+
+An independent review accepted this for the default of this release, but not as a proof: a setting could refuse new unsigned
+revocations once all servers are upgraded. That was not tried.

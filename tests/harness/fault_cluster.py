@@ -27,6 +27,20 @@ replacement_timeout = "{replacement_timeout_s}s"
 """
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 BUSY_METRICS = ("cluster_handoff_running", "cluster_pending_repairs", "cluster_audit_running")
+FRAME_HEADER_SIZE = 24
+FRAME_ALIGNMENT = 4096
+
+
+def map_to_damaged_copy(index_file: bytes, offset: int) -> int:
+    """Maps `offset` into the first copy of an even-numbered frame, or the second of an odd one."""
+    frame_start = frame_number = 0
+    while True:
+        payload_size = int.from_bytes(index_file[frame_start + 12:frame_start + 16], "big")
+        copy_size = -(-(FRAME_HEADER_SIZE + payload_size) // FRAME_ALIGNMENT) * FRAME_ALIGNMENT
+        if offset < frame_start + 2 * copy_size:
+            return frame_start + frame_number % 2 * copy_size + (offset - frame_start) % copy_size
+        frame_start += 2 * copy_size
+        frame_number += 1
 
 
 class Member:
@@ -103,13 +117,23 @@ class Member:
         if old_disk:
             shutil.copytree(old_disk, self.data_directory)
 
-    def flip_bits(self, prefix: str, count: int, generator: random.Random) -> None:
-        """Flips bits in the files named `prefix`*, except in their preallocated ends."""
+    def flip_bits(self, prefix: str, count: int, generator: random.Random,
+                  spares_frame_copy: bool = False) -> None:
+        """Flips bits in the files named `prefix`*, except in their preallocated ends.
+
+        With `spares_frame_copy`, one copy of each frame of the index's tables and journals stays.
+        """
         paths = sorted(self.data_directory.glob(f"{prefix}*"))
-        sizes = [len(path.read_bytes().rstrip(b"\0")) for path in paths]
+        if spares_frame_copy:
+            paths.remove(self.data_directory / "index-sequence")
+        contents = [path.read_bytes().rstrip(b"\0") for path in paths]
+        sizes = [len(content) for content in contents]
         for index in generator.choices(range(len(paths)), sizes, k=count):
+            offset = generator.randrange(sizes[index])
+            if spares_frame_copy:
+                offset = map_to_damaged_copy(contents[index], offset)
             with paths[index].open("r+b") as file:
-                offset = file.seek(generator.randrange(sizes[index]))
+                file.seek(offset)
                 byte = file.read(1)[0] ^ 1 << generator.randrange(8)
                 file.seek(offset)
                 file.write(bytes([byte]))
