@@ -18,7 +18,8 @@ test:
 	cmake --preset release
 	cmake --build build/release --parallel $(JOBS)
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) --durations 10
+	$(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) --durations 10 -m "not exclusive"
+	$(PYTHON) -m pytest -m exclusive
 
 demo:
 	scripts/install_packages.sh demo

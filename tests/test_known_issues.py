@@ -18,7 +18,7 @@ DIRECTORY = REPOSITORY_ROOT / "tests/known_issues"
 SCRIPT_NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
                       if path.name != "harness.py")
 # These depend on a race or on the machine's speed, so they may pass.
-INTERMITTENT_NAMES = ()
+INTERMITTENT_NAMES = ("overload/slow_trucks_collapse_throughput",)
 
 
 class BugShown(Exception):
