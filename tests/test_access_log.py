@@ -1,6 +1,7 @@
 """access.log when the disk loses power or blocks, or the file is replaced."""
 
 import contextlib
+import json
 import shutil
 
 import pytest
@@ -51,6 +52,15 @@ def test_entries_follow_a_replaced_file(testbed):
     path.touch()
     call_api(server, "/v1/upload", FILE | {"sha256": digest}, "DELETE")
     assert "DELETE" in path.read_text()
+
+
+def test_entry_after_a_torn_line_has_its_own_line(testbed):
+    server = MonitoredServer(testbed)
+    digest = server.save_file()
+    path = server.data_directory / "access.log"
+    path.write_text('{"time":')
+    call_api(server, "/v1/upload", FILE | {"sha256": digest}, "DELETE")
+    assert json.loads(path.read_text().splitlines()[-1])["method"] == "DELETE"
 
 
 def test_blocked_log_makes_a_download_unavailable(testbed):

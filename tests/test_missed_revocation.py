@@ -5,6 +5,7 @@ import signal
 import time
 
 from harness import wait_until
+from harness.admin_api import call_api
 from harness.agents import Agent
 from harness.monitoring import start_monitored_cluster
 from harness.uploads import Route
@@ -33,6 +34,8 @@ def test_starting_server_refuses_a_revoked_operator(testbed):
     result = testbed.run_haul("fleet", "status", "--json", "--admin", late.admin_address,
                               "--credentials", revoked)
     assert (result.returncode, result.stdout) == (75, "")
+    call_api(late, "/v1/trucks", expected_status=503)
+    assert not late.fetch_status()["ready"]
     removal = testbed.start_haul("remove", "--admin", late.admin_address, "--credentials", revoked,
                                  "--truck", "truck-1", "--sha256", digest, "file.bin")
     wait_until((late.data_directory / "access.log").exists, "the request")

@@ -148,15 +148,18 @@ bool is_page_complete(const Json& page) {
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write) {
   TrucksRequest request;
   tls::UnixTime now = 0;
+  bool may_omit_trucks = false;  // A starting server lists none, and its status says why.
   HAUL_TRY(Client::read_json(client.send_request("GET", kStatusPath, {}), [&](const Json& status) {
     now = get_time_field(status, "time");
+    may_omit_trucks = !status.at("ready").get<bool>();
     for (const Json& member : status.at("servers")) {
       if (!member.at("reachable")) request.skipped_servers.insert(member.at("name"));
     }
     return write(is_json ? format_server_json(status) : format_server_text(status));
   }));
   const char* separator = "";
-  HAUL_TRY(visit_trucks(client, std::move(request), [&](const Json& page) -> Expected<> {
+  Expected<> result = visit_trucks(client, std::move(request), [&](const Json& page) -> Expected<> {
+    may_omit_trucks = false;
     if (const Json& servers = page.at("unreachable_servers"); !servers.empty()) {
       return make_error(ErrorCause::kUnavailable, "server {:?} stopped answering",
                         servers.front().get<std::string>());
@@ -167,7 +170,9 @@ Expected<> write_status(Client& client, bool is_json, const OutputWriter& write)
           is_json ? std::exchange(separator, ",") + dump_json(truck) : format_truck_row(truck, now);
     }
     return write(text);
-  }));
+  });
+  if (!result && !(may_omit_trucks && result.error().cause == ErrorCause::kUnavailable))
+    return result;
   return write(is_json ? "]}\n" : "");
 }
 

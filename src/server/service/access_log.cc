@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
@@ -44,6 +45,13 @@ std::string format_entry(std::string_view event, const Json& fields) {
 std::string format_failure(Json fields, const HttpResponse& response) {
   fields["status"] = response.status;
   return format_entry("failed", fields);
+}
+
+// A full disk or a power loss can leave one.
+bool has_unfinished_line(const std::filesystem::path& path) {
+  char last_byte = '\n';
+  std::ifstream(path, std::ios::binary).seekg(-1, std::ios::end).get(last_byte);
+  return last_byte != '\n';
 }
 
 }  // namespace
@@ -110,6 +118,7 @@ Expected<> AccessLog::write_lines(const std::vector<PendingLine>& lines) const {
     spdlog::sinks::rotating_file_sink_st sink(path_, kMaxFileSize, kOldFileCount,
                                               /*rotate_on_open=*/false, handlers);
     sink.set_pattern("%v");
+    if (has_unfinished_line(path_)) sink.log({"", spdlog::level::info, ""});
     for (const PendingLine& line : lines) sink.log({"", spdlog::level::info, line.text});
   } catch (const spdlog::spdlog_ex& error) {
     return make_error(ErrorCause::kIo, "{}", error.what());

@@ -37,6 +37,22 @@ tls::UnixTime compute_median_time(const std::vector<admin::TruckPage>& pages) {
   return times[times.size() / 2];
 }
 
+// Only a server whose clock is far ahead has the reports that it has dated, since its peers refuse
+// them. Its entries from other servers are not in the future, and stay as they are.
+void correct_future_times(admin::TruckPage& page, tls::UnixTime now) {
+  constexpr tls::UnixTime kToleranceSeconds = 60;
+  if (!page.server_time || !is_far_ahead(*page.server_time, now)) return;
+  const auto correct_time = [&](std::int64_t& time, std::int64_t units_per_second) {
+    if (time / units_per_second > now + kToleranceSeconds)
+      time -= (*page.server_time - now) * units_per_second;
+  };
+  for (admin::TruckStatus& truck : page.trucks) {
+    correct_time(truck.last_contact_time, 1);
+    correct_time(truck.report_time_ms, 1000);
+    correct_time(truck.handshake_time_ms, 1000);
+  }
+}
+
 // Ends where the first of the pages ends, because that server may know more trucks after it.
 admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
   admin::TruckPage result;
@@ -46,6 +62,7 @@ admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
   const tls::UnixTime now = compute_median_time(pages);
   std::map<std::string, admin::TruckStatus> trucks;
   for (admin::TruckPage& page : pages) {
+    correct_future_times(page, now);
     for (admin::TruckStatus& truck : page.trucks) {
       if (result.next && truck.name > *result.next) break;
       admin::TruckStatus& merged = trucks[truck.name];
