@@ -4,8 +4,11 @@ import os
 
 import pytest
 
+from harness import wait_until
+from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
-from harness.monitoring import MonitoredServer
+from harness.monitoring import MonitoredServer, start_monitored_cluster
+from harness.uploads import Route
 
 pytestmark = pytest.mark.skipif("HAUL_BINARY" in os.environ,
                                 reason="sanitizers allow no preloaded library")
@@ -29,6 +32,29 @@ def test_request_outlives_a_clock_that_was_far_ahead(testbed, monkeypatch):
     assert "clip.mp4" not in server.run_admin("fleet requests").stdout
     restart_server(server, monkeypatch, "+0d")
     assert "pending" in server.run_admin("fleet requests").stdout
+
+
+def test_old_listing_does_not_replace_one_from_a_fast_clock(testbed, monkeypatch):
+    servers = fast, running, stopped = start_monitored_cluster(testbed, is_routable=False)
+    agent = Agent(Route(testbed, fast, ["--network", "udp", "--server", fast.address]),
+                  'rule = [{pattern = "*.mp4", on_request = true}]\n')
+    agent.start()
+    arguments = ["list", "--truck", "truck-1", "--on-truck"]
+    assert fast.run_admin(*arguments, "--refresh").returncode == 0
+    listing_name = "listings/" + b"truck-1".hex()
+    wait_until((stopped.data_directory / listing_name).exists, "the copy of the first listing")
+    assert agent.process.stop() == 0
+    restart_server(fast, monkeypatch, "+2h")
+    assert stopped.process.stop() == 0
+    agent.add_file("waiting.mp4", 10)
+    agent.start()
+    wait_until(lambda: "waiting.mp4" in running.run_admin(*arguments, "--refresh").stdout,
+               "the second listing")
+    assert agent.process.stop() == 0
+    stopped.start()
+    stopped.wait_for_metric("ready")
+    for server in servers:
+        assert "waiting.mp4" in server.run_admin(*arguments).stdout
 
 
 def test_renewal_names_a_forgotten_truck_whose_certificate_has_expired(testbed):

@@ -118,6 +118,9 @@ void ListingService::find_listing(const std::string& truck, ListingCallback call
 
 void ListingService::answer_query(ListingQuery query, QueryResponder respond) {
   if (query.listing.report_time_ms != 0) {
+    // It has just arrived, and would otherwise rank below every earlier one.
+    if (is_far_ahead(query.listing.report_time_ms / 1000, tls::read_system_clock().seconds))
+      query.listing.report_time_ms = absl::ToUnixMillis(absl::Now());
     start_save(std::move(query.listing));
     return respond({});
   }
