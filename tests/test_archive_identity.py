@@ -137,6 +137,22 @@ def test_one_server_without_the_archive_does_not_suspend_a_restored_cluster(test
     check_downloads(tier.servers[1], files)
 
 
+def test_a_return_to_the_previous_data_directory_counts_as_a_restore(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), 3)
+    for moves_forward in (True, False):
+        tier.kill()
+        for server in tier.servers:
+            path = server.data_directory
+            if moves_forward:
+                path = shutil.copytree(path, testbed.make_path("new-disk"))
+            server.arguments[server.arguments.index("--data-dir") + 1] = path
+        tier.start()
+        if moves_forward:
+            files = export_files(tier, {"clip": 1000})
+    check_downloads(tier.servers[0], files)
+
+
 def test_a_prefix_with_dot_segments_is_rebuilt(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub) + 'prefix = "./old/../fleet"\n')

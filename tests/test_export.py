@@ -86,9 +86,11 @@ def test_keeps_the_copy_while_s3_is_down(testbed, s3):
                                             ({"bucket": "absent"}, "NoSuchBucket")])
 def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, setting, cause):
     tier = IngestTier(testbed, "")
+    files = write_files(testbed, {"earlier": 1000})
+    tier.send_files(files)
     tier.restart_with_config(s3.get_config(**setting))
     tier.wait_for_warning(cause)
-    files = write_files(testbed, {"log": 1000})
+    files |= write_files(testbed, {"log": 2000})
     tier.send_files(files)
     assert "-secret" not in tier.servers[0].process.read_stderr()
     assert tier.servers[0].process.stop() == 0
@@ -101,9 +103,9 @@ def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, 
 def test_verifies_the_certificate_of_the_s3_server(testbed):
     s3 = S3Target(testbed, uses_tls=True)
     tier = IngestTier(testbed, "")
-    tier.restart_with_config(s3.get_config())
     files = write_files(testbed, {"log": 1000})
     tier.send_files(files)
+    tier.restart_with_config(s3.get_config())
     tier.wait_for_warning("certificate")
     tier.restart_with_config(s3.get_config() + f'ca_file = "{s3.certificate_path}"\n')
     wait_for_eviction(tier)

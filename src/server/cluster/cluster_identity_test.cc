@@ -132,6 +132,17 @@ TEST(RebuildTest, TellsUploadsToReopen) {
   EXPECT_FALSE(should_reopen(server.send_request(0, ingest::ReserveRequest{"truck"})));
 }
 
+TEST(RebuildTest, RefusedUploadsDoNotKeepTheirAdmission) {
+  TestCluster server({.server_count = 1});
+  server.get_node(0).set_rebuilding(true);
+  for (int index = 0; index < 200; ++index) {
+    server.open_writer(0, make_test_file(std::to_string(index), 10));
+  }
+  server.run_for(1s);
+  server.get_node(0).set_rebuilding(false);
+  EXPECT_TRUE(server.upload_file(0, make_test_file("file", 10)).is_completed);
+}
+
 TEST(RebuildTest, SuspendsEveryServerUntilItHasFinished) {
   TestCluster cluster({.server_count = 5});
   const TestFile file = make_test_file("file", 10);

@@ -74,8 +74,10 @@ void EntryService::open_writer(ingest::WriterId writer_id, ingest::OpenRequest r
     error = {ErrorCause::kInvalidArgument, "an upload needs a name, an upload id and an ordinal"};
     should_reopen = false;
   }
-  if (error)
-    return session_sink_({writer_id, ingest::FailedReply{std::move(*error), should_reopen}});
+  if (error) {
+    return resources_.reply_sink(
+        {writer_id, ingest::FailedReply{std::move(*error), should_reopen}});
+  }
   auto operation =
       std::make_unique<WriteOperation>(context_, resources_, writer_id, std::move(request));
   HAUL_CHECK(writers_.emplace(writer_id, operation.get()).second);

@@ -28,6 +28,7 @@ void ArchiveMonitor::process(TimePoint now) {
 void ArchiveMonitor::handle_external_check(const Expected<>& result) {
   if (result && !context_.external_check) {
     context_.layout = make_error(ErrorCause::kUnavailable, "the export target was just mounted");
+    context_.read_layout.reset();
   }
   context_.external_check = result;
   const std::string warning = result || !context_.config.evict
@@ -49,6 +50,7 @@ void ArchiveMonitor::handle_external_check(const Expected<>& result) {
   }
   claim_archive(
       *context_.target, *context_.coordinator.get_cluster_id(), !may_be_unmounted,
+      [this] { context_.read_layout = KeyLayout{*context_.coordinator.get_cluster_id()}; },
       context_.defer_callback([this](const Expected<KeyLayout>& layout) { handle_claim(layout); }));
 }
 
@@ -58,6 +60,7 @@ void ArchiveMonitor::handle_claim(const Expected<KeyLayout>& layout) {
     return timer_.record_failure("the export target", layout.error(), context_.jobs.get_time());
   }
   context_.layout = layout;
+  context_.read_layout = *layout;
   recorded_member_tag_.clear();
   timer_.record_success();
   spdlog::info("the export target answers");

@@ -44,11 +44,13 @@ std::pair<std::optional<ClusterId>, std::string> parse_cluster_directory(std::st
 
 class ArchiveClaim final : public Operation<KeyLayout> {
  public:
-  ArchiveClaim(Target& target, const ClusterId& id, bool may_create_owner, ResultCallback callback)
+  ArchiveClaim(Target& target, const ClusterId& id, bool may_create_owner,
+               std::function<void()> handle_missing_owner, ResultCallback callback)
       : Operation(std::move(callback)),
         target_(target),
         id_(id),
-        may_create_owner_(may_create_owner) {}
+        may_create_owner_(may_create_owner),
+        handle_missing_owner_(std::move(handle_missing_owner)) {}
 
   // Reading again verifies the write, and shows the winner of a race.
   void start() {
@@ -86,6 +88,7 @@ class ArchiveClaim final : public Operation<KeyLayout> {
   }
 
   void write_owner() {
+    handle_missing_owner_();
     const std::string text = to_hex(id_) + "\n";
     target_.put_object({kOwnerKey, replaced_tag_, "text/plain"},
                        Payload::create({text.begin(), text.end()}),
@@ -95,6 +98,7 @@ class ArchiveClaim final : public Operation<KeyLayout> {
   Target& target_;
   ClusterId id_;
   bool may_create_owner_;
+  std::function<void()> handle_missing_owner_;
   bool has_written_ = false;
   std::string replaced_tag_;
   std::vector<ArchivedCluster> unchecked_clusters_;
@@ -178,8 +182,9 @@ void find_other_cluster(Target& target, const ClusterId& cluster_id, Callback<bo
 }
 
 void claim_archive(Target& target, const ClusterId& cluster_id, bool may_create_owner,
-                   Callback<KeyLayout> callback) {
-  start_operation<ArchiveClaim>(target, cluster_id, may_create_owner, std::move(callback));
+                   std::function<void()> handle_missing_owner, Callback<KeyLayout> callback) {
+  start_operation<ArchiveClaim>(target, cluster_id, may_create_owner,
+                                std::move(handle_missing_owner), std::move(callback));
 }
 
 void list_archived_clusters(Target& target, Callback<std::vector<ArchivedCluster>> callback) {

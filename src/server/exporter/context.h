@@ -19,7 +19,10 @@ struct Context {
         jobs(environment.executor, now),
 
         // The rest is for the extents that overlap the ends of a part, and for fragmentation.
-        memory(config.get_buffer_bytes() / 8 * 7) {
+        // Two parts fit if they can, so that one truck does not exclude all others.
+        memory(std::max(
+            config.get_buffer_bytes() / 8 * 7,
+            config.get_buffer_bytes() >= 2 * config.part_bytes ? 2 * config.part_bytes : 0)) {
     if (environment.target != nullptr) target.emplace(*environment.target, environment.random);
   }
 
@@ -49,6 +52,8 @@ struct Context {
   Expected<> external_check;
   Expected<KeyLayout> layout =
       make_error(ErrorCause::kUnavailable, "the export target has not answered yet");
+  // Enough to read manifests. An archive that is full or read-only may have no owner.
+  std::optional<KeyLayout> read_layout;
   // False until IndexRebuild has restored the manifests that this disk may lack.
   bool is_index_complete = true;
 };

@@ -1,6 +1,7 @@
 // Shares a capacity, such as slots or bytes, among trucks.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -21,7 +22,7 @@ class FairQueue {
   };
 
   explicit FairQueue(std::uint64_t capacity, std::uint64_t max_truck_usage = UINT64_MAX)
-      : free_capacity_(capacity), max_truck_usage_(max_truck_usage) {}
+      : capacity_(capacity), free_capacity_(capacity), max_truck_usage_(max_truck_usage) {}
 
   // With `is_urgent`, it precedes the truck's other requests.
   void push_request(const std::string& truck, Request request, bool is_urgent = false) {
@@ -70,13 +71,16 @@ class FairQueue {
  private:
   // A truck without usage is not skipped, so smaller requests cannot starve its large one.
   [[nodiscard]] std::optional<std::string> find_next_truck() const {
-    if (is_blocked_) return std::nullopt;
+    if (is_blocked_ || free_capacity_ == 0) return std::nullopt;
     auto entry = waiting_.upper_bound(last_truck_);
     for (std::size_t count = 0; count < waiting_.size(); ++count, ++entry) {
       if (entry == waiting_.end()) entry = waiting_.begin();
       const std::uint64_t cost = entry->second.front().cost;
       const auto usage = usages_.find(entry->first);
-      if (usage == usages_.end() && cost > free_capacity_) break;
+      if (usage == usages_.end() && cost > free_capacity_) {
+        if (is_excluded_by_one_truck(cost)) continue;
+        break;
+      }
       if (usage == usages_.end() || is_within_share(usage->second + cost, cost))
         return entry->first;
     }
@@ -84,11 +88,18 @@ class FairQueue {
     return std::nullopt;
   }
 
+  // Holding the others back would then not help the request.
+  [[nodiscard]] bool is_excluded_by_one_truck(std::uint64_t cost) const {
+    return std::ranges::any_of(usages_,
+                               [&](const auto& usage) { return usage.second + cost > capacity_; });
+  }
+
   [[nodiscard]] bool is_within_share(std::uint64_t usage, std::uint64_t cost) const {
     return usage <= max_truck_usage_ && cost <= free_capacity_ &&
            usage <= 2 * (free_capacity_ - cost);
   }
 
+  std::uint64_t capacity_;
   std::uint64_t free_capacity_;
   std::uint64_t max_truck_usage_;
   std::map<std::string, std::deque<Request>> waiting_;

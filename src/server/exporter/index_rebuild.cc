@@ -23,7 +23,13 @@ IndexRebuild::IndexRebuild(Context& context, const RetryTimer& monitor_timer, Ti
     request_pass(RestoreScope::kAll);
   } else if (context.is_single_server) {
     request_pass(RestoreScope::kRecent);
-    grace_end_ = now + kStartupGracePeriod;
+    // An empty disk that has never read the archive may be a replacement, whatever ran on it
+    // before.
+    const storage::StorageStatistics statistics = context.store.get_statistics();
+    if (statistics.complete_upload_count + statistics.partial_upload_count > 0 ||
+        !context.store.get_metadata(kLastManifestKey).empty()) {
+      grace_end_ = now + kStartupGracePeriod;
+    }
     set_rebuilding(true);
   }
 }
@@ -49,17 +55,23 @@ void IndexRebuild::request_pass(RestoreScope scope) {
 
 std::string IndexRebuild::get_last_manifest_key() const {
   const std::string key(to_string_view(context_.store.get_metadata(kLastManifestKey)));
-  return key.starts_with(context_.layout->get_manifest_prefix()) ? key : "";
+  return key.starts_with(context_.read_layout->get_manifest_prefix()) ? key : "";
 }
 
 IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
-  const std::string last_key = scope == RestoreScope::kAll ? "" : get_last_manifest_key();
-  if (last_key.empty()) return {.is_in_format1 = context_.layout->is_owner};
+  const bool is_owner = context_.read_layout->is_owner;
+  if (scope == RestoreScope::kAll) return {.is_in_format1 = is_owner};
+  const std::string last_key = get_last_manifest_key();
+  // The manifests of format 1 may be another installation's, and would mark events as delivered.
+  if (last_key.empty()) {
+    return {.is_in_format1 = is_owner && context_.is_single_server && !context_.config.cluster_id,
+            .only_compares_format1 = true};
+  }
   if (context_.is_single_server) return {.last_key = last_key};
   const std::uint64_t sequence =
       std::max(get_manifest_sequence(last_key), kMaxClockSkewMilliseconds);
   return {.last_key =
-              make_manifest_key(*context_.layout, sequence - kMaxClockSkewMilliseconds, {})};
+              make_manifest_key(*context_.read_layout, sequence - kMaxClockSkewMilliseconds, {})};
 }
 
 void IndexRebuild::set_rebuilding(bool is_rebuilding) {
@@ -74,7 +86,7 @@ TimePoint IndexRebuild::get_grace_end() const {
 
 TimePoint IndexRebuild::get_next_deadline() const {
   if (context_.is_index_complete) return kNever;
-  return std::min(get_grace_end(), context_.layout ? timer_.time : kNever);
+  return std::min(get_grace_end(), context_.read_layout ? timer_.time : kNever);
 }
 
 void IndexRebuild::process(TimePoint now) {
@@ -90,7 +102,8 @@ void IndexRebuild::list_page() {
   if (const auto scope = std::exchange(requested_scope_, std::nullopt)) pass_ = plan_pass(*scope);
   if (pass_->is_listed) return restore_keys(pass_->damaged_keys, {});
   context_.target->list_objects(
-      pass_->is_in_format1 ? kFormat1ManifestDirectory : context_.layout->get_manifest_prefix(),
+      pass_->is_in_format1 ? kFormat1ManifestDirectory
+                           : context_.read_layout->get_manifest_prefix(),
       pass_->last_key,
       context_.defer_callback([this](const Expected<KeyPage>& page) { restore_page(page); }));
 }
@@ -112,12 +125,15 @@ void IndexRebuild::restore_keys(std::vector<std::string> keys, KeyPage page) {
   const auto handle_result = [this, page = std::move(page), count = keys.size()](
                                  const Expected<std::vector<std::string>>& damaged_keys) {
     if (!damaged_keys) return handle_failure(damaged_keys.error());
+    if (pass_->is_in_format1 && pass_->only_compares_format1) return finish_page(page);
     pass_->manifest_count += count - damaged_keys->size();
     if (pass_->is_listed) pass_->damaged_keys.clear();
     std::ranges::copy(*damaged_keys, std::back_inserter(pass_->damaged_keys));
     finish_page(page);
   };
-  restore_manifests(context_, std::move(keys), context_.defer_callback(handle_result));
+  const bool only_compares = pass_->is_in_format1 && pass_->only_compares_format1;
+  restore_manifests(context_, std::move(keys), only_compares,
+                    context_.defer_callback(handle_result));
 }
 
 void IndexRebuild::finish_page(const KeyPage& page) {
@@ -130,7 +146,7 @@ void IndexRebuild::finish_page(const KeyPage& page) {
 }
 
 void IndexRebuild::finish_pass() {
-  if (!context_.layout) return;  // The target was just mounted.
+  if (!context_.read_layout) return;  // The target was just mounted.
   // Any upload, or any removal, may be in a damaged manifest alone.
   const bool is_required = is_full_pass_required_ || context_.coordinator.may_lack_history();
   if (is_required && !pass_->damaged_keys.empty()) {
@@ -142,21 +158,21 @@ void IndexRebuild::finish_pass() {
   }
   // An operator expects manifests.
   if (context_.config.rebuild_index && pass_->manifest_count == 0 &&
-      (!context_.external_check || !context_.layout->is_owner)) {
+      (!context_.external_check || !context_.read_layout->is_owner)) {
     requested_scope_ = RestoreScope::kAll;
     if (!context_.external_check) return handle_failure(context_.external_check.error());
     return handle_failure({ErrorCause::kWrongCluster,
                            fmt::format("the archive has no manifest of cluster {}; see its {}",
-                                       to_hex(context_.layout->cluster_id), kOwnerKey)});
+                                       to_hex(context_.read_layout->cluster_id), kOwnerKey)});
   }
   const Pass pass = *std::exchange(pass_, std::nullopt);
   timer_.record_success();
   if (pass.manifest_count > 0 || context_.config.rebuild_index) {
     spdlog::info("the index is rebuilt from {} manifests", pass.manifest_count);
   }
-  // The prefix alone records that the manifests of format 1 were read.
-  const std::string last_key = std::max(pass.last_key, context_.layout->get_manifest_prefix());
-  if (pass.manifest_count > 0 && pass.damaged_keys.empty() && last_key > get_last_manifest_key()) {
+  // The prefix alone records that a pass has ended.
+  const std::string last_key = std::max(pass.last_key, context_.read_layout->get_manifest_prefix());
+  if (pass.damaged_keys.empty() && last_key > get_last_manifest_key()) {
     context_.store.put_metadata(kLastManifestKey, {last_key.begin(), last_key.end()},
                                 [](const Expected<>&) {});
   }

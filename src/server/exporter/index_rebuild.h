@@ -23,6 +23,7 @@ class IndexRebuild final : public Task {
  private:
   struct Pass {
     bool is_in_format1 = false;
+    bool only_compares_format1 = false;
     std::string last_key;
     std::uint64_t manifest_count = 0;
     bool is_listed = false;

@@ -171,7 +171,7 @@ TEST_F(RebuildTest, ReadsAManifestOfFormat1) {
   const std::string digest = to_hex(compute_sha256(to_bytes(bytes)));
   bucket_.replace_object(kFormat1ManifestDirectory + digest.substr(0, 3) + "/" + digest,
                          {bytes.begin(), bytes.end()});
-  restore_index(catalog::RestoreScope::kRecent);
+  restore_index();
   run_for(1min);
   const auto state = harness_->find_record({"t", "n", upload::derive_upload_id({7, {9}})}).state;
   ASSERT_TRUE(state.is_complete());
@@ -179,14 +179,41 @@ TEST_F(RebuildTest, ReadsAManifestOfFormat1) {
   EXPECT_EQ(state.get_generation(), 2U);
   EXPECT_EQ(state.exports.at(0).key, "k");
   EXPECT_THAT(webhook_->accepted_events, IsEmpty());
+
   std::erase_if(bucket_.objects,
                 [](const auto& object) { return object.first.starts_with(kManifestDirectory); });
-  restart_server();
-  restore_index(catalog::RestoreScope::kRecent);
-  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
   replace_disk();
-  restore_index();
-  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 1U);
+  restore_index(catalog::RestoreScope::kRecent);
+  EXPECT_THAT(harness_->scan_records({}), IsEmpty());
+
+  // A single server waits while its disk lacks the record, and merges nothing.
+  is_single_server_ = true;
+  replace_disk();
+  run_for(1min);
+  EXPECT_TRUE(coordinator_->is_rebuilding);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("export.rebuild_index"));
+  storage::UploadState undelivered = state;
+  undelivered.completions.back().is_notified = false;
+  undelivered.archived_attempt = undelivered.latest_attempt;
+  ASSERT_TRUE(harness_->merge_state({"t", "n", upload::derive_upload_id({7, {9}})}, undelivered));
+  run_for(1min);
+  EXPECT_FALSE(coordinator_->is_rebuilding);
+  EXPECT_THAT(webhook_->accepted_events, SizeIs(1));
+}
+
+TEST_F(RebuildTest, ReadsAFullArchiveThatHasNoOwner) {
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return kind == RequestKind::kPut ? make_fault(ErrorCause::kNoSpace) : RequestFault();
+  };
+  restore_index(catalog::RestoreScope::kRecent);
+}
+
+TEST_F(RebuildTest, AnEmptyDiskThatHasNeverReadTheArchiveWaitsForIt) {
+  is_single_server_ = true;
+  fail_requests("");
+  restart_server();
+  run_for(1min);
+  EXPECT_TRUE(coordinator_->is_rebuilding);
 }
 
 TEST_F(RebuildTest, ASingleServerReadsTheManifestsThatItsDiskLacksBeforeItAnswers) {
@@ -204,6 +231,8 @@ TEST_F(RebuildTest, ASingleServerReadsTheManifestsThatItsDiskLacksBeforeItAnswer
 
 TEST_F(RebuildTest, ASingleServerWithItsDiskDoesNotWaitForAHangingArchive) {
   is_single_server_ = true;
+  restart_server();
+  run_for(1s);
   select_fault_ = [](RequestKind, const std::string&) { return RequestFault{30s}; };
   restart_server();
   run_for(6s);

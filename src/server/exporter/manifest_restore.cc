@@ -23,8 +23,12 @@ Expected<std::vector<catalog::Version>> parse_or_repair_manifest(const std::stri
 
 class ManifestRestore final : public Operation<std::vector<std::string>> {
  public:
-  ManifestRestore(Context& context, std::vector<std::string> keys, ResultCallback callback)
-      : Operation(std::move(callback)), context_(context), keys_(std::move(keys)) {}
+  ManifestRestore(Context& context, std::vector<std::string> keys, bool only_compares,
+                  ResultCallback callback)
+      : Operation(std::move(callback)),
+        context_(context),
+        keys_(std::move(keys)),
+        only_compares_(only_compares) {}
 
   void start() { send_requests(); }
 
@@ -71,6 +75,7 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 
   void commit_version(catalog::Version version) {
     ++commit_count_;
+    if (only_compares_) return compare_version(version);
     context_.coordinator.commit_state(std::move(version.key), std::move(version.state),
                                       bind_step([this](const Expected<>& result) {
                                         --commit_count_;
@@ -80,8 +85,28 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
                                       }));
   }
 
+  void compare_version(const catalog::Version& version) {
+    context_.store.find_record(
+        version.key, bind_step([this, version](const Expected<storage::UploadRecord>& record) {
+          --commit_count_;
+          if (!record) {
+            failure_ = record.error();
+          } else if (record->state.latest_attempt < version.state.latest_attempt ||
+                     record->state.removed_attempt < version.state.removed_attempt) {
+            failure_ = {ErrorCause::kWrongCluster,
+                        fmt::format("this disk lacks what release 0.1 has exported about {}; set "
+                                    "export.rebuild_index if it is a backup, or export.cluster_id "
+                                    "= \"{}\" if another installation shares the archive",
+                                    storage::describe_upload(version.key),
+                                    to_hex(*context_.coordinator.get_cluster_id()))};
+          }
+          send_requests();
+        }));
+  }
+
   Context& context_;
   std::vector<std::string> keys_;
+  bool only_compares_;
   std::vector<catalog::Version> versions_;
   std::size_t read_count_ = 0;
   std::size_t commit_count_ = 0;
@@ -91,9 +116,9 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 
 }  // namespace
 
-void restore_manifests(Context& context, std::vector<std::string> keys,
+void restore_manifests(Context& context, std::vector<std::string> keys, bool only_compares,
                        Callback<std::vector<std::string>> callback) {
-  start_operation<ManifestRestore>(context, std::move(keys), std::move(callback));
+  start_operation<ManifestRestore>(context, std::move(keys), only_compares, std::move(callback));
 }
 
 }  // namespace haul::exporter

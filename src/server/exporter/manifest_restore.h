@@ -5,8 +5,9 @@
 
 namespace haul::exporter {
 
-// Returns those of `keys` that are damaged. Precondition: `keys` is not empty.
-void restore_manifests(Context& context, std::vector<std::string> keys,
+// Returns those of `keys` that are damaged. Precondition: `keys` is not empty. With
+// `only_compares`, it commits nothing, and fails if this disk lacks an attempt or a tombstone.
+void restore_manifests(Context& context, std::vector<std::string> keys, bool only_compares,
                        Callback<std::vector<std::string>> callback);
 
 }  // namespace haul::exporter

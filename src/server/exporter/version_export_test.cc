@@ -256,5 +256,15 @@ TEST_F(ExportTest, StalledWritesDelayNoOtherTruck) {
   }
 }
 
+TEST_F(ExportTest, AStalledWriteDelaysNoOtherTruckAtTheLowestConcurrency) {
+  config_.concurrency = 2;
+  restart_server();
+  select_fault_ = [](RequestKind, const std::string& key) {
+    return RequestFault{key.starts_with("truck/") ? 1h : 0h};
+  };
+  for (const char* name : {"first", "second"}) export_file(make_test_file(name, kPartSize));
+  EXPECT_TRUE(has_object(export_file(make_test_file("log", kPartSize, 1, "other"))));
+}
+
 }  // namespace
 }  // namespace haul::exporter

@@ -94,9 +94,13 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
 
   // It precedes the deletion, so that a rebuild never restores a version without its object.
   void write_manifest() {
-    if (!context_.external_check &&
-        std::ranges::any_of(get_state().exports, &storage::ExportRecord::is_copy)) {
-      return finish(make_unexpected(context_.external_check.error()));
+    const auto is_undeleted_copy = [](const storage::ExportRecord& object) {
+      return object.is_copy && object.status != storage::ObjectStatus::kDeleted;
+    };
+    const auto copy = std::ranges::find_if(get_state().exports, is_undeleted_copy);
+    if (!context_.external_check && copy != get_state().exports.end() &&
+        !std::exchange(is_copy_sought_, true)) {
+      return find_moved_copy(copy->key, context_.external_check.error());
     }
     plan_ = plan_deletion(layout_, committed_, findings_);
     if (get_state().purged_attempt >= get_state().removed_attempt) return delete_next_object();
@@ -104,6 +108,14 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
                            bind_step([this](const Expected<storage::ManifestReference>& manifest) {
                              handle_manifest(manifest);
                            }));
+  }
+
+  // The target is not external. It is still the archive if it was moved with its objects.
+  void find_moved_copy(const std::string& key, const Error& mount_error) {
+    context_.target->head_object(key,
+                                 bind_step([this, mount_error](const Expected<ObjectInfo>& info) {
+                                   info ? write_manifest() : finish(make_unexpected(mount_error));
+                                 }));
   }
 
   // Only a deletion can make room in a full archive. The purge then still needs the manifest.
@@ -192,6 +204,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   DeletionPlan plan_;
   storage::UploadState changes_;
   std::vector<std::string> kept_keys_;
+  bool is_copy_sought_ = false;
   bool is_manifest_deferred_ = false;
   std::optional<Error> failure_;
 };

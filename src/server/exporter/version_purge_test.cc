@@ -166,6 +166,19 @@ TEST_F(PurgeTest, NamesTheObjectThatALaterAttemptRetains) {
   EXPECT_THAT(list_data_keys(), IsEmpty());
 }
 
+TEST_F(PurgeTest, DeletesAnEvictedObjectAfterTheArchiveHasMovedToAPlainDirectory) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return kind == RequestKind::kCheckExternal ? make_fault(ErrorCause::kUnavailable)
+                                               : RequestFault();
+  };
+  config_.trust_directory = true;
+  restart_server();
+  run_for(1s);
+  EXPECT_TRUE(remove_file(file));
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+}
+
 TEST_F(PurgeTest, FailsWhileAFormerMountIsMissing) {
   config_.evict = false;
   restart_server();

@@ -70,8 +70,7 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   cluster_config.node.has_webhook = settings.startup.export_config.webhook.has_value();
   cluster_config.node.previous_cluster_id = marker->get_cluster_id();
   cluster_config.node.loss_message = marker->describe_loss();
-  backend->restore_detector_.emplace(settings.startup.data_directory,
-                                     backend->get_store_position());
+  backend->restore_detector_.emplace(backend->get_store_position());
   cluster_config.node.may_be_restored = backend->restore_detector_->may_be_restored();
   backend->node_config_ = cluster_config.node;
   backend->is_single_ = !cluster_config.is_enabled();

@@ -6,12 +6,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "base/sha256.h"
-
 namespace haul::server {
 namespace {
-
-constexpr std::size_t kPathDigestSize = 8;
 
 // Any user may have created the object.
 FileDescriptor open_private_memory(const std::string& name) {
@@ -27,12 +23,8 @@ FileDescriptor open_private_memory(const std::string& name) {
 
 }  // namespace
 
-RestoreDetector::RestoreDetector(const std::filesystem::path& data_directory, Position position) {
-  std::error_code error;
-  const Sha256Digest digest =
-      compute_sha256(to_bytes(std::filesystem::weakly_canonical(data_directory, error).native()));
-  file_ = open_private_memory(
-      fmt::format("/haul-{}-{}", ::geteuid(), to_hex(Bytes(digest).first(kPathDigestSize))));
+RestoreDetector::RestoreDetector(Position position)
+    : file_(open_private_memory(fmt::format("/haul-{}-{:016x}", ::geteuid(), position.store_id))) {
   if (!file_.is_valid()) return;
   Position recorded;
   may_be_restored_ = ::pread(file_.get(), &recorded, sizeof(recorded), 0) != sizeof(recorded) ||

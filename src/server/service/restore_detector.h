@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 
 #include "base/file_descriptor.h"
 
@@ -19,8 +18,9 @@ class RestoreDetector {
     bool operator==(const Position&) const = default;
   };
 
-  // `position` is that of the store, which was just opened.
-  RestoreDetector(const std::filesystem::path& data_directory, Position position);
+  // `position` is that of the store, which was just opened. Its copies under any path share
+  // one record.
+  explicit RestoreDetector(Position position);
 
   [[nodiscard]] bool may_be_restored() const { return may_be_restored_; }
   // Call it after each durable change, once the store has its whole history. It does not block.
