@@ -80,6 +80,9 @@ def test_a_single_server_needs_its_own_id_in_a_clusters_archive(testbed):
     stub = S3Stub(testbed)
     single = IngestTier(testbed, "")
     single.kill()
+    # It starts again as a new server, not as one that has lost its directory.
+    for marker_path in testbed.directory.rglob(".data-directory-*"):
+        marker_path.unlink()
     cluster = IngestTier(testbed, make_config(stub), 3)
     files = export_files(cluster, {"clip": 1000})
     single.config_path.write_text(make_config(stub))

@@ -14,8 +14,9 @@ repeated check joins a slow read, so a large object can finish.
 
 **Cost.** Those downloads. The first range of a large object waits for all of it, and may be answered with "unavailable".
 
-**What remains.** The scrub, and an eviction within 10 minutes of a verified write, still compare the ETag. Corruption then is [a loss just
-after the eviction](loss_between_check_and_eviction.md).
+**What remains.** This case is open: an eviction within 10 minutes of the completion compares only the ETag of the verified write, so
+corruption in between loses the file, although a read would show it. Reading would download every object twice more, and was not tried.
+The scrub also compares only the ETag.
 
 **Test.** `UnchangedTagTest.*`, `ObjectReadTest.RepeatedChecksShareOneSlowRead`,
 `test_a_failed_get_records_corruption_under_an_unchanged_etag`.

@@ -130,9 +130,14 @@ TEST_P(ManifestScrubTest, WritesTheManifestsOfObjectsPrefixesAndTombstonesAgain)
   run_for(2 * config_.scrub_interval);
   EXPECT_EQ(list_manifest_keys(), keys_after_repair);
 
-  for (const std::string& key : damaged_keys) bucket_.objects.erase(key);
+  // Nothing shows that every entry of an irreparable manifest was replaced.
   replace_disk();
-  restore_index();
+  exporter_->restore_index(catalog::RestoreScope::kAll, [](const auto&) {});
+  run_for(1min);
+  EXPECT_EQ(coordinator_->is_rebuilding, GetParam());
+  for (const std::string& key : damaged_keys) bucket_.objects.erase(key);
+  run_for(1min);
+  EXPECT_FALSE(coordinator_->is_rebuilding);
   EXPECT_TRUE(is_content(read_object(complete), complete));
   EXPECT_TRUE(is_prefix(read_object(partial), partial, 50));
   EXPECT_TRUE(get_record(removed).state.is_removed() && get_record(kept).state.is_removed());

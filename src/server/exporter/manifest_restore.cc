@@ -91,7 +91,8 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
           --commit_count_;
           if (!record) {
             failure_ = record.error();
-          } else if (record->state.latest_attempt < version.state.latest_attempt ||
+          } else if (std::max(record->state.latest_attempt, record->state.removed_attempt) <
+                         version.state.latest_attempt ||
                      record->state.removed_attempt < version.state.removed_attempt) {
             failure_ = {ErrorCause::kWrongCluster,
                         fmt::format("this disk lacks what release 0.1 has exported about {}; set "
