@@ -56,6 +56,10 @@ Resemblance compare_cluster(const catalog::ArchivedCluster& cluster, const NodeC
 
 }  // namespace
 
+bool has_same_origin(const ClusterId& first, const ClusterId& second) {
+  return std::equal(first.begin(), first.begin() + kOriginSize, second.begin());
+}
+
 std::optional<Error> ClusterIdentity::find_mismatch(const ClusterMap& map) const {
   const std::optional<ClusterId>& own_id = metadata_.get_cluster_id();
   if (!map.cluster_id || !own_id || map.cluster_id == own_id) return std::nullopt;

@@ -6,6 +6,9 @@
 
 namespace haul::cluster {
 
+// Servers with the same names and peer addresses have created both ids.
+[[nodiscard]] bool has_same_origin(const ClusterId& first, const ClusterId& second);
+
 class ClusterIdentity {
  public:
   ClusterIdentity(Context& context, NodeMetadata& metadata)

@@ -1,5 +1,7 @@
 #include "server/cluster/index_restoration.h"
 
+#include "server/cluster/cluster_identity.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -23,7 +25,12 @@ std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
 bool IndexRestoration::has_lost_data() const {
   const std::optional<ClusterId>& previous_id = context_.config.previous_cluster_id;
   if (!previous_id || !metadata_.get_cluster_id()) return false;
-  return previous_id != metadata_.get_cluster_id() || lacks_refill();
+  if (previous_id == metadata_.get_cluster_id()) return lacks_refill();
+  // Another id comes from the host's earlier use, or from this cluster before it lost every disk.
+  if (context_.config.is_single || has_same_origin(*previous_id, *metadata_.get_cluster_id())) {
+    return true;
+  }
+  return metadata_.is_blank() ? catch_up_state_.has_partition_without_history() : !is_refilled_;
 }
 
 bool IndexRestoration::lacks_refill() const {
@@ -54,7 +61,10 @@ void IndexRestoration::advance_restoration() {
 void IndexRestoration::accept_history() {
   context_.may_lack_history = false;
   // While it is blank, no peer and no later start takes this disk for a source of history.
-  if (metadata_.is_blank() && !lacks_refill()) metadata_.clear_blank();
+  if (!metadata_.is_blank() || lacks_refill()) return;
+  is_refilled_ =
+      !catch_up_state_.has_partition_without_history() && !context_.find_data_loss(std::nullopt);
+  metadata_.clear_blank();
 }
 
 }  // namespace haul::cluster

@@ -30,6 +30,7 @@ class IndexRestoration {
   NodeMetadata& metadata_;
   TimePoint next_attempt_time_;  // kNever during an attempt.
   std::string failure_;
+  bool is_refilled_ = false;  // Since this start, by peers that have history and report no loss.
 };
 
 }  // namespace haul::cluster

@@ -105,9 +105,10 @@ void Backend::save_marker() {
   const std::optional<catalog::ClusterId> cluster_id = cluster_->get_node().get_cluster_id();
   if (!cluster_id) return;
   // Until the refill has ended, the marker is the only record that this directory held data.
-  if (!is_single_ && node_config_.previous_cluster_id == cluster_id &&
-      cluster_->get_node().get_status().is_blank) {
-    return;
+  if (!is_single_ && node_config_.previous_cluster_id) {
+    const cluster::NodeStatus status = cluster_->get_node().get_status();
+    if (status.is_blank) return;
+    if (!status.has_lost_data) marker_.forget_lost_store();
   }
   disk_->submit(
       [marker = marker_, store_id = store_->get_store_id(), id = *cluster_id] {

@@ -20,10 +20,12 @@ class DirectoryMarker {
   // Why the directory must be neither read nor written. A cluster checks its members' directories
   // by their names and its cluster id.
   [[nodiscard]] std::optional<Error> find_mismatch(bool is_single_server) const;
-  // Set if the directory has a new store. One that ends up with another id was not refilled by its
-  // peers or its archive, so it cannot tell that a file is absent.
+  // Set if the directory has a new store, which cannot tell that a file is absent until its peers
+  // or its archive have refilled it.
   [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const;
   [[nodiscard]] std::string describe_loss() const;
+  // Makes save_marker() record the new store alone.
+  void forget_lost_store() { recorded_ = {}; }
   // Blocks. If get_cluster_id() is set and is not `cluster_id`, the lost store stays recorded
   // beside the new one.
   [[nodiscard]] Expected<> save_marker(std::uint64_t store_id,
