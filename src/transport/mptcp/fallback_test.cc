@@ -298,6 +298,15 @@ TEST(ResetTest, AForgedDataAckFailsTheStreamSoonAndLoweredOnesDoNot) {
   EXPECT_TRUE(lowered.run_to_completion());
 }
 
+// The peer's timestamp echo stops at the hole, and no other subflow supplies a later one.
+TEST(ResetTest, AForgedDataAckFailsTheStreamSoonOnItsOnlyPath) {
+  Transfer forged(
+      R"([{"name": "a", "middleboxes": [{"type": "forge_data_ack", "probability": 0.2, "until_s": 0.1}]}])",
+      500'000);
+  EXPECT_FALSE(forged.run_to_completion(1s));
+  EXPECT_EQ(forged.get_client_count(Counter::kResetForgedDataAck), 1U);
+}
+
 TEST(ResetTest, IgnoresAnAddressWithABadHmac) {
   Transfer transfer(kTwoPaths, 500'000);
   transfer.interfaces[1].address = emulator::get_client_address(1, emulator::IpVersion::kV6);

@@ -153,11 +153,14 @@ void SegmentProcessor::handle_data_ack(const wire::WireDataSequence& data_ack) {
     return;
   }
   const DataOffset offset = state_.local_key.decode_offset(data_ack, prior_offset);
+  const tcp::Offer& offer = subflow_.flow.get_parameters().offer;
+  const auto& timestamps = segment_.options.timestamps;
+  const ForgeryDetector::Origin origin{offer.initial_sequence,
+                                       timestamps ? std::optional(timestamps->value) : std::nullopt,
+                                       tcp::get_echo_time(now_, offer, segment_)};
   if (offset >= prior_offset) {
-    state_.forgery_detector.handle_current_ack(now_);
-  } else if (state_.forgery_detector.handle_lower_ack(
-                 now_, offset,
-                 tcp::get_echo_time(now_, subflow_.flow.get_parameters().offer, segment_))) {
+    state_.forgery_detector.handle_current_ack(now_, origin);
+  } else if (state_.forgery_detector.handle_lower_ack(now_, offset, origin)) {
     ++state_.context.counters[Counter::kResetForgedDataAck];
     return connection_.fail(StreamFailure::kProtocolError);
   } else if (state_.is_opener && state_.forgery_detector.has_evidence()) {
