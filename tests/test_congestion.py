@@ -21,6 +21,7 @@ MAX_ROAD_MEDIAN = 1.06
 MAX_MISSED_CELL_COUNT = 8
 MAX_SHARE_MISS_FACTOR = 1.35
 CELL_SEEDS = range(10)
+MAX_SINGLE_SHARE = 10
 
 
 def test_median_road_is_near_its_ideal_time():
@@ -35,8 +36,9 @@ def test_median_road_is_near_its_ideal_time():
 def measure_cell(case_name, algorithm):
     """Returns the median share and its minimum and maximum target."""
     case = cell_workloads.CASES[case_name]
-    share = statistics.median(
-        congestion_study.measure_shares(SIMULATOR, case, algorithm, CELL_SEEDS))
+    shares = congestion_study.measure_shares(SIMULATOR, case, algorithm, CELL_SEEDS)
+    assert max(shares) <= MAX_SINGLE_SHARE, f"{case_name}, {algorithm}: shares={shares}"
+    share = statistics.median(shares)
     minimum, maximum = congestion_study.get_share_limits(case_name, algorithm, cubic_share=1)
     if not minimum <= share <= maximum:
         cubic_share = congestion_study.measure_cubic_share(SIMULATOR, case, algorithm, CELL_SEEDS)
@@ -59,3 +61,11 @@ def test_upload_takes_one_share_of_a_cell():
     assert len(misses) <= MAX_MISSED_CELL_COUNT, misses
     if misses:
         pytest.xfail("; ".join(misses))
+
+
+# In these cells the handshake's one RTT sample has little jitter, which once hid the policer.
+@pytest.mark.parametrize("algorithm", ["reno", "cubic"])
+def test_policer_under_jitter_is_recognized_in_every_run(algorithm):
+    shares = congestion_study.measure_shares(SIMULATOR, cell_workloads.CASES["jitter_policer"],
+                                             algorithm, range(7_000_000, 7_000_030))
+    assert max(shares) <= MAX_SINGLE_SHARE, shares

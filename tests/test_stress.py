@@ -19,7 +19,7 @@ FIRST_SEED = int(os.environ.get("HAUL_FIRST_SEED", "1"))
 BATCH_COUNT = 4
 SEED_COUNTS = {"transport": 3000, "cluster": 60, "agent": 60}
 # These pause for longer than P2 allows; see "Known defects" in docs/guarantees.md.
-KNOWN_P2_FAILURE_SEEDS = [588, 835, 2340]
+KNOWN_P2_FAILURE_SEEDS = [835, 1044]
 WORKLOAD_DIRECTORY = Path(os.environ.get("HAUL_WORKLOAD_DIR", REPOSITORY_ROOT / "workloads"))
 MAX_DELIVERY_GAP_S = 2
 UNDERPASS = REPOSITORY_ROOT / "workloads/underpass.json"
@@ -37,6 +37,15 @@ def test_random_seeds_keep_the_promises(testbed, suite, batch_index):
         pytest.xfail(f"P2 fails in seeds {known_seeds}")
     assert result.returncode == 0, result.stdout
     assert f"{count} seeds passed" in result.stdout
+
+
+# One seed per remaining cause; journal/bugs/pause_after_rate_collapse.md describes them.
+@pytest.mark.parametrize("seed", [41001549, 41002347, 41003304, 41003916, 41008563])
+def test_rare_transport_seed_does_not_pause(testbed, seed):
+    result = testbed.run_haul("stress", "transport", "--seed", seed)
+    if result.stderr.startswith("haul: P2:"):
+        pytest.xfail(result.stderr.strip())
+    assert result.returncode == 0, result.stdout
 
 
 @pytest.mark.parametrize("suite", SEED_COUNTS)

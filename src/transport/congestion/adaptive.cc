@@ -59,6 +59,9 @@ class SubflowController final : public Controller {
   [[nodiscard]] std::uint64_t get_outage_allowance() const override {
     return static_cast<std::uint64_t>(link_.controller.get_outage_allowance() * compute_share());
   }
+  [[nodiscard]] Duration get_segment_time() const override {
+    return link_.controller.get_segment_time();
+  }
   [[nodiscard]] double get_pacing_rate() const override {
     return link_.controller.get_pacing_rate() * compute_share();
   }

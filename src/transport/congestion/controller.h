@@ -25,6 +25,8 @@ struct AckSample {
   std::uint64_t bytes_in_flight = 0;
   TimePoint acked_send_time;  // Of the most recently sent segment in `acked_bytes`.
   TimePoint lost_send_time;   // Of the most recently sent segment in `lost_bytes`.
+  // Of the newest segment in `acked_bytes` that arrived before its retransmission.
+  TimePoint original_send_time;
   std::optional<Duration> rtt;
   Duration smoothed_rtt{};
 
@@ -36,6 +38,8 @@ struct AckSample {
   // The sample was taken while the scheduler, the receive window or the application left the
   // congestion window unused.
   bool is_application_limited = false;
+  // Without SACK: one segment of unknown size and send time has arrived.
+  bool is_duplicate_ack = false;
 };
 
 // Controls one subflow. The sender transmits while its bytes in flight are below get_window(), at
@@ -59,6 +63,9 @@ class Controller {
   [[nodiscard]] virtual std::uint64_t get_max_ack_size() const { return get_window() / 2; }
   // Bytes that may be sent beyond the window, at get_bandwidth_estimate(), while the ACKs pause.
   [[nodiscard]] virtual std::uint64_t get_outage_allowance() const { return 0; }
+  // The time that one segment takes on a link whose rate has collapsed, which the RTT does not
+  // show yet; otherwise zero.
+  [[nodiscard]] virtual Duration get_segment_time() const { return {}; }
   // Payload bytes per second; always positive.
   [[nodiscard]] virtual double get_pacing_rate() const = 0;
   // The payload rate that this subflow is expected to deliver, in bytes per second; positive.

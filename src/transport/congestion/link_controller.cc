@@ -44,9 +44,10 @@ void LinkController::handle_ack(const AckSample& sample) {
   if (sample.now >= next_comparison_time_) compare_signatures();
   select_coupled_links();
   update_model(sample);
+  collapse_limiter_.handle_ack(sample);
   if (sample.lost_bytes > 0) handle_loss(sample);
   if (sample.acked_bytes > 0)
-    loss_window_.increase(sample, model_, get_window(), sum_loss_windows());
+    loss_window_.increase(sample, model_, get_unlimited_window(), sum_loss_windows());
   if (sample.rtt) measure_share(sample);
 }
 
@@ -55,13 +56,21 @@ void LinkController::handle_timeout(TimePoint now) {
   if (to_seconds(now - ack_time_) > model_.get_rtt()) loss_window_.handle_timeout(now);
 }
 
-// A busy receiver acknowledges many segments at once. They occupy the window, but not the link.
 double LinkController::get_window() const {
+  return std::min(get_unlimited_window(), collapse_limiter_.get_window());
+}
+
+double LinkController::get_pacing_rate() const {
+  return std::min(get_unlimited_pacing_rate(), collapse_limiter_.get_pacing_rate());
+}
+
+// A busy receiver acknowledges many segments at once. They occupy the window, but not the link.
+double LinkController::get_unlimited_window() const {
   const double ack_size = std::min(model_.get_ack_size(), model_.get_rate() * kMaxAckDelay);
   return select_window(get_delay_window()) + std::max(ack_size - kHeadroomSegmentCount * mss_, 0.0);
 }
 
-double LinkController::get_pacing_rate() const {
+double LinkController::get_unlimited_pacing_rate() const {
   const double window = select_window(delay_window_.get_window());
   // Only pacing can send less than the minimum window.
   if (window == kMinSegmentCount * mss_) {
@@ -81,12 +90,13 @@ double LinkController::select_window(double delay_window) const {
 }
 
 double LinkController::get_bandwidth_estimate() const {
+  if (collapse_limiter_.is_active()) return collapse_limiter_.get_rate();
   return model_.has_measured_rate() ? std::max(model_.get_rate(), mss_)
                                     : get_window() / model_.get_rtt();
 }
 
 double LinkController::get_outage_allowance() const {
-  if (is_competing() || is_paused()) return 0;
+  if (is_competing() || is_paused() || collapse_limiter_.is_active()) return 0;
   return pause_classifier_.get_allowance(model_);
 }
 

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "transport/congestion/collapse_limiter.h"
 #include "transport/congestion/contention_detector.h"
 #include "transport/congestion/delay_signature.h"
 #include "transport/congestion/delay_window.h"
@@ -32,6 +33,9 @@ class LinkController {
   [[nodiscard]] double get_pacing_rate() const;
   [[nodiscard]] double get_bandwidth_estimate() const;
   [[nodiscard]] double get_outage_allowance() const;
+  [[nodiscard]] Duration get_segment_time() const {
+    return from_seconds(mss_ / collapse_limiter_.get_rate());
+  }
   [[nodiscard]] double get_max_ack_size() const { return delay_window_.get_max_ack_size(); }
   [[nodiscard]] InterfaceId get_interface_id() const { return interface_id_; }
   [[nodiscard]] TimePoint get_ack_time() const { return ack_time_; }
@@ -45,6 +49,8 @@ class LinkController {
   void handle_loss(const AckSample& sample);
   void measure_share(const AckSample& sample);
   void limit_share(double share);
+  [[nodiscard]] double get_unlimited_window() const;
+  [[nodiscard]] double get_unlimited_pacing_rate() const;
   [[nodiscard]] double select_window(double delay_window) const;
   [[nodiscard]] double sum_loss_windows() const;
   [[nodiscard]] double get_delay_window() const;
@@ -60,6 +66,7 @@ class LinkController {
   PathModel model_;
   DelayWindow delay_window_{model_, mss_};
   LossWindow loss_window_{mss_};
+  CollapseLimiter collapse_limiter_{model_, mss_};
   RouteChangeDetector route_change_detector_;
   ContentionDetector contention_{model_};
   PauseClassifier pause_classifier_;

@@ -9,6 +9,8 @@ namespace haul::tcp {
 
 class RttEstimator {
  public:
+  static constexpr Duration kMinMargin = 200ms;  // Of the timeout over the smoothed RTT.
+
   explicit RttEstimator(Duration first_sample)
       : smoothed_(first_sample), variation_(first_sample / 2), minimum_(first_sample) {}
 
@@ -29,7 +31,7 @@ class RttEstimator {
   // A floor on the margin replaces the RFC's floor of 1 s on the total; spurious timeouts are
   // undone.
   [[nodiscard]] Duration get_timeout() const {
-    return smoothed_ + std::max<Duration>(4 * variation_, 200ms);
+    return smoothed_ + std::max<Duration>(4 * variation_, kMinMargin);
   }
 
  private:

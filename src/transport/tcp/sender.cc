@@ -104,7 +104,9 @@ std::optional<std::size_t> Sender::find_blocking_segment() const {
 
 TimePoint Sender::get_send_time() const {
   const std::optional<std::size_t> index = find_blocking_segment();
-  if (!index) return has_window_space() ? next_send_time_ : kNever;
+  // On a collapsed link, a segment beyond the window would only overflow the queue.
+  if (!index || controller_->get_segment_time() > 0s)
+    return has_window_space() ? next_send_time_ : kNever;
   // The pause doubles with each loss of the segment, since the estimate lags behind a collapse.
   const int loss_count = std::min<int>(scoreboard_[*index].retransmission_count, 2);
   const Duration pause = from_seconds(kBlockingPauseFactor * (1 << loss_count) * get_mss() /
@@ -172,12 +174,17 @@ void Sender::restart_timer(TimePoint now) {
     outage_deadline_ = kOutageMargin + std::max(now + ack_interval, scoreboard_[0].first_send_time +
                                                                         rtt_.get_smoothed());
   }
-  timeout_deadline_ = now + rtt_.get_timeout();
+  // On a collapsed link, each needless retransmission delays the next ACK and hides its RTT.
+  const Duration queue_time = kQueuedSegmentCount * controller_->get_segment_time();
+  const Duration min_timeout =
+      queue_time > 0s ? queue_time + rtt_.get_minimum() + RttEstimator::kMinMargin : 0s;
+  timeout_deadline_ = now + std::max(rtt_.get_timeout(), min_timeout);
   // RFC 8985 section 7.2. The probe also runs in recovery, where it saves a timeout.
   const Duration allowance = scoreboard_.get_sent_count() == 1 ? kDelayedAckAllowance : 10ms;
   // The smoothed RTT may still hold a queue of many seconds that has drained since.
   const Duration max_delay = 2 * rtt_.get_minimum() + kMaxBackoff;
-  probe_deadline_ = now + std::min(2 * rtt_.get_smoothed(), max_delay) + allowance;
+  probe_deadline_ =
+      now + std::max(std::min(2 * rtt_.get_smoothed(), max_delay), queue_time) + allowance;
 }
 
 TimePoint Sender::get_next_deadline(bool has_more_data) const {

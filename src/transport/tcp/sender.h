@@ -93,6 +93,9 @@ class Sender {
  private:
   struct AckResult;
 
+  // The segments for which one delayed ACK waits on a collapsed link.
+  static constexpr int kQueuedSegmentCount = 2;
+
   [[nodiscard]] bool has_window_space() const {
     return !is_timed_out() && (get_bytes_in_flight() < controller_->get_window() ||
                                must_retransmit_head() || has_outage_allowance() ||

@@ -86,7 +86,9 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
   if (was_timed_out || result.sample.acked_bytes > 0 || result.sample.lost_bytes > 0) {
     finish_sample(result.sample);
   }
-  if (has_progress || was_timed_out) restart_timer(now);
+  // A collapsed link needs longer than the timeout to deliver what precedes a retransmission.
+  const bool is_draining = result.sample.is_duplicate_ack && controller_->get_segment_time() > 0s;
+  if (has_progress || was_timed_out || is_draining) restart_timer(now);
   return true;
 }
 
@@ -217,7 +219,10 @@ void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
       (!is_earlier_copy || (has_echo && *result.echo_time <= send_time))) {
     reorder_window_multiplier_ = 1;
   }
-  if (is_earlier_copy) return;
+  if (is_earlier_copy) {
+    sample.original_send_time = std::max(sample.original_send_time, send_time);
+    return;
+  }
   if (!result.newest_snapshot || segment.send_time >= sample.acked_send_time) {
     result.newest_snapshot = segment.snapshot;
     result.is_newest_ambiguous = segment.is_retransmitted && !has_echo;
@@ -269,6 +274,7 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
   } else if (ack.is_pure && !ack.has_signal && get_bytes_in_flight() > get_mss()) {
     duplicate_ack_bytes_ += get_mss();
     result.sample.acked_bytes += get_mss();
+    result.sample.is_duplicate_ack = true;
     result.sample.is_application_limited = true;  // The size is a guess, so no window may grow.
     result.sample.acked_send_time = result.sample.now - rtt_.get_smoothed();
     if (acked_offset_ >= recovery_end_offset_ &&
@@ -285,8 +291,11 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
   // timeout backs off, since no RTT sample reveals a queue that consists of such retransmissions.
   SentSegment& head = scoreboard_[0];
   const Duration timeout = rtt_.get_smoothed() * 3 / 2 * std::max(1, head.retransmission_count - 1);
+  const Duration queue_time =
+      controller_->get_segment_time() *
+      (kQueuedSegmentCount + static_cast<int>(get_bytes_in_flight() / get_mss()));
   if (head.is_retransmitted && head.state == SegmentState::kInFlight &&
-      result.sample.now - head.send_time > timeout) {
+      result.sample.now - head.send_time > timeout + queue_time) {
     mark_lost(head, result.sample);
   }
   for (std::size_t index = 0; index < std::min(loss_count, scoreboard_.get_sent_count()); ++index) {

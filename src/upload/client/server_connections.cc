@@ -17,6 +17,8 @@ constexpr Duration kHandshakeTimeout = 30s;
 constexpr ExponentialBackoff kLinkBackoff{.first_delay = 250ms, .max_delay = 4s};
 constexpr ExponentialBackoff kMultipathBackoff{.first_delay = 15s, .max_delay = 8min};
 constexpr Duration kSpareLifetime = 1200ms;
+// Up to this RTT, a stall and new handshakes fit into the 2 s failover limit.
+constexpr Duration kMaxSpareReplacementRtt = 250ms;
 constexpr Duration kIsolationTime = 1min;
 constexpr std::size_t kMaxLinkConnectionCount = 3;
 
@@ -364,6 +366,15 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
       race != nullptr && race->is_connecting() &&
       race->get_path_state(link.id) == PathState::kStripsOptions) {
     link.strips_options = true;
+  }
+  // A NAT that has lost one mapping has also lost that of the spare, which is as old.
+  if (link.min_rtt < kMaxSpareReplacementRtt &&
+      std::ranges::any_of(members_, [&](const Member& member) {
+        const PathState state = member.connection->get_path_state(link.id);
+        return (state == PathState::kActive || state == PathState::kSilent) &&
+               member.connection->is_stalled(now);
+      })) {
+    link.spare_stream.reset();
   }
   link.attempt_time = now;
   ++link.attempt_count;
