@@ -34,7 +34,7 @@ TEST(RandomRunTest, RareTransportSeedsKeepThePromises) {
 // Each paused for more than 2 s in 0.2.0; see journal/bugs/pause_after_rate_collapse.md.
 TEST(RandomRunTest, SeedsWithACollapseOrAnEarlyRebindingKeepThePromises) {
   for (const std::uint64_t seed :
-       {2340, 41001199, 41010814, 41011097, 41015470, 41016357, 41018635}) {
+       {2340, 41001199, 41003824, 41010814, 41011097, 41015470, 41016357}) {
     run_transport_seed(seed);
   }
 }

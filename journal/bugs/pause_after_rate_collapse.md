@@ -1,0 +1,34 @@
+# Pauses of more than 2 s after a link's rate collapses (partly fixed)
+
+Found by `haul stress transport`; `../strict-progress.md` classifies the failures. All figures are simulated.
+
+**Causes.** Both windows react once per round trip, which takes up to 30 s behind the queue of a collapsed link. Meanwhile
+retransmissions left at the old pacing rate, the blocking range bypassed the window, and needless timeouts hid every RTT sample.
+Separately, a replacement after an early NAT rebinding reused the spare handshake, whose mapping was lost too.
+
+**Fix.** `CollapseLimiter` takes the rate from the spacing of three ACKs and caps the link's window and pacing. While it does, the
+timers allow for the queue and nothing bypasses the window. Below an RTT of 250 ms, a stalled connection discards its link's spare.
+The checker is unchanged.
+
+| Measure | Before | After |
+|---|---|---|
+| Failing seeds that guided no change | 527 of 300,000 | FRESH |
+| Failing seeds of 1 to 3,000 | 588, 835, 2340 | 588, 835, **1044** |
+| Median of the test's 100 roads | 1.054 | 1.058 |
+| Cells that miss in the test | not measured | 6 of 51 |
+
+Seed 1044 is new; it failed only with `--literal` before. Of the 25 example seeds in `../strict-progress.md`, six are known to pass.
+
+**Failed attempts.** The fragile set was 96 scenarios that had failed, four runs each with other noise; 279 of 384 failed at first.
+
+| Attempt | Result |
+|---|---|
+| The limit up to 480 kbit/s, from any two spread ACKs | 137 of 384 in the first 30 s, but 0.2 to 0.3 shares of a volatile cell |
+| Records of 4 to 8 KiB on a young connection | A fifth to a quarter fewer failures. Each of about ten variants broke a test that is near its limit, and not the same one |
+| No pause before a copy that fits the window | 107 against 118, but seeds 113 and 1103 failed |
+
+**Open.** An initial window of 50 kB on a link that is slow from the start, 16 KiB records below 70 kbit/s, proxies without SACK,
+handshakes at 700 ms and `block_after_hole`. The TLS stream seeds were not examined.
+
+**Tests.** `CollapseLimiterTest` and `RandomRunTest.SeedsWithACollapseOrAnEarlyRebindingKeepThePromises`. Expected failures:
+`KNOWN_P2_FAILURE_SEEDS` and `test_rare_transport_seed_does_not_pause` in `tests/test_stress.py`.
