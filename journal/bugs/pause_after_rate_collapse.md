@@ -12,7 +12,8 @@ The checker is unchanged.
 
 | Measure | Before | After |
 |---|---|---|
-| Failing seeds that guided no change | 527 of 300,000 | FRESH |
+| Failing seeds of 8,000 from 46000000, which guided no change | 22 | 12, one of them new |
+| Failing seeds of 1 to 3,000 with `--literal` | 12 | 11 |
 | Failing seeds of 1 to 3,000 | 588, 835, 2340 | 588, 835, **1044** |
 | Median of the test's 100 roads | 1.054 | 1.058 |
 | Cells that miss in the test | not measured | 6 of 51 |
