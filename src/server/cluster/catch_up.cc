@@ -48,7 +48,7 @@ class CatchUp::MergeOperation final : public Operation {
     owner_.merger_.merge_changes(std::move(reply->changes),
                                  [&context = context_, id = get_id()](const Expected<>& result) {
                                    if (auto* operation = context.find_operation<MergeOperation>(id))
-                                     operation->finish_page(result.has_value());
+                                     operation->finish_page(result);
                                  });
   }
 
@@ -61,10 +61,14 @@ class CatchUp::MergeOperation final : public Operation {
     context_.send_message(peer_, get_id(), request_);
   }
 
-  void finish_page(bool has_succeeded) {
-    if (request_.after && has_succeeded) return request_page();
+  void finish_page(const Expected<>& result) {
+    has_failed_ |= !result;
+    // A full disk still merges the tombstones and exports of later pages, which free space.
+    if (request_.after && (result || result.error().cause == ErrorCause::kNoSpace)) {
+      return request_page();
+    }
     is_at_end_ = true;
-    if (has_succeeded) {
+    if (!has_failed_) {
       owner_.peers_.at(peer_).merge_time = start_time_;
       owner_.metadata_.set_cursor(peer_, {source_.incarnation, source_.change_sequence},
                                   change_count_);
@@ -107,6 +111,7 @@ class CatchUp::MergeOperation final : public Operation {
   bool had_fence_ = false;  // At the start.
   bool is_awaited_ = false;
   bool is_at_end_ = false;
+  bool has_failed_ = false;  // Some change of this pass is not merged.
 };
 
 void CatchUp::handle_map_change() {

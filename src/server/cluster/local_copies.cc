@@ -46,8 +46,12 @@ void LocalCopies::merge_state(const VersionKey& key, UploadState state,
     if (!record) return callback(make_unexpected(record.error()));
     if (includes_state(record->state, state)) return callback(MergeResult{std::move(*record)});
     note_merged_size(*record, merge_states(record->state, state).get_known_size());
-    context_.store.merge_state(
-        record->key, std::move(state),
+    const auto merge =
+        catch_up_state_.is_current(context_.placement->get_partition(record->key.truck))
+            ? &storage::RecordStore::merge_state
+            : &storage::RecordStore::merge_missed_state;
+    std::invoke(
+        merge, context_.store, record->key, std::move(state),
         context_.defer_callback([callback = std::move(callback)](Expected<UploadRecord> merged) {
           if (!merged) return callback(make_unexpected(merged.error()));
           callback(MergeResult{std::move(*merged), true});

@@ -310,6 +310,7 @@ void Index::handle_record_written(const Expected<>& result) {
     if (error.cause == ErrorCause::kNoSpace && reserve_bytes_ > 0) handle_missing_reserve();
   }
   unused_reserve_fraction_ = journal_->get_unused_reserve_fraction();
+  journal_file_size_ = journal_->get_file_size();
   if (!result && result.error().cause == ErrorCause::kDamaged) return handle_loss(result.error());
   if (!result) {
     Error error = result.error();

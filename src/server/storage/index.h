@@ -60,9 +60,14 @@ class Index {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] const std::optional<Error>& get_failure() const { return failure_; }
-  // The disk is full, and what is left of the reserve is for the changes that free space.
-  [[nodiscard]] bool is_reserve_low() const {
-    return is_reserve_missing_ && unused_reserve_fraction_.value_or(0) < 0.5;
+  // The disk has no space for a new reserve.
+  [[nodiscard]] bool is_reserve_missing() const { return is_reserve_missing_; }
+  // The fraction of the reserve that is unused after `byte_count` further bytes, if the current
+  // journal was made from it.
+  [[nodiscard]] std::optional<double> get_unused_reserve_fraction(std::uint64_t byte_count) const {
+    if (!unused_reserve_fraction_) return std::nullopt;
+    return *unused_reserve_fraction_ -
+           static_cast<double>(byte_count) / static_cast<double>(journal_file_size_);
   }
   // Index files were deleted or truncated. From then on get_failure() is set, reads fail, and
   // nothing is written, so that no answer rests on an incomplete index.
@@ -152,6 +157,7 @@ class Index {
   bool is_reserve_missing_ = false;  // For lack of space.
   TimePoint reserve_retry_time_ = kNever;
   std::optional<double> unused_reserve_fraction_;  // Of `journal_`, after its last record.
+  std::uint64_t journal_file_size_ = 0;            // Likewise.
 
   std::shared_ptr<JournalWriter> journal_;  // A job uses it while is_writing_.
   std::shared_ptr<SequenceFile> sequence_file_;

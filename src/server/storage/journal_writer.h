@@ -29,6 +29,7 @@ class JournalWriter {
 
   // The fraction of the reserve that is unused, if the current journal was made from it.
   [[nodiscard]] std::optional<double> get_unused_reserve_fraction() const;
+  [[nodiscard]] std::uint64_t get_file_size() const { return format_.journal_size; }
 
   // Returns the journals so far. The next record starts another one.
   std::vector<std::uint64_t> take_journals();

@@ -1,10 +1,21 @@
 #include "server/storage/record_editor.h"
 
+#include "base/tagged_codec.h"
+
 namespace haul::storage {
 namespace {
 
 // An eviction whose check fails never ends, so all are voided when this many have begun.
 constexpr std::size_t kMaxEvictionCount = 8192;
+
+// The fraction of the reserve that each kind of merge leaves unused on a full disk. The rest is for
+// the changes of versions with a copy, which free space.
+constexpr double kUploadReserveFloor = 0.5;
+constexpr double kCatchUpReserveFloor = 0.3;
+constexpr double kTombstoneReserveFloor = 0.25;
+constexpr double kFenceReserveFloor = 0.08;  // Needs every replica, unlike a tombstone.
+// The limit of a catch-up while the disk has no reserve, and its journal is an ordinary one.
+constexpr std::uint64_t kMaxUnreservedMergeBytes = 32 * kKibibyte;
 
 Callback<UploadRecord> discard_record(Callback<> callback) {
   return [callback = std::move(callback)](const Expected<UploadRecord>& record) {
@@ -16,13 +27,11 @@ bool is_unchanged(const ActiveUpload& upload, const UploadRecord& record) {
   return upload.stored.record.state == record.state && upload.get_copy() == record.copy;
 }
 
-// True if merging `state` only records the progress of uploads, or the export of a copy that this
-// disk lacks, and so cannot lead to free space.
-bool frees_no_space(const UploadRecord& record, const UploadState& state) {
+// True if `merged` only records the progress of uploads, or this disk has no copy to free.
+bool frees_no_space(const UploadRecord& record, UploadState merged) {
   const UploadState& old_state = record.state;
-  UploadState merged = merge_states(old_state, state);
   if (merged == old_state) return false;
-  if (record.copy.is_absent()) return !merged.removed_attempt.is_set() || merged.is_live();
+  if (record.copy.is_absent()) return true;
   merged.latest_attempt = old_state.latest_attempt;
   merged.expected_size = old_state.expected_size;
   merged.expected_sha256 = old_state.expected_sha256;
@@ -30,6 +39,14 @@ bool frees_no_space(const UploadRecord& record, const UploadState& state) {
   merged.synced_prefixes = old_state.synced_prefixes;
   merged.last_append = old_state.last_append;
   return merged == old_state;
+}
+
+// The journal stores two copies of the record and of its entry in a RecordSet.
+std::uint64_t estimate_journal_bytes(const upload::VersionKey& key, const UploadState& state) {
+  constexpr std::uint64_t kEntryOverhead = 96;
+  Buffer encoded_state;
+  append_tagged(encoded_state, state);
+  return 2 * (encoded_state.size() + 2 * (key.truck.size() + key.name.size() + kEntryOverhead));
 }
 
 Expected<> check_seal(const UploadRecord& record, const upload::Seal& seal) {
@@ -116,12 +133,39 @@ void RecordEditor::apply_merge(ActiveUpload& upload, const UploadState& state) {
   }
 }
 
-void RecordEditor::merge_state(upload::VersionKey key, UploadState state,
+bool RecordEditor::claim_reserve(const UploadRecord& record, const UploadState& state,
+                                 bool is_missed) {
+  if (!parts_.index.is_reserve_missing()) {
+    unreserved_merge_bytes_ = 0;
+    return true;
+  }
+  const UploadState merged = merge_states(record.state, state);
+  if (!frees_no_space(record, merged)) return true;
+  const bool is_fence = merged.fenced_attempt != record.state.fenced_attempt;
+  const std::uint64_t byte_count = estimate_journal_bytes(record.key, merged);
+  // A journal record that exceeds the reserve would block all later ones.
+  if (const std::optional<double> unused_fraction =
+          parts_.index.get_unused_reserve_fraction(undurable_merge_bytes_ + byte_count)) {
+    double floor = is_missed ? kCatchUpReserveFloor : kUploadReserveFloor;
+    if (is_fence) floor = kFenceReserveFloor;
+    if (merged.is_removed()) floor = kTombstoneReserveFloor;
+    if (*unused_fraction < floor) return false;
+  } else if (!is_fence && !merged.is_removed()) {
+    if (!is_missed || unreserved_merge_bytes_ >= kMaxUnreservedMergeBytes) return false;
+    unreserved_merge_bytes_ += byte_count;
+  }
+  undurable_merge_bytes_ += byte_count;
+  parts_.index.begin_record();
+  parts_.index.call_when_durable([this, byte_count] { undurable_merge_bytes_ -= byte_count; });
+  return true;
+}
+
+void RecordEditor::merge_state(upload::VersionKey key, UploadState state, bool is_missed,
                                Callback<UploadRecord> callback) {
   const std::optional<upload::Seal> seal = state.seal;
-  auto edit = [this, state = std::move(state)](ActiveUpload& upload) -> Expected<> {
+  auto edit = [this, is_missed, state = std::move(state)](ActiveUpload& upload) -> Expected<> {
     if (state.seal) upload.queued_seal_size = UINT64_MAX;
-    if (parts_.index.is_reserve_low() && frees_no_space(upload.stored.record, state)) {
+    if (!claim_reserve(upload.stored.record, state, is_missed)) {
       return make_error(
           ErrorCause::kNoSpace,
           "the server's disk is full: it records only removals and evictions (no space left)");

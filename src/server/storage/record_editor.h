@@ -13,7 +13,9 @@ class RecordEditor {
   RecordEditor(const StoreParts& parts, UploadTable& uploads, WriterTable& writers)
       : parts_(parts), uploads_(uploads), writers_(writers) {}
 
-  void merge_state(upload::VersionKey key, UploadState state, Callback<UploadRecord> callback);
+  // With `is_missed`, it is RecordStore::merge_missed_state().
+  void merge_state(upload::VersionKey key, UploadState state, bool is_missed,
+                   Callback<UploadRecord> callback);
   void erase_record(upload::VersionKey key, Callback<> callback);
   void mark_processed(UploadRecord record, Callback<> callback);
   void mark_unprocessed(upload::VersionKey key, Callback<> callback);
@@ -36,6 +38,8 @@ class RecordEditor {
   template <typename Edit>
   void enqueue_checked_edit(upload::VersionKey&& key, bool commits_first, Edit edit,
                             Callback<UploadRecord> callback);
+  // Returns false if a full disk must refuse the merge.
+  bool claim_reserve(const UploadRecord& record, const UploadState& state, bool is_missed);
   void apply_merge(ActiveUpload& upload, const UploadState& state);
   // Writes `stored` without its copy, and fails the writers.
   void free_copy(ActiveUpload& upload, StoredRecord stored, DropReason reason);
@@ -44,6 +48,10 @@ class RecordEditor {
   StoreParts parts_;
   UploadTable& uploads_;
   WriterTable& writers_;
+  // Estimated journal bytes of the merges that claim_reserve() accepted: those that are not yet
+  // durable, and the missed states that went to a journal other than the reserve.
+  std::uint64_t undurable_merge_bytes_ = 0;
+  std::uint64_t unreserved_merge_bytes_ = 0;
   absl::flat_hash_set<upload::VersionKey, VersionKeyHash> evictable_keys_;
   std::vector<std::function<void(const UploadRecord&, DropReason)>> drop_observers_;
 };

@@ -51,6 +51,10 @@ class RecordStore {
   // fail with ErrorCause::kRemoved. Writes nothing if nothing changes.
   virtual void merge_state(upload::VersionKey key, UploadState state,
                            Callback<UploadRecord> callback) = 0;
+  // As merge_state(), for a state without which this replica cannot become current. On a full disk
+  // it may use more of the reserve.
+  virtual void merge_missed_state(upload::VersionKey key, UploadState state,
+                                  Callback<UploadRecord> callback) = 0;
   // Forgets the version, tombstone included: for a server that is no longer one of its replicas.
   virtual void erase_record(upload::VersionKey key, Callback<> callback) = 0;
   // Takes the record out of kUnprocessed and kPartial, if it still equals `record`.

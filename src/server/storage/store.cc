@@ -84,7 +84,11 @@ class DiskStore final : public Store {
   }
   void merge_state(upload::VersionKey key, UploadState state,
                    Callback<UploadRecord> callback) override {
-    editor_.merge_state(std::move(key), std::move(state), std::move(callback));
+    editor_.merge_state(std::move(key), std::move(state), /*is_missed=*/false, std::move(callback));
+  }
+  void merge_missed_state(upload::VersionKey key, UploadState state,
+                          Callback<UploadRecord> callback) override {
+    editor_.merge_state(std::move(key), std::move(state), /*is_missed=*/true, std::move(callback));
   }
   void erase_record(upload::VersionKey key, Callback<> callback) override {
     editor_.erase_record(std::move(key), std::move(callback));

@@ -1,0 +1,90 @@
+// Replicas whose disks another program has filled.
+#include <gtest/gtest.h>
+
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+using storage::Attempt;
+
+class FullClusterTest : public ::testing::Test {
+ protected:
+  FullClusterTest() {
+    EXPECT_TRUE(cluster_.upload_file(0, file_).is_completed);
+    cluster_.run_for(20s);
+  }
+
+  Expected<storage::UploadRecord> merge_state(std::size_t index, const VersionKey& key,
+                                              const UploadState& state) {
+    return cluster_.wait_for_result<storage::UploadRecord>(
+        [&](auto callback) { cluster_.get_store(index).merge_state(key, state, callback); });
+  }
+  Expected<storage::UploadRecord> grant_ordinal(std::size_t index, const std::string& name) {
+    return merge_state(index, storage::make_reservation_key(file_.key.truck, name),
+                       {.reserved_ordinal = cluster_.take_ordinal()});
+  }
+  // Also uses the part of the reserve that uploads may use.
+  void fill_disk(std::size_t index) {
+    storage::SimulatedDisk& disk = cluster_.get_disk(index);
+    disk.get_conditions().capacity_bytes = disk.get_used_bytes();
+    for (int count = 0; count < 100; ++count) grant_ordinal(index, "refused");
+    ASSERT_TRUE(has_error(grant_ordinal(index, "refused"), ErrorCause::kNoSpace));
+  }
+
+  TestCluster cluster_{{.store = {.journal_bytes = 16 * kMebibyte, .reserve_bytes = kMebibyte}}};
+  const TestFile file_ = make_test_file("video", 8'000'000);
+};
+
+TEST_F(FullClusterTest, FullReplicaCatchesUpAfterARestart) {
+  fill_disk(2);
+  ASSERT_TRUE(grant_ordinal(0, "missed"));
+  cluster_.run_for(60s);
+  cluster_.cut_power(2);
+  cluster_.start_server(2);
+  ASSERT_TRUE(cluster_.wait_for_catch_up(2));
+  cluster_.cut_power(0);
+  EXPECT_TRUE(is_content(cluster_.read_file(2, file_), file_));
+  EXPECT_TRUE(cluster_.remove_file(2, file_));
+}
+
+TEST_F(FullClusterTest, FullReplicaStaysStaleUntilATombstoneOnALaterPageFreesSpace) {
+  fill_disk(2);
+  cluster_.cut_power(2);
+  for (std::size_t number = 0; number < 2 * storage::kMaxPageSize + 3000; ++number) {
+    const VersionKey key =
+        storage::make_reservation_key(file_.key.truck, fmt::format("log-{}", number));
+    const UploadState state{.reserved_ordinal = cluster_.take_ordinal()};
+    for (const std::size_t index : {0, 1}) {
+      cluster_.get_store(index).merge_state(key, state, [](const auto&) {});
+    }
+  }
+  cluster_.run_for(5s);
+  cluster_.start_server(2);
+  EXPECT_FALSE(cluster_.wait_for_catch_up(2, 2s));
+  cluster_.cut_power(2);
+  ASSERT_TRUE(cluster_.remove_file(0, file_));
+  cluster_.start_server(2);
+  EXPECT_TRUE(cluster_.wait_for_catch_up(2));
+  EXPECT_TRUE(cluster_.find_record(2, file_).copy.is_absent());
+}
+
+TEST_F(FullClusterTest, FencesAndTombstonesWithoutACopyLeaveTheReserveForARemoval) {
+  fill_disk(2);
+  const Attempt attempt{cluster_.take_ordinal()};
+  const UploadState fence{.latest_attempt = attempt, .fenced_attempt = attempt};
+  const auto make_key = [](int number) { return make_test_file(std::to_string(number), 1).key; };
+  EXPECT_TRUE(merge_state(2, make_key(0), fence));
+  EXPECT_TRUE(merge_state(2, make_key(0), fence.make_tombstone(false)));
+  for (int number = 1; number < 200; ++number) {
+    merge_state(2, make_key(number), fence);
+    merge_state(2, make_key(number), fence.make_tombstone(false));
+  }
+  ASSERT_TRUE(cluster_.remove_file(0, file_));
+  cluster_.run_for(3s);
+  EXPECT_TRUE(cluster_.find_record(2, file_).copy.is_absent());
+  EXPECT_TRUE(grant_ordinal(2, "accepted"));
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing
