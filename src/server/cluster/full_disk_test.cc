@@ -86,5 +86,18 @@ TEST_F(FullClusterTest, FencesAndTombstonesWithoutACopyLeaveTheReserveForARemova
   EXPECT_TRUE(grant_ordinal(2, "accepted"));
 }
 
+TEST_F(FullClusterTest, CursorsAndScrubPositionsLeaveTheReserveForARemoval) {
+  for (std::size_t index = 0; index < 3; ++index) {
+    storage::SimulatedDisk& disk = cluster_.get_disk(index);
+    disk.get_conditions().capacity_bytes = disk.get_used_bytes();
+  }
+  fill_disk(2);
+  cluster_.run_for(1min);
+  const std::uint64_t sequence = cluster_.get_store(2).get_change_sequence();
+  cluster_.run_for(45min);
+  EXPECT_EQ(cluster_.get_store(2).get_change_sequence(), sequence);
+  EXPECT_TRUE(cluster_.remove_file(0, file_));
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing

@@ -124,9 +124,9 @@ void NodeMetadata::set_cursor(ServerId peer, const ChangeCursor& cursor, std::si
 }
 
 void NodeMetadata::write_changes() {
-  if (is_writing_ || (is_durable() && (!has_changed_cursors_ || context_.now < next_write_time_))) {
-    return;
-  }
+  const bool are_cursors_due =
+      has_changed_cursors_ && context_.now >= next_write_time_ && !context_.store.is_disk_full();
+  if (is_writing_ || (is_durable() && !are_cursors_due)) return;
   is_writing_ = true;
   has_changed_cursors_ = false;
   unwritten_change_count_ = 0;

@@ -133,6 +133,7 @@ void ArchiveScrub::finish_page(TimePoint now) {
 
 // If the write fails, a restart only repeats part of a pass.
 void ArchiveScrub::save_progress() {
+  if (context_.store.is_disk_full()) return;
   context_.store.put_metadata(kProgressKey, encode_tagged(progress_), [](const Expected<>&) {});
 }
 

@@ -20,6 +20,8 @@ class MetadataStore {
   // Puts become durable in call order, and those between two calls of process() atomically. An
   // empty value removes the key.
   virtual void put_metadata(std::string key, Buffer value, Callback<> callback) = 0;
+  // While it is true, callers omit periodic puts, which would exhaust the journal's reserve.
+  [[nodiscard]] virtual bool is_disk_full() const = 0;
 };
 
 }  // namespace haul::storage

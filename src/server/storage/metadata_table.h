@@ -18,6 +18,7 @@ class MetadataTable final : public MetadataStore {
   [[nodiscard]] std::vector<std::string> list_metadata_keys(
       const std::string& prefix) const override;
   void put_metadata(std::string key, Buffer value, Callback<> callback) override;
+  [[nodiscard]] bool is_disk_full() const override { return index_.is_reserve_missing(); }
 
  private:
   JobQueue& jobs_;

@@ -57,7 +57,7 @@ void Scrubber::process(TimePoint now) {
   step_time_ = kNever;
   step_bytes_ = 0;
   if (!records_.empty()) return read_next_bytes();
-  if (now >= save_time_) {
+  if (now >= save_time_ && !metadata_.is_disk_full()) {
     save_time_ = now + kSaveInterval;
     metadata_.put_metadata(kScrubPositionKey, position_ ? encode_tagged(*position_) : Buffer(),
                            [](const Expected<>&) {});

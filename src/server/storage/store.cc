@@ -143,6 +143,7 @@ class DiskStore final : public Store {
   void put_metadata(std::string key, Buffer value, Callback<> callback) override {
     metadata_.put_metadata(std::move(key), std::move(value), std::move(callback));
   }
+  [[nodiscard]] bool is_disk_full() const override { return metadata_.is_disk_full(); }
 
   void reload_config(const StoreConfig& config) override { config_ = config; }
   [[nodiscard]] std::uint64_t get_store_id() const override { return index_.get_store_id(); }
