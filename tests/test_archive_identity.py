@@ -156,6 +156,25 @@ def test_a_return_to_the_previous_data_directory_counts_as_a_restore(testbed):
     check_downloads(tier.servers[0], files)
 
 
+def test_a_newer_backup_after_an_older_one_counts_as_a_restore(testbed):
+    tier = IngestTier(testbed, make_config(S3Stub(testbed)), 3)
+    backups = []
+    for file_count in (8, 1):
+        tier.kill()
+        backups.append([shutil.copytree(server.data_directory, testbed.make_path("backup"))
+                        for server in tier.servers])
+        tier.start()
+        for index in range(file_count):
+            files = export_files(tier, {f"{file_count}-{index}": 1000})
+    for directories in backups:
+        tier.kill()
+        for server, directory in zip(tier.servers, directories):
+            shutil.rmtree(server.data_directory)
+            directory.rename(server.data_directory)
+        tier.start()
+        check_downloads(tier.servers[0], files)
+
+
 def test_a_prefix_with_dot_segments_is_rebuilt(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub) + 'prefix = "./old/../fleet"\n')

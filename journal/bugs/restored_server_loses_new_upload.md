@@ -20,7 +20,7 @@ after each cold start of a cluster: that takes hours.
 
 **Cost.** After a reboot, a single server waits for the archive without limit, as does a cluster whose replicas have all rebooted. So does
 the first start after the upgrade, unless a peer runs. Besides that flag, one appended field, `SourceStanding::may_lack_history`; release 0.2.0 counts as
-intact. One file of 16 bytes in `/dev/shm`.
+intact. One file of 24 bytes in `/dev/shm`.
 
 **What remains.** A snapshot that includes the memory, or an intact disk whose archive another host has continued, looks like a restart. A
 single server then still reads the newer manifests if the archive answers within 5 s. A manifest is missed if its writer's disk is not among

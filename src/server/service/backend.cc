@@ -10,6 +10,7 @@ namespace haul::server {
 namespace {
 
 constexpr Duration kMarkerPollInterval = 10ms;
+constexpr const char* kHistoryIdKey = "history_id";
 
 void describe_cluster(const cluster_runtime::ServiceStatus& cluster, admin::ServerStatus& status,
                       MetricSet& metrics) {
@@ -70,7 +71,7 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   cluster_config.node.has_webhook = settings.startup.export_config.webhook.has_value();
   cluster_config.node.previous_cluster_id = marker->get_cluster_id();
   cluster_config.node.loss_message = marker->describe_loss();
-  backend->restore_detector_.emplace(backend->get_store_position());
+  backend->start_restore_detector();
   cluster_config.node.may_be_restored = backend->restore_detector_->may_be_restored();
   backend->node_config_ = cluster_config.node;
   backend->is_single_ = !cluster_config.is_enabled();
@@ -92,7 +93,16 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
 }
 
 RestoreDetector::Position Backend::get_store_position() const {
-  return {store_->get_store_id(), store_->get_change_sequence()};
+  return {store_->get_store_id(), store_->get_change_sequence(), history_id_};
+}
+
+void Backend::start_restore_detector() {
+  history_id_ = decode<std::uint64_t>(Bytes(store_->get_metadata(kHistoryIdKey))).value_or(0);
+  restore_detector_.emplace(get_store_position());
+  if (!restore_detector_->may_be_restored()) return;
+  // If the write fails, the next start counts as a restore too.
+  history_id_ = random_.draw_u64();
+  store_->put_metadata(kHistoryIdKey, encode(history_id_), [](const Expected<>&) {});
 }
 
 void Backend::record_store_position() {

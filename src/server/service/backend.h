@@ -49,6 +49,7 @@ class Backend {
   Expected<> start_exporter(runtime::EventLoop& loop, const Settings& settings);
   void save_marker();
   [[nodiscard]] RestoreDetector::Position get_store_position() const;
+  void start_restore_detector();
   void record_store_position();
 
   SecureRandom random_;
@@ -59,6 +60,7 @@ class Backend {
   runtime::EventLoop::Registration store_task_;
   std::unique_ptr<cluster_runtime::Service> cluster_;
   runtime::EventLoop::Registration marker_timer_;  // Until the cluster id is known.
+  std::uint64_t history_id_ = 0;
   std::optional<RestoreDetector> restore_detector_;
   runtime::EventLoop::Registration position_timer_;  // Until the store has its whole history.
   bool is_single_ = false;

@@ -29,6 +29,7 @@ RestoreDetector::RestoreDetector(Position position)
   Position recorded;
   may_be_restored_ = ::pread(file_.get(), &recorded, sizeof(recorded), 0) != sizeof(recorded) ||
                      recorded.store_id != position.store_id ||
+                     recorded.history_id != position.history_id ||
                      recorded.change_sequence > position.change_sequence;
   // The restored store's numbers will pass the recorded one.
   if (may_be_restored_) discard_position();

@@ -14,6 +14,8 @@ class RestoreDetector {
   struct Position {
     std::uint64_t store_id = 0;
     std::uint64_t change_sequence = 0;
+    // Random, and new after each possible restore. Only numbers with the same one are comparable.
+    std::uint64_t history_id = 0;
 
     bool operator==(const Position&) const = default;
   };
