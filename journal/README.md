@@ -1,6 +1,6 @@
 # Journal
 
-One file per design decision, with its options, measurements and failures. Figures are those of the time;
+One file per design decision or [bug](#bugs), with its options, measurements and failures. Figures are those of the time;
 [docs/performance.md](../docs/performance.md) has the current ones.
 
 ## Transport and time to saved
@@ -114,3 +114,245 @@ One file per design decision, with its options, measurements and failures. Figur
 - [Checks that could not fail](verifiers.md)
 - [Checking the version model in the code](version-model-checking.md)
 - [Figures of release 0.1.1](figures-0.1.1.md). Superseded.
+
+## Bugs
+
+The README's [known issues](../README.md#known-issues) are those that are open.
+
+- [--once never completed a log behind an open one](bugs/once_never_completes_log_behind_open_log.md)
+- [256 undelivered events block a further completion (open)](bugs/undelivered_events_block_completion.md)
+- [A PUT that arrived after a removal and a restart stayed for a week](bugs/late_put_outlives_removal.md)
+- [A backup from release 0.1 skipped that release's later manifests](bugs/old_backup_skips_old_manifests.md)
+- [A blocked disk made downloads hang](bugs/blocked_disk_hangs_downloads.md)
+- [A brief error closed the only descriptor of a deleted log](bugs/descriptor_shortage_loses_deleted_log.md)
+- [A brief read error lowered the resume offset](bugs/brief_read_error_ends_stream_upload.md)
+- [A change of reset_day reset a quota](bugs/quota_resets_when_reset_day_changes.md)
+- [A clock step between two runs aged a temporary file](bugs/clock_step_between_runs_uploads_temporary_file.md)
+- [A closed stream discarded bytes that had arrived](bugs/closed_stream_discards_received_bytes.md)
+- [A cluster created a new id in an empty mount point](bugs/unmounted_archive_hides_cluster_files.md)
+- [A cluster on backups ignored the newer manifests](bugs/restored_cluster_denies_saved_files.md)
+- [A cluster that had added a member did not recognize its archive](bugs/changed_cluster_is_not_rebuilt.md)
+- [A cluster whose directories were deleted called saved files absent](bugs/deleted_directories_give_not_found.md)
+- [A completion's time changed after its manifest was written](bugs/completion_time_differs.md)
+- [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
+- [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
+- [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
+- [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
+- [A failed removal ran later and deleted a new upload](bugs/failed_remove_deletes_later_upload.md)
+- [A fast clock reopened an exhausted link at each start](bugs/exhausted_link_is_used_with_fast_clock.md)
+- [A fast server clock hid a truck's later reports](bugs/fast_server_clock_freezes_status.md)
+- [A fast server clock hid the reports of that server's trucks](bugs/fast_server_clock_hides_its_trucks_reports.md)
+- [A file that release 0.1 had resumed could never be deleted](bugs/erase_keeps_file_resumed_under_old_release.md)
+- [A followed log ignored a new on_request rule](bugs/on_request_ignored_for_followed_log.md)
+- [A forged DATA_ACK went unnoticed on a connection with one path](bugs/forged_data_ack_on_one_path.md)
+- [A full archive stopped a server after the upgrade from 0.1](bugs/upgrade_with_full_archive_stops_service.md)
+- [A full disk spent its reserve on refused uploads](bugs/full_disk_refuses_removal.md)
+- [A full replica and a restart ended a stream's upload](bugs/full_replica_ends_stream_upload.md)
+- [A full replica kept the bytes of a file that was removed in its absence](bugs/full_replica_keeps_removed_bytes.md)
+- [A full replica never became current after a restart](bugs/full_cluster_refuses_removal_after_restart.md)
+- [A full replica stopped an erasure by age](bugs/full_replica_stops_erasure_by_age.md)
+- [A growing file kept the time at which its upload opened](bugs/growing_file_keeps_first_time.md)
+- [A growing log never reached a deadline longer than the uptime](bugs/growing_log_never_reaches_deadline.md)
+- [A hard link to a followed log was not uploaded](bugs/hard_link_of_followed_log_is_not_uploaded.md)
+- [A healthy server was drained after etcd's keys were deleted](bugs/emptied_etcd_drains_healthy_server.md)
+- [A host with another installation's marker blocked `list` on every server](bugs/reused_host_blocks_list_on_every_server.md)
+- [A killed agent loses the unsent bytes of a deleted log (open)](bugs/killed_agent_loses_deleted_log.md)
+- [A leaving server kept erased bytes until its handoff ended](bugs/erase_leaves_bytes_on_leaving_server.md)
+- [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
+- [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
+- [A log that waited for a link blocked a later one](bugs/waiting_log_blocks_requested_log.md)
+- [A log that waited for a link blocked an incident](bugs/waiting_log_blocks_incident_log.md)
+- [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
+- [A log's copy kept the deadline of another rule](bugs/log_copy_takes_deadline_of_other_rule.md)
+- [A lost object blocked the replacement of a dead server](bugs/lost_object_blocks_replacement.md)
+- [A merged map made a destroyed server a member again](bugs/merged_map_revives_destroyed_server.md)
+- [A new host denied files while its archive was unmounted](bugs/unmounted_archive_is_not_rebuilt.md)
+- [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
+- [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
+- [A newer backup passed for a restart after an older one had been restored](bugs/second_restore_denies_saved_files.md)
+- [A piped upload failed when it moved to another server](bugs/stdin_upload_lost_on_server_change.md)
+- [A plaintext close succeeds on a proxy's acknowledgement (open)](bugs/plaintext_close_trusts_proxy.md)
+- [A plaintext listener delivered repeated bytes of a Linux opener](bugs/plaintext_listener_repeats_bytes.md)
+- [A plaintext listener dropped an idle Linux peer](bugs/listener_drops_idle_linux_peer.md)
+- [A plaintext listener still repeated the bytes of a steady writer](bugs/plaintext_listener_repeats_bytes_of_steady_writer.md)
+- [A plaintext listener waited for ever after losing its client](bugs/plaintext_listener_outlives_lost_client.md)
+- [A plaintext pipe failed if its faster link had a proxy](bugs/plaintext_pipe_fails_with_one_proxied_link.md)
+- [A plaintext sender succeeded against a TLS listener](bugs/plaintext_pipe_to_tls_peer_succeeds.md)
+- [A plaintext stream cannot outlive its path after a fallback (open)](bugs/plaintext_fallback_dies_with_path.md)
+- [A plaintext stream delivers a rewrite that keeps the checksum (open)](bugs/plaintext_delivers_swapped_words.md)
+- [A plaintext stream delivers any rewrite after fallback (open)](bugs/plaintext_delivers_rewrite_after_fallback.md)
+- [A plaintext stream that repeats its first bytes fails behind a DSS stripper (open)](bugs/plaintext_repetition_fails_stream.md)
+- [A policer under jitter is not recognized, and the upload took 23 shares (open)](bugs/policer_under_jitter.md)
+- [A power loss at the start of an upload lowered a link's count](bugs/power_loss_lowers_link_count.md)
+- [A power loss dropped an entry of access.log](bugs/power_loss_drops_access_log_entry.md)
+- [A prefix from release 0.1.0 was returned unverified](bugs/unverified_prefix_of_release_0_1_0.md)
+- [A prefix with a dot segment hid the manifests](bugs/dot_prefix_hides_manifests.md)
+- [A progressing stream failed after its link slowed](bugs/stream_fails_when_link_slows.md)
+- [A protected log was deleted as expendable](bugs/protected_log_is_deleted_as_expendable.md)
+- [A protected log's copy in another directory was deleted](bugs/olddir_copy_is_deleted_as_expendable.md)
+- [A quota stayed exhausted after a suspend into the next month](bugs/suspend_keeps_quota_exhausted.md)
+- [A read of a lost object gave up on a replica that was running](bugs/read_gives_up_on_returning_replica.md)
+- [A read-back that timed out counted as a success](bugs/long_read_back_confirms_damage.md)
+- [A read-only file system failed every read](bugs/read_only_file_system_fails_reads.md)
+- [A reader never noticed a dead listener behind a proxy](bugs/stream_reader_hangs_behind_proxy.md)
+- [A rebuild skipped a damaged manifest](bugs/damaged_manifest_gives_false_absent.md)
+- [A refused log blocked all later logs of its name](bugs/refused_log_blocks_later_logs.md)
+- [A reload discarded the unsent bytes of a deleted log](bugs/reload_loses_rotated_log.md)
+- [A removal deleted an object that two clusters shared under release 0.1](bugs/remove_deletes_migrated_object_of_other_cluster.md)
+- [A removal deleted the prefix of another name](bugs/remove_deletes_prefix_of_other_name.md)
+- [A removal during the scrub counted as a loss](bugs/removal_raises_lost_object_alert.md)
+- [A removal left a noncurrent object while versioning was suspended](bugs/remove_leaves_version_in_suspended_bucket.md)
+- [A removal left the parts of an unrecorded prefix](bugs/erasure_leaves_parts_of_prefix.md)
+- [A removal missed the keys that release 0.1 gave to long names](bugs/erase_leaves_prefix_from_old_release.md)
+- [A removal succeeded on an unmounted archive](bugs/remove_succeeds_on_unmounted_archive.md)
+- [A removal succeeded without deleting, once a new attempt had opened](bugs/removal_succeeds_after_new_attempt.md)
+- [A renamed truck kept its previous name's configuration](bugs/renamed_truck_keeps_configuration.md)
+- [A renewal by the previous authority undid a rotation](bugs/renewal_undoes_rotation.md)
+- [A repeated `cluster add` ignored `--replace-lost`](bugs/replace_lost_is_ignored.md)
+- [A repeated `cluster remove` failed](bugs/repeated_cluster_remove_fails.md)
+- [A replaced server never received spool listings](bugs/spool_listing_is_not_refilled.md)
+- [A replacement that had started without an archive never restored its index](bugs/start_without_export_hides_archive.md)
+- [A request answered "no match" for a temporary file](bugs/request_ignores_temporary_file.md)
+- [A request answered "no match" for an unreadable directory](bugs/request_ignores_unreadable_directory.md)
+- [A request succeeded without a log's last lines](bugs/request_misses_last_log_lines.md)
+- [A request whose files were all saved reported a missing one](bugs/saved_request_reports_missing_file.md)
+- [A restart ended running uploads while the server read the manifests](bugs/restart_with_archive_ends_stream_upload.md)
+- [A restart reset a quota that had a remote reset_day](bugs/quota_resets_with_remote_reset_day.md)
+- [A restarted single server exported nothing to a shared archive](bugs/shared_archive_stops_exports_after_restart.md)
+- [A return to an earlier copy of the data directories passed for a restart](bugs/previous_data_directory_denies_saved_files.md)
+- [A reused log file ranked below its predecessor](bugs/recycled_log_makes_older_content_latest.md)
+- [A revocation missed a renewal by the previous authority](bugs/revocation_misses_renewal_during_rotation.md)
+- [A revoked key stayed valid under another name](bugs/renewal_certifies_key_revoked_under_other_name.md)
+- [A revoked operator kept downloading](bugs/revoked_operator_keeps_downloading.md)
+- [A revoked truck saved a file through a partitioned server](bugs/revoked_truck_saves_through_partition.md)
+- [A revoked truck saves files on two replicas that are cut off (open)](bugs/revoked_truck_saves_on_two_cut_off_replicas.md)
+- [A rolling replacement forgot silent trucks](bugs/replacement_forgets_silent_trucks.md)
+- [A rolling restart ended the uploads of streams](bugs/rolling_restart_ends_stream_uploads.md)
+- [A rotated log was deleted with unsaved bytes](bugs/rotated_log_is_deleted_with_unsaved_bytes.md)
+- [A saved on_request file stayed in the spool](bugs/saved_file_stays_after_its_request.md)
+- [A scrub that was disabled during a read stayed off](bugs/reload_stops_scrub.md)
+- [A second agent hid the first one's later files](bugs/second_agent_hides_later_files.md)
+- [A second upgrade applied the records of a trial that was rolled back](bugs/second_upgrade_revives_rolled_back_records.md)
+- [A server can be declared lost wrongly](bugs/lost_declaration_can_be_wrong.md)
+- [A server kept the wall clock of its start](bugs/corrected_clock_erases_new_files.md)
+- [A server on a backup denied saved files](bugs/restored_server_denies_saved_files.md)
+- [A server on a backup reused ordinals while the archive was down](bugs/restored_server_loses_new_upload.md)
+- [A short outage of the archive ended an idle stream's upload](bugs/archive_outage_ends_idle_stream_upload.md)
+- [A slow disk made a rotated log expendable](bugs/slow_disk_makes_rotated_log_expendable.md)
+- [A slow reader failed a stream](bugs/pipe_fails_with_slow_reader.md)
+- [A slow truck could not replace a damaged extent](bugs/slow_truck_cannot_repair_extent.md)
+- [A stalled truck still blocked the others at `concurrency = 2`](bugs/stalled_truck_blocks_exports_at_low_concurrency.md)
+- [A starting server admitted a revoked operator](bugs/starting_server_admits_revoked_operator.md)
+- [A starting server told older commands that there are no trucks](bugs/starting_server_denies_trucks_to_old_client.md)
+- [A step of the clock aged new files](bugs/clock_step_uploads_temporary_file.md)
+- [A step of the clock ended a file's deadline](bugs/clock_step_ends_deadline.md)
+- [A stolen server key can revoke any certificate](bugs/stolen_server_key_revokes_certificates.md)
+- [A stolen truck key can exhaust its truck's version order](bugs/stolen_key_exhausts_version_order.md)
+- [A superseded record closed the only descriptor of a deleted log](bugs/stale_state_loses_deleted_log.md)
+- [A temporary copy with an old date was uploaded before its rename](bugs/part_file_with_old_time_is_uploaded.md)
+- [A torn line of access.log corrupted the next entry](bugs/full_disk_corrupts_next_access_log_entry.md)
+- [A truck's quota refused repair and handoff copies](bugs/truck_at_quota_blocks_drain.md)
+- [A write stayed blocked after a reset](bugs/plaintext_write_hangs_after_reset.md)
+- [After a power loss, an empty file became the latest version](bugs/power_loss_makes_empty_file_latest.md)
+- [After a reload, a hard link was saved under its log's name](bugs/reload_saves_hard_link_under_log_name.md)
+- [After a restart, a numbered log continued another](bugs/numbered_log_takes_other_name_after_restart.md)
+- [After a restart, a request covered a later file](bugs/request_counts_later_file_after_restart.md)
+- [After a restart, a suffixed log continued another](bugs/suffixed_log_takes_other_name.md)
+- [After congestion, all trucks moved from one server to the next](bugs/congestion_redirects_all_trucks.md)
+- [After the upgrade, an earlier generation continued a log](bugs/upgrade_makes_older_log_latest.md)
+- [An agent accepted an expired server](bugs/agent_accepts_expired_server.md)
+- [An agent's abandoned file replaced a later `send`](bugs/abandoned_file_becomes_latest.md)
+- [An archive's second cluster did not recognize it](bugs/second_cluster_is_not_rebuilt.md)
+- [An earlier boot's clock step aged a temporary file](bugs/second_boot_clock_step_uploads_temporary_file.md)
+- [An earlier generation continued a truncated log](bugs/copytruncate_makes_older_log_latest.md)
+- [An early eviction trusts the ETag of an S3 object (open)](bugs/early_eviction_trusts_etag.md)
+- [An empty log used up its deadline](bugs/empty_log_uses_up_deadline.md)
+- [An empty mount point passed for an empty archive](bugs/unmounted_archive_loses_new_upload.md)
+- [An erased truck's file returned with an absent server](bugs/erased_truck_returns_with_absent_server.md)
+- [An erasure by age deleted versions that completed while it ran](bugs/erase_by_age_deletes_new_completion.md)
+- [An escaped pattern matched a second file](bugs/request_pattern_matches_escaped_name.md)
+- [An idle stream did not connect over a new link](bugs/idle_stream_misses_new_link.md)
+- [An idle stream failed behind a proxy](bugs/idle_stream_fails_behind_proxy.md)
+- [An object that was corrupted under its ETag counted as a copy](bugs/corrupt_object_counts_as_saved.md)
+- [An observer of the first handshake can join or reset a connection (open)](bugs/handshake_observer_knows_keys.md)
+- [An offline truck applied two configurations in reverse](bugs/offline_truck_applies_orders_in_reverse.md)
+- [An old listing replaced one from a fast server clock](bugs/fast_server_clock_restores_old_listing.md)
+- [An open or refused log blocked all later logs of its name](bugs/inherited_descriptor_blocks_later_logs.md)
+- [An outage silenced a truck with an exhausted quota](bugs/outage_silences_exhausted_truck.md)
+- [An unwritable state prevented a rollback](bugs/read_only_state_blocks_rollback.md)
+- [An upload reopened below its committed offset](bugs/resume_below_committed_offset.md)
+- [Any cluster replaced a damaged owner object](bugs/damaged_owner_object_changes_owner.md)
+- [CI failed on a new machine](bugs/ci_fails_on_a_new_machine.md)
+- [Commands of release 0.1 reported saved files as absent](bugs/old_client_gets_not_found.md)
+- [Commands succeeded without their output](bugs/closed_output_reports_success.md)
+- [Concurrent configurations diverged](bugs/concurrent_configurations_diverge.md)
+- [Copies of logs were saved under each other's names](bugs/copytruncate_swaps_logs.md)
+- [Damage at the end of the journal looked like a crash](bugs/damaged_journal_tail_loses_saved_files.md)
+- [Deleted logs filled the disk despite min_free_space](bugs/deleted_logs_defeat_min_free_space.md)
+- [Enrolment certified a revoked key](bugs/enrolment_certifies_revoked_key.md)
+- [Entries were lost after access.log was replaced](bugs/replaced_access_log_loses_entries.md)
+- [Erasure keeps names, sizes and hashes (open)](bugs/erasure_keeps_names.md)
+- [Erasure left the batches of release 0.1's crashes](bugs/erasure_leaves_crashed_batches.md)
+- [Lists of trucks omitted what only silent servers knew](bugs/truck_list_omits_silent_servers.md)
+- [New content of a truncated log inherited its expired deadline](bugs/copytruncate_keeps_expired_deadline.md)
+- [No evicted version could be removed after the archive had moved to a plain directory](bugs/remove_fails_after_archive_move.md)
+- [Nothing could be removed from a full archive](bugs/full_archive_blocks_removal.md)
+- [Nothing interrupted a waiting accept()](bugs/listener_accept_cannot_be_interrupted.md)
+- [One agent seed stalled after three of five servers were destroyed](bugs/seed_stalls_with_two_servers_left.md)
+- [One equal byte fails a slow plaintext stream behind a DSS stripper (open)](bugs/plaintext_stream_fails_on_one_equal_byte.md)
+- [One failed write ended a stream's upload](bugs/failed_write_ends_stream_upload.md)
+- [One truck's stalled events delayed the others' retries](bugs/stalled_truck_blocks_other_retries.md)
+- [One truck's stalled events took every slot](bugs/stalled_events_block_other_trucks.md)
+- [One truck's stalled requests stopped every export](bugs/stalled_truck_stops_all_exports.md)
+- [Open: a long read-back fails `send -`](bugs/long_read_back_fails_stream_upload.md)
+- [Packets that the truck's kernel dropped used up a quota](bugs/local_drops_exhaust_quota.md)
+- [Pauses of more than 2 s after a link's rate collapses (partly fixed)](bugs/pause_after_rate_collapse.md)
+- [Periodic writes exhausted the reserve of an idle full disk](bugs/idle_full_disk_exhausts_reserve.md)
+- [Reads between servers expired while their replies were arriving](bugs/slow_peer_link_stops_repair.md)
+- [Replaced servers blocked readiness](bugs/replaced_servers_block_readiness.md)
+- [Replicas of an unsealed upload returned different bytes](bugs/forked_replicas_return_different_ranges.md)
+- [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
+- [Shares of a cell outside their limits (open)](bugs/shares_outside_their_limits.md)
+- [Slow trucks collapse the throughput of saturated servers (open)](bugs/slow_trucks_collapse_throughput.md)
+- [Ten faults of the console](bugs/console_faults.md)
+- [The archive loses an object between its check and the eviction](bugs/loss_between_check_and_eviction.md)
+- [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
+- [The library aborted at the descriptor limit](bugs/library_aborts_at_descriptor_limit.md)
+- [The quota omitted the padding of small commits](bugs/followed_logs_exceed_quota.md)
+- [The scrub compared only the size of an object from release 0.1](bugs/scrub_misses_altered_migrated_object.md)
+- [The scrub exceeded `scrub_rate` after every ETag had changed](bugs/scrub_ignores_rate_after_bucket_copy.md)
+- [The scrub only logged an object that it could not read](bugs/unreadable_object_raises_no_alert.md)
+- [The store that replaced a deleted one was refused at the next start](bugs/second_restart_refuses_new_directory.md)
+- [The udp network ignored denied prefixes behind a NAT](bugs/udp_ignores_denied_prefix.md)
+- [The upgrade from 0.1 marked pending events as delivered](bugs/upgrade_drops_undelivered_events.md)
+- [The upgrade from 0.1 merged another cluster's tombstones](bugs/upgrade_imports_removal_of_other_cluster.md)
+- [Three kinds of clock steps still gave wrong ages](bugs/reverted_clock_step_postpones_deadline.md)
+- [Tombstones that freed nothing exhausted the reserve](bugs/removals_without_copy_exhaust_reserve.md)
+- [Two prefixes filled a disk, and neither upload could finish](bugs/restart_blocks_uploads_permanently.md)
+- [UploadWriter ignored cancel() during finish()](bugs/writer_ignores_cancel_during_finish.md)
+- [Uploads that were refused during a rebuild blocked their truck for good](bugs/restart_with_archive_blocks_truck_permanently.md)
+- [Uploads were admitted after a failed measurement of the free space](bugs/admission_with_unknown_free_space.md)
+- [Without a quota, one truck could stop all others](bugs/one_truck_fills_a_disk.md)
+- [Wrong clocks and changes of reset_day reset a quota](bugs/quota_resets_with_slow_clock.md)
+- [`ca_file` kept the system's certificates](bugs/ca_file_keeps_system_certificates.md)
+- [`erase`, `remove` and `list` ignored a known loss](bugs/erase_succeeds_on_missing_directory.md)
+- [`fleet configure` accepted an empty list of servers](bugs/configuration_without_servers.md)
+- [`fleet renew` did not name a forgotten truck that had expired](bugs/renewal_omits_expired_parked_truck.md)
+- [`fleet renew` did not name a truck without the new authority](bugs/renewal_omits_truck_without_new_authority.md)
+- [`fleet renew` skipped a truck whose spare key was revoked](bugs/renewal_skips_truck_with_revoked_spare_key.md)
+- [`fleet requests` omitted a confirmed request](bugs/request_list_omits_confirmed_request.md)
+- [`get --follow --upload-id` missed a newer completion](bugs/follow_by_id_misses_newer_completion.md)
+- [`get --follow` missed a newer completion](bugs/follow_misses_newer_completion.md)
+- [`get --partial` guessed the order of versions from release 0.1](bugs/partial_from_old_release_is_not_newest.md)
+- [`list` can show a size that one disk has, and later less](bugs/listed_size_of_one_disk_falls.md)
+- [copytruncate without a copy leaves a partial version](bugs/copytruncate_without_copy.md)
+- [limits.memory omits connections and open uploads (open)](bugs/resident_memory_exceeds_limit.md)
+- [min_free_space deleted 20 times too many small files](bugs/min_free_space_deletes_too_much.md)
+- [min_free_space deleted files before a new state had its orders](bugs/min_free_space_deletes_before_orders.md)
+- [send hung on an unresponsive mount](bugs/send_hangs_on_blocked_read.md)
+- [send hung with a closed standard input](bugs/send_hangs_with_closed_stdin.md)
+- [send saved a file of /proc as empty](bugs/send_saves_proc_file_as_empty.md)
+- [send skipped a file named ++](bugs/send_skips_file_named_plus_plus.md)
+- [send succeeded for a file that changed](bugs/send_succeeds_for_changed_file.md)
+- [send succeeded for a file that changed and was then renamed](bugs/send_succeeds_for_changed_and_renamed_file.md)
+- [send took a name in brackets for a list](bugs/send_splits_bracketed_name.md)
