@@ -9,4 +9,5 @@
 
 **Cost.** One message per departing server and removed version.
 
-**Test.** `ErasureInHandoffTest.LeavingServerFreesARemovedCopy`. The script now stops at the exit code 75, so this test replaces it.
+**Test.** `ErasureInHandoffTest.LeavingServerFreesARemovedCopy`. The script now stops at the exit code 75, so
+`test_erase_exits_with_75_and_the_leaving_server_frees_the_bytes` replaces it: it expects that code, and searches every server's data files for the bytes during the handoff.

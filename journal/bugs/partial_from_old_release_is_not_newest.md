@@ -13,3 +13,5 @@ expects the prefix itself, so it still exits with 1.
 **Cost.** For such a name, `get --partial` and `--follow` need `--sha256` until the truck resumes the upload or sends a newer one.
 
 **Test.** `SelectVersionTest.DoesNotGuessWhetherAMigratedPrefixIsTheNewestVersion`.
+`test_partial_get_refuses_to_order_a_migrated_prefix_and_selects_it_by_sha256` replaces the script: on data that 0.1.1 has just written, it
+requires the failure, and the prefix through `--sha256`.

@@ -11,3 +11,5 @@ that, so it now stops with exit code 2.
 **Cost.** That setting, in both cases.
 
 **Test.** `test_a_repeated_upgrade_does_not_adopt_the_id_of_the_trial`.
+`test_second_upgrade_with_a_new_cluster_id_keeps_the_files_saved_after_the_rollback` replaces the script: it has the trial's tombstone, and
+compares both files that 0.1.1 saved after the rollback.
