@@ -12,3 +12,5 @@ changes.
 **What remains.** Replacement servers of a cluster that start without `[export]` form a new cluster, and must be emptied again.
 
 **Test.** `RebuildTest.AnEmptyDiskThatHasNeverReadTheArchiveWaitsForIt`.
+The tests in `tests/test_export_first_start.py` start an empty server with each wrong setting: it names the cause, refuses uploads, and
+exports after the correction.
