@@ -101,12 +101,12 @@ def test_library_warns_on_stderr(testbed):
 
 
 # Not a unit test, because UndefinedBehaviorSanitizer needs descriptors of its own.
-def test_library_throws_with_one_free_descriptor(testbed):
+def test_library_throws_at_each_descriptor_limit(testbed):
     program = testbed.binary.with_name("stream_example")
     if not program.exists():
         pytest.skip("the examples are not built")
-    example = testbed.start_process("example", [
-        "prlimit", "--nofile=4", program, f"127.0.0.1:{reserve_port()}",
-        testbed.get_credentials("truck"), "text"])
-    assert example.wait() == 75
-    assert "Too many open files" in example.read_stderr()
+    examples = [testbed.start_process("example", [
+        "prlimit", f"--nofile={limit}", program, f"127.0.0.1:{reserve_port()}",
+        testbed.get_credentials("truck"), "text"]) for limit in range(4, 20)]
+    assert {example.wait(timeout_s=120) for example in examples} <= {1, 2, 75}
+    assert examples[0].wait() == 75 and "Too many open files" in examples[0].read_stderr()

@@ -11,5 +11,5 @@ temporary `haul::Exception`.
 
 **Cost.** None.
 
-**Test.** `test_library.py::test_library_throws_with_one_free_descriptor`. It began as a unit test that tried 17 limits and aborted without
+**Test.** `test_library.py::test_library_throws_at_each_descriptor_limit`. It began as a unit test that tried 17 limits and aborted without
 the fix, but UndefinedBehaviorSanitizer needs a pipe to check a type, and reported a false error.

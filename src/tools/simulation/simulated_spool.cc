@@ -139,7 +139,10 @@ void SimulatedSpool::move_file(const std::string& old_path, const std::string& n
 }
 
 void SimulatedSpool::delete_file(const std::string& path) {
-  files_.at(path)->instance->names.insert(path + std::string(agent::kDeletedLogSuffix));
+  // An agent that stops copies a deleted log back into the spool.
+  if (path.find(".log") != std::string::npos) {
+    files_.at(path)->instance->names.insert(path + std::string(agent::kDeletedLogSuffix));
+  }
   change_attributes(*files_.at(path));
   change_entry(path, {}, nullptr);
 }
