@@ -132,6 +132,7 @@ The README's [known issues](../README.md#known-issues) are those that are open.
 - [A cluster created a new id in an empty mount point](bugs/unmounted_archive_hides_cluster_files.md)
 - [A cluster on backups ignored the newer manifests](bugs/restored_cluster_denies_saved_files.md)
 - [A cluster that had added a member did not recognize its archive](bugs/changed_cluster_is_not_rebuilt.md)
+- [A cluster that returns to its old hosts denies newer files (open)](bugs/old_hosts_deny_saved_files.md)
 - [A cluster whose directories were deleted called saved files absent](bugs/deleted_directories_give_not_found.md)
 - [A completion's time changed after its manifest was written](bugs/completion_time_differs.md)
 - [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
@@ -310,12 +311,14 @@ The README's [known issues](../README.md#known-issues) are those that are open.
 - [Periodic writes exhausted the reserve of an idle full disk](bugs/idle_full_disk_exhausts_reserve.md)
 - [Reads between servers expired while their replies were arriving](bugs/slow_peer_link_stops_repair.md)
 - [Replaced servers blocked readiness](bugs/replaced_servers_block_readiness.md)
+- [Replacement servers that start without \[export\] hide the archive (open)](bugs/cluster_without_export_hides_archive.md)
 - [Replicas of an unsealed upload returned different bytes](bugs/forked_replicas_return_different_ranges.md)
 - [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
 - [Shares of a cell outside their limits (open)](bugs/shares_outside_their_limits.md)
 - [Slow trucks collapse the throughput of saturated servers (open)](bugs/slow_trucks_collapse_throughput.md)
 - [Ten faults of the console](bugs/console_faults.md)
 - [The archive loses an object between its check and the eviction](bugs/loss_between_check_and_eviction.md)
+- [The durability checker reports the removal of a delayed attempt (open)](bugs/checker_reports_removal_of_delayed_attempt.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
 - [The library aborted at the descriptor limit](bugs/library_aborts_at_descriptor_limit.md)
 - [The quota omitted the padding of small commits](bugs/followed_logs_exceed_quota.md)
@@ -328,6 +331,7 @@ The README's [known issues](../README.md#known-issues) are those that are open.
 - [The upgrade from 0.1 merged another cluster's tombstones](bugs/upgrade_imports_removal_of_other_cluster.md)
 - [Three kinds of clock steps still gave wrong ages](bugs/reverted_clock_step_postpones_deadline.md)
 - [Tombstones that freed nothing exhausted the reserve](bugs/removals_without_copy_exhaust_reserve.md)
+- [Two names share one object in a case-insensitive archive (open)](bugs/case_insensitive_archive_shares_objects.md)
 - [Two prefixes filled a disk, and neither upload could finish](bugs/restart_blocks_uploads_permanently.md)
 - [UploadWriter ignored cancel() during finish()](bugs/writer_ignores_cancel_during_finish.md)
 - [Uploads that were refused during a rebuild blocked their truck for good](bugs/restart_with_archive_blocks_truck_permanently.md)
@@ -345,6 +349,7 @@ The README's [known issues](../README.md#known-issues) are those that are open.
 - [`get --follow` missed a newer completion](bugs/follow_misses_newer_completion.md)
 - [`get --partial` guessed the order of versions from release 0.1](bugs/partial_from_old_release_is_not_newest.md)
 - [`list` can show a size that one disk has, and later less](bugs/listed_size_of_one_disk_falls.md)
+- [agent --once with new state ignores the fleet's configuration (open)](bugs/once_ignores_fleet_configuration.md)
 - [copytruncate without a copy leaves a partial version](bugs/copytruncate_without_copy.md)
 - [limits.memory omits connections and open uploads (open)](bugs/resident_memory_exceeds_limit.md)
 - [min_free_space deleted 20 times too many small files](bugs/min_free_space_deletes_too_much.md)
