@@ -262,6 +262,7 @@ The README's [known issues](../README.md#known-issues) are those that are open.
 - [After congestion, all trucks moved from one server to the next](bugs/congestion_redirects_all_trucks.md)
 - [After the upgrade, an earlier generation continued a log](bugs/upgrade_makes_older_log_latest.md)
 - [An agent accepted an expired server](bugs/agent_accepts_expired_server.md)
+- [An agent whose clock is far ahead refuses every server (open)](bugs/fast_truck_clock_refuses_servers.md)
 - [An agent's abandoned file replaced a later `send`](bugs/abandoned_file_becomes_latest.md)
 - [An archive's second cluster did not recognize it](bugs/second_cluster_is_not_rebuilt.md)
 - [An earlier boot's clock step aged a temporary file](bugs/second_boot_clock_step_uploads_temporary_file.md)
