@@ -1,4 +1,4 @@
-"""A6 (RT1): a followed log survives copytruncate.
+"""A6: a followed log survives copytruncate.
 
 Steps: 100 kB of engine.log are committed. While the agent is paused, the log gains 900 kB, and
 logrotate copies it to an olddir outside the spool and truncates it.

@@ -1,4 +1,4 @@
-"""A6 (RT2): a followed log survives its deletion.
+"""A6: a followed log survives its deletion.
 
 Steps: 100 kB of engine.log are committed, and the link fails. The log gains 900 kB and is deleted.
 The agent gets SIGKILL and restarts, and the link returns.

@@ -1,4 +1,4 @@
-"""P2, T7 (RT24): a stream continues when one of two paths fails.
+"""P2, T7: a stream continues when one of two paths fails.
 
 Steps: both paths strip the Multipath TCP options, so `pipe --plaintext` falls back to TCP. After
 1 MB the link that carried most of it goes down, and the sender gets 1 kB more.

@@ -1,4 +1,4 @@
-"""P8, X3 (RS3): a copy is evicted only on current evidence of an intact object.
+"""P8, X3: a copy is evicted only on current evidence of an intact object.
 
 Steps: a server with `evict = false` exports clip through a proxy in front of MinIO. The proxy then
 emulates corruption under the same ETag: it flips a bit in each GET of that object until the object

@@ -1,4 +1,4 @@
-"""U8 (RS13): no later query shows less.
+"""U8: no later query shows less.
 
 Steps: `send -` commits 1 MiB on three servers. Two disks fill up, and the third takes more bytes.
 The sender is killed. List the upload while one full server is paused, and after it resumes.

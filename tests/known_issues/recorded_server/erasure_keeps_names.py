@@ -1,4 +1,4 @@
-"""O4 (RS21): erase leaves no trace of a file.
+"""O4: erase leaves no trace of a file.
 
 Steps: a server saves and exports a file. Erase its truck's files, and stop the server.
 Expected: neither the data directory nor the archive contains the file's name or SHA-256.

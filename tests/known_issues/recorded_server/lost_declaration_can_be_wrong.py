@@ -1,4 +1,4 @@
-"""P7 (RS5): no number of faults causes a wrong answer.
+"""P7: no number of faults causes a wrong answer.
 
 Steps: in a cluster of four, two replicas save report while the third is stopped. One of the two
 loses its disk. The other is stopped with an intact disk, and `cluster remove --lost` names it.

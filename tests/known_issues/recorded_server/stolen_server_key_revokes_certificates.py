@@ -1,4 +1,4 @@
-"""S4 (RS22): a server's key, without the authority's, suffices to revoke a truck everywhere.
+"""S4: a server's key, without the authority's, suffices to revoke a truck everywhere.
 
 Steps: stop one of three servers. In its stead, run a server with a copy of its credentials, an
 empty data directory and `revoked_trucks = ["truck-1"]`. Stop that server too.

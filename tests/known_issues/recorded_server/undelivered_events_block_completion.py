@@ -1,4 +1,4 @@
-"""P9, X7 (RS28): a failing webhook does not stop uploads.
+"""P9, X7: a failing webhook does not stop uploads.
 
 Steps: the webhook answers 503. Send one file 257 times.
 Expected: every send exits 0. Actual: the 257th exits 75.

@@ -1,4 +1,4 @@
-"""P1, T7 (RT5): after fallback, a plaintext stream delivers any rewrite.
+"""P1, T7: after fallback, a plaintext stream delivers any rewrite.
 
 Steps: pipe 3 MB with --plaintext through middleboxes that strip options and flip bits. --control
 only strips.

@@ -1,4 +1,4 @@
-"""P1, T7 (RT4): a plaintext stream delivers a rewrite that keeps the DSS checksum.
+"""P1, T7: a plaintext stream delivers a rewrite that keeps the DSS checksum.
 
 Steps: pipe 3 MB with --plaintext through a middlebox that swaps 16-bit words. --control has no
 middlebox.
