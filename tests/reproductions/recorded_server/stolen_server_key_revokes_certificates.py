@@ -1,0 +1,45 @@
+"""S4 (RS22): a server's key, without the authority's, suffices to revoke a truck everywhere.
+
+Steps: stop one of three servers. In its stead, run a server with a copy of its credentials, an
+empty data directory and `revoked_trucks = ["truck-1"]`. Stop that server too.
+Expected: the other two servers accept truck-1. Actual: both refuse it.
+Control: `revoked_trucks` is empty.
+"""
+import json
+import shutil
+from pathlib import Path
+
+from harness import (IS_CONTROL, Process, get_credentials, get_truck_options, require_condition,
+                     run_haul, run_isolated, start_cluster, wait_until)
+
+
+def run_scenario():
+    *servers, original = start_cluster()
+    original.send_file("before", b"before")
+    original.stop()
+    credentials = get_credentials("server", original.name)
+    shutil.copytree(credentials, "copied-credentials")
+    config = Path(f"{original.name}.toml").read_text()
+    config = config.replace(str(credentials), "copied-credentials")
+    config = config.replace(str(original.data_directory), "copied-data")
+    revoked_trucks = [] if IS_CONTROL else ["truck-1"]
+    config += f"[access]\nrevoked_trucks = {json.dumps(revoked_trucks)}\n"
+    Path("copy.toml").write_text(config)
+    copy = Process("copy", [*original.command[:-1], "copy.toml"]).start()
+    require_condition(original.is_ready, 40, "the readiness of the server with the copied key")
+    Path("after").write_bytes(b"after")
+
+    def send_to_each_server():
+        return [run_haul("send", "after", *get_truck_options([server])) for server in servers]
+
+    def is_refused():
+        return all(result.returncode and b"revoked" in result.stderr
+                   for result in send_to_each_server())
+
+    wait_until(is_refused, 15)
+    copy.stop()
+    results = [(result.returncode, result.stderr) for result in send_to_each_server()]
+    return is_refused(), f"send: {results=}"
+
+
+run_isolated(run_scenario)
