@@ -1,14 +1,22 @@
-# A revoked truck saves files on two replicas that are cut off (open)
+# A revoked truck saved files on two replicas that were cut off
 
 **Found by.** Code review of the fix of RS18.
 
 **How it showed.** With five servers, two replicas of a truck were partitioned from its revocation. `send` exited 0, and the file
-was readable everywhere afterwards.
+was readable everywhere afterwards. A revoked operator was admitted there in the same way.
 
-**Cause.** [The gate](revoked_truck_saves_through_partition.md) requires one other replica of the truck to answer, and a
-revocation needs a majority of all servers.
+**Cause.** [The gate](revoked_truck_saves_through_partition.md) required one other replica of the truck to answer. Two of five
+servers need not include a member of the majority that has the revocation.
 
-**Why it stays open.** Requiring a majority of all servers would stop the uploads of every truck in a minority whose replicas can
-commit. No other rule was tried.
+**Fix.** `AccessControl` also requires recent confirmations from half of the voting servers, counting itself; these intersect every
+majority. With three or four servers that is one peer, as before. The script's `send` now exits with 75.
 
-**Test.** `tests/known_issues/recorded_server/revoked_truck_saves_on_two_cut_off_replicas.py`.
+**Wrong guess.** The first fix rejected this rule for its availability. But a minority cannot distinguish dead servers from a
+partition in which they revoke, so every rule that lets it commit has this bug, and a wrong answer is worse than a wait.
+
+**Cost.** While more than half of five or more servers are unreachable, uploads and queries wait, even for a truck with two reachable
+replicas. `remove --lost` ends the wait. Starting servers and orders already needed a majority. A server with uploads compares
+with every peer, not only with its trucks' replicas, up to four times a second.
+
+**Tests.** `IngestGateTest.TwoReplicasInAMinorityServeNoTruckAndNoOperator` and `HalfOfTheServersThatAreNotDrainedSuffice`.
+`ABusyWriterNeverWaitsWhileOneOtherReplicaAnswers` required the bug, since it isolated three of five servers; it now isolates two.

@@ -14,6 +14,7 @@ and renewed at half that age. Requests that wait while the revocations change, o
 **Rejected and remaining:** Repair cannot refuse a revoked truck's single copy, because it looks like a committed upload
 whose second disk was lost. Requiring a majority of all servers would stop uploads that have two working replicas. So two
 replicas that are both cut off from the revocation still commit; no system can both continue there and know of it.
+[A later fix](revoked_truck_saves_on_two_cut_off_replicas.md) stops them.
 
 **Cost:** An upload to an idle server waits for one more round trip between servers. A busy server sends each peer four small
 queries a second. One reply field; a 0.2.0 peer omits it, so its answer only proves contact.

@@ -37,6 +37,7 @@ void AccessControl::set_local_lists(const std::set<std::string>& revoked_serials
 void AccessControl::set_peers(std::vector<std::string> peers) {
   is_stale_ |= peers != peers_;
   peers_ = std::move(peers);
+  next_majority_update_time_ = {};
 }
 
 void AccessControl::handle_document_change(const Document& document) {
@@ -66,6 +67,7 @@ AccessState AccessControl::compute_state() const {
 
 bool AccessControl::confirm_revocations(TimePoint now, const std::vector<std::string>& servers) {
   start_comparisons(now, servers);
+  if (now >= next_majority_update_time_) update_majority_time(now);
   return is_confirmed(now, servers);
 }
 
@@ -102,8 +104,21 @@ void AccessControl::start_comparisons(TimePoint now, const std::vector<std::stri
   }
 }
 
+// Visits every peer, so it does not run for each request.
+void AccessControl::update_majority_time(TimePoint now) {
+  if (!peers_) return;
+  next_majority_update_time_ = now + kComparisonRetryInterval;
+  start_comparisons(now, *peers_);
+  std::vector<std::optional<TimePoint>> times{kNever};  // This server's is never too old.
+  for (const std::string& peer : *peers_) {
+    if (replicator_.is_voter(peer)) times.push_back(comparisons_[peer].confirmed_time);
+  }
+  std::ranges::sort(times, std::greater());
+  majority_time_ = times[std::min(replicator_.count_required_witnesses(), times.size() - 1)];
+}
+
 bool AccessControl::is_confirmed(TimePoint time, const std::vector<std::string>& servers) const {
-  if (!state_.is_current || is_stale_) return false;
+  if (!state_.is_current || is_stale_ || majority_time_ < time - kMaxConfirmationAge) return false;
   return servers.empty() || std::ranges::any_of(servers, [&](const std::string& server) {
            const auto comparison = comparisons_.find(server);
            return comparison != comparisons_.end() &&
@@ -128,6 +143,7 @@ void AccessControl::update_state(TimePoint now) {
 
 void AccessControl::release_waiters(TimePoint now) {
   next_release_time_ = now + kComparisonRetryInterval;
+  update_majority_time(now);
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     if (is_confirmed(waiter->time, waiter->servers)) {
       waiter->callback({});

@@ -33,8 +33,9 @@ class AccessControl final : public Task {
   [[nodiscard]] const AccessState& get_state() const { return state_; }
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
-  // True if get_state() is current, and has all that one of `servers` had at most 0.5 s before
-  // `now`, which is trivial without any. Asks them if that will soon be too long ago.
+  // True if get_state() is current, and has all that one of `servers`, if there is any, and a
+  // member of every majority had at most 0.5 s before `now`. Asks them if that will soon be too
+  // long ago.
   [[nodiscard]] bool confirm_revocations(TimePoint now, const std::vector<std::string>& servers);
   // Calls `callback` inside process() once the same holds for `now`, or fails with kUnavailable.
   void wait_for_revocations(TimePoint now, std::vector<std::string> servers,
@@ -59,6 +60,7 @@ class AccessControl final : public Task {
   };
 
   void start_comparisons(TimePoint now, const std::vector<std::string>& servers);
+  void update_majority_time(TimePoint now);
   [[nodiscard]] bool is_confirmed(TimePoint time, const std::vector<std::string>& servers) const;
   void update_state(TimePoint now);
   void release_waiters(TimePoint now);
@@ -77,6 +79,9 @@ class AccessControl final : public Task {
   TimePoint next_update_time_;
   std::uint64_t change_count_ = 0;
   std::map<std::string, Comparison> comparisons_;  // By server.
+  // A member of every majority has a confirmed_time of at least this.
+  std::optional<TimePoint> majority_time_;
+  TimePoint next_majority_update_time_;
   std::list<Waiter> waiters_;
   TimePoint next_release_time_;
 };

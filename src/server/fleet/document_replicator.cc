@@ -155,6 +155,10 @@ std::uint64_t DocumentReplicator::select_unique_version(std::uint64_t min_versio
   return min_version + (rank + server_count - min_version % server_count) % server_count;
 }
 
+std::size_t DocumentReplicator::count_required_witnesses() const {
+  return peers_ ? (count_voters(*peers_) + 1) / 2 - (is_voter(server_name_) ? 1 : 0) : 0;
+}
+
 void DocumentReplicator::handle_request(DocumentRequest request,
                                         std::function<void(const DocumentReply&)> respond) {
   if (const auto* comparison = std::get_if<CompareRequest>(&request)) {

@@ -47,6 +47,12 @@ class DocumentReplicator final : public Task {
   // The lowest version from `min_version` on that no other server of the map selects.
   [[nodiscard]] std::uint64_t select_unique_version(std::uint64_t min_version) const;
 
+  [[nodiscard]] bool is_voter(const std::string& server) const {
+    return !drained_servers_.contains(server);
+  }
+  // How many voting peers, together with this server, include a member of every majority.
+  [[nodiscard]] std::size_t count_required_witnesses() const;
+
   // True once this server has the revocations of a majority, of which it may be a part.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   // True once it has fetched from a member of every majority, so that it has each write that it
@@ -69,9 +75,6 @@ class DocumentReplicator final : public Task {
   };
   using FetchPtr = std::shared_ptr<Fetch>;
 
-  [[nodiscard]] bool is_voter(const std::string& server) const {
-    return !drained_servers_.contains(server);
-  }
   // Includes this server, unless it is drained.
   [[nodiscard]] std::size_t count_voters(const auto& peers) const {
     const auto is_counted = [this](const std::string& peer) { return is_voter(peer); };

@@ -10,7 +10,8 @@
 namespace haul::fleet {
 
 // Sans-I/O. Holds a writer's requests until one of the truck's other replicas, which a commit needs
-// anyway, has confirmed the revocations. `access` must outlive it, and must not run afterwards.
+// anyway, and half of all servers have confirmed the revocations. `access` must outlive it, and
+// must not run afterwards.
 class IngestGate {
  public:
   // Returns the truck's replicas without this server.

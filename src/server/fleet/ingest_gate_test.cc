@@ -36,8 +36,8 @@ class IngestGateTest : public DocumentCluster {
   std::uint64_t released_bytes_ = 0;
 };
 
-TEST_F(IngestGateTest, ABusyWriterNeverWaitsWhileOneOtherReplicaAnswers) {
-  for (const char* server : {"2", "3", "4"}) hosts_[server].is_isolated = true;
+TEST_F(IngestGateTest, ABusyWriterNeverWaitsWhileOneOtherReplicaAndAMajorityAnswer) {
+  for (const char* server : {"2", "3"}) hosts_[server].is_isolated = true;
   for (std::size_t count = 1; count < 100; ++count) {
     append_bytes();
     ASSERT_EQ(append_count_, count);
@@ -51,6 +51,28 @@ TEST_F(IngestGateTest, AServerWithoutTheOtherReplicasStoresNothing) {
   append_bytes();
   advance_time(6s);
   EXPECT_EQ(std::tie(append_count_, failure_count_, released_bytes_), std::tuple(0U, 1U, 10U));
+}
+
+TEST_F(IngestGateTest, TwoReplicasInAMinorityServeNoTruckAndNoOperator) {
+  for (const char* server : {"2", "3", "4"}) hosts_[server].is_isolated = true;
+  advance_time(500ms);
+  append_bytes();
+  bool is_refused = false;
+  get_process("0").access->authorize_holder(
+      now_, "0A", [&](const Expected<>& result) { is_refused = !result; });
+  advance_time(6s);
+  EXPECT_EQ(std::tie(append_count_, failure_count_, released_bytes_), std::tuple(0U, 1U, 10U));
+  EXPECT_TRUE(is_refused);
+}
+
+TEST_F(IngestGateTest, HalfOfTheServersThatAreNotDrainedSuffice) {
+  drained_servers_ = {"4"};
+  distribute_map();
+  for (const char* server : {"2", "3", "4"}) hosts_[server].is_isolated = true;
+  advance_time(1s);
+  append_bytes();
+  advance_time(100ms);
+  EXPECT_EQ(append_count_, 1U);
 }
 
 TEST_F(IngestGateTest, AShortPartitionOnlyDelaysAWriter) {
