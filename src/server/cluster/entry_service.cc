@@ -73,6 +73,11 @@ void EntryService::open_writer(ingest::WriterId writer_id, ingest::OpenRequest r
       storage::is_reservation_key(request.key)) {
     error = {ErrorCause::kInvalidArgument, "an upload needs a name, an upload id and an ordinal"};
     should_reopen = false;
+  } else if (const Expected<> result =
+                 check_epoch_limit(context_, request.key.truck, request.ordinal.get_epoch());
+             !result) {
+    error = result.error();
+    should_reopen = false;
   }
   if (error) {
     return resources_.reply_sink(

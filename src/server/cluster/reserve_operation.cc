@@ -10,6 +10,17 @@ using upload::Ordinal;
 constexpr Duration kPollInterval = 150ms;
 // Two reservations that deny each other wait a random part of this, times their denial count.
 constexpr Duration kContentionDelay = 5ms;
+// Half of the epochs are valid under any clock, and the others become so one by one until 2055.
+constexpr std::uint64_t kUnrestrictedEpochCount = Ordinal::kMaxEpoch / 2;
+constexpr std::int64_t kEpochOriginUnixSeconds = 1'767'225'600;  // 2026-01-01.
+constexpr std::chrono::seconds kEpochInterval = 15min;
+
+Expected<Ordinal> create_epoch_ordinal(const Context& context, const std::string& truck,
+                                       std::uint64_t epoch) {
+  Expected<Ordinal> ordinal = Ordinal::create(epoch, 0);
+  if (ordinal) HAUL_TRY(check_epoch_limit(context, truck, epoch));
+  return ordinal;
+}
 
 // Proposes a value, which each replica grants only if it is above all that it knows. The first
 // proposal is a guess: a denial writes nothing, and tells what to exceed.
@@ -99,9 +110,10 @@ class ReserveOperation final : public Operation {
 
   void raise_proposal() {
     const Ordinal highest = std::max(highest_ordinal_, request_.ordinal);
-    const Expected<Ordinal> next = request_.key.name.empty()
-                                       ? Ordinal::create(highest.get_epoch() + 1, 0)
-                                       : highest.get_next_step();
+    const Expected<Ordinal> next =
+        request_.key.name.empty()
+            ? create_epoch_ordinal(context_, request_.key.truck, highest.get_epoch() + 1)
+            : highest.get_next_step();
     if (!next) return end_reservation(next);
     ++denial_count_;
     request_.ordinal = *next;
@@ -139,10 +151,25 @@ class ReserveOperation final : public Operation {
 
 }  // namespace
 
+Expected<> check_epoch_limit(const Context& context, const std::string& truck,
+                             std::uint64_t epoch) {
+  if (epoch <= kUnrestrictedEpochCount) return {};
+  const std::uint64_t elapsed_seconds =
+      std::max<std::int64_t>(context.store.get_unix_seconds() - kEpochOriginUnixSeconds, 0);
+  const std::uint64_t max_epoch = std::min(
+      kUnrestrictedEpochCount + elapsed_seconds / kEpochInterval.count(), Ordinal::kMaxEpoch);
+  if (epoch <= max_epoch || epoch <= context.store.get_highest_epoch(truck)) return {};
+  return make_error(ErrorCause::kOverloaded,
+                    "epoch={} of truck {:?} exceeds the limit of {}, which rises every {} minutes",
+                    epoch, truck, max_epoch, kEpochInterval / 1min);
+}
+
 void reserve_ordinal(Context& context, const ingest::ReserveRequest& request,
                      Callback<Ordinal> callback) {
   const Expected<Ordinal> first =
-      request.name.empty() ? Ordinal::create(request.recorded_epoch + 1, 0) : kFirstReservedOrdinal;
+      request.name.empty()
+          ? create_epoch_ordinal(context, request.truck, request.recorded_epoch + 1)
+          : kFirstReservedOrdinal;
   if (!first) return callback(first);
   if (const std::optional<Error> error = context.find_suspension()) {
     return callback(make_unexpected(*error));

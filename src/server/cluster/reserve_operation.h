@@ -13,4 +13,8 @@ inline constexpr upload::Ordinal kFirstReservedOrdinal{std::uint64_t{1} << 31};
 void reserve_ordinal(Context& context, const ingest::ReserveRequest& request,
                      Callback<upload::Ordinal> callback);
 
+// Fails temporarily above a limit that rises with the wall clock, so that the holder of a truck's
+// key cannot exhaust the epochs of its successor.
+Expected<> check_epoch_limit(const Context& context, const std::string& truck, std::uint64_t epoch);
+
 }  // namespace haul::cluster

@@ -194,5 +194,24 @@ TEST(CompletionLimitTest, RefusesACompletionThatWouldDropAPendingEvent) {
   EXPECT_EQ(cluster.upload_file(0, file).failure.value().error.cause, ErrorCause::kOverloaded);
 }
 
+TEST(EpochLimitTest, NoRequestExhaustsTheEpochsOfATruck) {
+  using upload::Ordinal;
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 10);
+  const std::string& truck = file.key.truck;
+  EXPECT_FALSE(cluster.upload_file(0, file, *Ordinal::create(Ordinal::kMaxEpoch, 0)).is_completed);
+  // A binary search reserves the highest epoch that the servers grant.
+  std::uint64_t epoch = 0;
+  for (std::uint64_t step = (Ordinal::kMaxEpoch + 1) / 2; step > 0; step /= 2) {
+    if (cluster.reserve_ordinal(0, {truck, "", epoch + step - 1})) epoch += step;
+  }
+  EXPECT_GT(epoch, 1'000'000U);
+  EXPECT_TRUE(has_error(cluster.reserve_ordinal(1, {truck}), ErrorCause::kOverloaded));
+  cluster.run_for(15min);
+  const Expected<Ordinal> ordinal = cluster.reserve_ordinal(1, {truck});
+  ASSERT_TRUE(ordinal);
+  EXPECT_TRUE(cluster.upload_file(2, file, *ordinal).is_completed);
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing
