@@ -14,4 +14,4 @@ flow control and the close. The stream has its own id, since a pool's id changes
 | A process then waited 5 s at its exit for connections on dead links | 0.5 s with TLS |
 | Sessions run only when due, and an ACK is no event: a 20 MB plaintext pipe took 56 s, and no check failed | The close no longer waits for a turn, and the seeds limit the duration |
 
-The listener's connections are not coupled by congestion control; only the opener's are.
+The listener's connections were not coupled by congestion control until 0.2.1 (`bugs/listener_connections_are_not_coupled.md`).

@@ -48,6 +48,23 @@ TEST(StreamTest, UsesEveryLinkThatStripsOptionsInEachDirectionAndOutlivesOne) {
   }
 }
 
+// At equal loss rates, coupled connections together are as fast as one.
+TEST(StreamTest, TheConnectionsOfAListenerTakeOneShare) {
+  const auto measure_download_size = [](std::size_t link_count) {
+    const emulator::PathConfig path{
+        .name = "modem", .loss = 0.01, .middleboxes = {{emulator::StripOptionsConfig{}}}};
+    const emulator::Workload workload{.paths = std::vector(link_count, path)};
+    World world(workload);
+    StreamHost listener(world, Buffer(60'000'000), true);
+    StreamHost opener(world, {}, true);
+    listener.listen();
+    opener.connect(workload);
+    world.get_scheduler().run_until(TimePoint(40s), [&] { return opener.has_read_end(); });
+    return static_cast<double>(opener.get_input().size());
+  };
+  EXPECT_NEAR(measure_download_size(3) / measure_download_size(1), 1, 0.2);
+}
+
 TEST(StreamTest, BothSidesSurviveAnOutageBelowTheTimeoutAndFailSoonAfterIt) {
   for (const auto& [uses_tls, outage_end] : {std::pair(false, Duration(61s)),
                                              {true, 61s},
@@ -88,6 +105,23 @@ struct IdleStream {
   StreamHost listener;
   StreamHost opener;
 };
+
+TEST(StreamTest, PlaintextDeliversEqualSegmentsWhereDssIsStripped) {
+  const emulator::StripOptionsConfig stripper{.option = emulator::OptionFilter::kDss};
+  const emulator::Workload workload{.paths = {{.name = "modem", .middleboxes = {{stripper}}}}};
+  for (const bool is_download : {false, true}) {
+    World world(workload);
+    StreamHost listener(world, Buffer(is_download ? 50'000 : 0), false);
+    StreamHost opener(world, Buffer(is_download ? 0 : 50'000), false);
+    listener.set_write_interval(is_download ? 500ms : 5s);
+    opener.set_write_interval(is_download ? 5s : 500ms);
+    listener.listen();
+    opener.connect(workload);
+    world.get_scheduler().run_until(TimePoint(10s), [] { return false; });
+    EXPECT_TRUE(opener.is_closed()) << opener.describe_result();
+    EXPECT_EQ((is_download ? opener : listener).get_input().size(), 50'000U);
+  }
+}
 
 emulator::Workload make_proxied_workload() {
   return {.paths = {{.name = "modem", .middleboxes = {{emulator::TerminatingProxyConfig{}}}}}};

@@ -26,6 +26,8 @@ struct StreamConfig {
   // The opener probes an idle subflow at least this often, to keep its NAT mapping.
   Duration keepalive_interval = 15s;
   bool listener_sends_keepalives = false;  // For openers that send none, such as Linux.
+  // For an opener without TLS: its SYN carries wire::FallbackRules.
+  bool announces_fallback_rules = false;
   // Counts from the time at which the next segment was due. Exceeds the upload deadline, so that a
   // join after a long outage still finds its connection.
   Duration idle_timeout = 75s;

@@ -90,6 +90,19 @@ Subflow& Connection::add_subflow(TimePoint now, tcp::Parameters parameters,
   return subflow;
 }
 
+void Connection::set_congestion_group(TimePoint now,
+                                      const std::shared_ptr<congestion::Group>& group) {
+  for (const auto& subflow : protocol_.subflows) {
+    tcp::Sender& sender = subflow->get_sender();
+    sender.set_controller(
+        group->create_controller(now, {.interface_id = subflow->identity.route.interface_id,
+                                       .mss = sender.get_mss(),
+                                       .handshake_rtt = sender.get_rtt().get_smoothed()}));
+  }
+  congestion_group_ = group;
+  request_turn();
+}
+
 bool Connection::accepts_joins() const {
   const Subflows& subflows = protocol_.subflows;
   return !protocol_.fallback.has_fallen_back() &&

@@ -109,6 +109,8 @@ class Connection final : public Stream, public TimerWheel::Timer {
   [[nodiscard]] bool has_peer_finished() const override {
     return protocol_.receiver.has_peer_finished();
   }
+  void set_congestion_group(TimePoint now,
+                            const std::shared_ptr<congestion::Group>& group) override;
   void abort() override;
   void set_interface_policy(InterfacePolicy policy) override;
   void replace_subflow(InterfaceId interface_id) override;

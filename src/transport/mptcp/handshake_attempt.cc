@@ -68,7 +68,11 @@ void HandshakeAttempt::send_syns(TimePoint now, const Path& path) {
   if (syns_.empty()) return;
   for (const Syn& syn : syns_) {
     wire::Segment segment = tcp::make_syn(now, syn.offer);
-    if (kind_ == HandshakeKind::kCapable) segment.options.mp_capable = make_mp_capable();
+    if (kind_ == HandshakeKind::kCapable) {
+      segment.options.mp_capable = make_mp_capable();
+      if (connection_.get_config().announces_fallback_rules)
+        segment.options.fallback_rules.emplace();
+    }
     if (kind_ == HandshakeKind::kJoin) {
       segment.options.mp_join_syn = {.is_backup = identity_.is_backup,
                                      .address_id = address_id_,

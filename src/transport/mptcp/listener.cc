@@ -75,8 +75,10 @@ void Listener::handle_first_syn(const Request& request) {
 void Listener::send_syn_ack(TimePoint now, const Route& route, const FlowKey& flow,
                             const PendingHandshake& handshake) {
   wire::Segment syn_ack = tcp::make_syn_ack(now, make_offer(flow, handshake), handshake.peer);
-  if (handshake.local_key)
+  if (handshake.local_key) {
     syn_ack.options.mp_capable.emplace(make_mp_capable()).sender_key = handshake.local_key;
+    if (handshake.peer.obeys_fallback_rules) syn_ack.options.fallback_rules = {.is_reply = true};
+  }
   context_.enqueue_control_segment(route, syn_ack);
 }
 

@@ -192,9 +192,9 @@ std::optional<wire::DssMapping> SegmentProcessor::find_mapping_option() const {
                           .checksum = option->checksum};
 }
 
-// Linux repeats data only on an idle subflow.
+// Linux repeats data only on an idle subflow, and a peer that obeys rule 2 never does.
 bool SegmentProcessor::detect_repetition() {
-  return !segment_.payload.empty() &&
+  return !segment_.payload.empty() && !subflow_.flow.get_parameters().peer.obeys_fallback_rules &&
          arrival_.payload_range.begin == subflow_.flow.get_receiver().get_next_offset() &&
          state_.fallback.detect_repetition(now_, segment_.payload,
                                            to_fallback_offset(arrival_.ack_offset)) &&

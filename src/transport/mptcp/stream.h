@@ -13,6 +13,7 @@
 #include "base/byte_stream.h"
 #include "base/network.h"
 #include "base/time.h"
+#include "transport/congestion/controller.h"
 
 namespace haul::mptcp {
 
@@ -121,6 +122,11 @@ class Stream : public ByteStream {
   // Caps the unsent bytes that the capacity allows, for data that may become useless while it
   // waits.
   virtual void set_backlog_limit(std::optional<std::uint32_t> /*size*/) {}
+
+  // Couples an accepted stream with the others in `group`. Its subflows restart from the initial
+  // window.
+  virtual void set_congestion_group(TimePoint /*now*/,
+                                    const std::shared_ptr<congestion::Group>& /*group*/) {}
 
   // Resets every subflow at once (MP_FASTCLOSE), discarding unsent data.
   virtual void abort() = 0;

@@ -40,6 +40,8 @@ PeerOffer read_peer_offer(const wire::Segment& syn) {
                  .has_sack = options.is_sack_permitted,
                  .has_timestamps = options.timestamps.has_value()};
   if (options.window_scale) peer.window_scale = std::min(*options.window_scale, kMaxWindowScale);
+  peer.obeys_fallback_rules =
+      options.fallback_rules && options.fallback_rules->is_reply == syn.has_flag(wire::kAck);
   return peer;
 }
 

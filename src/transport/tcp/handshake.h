@@ -27,6 +27,7 @@ struct PeerOffer {
   std::optional<std::uint8_t> window_scale;
   bool has_sack = false;
   bool has_timestamps = false;
+  bool obeys_fallback_rules = false;  // See wire::FallbackRules.
 };
 
 inline constexpr Duration kDefaultTimerResolution = 1ms;

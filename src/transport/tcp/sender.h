@@ -62,6 +62,9 @@ class Sender {
   const SentSegment* poll_segment(TimePoint now);
   // The congestion window is unused for lack of data, so rate samples understate the path.
   void mark_application_limited();
+  void set_controller(std::unique_ptr<congestion::Controller> controller) {
+    controller_ = std::move(controller);
+  }
   // If true, retransmissions continue while the flight drains to a reduced window (RFC 6937).
   void set_recovery_urgent(bool is_urgent) { is_recovery_urgent_ = is_urgent; }
   // The data that the peer's application awaits. Its lost or copied segments go first, whatever the

@@ -15,7 +15,10 @@ enum class OptionKind : std::uint8_t {
   kSack = 5,
   kTimestamps = 8,
   kMptcp = 30,
+  kExperiment = 254,  // RFC 6994.
 };
+
+inline constexpr std::uint32_t kFallbackRulesExperimentId = 0x6861756c;  // "haul".
 
 enum class MptcpSubtype : std::uint8_t {
   kCapable = 0,

@@ -31,13 +31,13 @@ class FieldReader {
 void clear_options(Options& options) {
   auto& [mss, window_scale, is_sack_permitted, timestamps, sack_block_count, sack_blocks, capable,
          join_syn, join_syn_ack, join_ack, dss, add_address, remove_address, priority, fail,
-         fast_close, reset] = options;
+         fast_close, reset, fallback_rules] = options;
   is_sack_permitted = false;
   sack_block_count = 0;
   sack_blocks = {};
   const auto reset_all = [](auto&... fields) { (fields.reset(), ...); };
   reset_all(mss, window_scale, timestamps, capable, join_syn, join_syn_ack, join_ack, dss,
-            add_address, remove_address, priority, fail, fast_close, reset);
+            add_address, remove_address, priority, fail, fast_close, reset, fallback_rules);
 }
 
 // The flag of MP_JOIN, MP_PRIO, ADD_ADDR and MP_TCPRST in the byte that holds the subtype.
@@ -172,6 +172,9 @@ void parse_options(Bytes bytes, Options& options) {
       options.window_scale = option[2];
     } else if (kind == OptionKind::kSackPermitted && option.size() == 2) {
       options.is_sack_permitted = true;
+    } else if (kind == OptionKind::kExperiment && option.size() == 7 &&
+               reader.read_u32() == kFallbackRulesExperimentId) {
+      options.fallback_rules = {.is_reply = option.back() != 0};
     }
   });
 }

@@ -43,6 +43,10 @@ class OptionEncoder {
     if (const auto& join = options.mp_join_ack) {
       put_mptcp_option(MptcpSubtype::kJoin, 0, kReservedByte, Bytes(join->hmac));
     }
+    if (const auto& rules = options.fallback_rules) {
+      put_option(OptionKind::kExperiment, kFallbackRulesExperimentId,
+                 static_cast<std::uint8_t>(rules->is_reply));
+    }
   }
 
   void put_dss(const Dss& dss) {

@@ -113,6 +113,12 @@ struct MpTcpReset {
   bool operator==(const MpTcpReset&) const = default;
 };
 
+// In a SYN or SYN/ACK: its sender obeys the rules of mptcp::Fallback.
+struct FallbackRules {
+  bool is_reply = false;  // So that a middlebox's echo of the SYN's option does not count.
+  bool operator==(const FallbackRules&) const = default;
+};
+
 // The parser ignores unknown options and known ones with a wrong length.
 struct Options {
   std::optional<std::uint16_t> mss;
@@ -133,6 +139,7 @@ struct Options {
   std::optional<std::uint64_t> mp_fail_data_sequence;
   std::optional<std::uint64_t> mp_fastclose_key;
   std::optional<MpTcpReset> mp_tcp_reset;
+  std::optional<FallbackRules> fallback_rules;
 
   // A Multipath TCP option for which a host sends an ACK that acknowledges nothing new.
   [[nodiscard]] bool has_signal() const {

@@ -98,9 +98,10 @@ std::unique_ptr<StreamSession> open_stream(TimePoint now, mptcp::Endpoint& endpo
     return std::make_unique<OpenedStream>(now, endpoint, random, std::move(tls_context), server,
                                           progress_timeout);
   }
-  return std::make_unique<PlainStream>(
-      now, endpoint.connect(now, {server, {.idle_timeout = progress_timeout}}), server,
-      progress_timeout);
+  const mptcp::StreamConfig config{.announces_fallback_rules = true,
+                                   .idle_timeout = progress_timeout};
+  return std::make_unique<PlainStream>(now, endpoint.connect(now, {server, config}), server,
+                                       progress_timeout);
 }
 
 }  // namespace haul::library

@@ -1,5 +1,6 @@
 #include "truck/stream/stream_acceptor.h"
 
+#include "transport/congestion/linked_increase.h"
 #include "truck/stream/plain_stream.h"
 #include "truck/stream/striped_stream.h"
 
@@ -27,9 +28,10 @@ class StreamAcceptor::AcceptedStream final : public StripedStream {
     acceptor_.remove_stream(key_);
   }
 
-  void add_connection(std::unique_ptr<AcceptedConnection> connection) {
+  void add_connection(TimePoint now, std::unique_ptr<AcceptedConnection> connection) {
     if (connections_.size() == kMaxStreamConnectionCount) connections_.erase(connections_.begin());
     connection->get_stream().set_observer(this);
+    connection->get_stream().set_congestion_group(now, congestion_group_);
     const ConnectionId id = connection->get_id();
     connections_[id] = std::move(connection);
     request_turn();
@@ -98,6 +100,8 @@ class StreamAcceptor::AcceptedStream final : public StripedStream {
 
   StreamAcceptor& acceptor_;
   StreamKey key_;
+  std::shared_ptr<congestion::Group> congestion_group_ =
+      congestion::create_linked_increase_group(congestion::IncreaseRule::kOlia);
   std::map<ConnectionId, std::unique_ptr<AcceptedConnection>> connections_;
   TimePoint contact_time_;  // When an ended connection last worked.
 };
@@ -139,7 +143,7 @@ bool StreamAcceptor::advance_handshake(TimePoint now,
     if (report != nullptr && is_undecided()) {
       stream = find_or_add_stream(now, {reader.get_truck(), report->stream_id}, report->is_known,
                                   max_count, result);
-      if (stream) (*stream)->add_connection(std::move(connection));
+      if (stream) (*stream)->add_connection(now, std::move(connection));
     }
     if (!connection) (*stream)->handle_message(now, reader.get_id(), message, payload);
   };
