@@ -14,9 +14,7 @@ repeated check joins a slow read, so a large object can finish.
 
 **Cost.** Those downloads. The first range of a large object waits for all of it, and may be answered with "unavailable".
 
-**What remains.** This case is open: an eviction within 10 minutes of the completion compares only the ETag of the verified write, so
-corruption in between loses the file, although a read would show it. Reading would download every object twice more, and was not tried.
-The scrub also compares only the ETag.
+**What remains.** The scrub compares only the ETag. [An earlier eviction](early_eviction_trusts_etag.md) did too, and was fixed later.
 
 **Test.** `UnchangedTagTest.*`, `ObjectReadTest.RepeatedChecksShareOneSlowRead`,
 `test_a_failed_get_records_corruption_under_an_unchanged_etag`.

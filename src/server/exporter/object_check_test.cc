@@ -181,6 +181,38 @@ TEST_F(UnchangedTagTest, ReadsAnOldObjectBeforeItEvictsTheCopy) {
   EXPECT_TRUE(!has_copy(file) && has_object(file));
 }
 
+TEST_F(UnchangedTagTest, ReadsANewObjectBeforeItEvictsTheCopyAfterARestart) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = export_file(make_test_file("log", 100));
+  corrupt_object(file);
+  config_.evict = true;
+  restart_server();
+  run_for(10s);
+  EXPECT_TRUE(!has_copy(file) && has_object(file));
+}
+
+TEST_F(UnchangedTagTest, ReliesOnTheWriteOfAnotherReplicaOnlyForSeconds) {
+  for (const bool is_delayed : {false, true}) {
+    coordinator_->rank = 0;
+    const TestFile file = save_file(make_test_file(is_delayed ? "delayed" : "immediate", 100));
+    ASSERT_TRUE(harness_->run_until([&] { return has_object(file); }));
+    while (get_record(file).state.exports.empty()) run_for(1ms);
+    const storage::UploadState exported_state = get_record(file).state;
+    replace_disk();
+    coordinator_->rank = 1;
+    save_file(file);
+    if (is_delayed) {
+      run_for(10s);
+      corrupt_object(file);
+    }
+    ASSERT_TRUE(harness_->merge_state(file.key, exported_state));
+    run_for(5min);
+    EXPECT_TRUE(!has_copy(file) && has_object(file));
+    EXPECT_EQ(data_request_counts_[RequestKind::kGet] > 0, is_delayed);
+  }
+}
+
 TEST_F(ObjectReadTest, RepeatedChecksShareOneSlowRead) {
   const TestFile file = export_file(make_test_file("log", 100));
   select_fault_ = [](RequestKind kind, const std::string&) {

@@ -12,7 +12,7 @@ namespace {
 
 // A verified write serves as the check before an eviction only for this long.
 constexpr Duration kMaxEvidenceAge = 5s;
-// Its writer has verified a younger object, so the other replicas only compare its tag.
+// The first manifest of an older version, such as a migrated one, need not follow a write.
 constexpr Duration kMaxUnreadObjectAge = 10min;
 
 class VersionExport final : public Operation<> {
@@ -133,13 +133,21 @@ class VersionExport final : public Operation<> {
                           }));
   }
 
-  // No object of a version precedes its first completion.
+  // Spares the other replicas a download directly after the export. A version's first manifest
+  // follows the verified write, and a writer that evicts reads the object if that manifest is late.
   [[nodiscard]] CheckDepth select_check_depth() const {
-    if (!version_.state.is_complete()) return CheckDepth::kContent;
-    const std::int64_t age_seconds =
-        context_.store.get_unix_seconds() - version_.state.completions.front().unix_seconds;
-    return std::abs(age_seconds) < kMaxUnreadObjectAge / 1s ? CheckDepth::kTag
-                                                            : CheckDepth::kContent;
+    const storage::UploadState& state = record_.state;
+    const auto is_within = [this](std::int64_t unix_seconds, Duration max_age) {
+      return std::abs(context_.store.get_unix_seconds() - unix_seconds) < max_age / 1s;
+    };
+    const bool may_be_writer = evidence_expiry_time_ != TimePoint{} ||
+                               context_.coordinator.get_replica_rank(record_.key.truck) <= 0U;
+    const bool has_evidence =
+        !may_be_writer && object_->is_copy && state.is_complete() && state.manifest &&
+        state.manifest->revision == 1 &&
+        is_within(static_cast<std::int64_t>(state.manifest->sequence / 1000), kMaxEvidenceAge) &&
+        is_within(state.completions.front().unix_seconds, kMaxUnreadObjectAge);
+    return has_evidence ? CheckDepth::kTag : CheckDepth::kContent;
   }
 
   // The committed loss makes the next run write the object again.
