@@ -11,6 +11,7 @@ from harness.export_checks import (check_downloads, export_files, make_config, w
                                    write_files)
 from harness.export_targets import BUCKET, DirectoryTarget
 from harness.ingest_tier import IngestTier, list_uploads, read_status
+from harness.namespaces import run_checked
 from harness.s3_stub import S3Stub, make_error
 from test_archive import remove_file, run_get
 from test_export import make_disk_image, mount_disk_image
@@ -74,6 +75,22 @@ def test_empty_disks_wait_until_the_archive_is_mounted(testbed, server_count):
     mount_disk_image(testbed, image, target.directory)
     wait_for_readiness(tier)
     check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.privileged
+def test_names_that_differ_in_case_are_removed_independently_from_exfat(testbed):
+    image, directory = testbed.make_path("disk.img"), testbed.make_path("archive")
+    directory.mkdir()
+    run_checked(["truncate", "--size", "16M", image])
+    run_checked(["/usr/sbin/mkfs.exfat", image])
+    run_checked(["mount", "-t", "exfat-fuse", "-o", "loop", image, directory])
+    testbed.callback(subprocess.run, ["umount", "--lazy", directory])
+    tier = IngestTier(testbed, f'[export]\ndirectory = "{directory}"\n')
+    first_files, second_files = [export_files(tier, {name: 1000}) for name in ("clip", "CLIP")]
+    assert remove_file(tier.servers[0], first_files).returncode == 0
+    check_downloads(tier.servers[0], second_files)
+    assert remove_file(tier.servers[0], second_files).returncode == 0
+    assert not [*directory.rglob("*@*"), *directory.glob(".haul/references/*")]
 
 
 def test_a_single_server_needs_its_own_id_in_a_clusters_archive(testbed):

@@ -59,6 +59,45 @@ TEST_F(DirectoryTargetTest, WritesOnlyUnderItsCondition) {
   EXPECT_TRUE(fs::is_empty(root_ / ".haul/tmp"));
 }
 
+// Symbolic links emulate a case-insensitive file system.
+class CaseInsensitiveDirectoryTest : public DirectoryTargetTest {
+ protected:
+  CaseInsensitiveDirectoryTest() {
+    fs::create_directory_symlink(".haul", root_ / ".HAUL");
+    fs::create_directory_symlink("truck", root_ / "TRUCK");
+    put_object({kFirstKey}, {1});
+  }
+
+  static constexpr const char* kFirstKey = "truck/clip@00";
+  static constexpr const char* kSecondKey = "TRUCK/clip@00";
+};
+
+TEST_F(CaseInsensitiveDirectoryTest, DeletesASharedFileWithItsLastKey) {
+  EXPECT_FALSE(put_object({kSecondKey}, {1}));
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_TRUE(run_request<void>(&Target::delete_object, kFirstKey));
+    EXPECT_TRUE(get_object(kSecondKey, 0));
+  }
+  EXPECT_TRUE(run_request<void>(&Target::delete_object, kSecondKey));
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(root_)) {
+    EXPECT_FALSE(entry.is_regular_file()) << entry.path();
+  }
+}
+
+TEST_F(CaseInsensitiveDirectoryTest, KeepsAFileThatAnotherKeyHasOnlyVerified) {
+  EXPECT_TRUE(run_request<ObjectInfo>(&Target::head_object, kSecondKey));
+  EXPECT_TRUE(run_request<void>(&Target::delete_object, kFirstKey));
+  EXPECT_TRUE(get_object(kSecondKey, 0));
+}
+
+TEST_F(CaseInsensitiveDirectoryTest, ARepeatedDeletionRestoresAFileThatHasGainedAReference) {
+  const std::string hash = to_hex(compute_sha256(to_bytes(std::string(kFirstKey))));
+  fs::rename(root_ / kFirstKey,
+             root_ / ".haul/references" / hash.substr(0, 3) / (hash.substr(0, 32) + ".deleted-0"));
+  EXPECT_TRUE(run_request<void>(&Target::delete_object, kSecondKey));
+  EXPECT_TRUE(get_object(kFirstKey, 0));
+}
+
 TEST_F(DirectoryTargetTest, DeletesAnObjectWithItsEmptyDirectories) {
   put_object({"a/b/c"}, {1});
   put_object({"a/d"}, {1});

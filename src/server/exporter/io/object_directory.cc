@@ -1,11 +1,13 @@
 #include "server/exporter/io/object_directory.h"
 
+#include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
 #include "base/file.h"
+#include "base/random.h"
 #include "base/time.h"
 
 namespace haul::exporter {
@@ -17,6 +19,9 @@ namespace fs = std::filesystem;
 constexpr std::string_view kTemporaryDirectory = ".haul/tmp";
 constexpr auto kMaxTemporaryFileAge = 24h;
 constexpr std::size_t kMaxPageKeyCount = 1000;
+constexpr const char* kReferenceInfix = ".key-";
+// Names an object between its renaming and the second check of its references.
+constexpr const char* kDeletionInfix = ".deleted-";
 
 tl::unexpected<Error> make_path_error(std::string_view operation, const fs::path& path) {
   ErrorCause cause = ErrorCause::kIo;
@@ -40,8 +45,23 @@ Expected<ObjectInfo> read_object_info(const FileDescriptor& file, const fs::path
       fmt::format("{:x}-{:x}.{:x}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec)};
 }
 
-std::string make_temporary_prefix(const std::string& key) {
-  return to_hex(compute_sha256(to_bytes(key)));
+Expected<> sync_parents(const fs::path& root, fs::path relative_path) {
+  while (!relative_path.empty()) {
+    relative_path = relative_path.parent_path();
+    if (!sync_directory(root / relative_path)) return make_path_error("sync", root / relative_path);
+  }
+  return {};
+}
+
+std::string hash_key(const std::string& key) { return to_hex(compute_sha256(to_bytes(key))); }
+
+std::string make_reference_prefix(const std::string& key, std::string_view infix) {
+  const std::string hash = hash_key(absl::AsciiStrToLower(key));
+  return fmt::format(".haul/references/{:.3}/{:.32}{}", hash, hash, infix);
+}
+
+std::string make_reference_key(const std::string& key) {
+  return fmt::format("{}{:.32}", make_reference_prefix(key, kReferenceInfix), hash_key(key));
 }
 
 // Fails with EEXIST if `new_path` exists. NFS lacks RENAME_NOREPLACE, and some SMB and FUSE mounts
@@ -67,7 +87,7 @@ Expected<> ObjectDirectory::create_subdirectories(const fs::path& relative_path)
 
 Expected<std::string> ObjectDirectory::create_temporary_file(const std::string& key) const {
   HAUL_TRY(create_subdirectories(kTemporaryDirectory));
-  std::string path = root_ / kTemporaryDirectory / (make_temporary_prefix(key) + "XXXXXX");
+  std::string path = root_ / kTemporaryDirectory / (hash_key(key) + "XXXXXX");
   const FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
   if (!file.is_valid() || ::fchmod(file.get(), 0644) != 0) return make_path_error("create", path);
   return path;
@@ -94,6 +114,9 @@ Expected<WriteResult> ObjectDirectory::publish_file(const std::string& temporary
     return make_unexpected(existing.error());
   }
   if (existing.value_or(ObjectInfo()).tag != header.replaced_tag) return WriteResult();
+  const Expected<bool> is_counted = needs_reference(header.key);
+  HAUL_TRY(is_counted);
+  if (*is_counted) HAUL_TRY(add_reference(header.key));
   HAUL_TRY(create_subdirectories(fs::path(header.key).parent_path()));
   const fs::path path = root_ / header.key;
   if (existing ? ::rename(temporary_path.c_str(), path.c_str()) != 0
@@ -119,12 +142,26 @@ void ObjectDirectory::remove_abandoned_files() const {
 
 Expected<ObjectInfo> ObjectDirectory::head_object(const std::string& key) const {
   // Unlike stat(), opening makes an NFS client ask its server.
-  const Expected<FileDescriptor> file = open_existing_file(root_ / key, O_RDONLY);
+  Expected<FileDescriptor> file = open_existing_file(root_ / key, O_RDONLY);
   HAUL_TRY(file);
-  for (fs::path path = key; !path.empty();) {
-    path = path.parent_path();
-    if (!sync_directory(root_ / path)) return make_path_error("sync", root_ / path);
+  const Expected<bool> is_counted = needs_reference(key);
+  HAUL_TRY(is_counted);
+  if (*is_counted) {
+    if (const Expected<> result = add_reference(key); !result) {
+      // Objects of releases up to 0.2.0 have none, and stay readable in a full or read-only
+      // archive.
+      const bool is_writable =
+          result.error().cause == ErrorCause::kIo && ::access(root_.c_str(), W_OK) == 0;
+      const auto references = list_reference_files(key, kReferenceInfix);
+      if (is_writable || !references || !references->empty()) {
+        return make_unexpected(result.error());
+      }
+    }
+    // A deletion may have preceded the reference.
+    file = open_existing_file(root_ / key, O_RDONLY);
+    HAUL_TRY(file);
   }
+  HAUL_TRY(sync_parents(root_, key));
   return read_object_info(*file, root_ / key);
 }
 
@@ -153,7 +190,7 @@ Expected<ObjectRange> ObjectDirectory::get_object(const std::string& key, std::u
 }
 
 Expected<> ObjectDirectory::delete_object(const std::string& key) const {
-  const std::string temporary_prefix = make_temporary_prefix(key);
+  const std::string temporary_prefix = hash_key(key);
   std::error_code list_error;
   for (fs::directory_iterator entry(root_ / kTemporaryDirectory, list_error), end;
        !list_error && entry != end; entry.increment(list_error)) {
@@ -162,10 +199,85 @@ Expected<> ObjectDirectory::delete_object(const std::string& key) const {
       return make_path_error("delete", entry->path());
     }
   }
-  if (::unlink((root_ / key).c_str()) != 0) {
-    if (errno == ENOENT) return {};
-    return make_path_error("delete", root_ / key);
+  const Expected<bool> is_counted = needs_reference(key);
+  HAUL_TRY(is_counted);
+  return *is_counted ? release_reference(key) : delete_file(key);
+}
+
+// Only the keys of uploads contain "@", or a capital letter.
+Expected<bool> ObjectDirectory::needs_reference(const std::string& key) const {
+  if (key.find('@') == std::string::npos) return false;
+  const fs::path path = root_ / ".HAUL";
+  if (::access(path.c_str(), F_OK) == 0) return true;
+  if (errno == ENOENT) return false;
+  return make_path_error("access", path);
+}
+
+Expected<> ObjectDirectory::add_reference(const std::string& key) const {
+  const fs::path reference_key = make_reference_key(key);
+  const fs::path path = root_ / reference_key;
+  if (open_existing_file(path, O_RDONLY)) return {};
+  HAUL_TRY(create_subdirectories(reference_key.parent_path()));
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  if (!file.is_valid()) return make_path_error("create", path);
+  return sync_parents(root_, reference_key);
+}
+
+Expected<std::vector<std::string>> ObjectDirectory::list_reference_files(
+    const std::string& key, std::string_view infix) const {
+  return list_objects(make_reference_prefix(key, infix), "").map([](KeyPage page) {
+    return std::move(page.keys);
+  });
+}
+
+// Another server may add a reference at any time, so the object is renamed before it is deleted.
+Expected<> ObjectDirectory::release_reference(const std::string& key) const {
+  HAUL_TRY(delete_file(make_reference_key(key)));
+  const auto references = list_reference_files(key, kReferenceInfix);
+  HAUL_TRY(references);
+  const fs::path path = root_ / key;
+  if (!references->empty() || (::access(path.c_str(), F_OK) != 0 && errno == ENOENT)) {
+    return finish_deletions(key);
   }
+  const fs::path deleted_key =
+      fmt::format("{}{:x}", make_reference_prefix(key, kDeletionInfix), SecureRandom().draw_u64());
+  Expected<> result = create_subdirectories(deleted_key.parent_path());
+  if (result && ::rename(path.c_str(), (root_ / deleted_key).c_str()) != 0) {
+    result = make_path_error("delete", path);
+  }
+  if (!result && result.error().cause == ErrorCause::kNoSpace) return delete_file(key);
+  HAUL_TRY(result);
+  HAUL_TRY(finish_deletions(key));
+  return remove_empty_parents(key);
+}
+
+// Deletes or restores what release_reference() has renamed, perhaps before a crash.
+Expected<> ObjectDirectory::finish_deletions(const std::string& key) const {
+  const auto deleted_keys = list_reference_files(key, kDeletionInfix);
+  HAUL_TRY(deleted_keys);
+  for (const std::string& deleted_key : *deleted_keys) {
+    const auto references = list_reference_files(key, kReferenceInfix);
+    HAUL_TRY(references);
+    if (!references->empty()) {
+      HAUL_TRY(create_subdirectories(fs::path(key).parent_path()));
+      if (!rename_without_replacing((root_ / deleted_key).c_str(), (root_ / key).c_str()) &&
+          errno != EEXIST) {
+        return make_path_error("restore", root_ / key);
+      }
+      HAUL_TRY(sync_parents(root_, key));
+    }
+    HAUL_TRY(delete_file(deleted_key));
+  }
+  return {};
+}
+
+Expected<> ObjectDirectory::delete_file(const std::string& key) const {
+  if (::unlink((root_ / key).c_str()) == 0) return remove_empty_parents(key);
+  if (errno == ENOENT) return {};
+  return make_path_error("delete", root_ / key);
+}
+
+Expected<> ObjectDirectory::remove_empty_parents(const std::string& key) const {
   // A concurrent deletion may remove a directory, and then syncs its parent.
   fs::path directory = fs::path(key).parent_path();
   while (!directory.empty() && ::rmdir((root_ / directory).c_str()) == 0) {
