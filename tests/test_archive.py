@@ -149,6 +149,32 @@ def test_replicas_repair_from_each_other_while_the_directory_is_not_mounted(test
     check_downloads(tier.servers[0], files)
 
 
+def test_hosts_with_unmounted_export_directories_are_replaced_without_loss(testbed):
+    tier = IngestTier(testbed, "", 3)
+    tier.kill()
+    mount_points = [testbed.make_path("mount-point") for _ in tier.servers]
+    for server, mount_point in zip(tier.servers, mount_points):
+        (mount_point / ".haul").mkdir(parents=True)
+        config_path = testbed.make_path("server.toml")
+        config_path.write_text(f'[export]\ndirectory = "{mount_point}"\n')
+        server.arguments[server.arguments.index("--config") + 1] = config_path
+    tier.start()
+    files = write_files(testbed, {"clip": 1000})
+    tier.send_files(files)
+    tier.wait_for_metric("exported_uploads", 3)
+    tier.wait_for_metric("stored_bytes", 3000)
+    for has_archive_marker in (False, True):
+        for server, mount_point in zip(tier.servers, mount_points):
+            server.process.kill()
+            shutil.rmtree(server.data_directory)
+            shutil.rmtree(mount_point)
+            (mount_point / ".haul" if has_archive_marker else mount_point).mkdir(parents=True)
+            server.start()
+            wait_until(lambda: read_status(server)["ready"], "the replaced server")
+            tier.wait_for_metric("stored_bytes", 3000)
+        check_downloads(tier.servers[0], files)
+
+
 @pytest.mark.parametrize("server_count", [1, 4])
 def test_remove_deletes_every_version_of_an_object_unless_it_is_kept(testbed, target, server_count):
     tier = IngestTier(testbed, make_config(target), server_count)
