@@ -13,6 +13,7 @@ from harness import wait_until
 from harness.admin_api import call_api
 from harness.export_checks import export_files, make_config, write_files
 from harness.export_targets import BUCKET, PREFIX, DirectoryTarget
+from harness.fault_cluster import FAKETIME_LIBRARY
 from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.namespaces import run_checked
 from harness.s3_stub import S3Stub, make_error
@@ -137,6 +138,24 @@ def test_age_counts_from_the_completion_whatever_the_trucks_clock(testbed):
     assert run_erase(server, "--older-than", "1d", "--yes")[0] == []
     run_erase(server, "--before", boundary, "--yes")
     assert list_names(server) == [("truck-1", "new")]
+
+
+@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
+@pytest.mark.parametrize("server_offset, operator_offset, expected_count", [
+    ("+0", "+2d", 0), ("+2d", "+0", 0), ("+2d", "+2d", 1)])
+def test_age_needs_both_clocks(testbed, monkeypatch, server_offset, operator_offset,
+                               expected_count):
+    tier = IngestTier(testbed, "")
+    [server] = tier.servers
+    tier.send_files(write_files(testbed, {"clip": 10}))
+    monkeypatch.setenv("LD_PRELOAD", str(FAKETIME_LIBRARY))
+    monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+    monkeypatch.setenv("FAKETIME", server_offset)
+    server.process.kill()
+    server.start()
+    monkeypatch.setenv("FAKETIME", operator_offset)
+    assert run_erase(server, "--older-than", "1d", "--yes")[1]["version_count"] == expected_count
+    assert len(list_names(server)) == 1 - expected_count
 
 
 def test_age_of_an_incomplete_version_counts_from_its_last_append(testbed):

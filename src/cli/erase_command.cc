@@ -1,7 +1,10 @@
 // haul erase
 #include <absl/time/clock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "admin/client/erasure.h"
+#include "admin/client/json_fields.h"
 #include "cli/admin_options.h"
 #include "os/config/reader.h"
 
@@ -41,6 +44,18 @@ Expected<> check_arguments(const Arguments& arguments) {
   return {};
 }
 
+// The earlier of this host's time and the server's, so that one fast clock ages no version.
+Expected<absl::Time> read_earlier_clock(admin::Client& client) {
+  absl::Time server_time;
+  const auto read_status = [&](const admin::Json& status) -> Expected<> {
+    server_time = absl::FromUnixSeconds(admin::get_time_field(status, "time"));
+    return {};
+  };
+  HAUL_TRY(
+      admin::Client::read_json(client.send_request("GET", admin::kStatusPath, {}), read_status));
+  return std::min(server_time, absl::Now());
+}
+
 Expected<> run_erase(const Arguments& arguments, admin::Client& client) {
   HAUL_TRY(check_arguments(arguments));
   admin::ErasureRequest request = arguments.request;
@@ -54,7 +69,11 @@ Expected<> run_erase(const Arguments& arguments, admin::Client& client) {
                       "\"180d\", or use --before",
                       *arguments.older_than);
   }
-  if (age) request.saved_before = absl::Now() - absl::FromChrono(*age);
+  if (age) {
+    const Expected<absl::Time> now = read_earlier_clock(client);
+    HAUL_TRY(now);
+    request.saved_before = *now - absl::FromChrono(*age);
+  }
   if (request.saved_before > absl::Now()) {
     return make_error(ErrorCause::kInvalidArgument, "--before must be a time in the past");
   }

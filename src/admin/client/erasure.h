@@ -9,8 +9,8 @@ namespace haul::admin {
 struct ErasureRequest {
   std::optional<std::string> truck;
   std::string name_prefix;
-  // Tests the completion time, since a truck's clock may be wrong. Only an incomplete version is
-  // judged by its modification time.
+  // Tests the completion time, since a truck's clock may be wrong. An incomplete version is
+  // judged by its last append.
   std::optional<absl::Time> saved_before;
   bool is_dry_run = false;
   bool is_json = false;
