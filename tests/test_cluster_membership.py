@@ -59,6 +59,26 @@ def test_add_drain_and_remove_move_every_copy(testbed, etcd):
     cluster.check_saved_files(spare)
 
 
+def test_drain_is_refused_if_one_truck_exceeds_the_space_of_its_receiver(testbed, etcd):
+    cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
+    cluster.save_files(cluster.servers[0], 1, size=90_000)
+    cluster.wait_for_stored_bytes(cluster.servers, 3 * 90_000)
+    receiver, *_, replica = sorted(cluster.servers,
+                                   key=lambda server: cluster.read_metric(server, "stored_bytes"))
+    receiver_key, replica_key = (f"/haul/servers/{server['name']}/epoch"
+                                 for server in (receiver, replica))
+    # A running server does not publish so small a change.
+    cluster.kill_server(replica)
+    cluster.restart_server(replica)
+    wait_until(lambda: " 90000 " in etcd.read_value(replica_key) and etcd.has_key(receiver_key),
+               "the reports")
+    cluster.kill_server(receiver)
+    etcd.replace_value(receiver_key, "1 1 0 70000 0")
+    refusal = change_map(etcd, "drain", replica["name"], "--timeout", 1)
+    assert refusal.returncode == 75 and "would receive about 90000 bytes" in refusal.stderr
+    assert read_states(etcd)[replica["name"]] == "active"
+
+
 def test_addition_to_three_servers_needs_a_missing_one_declared_lost(testbed, etcd):
     cluster = LocalCluster(testbed, 3, "--etcd", etcd.url, "--spare", 1)
     (spare,), (lost, *others) = cluster.spares, cluster.servers
@@ -210,6 +230,31 @@ def test_operator_declares_a_server_lost_after_another_has_restarted(testbed, et
                "the removal")
     cluster.wait_for_stored_bytes([restarted, *others], REPLICATED_BYTES)
     cluster.check_saved_files(restarted)
+
+
+def test_server_that_was_wrongly_declared_lost_returns_the_last_copy(testbed, etcd):
+    cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
+    cluster.save_files(cluster.servers[0], 1)
+    cluster.wait_for_stored_bytes(cluster.servers, 3 * 50_000)
+    intact, wiped, stale = (server for server in cluster.servers
+                            if cluster.read_metric(server, "stored_bytes"))
+    cluster.kill_server(stale)
+    cluster.save_files(intact, 1)
+    cluster.kill_server(intact)
+    cluster.kill_server(wiped)
+    shutil.rmtree(wiped["data_dir"])
+    for server in (wiped, stale):
+        testbed.start_process(server["name"], server["command"])
+    wait_until(lambda: change_map(etcd, "remove", intact["name"], "--lost").returncode == 0,
+               "the removal")
+    assert intact["name"] not in read_states(etcd)
+
+    testbed.start_process("returned", intact["command"])
+    members = [server for server in cluster.servers if server is not intact]
+    wait_until(lambda: all(cluster.read_status(server).get("ready") for server in members),
+               "readiness")
+    cluster.wait_for_stored_bytes(members, 6 * 50_000)
+    cluster.check_saved_files(stale)
 
 
 def test_disk_of_another_cluster_is_refused_and_writes_nothing_to_etcd(testbed, etcd):

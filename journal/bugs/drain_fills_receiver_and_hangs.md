@@ -6,8 +6,11 @@
 
 **Fix.** A server reports in etcd that its disk refuses a copy of the handoff. After 10 s of that, the command exits with 75 and names it. The handoff continues once it has space.
 
-**Not covered.** The receiver still fills up first, since the servers do not publish the sizes of their partitions. The script also demands that no handoff be left running, so it still exits with 1.
+That alone still filled the receiver. Each server now also publishes the partitions of the trucks that have more than 1/64 of its bytes. The check counts those for their actual receivers, and uses the mean only for the rest,
+so the drain is refused before it starts.
 
-**Cost.** A fifth number in a server's report, which release 0.2.0 skips.
+**Not covered.** Many smaller trucks can still move to one receiver by chance, beyond the margin of 20%, and trucks keep uploading. The first part of the fix reports that.
 
-**Test.** `HandoffTest.ReceiverReportsThatItLacksSpace`.
+**Cost.** Up to 129 further numbers in a server's report, which release 0.2.0 skips, and one pass over the trucks' totals every 100 ms.
+
+**Test.** `HandoffTest.ReceiverReportsThatItLacksSpace`, `DrainSpaceTest` and `test_drain_is_refused_if_one_truck_exceeds_the_space_of_its_receiver`.

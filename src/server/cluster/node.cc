@@ -106,10 +106,17 @@ ServerReport Node::get_report() const {
   const storage::StorageStatistics statistics = context.store.get_statistics();
   const bool has_merged =
       context.placement && !components.catch_up_state.has_stale_gained_partition();
+  DiskSpace space{statistics.stored_bytes, statistics.free_bytes};
+  if (context.placement) {
+    for (const auto& [truck, byte_count] :
+         context.store.list_large_trucks(space.stored_bytes / kMaxLargePartitionCount)) {
+      space.large_partition_bytes[context.placement->get_partition(truck)] += byte_count;
+    }
+  }
   return {.is_alive = components.health.is_working() && !context.cluster_mismatch,
           .finished_epoch = components.audit.get_finished_epoch(),
           .merged_epoch = has_merged ? context.placement->get_map().epoch : 0,
-          .space = DiskSpace{statistics.stored_bytes, statistics.free_bytes},
+          .space = std::move(space),
           .lacks_space = components.repairs.does_handoff_lack_space()};
 }
 

@@ -62,38 +62,70 @@ Expected<> require_fence(const ClusterMap& next, const ServerReports& reports) {
                     fmt::join(list_missing_servers(next, reports), " or "));
 }
 
-// Assumes that the partitions are of equal size.
-Expected<> require_space(const ClusterMap& map, const ClusterMap& next,
-                         const ServerReports& reports) {
-  std::map<ServerId, double> held_counts;
-  std::map<ServerId, double> gained_counts;
-  const Placement placement(next);
-  for (const ReplicaSet& replicas : placement.get_partitions()) {
-    const ServerList& holders =
-        replicas.is_moving() ? replicas.earlier_sets.back().servers : replicas.servers;
-    for (const ServerId server : holders) ++held_counts[server];
-    for (const ServerId server : replicas.servers) {
-      if (std::ranges::count(holders, server) == 0) ++gained_counts[server];
+// Some partitions. Those that no server reports as large are assumed to be of equal size.
+struct PartitionTotal {
+  double count = 0;
+  double large_bytes = 0;
+
+  void add_partition(std::uint64_t reported_bytes) {
+    ++count;
+    large_bytes += static_cast<double>(reported_bytes);
+  }
+  [[nodiscard]] double estimate_bytes(double mean_bytes) const {
+    return large_bytes + count * mean_bytes;
+  }
+};
+
+const ServerList& get_holders(const ReplicaSet& replicas) {
+  return replicas.is_moving() ? replicas.earlier_sets.back().servers : replicas.servers;
+}
+
+std::map<PartitionIndex, std::uint64_t> merge_large_partitions(const ServerReports& reports) {
+  std::map<PartitionIndex, std::uint64_t> sizes;
+  for (const auto& [name, report] : reports) {
+    if (!report.space) continue;
+    for (const auto& [partition, byte_count] : report.space->large_partition_bytes) {
+      sizes[partition] = std::max(sizes[partition], byte_count);
     }
   }
-  double stored_bytes = 0;
+  return sizes;
+}
+
+Expected<> require_space(const ClusterMap& map, const ClusterMap& next,
+                         const ServerReports& reports) {
+  std::map<ServerId, PartitionTotal> held;
+  std::map<ServerId, PartitionTotal> gained;
+  std::map<PartitionIndex, std::uint64_t> large_sizes = merge_large_partitions(reports);
+  const Placement placement(next);
+  for (PartitionIndex partition = 0; partition < next.partition_count; ++partition) {
+    const ReplicaSet& replicas = placement.get_partitions()[partition];
+    const ServerList& holders = get_holders(replicas);
+    for (const ServerId server : holders) held[server].add_partition(large_sizes[partition]);
+    for (const ServerId server : replicas.servers) {
+      if (std::ranges::count(holders, server) == 0) {
+        gained[server].add_partition(large_sizes[partition]);
+      }
+    }
+  }
+  double other_bytes = 0;
   double held_count = 0;
   for (const auto& [name, report] : reports) {
-    const double count = held_counts[compute_server_id(name)];
-    if (!report.space || count == 0) continue;
-    stored_bytes += static_cast<double>(report.space->stored_bytes);
-    held_count += count;
+    const PartitionTotal& total = held[compute_server_id(name)];
+    if (!report.space || total.count == 0) continue;
+    other_bytes +=
+        std::max(static_cast<double>(report.space->stored_bytes) - total.large_bytes, 0.0);
+    held_count += total.count;
   }
-  const double partition_bytes = stored_bytes / std::max(held_count, 1.0);
+  const double mean_bytes = other_bytes / std::max(held_count, 1.0);
   for (const auto& [name, report] : reports) {
     const ServerId server = compute_server_id(name);
     if (!report.space) continue;
     // What it has beyond its share has come with the running handoff.
     const double surplus_bytes =
-        static_cast<double>(report.space->stored_bytes) - partition_bytes * held_counts[server];
+        static_cast<double>(report.space->stored_bytes) - held[server].estimate_bytes(mean_bytes);
     const double received_bytes =
         map.find_handoff_server() != nullptr ? std::max(surplus_bytes, 0.0) : 0;
-    const double needed_bytes = partition_bytes * gained_counts[server] - received_bytes;
+    const double needed_bytes = gained[server].estimate_bytes(mean_bytes) - received_bytes;
     if (needed_bytes > kMaxFreeSpaceFraction * static_cast<double>(report.space->free_bytes) &&
         (name == next.find_handoff_server()->name || !next.find_handoff_server()->is_member())) {
       return make_error(ErrorCause::kNoSpace,

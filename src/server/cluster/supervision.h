@@ -7,13 +7,17 @@
 #include <vector>
 
 #include "base/time.h"
-#include "server/cluster/map.h"
+#include "server/cluster/placement.h"
 
 namespace haul::cluster {
+
+inline constexpr std::uint64_t kMaxLargePartitionCount = 64;
 
 struct DiskSpace {
   std::uint64_t stored_bytes = 0;
   std::uint64_t free_bytes = 0;
+  // Counts only the trucks with more than stored_bytes / kMaxLargePartitionCount.
+  std::map<PartitionIndex, std::uint64_t> large_partition_bytes;
 };
 
 struct ServerReport {

@@ -63,5 +63,33 @@ TEST_F(ReplacementTimerTest, ContinuesWhileATenthOfTheServersIsMissingOrReturns)
   EXPECT_TRUE(take_turn_after(kTimeout));
 }
 
+TEST(DrainSpaceTest, CountsALargePartitionOnlyForItsReceiver) {
+  ClusterMap map{.partition_count = 64};
+  for (std::uint16_t port = 1; port <= 5; ++port) {
+    const SocketAddress address = parse_socket_address(fmt::format("192.0.2.1:{}", port)).value();
+    map.servers.push_back(
+        {.name = std::to_string(port), .listen_address = address, .peer_address = address});
+  }
+  const Placement placement(map);
+  const ReplicaSet& replicas = placement.get_partitions().front();
+  const std::string drained_name = placement.find_server(replicas.servers.front())->name;
+  const Placement next(drain_server(map, drained_name, false).value());
+  const auto plan_with_space = [&](std::uint64_t receiver_free_bytes) {
+    ServerReports reports;
+    for (const ServerEntry& server : map.servers) {
+      const ServerId id = compute_server_id(server.name);
+      const bool is_receiver = next.get_partitions().front().is_gaining(id);
+      reports[server.name].space = replicas.contains(id)
+                                       ? DiskSpace{900, 1, {{0, 900}}}
+                                       : DiskSpace{0, is_receiver ? receiver_free_bytes : 1};
+    }
+    return plan_drain(map, reports, drained_name, false);
+  };
+  EXPECT_TRUE(plan_with_space(1200));
+  const Expected<ClusterMap> refusal = plan_with_space(700);
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().cause, ErrorCause::kNoSpace);
+}
+
 }  // namespace
 }  // namespace haul::cluster

@@ -30,6 +30,7 @@ class RecordTable {
 
   [[nodiscard]] const StoreTotals& get_totals() const { return totals_; }
   [[nodiscard]] TruckUsage get_truck_usage(const std::string& truck) const;
+  [[nodiscard]] const auto& get_truck_usages() const { return truck_usages_; }
   [[nodiscard]] std::size_t get_truck_count() const { return truck_usages_.size(); }
 
  private:

@@ -150,6 +150,14 @@ class DiskStore final : public Store {
   [[nodiscard]] std::int64_t get_unix_seconds() const override {
     return wall_clock_(jobs_.get_time());
   }
+  [[nodiscard]] std::map<std::string, std::uint64_t> list_large_trucks(
+      std::uint64_t threshold_bytes) const override {
+    std::map<std::string, std::uint64_t> sizes;
+    for (const auto& [truck, usage] : records_.get_truck_usages()) {
+      if (usage.copy_bytes > threshold_bytes) sizes[truck] = usage.copy_bytes;
+    }
+    return sizes;
+  }
   [[nodiscard]] bool needs_space(const std::string& truck) const override {
     return admission_.needs_space(truck);
   }

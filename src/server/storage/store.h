@@ -2,6 +2,7 @@
 // about versions; server/cluster does, also for a single server. See docs/storage.md.
 #pragma once
 
+#include <map>
 #include "base/disk.h"
 #include "base/random.h"
 #include "base/task.h"
@@ -35,6 +36,9 @@ class Store : public Task, public RecordStore, public CopyStore, public Metadata
   [[nodiscard]] virtual std::uint64_t get_store_id() const = 0;
   [[nodiscard]] virtual std::int64_t get_unix_seconds() const = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
+  // The bytes of each truck that has more than `threshold_bytes`.
+  [[nodiscard]] virtual std::map<std::string, std::uint64_t> list_large_trucks(
+      std::uint64_t threshold_bytes) const = 0;
   // An upload was refused lately for lack of space, or for the quota of `truck`.
   [[nodiscard]] virtual bool needs_space(const std::string& truck) const = 0;
   // False while received bytes or changes are not yet durable; for a graceful stop.

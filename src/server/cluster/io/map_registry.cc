@@ -19,8 +19,12 @@ constexpr int kMaxChangeAttemptCount = 10;
 
 std::string format_report(const cluster::ServerReport& report) {
   const cluster::DiskSpace space = report.space.value_or(cluster::DiskSpace{});
-  return fmt::format("{} {} {} {} {:d}", report.finished_epoch, report.merged_epoch,
-                     space.stored_bytes, space.free_bytes, report.lacks_space);
+  std::string text = fmt::format("{} {} {} {} {:d}", report.finished_epoch, report.merged_epoch,
+                                 space.stored_bytes, space.free_bytes, report.lacks_space);
+  for (const auto& [partition, byte_count] : space.large_partition_bytes) {
+    text += fmt::format(" {} {}", partition, byte_count);
+  }
+  return text;
 }
 
 // Format 1 has only the first number.
@@ -32,6 +36,10 @@ void parse_report(const std::string& text, cluster::ServerReport& report) {
     report.space = space;
   }
   numbers >> report.lacks_space;
+  cluster::PartitionIndex partition = 0;
+  for (std::uint64_t byte_count = 0; report.space && numbers >> partition >> byte_count;) {
+    report.space->large_partition_bytes[partition] = byte_count;
+  }
 }
 
 }  // namespace
