@@ -337,16 +337,16 @@ components:
         name: {type: string}
         name_hex: {type: string, description: The bytes of a name that is not UTF-8.}
         upload_id: {type: string}
-        size: {type: integer, description: Only an estimate while sha256 is null.}
+        size: {type: [integer, "null"], description: Only an estimate while sha256 is null.}
         sha256: {type: [string, "null"], description: Null until the truck has hashed the file.}
-        committed_offset: {type: integer}
-        complete: {type: boolean}
+        committed_offset: {type: [integer, "null"]}
+        complete: {type: [boolean, "null"]}
         removed: {const: true, description: Only in a list with hidden.}
         generation: {type: integer}
-        completion_sequence: {type: integer, description: Orders one name's versions; 0 if partial.}
+        completion_sequence: {type: [integer, "null"], description: Orders one name's versions; 0 if partial.}
         sequence: {type: integer, description: "As completion_sequence, but also for a partial version."}
         export_key: {type: [string, "null"]}
-        replicated: {type: boolean, description: "False if only one disk has the listed size, which may then never have been committed."}
+        replicated: {type: boolean, description: "False in a list if one disk has bytes that may be committed, and no other can take them now. Then committed_offset, complete, completion_sequence, completion_time and an estimated size are null."}
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}
         completion_time: {type: [string, "null"], format: date-time}
         append_time: {type: string, format: date-time, description: When a server stored the last byte of an incomplete version.}

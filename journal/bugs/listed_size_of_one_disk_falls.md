@@ -1,11 +1,16 @@
-# `list` can show a size that one disk has, and later less
+# `list` showed a size that one disk had, and later less
 
-**Found by** the developers' review of the version rules.
+**Found by** the developers' review of the version rules, and reproduced by an independent test of the core. With two disks full and one of those servers paused, `list` showed 1,114,112 bytes, and then 1,048,576.
 
-**No exact answer is possible.** The case needs a replica with more bytes than the others, and no other replica that can take them. Those bytes were either never committed, or were committed with a replica that has since lost its disk,
-and the replicas' states are the same in both cases. The longer size may later fall, and the shorter one may be below an offset that a truck was told. Failing instead would let one version, on two full disks, hide every other file of the page.
+**Cause.** One replica has more bytes than the others, and no other can take them. They were either never committed, or were committed with a replica that is silent or has lost its disk; the replies are the same in both cases.
+The entry gave the longer size, with `replicated: false`.
 
-The entry therefore gives the size as an upper bound, with `replicated: false`, and `get` of that version is unavailable. Nothing was changed.
+**Fix.** Such an entry has null for `committed_offset`, `complete`, `completion_sequence` and `completion_time`, and for `size` unless the truck has declared it. That is "unavailable" for one row, as `get` already answered.
 
-An independent review found this sound for one exact number. It noted that reporting both bounds, or no size, would never be
-wrong; that was not tried.
+**Rejected.** The shorter size may be below an offset that a truck was told. Failing the list would let one version hide every other file, just when an operator needs it to free space.
+
+**Wrong guess.** The first verdict was that no fix exists. It assumed that the row needs a number.
+
+**Cost.** A client of the API must accept null there. The erasure's list, the only one that `haul` 0.2.0 parses into numbers, never has such a row.
+
+**Test.** `ResponsesTest.EntryOfOneDiskReportsNoProgress`. The history checker and the audit no longer accept a falling offset after `replicated: false`.

@@ -124,9 +124,10 @@ def build_versions(record: list[Entry]) -> dict[Identity, Version]:
         rows = {get_identity(row): row for row in listing["rows"]}
         for version in by_truck[listing["truck"]] if listing["truck"] else versions.values():
             row = rows.get(get_identity(version.file), {})
+            if row and row["committed_offset"] is None:
+                continue
             progress = row["committed_offset"] + row["complete"] if row else 0
-            version.add_answer(listing, progress if row.get("replicated", True) else 0, progress,
-                               row.get("generation"))
+            version.add_answer(listing, progress, progress, row.get("generation"))
     return versions
 
 
@@ -142,6 +143,14 @@ def check_returned_bytes(record: list[Entry]) -> Iterator[str]:
             yield f"wrong bytes: {get}"
 
 
+def has_valid_sizes(row: Entry, file: Entry) -> bool:
+    if row["committed_offset"] is None:
+        return not row["replicated"] and row["size"] in (None, file["size"])
+    return not (not row["committed_offset"] <= row["size"] <= file["size"]
+                or row["size"] < file["size"] and (row["complete"] or row["name"] != LOG_NAME)
+                or row["complete"] and row["committed_offset"] != row["size"])
+
+
 def check_listed_rows(record: list[Entry]) -> Iterator[str]:
     """`list` shows each version once, under its own truck, with its true size."""
     files = {get_identity(file): file for file in select_entries(record, "file")}
@@ -151,9 +160,7 @@ def check_listed_rows(record: list[Entry]) -> Iterator[str]:
         for row in listing["rows"]:
             file = row if row["truck"].startswith("load-") else files.get(get_identity(row))
             if (not file or listing["truck"] not in (None, row["truck"])
-                    or not row["committed_offset"] <= row["size"] <= file["size"]
-                    or row["size"] < file["size"] and (row["complete"] or row["name"] != LOG_NAME)
-                    or row["complete"] and row["committed_offset"] != row["size"]):
+                    or not has_valid_sizes(row, file)):
                 yield f"invalid row from {listing['server']} at {listing['start']:.2f} s: {row}"
 
 

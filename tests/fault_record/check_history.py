@@ -118,14 +118,16 @@ class NameHistory:
 
     def check_rows(self, listing, rows):
         complete_hashes = {row["sha256"] for row in rows if row["complete"]}
-        if any(send["sha256"] not in complete_hashes for send in self.list_saved_sends(listing)):
+        unknown_hashes = {row["sha256"] for row in rows if row["complete"] is None}
+        saved_hashes = {send["sha256"] for send in self.list_saved_sends(listing)}
+        if saved_hashes - complete_hashes - unknown_hashes:
             yield "P7 C2 U7", "list omits a saved file"
         if any(self.is_absent(sha256, listing) for sha256 in complete_hashes):
             yield "U7 O4", "list shows a removed version"
         for sha256 in self.versions:
             size = max(
                 (
-                    row["committed_offset"]
+                    float("inf") if row["committed_offset"] is None else row["committed_offset"]
                     for row in rows
                     if row["sha256"] == sha256 or len(self.versions) == 1
                 ),

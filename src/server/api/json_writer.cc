@@ -52,9 +52,9 @@ void JsonWriter::add_number(std::string_view key, std::optional<std::uint64_t> n
   number ? writer_.Uint64(*number) : writer_.Null();
 }
 
-void JsonWriter::add_flag(std::string_view key, bool flag) {
+void JsonWriter::add_flag(std::string_view key, std::optional<bool> flag) {
   write_string(key);
-  writer_.Bool(flag);
+  flag ? writer_.Bool(*flag) : writer_.Null();
 }
 
 void JsonWriter::add_time(std::string_view key, absl::Time time) {

@@ -16,7 +16,7 @@ class JsonWriter {
   void add_text(std::string_view key, std::string_view text);
   void add_text_or_null(std::string_view key, std::string_view text);
   void add_number(std::string_view key, std::optional<std::uint64_t> number);
-  void add_flag(std::string_view key, bool flag);
+  void add_flag(std::string_view key, std::optional<bool> flag);
   // The epoch stands for an unknown time, which is null.
   void add_time(std::string_view key, absl::Time time);
   void add_unix_time(std::string_view key, std::int64_t seconds) {

@@ -21,6 +21,20 @@ TEST(RequestsTest, AQueryCarriesEveryByte) {
     EXPECT_FALSE(parse_query(query)) << query;
 }
 
+TEST(ResponsesTest, EntryOfOneDiskReportsNoProgress) {
+  const catalog::CatalogEntry entry{.size = 9,
+                                    .committed_offset = 9,
+                                    .completion_sequence = 1,
+                                    .completion_unix_seconds = 1,
+                                    .is_replicated = false};
+  const SharedBytes body = make_json_response(entry).body;
+  const std::string text(body.view.begin(), body.view.end());
+  for (const char* field :
+       {"size", "committed_offset", "complete", "completion_sequence", "completion_time"}) {
+    EXPECT_THAT(text, testing::HasSubstr(fmt::format("\"{}\":null", field)));
+  }
+}
+
 TEST(RequestsTest, NamesTheInvalidParameter) {
   for (const auto& [query, expected] :
        {std::pair("truck=t", "\"name\": it is required"),

@@ -38,21 +38,26 @@ const ErrorMapping& find_error_mapping(const Error& error) {
 }
 
 void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
+  // A later answer may show less than one disk has, and that disk may have the last copy of a
+  // commit, so neither bound is the answer.
+  const auto keep_if_replicated = [&](auto value) {
+    return entry.is_replicated ? std::optional(value) : std::nullopt;
+  };
   json.add_text("truck", entry.key.truck);
   json.add_name(entry.key.name);
   json.add_text("upload_id", to_hex(entry.key.upload_id));
-  json.add_number("size", entry.size);
+  json.add_number("size", entry.sha256 ? entry.size : keep_if_replicated(entry.size));
   json.add_text_or_null("sha256", entry.sha256 ? to_hex(*entry.sha256) : "");
-  json.add_number("committed_offset", entry.committed_offset);
-  json.add_flag("complete", entry.is_complete());
+  json.add_number("committed_offset", keep_if_replicated(entry.committed_offset));
+  json.add_flag("complete", keep_if_replicated(entry.is_complete()));
   if (entry.is_removed) json.add_flag("removed", true);
   json.add_flag("replicated", entry.is_replicated);
   json.add_number("generation", entry.generation);
-  json.add_number("completion_sequence", entry.completion_sequence);
+  json.add_number("completion_sequence", keep_if_replicated(entry.completion_sequence));
   json.add_number("sequence", entry.ordinal.value);
   json.add_text_or_null("export_key", entry.export_key);
   json.add_time("modification_time", absl::FromUnixNanos(entry.modification_time_ns));
-  json.add_unix_time("completion_time", entry.completion_unix_seconds);
+  json.add_unix_time("completion_time", entry.is_replicated ? entry.completion_unix_seconds : 0);
   if (entry.append_unix_seconds != 0) json.add_unix_time("append_time", entry.append_unix_seconds);
 }
 

@@ -22,7 +22,7 @@ struct CatalogEntry {
   std::int64_t completion_unix_seconds = 0;
   upload::Ordinal ordinal;  // Of the latest completion, or else of the latest attempt.
   // False only in a list, if one disk alone has the bytes and no other can take them now. They may
-  // then never have been committed.
+  // then never have been committed, so the offset and the completion must not be reported.
   bool is_replicated = true;
   // Set by a reader that compares all bytes with `sha256`. See Archive::read_object().
   bool is_seal_compared = false;

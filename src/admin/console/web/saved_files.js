@@ -11,7 +11,8 @@ const MAX_CALLS_PER_PAGE = 50;
 
 function makeContentUrl(upload) {
   const name = upload.name_hex ? {hex: upload.name_hex} : upload.name;
-  return makeUrl("/content", {truck: upload.truck, name, upload_id: upload.upload_id, partial: !upload.complete});
+  const partial = upload.complete === false;
+  return makeUrl("/content", {truck: upload.truck, name, upload_id: upload.upload_id, partial});
 }
 
 function playClip(upload) {
@@ -32,6 +33,7 @@ function playClip(upload) {
 }
 
 function describeState(upload) {
+  if (upload.complete === null) return createBadge("one copy", "warning");
   if (!upload.complete) return createBadge("partial", "warning");
   return createBadge(upload.export_key ? "exported" : "complete", "good");
 }
@@ -40,7 +42,7 @@ const COLUMNS = [
   {title: "Name", kind: "text", render: (upload) => upload.name},
   {title: "Modified (UTC)", render: (upload) => formatTime(upload.modification_time)},
   {title: "Saved (UTC)", render: (upload) => formatTime(upload.completion_time)},
-  {title: "Size", kind: "number", render: (upload) => formatBytes(upload.committed_offset)},
+  {title: "Size", kind: "number", render: ({committed_offset: size}) => size === null ? "-" : formatBytes(size)},
   {title: "State", render: describeState},
   {title: "", kind: "number", render: (upload) => [
     /\.(mov|mp4|webm)$/i.test(upload.name) && createElement("button", "Play", {
