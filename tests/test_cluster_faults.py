@@ -41,6 +41,9 @@ def run_checked_load(cluster):
         load.stop()
     cluster.wait_until_healthy()
     load.read_everything([member.admin for member in cluster.members])
+    for server in cluster.servers:
+        for time_ns in server.damage_times_ns:
+            recorder.record_copy_loss(time_ns)
     print(recorder.check_history())
     assert recorder.errors == []
     assert load.success_counts["query"] > 10

@@ -99,6 +99,4 @@ def test_check_history_names_a_malformed_line(testbed):
 
 def test_checker_accepts_the_removal_of_a_delayed_attempt(testbed):
     result = testbed.run_haul("stress", "cluster", "--seed", 61002154)
-    if "but no operator ordered that" in result.stderr:
-        pytest.xfail("see journal/bugs/checker_reports_removal_of_delayed_attempt.md")
     assert result.returncode == 0, result.stdout

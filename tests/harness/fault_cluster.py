@@ -8,6 +8,7 @@ import random
 import re
 import shutil
 import signal
+import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -63,6 +64,7 @@ class Member:
             "--credentials", testbed.get_credentials("server", name)]
         self.environment = dict(os.environ)
         self.process: Process
+        self.damage_times_ns: list[int] = []
 
     def start(self) -> None:
         self.process = self.testbed.start_haul("serve", *self.arguments, namespace=self.namespace,
@@ -112,6 +114,7 @@ class Member:
 
     def replace_disk(self, old_disk: Path | None = None) -> None:
         """Precondition: the process has ended. Without `old_disk`, the new disk is empty."""
+        self.damage_times_ns.append(time.monotonic_ns())
         if self.data_directory.exists():
             shutil.rmtree(self.data_directory)
         if old_disk:
@@ -123,6 +126,7 @@ class Member:
 
         With `spares_frame_copy`, one copy of each frame of the index's tables and journals stays.
         """
+        self.damage_times_ns.append(time.monotonic_ns())
         paths = sorted(self.data_directory.glob(f"{prefix}*"))
         if spares_frame_copy:
             paths.remove(self.data_directory / "index-sequence")

@@ -114,8 +114,7 @@ class HistoryRecorder:
         if record["outcome"] == "unknown":
             return False
         # The upload id of `haul send` derives from the content, so the hash can stand for it.
-        entries = [entry | {"is_complete": entry["complete"], "is_replicated": entry["replicated"],
-                            "upload_id": entry["sha256"]}
+        entries = [entry | {"is_complete": entry["complete"], "upload_id": entry["sha256"]}
                    for entry in map(json.loads, output.splitlines())
                    if truck or entry["truck"].startswith(self.truck_prefix)]
         return self._append_record(record | {"truck": truck, "entries": entries})
@@ -125,6 +124,12 @@ class HistoryRecorder:
         record, _ = self._run_query("remove", admin, "--truck", version.truck,
                                     "--sha256", version.sha256, "--", version.name)
         return self._append_record(record | version.get_fields())
+
+    def record_copy_loss(self, monotonic_ns: int = 0) -> None:
+        """Declares that a disk may have lacked synced data from `monotonic_ns` until now."""
+        self._append_record({"operation": "copy_loss", "outcome": "succeeded",
+                             "invoked_ns": max(0, monotonic_ns - self._start_ns),
+                             "answered_ns": self._read_clock()})
 
     def check_history(self) -> str:
         """Returns the checker's summary, and adds its violations to `errors`."""

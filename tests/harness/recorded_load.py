@@ -184,6 +184,7 @@ def main() -> int:
         finally:
             load.stop()
         load.read_everything(arguments.final_admin or arguments.admin)
+    recorder.record_copy_loss()  # The faults are unknown here.
     print(recorder.check_history(), *recorder.errors, sep="\n")
     return 1 if recorder.errors else 0
 

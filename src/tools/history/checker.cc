@@ -37,12 +37,13 @@ bool precedes(const Interval& first, const Interval& second) {
   return first.answered_at < second.invoked_at;
 }
 
-// Whether `first` must have the lower ordinal. A Seal that an agent has sent cannot be cancelled,
-// so it is concurrent with `send` until it commits.
+// Whether `first` must have the lower ordinal. An agent's attempt outlives its process, so it is
+// concurrent with `send` until its Seal is sent.
 bool is_ordered_before(const Upload& first, const Upload& second) {
   if (first.instance_number && second.instance_number) {
     return *first.instance_number != 0 && *first.instance_number < *second.instance_number;
   }
+  if (first.sealed_at < second.interval.invoked_at) return true;
   return precedes(first.interval, second.interval) &&
          (!first.instance_number || first.outcome == Outcome::kSucceeded);
 }
@@ -55,6 +56,7 @@ struct VersionHistory {
   bool is_hash_declared = false;  // By `send`, so that the hash also selects a prefix.
   std::vector<const Upload*> attempts;
   Effects uploads;
+  Effects copy_losses;
   std::vector<const Remove*> removes;
   std::vector<Observation> observations;
   // At some moment of each, this was the complete version with the highest ordinal.
@@ -92,6 +94,7 @@ class Checker {
  public:
   CheckResult check(const History& history) {
     for (const Upload& upload : history.uploads) add_attempt(upload);
+    for (const CopyLoss& loss : history.copy_losses) add_copy_loss(loss);
     for (const Upload& upload : history.uploads) add_upload(upload);
     for (const Remove& remove : history.removes) add_remove(remove);
     for (const Get& get : history.gets) add_get(get);
@@ -140,8 +143,8 @@ class Checker {
                    });
   }
 
-  // An offset equal to the size does not tell whether the upload is complete. An upload's offset is
-  // only a lower bound, since a write needs no current replica.
+  // An offset equal to the size does not tell whether the upload is complete. During a CopyLoss an
+  // upload's offset is only a lower bound, since a write needs no current replica.
   void observe_offset(const Version& version, Interval interval, std::uint64_t offset,
                       const Upload* upload) {
     VersionHistory& record = versions_[version];
@@ -152,9 +155,13 @@ class Checker {
                          offset, record.size));
       return;
     }
+    const bool is_lower_bound =
+        upload != nullptr &&
+        overlaps(record.copy_losses, interval.invoked_at, interval.answered_at);
     record.observations.push_back(
-        {interval, offset, upload || record.sealed_sizes.contains(offset) ? kComplete : offset,
-         source, upload});
+        {interval, offset,
+         is_lower_bound || record.sealed_sizes.contains(offset) ? kComplete : offset, source,
+         upload});
   }
 
   void add_attempt(const Upload& upload) {
@@ -167,6 +174,11 @@ class Checker {
     if (record.sha256.empty() || upload.outcome == Outcome::kSucceeded) {
       record.sha256 = upload.sha256;
     }
+  }
+
+  void add_copy_loss(const CopyLoss& loss) {
+    if (loss.version) return versions_[*loss.version].copy_losses.push_back(loss.interval);
+    for (auto& [version, record] : versions_) record.copy_losses.push_back(loss.interval);
   }
 
   void add_upload(const Upload& upload) {
@@ -264,31 +276,34 @@ class Checker {
       return;
     }
     const std::uint64_t size = found->second.size;
+    const std::uint64_t offset = entry.committed_offset.value_or(0);
     const bool is_size_valid = !entry.size || found->second.sealed_sizes.contains(*entry.size);
-    const bool is_offset_valid = entry.is_complete
-                                     ? entry.committed_offset == entry.size
-                                     : entry.committed_offset <= entry.size.value_or(size);
+    const bool is_offset_valid =
+        entry.is_complete ? offset == entry.size : offset <= entry.size.value_or(size);
     if (!is_unique || !is_offset_valid || !is_size_valid ||
         list.truck.value_or(entry.version.truck) != entry.version.truck) {
-      report(
-          Rule::kInvalidAnswer, entry.version,
-          fmt::format("list at {} for truck={} has an entry with is_unique={} size={} (expected "
-                      "{}) committed_offset={} is_complete={}",
-                      describe(list.interval), list.truck.value_or("any"), is_unique,
-                      entry.size.value_or(size), size, entry.committed_offset, entry.is_complete));
+      report(Rule::kInvalidAnswer, entry.version,
+             fmt::format("list at {} for truck={} has an entry with is_unique={} size={} (expected "
+                         "{}) committed_offset={} is_complete={}",
+                         describe(list.interval), list.truck.value_or("any"), is_unique,
+                         entry.size.value_or(size), size, offset, entry.is_complete));
       return;
     }
-    const Progress progress = entry.is_complete ? kComplete : entry.committed_offset;
-    found->second.observations.push_back(
-        {list.interval, entry.is_replicated ? progress : 0, progress, "list"});
+    if (!entry.committed_offset) return;
+    const Progress progress = entry.is_complete ? kComplete : offset;
+    found->second.observations.push_back({list.interval, progress, progress, "list"});
   }
 
   // The reports of one upload are sequential, although their intervals begin together.
   void check_report_order(const Upload& upload) {
+    const VersionHistory& record = versions_[upload.version];
     Observation highest{.interval = upload.interval, .upload = &upload};
     for (const OffsetReport& offset_report : upload.reports) {
-      if (offset_report.offset < highest.minimum && !offset_report.is_resume_offset &&
-          !versions_[upload.version].may_be_removed(highest, offset_report.received_at)) {
+      const bool may_fall =
+          offset_report.is_resume_offset &&
+          overlaps(record.copy_losses, upload.interval.invoked_at, offset_report.received_at);
+      if (offset_report.offset < highest.minimum && !may_fall &&
+          !record.may_be_removed(highest, offset_report.received_at)) {
         report(Rule::kLostData, upload.version,
                fmt::format("the committed offset fell from {} to {} in {}", highest.minimum,
                            offset_report.offset,

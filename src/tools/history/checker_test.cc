@@ -74,8 +74,28 @@ TEST_F(CheckerTest, AcceptsUnavailableAndConcurrentNotFound) {
   EXPECT_THAT(find_violated_rules(), IsEmpty());
 }
 
-TEST_F(CheckerTest, AcceptsALowerResumeOffsetButNoShorterAnswer) {
+TEST_F(CheckerTest, RejectsResumeOffsetBelowTheCommitOfAnEarlierUpload) {
+  add_prefix(0, 1, "x", 50);
+  add_upload(4, 6, "x", Outcome::kUnknown).reports = {{at(5), 10, true}};
+  history_.copy_losses = {{{at(2), at(3)}}, {{at(2)}, make_version("y")}};
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+  history_.copy_losses.push_back({{at(2)}, make_version("x")});
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+}
+
+TEST_F(CheckerTest, AcceptsListEntryWithoutOffsetButNoLowerOffset) {
+  add_prefix(0, 1, "x", 10);
+  add_list(2, 3, {{make_version("x"), kSize, 50}});
+  add_list(4, 5, {{make_version("x"), kSize}});
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  add_list(6, 7, {{make_version("x"), kSize, 10}});
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+}
+
+TEST_F(CheckerTest, CopyLossPermitsALowerResumeOffsetButNoShorterAnswer) {
   add_upload(0, 3, "x", Outcome::kUnknown).reports = {{at(1), 50}, {at(2), 10, true}};
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+  history_.copy_losses.push_back({{at(1)}});
   EXPECT_THAT(find_violated_rules(), IsEmpty());
   add_get(4, 5, "x", 10).allows_partial = true;
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
@@ -207,6 +227,15 @@ TEST_F(CheckerTest, OrdersTheFilesOfAnAgentByTheirAppearance) {
   add_get(6, 7, "x");
   EXPECT_THAT(find_violated_rules(), IsEmpty());
   history_.uploads.back().instance_number = 2;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
+}
+
+TEST_F(CheckerTest, RejectsSealOfAnAgentThatOvertakesALaterSend) {
+  add_upload(0, 5, "x", Outcome::kUnknown).instance_number = 1;
+  add_upload(2, 3, "y");
+  add_get(6, 7, "x");
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  history_.uploads.front().sealed_at = at(1);
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kStaleVersion));
 }
 

@@ -42,7 +42,7 @@ enum class Outcome : std::uint8_t {
 struct OffsetReport {
   TimePoint received_at;
   std::uint64_t offset = 0;
-  bool is_resume_offset = false;  // It may be below an earlier report.
+  bool is_resume_offset = false;  // After a CopyLoss it may be below an earlier report.
 };
 
 // One attempt. Its interval ends when the sender learns the outcome, gives up or dies. An agent's
@@ -56,7 +56,8 @@ struct Upload {
   std::vector<OffsetReport> reports;  // In the order received.
   // Only for an agent's upload: it rises with each file that appears in the spool. 0 if unknown.
   std::optional<std::uint64_t> instance_number;
-  bool may_complete = true;  // False if no server has received its Seal.
+  bool may_complete = true;      // False if no server has received its Seal.
+  TimePoint sealed_at = kNever;  // Only for an agent's upload: when a server first received that.
 };
 
 struct Remove {
@@ -79,10 +80,9 @@ struct Get {
 
 struct ListEntry {
   Version version;
-  std::optional<std::uint64_t> size;  // An unsealed version has none.
-  std::uint64_t committed_offset = 0;
+  std::optional<std::uint64_t> size;              // An unsealed version has none.
+  std::optional<std::uint64_t> committed_offset;  // Empty if it is unavailable.
   bool is_complete = false;
-  bool is_replicated = true;  // Otherwise the entry states that its offset is only an upper bound.
 };
 
 // Only answered lists are recorded.
@@ -92,11 +92,19 @@ struct List {
   std::vector<ListEntry> entries;
 };
 
+// A replica may lack bytes that it had synced: a fault has damaged its disk, or it has evicted
+// them. An upload can then open below its committed offset, so that the truck sends them again.
+struct CopyLoss {
+  Interval interval;
+  std::optional<Version> version;  // Empty for all.
+};
+
 struct History {
   std::vector<Upload> uploads;
   std::vector<Remove> removes;
   std::vector<Get> gets;
   std::vector<List> lists;
+  std::vector<CopyLoss> copy_losses;
 };
 
 }  // namespace haul::history

@@ -80,9 +80,11 @@ Get read_get(const json& record) {
 List read_list(const json& record) {
   List list{read_interval(record), read_optional_text(record, "truck")};
   for (const json& entry : record.at("entries")) {
-    list.entries.push_back({read_version(entry), read_optional_count(entry, "size"),
-                            read_count(entry, "committed_offset"), entry.at("is_complete"),
-                            entry.value("is_replicated", true)});
+    ListEntry& listed = list.entries.emplace_back(
+        ListEntry{read_version(entry), read_optional_count(entry, "size")});
+    if (entry.at("committed_offset").is_null() && entry.at("is_complete").is_null()) continue;
+    listed.committed_offset = read_count(entry, "committed_offset");
+    listed.is_complete = entry.at("is_complete");
   }
   return list;
 }
@@ -98,9 +100,11 @@ void add_record(const json& record, History& history) {
     history.gets.push_back(read_get(record));
   } else if (operation == "list") {
     history.lists.push_back(read_list(record));
+  } else if (operation == "copy_loss") {
+    history.copy_losses.push_back({read_interval(record)});
   } else {
-    throw std::invalid_argument(
-        fmt::format("operation is \"{}\", expected upload, remove, get or list", operation));
+    throw std::invalid_argument(fmt::format(
+        "operation is \"{}\", expected upload, remove, get, list or copy_loss", operation));
   }
 }
 

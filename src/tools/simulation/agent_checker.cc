@@ -70,6 +70,7 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
   }
   history::Upload& upload = world_.get_history().uploads[record.history_index];
   upload.may_complete = true;
+  upload.sealed_at = std::min(upload.sealed_at, world_.get_time());
   upload.size = seal.size;
   upload.sha256 = to_hex(seal.sha256);
   if (record.instances.size() == 1) upload.instance_number = record.instances.front()->number;
@@ -96,6 +97,9 @@ void AgentChecker::handle_completion(const CommitReport& report) {
 }
 
 void AgentChecker::handle_fork(const upload::VersionKey& key) {
+  if (forked_keys_.insert(key).second) {
+    world_.get_history().copy_losses.push_back({{world_.get_time()}, to_version(key)});
+  }
   if (!may_fork(key)) world_.report_violation(describe_key(key) + " was sent with two contents");
 }
 

@@ -46,6 +46,7 @@ class AgentChecker final : public StreamObserver {
   std::string truck_;
   std::map<AttemptKey, Attempt> attempts_;
   std::vector<upload::VersionKey> keys_;
+  std::set<upload::VersionKey> forked_keys_;
   TimePoint repetition_end_ = TimePoint::min();
   TimePoint fork_end_ = TimePoint::min();
 };

@@ -183,6 +183,7 @@ class Auditor {
     std::deque<SyncedState> disks = read_disks();
     return std::ranges::all_of(world_.get_files().list_keys(), [&](const upload::VersionKey& key) {
       const history::ListEntry* entry = find_list_entry(key);
+      if (entry && !entry->committed_offset) return false;
       return !entry || std::ranges::any_of(disks, [&](SyncedState& disk) {
         const storage::UploadState state =
             disk.find_record(key).value_or(storage::UploadRecord{}).state;
@@ -200,8 +201,7 @@ class Auditor {
     std::deque<SyncedState> disks = read_disks();
     for (const upload::VersionKey& key : world_.get_files().list_keys()) {
       const history::ListEntry* entry = find_list_entry(key);
-      if (!entry || entry->committed_offset == 0 || !entry->is_replicated ||
-          replicated_versions_.contains(key))
+      if (!entry || entry->committed_offset.value_or(0) == 0 || replicated_versions_.contains(key))
         continue;
       // Restored agent state has sent two contents under this id, so no prefix is the right one.
       if (!entry->is_complete && world_.get_files().is_forked(key)) continue;
@@ -209,18 +209,18 @@ class Auditor {
       std::string copies;
       for (SyncedState& disk : disks) {
         const SyncedPrefix prefix = disk.find_prefix(world_.get_files(), key);
-        if (prefix.covers({entry->committed_offset, entry->is_complete})) ++count;
+        if (prefix.covers({*entry->committed_offset, entry->is_complete})) ++count;
         copies += " " + prefix.to_string();
       }
       const ClusterShape& shape = cluster_.get_shape();
-      const bool is_exported = has_object(key, entry->committed_offset);
+      const bool is_exported = has_object(key, *entry->committed_offset);
       const bool is_replicated = count >= std::min(shape.member_count, cluster::kReplicaCount);
       const bool is_safe = is_exported
                                ? is_replicated || shape.evicts
                                : is_replicated && !(shape.has_archive && entry->is_complete);
       if (!is_safe && !((count == 0 || has_damaged_only_disk()) && checker_.may_be_lost(key))) {
         return fmt::format("{} offset={} lacks a copy: is_exported={} and the disks have synced{}",
-                           describe_key(key), entry->committed_offset, is_exported, copies);
+                           describe_key(key), *entry->committed_offset, is_exported, copies);
       }
       replicated_versions_.insert(key);
     }
@@ -257,12 +257,23 @@ class Auditor {
 
   // Another version may have an object with the same bytes.
   bool has_own_object(const upload::VersionKey& key, std::uint64_t size) {
-    if (!has_object(key, size)) return false;
-    std::deque<SyncedState> disks = read_disks();
-    return !std::ranges::any_of(disks, [&](SyncedState& disk) {
-      const auto record = disk.find_record(key);
-      return record && !record->state.exports.empty() && record->state.find_object() == nullptr;
+    const auto objects = cluster_.get_archive().find_objects(key, size);
+    const bool has_lost_object = std::ranges::any_of(objects, [&](const ArchivedObject* object) {
+      return object->is_damaged && std::ranges::none_of(objects, [&](const ArchivedObject* other) {
+               return other->is_present() && other->key == object->key;
+             });
     });
+    return std::ranges::any_of(objects, [&](const ArchivedObject* object) {
+      return object->is_present() && !(has_lost_object && matches_other_version(*object, key));
+    });
+  }
+
+  bool matches_other_version(const ArchivedObject& object, const upload::VersionKey& key) {
+    return std::ranges::any_of(
+        world_.get_files().list_keys(), [&](const upload::VersionKey& other) {
+          return other != key &&
+                 std::ranges::count(cluster_.get_archive().find_objects(other, 0), &object) > 0;
+        });
   }
 
   const history::ListEntry* find_list_entry(const upload::VersionKey& key) {

@@ -72,7 +72,23 @@ void ClusterFaults::heal_everything() {
     cluster_.get_server(index).get_disk().get_conditions() = {};
   }
   timeline_.end_faults();
+  if (!may_need_declaration()) return timeline_.log_event("no server is declared lost");
   for (const std::size_t index : std::set(destroyed_servers_)) declare_server_lost(index);
+}
+
+// The drain of one destroyed server must end by itself, unless another server has restarted or
+// the membership has changed again. See docs/cluster.md.
+bool ClusterFaults::may_need_declaration() const {
+  return destroyed_servers_.size() != 1 || surviving_process_ids_ != list_process_ids();
+}
+
+std::vector<std::uint64_t> ClusterFaults::list_process_ids() const {
+  std::vector<std::uint64_t> ids;
+  for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
+    const SimulatedServer& server = cluster_.get_server(index);
+    if (server.is_running()) ids.push_back(server.get_process_id());
+  }
+  return ids;
 }
 
 // The cluster waits for a server that may hold the only copy until an operator declares it lost.
@@ -310,6 +326,7 @@ void ClusterFaults::cut_map_service(std::size_t index) {
 }
 
 void ClusterFaults::change_membership(std::size_t index) {
+  surviving_process_ids_.clear();
   if (started_server_count_ < cluster_.get_server_count() && random_.draw_bool(0.5) &&
       !cluster_.get_map_service().is_in_handoff()) {
     const bool is_added = cluster_.add_server(started_server_count_);
@@ -327,11 +344,13 @@ void ClusterFaults::change_membership_in_partition(std::size_t index) {
 
 void ClusterFaults::destroy_server(std::size_t index) {
   index = cluster_.get_damaged_server().value_or(index);
+  const bool was_healthy = cluster_.is_healthy();
   if (!cluster_.get_map_service().drain_server(get_server_name(index), random_.draw_bool(0.5))) {
     return;
   }
   cluster_.crash_server(index, CrashKind::kWipe);
   destroyed_servers_.insert(index);
+  if (was_healthy) surviving_process_ids_ = list_process_ids();
   timeline_.log_event(get_server_name(index) + " is destroyed and drained");
 }
 
@@ -339,6 +358,7 @@ void ClusterFaults::restore_map_service(std::size_t /*index*/) {
   const cluster::ClusterMap& backup = map_backups_[random_.draw_below(map_backups_.size())];
   timeline_.log_event(fmt::format("etcd goes back from map version {} to {}",
                                   cluster_.get_map_service().get_map().version, backup.version));
+  surviving_process_ids_.clear();
   cluster_.get_map_service().restore_backup(backup);
 }
 
@@ -356,6 +376,37 @@ void ClusterFaults::kill_truck(std::size_t /*index*/) {
   timeline_.begin_fault(
       fmt::format("send process {} is {}", index, is_cancelled ? "cancelled" : "killed"),
       [this, index] { cluster_.get_truck(index).start_process(); });
+}
+
+void schedule_failover_to_lagging_replica(SimulatedCluster& cluster, FaultTimeline& timeline,
+                                          Duration duration) {
+  RandomSource& random = timeline.get_random();
+  const std::vector<std::size_t> replicas = cluster.list_servers_by_preference("truck-0");
+  const std::size_t rank = random.draw_below(cluster::kReplicaCount);
+  const std::size_t stopped = replicas[(rank + 1 + random.draw_below(2)) % cluster::kReplicaCount];
+  storage::SimulatedDisk& disk = cluster.get_server(replicas[rank]).get_disk();
+  disk.get_conditions().capacity_bytes = disk.get_used_bytes();
+  timeline.begin_fault(
+      "the disk of " + get_server_name(replicas[rank]) + " is full",
+      [&disk] { disk.get_conditions() = {}; }, duration);
+  const auto stop_server = [&cluster, &timeline, stopped] {
+    cluster.crash_server(stopped, CrashKind::kKill);
+    timeline.begin_fault(
+        get_server_name(stopped) + " and each send process are killed",
+        [&cluster, stopped] {
+          if (const Expected<> started = cluster.start_server(stopped); !started) {
+            cluster.get_world().report_violation("a server cannot start: " +
+                                                 started.error().message);
+          }
+        },
+        1s);
+    for (std::size_t index = 0; index < cluster.get_shape().get_process_count(); ++index) {
+      cluster.get_truck(index).kill_process();
+      cluster.get_truck(index).start_process();
+    }
+  };
+  cluster.get_world().get_scheduler().call_after(
+      draw_log_uniform(random, duration / 8, duration / 2), stop_server);
 }
 
 }  // namespace haul::simulation

@@ -25,6 +25,8 @@ class ClusterFaults {
   std::vector<FaultInjector> list_faults();
   void inject_next_fault();
   void inject_fault();
+  [[nodiscard]] bool may_need_declaration() const;
+  [[nodiscard]] std::vector<std::uint64_t> list_process_ids() const;
   void declare_server_lost(std::size_t index);
   void restart_server(std::size_t index);
   void set_link_for_a_period(std::size_t from, std::size_t to, LinkState state);
@@ -65,9 +67,16 @@ class ClusterFaults {
   std::vector<cluster::ClusterMap> map_backups_;
   std::map<std::size_t, std::vector<std::shared_ptr<const storage::DiskImage>>> snapshots_;
   std::set<std::size_t> destroyed_servers_;
+  // Since a destruction in a healthy cluster. Empty once the membership changes again.
+  std::vector<std::uint64_t> surviving_process_ids_;
   // A flipped bit may stay undetected while the cluster is healthy.
   bool has_latent_damage_ = false;
   bool is_healed_ = false;
 };
+
+// Within `duration`, uploads commit without one server, whose disk is full. Then another server
+// stops, and the uploads reopen. FaultTimeline::end_faults() ends both faults.
+void schedule_failover_to_lagging_replica(SimulatedCluster& cluster, FaultTimeline& timeline,
+                                          Duration duration);
 
 }  // namespace haul::simulation

@@ -12,6 +12,22 @@ DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, double check_pro
       check_probability_(check_probability),
       random_(world_.draw_seed()) {}
 
+void DurabilityChecker::record_disk_fault(std::size_t server_index) {
+  damaged_server_indexes_.insert(server_index);
+  world_.get_history().copy_losses.push_back({{world_.get_time()}});
+}
+
+void DurabilityChecker::end_disk_faults() {
+  for (auto& [interval, version] : world_.get_history().copy_losses) {
+    if (!version) interval.answered_at = std::min(interval.answered_at, world_.get_time());
+  }
+}
+
+void DurabilityChecker::record_reservation(const Reservation& reservation) {
+  reservation_times_[{reservation.key, reservation.ordinal}] = reservation.requested_at;
+  log_event(reservation.key, fmt::format("ordinal={} is reserved", reservation.ordinal.value));
+}
+
 void DurabilityChecker::record_open(const upload::VersionKey& key, upload::Ordinal ordinal) {
   if (first_open_times_.try_emplace({key, ordinal}, world_.get_time()).second) {
     log_event(key, fmt::format("ordinal={} is opened", ordinal.value));
@@ -75,6 +91,7 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
   const auto objects = cluster_.get_archive().find_objects(key, record.copy.get_intact_size());
   if (reason == storage::DropReason::kEvicted ||
       (reason == storage::DropReason::kHandedOff && !objects.empty())) {
+    world_.get_history().copy_losses.push_back({{world_.get_time()}, to_version(key)});
     evictions_[key].push_back(
         {server_index, record.copy.get_stored_size(),
          may_be_removed(key) ? record.state.removed_attempt.ordinal : upload::Ordinal()});
@@ -92,7 +109,8 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
       if (is_unsealed_fork || read_copy().size < record.copy.get_stored_size()) return;
       return report("as mismatched, but they are the truck's");
     case storage::DropReason::kRemoved:
-      if (!may_be_removed(key, record.state.latest_attempt.ordinal)) {
+      if (!may_be_removed(key, record.state.latest_attempt.ordinal) &&
+          !may_be_removed_before_open(key, record.state.latest_attempt.ordinal)) {
         report("as removed, but no operator ordered that");
       }
       return;
@@ -150,12 +168,24 @@ std::string DurabilityChecker::describe_events(const upload::VersionKey& key) co
 
 bool DurabilityChecker::may_be_removed(const upload::VersionKey& key,
                                        upload::Ordinal ordinal) const {
-  const SeededFile* file = world_.get_files().find_file(key);
   const auto first_open = first_open_times_.find({key, ordinal});
+  return has_removal_since(
+      key, first_open == first_open_times_.end() ? TimePoint() : first_open->second);
+}
+
+bool DurabilityChecker::may_be_removed_before_open(const upload::VersionKey& key,
+                                                   upload::Ordinal ordinal) const {
+  const auto reservation = reservation_times_.find({key, ordinal});
+  const auto reported = reported_versions_.find(key);
+  return reservation != reservation_times_.end() && has_removal_since(key, reservation->second) &&
+         (reported == reported_versions_.end() ||
+          !reported->second.attempt_offsets.contains(ordinal));
+}
+
+bool DurabilityChecker::has_removal_since(const upload::VersionKey& key, TimePoint time) const {
+  const SeededFile* file = world_.get_files().find_file(key);
   return std::ranges::any_of(world_.get_history().removes, [&](const history::Remove& remove) {
-    if (first_open != first_open_times_.end() && remove.interval.answered_at < first_open->second) {
-      return false;
-    }
+    if (remove.interval.answered_at < time) return false;
     const history::Selector& selector = remove.selector;
     return remove.outcome != history::Outcome::kNotFound && selector.truck == key.truck &&
            selector.name == key.name &&
@@ -191,8 +221,6 @@ bool DurabilityChecker::may_depend_on_object(const upload::VersionKey& key,
       for (const auto& [ordinal, attempt_offset] : version.attempt_offsets) {
         if (ordinal > eviction.removed_ordinal) offset = std::max(offset, attempt_offset);
       }
-      // Bytes that no truck was told of may have been on this disk alone.
-      if (offset == 0) return true;
       if (offset <= eviction.size) server_indexes.insert(eviction.server_index);
     }
   }

@@ -29,12 +29,14 @@ class DurabilityChecker {
   // `observer` learns of each completion and each freed copy. It must only schedule work.
   void set_observer(std::function<void()> observer) { observer_ = std::move(observer); }
 
+  void record_reservation(const Reservation& reservation);
   void record_open(const upload::VersionKey& key, upload::Ordinal ordinal);
   void check_commit(const CommitReport& report);
   void check_dropped_copy(std::size_t server_index, const storage::UploadRecord& record,
                           storage::DropReason reason);
   void check_deleted_object(const ArchivedObject& object);
-  void record_disk_fault(std::size_t server_index) { damaged_server_indexes_.insert(server_index); }
+  void record_disk_fault(std::size_t server_index);
+  void end_disk_faults();
 
   [[nodiscard]] const std::map<upload::VersionKey, ReportedVersion>& get_reported_versions() const {
     return reported_versions_;
@@ -58,6 +60,10 @@ class DurabilityChecker {
   };
 
   void log_event(const upload::VersionKey& key, const std::string& event);
+  [[nodiscard]] bool has_removal_since(const upload::VersionKey& key, TimePoint time) const;
+  // A `send` that began before a removal ended, and whose Open arrived afterwards.
+  [[nodiscard]] bool may_be_removed_before_open(const upload::VersionKey& key,
+                                                upload::Ordinal ordinal) const;
   // The highest that was reported to an attempt which no removal can cover.
   [[nodiscard]] std::uint64_t get_protected_offset(const upload::VersionKey& key);
   // The Seal that a truck was told, or else the one in `record`.
@@ -80,6 +86,7 @@ class DurabilityChecker {
   std::map<upload::VersionKey, ReportedVersion> reported_versions_;
   std::map<upload::VersionKey, std::vector<Eviction>> evictions_;
   std::map<std::pair<upload::VersionKey, upload::Ordinal>, TimePoint> first_open_times_;
+  std::map<std::pair<upload::VersionKey, upload::Ordinal>, TimePoint> reservation_times_;
   std::map<upload::VersionKey, std::string> event_logs_;
   std::set<std::size_t> damaged_server_indexes_;  // At any time of the run.
 };

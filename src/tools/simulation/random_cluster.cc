@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kFaultPhaseDuration = 20s;
 constexpr Duration kRebuildPhaseDuration = 8s;
+constexpr Duration kBackupAge = 3s;
+constexpr Duration kFailoverPhaseDuration = 4s;
 
 std::vector<AgentShape> draw_agents(RandomSource& random) {
   std::vector<AgentShape> agents(1 + random.draw_below(3));
@@ -83,17 +85,33 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
   faults.heal_everything();
   std::size_t observation_count = audit_cluster(cluster);
 
-  std::optional<ClusterLoad> second_load;
+  std::deque<ClusterLoad> later_loads;
+  const auto run_audited_load = [&](Duration duration) {
+    later_loads.emplace_back(cluster, cluster.get_world().get_time() + duration);
+    cluster.run_for(duration);
+    timeline.end_faults();
+    observation_count = audit_cluster(cluster);
+  };
   if (shape.evicts && timeline.get_random().draw_bool(0.3) && wait_for_export(cluster)) {
     timeline.log_event("every disk is lost");
     cluster.lose_all_disks();
     for (SimulatedAgent& agent : cluster.get_agents()) {
       if (timeline.get_random().draw_bool(0.5)) wipe_state(agent, timeline);
     }
-    second_load.emplace(cluster, cluster.get_world().get_time() + kRebuildPhaseDuration);
-    cluster.run_for(kRebuildPhaseDuration);
-    timeline.end_faults();
-    observation_count = audit_cluster(cluster);
+    run_audited_load(kRebuildPhaseDuration);
+  } else if (shape.evicts && timeline.get_random().draw_bool(0.3)) {
+    timeline.log_event("every disk is backed up");
+    const SimulatedCluster::Backup backup = cluster.back_up_all_disks();
+    run_audited_load(kBackupAge);
+    if (wait_for_export(cluster)) {
+      timeline.log_event("every disk is restored");
+      cluster.restore_all_disks(backup);
+      run_audited_load(kRebuildPhaseDuration);
+    }
+  } else if (!cluster.is_single_server() && !cluster.get_damaged_server() &&
+             timeline.get_random().draw_bool(0.5)) {
+    schedule_failover_to_lagging_replica(cluster, timeline, kFailoverPhaseDuration);
+    run_audited_load(kFailoverPhaseDuration);
   }
 
   const history::History& history = cluster.get_world().get_history();

@@ -75,6 +75,8 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
   SimulatedServerConfig config{.index = index,
                                .costs = shape_.costs,
                                .upload = {.open_credit_budget = shape_.open_credit_budget}};
+  config.handle_reservation =
+      std::bind_front(&DurabilityChecker::record_reservation, &durability_checker_);
   config.handle_open = std::bind_front(&DurabilityChecker::record_open, &durability_checker_);
   config.handle_commit = std::bind_front(&DurabilityChecker::check_commit, &durability_checker_);
   config.handle_drop =
@@ -188,10 +190,17 @@ void SimulatedCluster::crash_server(std::size_t index, CrashKind kind) {
   }
 }
 
-void SimulatedCluster::lose_all_disks() {
+SimulatedCluster::Backup SimulatedCluster::back_up_all_disks() {
+  Backup backup;
+  for (Host& host : hosts_) backup.push_back(host.server.get_disk().take_snapshot());
+  return backup;
+}
+
+void SimulatedCluster::restore_all_disks(const Backup& backup) {
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     if (!get_server(index).is_running()) continue;
     crash_server(index, CrashKind::kWipe);
+    if (!backup.empty()) get_server(index).get_disk().restore_snapshot(*backup[index]);
     world_.get_scheduler().call_after(draw_log_uniform(random_, 100ms, 3s), [this, index] {
       HAUL_CHECK(start_server(index).has_value());
     });

@@ -86,11 +86,15 @@ class SimulatedCluster {
   Expected<> start_server(std::size_t index);
   void crash_server(std::size_t index, CrashKind kind);
   // Wipes and restarts every running server, so that only the archive remains.
-  void lose_all_disks();
+  void lose_all_disks() { restore_all_disks({}); }
+  using Backup = std::vector<std::shared_ptr<const storage::DiskImage>>;
+  Backup back_up_all_disks();
+  // Restarts every running server on its disk in `backup`, or on an empty one.
+  void restore_all_disks(const Backup& backup);
   // Declares that this disk may have lost synced data, which P7 allows of one server at a time.
   void set_damaged_server(std::optional<std::size_t> index) {
     damaged_server_ = index;
-    if (index) durability_checker_.record_disk_fault(*index);
+    index ? durability_checker_.record_disk_fault(*index) : durability_checker_.end_disk_faults();
   }
   [[nodiscard]] std::optional<std::size_t> get_damaged_server() const { return damaged_server_; }
   // Both directions of the links to every other server.

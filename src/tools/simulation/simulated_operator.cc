@@ -108,7 +108,8 @@ void SimulatedOperator::list_page(catalog::Catalog& catalog,
         const bool has_final_size = entry.is_complete() || world_.get_files().find_file(entry.key);
         state->record.entries.push_back(
             {to_version(entry.key), has_final_size ? std::optional(entry.size) : std::nullopt,
-             entry.committed_offset, entry.is_complete(), entry.is_replicated});
+             entry.is_replicated ? std::optional(entry.committed_offset) : std::nullopt,
+             entry.is_replicated && entry.is_complete()});
       }
       state->query.after = page->next;
       if (page->next) return list_page(catalog, state);

@@ -38,6 +38,7 @@ struct SimulatedServer::Process {
   std::deque<std::function<void(cluster::Node&)>> actions;
   std::deque<std::function<void()>> packet_deliveries;
   std::map<ingest::WriterId, CommitReport> writers;
+  std::map<ingest::WriterId, Reservation> reservations;
   std::map<ingest::WriterId, std::size_t> content_indexes;  // See FileLibrary::extend_stream().
 };
 
@@ -256,6 +257,9 @@ void SimulatedServer::inspect_request(const ingest::IngestRequest& request) {
       world_.report_violation(
           fmt::format("P1: the server opened {}, which no truck sent", describe_key(open->key)));
     }
+  } else if (const auto* reserve = std::get_if<ingest::ReserveRequest>(&request.body)) {
+    process_->reservations[request.writer_id] = {
+        {reserve->truck, reserve->name, reserve->upload_id}, world_.get_time()};
   } else if (const auto* append = std::get_if<ingest::AppendRequest>(&request.body)) {
     inspect_append(request.writer_id, *append);
   } else if (const auto* seal = std::get_if<ingest::SealRequest>(&request.body)) {
@@ -293,6 +297,11 @@ void SimulatedServer::inspect_opening(ingest::WriterId writer_id,
 }
 
 void SimulatedServer::inspect_reply(const ingest::IngestReply& reply) {
+  if (const auto* reserved = std::get_if<ingest::ReservedReply>(&reply.body)) {
+    Reservation& reservation = process_->reservations.at(reply.writer_id);
+    reservation.ordinal = reserved->ordinal;
+    if (config_.handle_reservation) config_.handle_reservation(reservation);
+  }
   const auto writer = process_->writers.find(reply.writer_id);
   if (writer == process_->writers.end() || !config_.handle_commit) return;
   CommitReport& report = writer->second;

@@ -16,6 +16,12 @@
 
 namespace haul::simulation {
 
+struct Reservation {
+  upload::VersionKey key;
+  TimePoint requested_at;  // When the request reached the server.
+  upload::Ordinal ordinal;
+};
+
 // An offset or a completion that a truck is about to be told.
 struct CommitReport {
   upload::VersionKey key;
@@ -61,6 +67,7 @@ struct SimulatedServerConfig {
   std::map<std::string, StreamObserver*> stream_observers;  // By truck.
   // Called with each range that the upload server reads, after its bytes were verified.
   std::function<void(const SeededFile& file, std::uint64_t end_offset)> handle_delivery;
+  std::function<void(const Reservation&)> handle_reservation;
   std::function<void(const upload::VersionKey& key, upload::Ordinal ordinal)> handle_open;
   // Called with each offset and completion just before the upload server learns of it.
   std::function<void(const CommitReport& report)> handle_commit;
