@@ -1,20 +1,22 @@
 """S4: a server's key, without the authority's, suffices to revoke a truck everywhere.
 
 Steps: stop one of three servers. In its stead, run a server with a copy of its credentials, an
-empty data directory and `revoked_trucks = ["truck-1"]`. Stop that server too.
-Expected: the other two servers accept truck-1. Actual: both refuse it.
-Control: `revoked_trucks` is empty.
+empty data directory, and a list in which another authority revokes the serial number of truck-1.
+Replace it by the original server again.
+Expected: the other two servers, which never trusted that authority, accept truck-1.
+Actual: both refuse it. Control: the list is not installed.
 """
-import json
 import shutil
 from pathlib import Path
 
 from harness import (
+    HAUL,
     IS_CONTROL,
     Process,
     get_credentials,
     get_truck_options,
     require_condition,
+    run_command,
     run_haul,
     run_isolated,
     start_cluster,
@@ -31,8 +33,13 @@ def run_scenario():
     config = Path(f"{original.name}.toml").read_text()
     config = config.replace(str(credentials), "copied-credentials")
     config = config.replace(str(original.data_directory), "copied-data")
-    revoked_trucks = [] if IS_CONTROL else ["truck-1"]
-    config += f"[access]\nrevoked_trucks = {json.dumps(revoked_trucks)}\n"
+    run_command(HAUL, "credentials", "init", "--dir", "other-ca")
+    shutil.copytree("ca/issued", "other-ca/issued", dirs_exist_ok=True)  # Contains no key.
+    run_command(HAUL, "credentials", "revoke", "--dir", "other-ca", "--name", "truck-1")
+    with open("copied-credentials/ca.pem", "a") as authorities:
+        authorities.write(Path("other-ca/ca.pem").read_text())
+    if not IS_CONTROL:
+        shutil.copy("other-ca/crl.pem", "copied-credentials")
     Path("copy.toml").write_text(config)
     copy = Process("copy", [*original.command[:-1], "copy.toml"]).start()
     require_condition(original.is_ready, 40, "the readiness of the server with the copied key")
@@ -48,6 +55,7 @@ def run_scenario():
 
     wait_until(is_refused, 15)
     copy.stop()
+    original.start().wait_until_ready()
     results = [(result.returncode, result.stderr) for result in send_to_each_server()]
     return is_refused(), f"send: {results=}"
 
