@@ -7,6 +7,8 @@ namespace {
 // The next check of that copy therefore skips the bytes that this one has read.
 constexpr Duration kLongCheckDuration = 20s;
 constexpr Duration kLongCheckLifetime = 1h;
+// Well below the delay for which a truck leaves its server.
+constexpr Duration kCheckReportInterval = 250ms;
 // Damage lowers the resume offset, which ends a stream whose truck has discarded those bytes. A
 // read error in a prefix therefore counts as damage only once it has lasted this long, unless the
 // upload is closed and a replica can supply the bytes.
@@ -92,15 +94,20 @@ void CopyReader::check_copy(ActiveUpload& upload) {
   const TimePoint now = parts_.jobs.get_time();
   const auto previous = long_checks_.extract(upload.stored.copy_id);
   check_range(upload, previous && now < previous.mapped().expiry_time ? previous.mapped().size : 0,
-              now);
+              now, now + kCheckReportInterval);
 }
 
-void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoint start_time) {
+void CopyReader::check_range(ActiveUpload& upload, std::uint64_t offset, TimePoint start_time,
+                             TimePoint report_time) {
   if (offset >= upload.unchecked_size) return finish_check(upload, start_time);
+  if (check_observer_ && parts_.jobs.get_time() >= report_time) {
+    report_time = parts_.jobs.get_time() + kCheckReportInterval;
+    check_observer_(upload.get_key(), offset);
+  }
   read_with_retries(
       upload, offset, compute_retry_deadline(upload),
       [=, this, &upload](const Expected<CopyRange>& bytes) {
-        if (bytes) return check_range(upload, offset + bytes->data.size(), start_time);
+        if (bytes) return check_range(upload, offset + bytes->data.size(), start_time, report_time);
         upload.unchecked_size = 0;
         uploads_.resume_upload(upload);
         parts_.errors.record_error(describe_read_error(upload.get_key(), bytes.error()));

@@ -17,6 +17,7 @@ class CopyReader {
                  std::size_t needed_size = kMaxReadSize);
   // Reads back all of the upload's unchecked bytes. The upload is busy meanwhile.
   void check_copy(ActiveUpload& upload);
+  void set_check_observer(CheckObserver observer) { check_observer_ = std::move(observer); }
 
   void process(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -29,7 +30,8 @@ class CopyReader {
 
   void handle_read_error(const StoredRecord& stored, std::uint64_t offset, const Error& error,
                          Callback<CopyRange> callback);
-  void check_range(ActiveUpload& upload, std::uint64_t offset, TimePoint start_time);
+  void check_range(ActiveUpload& upload, std::uint64_t offset, TimePoint start_time,
+                   TimePoint report_time);
   void finish_check(ActiveUpload& upload, TimePoint start_time);
   // Repeats the read after ErrorCause::kIo, until `deadline`. Precondition: the upload is busy.
   void read_with_retries(const ActiveUpload& upload, std::uint64_t offset, TimePoint deadline,
@@ -39,6 +41,7 @@ class CopyReader {
   StoreParts parts_;
   UploadTable& uploads_;
   CopyRepair& repair_;
+  CheckObserver check_observer_;
   std::deque<std::pair<TimePoint, std::function<void()>>> retries_;
   std::map<std::uint64_t, LongCheck> long_checks_;  // By copy id.
 };

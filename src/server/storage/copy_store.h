@@ -64,6 +64,8 @@ enum class WriterPurpose : std::uint8_t { kUpload, kRepair };
 
 enum class DropReason : std::uint8_t { kEvicted, kMismatched, kRemoved, kHandedOff };
 
+using CheckObserver = std::function<void(const upload::VersionKey&, std::uint64_t checked_size)>;
+
 class CopyStore {
  public:
   virtual ~CopyStore() = default;
@@ -112,6 +114,9 @@ class CopyStore {
   // `observer` is called with the old record at the moment when the store decides to free a copy.
   // It must not call the store.
   virtual void add_drop_observer(std::function<void(const UploadRecord&, DropReason)> observer) = 0;
+  // `observer` is called a few times a second while a read-back advances. It must not call the
+  // store.
+  virtual void set_check_observer(CheckObserver observer) = 0;
 };
 
 }  // namespace haul::storage

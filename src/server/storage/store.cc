@@ -132,6 +132,9 @@ class DiskStore final : public Store {
   void add_drop_observer(std::function<void(const UploadRecord&, DropReason)> observer) override {
     editor_.add_drop_observer(std::move(observer));
   }
+  void set_check_observer(CheckObserver observer) override {
+    reader_.set_check_observer(std::move(observer));
+  }
 
   [[nodiscard]] Buffer get_metadata(const std::string& key) const override {
     return metadata_.get_metadata(key);

@@ -96,6 +96,11 @@ struct CommittedReply {
   std::uint64_t committed_offset = 0;
 };
 
+// The replicas are reading the stored bytes back, and have advanced. May precede OpenedReply.
+struct CheckedReply {
+  std::uint64_t checked_size = 0;
+};
+
 // The stored bytes match `seal`, and the attempt's completion is committed. Follows SealRequest and
 // OpenedReply, also for an empty or already complete version. Ends the writer.
 struct CompletedReply {
@@ -121,7 +126,7 @@ struct ReleasedReply {
 struct IngestReply {
   WriterId writer_id = 0;
   std::variant<ReservedReply, OpenedReply, CommittedReply, CompletedReply, FailedReply,
-               ReleasedReply>
+               ReleasedReply, CheckedReply>
       body;
 };
 

@@ -259,9 +259,16 @@ struct RecordFailure {
   HAUL_FIELDS(stream_offset)
 };
 
+// The server has read back this much of the stored bytes, which must precede Completed.
+struct Checked {
+  Handle handle = 0;
+  std::uint64_t checked_size = 0;
+  HAUL_FIELDS(handle, checked_size)
+};
+
 using ServerMessage = std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure,
                                    Receipt, Rejected, UploadReply, OpenCredit, Data, StreamReport,
-                                   DocumentPart, DocumentReceived, UnknownAlternative>;
+                                   DocumentPart, DocumentReceived, Checked, UnknownAlternative>;
 
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);

@@ -125,6 +125,12 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
   storage_wait_time_ = kNever;
   Entry& entry = *find_entry(writer.handle);
   entry.activity_time = now;
+  if (const auto* checked = std::get_if<ingest::CheckedReply>(&reply.body)) {
+    for (const SessionId id : entry.session_ids) {
+      append_frame(get_output(id).frames, Checked{writer.handle, checked->checked_size});
+    }
+    return;
+  }
   const UploadReply message = entry.upload.handle_reply(reply, context_.requests);
   if (!std::holds_alternative<ingest::OpenedReply>(reply.body) &&
       !std::holds_alternative<ingest::CommittedReply>(reply.body)) {
