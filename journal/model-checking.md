@@ -157,6 +157,7 @@ other 92, a safety search stops at its first violation. Every rule constant and 
 | growing | 2 bytes, 2 faults | 28,819 | 3 bytes | 698,959 |
 | reassembly | 3 ranges, 2 connections, 2 reassemblers | 128,651 | 4 ranges | 937,080 |
 | erasure | 1 version, 1 restored disk | 2,536 | | |
+| rebuild | 1 file, 2 faults of any replicas; or a single server with 3 of each | 180,579; 789 | 2 files | 10,000,180 |
 
 Every search in the table is complete. One other was not: `archive ATTEMPT_COUNT=3` with its liveness property reached a
 20-minute timeout without a violation.
@@ -168,3 +169,9 @@ passed the recommended fix in a complete search of 7,704,624 states. Liveness me
 **Not modelled:** the composition of the models; `--keep-exported`; objects of partial uploads; multipart uploads;
 repair per extent, and of a fork; the merge order of "exported" and "lost" records; webhook delivery; unwritable agent state;
 cluster ids; etcd; fleet control; the loss of two disks; more than one handoff; time.
+
+## 7. The rebuild, modelled for 0.2.1
+
+`rebuild.m` has the rules by which replicas decide to read manifests. They hold, and each of the eight has a configuration that fails
+without it. The model found no new bug, and confirms two limits that docs/export.md answers with `rebuild_index`: old hosts during an
+outage of the archive, and two old or empty replicas beside one that has missed a commit. It has one partition, one clock and no cluster id.
