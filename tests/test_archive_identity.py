@@ -1,8 +1,10 @@
 """Backups, empty mount points and shared archives: no server answers from an incomplete index."""
 
+import re
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -170,6 +172,75 @@ def test_a_return_to_the_previous_data_directory_counts_as_a_restore(testbed):
         tier.start()
         if moves_forward:
             files = export_files(tier, {"clip": 1000})
+    check_downloads(tier.servers[0], files)
+
+
+def find_restart_evidence(server):
+    """The file in /dev/shm with the position of the server's store."""
+    paths = [link.resolve() for link in Path(f"/proc/{server.process.pid}/fd").iterdir()]
+    [path] = [path for path in paths if path.parent == Path("/dev/shm") and path.is_file()]
+    return path
+
+
+def test_a_return_to_hosts_that_were_not_rebooted_reads_the_newer_manifests(testbed):
+    tier = IngestTier(testbed, make_config(S3Stub(testbed)), 3)
+    export_files(tier, {"first": 1000})
+    evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+    tier.kill()
+    evidence = {path: path.read_bytes() for path in evidence_paths}
+    backups = [shutil.copytree(server.data_directory, testbed.make_path("backup"))
+               for server in tier.servers]
+    tier.start()
+    files = export_files(tier, {"later": 1000})
+    tier.kill()
+    for server, backup, path in zip(tier.servers, backups, evidence_paths):
+        shutil.rmtree(server.data_directory)
+        backup.rename(server.data_directory)
+        path.write_bytes(evidence[path])
+    tier.start()
+    check_downloads(tier.servers[0], files)
+
+
+def test_a_restarted_cluster_accepts_uploads_while_the_archive_is_down(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), 3)
+    export_files(tier, {"first": 1000})
+    tier.kill()
+    stub.intercept_request = lambda request: make_error(503, "SlowDown")
+    tier.start()
+    tier.send_files(write_files(testbed, {"later": 1000}))
+    stub.intercept_request = lambda request: None
+    wait_for_eviction(tier)
+
+
+@pytest.mark.parametrize("keeps_new_id", [False, True])
+def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(testbed, keeps_new_id):
+    config = make_config(S3Stub(testbed))
+    tier = IngestTier(testbed, config, 3)
+    files = export_files(tier, {"clip": 1000})
+
+    def start_on_new_hosts(config):
+        tier.kill()
+        for marker_path in testbed.directory.rglob(".data-directory-*"):
+            marker_path.unlink()
+        tier.config_path.write_text(config)
+        start_on_empty_disks(tier)
+        wait_for_readiness(tier)
+
+    start_on_new_hosts("")
+    tier.kill()
+    tier.config_path.write_text(config)
+    for server in tier.servers:
+        server.start()
+    match = wait_until(lambda: re.search(r'cluster_id = "\w+"', str(read_status(tier.servers[0]))),
+                       "the refusal")
+    time.sleep(6)  # A restarted cluster waits for the archive for 5 s.
+    assert run_get(tier.servers[0], "clip").returncode == 75
+    if keeps_new_id:
+        tier.restart_with_config(config.replace("[export]\n", f"[export]\n{match[0]}\n"))
+        files = export_files(tier, {"other": 1000})
+    else:
+        start_on_new_hosts(config)
     check_downloads(tier.servers[0], files)
 
 

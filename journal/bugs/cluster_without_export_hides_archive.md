@@ -1,13 +1,21 @@
-# Replacement servers that start without [export] hide the archive (open)
+# Replacement servers that started without [export] hid the archive
 
 **Found by.** Independent test of the archive fixes.
 
-**How it showed.** Three empty replacement servers started once without `[export]`. With it, `get` then exits 3 for an exported
+**How it showed.** Three empty replacement servers started once without `[export]`. With it, `get` then exited 3 for an exported
 file.
 
-**Cause.** They formed a new cluster with a new id, which they keep.
+**Cause.** They formed a new cluster with a new id, and nothing compared that id with the archive.
 
-**Why it stays open.** [The fix for a single server](start_without_export_hides_archive.md) does not cover an id that members have
-agreed on. No fix was tried.
+**Fix.** Before a member first claims an archive, it lists the clusters there. If its own id is missing, was created by the present
+members, and another cluster had any of those members, it suspends the cluster and names both remedies: empty directories, or
+`export.cluster_id` with the new id.
 
-**Test.** `tests/known_issues/connectors/cluster_without_export_hides_archive.py`.
+**Rejected.** Adopting the archive's id, as [a single server does](start_without_export_hides_archive.md). No member knows that the others
+are empty, members with different ids drop each other's frames, and etcd has the new id.
+
+**Cost.** A few listings at a member's start until it has read or written a manifest. The operator must decide.
+
+**What remains.** [While the archive is down](old_hosts_deny_files_during_archive_outage.md), the servers cannot tell.
+
+**Test.** `test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file`.

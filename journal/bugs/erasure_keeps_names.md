@@ -6,7 +6,15 @@
 
 **Cause.** A tombstone has the key of its version, and must outlast every old disk and backup.
 
-**Why it stays open.** See [erasure_leaves_crashed_batches](erasure_leaves_crashed_batches.md). Hashed keys for tombstones were
-not tried.
+**Why it stays open.** No fix fits the formats and promises of 0.2. Neither design was built.
+
+- Forgetting the tombstone lets a late write bring the erased version back (`erasure LATE_MESSAGE=true` in `models/checks.txt`).
+- A tombstone under a hashed key means nothing to a 0.2.0 replica, which would keep and serve the content. Every release needs the plain
+  name and hash after the erasure: the scrub derives from them the key of an object whose PUT arrives late (X6), and an undelivered event
+  contains both (X7).
+- Either way the earlier manifests keep the name. Each holds many versions and has its hash in its key, and a version records only its
+  latest one. An erasure would have to read every manifest, and replace some while a rebuild may be listing them; that rebuild would
+  miss the other versions in them.
+- A server must recognize the name when an old disk presents it, so whoever has the disk could still confirm a guessed name.
 
 **Test.** `tests/known_issues/recorded_server/erasure_keeps_names.py`.

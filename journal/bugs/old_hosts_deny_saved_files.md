@@ -1,13 +1,26 @@
-# A cluster that returns to its old hosts denies newer files (open)
+# A cluster that returned to its old hosts denied newer files
 
 **Found by.** Independent test of the archive fixes, by reading; then reproduced.
 
-**How it showed.** After a move to new hosts and back, without a reboot of the old ones, `get` exits 3 for a file that was
+**How it showed.** After a move to new hosts and back, without a reboot of the old ones, `get` exited 3 for a file that was
 exported in between.
 
-**Cause.** A cluster reads the newer manifests only without [evidence of a plain
-restart](previous_data_directory_denies_saved_files.md), and the old hosts still have theirs.
+**Cause.** A cluster read the newer manifests only without [evidence of a plain
+restart](previous_data_directory_denies_saved_files.md), and the old hosts still had theirs.
 
-**Why it stays open.** Reading the manifests at every start of every member was not tried.
+**Fix.** A member starts with `needs_archive_check`, and tells its peers. If all replicas of a partition have it, they read the recent
+manifests before they answer, as a single server does. They stop waiting after 5 s without progress, and finish the pass when the
+archive returns. A rolling restart reads nothing. A 0.2.0 peer sends no such flag, and counts as checked.
 
-**Test.** `tests/known_issues/connectors/old_hosts_deny_saved_files.py`.
+A member that never exports would have read every manifest since its previous pass. It now advances its last manifest key once a minute
+while its peers export.
+
+**Rejected.** A pass at every start of every member: a pass suspends the whole cluster, so rolling restarts would break C3.
+
+**Cost.** After a restart of all replicas of a partition, the cluster reads up to two minutes of manifests before it answers, or waits
+5 s for an archive that is down. Their exports wait for the end of the pass. One field in `SourceStanding`.
+
+**What remains.** [The same return during an outage of the archive](old_hosts_deny_files_during_archive_outage.md).
+
+**Test.** `test_a_return_to_hosts_that_were_not_rebooted_reads_the_newer_manifests`,
+`test_a_restarted_cluster_accepts_uploads_while_the_archive_is_down`, `RebuildTest.AMemberThatExportsNothingSkipsOldManifests`, `models/rebuild.m`.

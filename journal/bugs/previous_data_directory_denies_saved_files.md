@@ -6,6 +6,6 @@
 
 **Fix.** It is named by the store's id.
 
-**What remains.** A cluster that returns to earlier hosts, which were not rebooted, still needs `rebuild_index`.
+**What remains.** [A return to earlier hosts](old_hosts_deny_saved_files.md) that were not rebooted was fixed later.
 
 **Test.** `test_a_return_to_the_previous_data_directory_counts_as_a_restore`.

@@ -61,6 +61,8 @@ class Archive {
   // Commits the states of the manifests. Called, again after a failure, when a disk that is empty
   // or may be old cannot get its history from other replicas; uploads and queries wait for it.
   virtual void restore_index(RestoreScope scope, Callback<> callback) = 0;
+  // Rises while restore_index() makes progress.
+  [[nodiscard]] virtual std::uint64_t get_restored_state_count() const = 0;
 };
 
 // What the exporter needs from the coordinator.
@@ -84,6 +86,9 @@ class Coordinator {
   [[nodiscard]] virtual std::optional<ClusterId> get_cluster_id() const = 0;
   // Identifies this server among a cluster's members, in a key. Empty while it is none of them.
   [[nodiscard]] virtual std::string get_member_tag() const = 0;
+  // The present members have created this cluster's id, and would not have if they had seen
+  // `cluster` in the archive. Requires a cluster id.
+  [[nodiscard]] virtual bool may_replace_cluster(const ArchivedCluster& cluster) const = 0;
   // The disk may be a backup, and neither its peers nor the archive have completed it yet.
   [[nodiscard]] virtual bool may_lack_history() const = 0;
   // While set on any server, no server answers an upload or a query, since "not found" and the

@@ -73,6 +73,10 @@ void CatchUpState::note_merge(ServerId peer, SourceStanding source) {
       has_unverified_history_ && std::ranges::any_of(own_partitions_, [&](PartitionIndex index) {
         return is_current(index) && has_only_unverified_sources(index);
       });
+  lacks_archive_check_ =
+      lacks_archive_check_ && std::ranges::any_of(own_partitions_, [&](PartitionIndex index) {
+        return is_current(index) && has_only_unchecked_sources(index);
+      });
   if (stale_count_ == 0) return;
   for (const PartitionIndex index : entry->second.partitions) update_partition(index);
 }
@@ -99,6 +103,16 @@ void CatchUpState::update_partition(PartitionIndex index) {
   --stale_count_;
   lacks_history_ |= lacks_history;
   has_unverified_history_ |= has_only_unverified_sources(index);
+  lacks_archive_check_ |= has_only_unchecked_sources(index);
+}
+
+bool CatchUpState::has_only_unchecked_sources(PartitionIndex index) const {
+  const ReplicaSet& replicas = placement_->get_partitions()[index];
+  return std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
+    const SourceStanding* merge = find_merge(source);
+    return merge == nullptr || merge->is_blank || merge->may_lack_history ||
+           merge->needs_archive_check;
+  });
 }
 
 bool CatchUpState::has_only_unverified_sources(PartitionIndex index) const {

@@ -62,6 +62,8 @@ class CatchUpState {
   [[nodiscard]] bool has_partition_with_unverified_history() const {
     return has_unverified_history_;
   }
+  // The same, but sources with SourceStanding::needs_archive_check do not count either.
+  [[nodiscard]] bool has_partition_without_archive_check() const { return lacks_archive_check_; }
 
  private:
   struct Partition {
@@ -79,6 +81,7 @@ class CatchUpState {
   void update_partition(PartitionIndex index);
   [[nodiscard]] bool has_only_blank_sources(const ReplicaSet& replicas) const;
   [[nodiscard]] bool has_only_unverified_sources(PartitionIndex index) const;
+  [[nodiscard]] bool has_only_unchecked_sources(PartitionIndex index) const;
   [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
   [[nodiscard]] const SourceStanding* find_merge(ServerId peer) const;
   [[nodiscard]] bool has_merged_all(const ReplicaSet& replicas, const ServerList& servers) const;
@@ -102,6 +105,7 @@ class CatchUpState {
   bool is_gaining_ = false;
   bool lacks_history_ = false;
   bool has_unverified_history_ = false;
+  bool lacks_archive_check_ = false;
 };
 
 }  // namespace haul::cluster

@@ -34,12 +34,16 @@ Sha256Digest hash_members(const ClusterMap& map) {
   return compute_sha256(encode(members));
 }
 
+bool has_origin(const ClusterId& id, const ClusterMap& map) {
+  return std::equal(id.begin(), id.begin() + kOriginSize, hash_members(map).begin());
+}
+
 enum class Resemblance : std::uint8_t { kNone, kPossible, kCertain };
 
 Resemblance compare_cluster(const catalog::ArchivedCluster& cluster, const NodeConfig& config,
                             const ClusterMap& map) {
   if (cluster.is_configured || cluster.id == config.previous_cluster_id ||
-      std::equal(cluster.id.begin(), cluster.id.begin() + kOriginSize, hash_members(map).begin())) {
+      has_origin(cluster.id, map)) {
     return Resemblance::kCertain;
   }
   if (config.is_single) {
@@ -84,6 +88,13 @@ std::string ClusterIdentity::get_member_tag() const {
   const ServerEntry* server =
       context_.placement ? context_.placement->find_server(context_.self) : nullptr;
   return server != nullptr ? make_member_tag(*server) : "";
+}
+
+bool ClusterIdentity::may_replace_cluster(const catalog::ArchivedCluster& cluster) const {
+  if (context_.config.is_single || !context_.placement) return false;
+  const ClusterMap& map = context_.placement->get_map();
+  return has_origin(*metadata_.get_cluster_id(), map) &&
+         compare_cluster(cluster, context_.config, map) != Resemblance::kNone;
 }
 
 void ClusterIdentity::advance_search() {

@@ -30,6 +30,8 @@ class ClusterIdentity {
   [[nodiscard]] std::string describe_search() const;
   // As catalog::Coordinator::get_member_tag().
   [[nodiscard]] std::string get_member_tag() const;
+  // As catalog::Coordinator::may_replace_cluster().
+  [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster& cluster) const;
 
  private:
   [[nodiscard]] bool is_final() const { return metadata_.get_cluster_id() && !needs_archive_id_; }

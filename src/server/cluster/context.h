@@ -140,6 +140,9 @@ class Context {
   std::set<ServerId> rebuilding_peers;
   std::optional<Error> cluster_mismatch;           // The source of maps names another cluster.
   bool may_lack_history = config.may_be_restored;  // Until IndexRestoration clears it.
+  // Since this start, it has neither read the recent manifests nor merged from replicas that have.
+  // The cluster may have continued on other hosts.
+  bool needs_archive_check = !config.is_single;
   NodeCounters counters;
   TimePoint next_loss_log_time;
 

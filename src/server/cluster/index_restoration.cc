@@ -6,6 +6,8 @@ namespace haul::cluster {
 namespace {
 
 constexpr Duration kRestorationRetryInterval = 1s;
+// Without progress. An outage of the archive must not stop servers that have their disks.
+constexpr Duration kArchiveCheckTimeout = 5s;
 
 }  // namespace
 
@@ -39,22 +41,36 @@ bool IndexRestoration::lacks_refill() const {
          context_.config.previous_cluster_id == metadata_.get_cluster_id();
 }
 
+bool IndexRestoration::is_check_pending() const {
+  return context_.archive != nullptr && context_.needs_archive_check &&
+         catch_up_state_.has_partition_without_archive_check();
+}
+
+void IndexRestoration::update_check_timeout() {
+  const std::uint64_t count = context_.archive->get_restored_state_count();
+  if (std::exchange(restored_state_count_, count) != count) progress_time_ = context_.now;
+  has_check_timed_out_ |= context_.now - progress_time_ >= kArchiveCheckTimeout;
+}
+
 void IndexRestoration::advance_restoration() {
-  if (!metadata_.is_blank() && !context_.may_lack_history) return;
+  if (!metadata_.is_blank() && !context_.may_lack_history && !context_.needs_archive_check) return;
   const std::optional<catalog::RestoreScope> scope = find_scope();
-  if (!scope) {
-    if (catch_up_state_.is_caught_up() && !catch_up_state_.get_own_partitions().empty()) {
-      accept_history();
-    }
-    return;
+  if (!scope && catch_up_state_.is_caught_up() && !catch_up_state_.get_own_partitions().empty()) {
+    accept_history();
+    context_.needs_archive_check = is_check_pending();
   }
-  if (context_.now < next_attempt_time_) return;
+  if (is_check_pending()) update_check_timeout();
+  if ((!scope && !is_check_pending()) || context_.now < next_attempt_time_) return;
   next_attempt_time_ = kNever;
-  context_.archive->restore_index(*scope, context_.defer_callback([this](const Expected<>& result) {
+  const auto handle_result = [this, scope](const Expected<>& result) {
     next_attempt_time_ = context_.now + kRestorationRetryInterval;
     failure_ = result ? "" : result.error().message;
-    if (result) accept_history();
-  }));
+    if (!result) return;
+    context_.needs_archive_check = false;
+    if (scope) accept_history();
+  };
+  context_.archive->restore_index(scope.value_or(catalog::RestoreScope::kRecent),
+                                  context_.defer_callback(handle_result));
 }
 
 // For a blank disk, every manifest is recent.

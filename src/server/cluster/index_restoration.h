@@ -1,5 +1,5 @@
 // Gives a disk that is blank, or may be a backup, its history from the archive, if the same holds
-// for the other replicas.
+// for the other replicas. If they have all only restarted, it waits while the archive responds.
 #pragma once
 
 #include "server/cluster/catch_up_state.h"
@@ -15,7 +15,9 @@ class IndexRestoration {
   // Call it after every event that may have ended a catch-up, once the cluster id is known.
   void advance_restoration();
   // While true, "not found" could be wrong, and an epoch or an ordinal could be issued again.
-  [[nodiscard]] bool is_needed() const { return find_scope().has_value(); }
+  [[nodiscard]] bool is_needed() const {
+    return find_scope() || (is_check_pending() && !has_check_timed_out_);
+  }
   // The directory held data before, and neither replicas nor an archive can refill it.
   [[nodiscard]] bool has_lost_data() const;
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
@@ -23,6 +25,8 @@ class IndexRestoration {
  private:
   [[nodiscard]] std::optional<catalog::RestoreScope> find_scope() const;
   [[nodiscard]] bool lacks_refill() const;
+  [[nodiscard]] bool is_check_pending() const;
+  void update_check_timeout();
   void accept_history();
 
   Context& context_;
@@ -30,6 +34,9 @@ class IndexRestoration {
   NodeMetadata& metadata_;
   TimePoint next_attempt_time_;  // kNever during an attempt.
   std::string failure_;
+  std::optional<std::uint64_t> restored_state_count_;  // At `progress_time_`.
+  TimePoint progress_time_;
+  bool has_check_timed_out_ = false;
   bool is_refilled_ = false;  // Since this start, by peers that have history and report no loss.
 };
 

@@ -209,9 +209,10 @@ struct SourceStanding {
   std::vector<PartitionIndex> recovered_partitions;
   std::vector<PartitionIndex> current_partitions;
   std::vector<KnownIncarnation> incarnations;
-  bool may_lack_history = false;  // See catalog::Coordinator.
+  bool may_lack_history = false;     // See catalog::Coordinator.
+  bool needs_archive_check = false;  // See Context.
   HAUL_FIELDS(incarnation, change_sequence, is_blank, recovered_partitions, current_partitions,
-              incarnations, may_lack_history)
+              incarnations, may_lack_history, needs_archive_check)
 };
 
 struct ChangesReply {

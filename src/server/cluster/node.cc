@@ -82,6 +82,10 @@ std::optional<ClusterId> Node::get_cluster_id() const {
 
 std::string Node::get_member_tag() const { return components_->identity.get_member_tag(); }
 
+bool Node::may_replace_cluster(const catalog::ArchivedCluster& cluster) const {
+  return components_->identity.may_replace_cluster(cluster);
+}
+
 bool Node::may_lack_history() const { return components_->context.may_lack_history; }
 
 void Node::set_rebuilding(bool is_rebuilding) {

@@ -54,6 +54,7 @@ class Node final : public Task, public catalog::Coordinator {
       const std::string& truck) const override;
   [[nodiscard]] std::optional<ClusterId> get_cluster_id() const override;
   [[nodiscard]] std::string get_member_tag() const override;
+  [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster& cluster) const override;
   [[nodiscard]] bool may_lack_history() const override;
   void set_rebuilding(bool is_rebuilding) override;
 

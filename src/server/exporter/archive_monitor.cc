@@ -1,6 +1,7 @@
 #include "server/exporter/archive_monitor.h"
 
 #include "server/exporter/archive_owner.h"
+#include "server/exporter/manifest_writer.h"
 #include "server/exporter/object_write.h"
 
 namespace haul::exporter {
@@ -48,8 +49,48 @@ void ArchiveMonitor::handle_external_check(const Expected<>& result) {
                                    "{}; mount it, or set export.trust_directory if it has moved",
                                    result.error().message));
   }
+  check_identity(/*may_create_owner=*/!may_be_unmounted);
+}
+
+// Replacement servers that first ran without the archive have created another id than it has.
+void ArchiveMonitor::check_identity(bool may_create_owner) {
+  if (context_.is_single_server || !context_.store.get_metadata(kLastManifestKey).empty() ||
+      context_.config.cluster_id == context_.coordinator.get_cluster_id()) {
+    return start_claim(may_create_owner);
+  }
+  const auto handle_list = [this, may_create_owner](const auto& clusters) {
+    if (!clusters) return handle_claim(make_unexpected(clusters.error()));
+    const std::optional<Error> conflict = find_identity_conflict(*clusters);
+    if (std::exchange(has_identity_conflict_, conflict.has_value()) != conflict.has_value()) {
+      context_.coordinator.set_rebuilding(conflict || context_.statistics.is_rebuilding);
+    }
+    conflict ? handle_claim(make_unexpected(*conflict)) : start_claim(may_create_owner);
+  };
+  list_archived_clusters(*context_.target, context_.defer_callback(handle_list));
+}
+
+std::optional<Error> ArchiveMonitor::find_identity_conflict(
+    const std::vector<catalog::ArchivedCluster>& clusters) const {
+  const catalog::ClusterId id = *context_.coordinator.get_cluster_id();
+  if (std::ranges::count(clusters, id, &catalog::ArchivedCluster::id) > 0) return std::nullopt;
+  for (const catalog::ArchivedCluster& cluster : clusters) {
+    if (cluster.id != context_.config.cluster_id &&
+        !context_.coordinator.may_replace_cluster(cluster)) {
+      continue;
+    }
+    return Error{
+        ErrorCause::kWrongCluster,
+        fmt::format("the archive has cluster_id={}, but these servers have created another "
+                    "id without it; empty all data directories to restore that cluster, or "
+                    "set export.cluster_id = \"{}\" to keep their uploads as a new one",
+                    to_hex(cluster.id), to_hex(id))};
+  }
+  return std::nullopt;
+}
+
+void ArchiveMonitor::start_claim(bool may_create_owner) {
   claim_archive(
-      *context_.target, *context_.coordinator.get_cluster_id(), !may_be_unmounted,
+      *context_.target, *context_.coordinator.get_cluster_id(), may_create_owner,
       [this] { context_.read_layout = KeyLayout{*context_.coordinator.get_cluster_id()}; },
       context_.defer_callback([this](const Expected<KeyLayout>& layout) { handle_claim(layout); }));
 }

@@ -19,6 +19,10 @@ class ArchiveMonitor final : public Task {
 
  private:
   void handle_external_check(const Expected<>& result);
+  void check_identity(bool may_create_owner);
+  [[nodiscard]] std::optional<Error> find_identity_conflict(
+      const std::vector<catalog::ArchivedCluster>& clusters) const;
+  void start_claim(bool may_create_owner);
   void handle_claim(const Expected<KeyLayout>& layout);
   void record_membership();
   void schedule_check();
@@ -26,6 +30,7 @@ class ArchiveMonitor final : public Task {
   Context& context_;
   RetryTimer timer_;
   std::string recorded_member_tag_;
+  bool has_identity_conflict_ = false;
 };
 
 }  // namespace haul::exporter

@@ -127,6 +127,10 @@ class StoreExporter final : public Exporter {
     rebuild_.restore_index(scope, std::move(callback));
   }
 
+  [[nodiscard]] std::uint64_t get_restored_state_count() const override {
+    return context_.statistics.restored_manifest_count;
+  }
+
  private:
   static tl::unexpected<Error> make_missing_target_error(const std::string& object_key) {
     return make_error(ErrorCause::kUnavailable,
@@ -139,6 +143,7 @@ class StoreExporter final : public Exporter {
   }
 
   void handle_change(const storage::UploadRecord& record) {
+    if (context_.layout && !context_.is_single_server) manifests_.advance_last_key(record);
     if (context_.target) exports_.handle_change(record, context_.jobs.get_time());
     if (context_.event_sender != nullptr) events_.handle_change(record, context_.jobs.get_time());
   }

@@ -244,6 +244,19 @@ TEST_F(RebuildTest, ASingleServerWithItsDiskDoesNotWaitForAHangingArchive) {
   EXPECT_FALSE(coordinator_->is_rebuilding);
 }
 
+TEST_F(RebuildTest, AMemberThatExportsNothingSkipsOldManifests) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  const storage::UploadState exported_state = get_record(file).state;
+  replace_disk();
+  coordinator_->rank = 1;
+  run_for(10min);
+  ASSERT_TRUE(harness_->merge_state(file.key, exported_state));
+  run_for(1s);
+  restart_server();
+  restore_index(catalog::RestoreScope::kRecent);
+  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
+}
+
 TEST_F(RebuildTest, ASecondClusterNeitherReadsNorDeletesTheObjectsOfTheFirst) {
   const auto list_clusters = [&] {
     return harness_

@@ -9,6 +9,7 @@ namespace {
 // A manifest with fewer entries than this follows the previous one only after the interval.
 constexpr std::size_t kFullEntryCount = 64;
 constexpr Duration kManifestInterval = 100ms;
+constexpr Duration kLastKeyAdvanceInterval = 1min;
 
 }  // namespace
 
@@ -37,29 +38,44 @@ void ManifestWriter::process(TimePoint now) {
   batches_.pop_front();
   is_writing_ = true;
   next_write_time_ = now + kManifestInterval;
+  advance_sequence();
+  const Payload payload = Payload::create(duplicate_entries(batch.manifest));
+  const std::string key =
+      make_manifest_key({*context_.coordinator.get_cluster_id()}, last_sequence_, payload.sha256);
+  store_metadata(context_, key, payload,
+                 [this, key, sha256 = payload.sha256,
+                  callbacks = std::move(batch.callbacks)](const auto& result) {
+                   is_writing_ = false;
+                   for (const auto& [revision, callback] : callbacks) {
+                     const storage::ManifestReference reference{revision, last_sequence_, sha256};
+                     callback(result.map([&](const StoredObject&) { return reference; }));
+                   }
+                   if (result) save_last_key(key);
+                 });
+}
+
+// Equivalent to writing an empty manifest.
+void ManifestWriter::advance_last_key(const storage::UploadRecord& record) {
+  if (!record.state.manifest || is_writing_ || context_.jobs.get_time() < next_advance_time_ ||
+      context_.store.is_disk_full() || !context_.coordinator.get_replica_rank(record.key.truck)) {
+    return;
+  }
+  advance_sequence();
+  save_last_key(make_manifest_key(*context_.layout, last_sequence_, {}));
+}
+
+void ManifestWriter::advance_sequence() {
+  next_advance_time_ = context_.jobs.get_time() + kLastKeyAdvanceInterval;
   const Buffer last_key = context_.store.get_metadata(kLastManifestKey);
   last_sequence_ = std::max<std::uint64_t>(
       std::max(last_sequence_, get_manifest_sequence(to_string_view(last_key))) + 1,
       std::max<std::int64_t>(context_.store.get_unix_seconds(), 0) * 1000);
-  const Payload payload = Payload::create(duplicate_entries(batch.manifest));
-  const std::string key =
-      make_manifest_key({*context_.coordinator.get_cluster_id()}, last_sequence_, payload.sha256);
-  store_metadata(
-      context_, key, payload,
-      [this, key, sha256 = payload.sha256,
-       callbacks = std::move(batch.callbacks)](const auto& result) {
-        is_writing_ = false;
-        for (const auto& [revision, callback] : callbacks) {
-          const storage::ManifestReference reference{revision, last_sequence_, sha256};
-          callback(result.map([&](const StoredObject&) { return reference; }));
-        }
-        // If this is lost, the next start only reads the manifest again.
-        if (!result || !context_.is_index_complete || context_.coordinator.may_lack_history()) {
-          return;
-        }
-        context_.store.put_metadata(kLastManifestKey, {key.begin(), key.end()},
-                                    [](const Expected<>&) {});
-      });
+}
+
+// If this is lost, the next start only reads the manifest again.
+void ManifestWriter::save_last_key(const std::string& key) {
+  if (!context_.is_index_complete || context_.coordinator.may_lack_history()) return;
+  context_.store.put_metadata(kLastManifestKey, {key.begin(), key.end()}, [](const Expected<>&) {});
 }
 
 }  // namespace haul::exporter

@@ -18,6 +18,9 @@ class ManifestWriter final : public Task {
   // Succeeds once the archive has a verified manifest with `version`. The scrub checks that
   // manifest if the caller commits the reference. Requires a cluster id.
   void write_entry(catalog::Version version, EntryCallback callback);
+  // Call it for each changed record. Keeps kLastManifestKey recent while only other servers write
+  // manifests, so that a start does not read all of theirs.
+  void advance_last_key(const storage::UploadRecord& record);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -28,10 +31,14 @@ class ManifestWriter final : public Task {
     std::vector<std::pair<std::uint32_t, EntryCallback>> callbacks;  // With each revision.
   };
 
+  void advance_sequence();
+  void save_last_key(const std::string& key);
+
   Context& context_;
   std::deque<Batch> batches_;
   bool is_writing_ = false;
   TimePoint next_write_time_;
+  TimePoint next_advance_time_;
   std::uint64_t last_sequence_ = 0;
 };
 

@@ -31,6 +31,9 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return is_id_known ? std::optional(id) : std::nullopt;
   }
   [[nodiscard]] std::string get_member_tag() const override { return "member"; }
+  [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster&) const override {
+    return false;
+  }
   [[nodiscard]] bool may_lack_history() const override { return false; }
   void set_rebuilding(bool value) override { is_rebuilding = value; }
 

@@ -1,20 +1,22 @@
-"""P7, L1: a cluster that returns to its old hosts reports newer exported files as absent.
+"""P7, L1: a cluster on its old hosts reports newer exported files as absent while S3 is down.
 
 Steps: three servers export to S3 and move to new hosts, with copies of their data directories and
-an empty /dev/shm. They export later.bin, and return to the old directories and the old /dev/shm.
+an empty /dev/shm. They export later.bin, and return to the old directories and the old /dev/shm
+while S3 answers 503.
 Expected: `get` of later.bin returns its content, or exits 75 until the index is complete.
 Actual: the servers are ready, and `get` exits 3.
 Control: the old hosts were rebooted, so their /dev/shm is empty.
 """
 from harness import (
-    EXIT_ABSENT,
     Minio,
-    Violation,
+    check_restored_file,
+    forward_request,
     make_content,
-    require_condition,
+    make_s3_error,
     run_command,
     run_script,
     start_cluster,
+    start_http_server,
     start_servers,
 )
 
@@ -25,7 +27,13 @@ def mount_empty_shared_memory():
 
 def main(is_control):
     mount_empty_shared_memory()
-    config, content = Minio().get_config(), make_content("later")
+    is_archive_down = False
+    url = start_http_server(
+        lambda request: make_s3_error(503, "SlowDown")
+        if is_archive_down
+        else forward_request(request)
+    )
+    config, content = Minio().get_config(url=url), make_content("later")
     servers = start_cluster([1, 2, 3], config)
     servers[0].export_files({"first.bin": make_content("first")})
     for server in servers:
@@ -43,16 +51,10 @@ def main(is_control):
     run_command("umount", "/dev/shm")  # Exposes the tmpfs of the old hosts.
     if is_control:
         mount_empty_shared_memory()
-    start_servers(servers, config)
-    require_condition(
-        lambda: servers[0].get_file("later.bin").returncode in (0, EXIT_ABSENT),
-        "exit code 0 or 3 of get",
-    )
-    result = servers[0].get_file("later.bin")
-    message = f"get of the exported later.bin exits {result.returncode} {result.stderr}"
-    if result.stdout != content:
-        raise Violation(message)
-    return message
+    is_archive_down = True
+    for server in servers:
+        server.start(config)
+    return check_restored_file(servers[0], "later.bin", content, "on the old hosts")
 
 
 run_script(main)
