@@ -8,6 +8,7 @@ const
   SECOND_JOINING: 2;
   RESTARTED: 0;
   OTHER_MEMBER_COUNT: 0;
+  WRITE_MAP: 3;               -- 0 to 2 search only the writes under that map, so that three processes share the work
   STALE_MAY_COMMIT: true;     -- false omits these commits and the fence against them, for a smaller search
   MERGE_EVERY_SET: true;      -- false: only the set before the latest change
   PAIR_SOURCES: true;         -- two sources count only if each names the other's incarnation
@@ -105,7 +106,7 @@ end;
 ruleset map: MapVersion do
   startstate begin
     clear servers; clear acks; clear other_maps; is_write_map_confirmed := false;
-    fenced_map := STALE_MAY_COMMIT & FENCE_EARLIER_MAPS ? 0 : 2; write_map := map;
+    fenced_map := STALE_MAY_COMMIT & FENCE_EARLIER_MAPS ? 0 : 2; write_map := WRITE_MAP = 3 ? map : WRITE_MAP;
     for s: Server do servers[s].is_current := is_member(s, 0); servers[s].was_current := is_member(s, 0); end;
   end;
 

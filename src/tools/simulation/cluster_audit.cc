@@ -114,18 +114,24 @@ class Auditor {
         return (turn == 0 ? other == key : other.truck == key.truck && other.name == key.name) &&
                checker_.may_be_lost(other);
       });
+      pending_filter_ = query.filter;
       if (!require_answer(
               fmt::format("get of {} on {}", describe_key(key), server_name),
               [&](auto done) { reader.get_file(server, query, done); }, may_be_damaged)) {
         return false;
       }
     }
+    pending_filter_.reset();
     return true;
   }
 
-  // Repair and queries wait for a damaged disk that may have the only copy of some bytes: those
-  // that were never committed, or whose object the archive has lost.
+  // A get waits for a damaged disk that may have the only copy of its bytes: those
+  // that were never committed, or whose object the archive has lost. Nothing else may wait.
   [[nodiscard]] bool is_irreparable(const storage::UploadRecord& record) const {
+    if (!pending_filter_ || pending_filter_->truck != record.key.truck ||
+        pending_filter_->name != record.key.name) {
+      return false;
+    }
     const auto reported = checker_.get_reported_versions().find(record.key);
     return reported == checker_.get_reported_versions().end() ||
            record.copy.get_stored_size() > reported->second.offset ||
@@ -287,6 +293,7 @@ class Auditor {
   const DurabilityChecker& checker_ = cluster_.get_durability_checker();
   std::set<upload::VersionKey> replicated_versions_;
   TimePoint disk_replaced_at_;
+  std::optional<catalog::VersionFilter> pending_filter_;  // Of the get that is awaited.
 };
 
 }  // namespace

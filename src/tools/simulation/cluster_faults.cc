@@ -378,35 +378,4 @@ void ClusterFaults::kill_truck(std::size_t /*index*/) {
       [this, index] { cluster_.get_truck(index).start_process(); });
 }
 
-void schedule_failover_to_lagging_replica(SimulatedCluster& cluster, FaultTimeline& timeline,
-                                          Duration duration) {
-  RandomSource& random = timeline.get_random();
-  const std::vector<std::size_t> replicas = cluster.list_servers_by_preference("truck-0");
-  const std::size_t rank = random.draw_below(cluster::kReplicaCount);
-  const std::size_t stopped = replicas[(rank + 1 + random.draw_below(2)) % cluster::kReplicaCount];
-  storage::SimulatedDisk& disk = cluster.get_server(replicas[rank]).get_disk();
-  disk.get_conditions().capacity_bytes = disk.get_used_bytes();
-  timeline.begin_fault(
-      "the disk of " + get_server_name(replicas[rank]) + " is full",
-      [&disk] { disk.get_conditions() = {}; }, duration);
-  const auto stop_server = [&cluster, &timeline, stopped] {
-    cluster.crash_server(stopped, CrashKind::kKill);
-    timeline.begin_fault(
-        get_server_name(stopped) + " and each send process are killed",
-        [&cluster, stopped] {
-          if (const Expected<> started = cluster.start_server(stopped); !started) {
-            cluster.get_world().report_violation("a server cannot start: " +
-                                                 started.error().message);
-          }
-        },
-        1s);
-    for (std::size_t index = 0; index < cluster.get_shape().get_process_count(); ++index) {
-      cluster.get_truck(index).kill_process();
-      cluster.get_truck(index).start_process();
-    }
-  };
-  cluster.get_world().get_scheduler().call_after(
-      draw_log_uniform(random, duration / 8, duration / 2), stop_server);
-}
-
 }  // namespace haul::simulation

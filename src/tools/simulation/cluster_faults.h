@@ -74,9 +74,4 @@ class ClusterFaults {
   bool is_healed_ = false;
 };
 
-// Within `duration`, uploads commit without one server, whose disk is full. Then another server
-// stops, and the uploads reopen. FaultTimeline::end_faults() ends both faults.
-void schedule_failover_to_lagging_replica(SimulatedCluster& cluster, FaultTimeline& timeline,
-                                          Duration duration);
-
 }  // namespace haul::simulation

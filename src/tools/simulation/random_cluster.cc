@@ -6,6 +6,7 @@
 #include "tools/simulation/cluster_audit.h"
 #include "tools/simulation/cluster_faults.h"
 #include "tools/simulation/cluster_load.h"
+#include "tools/simulation/fault_sequences.h"
 #include "tools/simulation/random_draw.h"
 #include "tools/simulation/synced_state.h"
 
@@ -16,6 +17,7 @@ constexpr Duration kFaultPhaseDuration = 20s;
 constexpr Duration kRebuildPhaseDuration = 8s;
 constexpr Duration kBackupAge = 3s;
 constexpr Duration kFailoverPhaseDuration = 4s;
+constexpr Duration kAbandonmentPhaseDuration = 8s;
 
 std::vector<AgentShape> draw_agents(RandomSource& random) {
   std::vector<AgentShape> agents(1 + random.draw_below(3));
@@ -112,6 +114,9 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
              timeline.get_random().draw_bool(0.5)) {
     schedule_failover_to_lagging_replica(cluster, timeline, kFailoverPhaseDuration);
     run_audited_load(kFailoverPhaseDuration);
+  } else if (!cluster.is_single_server() && shape.shares_first_truck) {
+    schedule_abandoned_file(cluster, timeline, kAbandonmentPhaseDuration);
+    run_audited_load(kAbandonmentPhaseDuration);
   }
 
   const history::History& history = cluster.get_world().get_history();

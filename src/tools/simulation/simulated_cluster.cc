@@ -197,10 +197,13 @@ SimulatedCluster::Backup SimulatedCluster::back_up_all_disks() {
 }
 
 void SimulatedCluster::restore_all_disks(const Backup& backup) {
+  const std::optional<std::size_t> damaged_index = damaged_server_;
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     if (!get_server(index).is_running()) continue;
     crash_server(index, CrashKind::kWipe);
-    if (!backup.empty()) get_server(index).get_disk().restore_snapshot(*backup[index]);
+    // The backup of a damaged disk may refuse a start.
+    if (!backup.empty() && index != damaged_index)
+      get_server(index).get_disk().restore_snapshot(*backup[index]);
     world_.get_scheduler().call_after(draw_log_uniform(random_, 100ms, 3s), [this, index] {
       HAUL_CHECK(start_server(index).has_value());
     });

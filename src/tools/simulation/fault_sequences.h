@@ -1,0 +1,19 @@
+// Sequences of faults that ClusterFaults rarely draws, with random servers and times. Each needs a
+// healthy cluster.
+#pragma once
+
+#include "tools/simulation/fault_timeline.h"
+#include "tools/simulation/simulated_cluster.h"
+
+namespace haul::simulation {
+
+// Within `duration`, uploads commit without one server, whose disk is full. Then another server
+// stops, and the uploads reopen. FaultTimeline::end_faults() ends both faults.
+void schedule_failover_to_lagging_replica(SimulatedCluster& cluster, FaultTimeline& timeline,
+                                          Duration duration);
+
+// The first agent sends a small file while one server's messages are delayed, and abandons it. Then
+// `send` saves that name. Precondition: ClusterShape::shares_first_truck.
+void schedule_abandoned_file(SimulatedCluster& cluster, FaultTimeline& timeline, Duration duration);
+
+}  // namespace haul::simulation
