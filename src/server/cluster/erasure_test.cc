@@ -33,6 +33,18 @@ class ErasureTest : public ::testing::Test {
   const TestFile file_ = make_test_file("file", 100'000);
 };
 
+TEST(CompletionTimeTest, OneWrongClockDoesNotBackdateACompletion) {
+  const auto measure_completion_time = [](std::int64_t offset_seconds, std::size_t entry) {
+    TestCluster cluster({.first_clock_offset_seconds = offset_seconds});
+    EXPECT_TRUE(cluster.upload_file(entry, make_test_file("file", 1000)).is_completed);
+    return static_cast<double>(cluster.list_uploads(1).value().at(0).completion_unix_seconds);
+  };
+  const double expected = measure_completion_time(0, 0);
+  EXPECT_NEAR(measure_completion_time(-90'000, 0), expected, 2);
+  EXPECT_NEAR(measure_completion_time(-90'000, 1), expected, 2);
+  EXPECT_NEAR(measure_completion_time(90'000, 1), expected, 2);
+}
+
 TEST_F(ErasureTest, RemovalOfAnOldPrefixDeletesNothingThatCommitsMeanwhile) {
   int removal_count = 0;
   int commit_count = 0;

@@ -298,7 +298,8 @@ struct ServerCondition {
   bool is_map_durable = false;
   // Its rebuild only completes its own disk, as that of each other replica does.
   bool is_rebuild_local = false;
-  bool has_lost_data = false;  // See IndexRestoration.
+  bool has_lost_data = false;     // See IndexRestoration.
+  std::int64_t unix_seconds = 0;  // Its wall clock; 0 from release 0.2.0.
 
   [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
     return cluster_id && cluster_id == other.cluster_id;
@@ -307,7 +308,7 @@ struct ServerCondition {
     return shares_cluster(other) && map_version != 0 && map_fingerprint == other.map_fingerprint;
   }
   HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
-              health, is_map_durable, is_rebuild_local, has_lost_data)
+              health, is_map_durable, is_rebuild_local, has_lost_data, unix_seconds)
 };
 
 // Each keeps its own order, so that replies and small files do not wait behind bulk data.

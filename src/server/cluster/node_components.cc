@@ -161,6 +161,7 @@ void Node::Components::process_inputs(TimePoint now) {
     entry.send_changes();
     writers.send_statuses();
   } while (!context.local_messages.empty());
+  context.condition.unix_seconds = context.store.get_unix_seconds();
   context.links.send_frames(now, context.condition);
 }
 

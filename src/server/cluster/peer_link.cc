@@ -87,6 +87,7 @@ PeerLink::Reception PeerLink::receive_frame(TimePoint now, const PeerFrame& fram
   if (frame.serial_number > session_.received_serial_number) {
     session_.received_serial_number = frame.serial_number;
     session_.condition = frame.condition;
+    session_.condition_time = now;
   }
   handle_acknowledgements(now, frame);
   if (frame.reset_count > session_.received_reset_count) {
@@ -122,7 +123,9 @@ bool PeerLink::handle_handshake(TimePoint now, const PeerFrame& frame) {
   is_rechecking_ = false;
   if (frame.incarnation == incarnation_) return false;
   incarnation_ = frame.incarnation;
-  session_ = {.condition = frame.condition, .received_serial_number = frame.serial_number};
+  session_ = {.condition = frame.condition,
+              .condition_time = now,
+              .received_serial_number = frame.serial_number};
   silence_start_ = kNever;
   send_ping(now);
   return true;

@@ -58,6 +58,12 @@ class PeerLink {
     return is_rechecking_ ? 0 : incarnation_;
   }
   [[nodiscard]] const ServerCondition& get_condition() const { return session_.condition; }
+  // The peer's wall clock at `now`, if it has reported it.
+  [[nodiscard]] std::optional<std::int64_t> estimate_unix_seconds(TimePoint now) const {
+    if (session_.condition.unix_seconds <= 0 || session_.condition.unix_seconds > INT64_MAX / 2)
+      return std::nullopt;
+    return session_.condition.unix_seconds + (now - session_.condition_time) / 1s;
+  }
   [[nodiscard]] std::uint64_t get_unacknowledged_bytes(Channel channel) const {
     return session_.channels[static_cast<std::size_t>(channel)].unacknowledged_bytes;
   }
@@ -101,6 +107,7 @@ class PeerLink {
   struct Session {
     std::array<ChannelState, kChannelCount> channels;
     ServerCondition condition;
+    TimePoint condition_time;
     std::uint64_t received_serial_number = 0;
     std::uint64_t reset_count = 0;
     std::uint64_t received_reset_count = 0;

@@ -14,6 +14,23 @@ constexpr Duration kWriteBackTimeout = 3s;
 // Reopening cannot speed up replicas that are only slow, so they get this many operation timeouts.
 constexpr int kSlowReplicaTimeoutFactor = 4;
 
+constexpr std::int64_t kMaxClockLagSeconds = 60;
+
+// A slow clock would make a new version old enough to erase, so the replicas can outvote it.
+std::int64_t select_completion_time(const Context& context,
+                                    std::span<const WriteFollower> followers) {
+  std::optional<std::int64_t> earliest;
+  for (const WriteFollower& follower : followers) {
+    const PeerLink* link = context.links.find_link(follower.get_server());
+    if (const auto seconds =
+            link != nullptr ? link->estimate_unix_seconds(context.now) : std::nullopt) {
+      earliest = std::min(earliest.value_or(*seconds), *seconds);
+    }
+  }
+  const std::int64_t own_seconds = context.store.get_unix_seconds();
+  return earliest && *earliest > own_seconds + kMaxClockLagSeconds ? *earliest : own_seconds;
+}
+
 Channel select_channel(const ingest::OpenRequest& request) {
   const bool is_small = request.expected_size > 0 && request.expected_size <= kMaxControlFileSize;
   return is_small || request.priority > 0 ? Channel::kControl : Channel::kBulk;
@@ -48,7 +65,8 @@ void WriteOperation::append_data(const ingest::AppendRequest& request) {
 void WriteOperation::seal_version(const ingest::SealRequest& request) {
   if (stream_.seal) return;
   if (!is_waiting()) progress_time_ = context_.now;
-  stream_.seal = {request.seal, request.modification_time_ns, context_.store.get_unix_seconds()};
+  stream_.seal = {request.seal, request.modification_time_ns,
+                  select_completion_time(context_, followers_)};
   mark_changed();
 }
 

@@ -38,6 +38,7 @@ struct TestClusterConfig {
   NodeConfig node;
   storage::StoreConfig store;
   std::uint64_t seed = 1;
+  std::int64_t first_clock_offset_seconds = 0;  // Of server 0.
   std::shared_ptr<TestArchiveContent> archive;  // Shared by all servers; null for none.
 };
 
