@@ -212,6 +212,19 @@ def test_fails_until_the_archive_has_deleted_the_objects(testbed):
     assert not stub.list_keys()
 
 
+def test_failures_of_exported_versions_do_not_stop_the_erasure_of_local_bytes(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub))
+    tier.send_files(write_files(testbed, {f"clip-{index}": 10 for index in range(100)}))
+    tier.wait_for_metric("exported_uploads", 100)
+    leave_marked_prefix(tier)
+    stub.intercept_request = lambda request: (
+        make_error(503, "SlowDown") if request.method == "DELETE" else None)
+    run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=75)
+    names = list_names(tier.servers[0])
+    assert names and ("truck-1", "engine.log") not in names
+
+
 @pytest.mark.parametrize("arguments", [
     ["--yes"], ["--truck", "t"], ["--truck", "t", "--yes", "--dry-run"], ["--prefix", "", "--yes"],
     ["--truck", "", "--prefix", "a", "--yes"], ["--truck", "t", "--prefix", "", "--yes"],

@@ -17,7 +17,13 @@ using catalog::CatalogEntry;
 
 constexpr std::size_t kConnectionCount = 64;
 // After this many temporary failures in a row, the server or its archive is probably down.
+// Versions that have bytes only on the servers count separately: a full disk still removes those.
 constexpr int kMaxConsecutiveFailureCount = 16;
+
+struct FailureRun {
+  std::atomic<int> count = 0;
+  std::atomic<bool> is_stopped = false;
+};
 
 struct Removal {
   CatalogEntry entry;
@@ -44,7 +50,7 @@ class Erasure {
       }
       HAUL_TRY(write_(text));
       query.after = std::move(page->next);
-    } while (query.after && !is_stopped_);
+    } while (query.after);
     HAUL_TRY(write_(format_summary()));
     if (!missing_servers_.empty()) {
       return make_error(ErrorCause::kUnavailable,
@@ -85,7 +91,7 @@ class Erasure {
     threads.reserve(clients_.size());
     for (Client& client : clients_) {
       threads.emplace_back([&] {
-        for (std::size_t index = 0; !is_stopped_ && (index = next_index++) < removals.size();) {
+        for (std::size_t index = 0; (index = next_index++) < removals.size();) {
           removals[index].result = remove_version(client, removals[index].entry);
         }
       });
@@ -95,6 +101,10 @@ class Erasure {
   std::optional<Expected<catalog::RemoveResult>> remove_version(Client& client,
                                                                 const CatalogEntry& entry) {
     if (request_.is_dry_run) return catalog::RemoveResult{};
+    const bool has_local_bytes =
+        !entry.is_removed && entry.export_key.empty() && entry.committed_offset > 0;
+    FailureRun& failures = has_local_bytes ? local_failures_ : other_failures_;
+    if (failures.is_stopped) return std::nullopt;
     catalog::RemoveQuery query{.filter = make_exact_query(entry.key).filter,
                                .includes_hidden = true};
     // A version that was saved again since the list is no longer old.
@@ -104,9 +114,9 @@ class Erasure {
     }
     Expected<catalog::RemoveResult> result = client.remove_versions(query);
     if (result || !result.error().is_temporary()) {
-      consecutive_failure_count_ = 0;
-    } else if (++consecutive_failure_count_ >= kMaxConsecutiveFailureCount) {
-      is_stopped_ = true;
+      failures.count = 0;
+    } else if (++failures.count >= kMaxConsecutiveFailureCount) {
+      failures.is_stopped = true;
     }
     if (!result && result.error().cause == ErrorCause::kNotFound) return std::nullopt;
     return result;
@@ -178,8 +188,8 @@ class Erasure {
   const ErasureRequest& request_;
   const OutputWriter& write_;
   std::deque<Client> clients_;
-  std::atomic<int> consecutive_failure_count_ = 0;
-  std::atomic<bool> is_stopped_ = false;
+  FailureRun local_failures_;
+  FailureRun other_failures_;
   std::uint64_t version_count_ = 0;
   std::uint64_t byte_count_ = 0;
   std::uint64_t failure_count_ = 0;

@@ -28,7 +28,7 @@ class FullClusterTest : public ::testing::Test {
   void fill_disk(std::size_t index) {
     storage::SimulatedDisk& disk = cluster_.get_disk(index);
     disk.get_conditions().capacity_bytes = disk.get_used_bytes();
-    for (int count = 0; count < 100; ++count) grant_ordinal(index, "refused");
+    for (int count = 0; count < 1000; ++count) grant_ordinal(index, "refused");
     ASSERT_TRUE(has_error(grant_ordinal(index, "refused"), ErrorCause::kNoSpace));
   }
 
@@ -84,6 +84,35 @@ TEST_F(FullClusterTest, FencesAndTombstonesWithoutACopyLeaveTheReserveForARemova
   cluster_.run_for(3s);
   EXPECT_TRUE(cluster_.find_record(2, file_).copy.is_absent());
   EXPECT_TRUE(grant_ordinal(2, "accepted"));
+}
+
+TEST_F(FullClusterTest, EventsExportsAndProcessedMarksLeaveTheReserveForARemoval) {
+  std::vector<TestFile> files;
+  for (int number = 0; number < 150; ++number) {
+    files.push_back(make_test_file(std::to_string(number), 10));
+    ASSERT_TRUE(cluster_.upload_file(0, files.back()).is_completed);
+  }
+  cluster_.run_for(20s);
+  fill_disk(2);
+  for (const TestFile& file : files) {
+    UploadState state = cluster_.find_record(2, file).state;
+    state.completions.at(0).is_notified = true;
+    merge_state(2, file.key, state);
+  }
+  std::size_t export_count = 0;
+  for (const TestFile& file : files) {
+    UploadState state = cluster_.find_record(2, file).state;
+    state.exports.push_back({.key = file.key.name, .is_copy = true, .size = 10});
+    export_count += merge_state(2, file.key, state) ? 1 : 0;
+    ASSERT_TRUE(cluster_.wait_for_result<void>([&](auto callback) {
+      cluster_.get_store(2).mark_processed(cluster_.find_record(2, file), callback);
+    }));
+  }
+  EXPECT_GT(export_count, 20U);
+  EXPECT_LT(export_count, files.size());
+  ASSERT_TRUE(cluster_.remove_file(0, file_));
+  cluster_.run_for(3s);
+  EXPECT_TRUE(cluster_.find_record(2, file_).copy.is_absent());
 }
 
 TEST_F(FullClusterTest, CursorsAndScrubPositionsLeaveTheReserveForARemoval) {

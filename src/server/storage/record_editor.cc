@@ -9,11 +9,12 @@ namespace {
 constexpr std::size_t kMaxEvictionCount = 8192;
 
 // The fraction of the reserve that each kind of merge leaves unused on a full disk. The rest is for
-// the changes of versions with a copy, which free space.
+// the removal and eviction of copies, which free space.
 constexpr double kUploadReserveFloor = 0.5;
 constexpr double kCatchUpReserveFloor = 0.3;
 constexpr double kTombstoneReserveFloor = 0.25;
 constexpr double kFenceReserveFloor = 0.08;  // Needs every replica, unlike a tombstone.
+constexpr double kExportReserveFloor = 0.05;
 // The limit of a catch-up while the disk has no reserve, and its journal is an ordinary one.
 constexpr std::uint64_t kMaxUnreservedMergeBytes = 32 * kKibibyte;
 
@@ -27,18 +28,17 @@ bool is_unchanged(const ActiveUpload& upload, const UploadRecord& record) {
   return upload.stored.record.state == record.state && upload.get_copy() == record.copy;
 }
 
-// True if `merged` only records the progress of uploads, or this disk has no copy to free.
-bool frees_no_space(const UploadRecord& record, UploadState merged) {
-  const UploadState& old_state = record.state;
-  if (merged == old_state) return false;
-  if (record.copy.is_absent()) return true;
-  merged.latest_attempt = old_state.latest_attempt;
-  merged.expected_size = old_state.expected_size;
-  merged.expected_sha256 = old_state.expected_sha256;
-  merged.modification_time_ns = old_state.modification_time_ns;
-  merged.synced_prefixes = old_state.synced_prefixes;
-  merged.last_append = old_state.last_append;
-  return merged == old_state;
+// True if `merged` removes this disk's copy, or prepares that.
+bool removes_copy(const UploadRecord& record, const UploadState& merged) {
+  return !record.copy.is_absent() && (merged.removed_attempt != record.state.removed_attempt ||
+                                      merged.fenced_attempt != record.state.fenced_attempt);
+}
+
+// True if the eviction of this disk's copy may depend on `merged`.
+bool precedes_eviction(const UploadRecord& record, const UploadState& merged) {
+  return !record.copy.is_absent() &&
+         (merged.seal != record.state.seal || merged.is_complete() != record.state.is_complete() ||
+          std::ranges::any_of(merged.exports, &ExportRecord::is_copy));
 }
 
 // The journal stores two copies of the record and of its entry in a RecordSet.
@@ -140,7 +140,8 @@ bool RecordEditor::claim_reserve(const UploadRecord& record, const UploadState& 
     return true;
   }
   const UploadState merged = merge_states(record.state, state);
-  if (!frees_no_space(record, merged)) return true;
+  if (merged == record.state || removes_copy(record, merged)) return true;
+  const bool is_before_eviction = precedes_eviction(record, merged);
   const bool is_fence = merged.fenced_attempt != record.state.fenced_attempt;
   const std::uint64_t byte_count = estimate_journal_bytes(record.key, merged);
   // A journal record that exceeds the reserve would block all later ones.
@@ -149,8 +150,9 @@ bool RecordEditor::claim_reserve(const UploadRecord& record, const UploadState& 
     double floor = is_missed ? kCatchUpReserveFloor : kUploadReserveFloor;
     if (is_fence) floor = kFenceReserveFloor;
     if (merged.is_removed()) floor = kTombstoneReserveFloor;
+    if (is_before_eviction) floor = kExportReserveFloor;
     if (*unused_fraction < floor) return false;
-  } else if (!is_fence && !merged.is_removed()) {
+  } else if (!is_fence && !merged.is_removed() && !is_before_eviction) {
     if (!is_missed || unreserved_merge_bytes_ >= kMaxUnreservedMergeBytes) return false;
     unreserved_merge_bytes_ += byte_count;
   }
@@ -188,7 +190,9 @@ void RecordEditor::erase_record(upload::VersionKey key, Callback<> callback) {
 void RecordEditor::mark_processed(UploadRecord record, Callback<> callback) {
   upload::VersionKey key = record.key;
   auto edit = [this, record = std::move(record)](ActiveUpload& upload) {
-    if (is_unchanged(upload, record)) set_processed(upload, true);
+    // The mark only shortens later scans, so it may not use the reserve.
+    if (is_unchanged(upload, record) && !parts_.index.is_reserve_missing())
+      set_processed(upload, true);
     return Expected<>();
   };
   enqueue_edit(std::move(key), false, std::move(edit), discard_record(std::move(callback)));
