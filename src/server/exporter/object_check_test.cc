@@ -213,6 +213,27 @@ TEST_F(UnchangedTagTest, ReliesOnTheWriteOfAnotherReplicaOnlyForSeconds) {
   }
 }
 
+using LateMountTest = ExporterFixture;
+
+TEST_F(LateMountTest, EvictsWhatAnotherReplicaExportedBeforeTheMount) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  const storage::UploadState exported_state = get_record(file).state;
+  replace_disk();
+  run_for(1min);
+  select_fault_ = [](RequestKind, const std::string&) {
+    return make_fault(ErrorCause::kUnavailable);
+  };
+  restart_server();
+  coordinator_->rank = 1;
+  run_for(1min);
+  save_file(file);
+  ASSERT_TRUE(harness_->merge_state(file.key, exported_state));
+  run_for(1min);
+  select_fault_ = nullptr;
+  run_for(1min);
+  EXPECT_FALSE(has_copy(file));
+}
+
 TEST_F(ObjectReadTest, RepeatedChecksShareOneSlowRead) {
   const TestFile file = export_file(make_test_file("log", 100));
   select_fault_ = [](RequestKind kind, const std::string&) {
