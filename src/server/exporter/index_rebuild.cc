@@ -58,6 +58,10 @@ std::string IndexRebuild::get_last_manifest_key() const {
   return key.starts_with(context_.read_layout->get_manifest_prefix()) ? key : "";
 }
 
+bool IndexRebuild::is_pass_required() const {
+  return is_full_pass_required_ || context_.coordinator.may_lack_history();
+}
+
 IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
   const bool is_owner = context_.read_layout->is_owner;
   if (scope == RestoreScope::kAll) return {.is_in_format1 = is_owner};
@@ -132,7 +136,11 @@ void IndexRebuild::restore_keys(std::vector<std::string> keys, KeyPage page) {
     finish_page(page);
   };
   const bool only_compares = pass_->is_in_format1 && pass_->only_compares_format1;
-  restore_manifests(context_, std::move(keys), only_compares,
+  // A member with its own disk finds its peers' manifests, whose states it has.
+  const bool is_optional = only_compares || (!context_.is_single_server && !is_pass_required());
+  std::string last_optional_key = is_full_pass_required_ ? "" : get_last_manifest_key();
+  if (is_optional) last_optional_key = std::ranges::max(keys);
+  restore_manifests(context_, std::move(keys), only_compares, std::move(last_optional_key),
                     context_.defer_callback(handle_result));
 }
 
@@ -148,8 +156,7 @@ void IndexRebuild::finish_page(const KeyPage& page) {
 void IndexRebuild::finish_pass() {
   if (!context_.read_layout) return;  // The target was just mounted.
   // Any upload, or any removal, may be in a damaged manifest alone.
-  const bool is_required = is_full_pass_required_ || context_.coordinator.may_lack_history();
-  if (is_required && !pass_->damaged_keys.empty()) {
+  if (is_pass_required() && !pass_->damaged_keys.empty()) {
     return handle_failure(
         {ErrorCause::kDamaged,
          fmt::format("{} manifests are damaged, such as {}; restore each, or delete it to accept "

@@ -34,6 +34,7 @@ class IndexRebuild final : public Task {
   [[nodiscard]] Pass plan_pass(catalog::RestoreScope scope) const;
   // Empty if this disk has written or restored none under the present cluster id.
   [[nodiscard]] std::string get_last_manifest_key() const;
+  [[nodiscard]] bool is_pass_required() const;
   void set_rebuilding(bool is_rebuilding);
   [[nodiscard]] TimePoint get_grace_end() const;
   void list_page();

@@ -257,6 +257,27 @@ TEST_F(RebuildTest, AMemberThatExportsNothingSkipsOldManifests) {
   EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
 }
 
+TEST_F(RebuildTest, OnlyARequiredManifestIsAwaitedFromColdStorage) {
+  export_file(make_test_file("log", 100));
+  bucket_.replace_object(kFormat1ManifestDirectory + std::string("000/0"), {1});
+  select_fault_ = [](RequestKind kind, const std::string& key) {
+    const bool is_cold = kind == RequestKind::kGet && (key.starts_with(kManifestDirectory) ||
+                                                       key.starts_with(kFormat1ManifestDirectory));
+    return is_cold ? make_fault(ErrorCause::kFailed) : RequestFault();
+  };
+  restart_server();
+  restore_index(catalog::RestoreScope::kRecent);
+
+  is_single_server_ = true;
+  replace_disk();
+  run_for(1min);
+  EXPECT_TRUE(coordinator_->is_rebuilding);
+  std::erase_if(bucket_.objects,
+                [](const auto& object) { return object.first.starts_with(kManifestDirectory); });
+  run_for(1min);
+  EXPECT_FALSE(coordinator_->is_rebuilding);
+}
+
 TEST_F(RebuildTest, ASecondClusterNeitherReadsNorDeletesTheObjectsOfTheFirst) {
   const auto list_clusters = [&] {
     return harness_

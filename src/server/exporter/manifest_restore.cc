@@ -24,11 +24,12 @@ Expected<std::vector<catalog::Version>> parse_or_repair_manifest(const std::stri
 class ManifestRestore final : public Operation<std::vector<std::string>> {
  public:
   ManifestRestore(Context& context, std::vector<std::string> keys, bool only_compares,
-                  ResultCallback callback)
+                  std::string last_optional_key, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         keys_(std::move(keys)),
-        only_compares_(only_compares) {}
+        only_compares_(only_compares),
+        last_optional_key_(std::move(last_optional_key)) {}
 
   void start() { send_requests(); }
 
@@ -68,6 +69,8 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
     } else if (versions.error().cause == ErrorCause::kDamaged) {
       damaged_keys_.push_back(key);
       spdlog::error("cannot restore the uploads of a manifest: {}", versions.error().message);
+    } else if (versions.error().cause == ErrorCause::kFailed && key <= last_optional_key_) {
+      spdlog::debug("manifest {} is skipped: {}", key, versions.error().message);
     } else {
       failure_ = versions.error();
     }
@@ -108,6 +111,7 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
   Context& context_;
   std::vector<std::string> keys_;
   bool only_compares_;
+  std::string last_optional_key_;
   std::vector<catalog::Version> versions_;
   std::size_t read_count_ = 0;
   std::size_t commit_count_ = 0;
@@ -118,8 +122,9 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 }  // namespace
 
 void restore_manifests(Context& context, std::vector<std::string> keys, bool only_compares,
-                       Callback<std::vector<std::string>> callback) {
-  start_operation<ManifestRestore>(context, std::move(keys), only_compares, std::move(callback));
+                       std::string last_optional_key, Callback<std::vector<std::string>> callback) {
+  start_operation<ManifestRestore>(context, std::move(keys), only_compares,
+                                   std::move(last_optional_key), std::move(callback));
 }
 
 }  // namespace haul::exporter

@@ -7,7 +7,8 @@ namespace haul::exporter {
 
 // Returns those of `keys` that are damaged. Precondition: `keys` is not empty. With
 // `only_compares`, it commits nothing, and fails if this disk lacks an attempt or a tombstone.
+// Manifests up to `last_optional_key` are skipped if they are in cold storage.
 void restore_manifests(Context& context, std::vector<std::string> keys, bool only_compares,
-                       Callback<std::vector<std::string>> callback);
+                       std::string last_optional_key, Callback<std::vector<std::string>> callback);
 
 }  // namespace haul::exporter
