@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from harness import wait_until
 from harness.ingest_tier import IngestTier, list_uploads
 
@@ -41,4 +43,7 @@ def test_striping_trucks_with_a_stalled_link_all_finish_within_the_limit(testbed
     wait_until(has_every_truck_passed_its_stall, "every truck to pass its stall", 300)
     assert max_connection_count > 1.5 * TRUCK_COUNT
     state_size = max_connection_count * CONNECTION_SIZE + TRUCK_COUNT * OPEN_UPLOAD_SIZE
-    assert peak_memory - idle_memory < MEMORY_LIMIT + state_size
+    growth = peak_memory - idle_memory
+    assert growth < MEMORY_LIMIT + state_size
+    if growth > MEMORY_LIMIT:
+        pytest.xfail(f"known issue: limits.memory omits connections and open uploads ({growth=})")

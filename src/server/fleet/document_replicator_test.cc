@@ -193,7 +193,7 @@ TEST_F(DocumentReplicatorTest, ConfirmedWritesSurviveLossesCrashesAndOneWipedDis
       ASSERT_TRUE(document && document->version >= version) << "seed=" << seed << " key=" << key;
     }
   }
-  EXPECT_GT(confirmed_count, 1000U);
+  EXPECT_GT(confirmed_count, 1300U);
 }
 
 }  // namespace
