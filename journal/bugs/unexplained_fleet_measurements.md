@@ -1,0 +1,19 @@
+# Two measurements of the fleet benchmark remain unexplained
+
+**Found by** the developers, [on separate machines](../fleet-scale.md#release-02). Neither lost data or gave a wrong answer. Each was tried once
+on one machine and did not recur, so there is no script, and no code was changed.
+
+**RS37: a server shed two thirds of its connections 40 to 65 s after its link recovered.** Four servers with etcd and a
+`replacement_timeout` of 30 s had 1,200 connections. One server's ports were limited to 10 Mbit/s for 40 s. It kept 311 of 316 connections,
+repaired 275 MB within 10 s of the recovery, and shed none in the 90 s after it. Its entry delay stayed under 65 ms, so this fault was milder than
+the original.
+
+From reading: only an evacuation for delay or a new map moves idle connections. Repair traffic could cause the first. The benchmark's short
+`replacement_timeout` could cause the second. A further run should record `haul_cluster_redirections_total` and `haul_cluster_map_version`, which tell them apart.
+
+**RS38: ten saturated servers repaired a sixth of what they committed.** Ten servers on two processors, with 240 busy trucks, committed 2.5 GB in 20 s
+and repaired nothing. The original committed far faster. An entry server keeps at most 128 MiB for a slower third replica, which then repairs itself; that
+documented limit may be the cause.
+
+The overload seed that reached 89.9% of its goodput, where 90% is required, was not recorded. A seed takes 5 s of processor time, so the
+10,008 were not run again.
