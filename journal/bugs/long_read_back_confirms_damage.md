@@ -10,7 +10,7 @@ not time out in the same way, a check of 20 s or more is remembered for an hour,
 The first version remembered only the bytes that it had read, so the next `send` still read back the rest, for 38 s in one run.
 
 **Cost.** `send` exits with 75 if the read-back outlasts its timeout, about 6 GB at 100 MB/s, and succeeds when it is repeated afterwards.
-The agent retries by itself. Changes of that version, such as its removal, wait for the read-back.
+The agent retries by itself. [A later fix](long_read_back_fails_stream_upload.md) ends that timeout. Changes of that version, such as its removal, wait for the read-back.
 
 **Tests.** `CopyRepairTest.FindsDamageAtTheEndOfALongReadBack`, `DoesNotRepeatALongReadBackForTheNextAttemptAlone` and
 `DoesNotReadBackTheBytesThatArrivedJustBeforeALongReadBack`.

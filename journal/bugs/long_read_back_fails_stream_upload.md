@@ -1,15 +1,17 @@
-# Open: a long read-back fails `send -`
+# A long read-back failed `send -`
 
-**Found by** an independent test of the core: core/long_read_back_fails_stream_upload.py. A server restarts during a stream whose prefix takes over 61 s to read, about 6 GB at 100 MB/s. `send` exits with 75 after its last
-byte, and standard input cannot be sent again. Nothing is lost: the version completes when the read-back ends, and `get` returns it. Release 0.2.0 exits with 0 after 27 s.
+**Found by** an independent test of the core. A server restarts during a stream whose prefix takes over 61 s to read, about 6 GB at 100 MB/s. `send` exited with 75 after its last
+byte, and standard input cannot be sent again. Nothing was lost: the version completed when the read-back ended. Release 0.2.0 exits with 0 after 27 s.
 
-**Cause.** Since [the read-back covers every byte](long_read_back_confirms_damage.md), it can outlast the truck's deadline. It starts with the Seal (`start_next_step` in store.cc), and the committed offset does not rise meanwhile.
+**Cause.** Since [the read-back covers every byte](long_read_back_confirms_damage.md), it can outlast the truck's deadline. It starts with the Seal, and the committed offset does not rise meanwhile.
 
-**Not fixed.** These designs were examined by reading; none was built.
+**Fix.** A read-back that lasts over 250 ms reports its offset. The replica sends `CheckProgress` to each subscribed entry server, also to one whose
+writer waits behind the read-back. The entry server sends `Checked` when the offset of a quorum rises, and each new maximum restarts the truck's deadline.
+A blocked disk, a single replica and a repeated read-back therefore still time out. The script's `send` exits with 0 after 75 s, with one server and with three.
 
-- A limit on the read-back restores the earlier bug, in which a damaged file was reported as saved. A false failure is the lesser harm.
-- A longer deadline, or progress messages that extend it, would weaken P5: 61 s without a higher committed offset, whatever the cause. They also need a change of the protocol and of the trucks.
-- A read-back in the background, from the resume on, would help a stream that continues for long enough, but not the script's, which ends at once. `unchecked_size` lasts only while the upload is active, so each
-  reconnection would read the prefix again, in competition with commits. It needs a checked size that outlives the writer, a rate limit, and a rule for repairs during the read. This is the most promising design.
+**Rejected.** A limit on the read-back restores the earlier bug. A longer deadline only moves the threshold. A read-back from the resume on does
+not help a stream that ends at once. The first analysis also rejected progress messages as weakening P5; but they arrive only over a working path, and at most once for each byte.
 
-**Until then** docs/storage.md tells the sender of a stream to look for the version with `haul list`.
+**Cost.** Two new messages, which 0.2.0 skips, so its trucks and servers still time out. So does a truck whose server restarts again more than 61 s into the read-back.
+
+**Tests.** `ReadErrorTest.AWriterLearnsTheProgressOfAReadBackThatTheQuorumNeeds` and `ClientTest.WaitsForALongReadBackButNotForItsRepetition`.

@@ -129,6 +129,13 @@ struct WriteStatus {
               appended_state, is_unrepairable, outranking_epoch)
 };
 
+// The replica has read back this much of its copy. Until it has read all, it completes no attempt
+// and sends a new subscriber no WriteStatus.
+struct CheckProgress {
+  std::uint64_t checked_size = 0;
+  HAUL_FIELDS(checked_size)
+};
+
 // One server's durable record of a version.
 struct CopyStatus {
   UploadState state;
@@ -277,7 +284,7 @@ struct QueryReply {
 using MessageBody =
     std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest, GrantReply,
                  ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply,
-                 QueryRequest, QueryReply, MapNotice, UnknownAlternative>;
+                 QueryRequest, QueryReply, MapNotice, CheckProgress, UnknownAlternative>;
 
 struct PeerMessage {
   OperationId operation_id = 0;

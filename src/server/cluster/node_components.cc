@@ -25,6 +25,9 @@ Expected<> Node::Components::load_metadata() {
       audit.handle_record(record);
     });
   });
+  context.store.set_check_observer([this](const VersionKey& key, std::uint64_t checked_size) {
+    context.post_event([=, this] { writers.report_check_progress(key, checked_size); });
+  });
   context.condition.cluster_id = metadata.get_cluster_id();
   if (context.config.is_single) {
     adopt_map(make_single_server_map(context.config.name));

@@ -197,5 +197,24 @@ TEST(ReadErrorCrashTest, PowerLossAtAnyTimeOfTheRepairKeepsTheCopy) {
   }
 }
 
+TEST_F(ReadErrorTest, AWriterLearnsTheProgressOfAReadBackThatTheQuorumNeeds) {
+  file_ = make_test_file("file", 20 * kMebibyte);
+  const std::uint64_t prefix_size = file_.seal.size - 1;
+  const upload::Ordinal ordinal = cluster_.take_ordinal();
+  cluster_.upload_prefix(0, file_, prefix_size, ordinal);
+  cluster_.run_for(10s);
+  cluster_.cut_power(2);
+  cluster_.get_disk(1).get_conditions().bytes_per_second = kMebibyte / 2.0;
+  const ingest::WriterId writer_id = cluster_.open_writer(0, file_, ordinal);
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id).opened.has_value(); }));
+  cluster_.append_range(writer_id, file_, prefix_size, file_.seal.size);
+  for (int count = 0; count < 3; ++count) {
+    const std::uint64_t size = cluster_.get_log(writer_id).checked_size;
+    ASSERT_TRUE(
+        cluster_.run_until([&] { return cluster_.get_log(writer_id).checked_size > size; }, 15s));
+  }
+  EXPECT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id).is_completed; }));
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing

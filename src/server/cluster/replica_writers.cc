@@ -31,6 +31,15 @@ void ReplicaWriters::handle_record(const storage::UploadRecord& record) {
   for (ReplicaWriter* writer : entry->second) writer->handle_record(record);
 }
 
+void ReplicaWriters::report_check_progress(const VersionKey& key, std::uint64_t checked_size) {
+  const auto entry = writers_by_key_.find(key);
+  if (entry == writers_by_key_.end()) return;
+  for (const ReplicaWriter* writer : entry->second) {
+    const auto [entry_server, operation_id] = writer->get_subscriber();
+    services_.context.send_message(entry_server, operation_id, CheckProgress{checked_size});
+  }
+}
+
 void ReplicaWriters::end_subscriptions(ServerId entry_server) {
   auto position = writers_.lower_bound({entry_server, 0});
   while (position != writers_.end() && position->first.first == entry_server) {

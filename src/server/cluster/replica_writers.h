@@ -15,6 +15,7 @@ class ReplicaWriters {
   void handle_request(ServerId sender, OperationId operation_id, WriteRequest request);
   // The store's observer.
   void handle_record(const storage::UploadRecord& record);
+  void report_check_progress(const VersionKey& key, std::uint64_t checked_size);
   // The entry server must be told, so that it starts them again.
   void end_subscriptions(ServerId entry_server);
   void send_statuses();

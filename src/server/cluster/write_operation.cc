@@ -135,9 +135,12 @@ void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
   prefetch_object(*this);
   auto* status = std::get_if<WriteStatus>(&body);
   auto* follower = std::ranges::find(followers_, sender, &WriteFollower::get_server);
-  if (status == nullptr || follower == followers_.end() || !follower->handle_status(*status))
-    return;
+  if (follower == followers_.end()) return;
   const auto rank = static_cast<std::size_t>(follower - followers_.begin());
+  if (const auto* progress = std::get_if<CheckProgress>(&body)) {
+    return report_check_progress(rank, progress->checked_size);
+  }
+  if (status == nullptr || !follower->handle_status(*status)) return;
   const std::optional<WriteStatus>& previous = quorum_.get_status(rank);
   // A damaged extent is replaced as a whole, so its replica collects bytes without a commit.
   const bool is_collecting_extent = previous && status->held_size < status->required_size &&
@@ -287,6 +290,14 @@ void WriteOperation::report_commit() {
       follower.request_repair(context_.now, window.get_start(), /*is_urgent=*/false);
     }
   }
+}
+
+void WriteOperation::report_check_progress(std::size_t rank, std::uint64_t checked_size) {
+  const std::uint64_t previous_size = quorum_.get_checked_size();
+  quorum_.set_checked_size(rank, checked_size);
+  if (phase_ == Phase::kDraining || quorum_.get_checked_size() <= previous_size) return;
+  progress_time_ = std::max(progress_time_, context_.now - kRecoveryInterval);
+  resources_.reply_sink({writer_id_, ingest::CheckedReply{quorum_.get_checked_size()}});
 }
 
 void WriteOperation::handle_timeout() {

@@ -50,6 +50,7 @@ class WriteOperation final : public Operation {
   bool request_write_back(std::uint64_t size);
   void report_open(const WriteStatus* commit);
   void report_commit();
+  void report_check_progress(std::size_t rank, std::uint64_t checked_size);
   void recover_followers();
   void trim_window();
   // True if the truck waits for the replicas, not the reverse.

@@ -63,6 +63,18 @@ std::uint64_t WriteQuorum::get_released_size() const {
   return size;
 }
 
+std::uint64_t WriteQuorum::get_checked_size() const {
+  const auto get_size = [this](std::size_t rank) {
+    const std::optional<WriteStatus>& status = statuses_[rank];
+    return status && status->phase == AttemptPhase::kCompleted ? UINT64_MAX : checked_sizes_[rank];
+  };
+  std::uint64_t size = 0;
+  visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
+    size = std::max(size, std::min(get_size(first), get_size(second)));
+  });
+  return size;
+}
+
 bool WriteQuorum::is_outdated(std::size_t rank) const {
   const std::optional<WriteStatus>& status = statuses_[rank];
   if (!status) return false;

@@ -12,6 +12,7 @@ class WriteQuorum {
   void set_status(std::size_t rank, std::optional<WriteStatus> status) {
     statuses_[rank] = std::move(status);
   }
+  void set_checked_size(std::size_t rank, std::uint64_t size) { checked_sizes_[rank] = size; }
   [[nodiscard]] const std::optional<WriteStatus>& get_status(std::size_t rank) const {
     return statuses_[rank];
   }
@@ -39,6 +40,8 @@ class WriteQuorum {
   [[nodiscard]] bool is_forked() const;
   // The prefix that a quorum has taken out of memory.
   [[nodiscard]] std::uint64_t get_released_size() const;
+  // The prefix that a quorum has read back, or no longer needs to.
+  [[nodiscard]] std::uint64_t get_checked_size() const;
   // The replica's status cannot count until it is asked again.
   [[nodiscard]] bool is_outdated(std::size_t rank) const;
   // Of the refusals, the one that best tells the truck what to do.
@@ -50,6 +53,7 @@ class WriteQuorum {
 
   std::size_t replica_count_;
   std::array<std::optional<WriteStatus>, kReplicaCount> statuses_;
+  std::array<std::uint64_t, kReplicaCount> checked_sizes_{};
 };
 
 }  // namespace haul::cluster

@@ -224,6 +224,17 @@ TEST_F(ClientTest, FailsOnTheSameConnectionWhenTheDiskBlocks) {
   EXPECT_EQ(client_->get_status().counters.opened_connection_count, 1U);
 }
 
+TEST_F(ClientTest, WaitsForALongReadBackButNotForItsRepetition) {
+  start_two_paths();
+  servers_[0].ingest->is_blocked = true;
+  enqueue_file("file", 1000);
+  for (int index = 0; index < 20; ++index) {
+    run_until(get_time() + 10s);
+    servers_[0].ingest->report_check_progress(1 + index % 10);
+  }
+  EXPECT_THAT(run_to_failure().time, AllOf(Ge(161s), Le(162s)));
+}
+
 TEST_F(ClientTest, FailsWhenAProxyAcknowledgesForAServerThatIsGone) {
   start_hosts({make_path(4, 50ms, {{emulator::TerminatingProxyConfig{}}})});
   enqueue_file("file", 3'000'000);

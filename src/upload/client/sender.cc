@@ -37,6 +37,9 @@ void Sender::handle_message(TimePoint now, const ReceivedMessage& message) {
   } else if (const auto* rejected = std::get_if<Rejected>(&message.body)) {
     scheduler_.handle_rejection(message.connection_id, *rejected);
     if (Opening* opening = find_opening(rejected->handle).first) opening->stop_speculation();
+  } else if (const auto* checked = std::get_if<Checked>(&message.body)) {
+    Upload* upload = find_opening(checked->handle).second;
+    if (upload != nullptr) queue_.record_check(now, *upload, checked->checked_size);
   } else if (const auto* credit = std::get_if<OpenCredit>(&message.body)) {
     open_credit_ = std::clamp<std::size_t>(credit->handle_count, 1, kMaxOpenUploadCount);
   }

@@ -108,6 +108,13 @@ void UploadQueue::record_commit(TimePoint now, Upload& upload, const SocketAddre
     queue_event(EventKind::kCommitted, upload, server);
 }
 
+// A repeated read-back is no progress, so a server that never completes cannot defer the deadline.
+void UploadQueue::record_check(TimePoint now, Upload& upload, std::uint64_t checked_size) {
+  if (checked_size <= upload.checked_size) return;
+  upload.checked_size = checked_size;
+  restart_deadline(now, upload);
+}
+
 void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, const Error& error) {
   if (upload.source->get_description().supplies_ordinal) return fail_upload(upload, server, error);
   if (++upload.removal_count > kMaxRemovalCount) {
@@ -118,7 +125,7 @@ void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, co
   }
   upload.ordinal = {};
   upload.committed_offset = upload.recommitted_offset = upload.received_offset = 0;
-  upload.sent_offset = 0;
+  upload.sent_offset = upload.checked_size = 0;
   update_pending(upload);
 }
 

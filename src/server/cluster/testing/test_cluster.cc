@@ -25,6 +25,8 @@ void WriterLog::record_reply(const ingest::IngestReply& reply) {
   } else if (const auto* commit = std::get_if<ingest::CommittedReply>(&reply.body)) {
     HAUL_CHECK(opened && commit->committed_offset > committed_offset);
     committed_offset = commit->committed_offset;
+  } else if (const auto* checked = std::get_if<ingest::CheckedReply>(&reply.body)) {
+    checked_size = checked->checked_size;
   } else if (const auto* failed = std::get_if<ingest::FailedReply>(&reply.body)) {
     failure = *failed;
   } else {

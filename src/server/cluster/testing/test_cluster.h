@@ -21,6 +21,7 @@ struct WriterLog {
   std::optional<upload::Ordinal> reserved;
   std::optional<ingest::OpenedReply> opened;
   std::uint64_t committed_offset = 0;
+  std::uint64_t checked_size = 0;
   bool is_completed = false;
   std::optional<ingest::FailedReply> failure;
   std::uint64_t unreleased_bytes = 0;

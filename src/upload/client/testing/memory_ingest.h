@@ -56,6 +56,10 @@ class MemoryIngest {
     }
   }
 
+  void report_check_progress(std::uint64_t checked_size) {
+    for (const auto& [id, writer] : writers_) reply_sink_({id, ingest::CheckedReply{checked_size}});
+  }
+
   // As after a crash: the writers and the uncommitted bytes are gone.
   void discard_unsynced_state() {
     writers_.clear();
