@@ -12,12 +12,13 @@ restart](previous_data_directory_denies_saved_files.md), and the old hosts still
 manifests before they answer, as a single server does. They stop waiting after 5 s without progress, and finish the pass when the
 archive returns. A rolling restart reads nothing. A 0.2.0 peer sends no such flag, and counts as checked.
 
-A member that never exports would have read every manifest since its previous pass. It now advances its last manifest key once a minute
+A member that never exports would have read every manifest since its previous pass. It now advances its last manifest key every 10 s
 while its peers export.
 
 **Rejected.** A pass at every start of every member: a pass suspends the whole cluster, so rolling restarts would break C3.
+The first version started 60 s before the last key, as after a backup. A restart after 10,000 exports then took 8.7 s.
 
-**Cost.** After a restart of all replicas of a partition, the cluster reads up to two minutes of manifests before it answers, or waits
+**Cost.** After a restart of all replicas of a partition, the cluster reads its last seconds of manifests before it answers, or waits
 5 s for an archive that is down. Their exports wait for the end of the pass. One field in `SourceStanding`.
 
 **What remains.** [The same return during an outage of the archive](old_hosts_deny_files_during_archive_outage.md).

@@ -71,7 +71,7 @@ IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
     return {.is_in_format1 = is_owner && context_.is_single_server && !context_.config.cluster_id,
             .only_compares_format1 = true};
   }
-  if (context_.is_single_server) return {.last_key = last_key};
+  if (context_.is_single_server || !is_pass_required()) return {.last_key = last_key};
   const std::uint64_t sequence =
       std::max(get_manifest_sequence(last_key), kMaxClockSkewMilliseconds);
   return {.last_key =

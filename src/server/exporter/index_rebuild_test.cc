@@ -244,6 +244,13 @@ TEST_F(RebuildTest, ASingleServerWithItsDiskDoesNotWaitForAHangingArchive) {
   EXPECT_FALSE(coordinator_->is_rebuilding);
 }
 
+TEST_F(RebuildTest, AMemberWithItsOwnDiskReadsNoManifestAgain) {
+  export_file(make_test_file("log", 100));
+  restart_server();
+  restore_index(catalog::RestoreScope::kRecent);
+  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
+}
+
 TEST_F(RebuildTest, AMemberThatExportsNothingSkipsOldManifests) {
   const TestFile file = export_file(make_test_file("log", 100));
   const storage::UploadState exported_state = get_record(file).state;
@@ -265,7 +272,7 @@ TEST_F(RebuildTest, OnlyARequiredManifestIsAwaitedFromColdStorage) {
                                                        key.starts_with(kFormat1ManifestDirectory));
     return is_cold ? make_fault(ErrorCause::kFailed) : RequestFault();
   };
-  restart_server();
+  replace_disk();
   restore_index(catalog::RestoreScope::kRecent);
 
   is_single_server_ = true;

@@ -9,7 +9,7 @@ namespace {
 // A manifest with fewer entries than this follows the previous one only after the interval.
 constexpr std::size_t kFullEntryCount = 64;
 constexpr Duration kManifestInterval = 100ms;
-constexpr Duration kLastKeyAdvanceInterval = 1min;
+constexpr Duration kLastKeyAdvanceInterval = 10s;
 
 }  // namespace
 
