@@ -52,6 +52,23 @@ TEST_P(ArchiveTest, CompletesAnEvictedVersionAgainWithoutItsBytes) {
   EXPECT_TRUE(cluster_.find_record(0, file_).copy.is_absent());
 }
 
+TEST_P(ArchiveTest, EvictedVersionOpensAtItsEndWithoutSpaceForItsBytes) {
+  save_and_export(/*should_evict=*/true);
+  cluster_.run_for(20s);
+  cluster_.get_store(GetParam() / 2).reload_config({.truck_quota_bytes = 1});
+  if (GetParam() > 1) cluster_.cut_power(2);
+  cluster_.run_for(20s);
+  // Delays the check of the object.
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<SyncReply>(message.body);
+  });
+  const WriterLog& log = cluster_.get_log(cluster_.open_writer(0, file_));
+  cluster_.run_for(300ms);
+  cluster_.isolate_servers({});
+  EXPECT_TRUE(cluster_.run_until([&] { return log.opened.has_value(); }));
+  EXPECT_EQ(log.opened.value().committed_offset, file_.seal.size);
+}
+
 TEST_P(ArchiveTest, TakesTheBytesAgainIfTheObjectIsLost) {
   save_and_export(/*should_evict=*/true);
   archive_->objects.clear();

@@ -358,6 +358,7 @@ bool ReplicaWriter::send_status() {
   is_changed_ = false;
   // Each of these ends with another change.
   if (is_writer_opening_ || is_storing_attempt_ || is_reading_name_ ||
+      (object_check_ == Step::kRunning && status_.refusal) ||
       (sealing_ == Step::kRunning && (record_.copy.is_absent() || record_.copy.is_verified()))) {
     return false;
   }
