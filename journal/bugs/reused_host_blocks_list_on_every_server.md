@@ -8,7 +8,7 @@ unknown name exited with 75 on every server.
 **Fix.** Another id counts as a loss only if the server is single, the same members created both ids, some partition had no source with history, or a member reported a loss at the end of the catch-up. Otherwise the marker is
 replaced once the catch-up has ended. History on the peers alone would be too weak: when a cluster is created again after the loss of every disk, the first server to catch up looks like a source with history.
 
-**Cost.** A crash between the end of the catch-up and the marker's write, or an unwritable `state_dir`, leaves the false loss until the marker is removed. A real loss of every disk can go unreported if the members have
+**Cost.** A crash before the marker's write [at first left the false loss](killed_reused_host_blocks_listing.md). A real loss of every disk can go unreported if the members have
 changed since the old id was created, and the servers that catch up first have lost their markers too.
 
 **Test.** `test_peers_refill_a_host_that_was_a_single_server`.

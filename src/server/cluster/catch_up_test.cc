@@ -82,6 +82,20 @@ TEST_F(CatchUpTest, WriterDoesNotOpenAtTheSizeOfAReplicaThatRefusesWrites) {
   EXPECT_EQ(cluster_.upload_prefix(0, file_, 0).opened.value().committed_offset, 300'000U);
 }
 
+TEST_F(CatchUpTest, RefilledHostRestartsWithTheMarkerOfAnotherInstallation) {
+  ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
+  cluster_.get_node_config().previous_cluster_id = ClusterId{1};
+  cluster_.wipe_server(2);
+  cluster_.run_for(5s);
+  for (const std::uint8_t id_byte : {1, 2}) {
+    cluster_.get_node_config().previous_cluster_id = ClusterId{id_byte};
+    cluster_.cut_power(2);
+    cluster_.start_server(2);
+    cluster_.run_for(5s);
+    EXPECT_EQ(cluster_.list_uploads(0).has_value(), id_byte == 1);
+  }
+}
+
 TEST(StaticMapTest, AppendedServersFormNoSecondCluster) {
   for (const std::size_t new_count : {3, 4}) {
     TestCluster cluster({.spare_count = new_count, .partition_count = 256});

@@ -32,7 +32,8 @@ bool IndexRestoration::has_lost_data() const {
   if (context_.config.is_single || has_same_origin(*previous_id, *metadata_.get_cluster_id())) {
     return true;
   }
-  return metadata_.is_blank() ? catch_up_state_.has_partition_without_history() : !is_refilled_;
+  return metadata_.is_blank() ? catch_up_state_.has_partition_without_history()
+                              : !metadata_.is_foreign(*previous_id);
 }
 
 bool IndexRestoration::lacks_refill() const {
@@ -78,9 +79,9 @@ void IndexRestoration::accept_history() {
   context_.may_lack_history = false;
   // While it is blank, no peer and no later start takes this disk for a source of history.
   if (!metadata_.is_blank() || lacks_refill()) return;
-  is_refilled_ =
+  const bool is_refilled =
       !catch_up_state_.has_partition_without_history() && !context_.find_data_loss(std::nullopt);
-  metadata_.clear_blank();
+  metadata_.clear_blank(is_refilled ? context_.config.previous_cluster_id : std::nullopt);
 }
 
 }  // namespace haul::cluster

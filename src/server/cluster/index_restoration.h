@@ -37,7 +37,6 @@ class IndexRestoration {
   std::optional<std::uint64_t> restored_state_count_;  // At `progress_time_`.
   TimePoint progress_time_;
   bool has_check_timed_out_ = false;
-  bool is_refilled_ = false;  // Since this start, by peers that have history and report no loss.
 };
 
 }  // namespace haul::cluster

@@ -103,7 +103,8 @@ void NodeMetadata::set_cluster_id(const ClusterId& id) {
   write_revision();
 }
 
-void NodeMetadata::clear_blank() {
+void NodeMetadata::clear_blank(const std::optional<ClusterId>& foreign_cluster_id) {
+  value_.foreign_cluster_id = foreign_cluster_id;
   value_.is_blank = false;
   write_revision();
 }

@@ -16,7 +16,9 @@ class NodeMetadata {
   Expected<> load_metadata();
   void set_map(const ClusterMap& map);
   void set_cluster_id(const ClusterId& id);
-  void clear_blank();
+  // `foreign_cluster_id` is the host's previous one, if peers have refilled the disk without a
+  // loss.
+  void clear_blank(const std::optional<ClusterId>& foreign_cluster_id);
   // `cursor` has passed `change_count` more records.
   void set_cursor(ServerId peer, const ChangeCursor& cursor, std::size_t change_count);
   // Writes a new map or incarnation at once, and changed cursors now and then.
@@ -26,6 +28,9 @@ class NodeMetadata {
   [[nodiscard]] const std::optional<ClusterId>& get_cluster_id() const { return value_.cluster_id; }
   // The disk was empty at a start, and has not received its history from peers or the archive.
   [[nodiscard]] bool is_blank() const { return value_.is_blank; }
+  [[nodiscard]] bool is_foreign(const ClusterId& id) const {
+    return value_.foreign_cluster_id == id;
+  }
   [[nodiscard]] ChangeCursor get_cursor(ServerId peer) const;
   // True once this incarnation, the cluster id and the latest map are durable.
   [[nodiscard]] bool is_durable() const { return durable_revision_ == revision_; }
@@ -48,7 +53,8 @@ class NodeMetadata {
     std::optional<ClusterMap> map;
     std::optional<ClusterId> cluster_id;
     bool is_blank = false;
-    HAUL_FIELDS(server_name, starts, cursors, map, cluster_id, is_blank)
+    std::optional<ClusterId> foreign_cluster_id;
+    HAUL_FIELDS(server_name, starts, cursors, map, cluster_id, is_blank, foreign_cluster_id)
   };
 
   static std::optional<Value> decode_value(Bytes stored);

@@ -56,6 +56,7 @@ class TestCluster {
 
   // With `knows_map`, the server reads the latest map; otherwise it is cut off from etcd.
   void start_server(std::size_t index, bool knows_map = true);
+  NodeConfig& get_node_config() { return config_.node; }  // For later starts.
   void cut_power(std::size_t index);
   // Restarts it with an empty disk.
   void wipe_server(std::size_t index, bool knows_map = true);
