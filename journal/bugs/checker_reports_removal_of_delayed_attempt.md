@@ -6,7 +6,7 @@
 ordinals n and n + 1. The second completed at 1.199 s, and a removal freed it at 1.273 s. The Open of the first arrived at 1.694 s at a
 server that had missed the tombstone, and that server freed its copy when it caught up.
 
-**Cause.** The checker dated an attempt by its Open. A second developer replayed the seed with the reservations logged: the first
+**Cause.** The checker dated an attempt by its Open. A second developer replayed the seed with the times of the reservations recorded: the first
 `send` had asked for its ordinal before the removal ended, and it was never told an offset. The freed bytes were those of an
 earlier, removed attempt. U7 protects only uploads that begin later, so the product was right.
 

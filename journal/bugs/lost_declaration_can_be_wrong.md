@@ -1,4 +1,4 @@
-# A server can be declared lost wrongly
+# A server can be declared lost wrongly (open)
 
 **Found by** code review. `remove --lost` ends the wait for a server that may hold the only copy of a commit, and counts it as a holder of the new map.
 
@@ -9,3 +9,13 @@ the wait is useless, and a rule that doubted it could never end that wait.
 have it, and offers them any other (`HandoffTest.FormerReplicaReturnsTheOnlyRecordOfAnEvictedUpload`, `FormerReplicasTest.EachReturnsItsOwnLastCopyOfOnePartition`).
 
 An independent review found this argument sound.
+
+**The data returns.** On real processes, the script's server was started again after `remove --lost` had deleted it from the map. `get` returned the file 0.6 s later, without any command
+(`test_server_that_was_wrongly_declared_lost_returns_the_last_copy`). What stays wrong is the answer "absent" in between.
+
+**Further refusals that were considered.**
+
+- While peers reach the server, although it has no lease. A restarted replica then merges its records anyway, so this prevents a wrong answer only during that catch-up.
+- While its peer address accepts a connection. A replacement host with the same address would block the declaration for good, and the script's server is stopped.
+- While another replica has an empty or old disk. That is exactly when the cluster waits, and so the reason for the command.
+- Answering "unavailable" for every unknown name of those partitions afterwards. Nothing records which names the server had, so `list` would never work again.

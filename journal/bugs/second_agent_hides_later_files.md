@@ -11,6 +11,11 @@ Other names do not wait. A replica reads the name's versions only if the truck h
 
 **Not covered.** The check uses the replicas that answer, because running agents must save files without current ones. It misses the other agent's file if one replica that has it is unreachable and the other has an old disk.
 
+**No rule covers that and C3.** Two agents have their epochs. Replicas A and C cannot reach each other, and B gets its old disk back after each file.
+In one run, agent 1 saves x on A and B, and then agent 2 saves y on B and C. In the other run, y comes first. C3 requires both saves, since each sees one replica down and one restarted, and an old disk looks like a restart.
+Each agent, A and C receive the same messages in both runs, but for B's random incarnations, and B keeps nothing. Any rule, even one applied afterwards, thus selects the same latest version in both, and is wrong in one.
+Only a clock could tell them apart, and one wrong clock would then misorder a single agent's files. `models/checks.txt` has both choices: with `CHECK_ON_CURRENT`, the order holds and `agent_saves_in_outage` fails.
+
 **Cost.** One field in Opened. Each change of a name's writer from the later agent to the earlier one uses an epoch, and that file waits for two current replicas.
 
 **Test.** `test_running_agent_outranks_an_agent_that_started_later`, and `VersionTest.AgentLearnsOfAHigherEpochOnlyUnderTheSameName`.
