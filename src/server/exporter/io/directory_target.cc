@@ -1,5 +1,6 @@
 #include "server/exporter/io/directory_target.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
@@ -18,10 +19,10 @@ constexpr Duration kCleanupInterval = 1h;
 constexpr std::uint64_t kMinDirectoryBytesPerSecond = 256 * kKibibyte;
 
 // Blocking. An error's message continues "the directory ...".
-Expected<> check_root(const DirectoryConfig& config) {
+Expected<> check_root(const DirectoryConfig& config, const std::filesystem::path& root) {
   struct statx root_status {};
   struct statx data_status {};
-  if (::statx(AT_FDCWD, config.directory.c_str(), 0, STATX_MNT_ID, &root_status) != 0 ||
+  if (::statx(AT_FDCWD, root.c_str(), 0, STATX_MNT_ID, &root_status) != 0 ||
       ::statx(AT_FDCWD, config.data_directory.c_str(), 0, 0, &data_status) != 0) {
     return make_system_error(ErrorCause::kUnavailable, "cannot be compared with {}",
                              config.data_directory.native());
@@ -37,79 +38,92 @@ Expected<> check_root(const DirectoryConfig& config) {
                              (root_status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
 }
 
-// Runs the operations of an ObjectDirectory on worker threads. A multipart upload's id is the path
+// Runs the operations of an ObjectDirectory on worker threads. A multipart upload's id is the key
 // of its temporary file.
 class DirectoryTarget final : public Target, private Task {
  public:
   DirectoryTarget(runtime::EventLoop& loop, DirectoryConfig config)
       : loop_(loop), config_(std::move(config)) {
     const auto clean_up = [this](TimePoint) {
-      workers_.submit([this] { objects_.remove_abandoned_files(); });
+      workers_.submit([this] { ObjectDirectory(config_.directory).remove_abandoned_files(); });
     };
     clean_up({});
     cleanup_timer_ = loop.add_timer(kCleanupInterval, clean_up);
   }
 
   void put_object(ObjectHeader header, Payload payload, Callback<WriteResult> callback) override {
-    submit_request(payload.size, std::move(callback), [=, this]() -> Expected<WriteResult> {
-      const Expected<std::string> path = objects_.create_temporary_file(header.key);
-      HAUL_TRY(path);
-      auto result = ObjectDirectory::write_payload(*path, 0, payload).and_then([&] {
-        return objects_.publish_file(*path, header);
-      });
-      if (!result || !*result) ::unlink(path->c_str());
-      return result;
-    });
+    submit_request(payload.size, std::move(callback),
+                   [=](const ObjectDirectory& objects) -> Expected<WriteResult> {
+                     const Expected<std::string> temporary_key =
+                         objects.create_temporary_file(header.key);
+                     HAUL_TRY(temporary_key);
+                     auto result = objects.write_payload(*temporary_key, 0, payload).and_then([&] {
+                       return objects.publish_file(*temporary_key, header);
+                     });
+                     if (!result || !*result)
+                       ::unlink((objects.get_root() / *temporary_key).c_str());
+                     return result;
+                   });
   }
 
   void start_multipart(ObjectHeader header, Callback<std::string> callback) override {
-    submit_request(0, std::move(callback),
-                   [=, this] { return objects_.create_temporary_file(header.key); });
+    submit_request(0, std::move(callback), [=](const ObjectDirectory& objects) {
+      return objects.create_temporary_file(header.key);
+    });
   }
 
   void put_part(MultipartUpload upload, std::size_t part_index, Payload payload,
                 Callback<WriteReceipt> callback) override {
-    submit_request(payload.size, std::move(callback), [=] {
-      return ObjectDirectory::write_payload(upload.id, part_index * upload.part_size, payload)
-          .map([] { return WriteReceipt(); });
+    submit_request(payload.size, std::move(callback), [=](const ObjectDirectory& objects) {
+      return objects.write_payload(upload.id, part_index * upload.part_size, payload).map([] {
+        return WriteReceipt();
+      });
     });
   }
 
   void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> /*parts*/,
                           Callback<WriteResult> callback) override {
-    submit_request(0, std::move(callback),
-                   [=, this] { return objects_.publish_file(upload.id, upload.header); });
+    submit_request(0, std::move(callback), [=](const ObjectDirectory& objects) {
+      return objects.publish_file(upload.id, upload.header);
+    });
   }
 
   void abort_multipart(MultipartUpload upload, Callback<> callback) override {
-    submit_request(0, std::move(callback), [=]() -> Expected<> {
-      if (::unlink(upload.id.c_str()) == 0 || errno == ENOENT) return {};
-      return make_system_error(ErrorCause::kIo, "cannot delete {}", upload.id);
+    submit_request(0, std::move(callback), [=](const ObjectDirectory& objects) -> Expected<> {
+      const std::string path = objects.get_root() / upload.id;
+      if (::unlink(path.c_str()) == 0 || errno == ENOENT) return {};
+      return make_system_error(ErrorCause::kIo, "cannot delete {}", path);
     });
   }
 
   void head_object(std::string key, Callback<ObjectInfo> callback) override {
-    submit_request(0, std::move(callback), [=, this] { return objects_.head_object(key); });
+    submit_request(0, std::move(callback),
+                   [=](const ObjectDirectory& objects) { return objects.head_object(key); });
   }
 
   void get_object(std::string key, std::uint64_t offset, std::size_t length,
                   Callback<ObjectRange> callback) override {
-    submit_request(length, std::move(callback),
-                   [=, this] { return objects_.get_object(key, offset, length); });
+    submit_request(length, std::move(callback), [=](const ObjectDirectory& objects) {
+      return objects.get_object(key, offset, length);
+    });
   }
 
   void delete_object(std::string key, Callback<> callback) override {
-    submit_request(0, std::move(callback), [=, this] { return objects_.delete_object(key); });
+    submit_request(0, std::move(callback),
+                   [=](const ObjectDirectory& objects) { return objects.delete_object(key); });
   }
 
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override {
-    submit_request(0, std::move(callback),
-                   [=, this] { return objects_.list_objects(prefix, after); });
+    submit_request(0, std::move(callback), [=](const ObjectDirectory& objects) {
+      return objects.list_objects(prefix, after);
+    });
   }
 
   void check_external(Callback<> callback) override {
     submit_request(
-        0, std::move(callback), [this] { return check_mount(); }, /*needs_archive=*/false);
+        0, std::move(callback),
+        [this](const ObjectDirectory& objects) { return check_mount(objects.get_root()); },
+        /*needs_archive=*/false);
   }
 
   [[nodiscard]] bool has_reliable_tags() const override { return false; }
@@ -137,8 +151,7 @@ class DirectoryTarget final : public Target, private Task {
         [this, needs_archive, weak_request = std::weak_ptr(request)]() -> Expected<Value> {
           const auto pending_request = weak_request.lock();
           if (!pending_request) return make_error(ErrorCause::kCancelled, "it has timed out");
-          if (needs_archive) HAUL_TRY(check_presence());
-          return (*pending_request)();
+          return run_operation<Value>(*pending_request, needs_archive);
         },
         [this, id, weak_callback = std::weak_ptr(shared_callback)](Expected<Value> result) {
           const auto pending_callback = weak_callback.lock();
@@ -146,6 +159,27 @@ class DirectoryTarget final : public Target, private Task {
           timeout_handlers_.erase(id);
           (*pending_callback)(std::move(result));
         });
+  }
+
+  // Blocking. The check and the operation resolve their paths through one descriptor, so an
+  // unmount between them cannot redirect the operation to the empty mount point.
+  template <typename Value, typename Operation>
+  Expected<Value> run_operation(const Operation& operation, bool needs_archive) {
+    const FileDescriptor directory(
+        ::open(config_.directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+    if (!directory.is_valid()) {
+      return make_system_error(ErrorCause::kUnavailable, "cannot open export directory {}",
+                               config_.directory.native());
+    }
+    const std::string root = fmt::format("/proc/self/fd/{}/", directory.get());
+    if (::access(root.c_str(), F_OK) != 0) {
+      return make_system_error(ErrorCause::kUnavailable, "cannot access export directory {} as {}",
+                               config_.directory.native(), root);
+    }
+    if (needs_archive) HAUL_TRY(check_presence(root));
+    Expected<Value> result = operation(ObjectDirectory(root));
+    if (!result) absl::StrReplaceAll({{root, config_.directory.native()}}, &result.error().message);
+    return result;
   }
 
   void process(TimePoint now) override {
@@ -159,8 +193,8 @@ class DirectoryTarget final : public Target, private Task {
   }
 
   // Blocking.
-  Expected<> check_mount() {
-    if (const Expected<> result = check_root(config_); !result) {
+  Expected<> check_mount(const std::filesystem::path& root) {
+    if (const Expected<> result = check_root(config_, root); !result) {
       return make_error(ErrorCause::kUnavailable, "export directory {} {}",
                         config_.directory.native(), result.error().message);
     }
@@ -169,12 +203,11 @@ class DirectoryTarget final : public Target, private Task {
   }
 
   // Blocking. An empty mount point must not read as an empty archive.
-  Expected<> check_presence() {
-    if (was_external_) return check_mount();
+  Expected<> check_presence(const std::filesystem::path& root) {
+    if (was_external_) return check_mount(root);
     std::error_code error;
-    if (config_.is_trusted || std::filesystem::exists(config_.directory / ".haul", error))
-      return {};
-    return check_mount().map_error([&](Error failure) {
+    if (config_.is_trusted || std::filesystem::exists(root / ".haul", error)) return {};
+    return check_mount(root).map_error([&](Error failure) {
       failure.message += fmt::format(
           ", and holds no archive; mount it, or confirm a new archive there with `mkdir {}`",
           (config_.directory / ".haul").native());
@@ -184,7 +217,6 @@ class DirectoryTarget final : public Target, private Task {
 
   runtime::EventLoop& loop_;
   const DirectoryConfig config_;
-  const ObjectDirectory objects_{config_.directory};
   std::atomic<bool> was_external_ = false;
   std::uint64_t request_count_ = 0;
   std::map<RequestId, std::function<void()>> timeout_handlers_;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <thread>
 
 namespace haul::exporter {
 namespace {
@@ -137,6 +138,32 @@ TEST_F(DirectoryTargetTest, EndsARequestThatBlocks) {
   EXPECT_EQ(get_object("fifo", 0).error().cause, ErrorCause::kTimeout);
   const FileDescriptor writer(::open((root_ / "fifo").c_str(), O_RDWR));
   target_.reset();
+}
+
+// A FIFO blocks the request after its check. Replacing the directory emulates a lazy unmount.
+TEST_F(DirectoryTargetTest, FinishesARequestInTheDirectoryThatItChecked) {
+  const fs::path mount_point = root_ / "archive";
+  fs::create_directories(mount_point / ".haul/tmp");
+  target_ = open_directory_target(loop_, {mount_point, root_}).value();
+  const std::string key = ".haul/fifo";
+  ASSERT_EQ(::mkfifo((mount_point / key).c_str(), 0600), 0);
+  FileDescriptor writer(::open((mount_point / key).c_str(), O_RDWR));
+  const std::string tag = run_request<ObjectInfo>(&Target::head_object, key).value().tag;
+  writer = FileDescriptor();
+
+  std::optional<Expected<WriteResult>> result;
+  target_->put_object({key, tag}, Payload::create({1}), [&](const auto& value) { result = value; });
+  while (fs::is_empty(mount_point / ".haul/tmp")) std::this_thread::sleep_for(1ms);
+  fs::rename(mount_point, root_ / "detached");
+  fs::create_directory(mount_point);
+  writer = FileDescriptor(::open((root_ / "detached" / key).c_str(), O_RDWR));
+  loop_.run_until([&] { return result.has_value(); });
+  EXPECT_TRUE(fs::is_empty(mount_point));
+  EXPECT_TRUE(fs::is_regular_file(root_ / "detached" / key));
+}
+
+TEST_F(DirectoryTargetTest, ErrorsNameTheConfiguredPath) {
+  EXPECT_THAT(get_object("key", 0).error().message, ::testing::HasSubstr((root_ / "key").native()));
 }
 
 }  // namespace

@@ -90,11 +90,12 @@ Expected<std::string> ObjectDirectory::create_temporary_file(const std::string& 
   std::string path = root_ / kTemporaryDirectory / (hash_key(key) + "XXXXXX");
   const FileDescriptor file(::mkostemp(path.data(), O_CLOEXEC));
   if (!file.is_valid() || ::fchmod(file.get(), 0644) != 0) return make_path_error("create", path);
-  return path;
+  return (kTemporaryDirectory / fs::path(path).filename()).native();
 }
 
-Expected<> ObjectDirectory::write_payload(const std::string& temporary_path, std::uint64_t offset,
-                                          const Payload& payload) {
+Expected<> ObjectDirectory::write_payload(const std::string& temporary_key, std::uint64_t offset,
+                                          const Payload& payload) const {
+  const fs::path temporary_path = root_ / temporary_key;
   const Expected<FileDescriptor> file = open_existing_file(temporary_path, O_WRONLY);
   HAUL_TRY(file);
   if (::lseek(file->get(), static_cast<off_t>(offset), SEEK_SET) < 0) {
@@ -107,7 +108,7 @@ Expected<> ObjectDirectory::write_payload(const std::string& temporary_path, std
   return {};
 }
 
-Expected<WriteResult> ObjectDirectory::publish_file(const std::string& temporary_path,
+Expected<WriteResult> ObjectDirectory::publish_file(const std::string& temporary_key,
                                                     const ObjectHeader& header) const {
   const Expected<ObjectInfo> existing = head_object(header.key);
   if (!existing && existing.error().cause != ErrorCause::kNotFound) {
@@ -118,6 +119,7 @@ Expected<WriteResult> ObjectDirectory::publish_file(const std::string& temporary
   HAUL_TRY(is_counted);
   if (*is_counted) HAUL_TRY(add_reference(header.key));
   HAUL_TRY(create_subdirectories(fs::path(header.key).parent_path()));
+  const fs::path temporary_path = root_ / temporary_key;
   const fs::path path = root_ / header.key;
   if (existing ? ::rename(temporary_path.c_str(), path.c_str()) != 0
                : !rename_without_replacing(temporary_path.c_str(), path.c_str())) {

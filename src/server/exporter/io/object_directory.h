@@ -17,12 +17,14 @@ class ObjectDirectory {
   // Never creates `root`, which may be a mount point that is gone.
   explicit ObjectDirectory(std::filesystem::path root) : root_(std::move(root)) {}
 
-  // Returns its path.
+  [[nodiscard]] const std::filesystem::path& get_root() const { return root_; }
+
+  // Returns its key: its path relative to the root.
   [[nodiscard]] Expected<std::string> create_temporary_file(const std::string& key) const;
   // Syncs the bytes.
-  static Expected<> write_payload(const std::string& temporary_path, std::uint64_t offset,
-                                  const Payload& payload);
-  [[nodiscard]] Expected<WriteResult> publish_file(const std::string& temporary_path,
+  [[nodiscard]] Expected<> write_payload(const std::string& temporary_key, std::uint64_t offset,
+                                         const Payload& payload) const;
+  [[nodiscard]] Expected<WriteResult> publish_file(const std::string& temporary_key,
                                                    const ObjectHeader& header) const;
   // Other servers share the directory, so this removes only files that were not written for a day.
   void remove_abandoned_files() const;
