@@ -101,8 +101,8 @@ paths:
           in: query
           schema: {type: boolean, default: false}
           description: >-
-            The client compares the whole version with its SHA-256. Otherwise the first range of a
-            file in a directory archive waits until the server has hashed all of it.
+            The client compares the whole version with its SHA-256. Otherwise the server verifies
+            each range of an evicted file; see export.md.
         - {name: Range, in: header, schema: {type: string}, description: One byte range.}
         - {name: If-Range, in: header, schema: {type: string}, description: An earlier ETag.}
       responses:

@@ -20,6 +20,7 @@ from harness.browser import Browser, start_console
 from harness.export_checks import write_files
 from harness.generated_fleet import DAY_S, GeneratedTruck, generate_healthy_trucks, start_fleet
 from harness.ingest_tier import IngestTier, list_uploads
+from harness.s3_stub import S3Stub
 from harness.uploads import open_route
 
 MARKUP = "<img src=x onerror=alert(1)>\"'&amp;?#%41"
@@ -284,6 +285,37 @@ def test_download_of_an_evicted_file(testbed, browser, s3):
     browser.click_element("#saved-files a", "Download")
     wait_until(lambda: [each.read_bytes() for each in browser.download_directory.glob("*.mp4")]
                == [path.read_bytes()], "the download")
+
+
+def evict_clip(testbed, size):
+    """Returns the bucket, the clip's bytes, and a function that fetches its last 100 bytes."""
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, "[export]\nevict = true\n" + stub.get_config())
+    [path] = write_files(testbed, {"clip.mp4": size})
+    tier.send_files([path])
+    tier.wait_for_metric("evicted_uploads_total", 1)
+    url = start_console(tier.servers[0])[1]
+    return stub, path.read_bytes(), lambda: fetch_path(
+        url, "api/content?truck=truck-1&name=clip.mp4", Range="bytes=-100")[1]
+
+
+@pytest.mark.parametrize("has_hash_list", [True, pytest.param(False, marks=pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="releases up to 0.2.0 wrote no hash list"))])
+def test_range_of_a_large_evicted_file_reads_only_its_block(testbed, has_hash_list):
+    stub, clip, fetch_suffix = evict_clip(testbed, 20_000_000)
+    if not has_hash_list:
+        [list_key] = [key for key in list(stub.objects) if key.startswith(".haul/checksums/")]
+        del stub.objects[list_key]
+    stub.sent_bytes = 0
+    assert fetch_suffix() == clip[-100:]
+    assert stub.sent_bytes < 5_000_000
+
+
+def test_range_of_an_evicted_file_outlasts_the_timeout_of_the_admin_client(testbed):
+    stub, clip, fetch_suffix = evict_clip(testbed, 5_000_000)
+    delays_s = iter([18])
+    stub.get_delay_s = lambda request: next(delays_s, 0) if "clip@" in request.key else 0
+    assert fetch_suffix() == clip[-100:]
 
 
 def test_ages_ignore_the_browsers_clock_and_a_paused_console_is_reported(testbed, browser):

@@ -13,6 +13,7 @@ repeated check joins a slow read, so a large object can finish.
 **Rejected or failed.** Hashing sequential reads on the server: `get` reads three ranges at once.
 
 **Cost.** Those downloads. The first range of a large object waits for all of it, and may be answered with "unavailable".
+That [broke the console's player](console_cannot_play_large_evicted_clip.md), and was fixed later.
 
 **What remains.** The scrub compares only the ETag. [An earlier eviction](early_eviction_trusts_etag.md) did too, and was fixed later.
 

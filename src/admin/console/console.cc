@@ -8,6 +8,7 @@
 #include "admin/console/request_guard.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "os/runtime/event_loop.h"
 #include "os/runtime/worker_pool.h"
 #include "server/api/content_response.h"
 #include "server/api/http_server.h"
@@ -26,6 +27,9 @@ using TextMap = std::map<std::string_view, std::string_view>;
 constexpr std::size_t kTokenSize = 16;
 constexpr std::size_t kWorkerCount = 8;
 constexpr std::uint64_t kBlockSize = 4 * kMebibyte;
+constexpr Duration kMinRetriedReadDuration = 10s;
+// With one more timeout of the client, it stays below the 60 s that HttpServer allows a response.
+constexpr Duration kReadRetryPeriod = 40s;
 constexpr std::string_view kApiPrefix = "api";
 // The page may call only these operations directly. It cannot remove a file or configure a truck.
 constexpr std::array<std::string_view, 6> kForwardedOperations{
@@ -81,6 +85,20 @@ void mark_as_download(HttpResponse& response, const catalog::CatalogEntry& entry
   response.headers["Content-Disposition"] =
       "attachment; filename*=UTF-8''" + server::encode_component(name.substr(name.rfind('/') + 1)) +
       (entry.is_complete() ? "" : ".partial");
+}
+
+// The first range of an object without a hash list can outlast the client's timeout. The server
+// continues to hash the object, and a repeated request waits for that result.
+Expected<std::string> read_range_with_retries(Client& client, const catalog::CatalogEntry& entry,
+                                              server::ByteRange range) {
+  const TimePoint deadline = runtime::read_clock() + kReadRetryPeriod;
+  while (true) {
+    const TimePoint start_time = runtime::read_clock();
+    Expected<std::string> bytes = client.read_range(entry.key, range, entry.is_seal_compared);
+    if (bytes || !bytes.error().is_temporary()) return bytes;
+    const TimePoint now = runtime::read_clock();
+    if (now - start_time < kMinRetriedReadDuration || now >= deadline) return bytes;
+  }
 }
 
 class LoopbackConsole final : public Console {
@@ -198,11 +216,10 @@ class LoopbackConsole final : public Console {
                   const server::BlockCallback& callback) {
     submit_job([=](Client& client) {
       const server::ByteRange range{offset, std::min(offset + kBlockSize, entry.committed_offset)};
-      callback(
-          client.read_range(entry.key, range, entry.is_seal_compared).map([](std::string bytes) {
-            const auto owner = std::make_shared<const std::string>(std::move(bytes));
-            return SharedBytes{owner, to_bytes(*owner)};
-          }));
+      callback(read_range_with_retries(client, entry, range).map([](std::string bytes) {
+        const auto owner = std::make_shared<const std::string>(std::move(bytes));
+        return SharedBytes{owner, to_bytes(*owner)};
+      }));
     });
   }
 

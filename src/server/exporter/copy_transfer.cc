@@ -1,5 +1,7 @@
 #include "server/exporter/copy_transfer.h"
 
+#include "server/exporter/hash_list.h"
+#include "server/exporter/object_write.h"
 #include "server/exporter/operation.h"
 
 namespace haul::exporter {
@@ -41,7 +43,7 @@ class RangeRead final : public Operation<Payload> {
   Payload payload_;
 };
 
-// The hash of the payload is that of the copy, so nothing is hashed.
+// The hash of the payload is that of the copy, so only a hash list needs hashing.
 class SingleTransfer final : public Operation<WriteResult> {
  public:
   SingleTransfer(Context& context, upload::VersionKey key, const upload::Seal& content,
@@ -58,12 +60,28 @@ class SingleTransfer final : public Operation<WriteResult> {
         std::max(content_.size, context_.config.get_buffer_bytes() / kMaxConcurrentPutCount),
         bind_step([this](MemoryLease lease) {
           lease_ = std::move(lease);
-          read_payload(context_.store, key_, 0, content_.size,
-                       bind_success_step([this](Payload data) { put_object(std::move(data)); }));
+          read_payload(
+              context_.store, key_, 0, content_.size,
+              bind_success_step([this](Payload data) { write_hash_list(std::move(data)); }));
         }));
   }
 
  private:
+  void write_hash_list(Payload payload) {
+    const std::optional<std::string> list_key = find_hash_list_key(header_.key, content_.size);
+    if (!list_key) return put_object(std::move(payload));
+    context_.jobs.submit(
+        [payload] {
+          HashListBuilder builder;
+          for (const SharedBytes& chunk : payload.chunks) builder.append_bytes(chunk.view);
+          return Payload::create(builder.encode_list());
+        },
+        bind_step([this, list_key, payload](Payload list) {
+          store_metadata(context_, *list_key, std::move(list),
+                         bind_success_step([this, payload] { put_object(payload); }));
+        }));
+  }
+
   void put_object(Payload payload) {
     payload.sha256 = content_.sha256;
     context_.target->put_object(
@@ -101,28 +119,29 @@ class MultipartTransfer final : public Operation<WriteResult> {
  private:
   void advance_transfer() {
     if (is_preparing_part_) return;
-    if (!failure_ && hash_.byte_count < content_.size) {
+    if (!failure_ && builder_.get_hash().byte_count < content_.size) {
       if (sending_count_ < kMaxConcurrentPartCount) prepare_part();
       return;
     }
     if (sending_count_ > 0) return;
     if (failure_) return abort_upload(make_unexpected(*failure_));
     // The target verifies only the parts, so this ties them to the Seal.
-    if (hash_.compute_digest() == content_.sha256) return complete_upload();
+    if (builder_.get_hash().compute_digest() == content_.sha256) return write_hash_list();
     abort_upload(make_error(ErrorCause::kContentMismatch, "the copy has SHA-256 {}, expected {}",
-                            to_hex(hash_.compute_digest()), to_hex(content_.sha256)));
+                            to_hex(builder_.get_hash().compute_digest()), to_hex(content_.sha256)));
   }
 
   void prepare_part() {
     is_preparing_part_ = true;
-    const std::uint64_t size = std::min(upload_.part_size, content_.size - hash_.byte_count);
+    const std::uint64_t size =
+        std::min(upload_.part_size, content_.size - builder_.get_hash().byte_count);
     context_.memory.request_lease(
         get_truck_component(upload_.header.key), size,
         bind_step([this, size](const MemoryLease& lease) { read_part(size, lease); }));
   }
 
   void read_part(std::uint64_t size, const MemoryLease& lease) {
-    read_payload(context_.store, key_, hash_.byte_count, size,
+    read_payload(context_.store, key_, builder_.get_hash().byte_count, size,
                  bind_step([this, lease](Expected<Payload> payload) {
                    if (payload) return hash_part(std::move(*payload), lease);
                    is_preparing_part_ = false;
@@ -133,18 +152,18 @@ class MultipartTransfer final : public Operation<WriteResult> {
 
   void hash_part(Payload payload, const MemoryLease& lease) {
     context_.jobs.submit(
-        [payload = std::move(payload), hash = hash_]() mutable {
+        [payload = std::move(payload), builder = builder_]() mutable {
           Sha256State part_hash;
           for (const SharedBytes& chunk : payload.chunks) {
             part_hash.update(chunk.view);
-            hash.update(chunk.view);
+            builder.append_bytes(chunk.view);
           }
           payload.sha256 = part_hash.compute_digest();
-          return std::pair(std::move(payload), hash);
+          return std::pair(std::move(payload), std::move(builder));
         },
-        bind_step([this, lease](std::pair<Payload, Sha256State> hashed) {
+        bind_step([this, lease](std::pair<Payload, HashListBuilder> hashed) {
           is_preparing_part_ = false;
-          hash_ = hashed.second;
+          builder_ = std::move(hashed.second);
           if (!failure_) send_part(std::move(hashed.first), lease);
           advance_transfer();
         }));
@@ -162,6 +181,16 @@ class MultipartTransfer final : public Operation<WriteResult> {
           if (!receipt) failure_ = receipt.error();
           advance_transfer();
         }));
+  }
+
+  // It precedes the object, since an export that finds the object transfers nothing.
+  void write_hash_list() {
+    const auto list_key = find_hash_list_key(upload_.header.key, content_.size);
+    if (!list_key) return complete_upload();
+    store_metadata(context_, *list_key, Payload::create(builder_.encode_list()),
+                   bind_step([this](const Expected<StoredObject>& list) {
+                     list ? complete_upload() : abort_upload(make_unexpected(list.error()));
+                   }));
   }
 
   void complete_upload() {
@@ -183,7 +212,7 @@ class MultipartTransfer final : public Operation<WriteResult> {
   upload::VersionKey key_;
   upload::Seal content_;
   MultipartUpload upload_;
-  Sha256State hash_;  // Of the parts so far.
+  HashListBuilder builder_;  // Of the parts so far.
   std::vector<UploadedPart> parts_;
   bool is_preparing_part_ = false;
   std::size_t sending_count_ = 0;

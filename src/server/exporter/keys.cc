@@ -17,6 +17,7 @@ constexpr std::string_view kIntentDirectory = ".haul/prefixes/";
 constexpr std::string_view kClusterDirectory = ".clusters/";
 // Hexadecimal digits of a SHA-256. More than the 20 digits of a generation.
 constexpr std::size_t kChecksumListHashLength = 32;
+constexpr std::uint64_t kMaxSizeWithoutHashList = 16 * kMebibyte;
 constexpr std::size_t kMaxFileNameLength = 255;   // NAME_MAX
 constexpr std::size_t kMaxComponentLength = 120;  // Before escaping.
 constexpr std::size_t kMaxExtensionLength = 16;
@@ -208,6 +209,15 @@ std::optional<std::string> find_checksum_list_key(std::string_view object_key) {
 
 std::string hash_checksum_list(Bytes checksum_list) {
   return to_hex(compute_sha256(checksum_list)).substr(0, kChecksumListHashLength);
+}
+
+std::optional<std::string> find_hash_list_key(std::string_view object_key, std::uint64_t size) {
+  const std::size_t root_length = get_root_length(object_key);
+  if (size <= kMaxSizeWithoutHashList || object_key.substr(root_length).starts_with('.')) {
+    return std::nullopt;
+  }
+  return fmt::format("{}{}{}", object_key.substr(0, root_length), kChecksumDirectory,
+                     to_hex(compute_sha256(to_bytes(object_key))));
 }
 
 }  // namespace haul::exporter

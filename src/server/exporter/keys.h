@@ -59,5 +59,7 @@ std::optional<std::uint64_t> find_partial_generation(std::string_view object_key
 std::optional<std::string> find_checksum_list_key(std::string_view object_key);
 // The end of both the list's key and its object's.
 std::string hash_checksum_list(Bytes checksum_list);
+// See hash_list.h. Empty unless `object_key` is that of a complete object, and `size` is large.
+std::optional<std::string> find_hash_list_key(std::string_view object_key, std::uint64_t size);
 
 }  // namespace haul::exporter

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/exporter/hash_list.h"
 #include "server/exporter/object_inspection.h"
 
 namespace haul::exporter {
@@ -22,7 +23,9 @@ void VerifiedReader::read_range(const storage::ExportRecord& object, std::uint64
     if (!hashes) return callback(make_unexpected(hashes.error()));
     const auto end = std::ranges::upper_bound(**hashes, offset, {}, &Sha256State::byte_count);
     read_block(object, offset, end == (*hashes)->begin() ? Sha256State() : *std::prev(end),
-               {end->byte_count, end->compute_digest()}, callback);
+               end == (*hashes)->end() ? upload::Seal{object.size, *object.sha256}
+                                       : upload::Seal{end->byte_count, end->compute_digest()},
+               callback);
   });
 }
 
@@ -38,18 +41,40 @@ void VerifiedReader::find_hashes(const storage::ExportRecord& object,
   }
   entry =
       entries_.insert(entries_.begin(), {object.key, *object.sha256, {}, {std::move(callback)}});
+  read_hash_list(object, [this, entry](const Expected<BlockHashes>& hashes) {
+    Entry finished = std::move(*entry);
+    entries_.erase(entry);
+    if (hashes) entries_.push_front({finished.key, finished.sha256, *hashes});
+    evict_entries();
+    for (const auto& waiting_callback : finished.callbacks) waiting_callback(hashes);
+  });
+}
+
+void VerifiedReader::read_hash_list(const storage::ExportRecord& object,
+                                    const Callback<BlockHashes>& callback) {
+  const std::optional<std::string> list_key = find_hash_list_key(object.key, object.size);
+  if (!list_key) return compute_hashes(object, callback);
+  context_.target->get_object(
+      *list_key, 0, get_hash_list_size(object.size),
+      [this, object, callback](const Expected<ObjectRange>& list) {
+        if (!list && list.error().is_temporary()) return callback(make_unexpected(list.error()));
+        auto hashes =
+            decode_hash_list(list ? list->bytes.view : Bytes(), {object.size, *object.sha256});
+        if (!hashes) return compute_hashes(object, callback);
+        callback(std::make_shared<const std::vector<Sha256State>>(std::move(*hashes)));
+      });
+}
+
+void VerifiedReader::compute_hashes(const storage::ExportRecord& object,
+                                    const Callback<BlockHashes>& callback) {
   inspect_object(
       context_, {object.key, object.size, object.sha256},
-      [this, entry](Expected<Inspection> inspection) {
-        const auto hashes = inspection.and_then([](Inspection& result) -> Expected<BlockHashes> {
+      [callback](Expected<Inspection> inspection) {
+        callback(inspection.and_then([](Inspection& result) -> Expected<BlockHashes> {
           if (!result.is_intact()) return make_error(ErrorCause::kDamaged, "it {}", result.defect);
+          result.block_hashes.pop_back();
           return std::make_shared<std::vector<Sha256State>>(std::move(result.block_hashes));
-        });
-        Entry finished = std::move(*entry);
-        entries_.erase(entry);
-        if (hashes) entries_.push_front({finished.key, finished.sha256, *hashes});
-        evict_entries();
-        for (const auto& waiting_callback : finished.callbacks) waiting_callback(hashes);
+        }));
       });
 }
 

@@ -7,8 +7,8 @@
 
 namespace haul::exporter {
 
-// Only the SHA-256 of the whole object is recorded. The first read therefore hashes all of it and
-// caches the hash state after each block, and every read compares its block with those states.
+// Compares each block with the states of the object's SHA-256 before and after it. The first read
+// caches those states: from the object's hash list, or without one by hashing the whole object.
 class VerifiedReader {
  public:
   explicit VerifiedReader(Context& context) : context_(context) {}
@@ -18,15 +18,18 @@ class VerifiedReader {
                   const Callback<ObjectRange>& callback);
 
  private:
+  // The states at the ends of all blocks but the last.
   using BlockHashes = std::shared_ptr<const std::vector<Sha256State>>;
   struct Entry {
     std::string key;
     Sha256Digest sha256{};
-    BlockHashes hashes;  // Null while the object is being hashed.
+    BlockHashes hashes;  // Null while they are being loaded.
     std::vector<Callback<BlockHashes>> callbacks;
   };
 
   void find_hashes(const storage::ExportRecord& object, Callback<BlockHashes> callback);
+  void read_hash_list(const storage::ExportRecord& object, const Callback<BlockHashes>& callback);
+  void compute_hashes(const storage::ExportRecord& object, const Callback<BlockHashes>& callback);
   void evict_entries();
   void read_block(const storage::ExportRecord& object, std::uint64_t offset,
                   const Sha256State& start, const upload::Seal& end,

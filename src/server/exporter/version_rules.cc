@@ -206,6 +206,10 @@ DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& comm
     if (!state.seal && is_migrated(state.kept_attempt)) add_key(old_key, true);
   }
   for (const std::string& kept_key : plan.kept_keys) plan.deleted_keys.erase(kept_key);
+  for (const std::string& object_key : std::set(plan.deleted_keys)) {
+    const auto list_key = find_hash_list_key(object_key, state.seal ? state.seal->size : 0);
+    if (list_key) plan.deleted_keys.insert(*list_key);
+  }
   return plan;
 }
 
