@@ -4,12 +4,7 @@ import json
 import sys
 from collections import Counter, defaultdict
 
-EXIT_NOT_FOUND, EXIT_UNAVAILABLE = 3, 75
-
-
-def generate_content(seed, size):
-    """A smaller size gives a prefix of a larger one."""
-    return hashlib.shake_128(seed.encode()).digest(size)
+from check_probes import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, ProbeChecker, generate_content
 
 
 class NameHistory:
@@ -207,15 +202,16 @@ def check_entry(entry, names):
                     yield promises, f"{description}: {name}"
 
 
-def check_file(path):
-    """Prints counts and violations, and returns the number of violations."""
+def read_entries(path):
     with open(path) as file:
-        entries = [json.loads(line) for line in file]
+        return [json.loads(line) for line in file]
+
+
+def group_by_name(entries):
     archive_outages = [entry for entry in entries if entry.get("kind") == "missing_archive"]
-    names, counts, violations = defaultdict(NameHistory), Counter(), defaultdict(list)
+    names = defaultdict(NameHistory)
     for entry in entries:
         operation, key = entry["operation"], (entry.get("truck"), entry.get("name"))
-        counts[f"{operation}:{entry.get('kind', entry.get('exit_code', ''))}"] += 1
         if operation == "version":
             names[key].versions[entry["sha256"]] = entry
         elif operation in ("send", "agent_send"):
@@ -233,8 +229,18 @@ def check_file(path):
         for (truck, name), history in names.items() if entry["operation"] == "erase" else []:
             if truck == entry["truck"] and name.startswith(entry["prefix"]):
                 history.removals.append(entry)
+    return names
+
+
+def check_file(path):
+    """Prints counts and violations, and returns the number of violations."""
+    entries = read_entries(path)
+    names, counts, violations = group_by_name(entries), Counter(), defaultdict(list)
+    checker = ProbeChecker(entries, names)
     for entry in entries:
-        for promises, description in check_entry(entry, names):
+        outcome = entry.get("kind", entry.get("exit_code", entry.get("status", "")))
+        counts[f"{entry['operation']}:{outcome}"] += 1
+        for promises, description in [*check_entry(entry, names), *checker.list_violations(entry)]:
             violations[promises, description.split(":")[0]].append((description, entry))
     final_rows = {}
     for entry in entries:
@@ -247,7 +253,7 @@ def check_file(path):
             fields = {
                 key: value[-4:] if key == "events" else value
                 for key, value in entry.items()
-                if key != "rows"
+                if key not in ("rows", "previous_rows", "objects")
             }
             print(f"VIOLATION {promises} ({len(cases)} times): {description}: {fields}")
     return sum(map(len, violations.values()))

@@ -35,6 +35,7 @@ from harness import (
     run_isolated,
     wait_until,
 )
+from probes import PROBE_TABLES, Probes
 
 FAULTS = (
     "kill,terminate,pause,partition,cut_link,slow_link,wipe,restore,power_loss,"
@@ -44,6 +45,18 @@ FAULTS = (
 EXT4_IOC_SHUTDOWN, EXT4_NO_LOG_FLUSH = 0x8004587D, 2
 TRUCKS = [f"truck-{index}" for index in range(1, 5)]
 AGENT_TRUCK = "agent-truck"
+REPLACEMENT_TIMEOUT_S = 25
+OUTAGE_ACTIONS = {
+    "kill": (lambda server: server.stop(signal.SIGKILL), lambda server: server.start()),
+    "pause": (
+        lambda server: server.handle.send_signal(signal.SIGSTOP),
+        lambda server: server.handle.send_signal(signal.SIGCONT),
+    ),
+    "freeze": (
+        lambda server: run_command("fsfreeze", "--freeze", server.disk_directory),
+        lambda server: run_command("fsfreeze", "--unfreeze", server.disk_directory),
+    ),
+}
 SIZES = [0, 1, 5000, 5000, 70000, 70000, 300000, 300000] * 3 + [MIB + 1, MIB + 1, 5 * MIB]
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--output", type=Path, required=True, help="directory of the record and logs")
@@ -55,6 +68,7 @@ parser.add_argument("--faults", default=FAULTS)
 parser.add_argument("--config", default="", help="TOML that follows the keys of [cluster]")
 parser.add_argument("--overlap", action="store_true", help="add a second, nondestructive fault")
 parser.add_argument("--forged-joins", action="store_true", help="also run `haul load`")
+parser.add_argument("--probes", action="store_true", help="also run the clients of probes.py")
 parser.add_argument("--control", action="store_true", help="no faults")
 options = parser.parse_known_args()[0]
 
@@ -270,7 +284,7 @@ class Recorder:
             drain_deadline = time.monotonic() + 100 if self.is_running else drain_deadline
             time.sleep(0.1)
             for path, (start, version) in list(pending.items()):
-                if not path.exists() and not any(agent.spool_directory.glob(".haul-removing/*")):
+                if not path.exists() and not glob.glob(f"{path.parent}/.haul-removing/*"):
                     del pending[path]
                     self.record("agent_send", start, **version, exit_code=0)
             name = f"{random.choice(['keep', 'remove', 'erase'])}-{random.randrange(2)}"
@@ -490,7 +504,10 @@ class FaultInjector:
     def inject_missing_archive(self, server, delay_s):
         if options.archive:
             run_command("umount", "--lazy", self.cluster.directory / "archive")
+            start = self.recorder.get_time()
             time.sleep(delay_s)
+            paths = os.listdir(self.cluster.directory / "archive")
+            self.recorder.record("unmounted_archive", start, paths=paths)
             run_command(
                 "mount",
                 "--bind",
@@ -544,6 +561,34 @@ class FaultInjector:
         self.change_membership(
             self.random.choice(["add", "add", "drain", "remove"]), server, delay_s / 4
         )
+
+    def list_member_states(self, servers):
+        output = run_command(HAUL, "cluster", "show", "--json", "--etcd", self.cluster.ETCD_URL)
+        rows = {row["name"]: row for row in json.loads(output.stdout)["servers"]}
+        return [rows[server.name].get("state", "active") for server in servers]
+
+    def inject_outage(self, server, delay_s, servers=None):
+        """Outlasts replacement_timeout. Do not combine it with --overlap or other map changes."""
+        servers, start = servers or [server], self.recorder.get_time()
+        self.restore_members()
+        self.wait_for_repair(60)
+        cause = self.random.choice(list(OUTAGE_ACTIONS)) if len(servers) == 1 else "kill"
+        begin_outage, end_outage = OUTAGE_ACTIONS[cause]
+        for member in servers:
+            begin_outage(member)
+        wait_until(
+            lambda: set(self.list_member_states(servers)) != {"active"},
+            REPLACEMENT_TIMEOUT_S + 30,
+            1,
+        )
+        self.recorder.record("outage", start, cause=cause, states=self.list_member_states(servers))
+        time.sleep(delay_s)
+        for member in servers:
+            end_outage(member)
+        self.restore_members()
+
+    def inject_double_outage(self, server, delay_s):
+        self.inject_outage(server, delay_s, self.random.sample(self.cluster.servers, 2))
 
     def restore_members(self):
         for server in self.cluster.servers:
@@ -611,9 +656,9 @@ class FaultInjector:
                     )
                     member.start()
                     time.sleep(1)
-            start = self.recorder.get_time()
-            getattr(self, f"inject_{kind}")(server, self.random.choice([0.1, 0.5, 1, 2, 4, 9]))
-            self.recorder.record("fault", start, kind=kind, server=server.name)
+            start, delay_s = self.recorder.get_time(), self.random.choice([0.1, 0.5, 1, 2, 4, 9])
+            getattr(self, f"inject_{kind}")(server, delay_s)
+            self.recorder.record("fault", start, kind=kind, server=server.name, delay_s=delay_s)
             time.sleep(self.random.uniform(0.6, 2))
             with self.lock:
                 self.busy_servers -= needed
@@ -627,15 +672,16 @@ def set_clock(server, offset):
 def create_cluster(directory):
     mount_tmpfs(directory, "3500m")
     tables = options.config + "\n"
+    if "outage" in options.faults:
+        tables = f'replacement_timeout = "{REPLACEMENT_TIMEOUT_S}s"\n' + tables
     if options.archive:
         mount_ext4(directory / "archive-device", "1G")
         (directory / "archive").mkdir()
         run_command("mount", "--bind", directory / "archive-device", directory / "archive")
-        tables = (
-            'export_delay = "3s"\n' * (options.servers > 1)
-            + tables
-            + f'[export]\ndirectory = "{directory}/archive"\npartial_idle_time = "3s"\n'
-        )
+        tables += f'[export]\ndirectory = "{directory}/archive"\npartial_idle_time = "3s"\n'
+    if options.servers > 1 and (options.archive or options.probes):
+        tables = 'export_delay = "3s"\n' + tables
+    tables += PROBE_TABLES * options.probes
     cluster = Cluster(directory, options.servers, tables, use_etcd=options.servers > 3)
     for server in cluster.servers:
         backing_directory = server.disk_directory.with_suffix(".backing")
@@ -719,6 +765,8 @@ def run_scenario(directory):
             *[(run_forged_joins,)] * options.forged_joins,
         ]
     ]
+    probes = Probes(recorder, options.archive) if options.probes else None
+    clients += probes.start_clients() if probes else []
     time.sleep(options.duration if options.control else 3)
     fault_lists = [options.faults.split(",")] + [
         ["kill", "pause", "partition", "cut_link", "power_loss"]
@@ -743,6 +791,14 @@ def run_scenario(directory):
     for server in members:
         for truck in TRUCKS + [AGENT_TRUCK]:
             recorder.read_version({"truck": truck}, "list", server=server, is_final=True)
+    if probes:
+        probes.probe_directory_lock(members[0])
+        probes.probe_exports(TRUCKS + [AGENT_TRUCK])
+        probes.probe_revocation(members[-1])
+        if options.archive:
+            probes.probe_rebuild(TRUCKS + [AGENT_TRUCK])
+        elif options.servers <= 3:
+            probes.probe_free_space()
     for path in directory.glob("*.log"):
         shutil.copy(path, options.output)
     for server in cluster.servers:
