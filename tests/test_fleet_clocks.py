@@ -70,3 +70,17 @@ def test_renewal_names_a_forgotten_truck_whose_certificate_has_expired(testbed):
         "FAKETIME_DONT_FAKE_MONOTONIC=1"])
     assert result.returncode == 1 and "skipped 'truck-1'" in result.stdout
     assert "1 wait for their trucks" in result.stdout
+
+
+def test_step_of_a_confirmed_truck_clock_expires_no_server(testbed):
+    testbed.run_haul("credentials", "issue", "--dir", testbed.authority_directory, "--role",
+                     "server", "--name", "server-1", "--days", 5,
+                     "--output", testbed.get_credentials("server")).check_returncode()
+    server = testbed.start_server()
+    agent = Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]))
+    for clock_offset in ("+0d", "+10d"):
+        agent.add_file("clip", 1000)
+        agent.start(wrapper=["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME={clock_offset}",
+                             "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"])
+        agent.wait_until_empty()
+        assert agent.process.stop() == 0

@@ -14,7 +14,7 @@ time is not stored, so a corrected clock takes effect at once.
 certificate has expired cannot tell its correct clock from such a one.
 
 **Cost:** A truck whose clock is ahead, past the server's expiry but not past its own, keeps its files until the clock is
-corrected or the server is renewed.
+corrected or the server is renewed. [A later fix](fast_truck_clock_refuses_servers.md) limits that to a clock that no server has confirmed since the boot.
 
 **Test:** `test_agent_refuses_a_server_that_has_expired_by_its_own_clock` in tests/test_certificate_authority.py,
 and `TruckClockTest.CertificatesExpireByAPlausibleSystemTime`.

@@ -6,8 +6,19 @@
 
 **Cause.** The fix of [agent_accepts_expired_server](agent_accepts_expired_server.md).
 
-**Why it stays open.** In both cases the truck sees a certificate that has expired by its own clock, and a server that states an
+**Partial fix.** When a server's time is within 300 s of the system clock, the agent stores the date of the boot, with the boot's id.
+For the rest of that boot, certificates expire by that date plus the uptime, including suspends, if the system clock is later.
+That reproduction passes again.
+
+**Cost.** An expired server that a truck has accepted because of its slow clock, and that states the same wrong time, stays accepted
+after the clock's correction, until a reboot or a connection to a server with the right time.
+
+**Why the rest stays open.** A clock that is wrong from the boot on leaves no such evidence, since the truck may have been parked for
+that long. Uploading without deleting would give the files to the holder of an expired key. With a fast clock and with an expired server alike,
+the truck sees a certificate that has expired by its own clock, and a server that states an
 earlier time. It must accept both or neither. Accepting lets a stolen, expired key make trucks delete unsaved files, so it
 refuses, and loses nothing.
 
-**Test.** `tests/known_issues/fleet/fast_truck_clock_refuses_servers.py`.
+**Test.** `test_step_of_a_confirmed_truck_clock_expires_no_server` and
+`TruckClockTest.StepExpiresNoCertificateAfterAServerHasAgreedWithTheClock`. The rest:
+`tests/known_issues/fleet/fast_truck_clock_refuses_servers.py`.

@@ -1,6 +1,7 @@
 #include "truck/agent/truck_clock.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 namespace haul::agent {
@@ -70,6 +71,8 @@ void TruckClock::set_server_time(TimePoint now, tls::UnixTime server_time,
     if (std::chrono::abs(advance - (now - server_sample_->time)) <= kSampleTolerance) return;
   }
   server_sample_ = {now, server_time, suspended_time_};
+  if (std::abs(server_time - system_time) <= kDriftToleranceSeconds)
+    confirmed_boot_time_ = system_time - get_uptime_seconds(now);
   // The bound outlives this run, so one clock that is ahead must not set it.
   lower_bound_ = {now,
                   is_plausible(now, system_time) ? std::min(server_time, system_time) : server_time,
@@ -96,7 +99,12 @@ tls::UnixTime TruckClock::get_lower_bound(TimePoint now) const {
 }
 
 tls::UnixTime TruckClock::get_certificate_time(TimePoint now, tls::UnixTime system_time) const {
-  return std::max(get_lower_bound(now), is_plausible(now, system_time) ? system_time : 0);
+  if (!is_plausible(now, system_time)) return get_lower_bound(now);
+  if (confirmed_boot_time_) {
+    system_time = std::min(
+        system_time, *confirmed_boot_time_ + get_uptime_seconds(now) + kDriftToleranceSeconds);
+  }
+  return std::max(get_lower_bound(now), system_time);
 }
 
 bool TruckClock::is_plausible(TimePoint now, tls::UnixTime system_time) const {

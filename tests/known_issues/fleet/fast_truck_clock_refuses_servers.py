@@ -1,7 +1,7 @@
 """A truck does not need the right date.
 
 Steps: the server's certificate is valid for 30 more days, and the truck's for longer. Start an
-agent whose clock is 90 days ahead, with one file. Control: it is 10 days ahead.
+agent whose clock has been 90 days ahead since the boot, with one file. Control: 10 days ahead.
 Expected: the file is saved.
 Actual: the agent takes the server's certificate for expired, and keeps the file.
 """
