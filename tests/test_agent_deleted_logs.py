@@ -1,9 +1,27 @@
 """Followed logs that only the agent's descriptor keeps."""
 
+import os
 import signal
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+import pytest
 
 from harness import open_route, wait_until
 from harness.agents import Agent
+
+
+def has_open_file(agent, path):
+    for link in Path(f"/proc/{agent.process.popen.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if os.readlink(link) == str(path):
+                return True
+    return False
+
+
+def has_backup(agent, size):
+    return [path.stat().st_size for path in agent.spool.glob(".haul-removing-*")] == [size]
 
 
 def test_deleted_log_survives_a_clean_stop(testbed):
@@ -26,3 +44,36 @@ def test_deleted_log_survives_a_clean_stop(testbed):
     assert [version["name"] for version in agent.list_versions()] == ["logs/engine.log"]
     is_equal = agent.fetch_joined_versions("logs/engine.log") == expected
     assert is_equal  # A difference of megabytes would take long to print.
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("has_sent_bytes", [False, True])
+def test_deleted_log_has_a_backup_until_it_is_saved(testbed, is_killed, has_sent_bytes):
+    agent = Agent(open_route(testbed), 'spool.rescan_interval = "1s"\n'
+                  'rule = [{pattern = "*.log", follow = true}]\n')
+    path = agent.spool / "engine.log"
+    agent.start()
+    if not has_sent_bytes:
+        agent.run_control("pause")
+    with path.open("w") as writer:
+        expected = "first\n"
+        print(expected, end="", file=writer, flush=True)
+        wait_until(lambda: has_open_file(agent, path), "the agent's descriptor")
+        if has_sent_bytes:
+            wait_until(lambda: agent.fetch_text("engine.log", "--partial"), "the first line")
+            agent.run_control("pause")
+        path.unlink()
+        for text in ("unsent\n" * 400_000, "last\n"):
+            print(text, end="", file=writer, flush=True)
+            expected += text
+            wait_until(partial(has_backup, agent, len(expected)), "the backup")
+    if is_killed:
+        agent.process.popen.kill()
+        agent.process.wait()
+        agent.start()
+    agent.run_control("resume")
+    agent.wait_for_log('saved "')
+    agent.wait_until_empty()
+    assert [version["name"] for version in agent.list_versions()] == ["engine.log"]
+    is_equal = agent.fetch_joined_versions("engine.log") == expected
+    assert is_equal

@@ -101,7 +101,11 @@ class SpoolAgent final : public Agent {
   void resume_logs(const std::vector<OpenLog>& logs) { pipeline_->resume_logs(logs); }
 
   [[nodiscard]] Handover make_handover() const override {
-    return {pipeline_->list_open_logs(), store_->get_state().documents};
+    return {list_open_logs(), store_->get_state().documents};
+  }
+
+  [[nodiscard]] std::vector<OpenLog> list_open_logs() const override {
+    return pipeline_->list_open_logs();
   }
 
   Expected<> apply_stored_settings(TimePoint now, bool is_reload) override {

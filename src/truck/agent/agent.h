@@ -17,6 +17,7 @@ class Agent : public Task {
                                                AgentConfig config, const Handover& handover = {});
   // For the next agent of this process.
   [[nodiscard]] virtual Handover make_handover() const = 0;
+  [[nodiscard]] virtual std::vector<OpenLog> list_open_logs() const = 0;
 
   // Running uploads resume at their committed offsets.
   virtual void set_config(TimePoint now, AgentConfig config) = 0;

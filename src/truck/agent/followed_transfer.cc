@@ -20,13 +20,21 @@ bool has_common_prefix(Bytes left, Bytes right) {
   return size > 0 && std::ranges::equal(left.first(size), right.first(size));
 }
 
+// Whether LogBackups has named `path` after `record`.
+bool is_backup_path(const std::string& path, const FileRecord& record) {
+  return path.ends_with(kDeletedLogSuffix) &&
+         get_base_name(path).starts_with(
+             fmt::format("{}.{}-", get_base_name(record.name), record.number));
+}
+
 // Whether a file may continue `record` even without its hashed bytes. Its path must have a suffix
 // like that of "engine.log.1". It was then either copied after a rewrite of the log, or before the
 // last lines; an earlier generation with the same head is neither.
 bool is_evident_copy(const std::string& path, const FileStat& stat, const FileRecord& record) {
+  const std::uint64_t hashed_size = record.hashed_state.value_or(Sha256State{}).byte_count;
+  if (is_backup_path(path, record)) return stat.size >= hashed_size;
   return path.starts_with(record.name) && get_directory(path) == get_directory(record.name) &&
-         (stat.modification_time_ns > record.stat.modification_time_ns ||
-          stat.size < record.hashed_state.value_or(Sha256State{}).byte_count);
+         (stat.modification_time_ns > record.stat.modification_time_ns || stat.size < hashed_size);
 }
 
 }  // namespace
@@ -264,6 +272,7 @@ std::vector<std::uint64_t> FollowedTransfer::list_matching_sources() const {
         file_.stat.modification_time_ns < record.first_modification_time_ns) {
       continue;
     }
+    if (is_backup_path(first_path_, record)) return {number};
     const std::ptrdiff_t length =
         std::ranges::mismatch(first_path_, record.name).in1 - first_path_.begin();
     if (length > max_length) numbers.clear();

@@ -16,6 +16,7 @@ struct OpenLog {
   bool is_in_spool = true;
   std::optional<std::uint64_t> record_number;
   std::set<std::string> link_paths;
+  std::uint64_t committed_bytes = 0;
 };
 
 struct Handover {

@@ -86,8 +86,8 @@ void Transfer::replace_superseded_record() {
 std::optional<OpenLog> Transfer::make_open_log() const {
   if (!get_open_file() || outcome_ || is_saved() || (!is_followed() && is_in_spool()))
     return std::nullopt;
-  return OpenLog{get_open_file(), file_.stat,    get_name(),
-                 get_path(),      is_in_spool(), record_number_};
+  return OpenLog{get_open_file(), file_.stat,     get_name(), get_path(),
+                 is_in_spool(),   record_number_, {},         committed_offset_};
 }
 
 bool Transfer::waits_for_predecessor() const {

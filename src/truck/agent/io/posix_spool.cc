@@ -21,6 +21,7 @@ namespace {
 using upload::make_file_error;
 
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
+constexpr std::uint64_t kComparedSize = 64 * kKibibyte;
 
 FileDescriptor open_beneath(int directory, const char* path, int flags) {
   open_how how{.flags = static_cast<std::uint64_t>(flags),
@@ -57,11 +58,15 @@ bool move_file(const Location& source, const Location& target, bool may_replace)
   return errno == ENOENT && call(::renameat2, 0);
 }
 
-Expected<> write_copy(SpoolFile& file, const FileDescriptor& copy, const std::string& path) {
+// `offset` is the position of `copy`.
+Expected<> write_copy(SpoolFile& file, const FileDescriptor& copy, const std::string& path,
+                      std::uint64_t offset, const std::stop_token& stop_token) {
   const Expected<FileStat> stat = file.read_stat();
   HAUL_TRY(stat);
   Buffer buffer(kMebibyte);
-  for (std::uint64_t offset = 0; offset < stat->size; offset += buffer.size()) {
+  for (; offset < stat->size; offset += buffer.size()) {
+    if (stop_token.stop_requested())
+      return make_error(ErrorCause::kCancelled, "the copy to {:?} was cancelled", path);
     const Expected<std::size_t> size = file.read(offset, buffer);
     HAUL_TRY(size);
     if (!write_all(copy, Bytes(buffer).first(*size))) return make_file_error("write", path);
@@ -93,7 +98,7 @@ class PosixSpool final : public SpoolFileSystem {
       const dirent* entry = ::readdir(stream.get());
       if (entry == nullptr) break;
       const std::string base_name = entry->d_name;
-      if (base_name == "." || base_name == "..") continue;
+      if (base_name == "." || base_name == ".." || is_hidden(base_name)) continue;
       const bool is_directory =
           entry->d_type == DT_UNKNOWN
               ? open_beneath(descriptor->get(), entry->d_name, O_PATH | O_DIRECTORY).is_valid()
@@ -191,6 +196,11 @@ class PosixSpool final : public SpoolFileSystem {
   }
 
  private:
+  [[nodiscard]] bool is_hidden(const std::string& base_name) const {
+    return !options_.hidden_suffix.empty() && is_quarantine_name(base_name) &&
+           base_name.ends_with(options_.hidden_suffix);
+  }
+
   static Expected<FileStat> read_regular_stat(const FileDescriptor& descriptor,
                                               const std::string& base_name,
                                               const std::string& path) {
@@ -244,25 +254,43 @@ std::shared_ptr<SpoolFileSystem> make_posix_spool(PosixSpoolOptions options) {
 }
 
 Expected<> copy_into_spool(const std::filesystem::path& spool_directory, SpoolFile& file,
-                           const std::string& path) {
+                           const std::string& path, const std::string& temporary_base_name,
+                           const std::stop_token& stop_token) {
   const FileDescriptor spool(::open(spool_directory.c_str(), kDirectoryFlags));
   const auto locate_name = [&](const std::string& base_name) {
     return Location{open_beneath(spool.get(), (get_directory(path) + '.').c_str(), kDirectoryFlags),
                     base_name};
   };
-  // The rest of an interrupted copy must not resemble a rotated log.
-  const Location source = locate_name(".haul-copy.tmp");
+  const Location source = locate_name(temporary_base_name);
   const int directory = source.directory.get();
   ::unlinkat(directory, source.base_name.c_str(), 0);
   const FileDescriptor copy(
       ::openat(directory, source.base_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!copy.is_valid()) return make_file_error("create", path);
-  Expected<> result = write_copy(file, copy, path);
-  if (result && !move_file(source, locate_name(get_base_name(path)), /*may_replace=*/false))
+  Expected<> result = write_copy(file, copy, path, 0, stop_token);
+  if (result && !move_file(source, locate_name(get_base_name(path)), /*may_replace=*/true))
     result = make_file_error("create", path);
   if (!result) ::unlinkat(directory, source.base_name.c_str(), 0);
   ::fsync(directory);
   return result;
+}
+
+Expected<> extend_copy(const std::filesystem::path& spool_directory, SpoolFile& file,
+                       const std::string& path, const std::stop_token& stop_token) {
+  const FileDescriptor spool(::open(spool_directory.c_str(), kDirectoryFlags));
+  const FileDescriptor copy =
+      open_beneath(spool.get(), path.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY | O_NONBLOCK);
+  const off_t size = copy.is_valid() ? ::lseek(copy.get(), 0, SEEK_END) : -1;
+  if (size < 0) return make_file_error("open", path);
+  Buffer expected(std::min<std::uint64_t>(size, kComparedSize));
+  Buffer actual(expected.size());
+  for (const std::uint64_t offset :
+       {std::uint64_t{0}, static_cast<std::uint64_t>(size) - expected.size()}) {
+    HAUL_TRY(upload::read_at(copy, offset, expected, path));
+    if (file.read(offset, actual) != actual.size() || actual != expected)
+      return make_error(ErrorCause::kFailed, "it differs from {:?} after offset={}", path, offset);
+  }
+  return write_copy(file, copy, path, size, stop_token);
 }
 
 Expected<> check_kernel_support() {

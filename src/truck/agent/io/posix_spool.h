@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <stop_token>
 
 #include "truck/agent/io/posix_spool_file.h"
 
@@ -12,14 +13,20 @@ struct PosixSpoolOptions {
   std::filesystem::path saved_directory;      // If empty, saved files are deleted.
   std::shared_ptr<DirectoryWatcher> watcher;  // Watches each directory that is listed.
   DescriptorCloser close_descriptor;
+  std::string hidden_suffix;  // If set, listings omit the quarantined files that end with it.
 };
 
 std::shared_ptr<SpoolFileSystem> make_posix_spool(PosixSpoolOptions options);
 
-// Blocks. Makes a durable copy of `file`, with its modification time, at the unused `path` of the
-// spool. Leaves no file there if it fails.
+// Blocks. Makes a durable copy of `file`, with its modification time, at `path` of the spool.
+// Leaves `path` unchanged if it fails. Until it is complete, the copy has `temporary_base_name`.
 Expected<> copy_into_spool(const std::filesystem::path& spool_directory, SpoolFile& file,
-                           const std::string& path);
+                           const std::string& path, const std::string& temporary_base_name,
+                           const std::stop_token& stop_token);
+// Blocks. Appends the new bytes of `file` to such a copy. Fails if `file` no longer has the first
+// and the last bytes of the copy.
+Expected<> extend_copy(const std::filesystem::path& spool_directory, SpoolFile& file,
+                       const std::string& path, const std::stop_token& stop_token);
 
 // Fails, naming the minimum version, if the kernel lacks a system call that the spool needs.
 Expected<> check_kernel_support();

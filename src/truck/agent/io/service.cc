@@ -18,9 +18,9 @@
 #include "truck/agent/io/control_socket.h"
 #include "truck/agent/io/drop_meter.h"
 #include "truck/agent/io/elastic_executor.h"
+#include "truck/agent/io/log_backups.h"
 #include "truck/agent/io/posix_spool.h"
 #include "truck/agent/io/state_directory.h"
-#include "truck/agent/spool_path.h"
 #include "upload/client/turn_interval.h"
 
 namespace haul::agent {
@@ -31,6 +31,7 @@ constexpr Duration kMeterInterval = 20ms;
 constexpr Duration kControlRetryInterval = 5s;
 constexpr Duration kResolveInterval = 10s;
 constexpr Duration kIdleResolveInterval = 15min;
+constexpr Duration kBackupInterval = 1s;
 constexpr Duration kFinalSaveTimeout = 20s;
 
 // `network` and `interfaces` take effect only in a new Service.
@@ -56,32 +57,15 @@ Duration read_suspended_time() {
          runtime::read_clock().time_since_epoch();
 }
 
-// Blocks. Only its descriptor leads to a deleted log. The next run takes the copy for a rotated
-// one.
-void preserve_deleted_logs(const std::filesystem::path& spool_directory,
-                           const std::vector<OpenLog>& logs) {
-  for (const OpenLog& log : logs) {
-    const bool is_deleted = !log.file->read_usage().value_or(FileUsage{}).is_linked;
-    if (!is_deleted && !log.is_in_spool)
-      spdlog::error("the upload of {:?} stays partial: the log has left the spool", log.name);
-    if (!is_deleted || log.stat.size == 0) continue;
-    const std::string suffix =
-        fmt::format(".{}-{}{}", log.record_number.value_or(0), log.stat.inode, kDeletedLogSuffix);
-    const std::string path = get_directory(log.name) + add_suffix(get_base_name(log.name), suffix);
-    const Expected<> result = copy_into_spool(spool_directory, *log.file, path);
-    result ? spdlog::info("kept the deleted log {:?} as {:?}", log.name, path)
-           : spdlog::error("the upload of the deleted log {:?} stays partial: {}", log.name,
-                           result.error().message);
-  }
-}
-
 class Service final : private Task {
  public:
-  Service(const SettingsSource& source, const Launch& launch, bool runs_once)
+  Service(const SettingsSource& source, const Launch& launch, bool runs_once,
+          std::shared_ptr<LogBackups> backups)
       : source_(source),
         configuration_(launch.configuration),
         failure_(launch.failure),
-        runs_once_(runs_once) {}
+        runs_once_(runs_once),
+        backups_(std::move(backups)) {}
 
   Expected<> start(const Handover& handover) {
     const Settings& settings = configuration_.settings;
@@ -137,6 +121,7 @@ class Service final : private Task {
   }
 
   void stop() {
+    backup_timer_.reset();
     read_meters();
     agent_->prepare_stop();
     bool is_saved = false;
@@ -150,15 +135,16 @@ class Service final : private Task {
   // Call it after stop(), if the process ends.
   void preserve_logs() {
     const auto is_finished = std::make_shared<bool>();
-    executor_.submit([directory = configuration_.settings.startup.spool_directory,
-                      logs = make_handover().logs] { preserve_deleted_logs(directory, logs); },
-                     [is_finished] { *is_finished = true; });
+    executor_.submit(
+        [backups = backups_, logs = make_handover().logs] { backups->finish_backups(logs); },
+        [is_finished] { *is_finished = true; });
     loop_.run_until([&] { return *is_finished; }, runtime::read_clock() + kFinalSaveTimeout);
   }
 
   // Call it after stop(). Returns what the next service starts with, if one is needed.
   Expected<std::optional<Launch>> prepare_restart() {
     if (is_stopping_ || !next_configuration_) return std::nullopt;
+    backup_stop_source_.request_stop();
     // Two removals must not share a quarantine.
     if (!executor_.stop(kFinalSaveTimeout)) {
       return make_error(
@@ -181,6 +167,8 @@ class Service final : private Task {
     }));
     registrations_.push_back(
         loop_.add_timer(kResolveInterval, [this](TimePoint) { refresh_server_addresses(); }));
+    backup_timer_ =
+        loop_.add_timer(kBackupInterval, std::bind_front(&Service::update_backups, this));
     if (watcher_->get_descriptor() < 0) return;
     registrations_.push_back(
         loop_.watch_descriptor(watcher_->get_descriptor(), EPOLLIN, [this](std::uint32_t) {
@@ -190,6 +178,21 @@ class Service final : private Task {
           }
           if (changes.needs_scan) agent_->request_scan();
         }));
+  }
+
+  void update_backups(TimePoint now) {
+    if (is_updating_backups_) return;
+    std::vector<OpenLog> logs = agent_->list_open_logs();
+    std::erase_if(logs, [](const OpenLog& log) { return log.is_in_spool; });
+    if (!std::exchange(may_have_backups_, !logs.empty()) && logs.empty()) return;
+    is_updating_backups_ = true;
+    executor_.submit(
+        [backups = backups_, now, logs = std::move(logs),
+         min_free_bytes = configuration_.settings.spool.min_free_bytes,
+         stop_token = backup_stop_source_.get_token()] {
+          backups->update_backups(now, logs, min_free_bytes, stop_token);
+        },
+        [this] { is_updating_backups_ = false; });
   }
 
   void start_resolver() {
@@ -250,8 +253,9 @@ class Service final : private Task {
       return agent_->get_certificate_time(runtime::read_clock());
     };
     return {
-        .file_system = make_posix_spool({settings.startup.spool_directory, settings.saved_directory,
-                                         watcher_, executor_.make_descriptor_closer()}),
+        .file_system =
+            make_posix_spool({settings.startup.spool_directory, settings.saved_directory, watcher_,
+                              executor_.make_descriptor_closer(), backups_->get_suffix()}),
         .spool = settings.spool,
         .links = settings.links,
         .client =
@@ -364,6 +368,10 @@ class Service final : private Task {
   std::optional<LocalFiles> reloaded_files_;  // Until they are applied.
   std::optional<Configuration> next_configuration_;
   bool runs_once_;
+  std::shared_ptr<LogBackups> backups_;
+  std::stop_source backup_stop_source_;
+  bool is_updating_backups_ = false;
+  bool may_have_backups_ = true;
   bool is_stopping_ = false;
   std::map<std::string, runtime::WireByteCounts> metered_bytes_;
   TimePoint next_meter_time_;
@@ -385,6 +393,7 @@ class Service final : private Task {
   upload::TurnInterval turn_interval_;
   std::optional<runtime::TurnThrottle> throttle_;
   runtime::EventLoop::Registration control_timer_;
+  runtime::EventLoop::Registration backup_timer_;
   runtime::EventLoop::Registration driver_registration_;
   std::vector<runtime::EventLoop::Registration> registrations_;
 };
@@ -406,9 +415,11 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
   ::mallopt(M_ARENA_MAX, 2);
 
   Handover handover;
+  const auto backups =
+      std::make_shared<LogBackups>(configuration->settings.startup.spool_directory);
   for (Launch launch{std::move(*configuration)};;) {
     config::apply_log_config(launch.configuration.settings.log);
-    Service service(source, launch, exits_when_drained);
+    Service service(source, launch, exits_when_drained, backups);
     if (Expected<> result = service.start(handover); !result) {
       if (!launch.previous) return result;
       launch = {*launch.previous,

@@ -1,0 +1,144 @@
+#include "truck/agent/io/log_backups.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "truck/agent/quarantine.h"
+#include "truck/agent/spool_path.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr Duration kRetryInterval = 1min;
+// Backups are removed at this distance from min_free_space, and created only at twice the distance.
+constexpr std::uint64_t kMaxSpaceMargin = 512 * kMebibyte;
+constexpr std::uint64_t kSpaceMarginDivisor = 20;  // Of the capacity.
+
+bool is_deleted(const OpenLog& log) {
+  return !log.file->read_usage().value_or(FileUsage{}).is_linked;
+}
+
+}  // namespace
+
+LogBackups::LogBackups(std::filesystem::path spool_directory)
+    : spool_directory_(std::move(spool_directory)),
+      spool_(make_posix_spool({spool_directory_})),
+      suffix_(fmt::format("-{}{}", std::random_device()(), kDeletedLogSuffix)) {}
+
+void LogBackups::update_backups(TimePoint now, const std::vector<OpenLog>& logs,
+                                std::uint64_t min_free_bytes, const std::stop_token& stop_token) {
+  const std::scoped_lock lock(mutex_);
+  if (is_finished_) return;
+  for (const OpenLog& log : logs) {
+    if (!is_deleted(log)) continue;
+    Backup& backup = backups_[make_backup_path(log)];
+    const bool is_lagging =
+        log.committed_bytes < std::exchange(backup.previous_log_size, log.stat.size);
+    if (backup.path.empty() && (!is_lagging || now < backup.retry_time)) continue;
+    const Expected<> result = update_backup(log, backup, min_free_bytes, stop_token);
+    if (stop_token.stop_requested()) return;
+    if (result) continue;
+    // A restart would complete the upload with the outdated content.
+    remove_backup(backup);
+    backup.retry_time = now + kRetryInterval;
+    if (!std::exchange(backup.has_warned, true)) {
+      spdlog::warn("the deleted log {:?} has no backup against a power loss: {}", log.name,
+                   result.error().message);
+    }
+  }
+  remove_obsolete_backups(logs);
+}
+
+void LogBackups::finish_backups(const std::vector<OpenLog>& logs) {
+  const std::scoped_lock lock(mutex_);
+  is_finished_ = true;
+  remove_obsolete_backups(logs);
+  for (const OpenLog& log : logs) {
+    if (!is_deleted(log)) {
+      if (!log.is_in_spool)
+        spdlog::error("the upload of {:?} stays partial: the log has left the spool", log.name);
+      continue;
+    }
+    const FileStat stat = log.file->read_stat().value_or(log.stat);
+    if (stat.size == 0) continue;
+    Backup& backup = backups_[make_backup_path(log)];
+    const bool is_current = !backup.path.empty() && !backup.is_appended &&
+                            stat == backup.copied_stat && spool_->read_stat(backup.path);
+    const Expected<> result = is_current ? Expected<>() : write_backup(log, backup, {});
+    result ? spdlog::info("kept the deleted log {:?} as {:?}", log.name, backup.path)
+           : spdlog::error("cannot keep all of the deleted log {:?}: {}", log.name,
+                           result.error().message);
+  }
+}
+
+std::string LogBackups::make_backup_path(const OpenLog& log) const {
+  return get_directory(log.name) +
+         add_suffix(
+             fmt::format("{}-{}", kQuarantineName, get_base_name(log.name)),
+             fmt::format(".{}-{}{}", log.record_number.value_or(0), log.stat.inode, suffix_));
+}
+
+// The log's directory may have been deleted with it.
+std::string LogBackups::find_existing_directory(const OpenLog& log) const {
+  std::string directory = get_directory(log.name);
+  std::error_code error;
+  while (!directory.empty() && !std::filesystem::is_directory(spool_directory_ / directory, error))
+    directory = get_parent_directory(directory);
+  return directory;
+}
+
+Expected<> LogBackups::update_backup(const OpenLog& log, Backup& backup,
+                                     std::uint64_t min_free_bytes,
+                                     const std::stop_token& stop_token) {
+  const Expected<FileStat> stat = log.file->read_stat();
+  HAUL_TRY(stat);
+  const bool has_copy = !backup.path.empty() && spool_->read_stat(backup.path);
+  std::error_code error;  // The write reports it.
+  const auto space = std::filesystem::space(spool_directory_ / find_existing_directory(log), error);
+  const auto margin =
+      std::min<std::uint64_t>(kMaxSpaceMargin, space.capacity / kSpaceMarginDivisor);
+  const std::uint64_t required_bytes =
+      margin +
+      (has_copy ? stat->size - std::min(stat->size, backup.copied_stat.size) : margin + stat->size);
+  if (space.available < required_bytes || space.available - required_bytes < min_free_bytes) {
+    return make_error(ErrorCause::kNoSpace, "free_bytes={} is not {} above min_free_space={}",
+                      space.available, required_bytes, min_free_bytes);
+  }
+  if (!has_copy) {
+    HAUL_TRY(write_backup(log, backup, stop_token));
+  } else if (*stat != backup.copied_stat) {
+    backup.is_appended = true;
+    HAUL_TRY(extend_copy(spool_directory_, *log.file, backup.path, stop_token));
+  }
+  backup.copied_stat = *stat;
+  return {};
+}
+
+Expected<> LogBackups::write_backup(const OpenLog& log, Backup& backup,
+                                    const std::stop_token& stop_token) {
+  const std::string path = find_existing_directory(log) + get_base_name(make_backup_path(log));
+  // The rest of an interrupted copy must not resemble a rotated log.
+  const std::string temporary_base_name = add_suffix(
+      fmt::format("{}-incomplete-{}", kQuarantineName, get_base_name(log.name)), suffix_);
+  HAUL_TRY(copy_into_spool(spool_directory_, *log.file, path, temporary_base_name, stop_token));
+  if (path != backup.path) remove_backup(backup);
+  backup.path = path;
+  backup.is_appended = false;
+  return {};
+}
+
+void LogBackups::remove_backup(Backup& backup) {
+  const std::string path = std::exchange(backup.path, {});
+  // After a failure, the next process uploads the backup.
+  if (!path.empty() && spool_->remove_file(path))
+    std::ignore = spool_->sync_directory(get_directory(path));
+}
+
+void LogBackups::remove_obsolete_backups(const std::vector<OpenLog>& logs) {
+  std::map<std::string, Backup> obsolete_backups = std::exchange(backups_, {});
+  for (const OpenLog& log : logs) backups_.insert(obsolete_backups.extract(make_backup_path(log)));
+  for (auto& [path, backup] : obsolete_backups) remove_backup(backup);
+}
+
+}  // namespace haul::agent

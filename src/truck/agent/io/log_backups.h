@@ -1,0 +1,54 @@
+// Copies of deleted logs, which otherwise last only as long as the agent's descriptors. See
+// journal/bugs/killed_agent_loses_deleted_log.md.
+#pragma once
+
+#include <mutex>
+
+#include "truck/agent/handover.h"
+#include "truck/agent/io/posix_spool.h"
+
+namespace haul::agent {
+
+// A backup has the name of a quarantined file, and the spool of the process that wrote it does not
+// list it. The first scan of any later process restores it, as a rotated copy of its log.
+// Thread-safe; the methods block.
+class LogBackups {
+ public:
+  explicit LogBackups(std::filesystem::path spool_directory);
+
+  // For PosixSpoolOptions::hidden_suffix. Does not block.
+  [[nodiscard]] const std::string& get_suffix() const { return suffix_; }
+  // Backs up each deleted log whose size at the previous call is still uncommitted, and removes the
+  // backups of files that are not in `logs`. Backups use only space well above `min_free_bytes`.
+  void update_backups(TimePoint now, const std::vector<OpenLog>& logs, std::uint64_t min_free_bytes,
+                      const std::stop_token& stop_token = {});
+  // Backs up every deleted log, since the process ends. Later updates have no effect.
+  void finish_backups(const std::vector<OpenLog>& logs);
+
+ private:
+  struct Backup {
+    std::string path;  // Empty while there is no copy.
+    FileStat copied_stat;
+    bool is_appended = false;
+    std::uint64_t previous_log_size = 0;
+    TimePoint retry_time;
+    bool has_warned = false;
+  };
+
+  [[nodiscard]] std::string make_backup_path(const OpenLog& log) const;
+  [[nodiscard]] std::string find_existing_directory(const OpenLog& log) const;
+  Expected<> update_backup(const OpenLog& log, Backup& backup, std::uint64_t min_free_bytes,
+                           const std::stop_token& stop_token);
+  Expected<> write_backup(const OpenLog& log, Backup& backup, const std::stop_token& stop_token);
+  void remove_backup(Backup& backup);
+  void remove_obsolete_backups(const std::vector<OpenLog>& logs);
+
+  std::filesystem::path spool_directory_;
+  std::shared_ptr<SpoolFileSystem> spool_;
+  std::string suffix_;
+  std::mutex mutex_;
+  std::map<std::string, Backup> backups_;  // By make_backup_path().
+  bool is_finished_ = false;
+};
+
+}  // namespace haul::agent

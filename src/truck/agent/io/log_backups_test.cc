@@ -1,0 +1,80 @@
+#include "truck/agent/io/log_backups.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "base/file.h"
+#include "truck/agent/io/testing/temporary_spool.h"
+
+namespace haul::agent {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class LogBackupsTest : public testing::Test {
+ protected:
+  LogBackupsTest() {
+    spool_.write_file(log_.name, "");
+    writer_.open(directory_ / log_.name);
+    writer_ << "first";
+    log_.file = spool_.file_system->open_file(log_.name).value();
+  }
+
+  // Returns the contents of the spool's files after two updates.
+  std::vector<std::string> update_backups(std::uint64_t min_free_bytes = 0) {
+    writer_.flush();
+    log_.stat = log_.file->read_stat().value();
+    for (int count = 0; count < 2; ++count)
+      backups_.update_backups(now_ += 1min, {log_}, min_free_bytes);
+    return read_files();
+  }
+
+  [[nodiscard]] std::vector<std::string> read_files() const {
+    std::vector<std::string> contents;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
+      if (entry.is_regular_file()) contents.push_back(read_file(entry.path(), kKibibyte).value());
+    }
+    return contents;
+  }
+
+  TemporarySpool spool_;
+  std::filesystem::path directory_ = spool_.directory;
+  LogBackups backups_{directory_};
+  OpenLog log_{.name = "logs/engine.log", .is_in_spool = false};
+  std::ofstream writer_;
+  TimePoint now_;
+};
+
+TEST_F(LogBackupsTest, BackupFollowsTheLogUntilItsTransferEnds) {
+  std::filesystem::remove(directory_ / log_.name);
+  EXPECT_THAT(update_backups(), ElementsAre("first"));
+  writer_ << " second";
+  EXPECT_THAT(update_backups(), ElementsAre("first second"));
+  std::filesystem::remove_all(directory_ / "logs");
+  EXPECT_THAT(update_backups(), ElementsAre("first second"));
+  writer_.seekp(0) << "a longer replacement";
+  EXPECT_THAT(update_backups(), ElementsAre("a longer replacement"));
+  backups_.update_backups(now_, {}, 0);
+  EXPECT_THAT(read_files(), IsEmpty());
+}
+
+TEST_F(LogBackupsTest, LinkedOrCommittedLogIsNotCopied) {
+  EXPECT_THAT(update_backups(), ElementsAre("first"));
+  std::filesystem::remove(directory_ / log_.name);
+  log_.committed_bytes = log_.stat.size;
+  EXPECT_THAT(update_backups(), IsEmpty());
+}
+
+TEST_F(LogBackupsTest, OnlyTheFinalBackupIgnoresTheMinimumOfFreeSpace) {
+  std::filesystem::remove(directory_ / log_.name);
+  EXPECT_THAT(update_backups(), ElementsAre("first"));
+  EXPECT_THAT(update_backups(std::filesystem::space(directory_).capacity), IsEmpty());
+  backups_.finish_backups({log_});
+  backups_.update_backups(now_, {}, 0);
+  EXPECT_THAT(read_files(), ElementsAre("first"));
+}
+
+}  // namespace
+}  // namespace haul::agent
