@@ -14,6 +14,10 @@ constexpr Duration kSynInterval = 1s;
 constexpr Duration kStallTolerance = 8s;
 // A connection that lasts this long ends a series of failures.
 constexpr Duration kStableLifetime = 2 * kHeartbeatInterval;
+// That many early stalls suggest a NAT with a short timeout. A metered link's daily budget does not
+// cover the shorter interval.
+constexpr std::uint32_t kMinEarlyStallCount = 2;
+constexpr Duration kShortHeartbeatInterval = kHeartbeatInterval / 4;
 // One attempt for each replica.
 constexpr std::uint32_t kImmediateAttemptCount = 3;
 // At their maximum, unanswered SYNs and failed handshakes each cost less than the heartbeats.
@@ -73,7 +77,7 @@ void Channel::process(TimePoint now) {
   if (upload::Connection* connection = current_.connection.get()) {
     if (now >= heartbeat_time_) connection->queue_message(upload::Heartbeat{});
     connection->flush_messages(now);
-    if (connection->has_unconfirmed_bytes()) heartbeat_time_ = now + kHeartbeatInterval;
+    if (connection->has_unconfirmed_bytes()) heartbeat_time_ = now + get_heartbeat_interval();
     deadline_ = std::min(deadline_, heartbeat_time_);
   }
   deadline_ = std::min({deadline_, current_.get_expiry_time(), attempt_.get_expiry_time()});
@@ -91,7 +95,7 @@ void Channel::receive_messages(TimePoint now) {
       if (current_.connection) close_session(now, current_);
       current_ = std::exchange(attempt_, {});
       preferred_.should_redirect = false;
-      heartbeat_time_ = now + kHeartbeatInterval;
+      heartbeat_time_ = now + get_heartbeat_interval();
       handlers_.handle_connection();
     } else {
       messages.clear();
@@ -123,6 +127,8 @@ void Channel::close_if_failed(TimePoint now, Session& session) {
 // A replaced connection counts as failed too, which limits the rate of redirections.
 void Channel::close_session(TimePoint now, Session& session) {
   Link& link = links_.at(session.link_id);
+  if (session.connection->is_welcomed() && now >= session.get_expiry_time())
+    ++link.early_stall_count;
   if (session.connection->get_welcome_time() <= now - kStableLifetime) link = {link.cost};
   ++link.failure_count;
   Duration delay = compute_delay(kConnectBackoff, link.failure_count);
@@ -140,6 +146,13 @@ bool Channel::is_candidate(const Link& link) const {
   return &link == &links_.at(current_.link_id) && !servers.empty() &&
          (preferred_.should_redirect ? servers.front() != current_.server
                                      : std::ranges::count(servers, current_.server) == 0);
+}
+
+Duration Channel::get_heartbeat_interval() const {
+  const Link& link = links_.at(current_.link_id);
+  return link.cost == LinkCost::kUnmetered && link.early_stall_count >= kMinEarlyStallCount
+             ? kShortHeartbeatInterval
+             : kHeartbeatInterval;
 }
 
 void Channel::start_attempt(TimePoint now) {

@@ -52,8 +52,9 @@ class Channel final : public Task, private mptcp::StreamObserver {
  private:
   struct Link {
     LinkCost cost = LinkCost::kUnmetered;
-    std::uint32_t failure_count = 0;    // Since a connection on it has lasted.
-    std::uint32_t handshake_count = 0;  // Of those failures, the ones that cost a TLS handshake.
+    std::uint32_t failure_count = 0;      // Since a connection on it has lasted.
+    std::uint32_t handshake_count = 0;    // Of those failures, the ones that cost a TLS handshake.
+    std::uint32_t early_stall_count = 0;  // Of those, the accepted connections that stalled.
     TimePoint retry_time;
   };
   struct Session {
@@ -71,6 +72,8 @@ class Channel final : public Task, private mptcp::StreamObserver {
   void close_session(TimePoint now, Session& session);
   // A connection on `link` would be better than the current one.
   [[nodiscard]] bool is_candidate(const Link& link) const;
+  // Precondition: get_connection() is not null.
+  [[nodiscard]] Duration get_heartbeat_interval() const;
   void start_attempt(TimePoint now);
   [[nodiscard]] std::vector<SocketAddress> list_servers(InterfaceId link_id) const;
 

@@ -1,5 +1,7 @@
 #include "truck/control/channel.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "upload/client/testing/upload_fixture.h"
 
 namespace haul::control {
@@ -42,6 +44,24 @@ TEST_F(ChannelTest, HeartbeatsKeepANatMappingWithinTheDailyBudget) {
   run_channel(10s);
   EXPECT_LT(24 * run_channel(1h + 10s), 750'000U);
   EXPECT_THAT(connection_times_, testing::SizeIs(1));
+}
+
+TEST_F(ChannelTest, HeartbeatsAdaptToAShortNatTimeoutOnAnUnmeteredLink) {
+  start_hosts({make_path(4, 55ms, {{emulator::NatConfig{.idle_timeout = 10s}}})});
+  start_channel({{0, LinkCost::kUnmetered}});
+  run_channel(1h);
+  EXPECT_THAT(connection_times_, testing::SizeIs(3));
+}
+
+// The expected failure is journal/bugs/short_nat_timeout_delays_orders.md.
+TEST_F(ChannelTest, ShortNatTimeoutOnAMeteredLinkKeepsTheBudgetButDelaysOrders) {
+  start_hosts({make_path(4, 55ms, {{emulator::NatConfig{.idle_timeout = 10s}}})});
+  start_channel();
+  const std::uint64_t first_bytes = run_channel(2h);
+  connection_times_.clear();
+  EXPECT_LT(first_bytes + 22 * run_channel(3h), 1'000'000U);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(connection_times_.empty() || std::ssize(connection_times_) >= 1h / 45s), "45s");
 }
 
 TEST_F(ChannelTest, ReconnectsWithin45SecondsOfALostMapping) {
