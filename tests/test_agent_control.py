@@ -64,6 +64,18 @@ def test_agent_without_state_deletes_no_file_that_the_fleet_ignores(testbed):
     assert agent.list_files() == {"index.db"}
 
 
+def test_once_fetches_the_fleet_configuration_and_its_replacement(testbed):
+    agent = Agent(open_route(testbed))
+    path = testbed.make_path("fleet.toml")
+    agent.add_file("index.db", 1000)
+    for ignored_names in (["index.db"], []):
+        path.write_text(f"spool.ignore = {json.dumps(ignored_names)}\n")
+        assert agent.route.server.run_admin("fleet configure", path).returncode == 0
+        agent.add_file("video", 1000)
+        assert agent.start("--once").wait() == 0
+        assert agent.list_files() == set(ignored_names)
+
+
 def test_configuration_changes_the_interfaces_unless_they_are_invalid(testbed):
     route = open_route(testbed, "udp", MODEMS)
     first, second = route.emulator.get_udp_interfaces().split(",")

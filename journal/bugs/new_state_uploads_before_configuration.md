@@ -12,7 +12,7 @@ The client still connects, and reports an outage. `min_free_space` waits up to 1
 
 **Rejected and remaining:** So that uploads cannot stop for good, they start after 120 s in which an upload connection works
 and the control connection does not. A truck that has never been online keeps its free space by its own file. `--once`
-without an `on_request` rule has no control connection, as documented.
+without an `on_request` rule had no control connection, which was [fixed later](once_ignores_fleet_configuration.md).
 
 **Cost:** The first upload of a new state starts a few round trips later. At an RTT of 3 s, where the control
 connection times out, the first file took 162 s.

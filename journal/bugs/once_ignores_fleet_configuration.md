@@ -1,4 +1,4 @@
-# agent --once with new state ignores the fleet's configuration (open)
+# agent --once with new state ignores the fleet's configuration
 
 **Found by.** Code review of the fix of RT22.
 
@@ -8,6 +8,10 @@ requests.
 **Cause.** Without a local `on_request` rule, `--once` opens no control connection, so [the wait for
 orders](new_state_uploads_before_configuration.md) does not apply.
 
-**Why it stays open.** No fix was tried.
+**Fix.** `--once` opens the connection until the state has subscribed. That alone would keep the first configuration for ever on a
+truck that only runs `--once`, so it also opens it while the state holds a configuration.
 
-**Test.** `tests/known_issues/fleet/once_ignores_fleet_configuration.py`.
+**Cost.** Those runs make a second handshake, and last at least 1.5 s, or 10 s without a server. A state that has subscribed and
+holds no configuration still asks for none with `--once`.
+
+**Test.** `test_once_fetches_the_fleet_configuration_and_its_replacement`.

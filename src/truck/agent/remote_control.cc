@@ -56,10 +56,15 @@ void RemoteControl::restart_channel() {
   const bool needs_time = std::ranges::any_of(budget_.list_links(), [this](const auto& link) {
     return budget_.is_reset_due(link, environment_.read_system_time() / 1s);
   });
-  if (!channel_ && config.runs_once && !needs_time &&
-      std::ranges::none_of(config.spool.rules.rules, &Rule::is_on_request))
-    return;
   const bool has_subscribed = context_.store.get_state().truck.has_subscribed;
+  // A received configuration would otherwise stay in effect after its replacement.
+  const bool needs_orders =
+      !has_subscribed || std::ranges::any_of(config.spool.rules.rules, &Rule::is_on_request) ||
+      std::ranges::any_of(trial_.get_slots(), [](const control::SettingsSlot& slot) {
+        return slot.kind != DocumentKind::kCertificate &&
+               (!slot.confirmed.content.empty() || !slot.latest.content.empty());
+      });
+  if (!channel_ && config.runs_once && !needs_time && !needs_orders) return;
   channel_.emplace(
       environment_.driver, config.client,
       control::Channel::Handlers{[this] { handle_connection(); },
