@@ -114,8 +114,12 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
                      reports_.get_next_deadline()});
   }
 
+  [[nodiscard]] bool is_server_silent(TimePoint now) const {
+    return pool_.get_last_message_time() <= now - kMinOutageTime;
+  }
+
   void receive_messages(TimePoint now) {
-    const bool was_silent = pool_.get_last_message_time() <= now - kMinOutageTime;
+    const bool was_silent = is_server_silent(now);
     for (const ReceivedMessage& message : pool_.receive_messages(now)) {
       sender_.handle_message(now, message);
       const auto* reply = std::get_if<UploadReply>(&message.body);
@@ -133,6 +137,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
 
   void check_deadline(TimePoint now) {
+    if (is_server_silent(now) && !pool_.is_working(now)) queue_.record_outage();
     queue_.check_deadline(now, sender_.is_waiting_locally(now), [&] {
       std::string cause = pool_.describe_stall(now);
       if (cause.empty()) cause = sender_.get_reopen_cause();

@@ -257,6 +257,21 @@ TEST_F(ClientTest, LaterUploadsDoNotHideAStalledOne) {
   EXPECT_EQ(failures[0].time, find_events(EventKind::kCommitted).front().time + 61s);
 }
 
+TEST_F(ClientTest, AnOvertakenUploadSurvivesAnOutageBelowTheTimeout) {
+  start_two_paths();
+  add_total_outage(21s, 70s);
+  servers_[0].ingest->blocked_name = "overtaken";
+  enqueue_file("overtaken", 1000);
+  for (int index = 0; index < 4; ++index) {
+    enqueue_file(std::to_string(index), 1000);
+    run_until(get_time() + 10s);
+  }
+  run_until(75s);
+  EXPECT_EQ(find_events(EventKind::kFailed).size(), 0U);
+  run_until(135s);
+  EXPECT_EQ(find_events(EventKind::kFailed).size(), 1U);
+}
+
 TEST_F(ClientTest, ClosesAnIdleConnectionAndThenHasNoTimer) {
   start_two_paths();
   enqueue_file("file", 1000);

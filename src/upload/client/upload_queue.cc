@@ -174,7 +174,7 @@ void UploadQueue::clear_overtaking(const Upload& upload) {
 }
 
 void UploadQueue::extend_deadline(TimePoint now) {
-  first_deadline_ = kNever;  // The outage has delayed every upload, not only the first.
+  record_outage();
   if (is_deadline_extended_ || get_deadline() > now + kDeadlineExtension) return;
   is_deadline_extended_ = true;
   queue_deadline_ = std::max(queue_deadline_, now + kDeadlineExtension);

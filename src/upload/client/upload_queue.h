@@ -88,6 +88,8 @@ class UploadQueue {
   void record_check(TimePoint now, Upload& upload, std::uint64_t checked_size);
   // The upload is not stalled at the server: more of it has arrived, or its connections failed.
   void clear_overtaking(const Upload& upload);
+  // An outage delays every upload, so it must not fail the overtaken one before the others.
+  void record_outage() { first_deadline_ = kNever; }
   // Starts a new attempt if the client reserves the ordinals.
   void record_removal(Upload& upload, const SocketAddress& server, const Error& error);
   void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server);
