@@ -63,8 +63,6 @@ def test_upload_takes_one_share_of_a_cell():
         pytest.xfail("; ".join(misses))
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="see journal/bugs/policer_under_jitter.md")
 def test_policer_is_recognized_after_a_handshake_with_little_jitter():
     shares = congestion_study.measure_shares(SIMULATOR, cell_workloads.CASES["jitter_policer"],
                                              "cubic", range(7_000_000, 7_000_010))

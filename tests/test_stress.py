@@ -19,7 +19,7 @@ FIRST_SEED = int(os.environ.get("HAUL_FIRST_SEED", "1"))
 BATCH_COUNT = 4
 SEED_COUNTS = {"transport": 3000, "cluster": 60, "agent": 60}
 # These pause for longer than P2 allows; see "Known issues" in README.md.
-KNOWN_P2_FAILURE_SEEDS = [588, 835, 1044]
+KNOWN_P2_FAILURE_SEEDS = [835]
 WORKLOAD_DIRECTORY = Path(os.environ.get("HAUL_WORKLOAD_DIR", REPOSITORY_ROOT / "workloads"))
 MAX_DELIVERY_GAP_S = 2
 UNDERPASS = REPOSITORY_ROOT / "workloads/underpass.json"
@@ -39,13 +39,29 @@ def test_random_seeds_keep_the_promises(testbed, suite, batch_index):
     assert f"{count} seeds passed" in result.stdout
 
 
-# One seed per remaining cause; journal/bugs/pause_after_rate_collapse.md describes them.
-@pytest.mark.parametrize("seed", [41001549, 41002347, 41003304, 41003916, 41008563])
-def test_rare_transport_seed_does_not_pause(testbed, seed):
-    result = testbed.run_haul("stress", "transport", "--seed", seed)
-    if result.stderr.startswith("haul: P2:"):
+def check_seed_with_known_pause(testbed, *arguments):
+    result = testbed.run_haul("stress", *arguments)
+    if re.match(r"haul: (at [\d.]+ s: )?P2:", result.stderr):
         pytest.xfail(result.stderr.strip())
     assert result.returncode == 0, result.stdout
+
+
+# One seed per remaining cause; journal/bugs/pause_after_rate_collapse.md describes them.
+@pytest.mark.parametrize("seed", [41002347, 41003304, 41003916, 41008563])
+def test_rare_transport_seed_does_not_pause(testbed, seed):
+    check_seed_with_known_pause(testbed, "transport", "--seed", seed)
+
+
+# These pass only with the checker's allowances; see journal/bugs/transport_checks_were_weakened.md.
+@pytest.mark.parametrize("seed", [748, 761, 1036, 1223, 1284, 1321, 2198])
+def test_transport_seed_does_not_pause_by_the_literal_promise(testbed, seed):
+    check_seed_with_known_pause(testbed, "transport", "--literal", "--seed", seed)
+
+
+# See journal/bugs/tls_stream_pauses.md.
+@pytest.mark.parametrize("seed", [30004741, 30015617, 30015889])
+def test_rare_tls_stream_seed_does_not_pause(testbed, seed):
+    check_seed_with_known_pause(testbed, "stream", "--tls", "--seed", seed)
 
 
 @pytest.mark.parametrize("suite", SEED_COUNTS)

@@ -18,7 +18,8 @@ The checker is unchanged.
 | Median of the test's 100 roads | 1.054 | 1.058 |
 | Cells that miss in the test | not measured | 6 of 51 |
 
-Seed 1044 is new; it failed only with `--literal` before. Of the 25 example seeds in `../strict-progress.md`, six are known to pass.
+Seed 1044 was new; it failed only with `--literal` before, and was [fixed later](pause_behind_long_records.md), as was 588.
+Of the 25 example seeds in `../strict-progress.md`, six are known to pass.
 
 **Failed attempts.** The fragile set was 96 scenarios that had failed, four runs each with other noise; 279 of 384 failed at first.
 
@@ -28,8 +29,10 @@ Seed 1044 is new; it failed only with `--literal` before. Of the 25 example seed
 | Records of 4 to 8 KiB on a young connection | A fifth to a quarter fewer failures. Each of about ten variants broke a test that is near its limit, and not the same one |
 | No pause before a copy that fits the window | 107 against 118, but seeds 113 and 1103 failed |
 
-**Open.** An initial window of 50 kB on a link that is slow from the start, 16 KiB records below 70 kbit/s, proxies without SACK,
-handshakes at 700 ms and `block_after_hole`. The TLS stream seeds were not examined.
+**Open.** An initial window of 50 kB on a link that is slow from the start, a collapse during an outage, after which no ACKs
+show the rate before a whole flight is repeated (seed 835), proxies without SACK, handshakes at 700 ms and `block_after_hole` with loss.
+In three traces, repeated losses were also taken for an MTU black hole, and the smaller segments slowed the recovery.
+About 1 schedule in 1,100 fails. [TLS streams](tls_stream_pauses.md) have a file of their own.
 
 **Tests.** `CollapseLimiterTest` and `RandomRunTest.SeedsWithACollapseOrAnEarlyRebindingKeepThePromises`. Expected failures:
 `KNOWN_P2_FAILURE_SEEDS` and `test_rare_transport_seed_does_not_pause` in `tests/test_stress.py`.

@@ -39,6 +39,17 @@ TEST(RandomRunTest, SeedsWithACollapseOrAnEarlyRebindingKeepThePromises) {
   }
 }
 
+// The next three are in journal/bugs/pause_behind_long_records.md.
+TEST(RandomRunTest, ACollapsedLinkDeliversEachRecordInTime) {
+  for (const std::uint64_t seed : {1044, 41001549, 70005287}) run_transport_seed(seed);
+}
+
+TEST(RandomRunTest, ASilentPlainConnectionOnALongPathIsReplacedInTime) {
+  for (const std::uint64_t seed : {70007656, 70011972}) run_transport_seed(seed);
+}
+
+TEST(RandomRunTest, RetransmissionsPassAFirewallThatBlocksAfterAHole) { run_transport_seed(588); }
+
 TEST(RandomRunTest, ClusterSeedsKeepThePromises) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     const ClusterRunResult result = run_random_cluster(seed);

@@ -9,6 +9,8 @@ namespace {
 constexpr double kMinRtt = 1e-5;
 constexpr double kRttGain = 0.25;
 constexpr double kJitterGain = 1.0 / 32;
+// The peak RTT is a maximum of noisy values, so it exceeds a full queue by about this many jitters.
+constexpr double kPeakJitterFactor = 1.4;
 constexpr double kOverflowLossRate = 0.15;
 constexpr int kOverflowLossCount = 6;
 
@@ -58,6 +60,7 @@ std::optional<Round> PathModel::handle_ack(const AckSample& sample, double rando
 
 void PathModel::handle_route_change(double base_rtt) {
   peak_rtt_ += base_rtt - min_rtt_;
+  route_change_delay_ += base_rtt - min_rtt_;
   idle_rtt_ = min_rtt_ = base_rtt_limit_ = base_rtt;
   overflow_rtt_.reset(0);
 }
@@ -76,6 +79,10 @@ void PathModel::add_rtt(double rtt) {
   jitter_ += kJitterGain * (std::min(std::abs(rtt - latest_rtt_), kMaxJitter) - jitter_);
   latest_rtt_ = rtt;
   rtt_ += kRttGain * (rtt - rtt_);
+  // The route is short again, or its change was the standing queue of other flows.
+  const double reverted_delay = std::min(std::max(min_rtt_ - rtt, 0.0), route_change_delay_);
+  route_change_delay_ -= reverted_delay;
+  peak_rtt_ -= reverted_delay;
   min_rtt_ = std::min(min_rtt_, rtt);
   peak_rtt_ = std::max(peak_rtt_, rtt_);
   round_.rtt_sum += rtt;
@@ -85,10 +92,11 @@ void PathModel::add_rtt(double rtt) {
 Round PathModel::finish_round(TimePoint now) {
   if (round_.is_overflow()) {
     // One round of heavy loss may be random, so it does not lower the estimate by itself.
-    if (!has_overflowed()) overflow_rtt_.reset(peak_rtt_);
+    if (!has_overflowed()) overflow_rtt_.reset(peak_rtt_ - kPeakJitterFactor * jitter_);
     overflow_rtt_.advance_slot();
     overflow_rtt_.add_sample(round_.get_mean_loss_rtt());
     peak_rtt_ = overflow_rtt_.get_max();
+    route_change_delay_ = 0;
   }
   ack_size_ = round_.acked_bytes / round_.ack_count;
   idle_rtt_ = std::min(round_.get_mean_rtt(), idle_rtt_.value_or(peak_rtt_));

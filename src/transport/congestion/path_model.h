@@ -99,6 +99,7 @@ class PathModel {
   std::optional<double> idle_rtt_;
   WindowedMax<2> overflow_rtt_;  // One slot per overflow.
   double jitter_ = 0;
+  double route_change_delay_ = 0;  // What route changes have added to `peak_rtt_`.
   Round round_;
 };
 

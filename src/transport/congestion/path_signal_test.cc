@@ -195,6 +195,14 @@ TEST_F(PathSignalTest, RouteHasChangedIfHalfTheRateLeavesTheRttConstant) {
   EXPECT_TRUE(has_route_changed_);
 }
 
+TEST_F(PathSignalTest, ARevertedRouteChangeLeavesTheQueueAsDeepAsBefore) {
+  overflow_queue(20ms);
+  const double full_rtt = model_.get_full_rtt();
+  model_.handle_route_change(to_seconds(kBaseRtt + 18ms));
+  acknowledge_segments(100, kBaseRtt);
+  EXPECT_NEAR(model_.get_full_rtt(), full_rtt, 1e-6);
+}
+
 TEST_F(PathSignalTest, PauseShortensTheQueueByTheOwnShare) {
   EXPECT_NEAR(measure_share(100ms), 1, 0.02);
   EXPECT_NEAR(measure_share(25ms), 0.25, 0.02);

@@ -95,8 +95,10 @@ std::optional<std::size_t> Sender::find_blocking_segment() const {
     if (is_lost) first_lost_index = std::min(first_lost_index, index);
     if ((is_lost || (index >= sent_count && segment.label.is_copy)) &&
         segment.label.get_range().overlaps(blocking_range_)) {
-      // A firewall may drop whatever follows a hole, so a segment overtakes others only once.
-      return segment.is_retransmitted ? first_lost_index : std::min(index, sent_count);
+      // A firewall may drop whatever follows a hole, so a segment overtakes others only once,
+      // and only if a SACK shows that data passes the hole.
+      return segment.is_retransmitted || sacked_.empty() ? first_lost_index
+                                                         : std::min(index, sent_count);
     }
   }
   return std::nullopt;

@@ -308,6 +308,7 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
   }
   // The transport replaces only the silent subflows of a confirmed multipath connection.
   const bool has_joined = !member.link_id && path != nullptr && path->delivered_bytes > 0;
+  if (member.link_id && needs_immediate_replacement(link)) return false;
   if (member.link_id) return is_working(now + Connection::kStallTimeout) || connection.has_path();
   if (link.is_joined) return true;
   if (!connection.has_path() && (!connection.is_welcomed() || !has_joined)) return false;
@@ -318,6 +319,12 @@ bool ServerConnections::covers_link(TimePoint now, const Member& member, const L
   return state != PathState::kStripsOptions &&
          now - link.join_change_time <
              (has_joined ? kLinkBackoff.max_delay : Connection::kStallTimeout + 2 * link.min_rtt);
+}
+
+bool ServerConnections::needs_immediate_replacement(const Link& link) const {
+  return link.is_long && std::ranges::none_of(members_, [](const Member& member) {
+           return member.connection->has_path();
+         });
 }
 
 TimePoint ServerConnections::get_handshake_deadline(TimePoint now, const Member& member,
@@ -357,7 +364,8 @@ void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
       delay = std::min(
           delay, !link.has_failed_handshake ? kLinkBackoff.first_delay : Connection::kStallTimeout);
     // On a congested link each replacement makes the stall worse, so it waits for longer ones.
-    if (now < std::max(link.attempt_time, has_stalled ? link.covered_time : TimePoint{}) + delay)
+    const bool awaits_stall = has_stalled && !needs_immediate_replacement(link);
+    if (now < std::max(link.attempt_time, awaits_stall ? link.covered_time : TimePoint{}) + delay)
       return;
   }
   // The oldest has had the most time to recover, and the newest too little.

@@ -103,6 +103,8 @@ class ServerConnections {
   [[nodiscard]] bool has_working_plain_connection(TimePoint now, const Link& link) const;
   // The connection carries the link, or is expected to soon.
   [[nodiscard]] bool covers_link(TimePoint now, const Member& member, const Link& link) const;
+  // Every connection is silent, and the link's handshakes leave no time to wait for a stall.
+  [[nodiscard]] bool needs_immediate_replacement(const Link& link) const;
   // Until then, a stalled connection is not replaced on the link.
   [[nodiscard]] TimePoint get_handshake_deadline(TimePoint now, const Member& member,
                                                  const Link& link) const;

@@ -12,6 +12,10 @@ constexpr Duration kStripedRangeTime = 20ms;
 constexpr Duration kSingleRangeTime = 125ms;
 constexpr double kMinRangeSize = kKibibyte;
 constexpr double kMaxRecordRangeSize = 16 * kKibibyte - 64;  // Leaves room for the Data frame.
+// The rate may collapse after a record is written, and 50 kbit/s must still deliver it within the
+// 2 s failover limit. Only rates at which the processor time matters get full records.
+constexpr double kMaxSlowRangeSize = 8 * kKibibyte - 64;
+constexpr double kMinFullRecordRate = 8'000'000;  // Bytes per second.
 // How long a range may block the prefix before it is copied.
 constexpr Duration kPrefixTimeout = 200ms;
 // A range is copied ahead of new ones if it has taken, and will take, this much longer than a copy.
@@ -350,8 +354,10 @@ bool RangeScheduler::has_probably_arrived(const Connection& connection,
 RangeScheduler::Assignment RangeScheduler::make_assignment(const Connection& connection,
                                                            Stream& stream, Range range) const {
   const Duration range_time = connections_.size() > 1 ? kStripedRangeTime : kSingleRangeTime;
-  const double size = std::clamp(connection.rate.get_bytes_per_second() * to_seconds(range_time),
-                                 kMinRangeSize, kMaxRecordRangeSize);
+  const double rate = connection.rate.get_bytes_per_second();
+  const double size =
+      std::clamp(rate * to_seconds(range_time), kMinRangeSize,
+                 rate < kMinFullRecordRate ? kMaxSlowRangeSize : kMaxRecordRangeSize);
   range.end =
       std::min(range.end, range.begin + static_cast<std::uint64_t>(size * stream.expansion));
   range = stream.ranges.fit_credit(range, connection.state.id);
