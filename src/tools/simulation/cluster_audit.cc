@@ -125,8 +125,8 @@ class Auditor {
     return true;
   }
 
-  // A get waits for a damaged disk that may have the only copy of its bytes: those
-  // that were never committed, or whose object the archive has lost. Nothing else may wait.
+  // A get or a repair waits for a damaged disk that may have the only copy of its bytes: those that
+  // were never committed, or whose object the archive has lost. Nothing else may wait.
   [[nodiscard]] bool is_irreparable(const storage::UploadRecord& record) const {
     if (!pending_filter_ || pending_filter_->truck != record.key.truck ||
         pending_filter_->name != record.key.name) {
@@ -225,6 +225,7 @@ class Auditor {
                                ? is_replicated || shape.evicts
                                : is_replicated && !(shape.has_archive && entry->is_complete);
       if (!is_safe && !((count == 0 || has_damaged_only_disk()) && checker_.may_be_lost(key))) {
+        pending_filter_ = {key.truck, key.name};
         return fmt::format("{} offset={} lacks a copy: is_exported={} and the disks have synced{}",
                            describe_key(key), *entry->committed_offset, is_exported, copies);
       }
@@ -293,7 +294,7 @@ class Auditor {
   const DurabilityChecker& checker_ = cluster_.get_durability_checker();
   std::set<upload::VersionKey> replicated_versions_;
   TimePoint disk_replaced_at_;
-  std::optional<catalog::VersionFilter> pending_filter_;  // Of the get that is awaited.
+  std::optional<catalog::VersionFilter> pending_filter_;  // Of the awaited get or repair.
 };
 
 }  // namespace
