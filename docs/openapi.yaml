@@ -199,7 +199,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createRequest
-      summary: Ask a truck to upload the matching files first, on any link
+      summary: Ask a truck to upload the matching files first, on any link that has quota left
       parameters:
         - $ref: "#/components/parameters/truck"
         - {name: pattern, in: query, required: true, schema: {type: string, maxLength: 1024}}
@@ -294,7 +294,7 @@ components:
       name: partial
       in: query
       schema: {type: boolean, default: false}
-      description: Also accept the committed prefix of an incomplete version.
+      description: Select the newest version, even an incomplete one, and return its committed prefix.
     since:
       name: since
       in: query
