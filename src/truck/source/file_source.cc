@@ -53,6 +53,10 @@ class UnmodifiedFile final : public ReadableFile {
  private:
   [[nodiscard]] Expected<OpenedPath> open_unmodified() const {
     Expected<OpenedPath> file = open_path(path_);
+    if (!file && file.error().cause == ErrorCause::kNotFound) {
+      return make_error(ErrorCause::kContentMismatch,
+                        "{} was renamed or deleted during its upload, and may have changed", path_);
+    }
     if (!file || is_unmodified(file->stat, stat_)) return file;
     return make_error(ErrorCause::kContentMismatch, "{} changed during its upload: {}", path_,
                       describe_change(file->stat));
@@ -105,16 +109,7 @@ class FileSource final : public CheckedFileSource {
   }
   void check_unmodified(std::function<void(const Expected<>&)> handler) override {
     file_->jobs.submit_job(
-        [file = file_->file]() -> Expected<> {
-          const Expected<FileStat> stat = file->read_stat();
-          if (stat) return {};
-          if (stat.error().cause == ErrorCause::kNotFound) {
-            return make_error(
-                ErrorCause::kContentMismatch,
-                "the file was renamed or deleted during its upload, and may have changed");
-          }
-          return make_unexpected(stat.error());
-        },
+        [file = file_->file] { return file->read_stat().map([](const FileStat&) {}); },
         std::move(handler));
   }
 

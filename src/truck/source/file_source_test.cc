@@ -106,7 +106,8 @@ TEST_F(FileSourceTest, NamesEachKindOfChange) {
   const std::vector<std::pair<std::function<void()>, std::string>> changes{
       {[&] { fs::resize_file(path_, 2000); }, "size=2000, expected 1000"},
       {[&] { fs::resize_file(path_, 10); }, "size=10, expected 1000"},
-      {[&] { fs::remove(path_); }, "No such file"},
+      {[&] { fs::remove(path_); }, "renamed or deleted"},
+      {[&] { fs::rename(path_, directory_ / "renamed"); }, "renamed or deleted"},
       {[&] {
          fs::copy_file(path_, directory_ / "copy");
          fs::rename(directory_ / "copy", path_);
@@ -117,7 +118,9 @@ TEST_F(FileSourceTest, NamesEachKindOfChange) {
     const auto source = open_file({path_, "name"}).value();
     change();
     Buffer output;
-    EXPECT_THAT(read_source(*source, output).error().message, HasSubstr(expected_message));
+    const Error error = read_source(*source, output).error();
+    EXPECT_EQ(error.cause, ErrorCause::kContentMismatch);
+    EXPECT_THAT(error.message, HasSubstr(expected_message));
   }
 }
 
