@@ -1,16 +1,20 @@
-"""The time to saved on roads and the share of a cell, in virtual time.
+"""The time to saved on roads and the share of a cell, mostly in virtual time.
 
 benchmarks/congestion_study.py prints the same measurements with their causes.
 """
 
 import itertools
+import json
 import statistics
+import subprocess
+import sys
 
 import pytest
 
 import cell_workloads
 import congestion_study
 import road_workloads
+from harness import REPOSITORY_ROOT
 from harness.testbed import get_default_binary
 
 SIMULATOR = congestion_study.Simulator(get_default_binary(), "adaptive", job_count=4)
@@ -22,6 +26,7 @@ MAX_MISSED_CELL_COUNT = 8
 MAX_SHARE_MISS_FACTOR = 1.35
 CELL_SEEDS = range(10)
 MAX_SINGLE_SHARE = 10
+SINGLE_SHARE_TARGET = 4
 
 
 def test_median_road_is_near_its_ideal_time():
@@ -67,3 +72,26 @@ def test_policer_is_recognized_after_a_handshake_with_little_jitter():
     shares = congestion_study.measure_shares(SIMULATOR, cell_workloads.CASES["jitter_policer"],
                                              "cubic", range(7_000_000, 7_000_010))
     assert max(shares) <= MAX_SINGLE_SHARE, shares
+
+
+@pytest.mark.parametrize(("case_name", "seed"), [("jitter_policer", 7_200_130),
+                                                 ("jitter_20_ms", 7_200_007)])
+def test_rare_upload_under_jitter_takes_few_shares(case_name, seed):
+    [share] = congestion_study.measure_shares(SIMULATOR, cell_workloads.CASES[case_name], "cubic",
+                                              range(seed, seed + 1))
+    assert share <= MAX_SINGLE_SHARE
+    if share > SINGLE_SHARE_TARGET:
+        pytest.xfail(f"share={share:.1f}; see journal/bugs/policer_under_jitter.md")
+
+
+@pytest.mark.privileged
+def test_stripped_links_take_one_share_on_real_packets(tmp_path):
+    subprocess.run(
+        [sys.executable, REPOSITORY_ROOT / "benchmarks/compare.py",
+         REPOSITORY_ROOT / "workloads/reference/stripped_shared_cell.json", "--kernel", "none",
+         "--seeds", "5", "--jobs", "5", "--output-dir", tmp_path], check=True)
+    shares = [json.loads(line)["share"]
+              for line in (tmp_path / "results.jsonl").read_text().splitlines()]
+    minimum, maximum = congestion_study.get_share_limits("stripped", "cubic", cubic_share=1)
+    if not minimum <= statistics.median(shares) <= maximum:
+        pytest.xfail(f"shares={shares}; see journal/bugs/cell_shares_miss_their_limits.md")

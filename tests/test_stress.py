@@ -59,7 +59,7 @@ def test_transport_seed_does_not_pause_by_the_literal_promise(testbed, seed):
 
 
 # See journal/bugs/tls_stream_pauses.md.
-@pytest.mark.parametrize("seed", [30004741, 30015617, 30015889])
+@pytest.mark.parametrize("seed", [30004741, 30015617, 70035702])
 def test_rare_tls_stream_seed_does_not_pause(testbed, seed):
     check_seed_with_known_pause(testbed, "stream", "--tls", "--seed", seed)
 

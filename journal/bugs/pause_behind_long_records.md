@@ -28,7 +28,8 @@ below about 10 are weak evidence, which includes the second and third fix: each 
 | With both: pacing at 80 kbit/s behind a queue of 1 s | 136 | |
 
 **Cost.** Below 64 Mbit/s there are up to twice as many TLS records, which costs the roads 0.1%. With all changes, the median of the test's
-roads is 1.057, against 1.058 before.
+roads is 1.057, against 1.058 before. On 300 roads from seed 7200000 it is 1.049 against 1.047, and p90 is 1.156 against 1.149.
+With 50 trucks of 4 Mbit/s, three servers used 3, 1 and 6% more processor time in three alternating pairs of runs on a busy machine.
 
 **Tests.** In `RandomRunTest`: `ACollapsedLinkDeliversEachRecordInTime`, `ASilentPlainConnectionOnALongPathIsReplacedInTime` and
 `RetransmissionsPassAFirewallThatBlocksAfterAHole`.

@@ -25,6 +25,12 @@ TEST(RandomStreamTest, PlaintextSeedsWithRareSchedulesPass) {
   }
 }
 
+// Altered options end each multipath connection after its fallback.
+TEST(RandomStreamTest, PlainTcpFollowsAHandshakeThatFailedAfterAFallback) {
+  const StreamRunResult result = run_random_stream(30015889, /*uses_tls=*/true);
+  EXPECT_THAT(result.violations, testing::IsEmpty()) << result.log;
+}
+
 // Two bit flips cancel in one mapping's checksum, and another subflow has delivered one of the
 // bytes.
 TEST(RandomStreamTest, PartOfAnUndetectableRewriteIsTolerated) {

@@ -167,6 +167,9 @@ void ServerConnections::handle_failure(TimePoint now, const Member& member) {
     link->has_failed_handshake =
         !connection.is_welcomed() && (error.is_temporary() || is_repeated ||
                                       (link->error && link->error->message == error.message));
+    // After a late fallback, altered options may be the cause, so plain TCP is tried first.
+    if (kind == Kind::kTransport && connection.get_status().remote_token != 0)
+      link->has_failed_handshake = false;
     link->error = error;
     if (kind == Kind::kRewrite) link->isolation_end_time = now + kIsolationTime;
   } else if (!member.link_id) {
