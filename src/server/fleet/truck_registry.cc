@@ -1,7 +1,5 @@
 #include "server/fleet/truck_registry.h"
 
-#include <absl/time/clock.h>
-
 #include <algorithm>
 
 #include "base/tagged_codec.h"
@@ -49,7 +47,7 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
   if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck.name)) return;
   Entry& entry = entries_[truck.name];
   admin::TruckStatus merged = decode_entry(entry);
-  const tls::UnixTime now = tls::read_system_clock().seconds;
+  const tls::UnixTime now = clock_.read_time_ms() / 1000;
   if (is_own_contact) {
     if (is_far_ahead(merged.last_contact_time, now)) merged = {};
     // What happens now follows all that is known, although another server's clock may be ahead.
@@ -72,7 +70,7 @@ admin::TruckStatus TruckRegistry::decode_entry(const Entry& entry) {
 }
 
 void TruckRegistry::record_connection_change(const tls::Identity& truck, bool is_open) {
-  const std::int64_t now_ms = absl::ToUnixMillis(absl::Now());
+  const std::int64_t now_ms = clock_.read_time_ms();
   const std::lock_guard lock(mutex_);
   // A connection may outlive its links by minutes, so neither its existence nor its end is a
   // contact.
@@ -91,11 +89,11 @@ void TruckRegistry::record_connection_change(const tls::Identity& truck, bool is
 
 void TruckRegistry::record_heartbeat(const std::string& truck) {
   const std::lock_guard lock(mutex_);
-  merge_truck({truck, tls::read_system_clock().seconds}, /*is_own_contact=*/true);
+  merge_truck({truck, clock_.read_time_ms() / 1000}, /*is_own_contact=*/true);
 }
 
 void TruckRegistry::record_report(const std::string& truck, const upload::TruckReport& report) {
-  const std::int64_t now_ms = absl::ToUnixMillis(absl::Now());
+  const std::int64_t now_ms = clock_.read_time_ms();
   const std::lock_guard lock(mutex_);
   merge_truck({truck, now_ms / 1000, now_ms, 0, report}, /*is_own_contact=*/true);
 }

@@ -10,6 +10,7 @@
 
 #include "server/api/protocol.h"
 #include "server/fleet/access_control.h"
+#include "server/fleet/cluster_clock.h"
 
 namespace haul::server {
 
@@ -28,6 +29,7 @@ class TruckRegistry {
   static constexpr std::size_t kPageSize = 1024;
   static constexpr tls::UnixTime kRetentionSeconds = 90 * 86'400;
 
+  ClusterClock& get_clock() { return clock_; }
   void record_connection_change(const tls::Identity& truck, bool is_open);
   void record_heartbeat(const std::string& truck);
   void record_report(const std::string& truck, const upload::TruckReport& report);
@@ -63,6 +65,7 @@ class TruckRegistry {
   void merge_truck(admin::TruckStatus truck, bool is_own_contact);
   static admin::TruckStatus decode_entry(const Entry& entry);
 
+  ClusterClock clock_;
   mutable std::mutex mutex_;
   std::map<std::string, Entry> entries_;
   std::deque<Entry*> changed_entries_;

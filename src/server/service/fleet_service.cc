@@ -27,7 +27,8 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       access_(server_name_, documents_.get_store(), documents_.get_replicator(),
               hooks_.handle_access_change),
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_, absl::Now),
-      listings_(loop, data_directory / "listings", peers_),
+      clock_service_(loop, peers_, trucks_.get_clock()),
+      listings_(loop, data_directory / "listings", peers_, trucks_.get_clock()),
       reports_(loop, data_directory / "trucks", peers_, trucks_, orders_),
       refill_(peers_, trucks_, listings_, [this] { reports_.start_snapshot(); }),
       view_(trucks_, order_index_, hooks_.collect_status, peers_),
@@ -91,6 +92,7 @@ bool FleetService::has_replica_majority(const std::set<std::string>& servers) co
 void FleetService::update_peers() {
   placement_ = backend_.get_placement();
   if (const auto names = list_peers()) {
+    clock_service_.update_peers(*names);
     documents_.get_replicator().set_peers(*names, list_drained_servers());
     access_.set_peers(*names);
     refill_.start_passes();
@@ -106,7 +108,7 @@ void FleetService::answer_query(Bytes request, QueryResponder respond) {
     listings_.answer_query(std::move(*listing_query), std::move(respond));
   } else if (auto* update = std::get_if<TruckUpdate>(&*query)) {
     trucks_.merge_trucks(std::move(update->trucks), tls::read_system_clock().seconds);
-    respond({});
+    respond(encode_tagged(TruckUpdateReply{absl::ToUnixMillis(absl::Now())}));
   } else {
     view_.answer_query(*query, std::move(respond));
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/service/backend.h"
+#include "server/service/clock_service.h"
 #include "server/service/document_service.h"
 #include "server/service/fleet_view.h"
 #include "server/service/listing_service.h"
@@ -63,6 +64,7 @@ class FleetService final : private Task {
   DocumentService documents_;
   fleet::AccessControl access_;
   fleet::OrderService orders_;
+  ClockService clock_service_;
   ListingService listings_;
   ReportService reports_;
   RefillService refill_;

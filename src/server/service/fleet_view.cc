@@ -32,9 +32,7 @@ tls::UnixTime compute_median_time(const std::vector<admin::TruckPage>& pages) {
   for (const admin::TruckPage& page : pages) {
     if (page.server_time) times.push_back(*page.server_time);
   }
-  if (times.size() % 2 == 0) times.push_back(times.front());
-  std::ranges::sort(times);
-  return times[times.size() / 2];
+  return select_median_time(std::move(times));
 }
 
 // Only a server whose clock is far ahead has the reports that it has dated, since its peers refuse

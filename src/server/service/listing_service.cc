@@ -1,6 +1,5 @@
 #include "server/service/listing_service.h"
 
-#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include "server/fleet/truck_registry.h"
@@ -13,15 +12,17 @@ constexpr std::size_t kMaxUnsavedCountPerTruck = 2;
 constexpr std::size_t kListingOverheadSize = 2 * kKibibyte;
 
 // A listing from a clock that was far ahead would hide every later one.
-std::pair<bool, std::int64_t> rank_report_time(std::int64_t time_ms) {
-  return {time_ms != 0 && !is_far_ahead(time_ms / 1000, tls::read_system_clock().seconds), time_ms};
+std::pair<bool, std::int64_t> rank_report_time(std::int64_t time_ms, std::int64_t now_ms) {
+  return {time_ms != 0 && !is_far_ahead(time_ms / 1000, now_ms / 1000), time_ms};
 }
 
 Expected<fleet::StoredListing> select_latest_listing(
-    const std::string& truck, std::vector<std::optional<fleet::StoredListing>> answers) {
+    const std::string& truck, std::vector<std::optional<fleet::StoredListing>> answers,
+    std::int64_t now_ms) {
   const std::size_t missing_count = std::erase(answers, std::nullopt);
-  const auto latest = std::ranges::max_element(
-      answers, {}, [](const auto& listing) { return rank_report_time(listing->report_time_ms); });
+  const auto latest = std::ranges::max_element(answers, {}, [&](const auto& listing) {
+    return rank_report_time(listing->report_time_ms, now_ms);
+  });
   if (latest != answers.end() && (*latest)->report_time_ms != 0) return std::move(**latest);
   if (answers.size() <= missing_count) {
     return make_error(ErrorCause::kUnavailable,
@@ -36,7 +37,7 @@ Expected<fleet::StoredListing> select_latest_listing(
 
 bool ListingService::accept_document(const std::string& truck, upload::TruckDocument document) {
   if (document.id.kind != upload::DocumentKind::kSpoolListing) return true;
-  fleet::StoredListing listing{truck, absl::ToUnixMillis(absl::Now()), std::move(document.content)};
+  fleet::StoredListing listing{truck, clock_.read_time_ms(), std::move(document.content)};
   if (!start_save(listing)) return false;
   loop_.post([this, truck, query = encode_tagged(PeerQuery(ListingQuery{std::move(listing)}))] {
     peers_.send_query(peers_.list_replicas(truck), query, [](const cluster::QueryAnswers&) {});
@@ -83,7 +84,9 @@ void ListingService::copy_listing(const std::string& server, const std::string& 
     file_pool_.submit(
         loop_,
         [this, truck, listing = std::move(*listing)] {
-          if (rank_report_time(listing.report_time_ms) > rank_report_time(load_report_time(truck)))
+          const std::int64_t now_ms = clock_.read_time_ms();
+          if (rank_report_time(listing.report_time_ms, now_ms) >
+              rank_report_time(load_report_time(truck), now_ms))
             save_listing(listing);
         },
         [callback] { callback(true); });
@@ -106,33 +109,34 @@ void ListingService::find_listing(const std::string& truck, ListingCallback call
   peers_.send_query(
       servers, encode_tagged(PeerQuery(ListingQuery{{truck}})),
       [this, truck, servers, callback = std::move(callback)](const cluster::QueryAnswers& answers) {
-        start_load(truck, [=](const Expected<fleet::StoredListing>& local) {
+        start_load(truck, [=, this](const Expected<fleet::StoredListing>& local) {
           std::vector listings{local ? std::optional(*local) : std::nullopt};
           for (const std::string& server : servers) {
             listings.push_back(decode_answer<fleet::StoredListing>(answers, server));
           }
-          callback(select_latest_listing(truck, std::move(listings)));
+          callback(select_latest_listing(truck, std::move(listings), clock_.read_time_ms()));
         });
       });
 }
 
 void ListingService::answer_query(ListingQuery query, QueryResponder respond) {
+  const std::int64_t now_ms = clock_.read_time_ms();
   if (query.listing.report_time_ms != 0) {
     // It has just arrived, and would otherwise rank below every earlier one.
-    if (is_far_ahead(query.listing.report_time_ms / 1000, tls::read_system_clock().seconds))
-      query.listing.report_time_ms = absl::ToUnixMillis(absl::Now());
+    if (is_far_ahead(query.listing.report_time_ms / 1000, now_ms / 1000))
+      query.listing.report_time_ms = now_ms;
     start_save(std::move(query.listing));
     return respond({});
   }
-  start_load(query.listing.truck,
-             [known_time_ms = query.known_time_ms,
-              respond = std::move(respond)](const Expected<fleet::StoredListing>& listing) {
-               if (known_time_ms && (!listing || rank_report_time(listing->report_time_ms) <=
-                                                     rank_report_time(*known_time_ms))) {
-                 return respond(encode_tagged(fleet::StoredListing{}));
-               }
-               if (listing) respond(encode_tagged(*listing));
-             });
+  start_load(query.listing.truck, [now_ms, known_time_ms = query.known_time_ms,
+                                   respond = std::move(respond)](
+                                      const Expected<fleet::StoredListing>& listing) {
+    if (known_time_ms && (!listing || rank_report_time(listing->report_time_ms, now_ms) <=
+                                          rank_report_time(*known_time_ms, now_ms))) {
+      return respond(encode_tagged(fleet::StoredListing{}));
+    }
+    if (listing) respond(encode_tagged(*listing));
+  });
 }
 
 }  // namespace haul::server

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "os/runtime/worker_pool.h"
+#include "server/fleet/cluster_clock.h"
 #include "server/service/peer_query.h"
 
 namespace haul::server {
@@ -14,8 +15,9 @@ class ListingService {
  public:
   using ListingCallback = std::function<void(Expected<fleet::StoredListing>)>;
 
-  ListingService(runtime::EventLoop& loop, std::filesystem::path directory, Peers peers)
-      : loop_(loop), directory_(std::move(directory)), peers_(std::move(peers)) {}
+  ListingService(runtime::EventLoop& loop, std::filesystem::path directory, Peers peers,
+                 const ClusterClock& clock)
+      : loop_(loop), directory_(std::move(directory)), peers_(std::move(peers)), clock_(clock) {}
 
   // Thread-safe. As upload::ServerHooks::accept_document.
   bool accept_document(const std::string& truck, upload::TruckDocument document);
@@ -37,6 +39,7 @@ class ListingService {
   runtime::EventLoop& loop_;
   std::filesystem::path directory_;
   Peers peers_;
+  const ClusterClock& clock_;
   std::mutex mutex_;  // For the next two.
   std::size_t unsaved_bytes_ = 0;
   std::multiset<std::string> unsaved_trucks_;

@@ -30,10 +30,15 @@ struct DocumentQuery {
   HAUL_FIELDS(request)
 };
 
-// The recipient merges the trucks into its registry. The answer is empty.
+// The recipient merges the trucks into its registry. Answered with TruckUpdateReply.
 struct TruckUpdate {
   std::vector<admin::TruckStatus> trucks;
   HAUL_FIELDS(trucks)
+};
+
+struct TruckUpdateReply {
+  std::int64_t system_time_ms = 0;  // Since 1970; 0 from release 0.2.0.
+  HAUL_FIELDS(system_time_ms)
 };
 
 // With a report time, the recipient stores `listing`. Otherwise it answers with the

@@ -1,0 +1,21 @@
+# An old report and listing from a fast clock replaced later ones
+
+**Found by:** independent test of operations
+
+**How it showed:** A server 3,630 s ahead missed a truck's last report and listing. Half a minute later, all servers answered with
+its older ones. With an offset of 600 s, the listing reverted at once.
+
+**Cause:** Each server dated contacts, reports and listings by its own clock, and those dates order them. [Earlier fixes](fast_server_clock_restores_old_listing.md)
+tried to recognize a wrong date afterwards.
+
+**Fix:** A server measures its peers' clocks every 2 s, and dates by the median if its own differs by more than 1 s. A measurement
+advances with the monotonic clock, so it outlasts that peer's outage and a step of the system clock.
+
+**Rejected and remaining:** Storing the superseded date with each later report failed if the peers had never seen the older one.
+A counter of the truck would fail after its state is lost or restored, and for trucks of 0.2.0. Without a
+majority of correct clocks, a wrong date is still stored: if two of three are wrong, or if the wrong server has measured only one
+peer since its start. Servers of 0.2.0 report no time.
+
+**Cost:** One small query to each peer every 2 s. At a server with a wrong clock, the order is exact only to about 1 s.
+
+**Test:** tests/test_cluster_clock.py; its expected failure shows the remaining case.

@@ -1,0 +1,75 @@
+"""The order of a truck's reports and listings when one server's clock is wrong."""
+
+import json
+import os
+import time
+from datetime import datetime
+
+import pytest
+
+from harness import wait_until
+from harness.agents import Agent
+from harness.monitoring import start_monitored_cluster
+from harness.uploads import Route
+from test_fleet_clocks import restart_server
+
+pytestmark = pytest.mark.skipif("HAUL_BINARY" in os.environ,
+                                reason="sanitizers allow no preloaded library")
+
+LIST_ARGUMENTS = ["list", "--truck", "truck-1", "--on-truck"]
+
+
+def restart_with_wrong_clock(server, monkeypatch, clock_offset):
+    restart_server(server, monkeypatch, clock_offset)
+    wait_until(lambda: "differs from the cluster's median" in server.process.read_stderr(),
+               "the measurement of both peers' clocks")
+
+
+def report_file(testbed, server, name):
+    """Runs an agent with a new state until `server` has stored its first listing."""
+    agent = Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]),
+                  'rule = [{pattern = "*.mp4", on_request = true}]\n')
+    agent.add_file(name, 10)
+    agent.start()
+    listing_path = server.data_directory / "listings" / b"truck-1".hex()
+    wait_until(listing_path.exists, f"the listing of {name}")
+    assert agent.process.stop() == 0
+
+
+@pytest.mark.parametrize("has_correct_majority", [
+    True,
+    pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="two clocks are wrong"))])
+def test_listing_that_only_a_fast_server_has_does_not_replace_a_later_one(
+        testbed, monkeypatch, has_correct_majority):
+    fast_server, *peers = start_monitored_cluster(testbed, is_routable=False)
+    if has_correct_majority:
+        restart_with_wrong_clock(fast_server, monkeypatch, "+10m")
+    else:
+        for server in (peers[1], fast_server):
+            restart_server(server, monkeypatch, "+10m")
+    for peer in peers:
+        assert peer.process.stop() == 0
+    report_file(testbed, fast_server, "old.mp4")
+    assert fast_server.process.stop() == 0
+    time.sleep(1)  # The tolerance of the cluster's clock.
+    for peer in peers:
+        peer.start()
+    report_file(testbed, peers[0], "new.mp4")
+    time.sleep(3)  # The query that forwards the listing times out after 2 s.
+    fast_server.start()
+    fast_server.wait_for_metric("ready")
+    wait_until(lambda: "new.mp4" in fast_server.run_admin(*LIST_ARGUMENTS).stdout,
+               "the later listing", timeout_s=60 if has_correct_majority else 3)
+
+
+@pytest.mark.parametrize("clock_offset", ["+10m", "+2h", "-10m"])
+def test_peers_outvote_a_wrong_clock(testbed, monkeypatch, clock_offset):
+    servers = start_monitored_cluster(testbed, is_routable=False)
+    restart_with_wrong_clock(servers[0], monkeypatch, clock_offset)
+    start_time = time.time()
+    report_file(testbed, servers[0], "clip.mp4")
+    for server in servers:
+        output = wait_until(lambda server=server: server.run_admin("fleet status", "--json").stdout,
+                            "the truck's status")
+        contact_time = datetime.fromisoformat(json.loads(output)["last_contact"]).timestamp()
+        assert start_time - 2 < contact_time < time.time() + 2
