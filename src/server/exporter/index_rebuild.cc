@@ -1,7 +1,6 @@
 #include "server/exporter/index_rebuild.h"
 
 #include "server/exporter/manifest.h"
-#include "server/exporter/manifest_restore.h"
 #include "server/exporter/manifest_writer.h"
 
 namespace haul::exporter {
@@ -64,7 +63,7 @@ bool IndexRebuild::is_pass_required() const {
 
 IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
   const bool is_owner = context_.read_layout->is_owner;
-  if (scope == RestoreScope::kAll) return {.is_in_format1 = is_owner};
+  if (scope == RestoreScope::kAll) return {.ends_with_format1 = is_owner};
   const std::string last_key = get_last_manifest_key();
   // The manifests of format 1 may be another installation's, and would mark events as delivered.
   if (last_key.empty()) {
@@ -141,14 +140,21 @@ void IndexRebuild::restore_keys(std::vector<std::string> keys, KeyPage page) {
   std::string last_optional_key = is_full_pass_required_ ? "" : get_last_manifest_key();
   if (is_optional) last_optional_key = std::ranges::max(keys);
   restore_manifests(context_, std::move(keys), only_compares, std::move(last_optional_key),
-                    context_.defer_callback(handle_result));
+                    pass_->pending_events, context_.defer_callback(handle_result));
 }
 
 void IndexRebuild::finish_page(const KeyPage& page) {
   timer_.time = TimePoint{};
   if (!page.keys.empty()) pass_->last_key = page.keys.back();
   if (page.is_truncated) return timer_.record_success();
-  if (std::exchange(pass_->is_in_format1, false)) return pass_->last_key.clear();
+  if (!pass_->is_in_format1 && !pass_->is_listed) pass_->last_format2_key = pass_->last_key;
+  if (std::exchange(pass_->is_in_format1, false) && pass_->only_compares_format1) {
+    return pass_->last_key.clear();
+  }
+  if (std::exchange(pass_->ends_with_format1, false)) {
+    pass_->is_in_format1 = true;
+    return pass_->last_key.clear();
+  }
   pass_->is_listed = true;
   if (!requested_scope_) finish_pass();
 }
@@ -178,7 +184,8 @@ void IndexRebuild::finish_pass() {
     spdlog::info("the index is rebuilt from {} manifests", pass.manifest_count);
   }
   // The prefix alone records that a pass has ended.
-  const std::string last_key = std::max(pass.last_key, context_.read_layout->get_manifest_prefix());
+  const std::string last_key =
+      std::max(pass.last_format2_key, context_.read_layout->get_manifest_prefix());
   if (pass.damaged_keys.empty() && last_key > get_last_manifest_key()) {
     context_.store.put_metadata(kLastManifestKey, {last_key.begin(), last_key.end()},
                                 [](const Expected<>&) {});

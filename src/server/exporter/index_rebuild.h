@@ -4,6 +4,7 @@
 #pragma once
 
 #include "server/exporter/context.h"
+#include "server/exporter/manifest_restore.h"
 #include "server/exporter/retry_timer.h"
 
 namespace haul::exporter {
@@ -28,6 +29,10 @@ class IndexRebuild final : public Task {
     std::uint64_t manifest_count = 0;
     bool is_listed = false;
     std::vector<std::string> damaged_keys;
+    // Format 1 is restored last, since only the other manifests know the undelivered events.
+    bool ends_with_format1 = false;
+    std::string last_format2_key;
+    PendingEvents pending_events;
   };
 
   void request_pass(catalog::RestoreScope scope);

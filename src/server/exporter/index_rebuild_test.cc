@@ -204,6 +204,21 @@ TEST_F(RebuildTest, ReadsAManifestOfFormat1) {
   run_for(1min);
   EXPECT_FALSE(coordinator_->is_rebuilding);
   EXPECT_THAT(webhook_->accepted_events, SizeIs(1));
+
+  // A later manifest, here from the scrub, has the undelivered event.
+  replace_disk();
+  webhook_->select_fault = [](const auto&) { return make_fault(ErrorCause::kUnavailable); };
+  std::erase_if(bucket_.objects,
+                [](const auto& object) { return object.first.starts_with(kManifestDirectory); });
+  ASSERT_TRUE(harness_->merge_state({"t", "n", upload::derive_upload_id({7, {9}})}, undelivered));
+  run_for(1min);
+  ASSERT_FALSE(webhook_->refused_events.empty());
+  for (const std::size_t expected_count : {1, 0}) {
+    replace_disk();
+    restore_index();
+    run_for(1min);
+    EXPECT_THAT(webhook_->accepted_events, SizeIs(expected_count));
+  }
 }
 
 TEST_F(RebuildTest, ReadsAFullArchiveThatHasNoOwner) {

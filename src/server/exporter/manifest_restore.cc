@@ -24,12 +24,14 @@ Expected<std::vector<catalog::Version>> parse_or_repair_manifest(const std::stri
 class ManifestRestore final : public Operation<std::vector<std::string>> {
  public:
   ManifestRestore(Context& context, std::vector<std::string> keys, bool only_compares,
-                  std::string last_optional_key, ResultCallback callback)
+                  std::string last_optional_key, PendingEvents& pending_events,
+                  ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         keys_(std::move(keys)),
         only_compares_(only_compares),
-        last_optional_key_(std::move(last_optional_key)) {}
+        last_optional_key_(std::move(last_optional_key)),
+        pending_events_(pending_events) {}
 
   void start() { send_requests(); }
 
@@ -63,6 +65,9 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 
   void handle_manifest(const std::string& key, Expected<std::vector<catalog::Version>> versions) {
     if (versions) {
+      for (catalog::Version& version : *versions) {
+        track_pending_events(version, key.starts_with(kFormat1ManifestDirectory));
+      }
       std::ranges::move(*versions, std::back_inserter(versions_));
     } else if (versions.error().cause == ErrorCause::kNotFound) {
       spdlog::warn("manifest {} was deleted during the rebuild", key);
@@ -73,6 +78,17 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
       spdlog::debug("manifest {} is skipped: {}", key, versions.error().message);
     } else {
       failure_ = versions.error();
+    }
+  }
+
+  void track_pending_events(catalog::Version& version, bool is_format1) {
+    for (storage::Completion& completion : version.state.completions) {
+      const std::uint64_t generation = completion.attempt.migrated_generation;
+      if (is_format1) {
+        completion.is_notified = !pending_events_.contains({version.key, generation});
+      } else if (generation != 0 && !completion.is_notified) {
+        pending_events_.emplace(version.key, generation);
+      }
     }
   }
 
@@ -112,6 +128,7 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
   std::vector<std::string> keys_;
   bool only_compares_;
   std::string last_optional_key_;
+  PendingEvents& pending_events_;
   std::vector<catalog::Version> versions_;
   std::size_t read_count_ = 0;
   std::size_t commit_count_ = 0;
@@ -122,9 +139,11 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 }  // namespace
 
 void restore_manifests(Context& context, std::vector<std::string> keys, bool only_compares,
-                       std::string last_optional_key, Callback<std::vector<std::string>> callback) {
+                       std::string last_optional_key, PendingEvents& pending_events,
+                       Callback<std::vector<std::string>> callback) {
   start_operation<ManifestRestore>(context, std::move(keys), only_compares,
-                                   std::move(last_optional_key), std::move(callback));
+                                   std::move(last_optional_key), pending_events,
+                                   std::move(callback));
 }
 
 }  // namespace haul::exporter
