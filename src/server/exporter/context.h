@@ -21,8 +21,9 @@ struct Context {
         // The rest is for the extents that overlap the ends of a part, and for fragmentation.
         // Two parts fit if they can, so that one truck does not exclude all others.
         memory(std::max(
-            config.get_buffer_bytes() / 8 * 7,
-            config.get_buffer_bytes() >= 2 * config.part_bytes ? 2 * config.part_bytes : 0)) {
+                   config.get_buffer_bytes() / 8 * 7,
+                   config.get_buffer_bytes() >= 2 * config.part_bytes ? 2 * config.part_bytes : 0),
+               config.part_bytes) {
     if (environment.target != nullptr) target.emplace(*environment.target, environment.random);
   }
 

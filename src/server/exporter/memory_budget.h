@@ -16,8 +16,11 @@ using MemoryLease = std::shared_ptr<void>;
 // Grants each truck's requests in order, so a large file gets one part's memory at a time.
 class MemoryBudget final : public Task {
  public:
-  explicit MemoryBudget(std::uint64_t capacity)
-      : capacity_(capacity), queue_(std::make_shared<Queue>(capacity)) {}
+  // If two parts fit, each truck leaves one for the others.
+  MemoryBudget(std::uint64_t capacity, std::uint64_t part_bytes)
+      : capacity_(capacity),
+        queue_(std::make_shared<Queue>(
+            capacity, capacity >= 2 * part_bytes ? capacity - part_bytes : capacity)) {}
 
   // `callback` runs inside process(). A request above the capacity gets the whole budget.
   void request_lease(std::string_view truck, std::uint64_t byte_count,

@@ -256,6 +256,21 @@ TEST_F(ExportTest, StalledWritesDelayNoOtherTruck) {
   }
 }
 
+TEST_F(ExportTest, StalledWritesBelowThePartSizeLeaveAPartForAnotherTruck) {
+  select_fault_ = [](RequestKind, const std::string& key) {
+    return RequestFault{key.starts_with("truck/") ? 1h : 0h};
+  };
+  for (const std::uint64_t concurrency : {2, 3}) {
+    config_.concurrency = concurrency;
+    replace_disk();
+    for (int index = 0; index < 20; ++index) {
+      export_file(make_test_file(std::to_string(index), kPartSize / 8));
+    }
+    const TestFile file = make_test_file(std::to_string(concurrency), 3 * kPartSize, 1, "other");
+    EXPECT_TRUE(has_object(export_file(file))) << concurrency;
+  }
+}
+
 TEST_F(ExportTest, AStalledWriteDelaysNoOtherTruckAtTheLowestConcurrency) {
   config_.concurrency = 2;
   restart_server();
