@@ -30,11 +30,6 @@ def get_completion_key(row):
     return row["truck"], row["name"], row["upload_id"], row["completion_sequence"]
 
 
-def omit_modification_times(rows):
-    """A failed `send` of a saved file raises modification_time, which no manifest then records."""
-    return [row | {"modification_time": None} for row in rows]
-
-
 class ProbeChecker:
     """check_OPERATION yields (promises, description) for each violation by an entry."""
 
@@ -161,10 +156,7 @@ class ProbeChecker:
     def check_rebuild(self, entry):
         if entry["rows"] is None:
             yield "X8", "the rebuild does not finish"
-        elif entry["previous_rows"] is not None and (
-            omit_modification_times(entry["previous_rows"])
-            != omit_modification_times(entry["rows"])
-        ):
+        elif entry["previous_rows"] is not None and entry["previous_rows"] != entry["rows"]:
             yield "X8", "the rebuild changes the complete versions"
 
     def check_second_process(self, entry):

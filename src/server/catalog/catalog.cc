@@ -22,6 +22,7 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
       .ordinal = state.latest_attempt.ordinal};
   if (state.is_complete()) {
     entry.committed_offset = entry.size;
+    entry.modification_time_ns = state.get_saved_modification_time_ns();
     entry.ordinal = state.completions.back().attempt.ordinal;
     entry.completion_sequence = entry.ordinal.value;
     entry.completion_unix_seconds = state.completions.back().unix_seconds;

@@ -12,6 +12,13 @@ UploadState select_written_back_fields(UploadState state) {
   return state;
 }
 
+// Ignores the field that the merge itself derives, which release 0.2.0 cannot store either.
+bool includes_written_back_fields(const UploadState& state, const UploadState& part) {
+  UploadState merged = merge_states(state, select_written_back_fields(part));
+  merged.saved_modification_time_ns = state.saved_modification_time_ns;
+  return merged == state;
+}
+
 // One replica stored them with its bytes, and its state has spread although its bytes have not.
 void omit_uncommitted_completions(CommittedVersion& version) {
   UploadState& state = version.state;
@@ -55,8 +62,7 @@ bool ReadQuorum::is_fenced(const storage::Attempt& attempt) const {
 
 bool ReadQuorum::find_holders(CommittedVersion& version) const {
   const auto has_state = [&](const CopyStatus& copy) {
-    return copy.state == version.state ||
-           includes_state(copy.state, select_written_back_fields(version.state));
+    return copy.state == version.state || includes_written_back_fields(copy.state, version.state);
   };
   bool is_held = false;
   visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {

@@ -98,7 +98,8 @@ CompletionEvent make_completion_event(const catalog::Version& version,
       {"sha256", to_hex(state.seal->sha256)},
       {"generation", attempt.migrated_generation != 0 ? attempt.migrated_generation : generation},
       {"completion_sequence", attempt.ordinal.value},
-      {"modification_time", format_time(absl::FromUnixNanos(state.modification_time_ns))},
+      {"modification_time",
+       format_time(absl::FromUnixNanos(state.get_saved_modification_time_ns()))},
       {"completion_time", format_time(absl::FromUnixSeconds(completion.unix_seconds))},
       {"removed", is_removed},
       {"export_key", find_export_key(state)}};
@@ -114,7 +115,9 @@ ObjectHeader make_object_header(const catalog::Version& version,
   const auto add_time = [&header](const char* name, absl::Time time) {
     if (const Json text = format_time(time); !text.is_null()) header.metadata[name] = text;
   };
-  add_time("modification-time", absl::FromUnixNanos(state.modification_time_ns));
+  add_time("modification-time",
+           absl::FromUnixNanos(state.is_complete() ? state.get_saved_modification_time_ns()
+                                                   : state.modification_time_ns));
   if (!object.is_partial) {
     add_time("completion-time", absl::FromUnixSeconds(state.completions.back().unix_seconds));
   }

@@ -59,6 +59,21 @@ void keep_archived_times(UploadState& merged, const UploadState& left, const Upl
   }
 }
 
+// No manifest records an unfinished attempt, so it must not change the time of a saved file.
+void keep_saved_modification_time(UploadState& merged, const UploadState& left,
+                                  const UploadState& right) {
+  if (merged.completions.empty()) return;
+  const Attempt& attempt = merged.completions.back().attempt;
+  if (attempt >= merged.latest_attempt) return;
+  for (const UploadState* state : {&left, &right}) {
+    if (state->find_completion(attempt) == nullptr) continue;
+    const std::optional<std::int64_t> time_ns = state->latest_attempt == attempt
+                                                    ? state->modification_time_ns
+                                                    : state->saved_modification_time_ns;
+    merged.saved_modification_time_ns = std::max(merged.saved_modification_time_ns, time_ns);
+  }
+}
+
 void normalize_exports(std::vector<ExportRecord>& exports) {
   std::ranges::sort(exports, {}, &ExportRecord::key);
   combine_runs(exports, &ExportRecord::key, [](ExportRecord& first, ExportRecord& next) {
@@ -182,6 +197,7 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
   }
   normalize_completions(merged.completions);
   keep_archived_times(merged, left, right);
+  keep_saved_modification_time(merged, left, right);
   // The replicas' clocks differ, and their states of a completed version should not.
   if (!merged.completions.empty() &&
       merged.last_append.attempt <= merged.completions.back().attempt) {

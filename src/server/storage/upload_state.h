@@ -120,6 +120,8 @@ struct UploadState {
   // A conditional removal has stopped the attempts up to this one. Their bytes stay.
   Attempt fenced_attempt;
   LastAppend last_append;  // Empty once its attempt, or a later one, has completed.
+  // Of the highest completion, while a later attempt is unfinished. Release 0.2.0 drops it.
+  std::optional<std::int64_t> saved_modification_time_ns;
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -135,6 +137,9 @@ struct UploadState {
     return seal && !completions.empty() && !is_covered(completions.back().attempt);
   }
   [[nodiscard]] const Completion* find_completion(const Attempt& attempt) const;
+  [[nodiscard]] std::int64_t get_saved_modification_time_ns() const {
+    return saved_modification_time_ns.value_or(modification_time_ns);
+  }
   [[nodiscard]] std::uint64_t get_generation() const { return removal_count + 1; }
   // The longest prefix that may have been committed for an uncovered attempt. Survives damage.
   [[nodiscard]] std::uint64_t get_known_size() const;
@@ -155,7 +160,7 @@ struct UploadState {
   HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
-              last_append)
+              last_append, saved_modification_time_ns)
   bool operator==(const UploadState&) const = default;
 };
 

@@ -63,6 +63,25 @@ TEST(UploadStateTest, ASecondSealDoesNotChangeAnArchivedCompletionTime) {
   EXPECT_EQ(merge_states(archived, make_state(100, attempt)), make_state(100, attempt));
 }
 
+TEST(UploadStateTest, OnlyACompletionChangesTheModificationTimeOfASavedFile) {
+  const auto make_state = [](std::uint64_t ordinal, std::int64_t time_ns, bool is_complete) {
+    UploadState state{.latest_attempt = {{ordinal}}, .modification_time_ns = time_ns};
+    if (is_complete) state.completions = {{state.latest_attempt}};
+    return state;
+  };
+  for (const std::int64_t time_ns : {0, 10}) {
+    UploadState state = make_state(1, time_ns, true);
+    for (const UploadState& unfinished : {make_state(2, 20, false), make_state(4, 40, false)}) {
+      EXPECT_EQ(merge_states(unfinished, state), merge_states(state, unfinished));
+      state = merge_states(state, unfinished);
+      EXPECT_EQ(decode_tagged<UploadState>(Bytes(encode_tagged(state))), state);
+      EXPECT_EQ(state.get_saved_modification_time_ns(), time_ns);
+    }
+    EXPECT_EQ(merge_states(state, make_state(3, 5, true)).get_saved_modification_time_ns(), 5);
+    EXPECT_EQ(merge_states(state, make_state(4, 40, true)).get_saved_modification_time_ns(), 40);
+  }
+}
+
 TEST(UploadStateTest, TombstoneForgetsOnlyTheSizesOfCoveredAttempts) {
   UploadState first{.latest_attempt = {{1}}};
   UploadState second{.latest_attempt = {{2}}};
