@@ -114,6 +114,21 @@ TEST_P(ArchiveTest, ObjectOfARemovedAttemptIsNoCopy) {
   expect_local_copies();
 }
 
+TEST_P(ArchiveTest, ReadThatOverlapsARemovalReportsNoLoss) {
+  save_and_export(/*should_evict=*/true);
+  archive_->defers_next_read = true;
+  const catalog::CatalogEntry entry = cluster_.list_uploads(0).value().at(0);
+  const auto data = cluster_.wait_for_result<SharedBytes>([&](const auto& callback) {
+    cluster_.get_node(0).get_catalog().read_data(entry, 0, callback);
+    ASSERT_TRUE(cluster_.run_until([&] { return archive_->resume_read != nullptr; }));
+    EXPECT_TRUE(cluster_.remove_file(0, file_));
+    archive_->resume_read();
+    cluster_.get_node(0);  // Wakes it.
+  });
+  ASSERT_TRUE(has_error(data, ErrorCause::kUnavailable));
+  EXPECT_TRUE(data.error().message.ends_with("it was removed")) << data.error().message;
+}
+
 TEST_P(ArchiveTest, RepeatedRemovalFinishesTheDeletion) {
   save_and_export(/*should_evict=*/true);
   archive_->is_down = true;

@@ -58,6 +58,10 @@ class ReadOperation final : public Operation {
     if (reply->data.size() > 0)
       return end_read(ReadResult{{std::move(reply->data), reply->end_digest}});
     state_ = merge_states(state_, reply->state);
+    if (is_confirming_loss_ && archive_.failure) {
+      const storage::ExportRecord* object = find_object();
+      if (object == nullptr || object->key != object_.key) archive_ = {};
+    }
     source->is_awaited = false;
     source->failure = reply->failure.value_or(Failure{ErrorCause::kUnavailable}).to_error();
     advance_read();
@@ -119,12 +123,27 @@ class ReadOperation final : public Operation {
       return;
     }
     Error error = describe_failure();
+    if (error.cause == ErrorCause::kDamaged && archive_.failure &&
+        purpose_ != ReadPurpose::kRepair && !is_confirming_loss_) {
+      return confirm_loss();
+    }
     // A silent replica decides between the bytes and a permanent error, and may just have returned.
     const bool is_archive_final =
         archive_.failure &&
         (archive_.failure->is_temporary() || std::ranges::none_of(sources_, &Source::is_awaited));
     if (!error.is_temporary() || purpose_ == ReadPurpose::kRepair || is_archive_final) {
       end_read(make_unexpected(std::move(error)));
+    }
+  }
+
+  // The replies may be older than a removal that has deleted the object. Its tombstone was
+  // committed first, so new replies have it.
+  void confirm_loss() {
+    is_confirming_loss_ = true;
+    expiry_time_ = context_.now + context_.config.operation_timeout;
+    for (Source& source : sources_) {
+      source.failure.reset();
+      ask_server(source);
     }
   }
 
@@ -228,7 +247,8 @@ class ReadOperation final : public Operation {
   UploadState state_;
   Callback<ReadResult> callback_;
   std::shared_ptr<bool> is_object_checked_;
-  const TimePoint expiry_time_;
+  TimePoint expiry_time_;
+  bool is_confirming_loss_ = false;
   std::vector<Source> sources_;
   Source archive_;
   storage::ExportRecord object_;  // The one that the archive was asked for.

@@ -3,6 +3,7 @@
 
 #include "server/exporter/exporter.h"
 #include "server/exporter/keys.h"
+#include "server/exporter/loss_reporter.h"
 #include "server/exporter/memory_budget.h"
 #include "server/exporter/retrying_target.h"
 #include "server/storage/job_queue.h"
@@ -48,6 +49,7 @@ struct Context {
   storage::JobQueue jobs;
   MemoryBudget memory;
   ExportStatistics statistics;
+  LossReporter losses{coordinator, statistics.lost_object_count};
 
   // ArchiveMonitor sets both, `layout` last. Nothing may change the archive without a layout.
   Expected<> external_check;

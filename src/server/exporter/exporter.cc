@@ -26,8 +26,9 @@ class StoreExporter final : public Exporter {
         planner_(context_, manifests_, environment.export_delay) {
     if (context_.event_sender != nullptr) tasks_ = {&event_scan_, &events_};
     if (context_.target) {
-      tasks_.insert(tasks_.end(), {&monitor_, &rebuild_, &scrub_, &export_scan_, &exports_,
-                                   &context_.memory, &manifests_, &*context_.target});
+      tasks_.insert(tasks_.end(),
+                    {&monitor_, &rebuild_, &scrub_, &export_scan_, &exports_, &context_.memory,
+                     &context_.losses, &manifests_, &*context_.target});
     }
     context_.store.add_observer([this](const storage::UploadRecord& record) {
       if (storage::is_reservation_key(record.key)) return;

@@ -1,11 +1,8 @@
 #include "server/exporter/object_check.h"
 
-#include <spdlog/spdlog.h>
-
 #include "server/exporter/checksum_list.h"
 #include "server/exporter/object_inspection.h"
 #include "server/exporter/operation.h"
-#include "server/exporter/version_rules.h"
 
 namespace haul::exporter {
 namespace {
@@ -22,45 +19,39 @@ bool lacks_checksum(const ExportRecord& object) {
   return !object.sha256 && !find_checksum_list_key(object.key);
 }
 
-// The check may have used a record from before a removal. The result of the read is not awaited,
-// since it may need a repair that awaits the check.
-void report_loss(Context& context, const upload::VersionKey& key, const ExportRecord& object,
-                 const std::string& message) {
-  read_committed_version(context.coordinator, key, {},
-                         [&context, object, message](const Expected<CommittedVersion>& committed) {
-                           if (committed && committed->version.state.is_covered(object.attempt)) {
-                             return;
-                           }
-                           ++context.statistics.lost_object_count;
-                           spdlog::error("{}", message);
-                         });
-}
-
 class ObjectCheck final : public Operation<ExportRecord> {
  public:
   ObjectCheck(Context& context, upload::VersionKey key, ExportRecord object, CheckDepth depth,
-              ResultCallback callback)
+              bool is_for_read, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         key_(std::move(key)),
         object_(std::move(object)),
-        depth_(depth) {}
+        depth_(depth),
+        is_for_read_(is_for_read) {}
 
   void start() {
-    context_.target->check_external(bind_success_step([this] {
-      // A lost object may have kept its tag.
-      const bool trusts_tag =
-          object_.status == ObjectStatus::kVerified && depth_ == CheckDepth::kTag;
-      ExpectedObject expected{object_.key, object_.size, object_.sha256,
-                              trusts_tag ? object_.tag : ""};
-      expected.needs_hash = lacks_checksum(object_);
-      inspect_object(
-          context_, std::move(expected),
-          bind_success_step([this](const Inspection& result) { handle_inspection(result); }));
+    context_.target->check_external(bind_step([this](const Expected<>& result) {
+      if (!result && (!is_for_read_ || result.error().cause != ErrorCause::kUnavailable)) {
+        return finish(make_unexpected(result.error()));
+      }
+      external_check_ = result;
+      start_inspection();
     }));
   }
 
  private:
+  void start_inspection() {
+    // A lost object may have kept its tag.
+    const bool trusts_tag = object_.status == ObjectStatus::kVerified && depth_ == CheckDepth::kTag;
+    ExpectedObject expected{object_.key, object_.size, object_.sha256,
+                            trusts_tag ? object_.tag : ""};
+    expected.needs_hash = lacks_checksum(object_);
+    inspect_object(
+        context_, std::move(expected),
+        bind_success_step([this](const Inspection& result) { handle_inspection(result); }));
+  }
+
   void handle_inspection(const Inspection& inspection) {
     if (!inspection.is_intact()) return commit_loss("it " + inspection.defect);
     tag_ = inspection.tag;
@@ -83,7 +74,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
   void commit_changes() {
     ExportRecord current = object_;
     current.status = ObjectStatus::kVerified;
-    current.is_copy |= context_.config.evict;
+    current.is_copy |= context_.config.evict && external_check_.has_value();
     current.tag = tag_;
     if (lacks_checksum(current)) current.sha256 = sha256_;
     if (current == object_) return finish(current);
@@ -93,21 +84,28 @@ class ObjectCheck final : public Operation<ExportRecord> {
   }
 
   void commit_loss(const std::string& defect) {
+    if (!external_check_) {
+      return finish(make_error(ErrorCause::kUnavailable,
+                               "cannot read object {}: {}; the archive may be unmounted, since {}",
+                               object_.key, defect, external_check_.error().message));
+    }
     const auto error = make_error(ErrorCause::kDamaged, "the archive has lost object {} of {}: {}",
                                   object_.key, storage::describe_upload(key_), defect);
     if (object_.status != ObjectStatus::kVerified) return finish(error);
     object_.status = ObjectStatus::kLost;
-    context_.coordinator.commit_state(key_, {.exports = {object_}},
-                                      bind_step([this, error](const Expected<>& result) {
-                                        report_loss(context_, key_, object_, error.value().message);
-                                        finish(result ? error : make_unexpected(result.error()));
-                                      }));
+    context_.coordinator.commit_state(
+        key_, {.exports = {object_}}, bind_step([this, error](const Expected<>& result) {
+          context_.losses.report_loss({key_, object_, error.value().message});
+          finish(result ? error : make_unexpected(result.error()));
+        }));
   }
 
   Context& context_;
   upload::VersionKey key_;
   ExportRecord object_;
   CheckDepth depth_;
+  bool is_for_read_;  // An intact object then suffices, even on a target that is not external.
+  Expected<> external_check_;
   std::string tag_;
   std::optional<Sha256Digest> sha256_;  // If the object was read.
 };
@@ -152,11 +150,12 @@ class ObjectRead final : public Operation<SharedBytes> {
       return finish(
           make_error(ErrorCause::kUnavailable, "object {} changed while it was read", object_.key));
     }
-    check_recorded_object(context_, key_, object_, CheckDepth::kContent,
-                          bind_success_step([this](ExportRecord current) {
-                            object_ = std::move(current);
-                            start();
-                          }));
+    start_operation<ObjectCheck>(context_, key_, object_, CheckDepth::kContent,
+                                 /*is_for_read=*/true,
+                                 bind_success_step([this](ExportRecord current) {
+                                   object_ = std::move(current);
+                                   start();
+                                 }));
   }
 
   Context& context_;
@@ -173,7 +172,7 @@ class ObjectRead final : public Operation<SharedBytes> {
 void check_recorded_object(Context& context, upload::VersionKey key, ExportRecord object,
                            CheckDepth depth, Callback<ExportRecord> callback) {
   start_operation<ObjectCheck>(context, std::move(key), std::move(object), depth,
-                               std::move(callback));
+                               /*is_for_read=*/false, std::move(callback));
 }
 
 void read_recorded_object(Context& context, VerifiedReader& reader, upload::VersionKey key,

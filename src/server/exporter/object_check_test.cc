@@ -248,6 +248,41 @@ TEST_F(ObjectReadTest, RepeatedChecksShareOneSlowRead) {
   EXPECT_FALSE(check_object(file));
 }
 
+TEST_F(ObjectReadTest, CountsALossOnlyOnceAQuorumExcludesARemoval) {
+  const TestFile removed = export_file(make_test_file("removed", 100));
+  const TestFile lost = export_file(make_test_file("lost", 100));
+  const storage::ExportRecord object = get_record(removed).state.exports.at(0);
+  ASSERT_TRUE(remove_file(removed));
+  bucket_.objects.erase(make_content_key(lost));
+  coordinator_->has_read_quorum = false;
+  exporter_->check_object(removed.key, object, [](const auto&) {});
+  EXPECT_FALSE(read_object(lost));
+  run_for(1min);
+  coordinator_->has_read_quorum = true;
+  run_for(1min);
+  EXPECT_EQ(exporter_->get_statistics().lost_object_count, 1U);
+  EXPECT_EQ(get_record(removed).state.exports.at(0).status, storage::ObjectStatus::kDeleted);
+}
+
+TEST_F(ObjectReadTest, ReadsAMovedObjectFromATargetThatIsNotExternal) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return kind == RequestKind::kCheckExternal ? make_fault(ErrorCause::kUnavailable)
+                                               : RequestFault();
+  };
+  restart_server();
+  bucket_.objects.at(make_content_key(file)).tag = "moved";
+  EXPECT_TRUE(storage::testing::is_content(read_object(file), file));
+  EXPECT_FALSE(check_object(file));
+
+  // A missing object may be in an archive that is unmounted.
+  bucket_.objects.erase(make_content_key(file));
+  restart_server();
+  const Expected<Buffer> content = read_object(file);
+  EXPECT_TRUE(!content && content.error().is_temporary());
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, storage::ObjectStatus::kVerified);
+}
+
 TEST_F(ObjectReadTest, CountsNoLossForAnObjectThatWasRemovedMeanwhile) {
   const TestFile file = export_file(make_test_file("log", 100));
   const storage::ExportRecord object = get_record(file).state.exports.at(0);

@@ -23,6 +23,10 @@ void TestArchive::check_object(upload::VersionKey key, storage::ExportRecord obj
 void TestArchive::read_object(upload::VersionKey key, storage::ExportRecord object,
                               std::uint64_t offset, bool /*is_seal_compared*/,
                               Callback<SharedBytes> callback) {
+  if (std::exchange(content_.defers_next_read, false)) {
+    content_.resume_read = [=, this] { read_object(key, object, offset, false, callback); };
+    return;
+  }
   callback(check_availability().and_then([&]() -> Expected<SharedBytes> {
     const auto stored = content_.objects.find(object.key);
     if (stored != content_.objects.end()) return stored->second.slice(offset);

@@ -9,6 +9,8 @@ namespace haul::cluster::testing {
 
 struct TestArchiveContent {
   bool is_down = false;
+  bool defers_next_read = false;
+  std::function<void()> resume_read;  // Set by that read.
   std::optional<catalog::ClusterId> cluster_id;
   std::set<std::string> member_tags;
   std::vector<catalog::ArchivedCluster> other_clusters;

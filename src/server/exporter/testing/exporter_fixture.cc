@@ -6,6 +6,7 @@ namespace haul::exporter {
 
 void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
                                         Callback<std::vector<catalog::SizedVersion>> callback) {
+  if (!has_read_quorum) return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
   harness_.get_store().scan_records(
       {.truck = key.truck, .name = key.name}, [=, this](const Expected<storage::ScanPage>& page) {
         std::vector<catalog::SizedVersion> versions;

@@ -42,6 +42,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   std::optional<std::size_t> rank = 0;
   catalog::ClusterId id{1};
   bool is_id_known = true;
+  bool has_read_quorum = true;
   bool is_rebuilding = false;
 
  private:
