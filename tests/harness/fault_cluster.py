@@ -130,17 +130,19 @@ class Member:
         paths = sorted(self.data_directory.glob(f"{prefix}*"))
         if spares_frame_copy:
             paths.remove(self.data_directory / "index-sequence")
-        contents = [path.read_bytes().rstrip(b"\0") for path in paths]
-        sizes = [len(content) for content in contents]
-        for index in generator.choices(range(len(paths)), sizes, k=count):
-            offset = generator.randrange(sizes[index])
-            if spares_frame_copy:
-                offset = map_to_damaged_copy(contents[index], offset)
-            with paths[index].open("r+b") as file:
-                file.seek(offset)
-                byte = file.read(1)[0] ^ 1 << generator.randrange(8)
-                file.seek(offset)
-                file.write(bytes([byte]))
+        with contextlib.ExitStack() as stack:
+            files = []
+            for path in paths:
+                with contextlib.suppress(FileNotFoundError):  # The running server deletes files.
+                    files.append(stack.enter_context(path.open("r+b", buffering=0)))
+            contents = [file.read().rstrip(b"\0") for file in files]
+            sizes = [len(content) for content in contents]
+            for index in generator.choices(range(len(files)), sizes, k=count):
+                offset = generator.randrange(sizes[index])
+                if spares_frame_copy:
+                    offset = map_to_damaged_copy(contents[index], offset)
+                byte = os.pread(files[index].fileno(), 1, offset)[0] ^ 1 << generator.randrange(8)
+                os.pwrite(files[index].fileno(), bytes([byte]), offset)
 
     @contextlib.contextmanager
     def fill_disk(self) -> Iterator[None]:
