@@ -16,7 +16,11 @@ plaintext stream exists for peers such as Linux. Between two haul hosts, TLS is 
 **Cost.** One binary search for each stored mapping of a plaintext stream. A conflict fails the stream even if the first copy was
 intact.
 
-**Test.** `FallbackScriptTest.TwoDifferentCopiesWithOneChecksumFailTheStream`;
+**Test.** `FallbackScriptTest.TwoDifferentCopiesWithOneChecksumFailTheStream`; `ConflictingCopyScriptTest`, for both roles with two subflows;
 `tests/known_issues/recorded_truck/plaintext_delivers_swapped_words.py`.
+
+`ConflictingCopyScriptTest` supersedes the independent test's script `transport/receiving.py first_copy_is_kept`. That script expects
+the first copy, as RFC 8684 section 3.3.1 recommends. Only an authenticated stream still delivers it; plaintext
+[deviates](../../docs/protocol.md#deviations-from-the-rfcs).
 
 An independent review found the argument sound for peers that follow the RFCs.

@@ -162,6 +162,51 @@ TEST_F(FallbackScriptTest, TwoDifferentCopiesWithOneChecksumFailTheStream) {
   EXPECT_EQ(stream_->get_failure(), StreamFailure::kChecksumFailure);
 }
 
+// The parameter is whether the endpoint is the opener.
+class ConflictingCopyScriptTest : public testing::ScriptTest,
+                                  public ::testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) {
+      establish_opener(2);
+      confirm_opener();
+      answer_join(1);
+      inject_segment(1, {});
+    } else {
+      establish_listener();
+      join_listener(1);
+    }
+  }
+
+  // Each subflow carries a different copy of offsets 6 to 9. Offsets 4 and 5 arrive last.
+  void inject_conflicting_copies() {
+    inject_segment(0, make_data(0, 1, "1234"));
+    inject_segment(0, make_data(6, 5, "abcd"));
+    inject_segment(1, make_data(6, 1, "abcd"));
+    EXPECT_EQ(stream_->get_state(), StreamState::kEstablished);
+    inject_segment(1, make_data(6, 5, "cdab"));
+    inject_segment(1, make_data(4, 9, "5"));
+    inject_segment(0, make_data(5, 9, "6"));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BothRoles, ConflictingCopyScriptTest, ::testing::Bool());
+
+// Deviates from RFC 8684 section 3.3.1, since either copy may be the rewritten one.
+TEST_P(ConflictingCopyScriptTest, APlaintextStreamDeliversNeitherCopy) {
+  inject_conflicting_copies();
+  EXPECT_EQ(read_text(), "1234");
+  EXPECT_EQ(stream_->get_failure(), StreamFailure::kChecksumFailure);
+}
+
+// RFC 8684 section 3.3.1.
+TEST_P(ConflictingCopyScriptTest, AnAuthenticatedStreamDeliversTheFirstCopy) {
+  stream_->set_authenticated();
+  inject_conflicting_copies();
+  EXPECT_EQ(read_text(), "123456abcd");
+  EXPECT_EQ(stream_->get_state(), StreamState::kEstablished);
+}
+
 TEST_F(FallbackScriptTest, ARepetitionIsDataOnceThePeerHasSeenTheFallback) {
   fall_back_opener();
   inject_segment(0, {.payload = "reply"});
