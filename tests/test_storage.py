@@ -1,20 +1,24 @@
 """Admission control, quotas, full disks and damaged files, with real servers."""
 
+import json
 import os
 import re
 import shutil
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import wait_until, write_random_file
 from harness.export_targets import DirectoryTarget
-from harness.ingest_tier import IngestTier
+from harness.ingest_tier import IngestTier, read_status
 from harness.monitoring import fetch_url
 from harness.namespaces import run_checked
 from harness.ports import reserve_port
 from harness.testbed import Server
 from harness.s3_stub import S3Stub, make_error
+from test_agent_file_systems import fill_file_system
 
 
 def write_file(testbed, name, size):
@@ -46,6 +50,41 @@ def test_an_admitted_upload_finishes_while_a_later_one_is_refused(testbed):
     check_refusal(tier.start_send([second_path], "truck-2"), 75, "disk is full")
     assert first.wait() == 0
     assert tier.servers[0].fetch_sha256("first") == first_sha256
+
+
+@pytest.mark.privileged
+def test_a_size_on_one_disk_is_listed_as_null_until_every_replica_answers(testbed):
+    tier = IngestTier(testbed, "", 3,
+                      data_directories=[mount_small_disk(testbed) for _ in range(3)])
+    entry_server, *full_servers = tier.servers
+    client = testbed.start_haul(
+        "send", "-", "--name", "stream", "--json", "--network", "udp",
+        "--server", entry_server.address, "--credentials", testbed.get_credentials("truck"),
+        stdin=subprocess.PIPE, bufsize=0)
+
+    def write_input(size, servers):
+        expected_size = read_status(entry_server)["metrics"]["stored_bytes"] + size
+        client.popen.stdin.write(os.urandom(size))
+        wait_until(lambda: all(read_status(server)["metrics"]["stored_bytes"] >= expected_size
+                               for server in servers), f"stored_bytes = {expected_size}")
+
+    def wait_for_row(server):
+        return json.loads(wait_until(lambda: server.run_admin("list", "--json").stdout, "a row"))
+
+    write_input(1 << 20, tier.servers)
+    client.wait_for_event("committed", lambda event: event["committed_offset"] == 1 << 20)
+    for server in full_servers:
+        fill_file_system(server.data_directory.parent / "filler")
+    write_input(1 << 16, [entry_server])
+    client.kill()
+    full_servers[0].process.send_signal(signal.SIGSTOP)
+    row = wait_for_row(entry_server)
+    assert (row["committed_offset"], row["size"], row["replicated"]) == (None, None, False)
+    full_servers[0].process.send_signal(signal.SIGCONT)
+    for server in reversed(tier.servers):
+        offset = wait_until(lambda server=server: wait_for_row(server)["committed_offset"],
+                            "a committed_offset")
+        assert offset == 1 << 20
 
 
 @pytest.mark.privileged

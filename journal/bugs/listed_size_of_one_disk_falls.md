@@ -14,3 +14,7 @@ The entry gave the longer size, with `replicated: false`.
 **Cost.** A client of the API must accept null there. The erasure's list, the only one that `haul` 0.2.0 parses into numbers, never has such a row.
 
 **Test.** `ResponsesTest.EntryOfOneDiskReportsNoProgress`. The history checker and the audit no longer accept a falling offset after `replicated: false`.
+The script that showed the bug, `listed_size_of_one_disk_falls.py`, compares the offset with a number, so it stops on the null with a script error and proves nothing.
+`test_a_size_on_one_disk_is_listed_as_null_until_every_replica_answers` repeats its steps, and expects null during the pause and exactly 1 MiB afterwards.
+
+**Weakened checks.** An independent review found that a null row escaped every check of progress. The simulation now keeps the catalog's offset as an upper bound, and both checkers of real processes reject a saved file's null row in a final list.

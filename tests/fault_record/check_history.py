@@ -117,12 +117,15 @@ class NameHistory:
         saved_hashes = {send["sha256"] for send in self.list_saved_sends(listing)}
         if saved_hashes - complete_hashes - unknown_hashes:
             yield "P7 C2 U7", "list omits a saved file"
+        if listing.get("is_final") and saved_hashes & (unknown_hashes - complete_hashes):
+            yield "P7 C2", "a saved file has a null offset after the faults have ended"
         if any(self.is_absent(sha256, listing) for sha256 in complete_hashes):
             yield "U7 O4", "list shows a removed version"
+        null_offset = 0 if listing.get("is_final") else float("inf")
         for sha256 in self.versions:
             size = max(
                 (
-                    float("inf") if row["committed_offset"] is None else row["committed_offset"]
+                    null_offset if row["committed_offset"] is None else row["committed_offset"]
                     for row in rows
                     if row["sha256"] == sha256 or len(self.versions) == 1
                 ),

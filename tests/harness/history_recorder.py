@@ -107,8 +107,11 @@ class HistoryRecorder:
             "sha256": None if is_latest else version.sha256, "allows_partial": allows_partial,
             "returned_size": len(output), "matching_sha256s": matching_sha256s})
 
-    def list_files(self, admin: str, truck: str | None = None) -> bool:
-        """Returns whether it was answered."""
+    def list_files(self, admin: str, truck: str | None = None, is_final: bool = False) -> bool:
+        """Returns whether it was answered; with `is_final`, with an offset in every row.
+
+        With `is_final`, the checker also rejects a saved file's row without an offset.
+        """
         record, output = self._run_query("list", admin, "--json",
                                          *(["--truck", truck] if truck else []))
         if record["outcome"] == "unknown":
@@ -117,7 +120,8 @@ class HistoryRecorder:
         entries = [entry | {"is_complete": entry["complete"], "upload_id": entry["sha256"]}
                    for entry in map(json.loads, output.splitlines())
                    if truck or entry["truck"].startswith(self.truck_prefix)]
-        return self._append_record(record | {"truck": truck, "entries": entries})
+        self._append_record(record | {"truck": truck, "entries": entries, "is_final": is_final})
+        return not is_final or all(entry["committed_offset"] is not None for entry in entries)
 
     def remove_file(self, admin: str, version: Version) -> bool:
         """Returns whether it was answered."""

@@ -31,12 +31,17 @@ class IngestTier:
     """
 
     def __init__(self, testbed: Testbed, config: str, server_count: int = 1, is_slow: bool = False,
-                 alias_host: str | None = None, **options: Any) -> None:
+                 alias_host: str | None = None, data_directories: Sequence[Path] = (),
+                 **options: Any) -> None:
         self.testbed = testbed
         self.config_path = testbed.make_path("server.toml")
         self.config_path.write_text(config)
-        self.servers = [Server(testbed, ["--config", self.config_path], thread_count=1, **options)
-                        for _ in range(server_count)]
+        self.servers: list[Server] = []
+        for index in range(server_count):
+            if data_directories:
+                options["data_directory"] = data_directories[index]
+            self.servers.append(
+                Server(testbed, ["--config", self.config_path], thread_count=1, **options))
         self.addresses = [server.address for server in self.servers]
         self.interface_arguments = []
         if is_slow:

@@ -86,7 +86,7 @@ class RecordedLoad:
     def read_everything(self, admins: Sequence[str]) -> None:
         """Lists through each server, and reads each version and each name through one."""
         queries: list[Callable[[], bool]] = [
-            functools.partial(self.recorder.list_files, admin) for admin in admins]
+            functools.partial(self.recorder.list_files, admin, is_final=True) for admin in admins]
         versions = list(dict.fromkeys(self._started_versions))
         names = {(version.truck, version.name): version for version in versions}
         for index, version in enumerate(versions):

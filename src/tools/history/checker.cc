@@ -276,7 +276,7 @@ class Checker {
       return;
     }
     const std::uint64_t size = found->second.size;
-    const std::uint64_t offset = entry.committed_offset.value_or(0);
+    const std::uint64_t offset = entry.committed_offset.value_or(entry.max_offset.value_or(0));
     const bool is_size_valid = !entry.size || found->second.sealed_sizes.contains(*entry.size);
     const bool is_offset_valid =
         entry.is_complete ? offset == entry.size : offset <= entry.size.value_or(size);
@@ -289,9 +289,15 @@ class Checker {
                          entry.size.value_or(size), size, offset, entry.is_complete));
       return;
     }
-    if (!entry.committed_offset) return;
-    const Progress progress = entry.is_complete ? kComplete : offset;
-    found->second.observations.push_back({list.interval, progress, progress, "list"});
+    std::vector<Observation>& observations = found->second.observations;
+    if (entry.committed_offset) {
+      const Progress progress = entry.is_complete ? kComplete : offset;
+      observations.push_back({list.interval, progress, progress, "list"});
+    } else if (entry.max_offset) {
+      observations.push_back({list.interval, 0, offset, "list (one copy)"});
+    } else if (list.is_final) {
+      observations.push_back({list.interval, 0, size, "final list (null committed_offset)"});
+    }
   }
 
   // The reports of one upload are sequential, although their intervals begin together.

@@ -1,7 +1,7 @@
 // Checks a history against the promises of docs/guarantees.md.
 //
 // Each rule reports only an answer that no ordering of the concurrent operations explains, so a
-// violation is never a false alarm. "Unavailable" is always allowed.
+// violation is never a false alarm. "Unavailable" is allowed, except as List::is_final says.
 #pragma once
 
 #include <string>

@@ -92,6 +92,25 @@ TEST_F(CheckerTest, AcceptsListEntryWithoutOffsetButNoLowerOffset) {
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
 }
 
+TEST_F(CheckerTest, RejectsMaxOffsetBelowAnEarlierAnswerOrAboveTheSize) {
+  add_prefix(0, 1, "x", 50);
+  add_list(4, 5, {{.version = make_version("x"), .max_offset = 60}});
+  add_list(6, 7, {{make_version("x"), kSize, 50}});
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  history_.lists[0].entries[0].max_offset = 49;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+  history_.lists[0].entries[0].max_offset = kSize + 1;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kInvalidAnswer));
+}
+
+TEST_F(CheckerTest, RejectsFinalListEntryWithoutOffsetAfterCompletion) {
+  add_upload(0, 1, "x");
+  add_list(4, 5, {{make_version("x"), kSize}});
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  history_.lists[0].is_final = true;
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+}
+
 TEST_F(CheckerTest, CopyLossPermitsALowerResumeOffsetButNoShorterAnswer) {
   add_upload(0, 3, "x", Outcome::kUnknown).reports = {{at(1), 50}, {at(2), 10, true}};
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
@@ -320,6 +339,12 @@ TEST(HistoryFileTest, ParsesRecordsThatTheCheckerRejects) {
   const CheckResult result = check_history(*history);
   ASSERT_EQ(result.violations.size(), 1U);
   EXPECT_THAT(result.violations[0].message, HasSubstr("shows offset 5"));
+}
+
+TEST(HistoryFileTest, ParsesAFinalList) {
+  std::istringstream input(R"({"operation": "list", "invoked_ns": 4, "answered_ns": 5, )"
+                           R"("entries": [], "is_final": true})");
+  EXPECT_TRUE(parse_history(input).value().lists.at(0).is_final);
 }
 
 TEST(HistoryFileTest, NamesTheLineOfAnInvalidRecord) {

@@ -83,6 +83,8 @@ struct ListEntry {
   std::optional<std::uint64_t> size;              // An unsealed version has none.
   std::optional<std::uint64_t> committed_offset;  // Empty if it is unavailable.
   bool is_complete = false;
+  // Only without `committed_offset`: the version is incomplete, and no replica has more bytes.
+  std::optional<std::uint64_t> max_offset;
 };
 
 // Only answered lists are recorded.
@@ -90,6 +92,7 @@ struct List {
   Interval interval;
   std::optional<std::string> truck;
   std::vector<ListEntry> entries;
+  bool is_final = false;  // All faults have ended, so no complete version may be unavailable.
 };
 
 // A replica may lack bytes that it had synced: a fault has damaged its disk, or it has evicted

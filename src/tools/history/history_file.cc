@@ -79,6 +79,7 @@ Get read_get(const json& record) {
 
 List read_list(const json& record) {
   List list{read_interval(record), read_optional_text(record, "truck")};
+  list.is_final = record.value("is_final", false);
   for (const json& entry : record.at("entries")) {
     ListEntry& listed = list.entries.emplace_back(
         ListEntry{read_version(entry), read_optional_count(entry, "size")});

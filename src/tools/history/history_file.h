@@ -6,7 +6,7 @@
 //   get     truck, name, sha256 (null for the latest), allows_partial, outcome, returned_size,
 //           matching_sha256s (the versions that begin with the returned bytes)
 //   list    truck (null for all), entries (each with truck, name, sha256, size, committed_offset
-//           and is_complete; the last two are null if unavailable)
+//           and is_complete; the last two are null if unavailable), is_final (optional)
 //   copy_loss  none; a disk may have lacked synced data during the interval
 //
 // `outcome` is "succeeded", "not_found" or "unknown". The hash identifies a version unless the

@@ -110,6 +110,9 @@ void SimulatedOperator::list_page(catalog::Catalog& catalog,
             {to_version(entry.key), has_final_size ? std::optional(entry.size) : std::nullopt,
              entry.is_replicated ? std::optional(entry.committed_offset) : std::nullopt,
              entry.is_replicated && entry.is_complete()});
+        if (!entry.is_replicated && !entry.is_complete()) {
+          state->record.entries.back().max_offset = entry.committed_offset;
+        }
       }
       state->query.after = page->next;
       if (page->next) return list_page(catalog, state);
