@@ -18,5 +18,9 @@ partition in which they revoke, so every rule that lets it commit has this bug, 
 replicas. `remove --lost` ends the wait. Starting servers and orders already needed a majority. A server with uploads compares
 with every peer, not only with its trucks' replicas, up to four times a second.
 
+The round trip to half of the servers now matters, even if they are not replicas. An independent test delayed the four non-replicas
+of seven servers: at 1.2 s, 20 MiB took 3.7 s instead of 0.2 s; at 2.4 s, above the query timeout of 2 s, uploads and `get` failed.
+This remains. A confirmation may be only 0.5 s old, so a longer round trip must delay requests, and a longer timeout only moves the threshold.
+
 **Tests.** `IngestGateTest.TwoReplicasInAMinorityServeNoTruckAndNoOperator` and `HalfOfTheServersThatAreNotDrainedSuffice`.
 `ABusyWriterNeverWaitsWhileOneOtherReplicaAnswers` required the bug, since it isolated three of five servers; it now isolates two.

@@ -23,6 +23,21 @@ std::uint32_t to_microseconds(Duration delay) {
   return static_cast<std::uint32_t>(std::min<Duration>(delay, 1min) / 1us);
 }
 
+// Below half of the servers, fleet::AccessControl refuses every upload and query. The server keeps
+// its lease in etcd, which the handoff of `remove --lost` needs.
+std::string describe_minority(const ClusterMap& map, const HealthMonitor& health) {
+  std::size_t voter_count = 0;
+  std::size_t down_count = 0;
+  for (const ServerEntry& server : map.servers) {
+    if (server.state == ServerState::kDrained || server.state == ServerState::kLost) continue;
+    ++voter_count;
+    down_count += health.is_down(compute_server_id(server.name)) ? 1 : 0;
+  }
+  if (2 * down_count <= voter_count) return {};
+  return fmt::format("{} of the {} servers do not answer, so this one may lack a revocation",
+                     down_count, voter_count);
+}
+
 }  // namespace
 
 void HealthMonitor::check_health() {
@@ -141,6 +156,9 @@ std::string HealthMonitor::describe_failure() const {
 }
 
 void HealthMonitor::describe_health(NodeStatus& status) const {
+  if (context_.placement && status.unready_cause.empty()) {
+    status.unready_cause = describe_minority(context_.placement->get_map(), *this);
+  }
   status.delay_us = context_.condition.health.delay_us;
   status.unreachable_server_count = context_.placement ? count_down_members() : 0;
   if (status.unreachable_server_count < 2) return;

@@ -81,5 +81,21 @@ TEST_F(HealthTest, CountsThePartitionsWithTwoReplicasDown) {
   EXPECT_GT(cluster_.get_node(3).get_status().unavailable_partition_count, 0U);
 }
 
+TEST(MinorityHealthTest, ServerIsReadyOnlyWhileItReachesHalfOfTheServers) {
+  TestCluster cluster({.server_count = 8});
+  cluster.isolate_servers({0, 1, 2, 3});
+  cluster.run_for(8s);
+  EXPECT_EQ(cluster.get_node(0).get_status().unready_cause, "");
+
+  TestCluster odd_cluster({.server_count = 7});
+  odd_cluster.isolate_servers({0, 1, 2});
+  odd_cluster.run_for(8s);
+  EXPECT_NE(odd_cluster.get_node(0).get_status().unready_cause, "");
+  EXPECT_TRUE(odd_cluster.get_node(0).get_report().is_alive);
+  EXPECT_EQ(odd_cluster.get_node(3).get_status().unready_cause, "");
+  odd_cluster.isolate_servers({});
+  EXPECT_TRUE(odd_cluster.wait_for_catch_up(0));
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing
