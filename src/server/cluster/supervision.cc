@@ -91,6 +91,21 @@ std::map<PartitionIndex, std::uint64_t> merge_large_partitions(const ServerRepor
   return sizes;
 }
 
+// What `server` has of the large partitions that it gains, such as the copies of an earlier handoff
+// that it has not yet deleted.
+double count_retained_bytes(const Placement& placement, ServerId server, const DiskSpace& space) {
+  double retained_bytes = 0;
+  for (const auto& [partition, byte_count] : space.large_partition_bytes) {
+    if (partition >= placement.get_partitions().size()) continue;
+    const ReplicaSet& replicas = placement.get_partitions()[partition];
+    if (std::ranges::count(replicas.servers, server) >
+        std::ranges::count(get_holders(replicas), server)) {
+      retained_bytes += static_cast<double>(byte_count);
+    }
+  }
+  return retained_bytes;
+}
+
 Expected<> require_space(const ClusterMap& map, const ClusterMap& next,
                          const ServerReports& reports) {
   std::map<ServerId, PartitionTotal> held;
@@ -124,7 +139,8 @@ Expected<> require_space(const ClusterMap& map, const ClusterMap& next,
     const double surplus_bytes =
         static_cast<double>(report.space->stored_bytes) - held[server].estimate_bytes(mean_bytes);
     const double received_bytes =
-        map.find_handoff_server() != nullptr ? std::max(surplus_bytes, 0.0) : 0;
+        std::max(map.find_handoff_server() != nullptr ? surplus_bytes : 0.0,
+                 count_retained_bytes(placement, server, *report.space));
     const double needed_bytes = gained[server].estimate_bytes(mean_bytes) - received_bytes;
     if (needed_bytes > kMaxFreeSpaceFraction * static_cast<double>(report.space->free_bytes) &&
         (name == next.find_handoff_server()->name || !next.find_handoff_server()->is_member())) {

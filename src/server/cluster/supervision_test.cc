@@ -91,5 +91,25 @@ TEST(DrainSpaceTest, CountsALargePartitionOnlyForItsReceiver) {
   EXPECT_EQ(refusal.error().cause, ErrorCause::kNoSpace);
 }
 
+TEST(AdditionSpaceTest, ADrainedServerNeedsNoSpaceForTheCopiesThatItStillHas) {
+  ClusterMap map{.partition_count = 64};
+  ServerReports reports;
+  for (std::uint16_t port = 1; port <= 4; ++port) {
+    const SocketAddress address = parse_socket_address(fmt::format("192.0.2.1:{}", port)).value();
+    map.servers.push_back(
+        {.name = std::to_string(port), .listen_address = address, .peer_address = address});
+    reports[std::to_string(port)] = {.is_alive = true, .space = DiskSpace{900, 700, {{0, 900}}}};
+  }
+  const Placement placement(map);
+  const ServerEntry server =
+      *placement.find_server(placement.get_partitions().front().servers.front());
+  std::ranges::find(map.servers, server)->state = ServerState::kDrained;
+  EXPECT_TRUE(plan_addition(map, reports, server, ""));
+  reports[server.name].space = DiskSpace{100, 700, {{0, 100}}};
+  const Expected<ClusterMap> refusal = plan_addition(map, reports, server, "");
+  ASSERT_FALSE(refusal);
+  EXPECT_EQ(refusal.error().cause, ErrorCause::kNoSpace);
+}
+
 }  // namespace
 }  // namespace haul::cluster
