@@ -45,6 +45,29 @@ TEST(CompletionTimeTest, OneWrongClockDoesNotBackdateACompletion) {
   EXPECT_NEAR(measure_completion_time(90'000, 1), expected, 2);
 }
 
+TEST(CompletionTimeTest, OnePeerClockOverridesTheEntryServerOnlyWithASecondClock) {
+  // A replica is down, and the entry server has never received its clock.
+  const auto measure_completion_time = [](std::int64_t offset_seconds, std::size_t entry,
+                                          std::int64_t modification_seconds) {
+    TestCluster cluster({.first_clock_offset_seconds = offset_seconds});
+    cluster.run_for(1s);
+    cluster.cut_power(2);
+    cluster.cut_power(entry);
+    cluster.start_server(entry);
+    cluster.run_for(1s);
+    const TestFile file = make_test_file("file", 0);
+    const ingest::WriterId writer_id = cluster.open_writer(entry, file);
+    cluster.run_for(1s);
+    cluster.get_node(entry).handle_request(
+        {writer_id, ingest::SealRequest{file.seal, modification_seconds * 1'000'000'000}});
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.get_log(writer_id).is_completed; }));
+    return cluster.find_record(1, file).state.completions.at(0).unix_seconds;
+  };
+  const std::int64_t expected = measure_completion_time(0, 1, 0);
+  EXPECT_LE(std::abs(measure_completion_time(90'000, 1, expected) - expected), 5);
+  EXPECT_LE(std::abs(measure_completion_time(-90'000, 0, expected - 3600) - expected), 5);
+}
+
 TEST_F(ErasureTest, RemovalOfAnOldPrefixDeletesNothingThatCommitsMeanwhile) {
   int removal_count = 0;
   int commit_count = 0;

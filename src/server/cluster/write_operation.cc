@@ -16,19 +16,30 @@ constexpr int kSlowReplicaTimeoutFactor = 4;
 
 constexpr std::int64_t kMaxClockLagSeconds = 60;
 
-// A slow clock would make a new version old enough to erase, so the replicas can outvote it.
+// A slow clock would make a new version old enough to erase, so the replicas can outvote it. That
+// takes two clocks, of which one may be the truck's, through `modification_time_ns`.
 std::int64_t select_completion_time(const Context& context,
-                                    std::span<const WriteFollower> followers) {
+                                    std::span<const WriteFollower> followers,
+                                    std::int64_t modification_time_ns) {
+  const auto estimate_seconds = [&](ServerId peer) {
+    const PeerLink* link = context.links.find_link(peer);
+    return link != nullptr ? link->estimate_unix_seconds(context.now) : std::nullopt;
+  };
   std::optional<std::int64_t> earliest;
   for (const WriteFollower& follower : followers) {
-    const PeerLink* link = context.links.find_link(follower.get_server());
-    if (const auto seconds =
-            link != nullptr ? link->estimate_unix_seconds(context.now) : std::nullopt) {
+    if (const auto seconds = estimate_seconds(follower.get_server())) {
       earliest = std::min(earliest.value_or(*seconds), *seconds);
     }
   }
   const std::int64_t own_seconds = context.store.get_unix_seconds();
-  return earliest && *earliest > own_seconds + kMaxClockLagSeconds ? *earliest : own_seconds;
+  const auto is_ahead = [&](std::optional<std::int64_t> seconds) {
+    return seconds > own_seconds + kMaxClockLagSeconds;
+  };
+  if (!earliest || !is_ahead(earliest)) return own_seconds;
+  const auto ahead_count =
+      std::ranges::count_if(context.links.list_peers(), is_ahead, estimate_seconds) +
+      (is_ahead(std::chrono::nanoseconds(modification_time_ns) / 1s) ? 1 : 0);
+  return ahead_count >= 2 ? *earliest : own_seconds;
 }
 
 Channel select_channel(const ingest::OpenRequest& request) {
@@ -66,7 +77,7 @@ void WriteOperation::seal_version(const ingest::SealRequest& request) {
   if (stream_.seal) return;
   if (!is_waiting()) progress_time_ = context_.now;
   stream_.seal = {request.seal, request.modification_time_ns,
-                  select_completion_time(context_, followers_)};
+                  select_completion_time(context_, followers_, request.modification_time_ns)};
   mark_changed();
 }
 
