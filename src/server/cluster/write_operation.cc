@@ -304,11 +304,13 @@ void WriteOperation::report_commit() {
 }
 
 void WriteOperation::report_check_progress(std::size_t rank, std::uint64_t checked_size) {
-  const std::uint64_t previous_size = quorum_.get_checked_size();
+  const bool is_opening = phase_ == Phase::kOpening;
+  const std::uint64_t previous_size = quorum_.get_checked_size(is_opening);
   quorum_.set_checked_size(rank, checked_size);
-  if (phase_ == Phase::kDraining || quorum_.get_checked_size() <= previous_size) return;
+  const std::uint64_t size = quorum_.get_checked_size(is_opening);
+  if (phase_ == Phase::kDraining || size <= previous_size) return;
   progress_time_ = std::max(progress_time_, context_.now - kRecoveryInterval);
-  resources_.reply_sink({writer_id_, ingest::CheckedReply{quorum_.get_checked_size()}});
+  resources_.reply_sink({writer_id_, ingest::CheckedReply{size}});
 }
 
 void WriteOperation::handle_timeout() {

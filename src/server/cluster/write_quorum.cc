@@ -63,10 +63,15 @@ std::uint64_t WriteQuorum::get_released_size() const {
   return size;
 }
 
-std::uint64_t WriteQuorum::get_checked_size() const {
-  const auto get_size = [this](std::size_t rank) {
+std::uint64_t WriteQuorum::get_checked_size(bool is_opening) const {
+  const auto is_finished = [&](const WriteStatus& status) {
+    return status.phase == AttemptPhase::kCompleted ||
+           (is_opening && status.standing.may_commit &&
+            status.held_size == get_highest(&WriteStatus::held_size));
+  };
+  const auto get_size = [&](std::size_t rank) {
     const std::optional<WriteStatus>& status = statuses_[rank];
-    return status && status->phase == AttemptPhase::kCompleted ? UINT64_MAX : checked_sizes_[rank];
+    return status && is_finished(*status) ? UINT64_MAX : checked_sizes_[rank];
   };
   std::uint64_t size = 0;
   visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {

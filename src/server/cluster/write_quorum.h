@@ -40,8 +40,9 @@ class WriteQuorum {
   [[nodiscard]] bool is_forked() const;
   // The prefix that a quorum has taken out of memory.
   [[nodiscard]] std::uint64_t get_released_size() const;
-  // The prefix that a quorum has read back, or no longer needs to.
-  [[nodiscard]] std::uint64_t get_checked_size() const;
+  // The prefix that a quorum has read back, or no longer needs to. With `is_opening`, the writer
+  // waits only for statuses, so a replica that has reported the longest prefix needs no read-back.
+  [[nodiscard]] std::uint64_t get_checked_size(bool is_opening) const;
   // The replica's status cannot count until it is asked again.
   [[nodiscard]] bool is_outdated(std::size_t rank) const;
   // Of the refusals, the one that best tells the truck what to do.
