@@ -17,8 +17,9 @@ from harness.testbed import REPOSITORY_ROOT
 DIRECTORY = REPOSITORY_ROOT / "tests/known_issues"
 SCRIPT_NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
                       if path.name != "harness.py")
-# These depend on a race or on the machine's speed, so they may pass.
-INTERMITTENT_NAMES = ("overload/slow_trucks_collapse_throughput",)
+# These depend on a race, the kernel or the machine's speed, so they may pass.
+INTERMITTENT_NAMES = ("clients/linux_receiver_reads_wrong_bytes_after_merge",
+                      "overload/slow_trucks_collapse_throughput")
 
 
 class BugShown(Exception):
@@ -30,6 +31,8 @@ def make_case(name):
                                reason="known issue")]
     if name.startswith("overload/"):
         marks.append(pytest.mark.exclusive)
+    if name.startswith("clients/linux_"):
+        marks.append(pytest.mark.kernel_mptcp)
     return pytest.param(name, marks=marks)
 
 
