@@ -7,6 +7,9 @@ fails. The read continues, and a request after its end succeeds. A download of t
 
 **Cause.** Releases up to 0.2.0 recorded only the SHA-256 of the whole object.
 
+**Partial fix.** The server stores the hash list after that read, so the wait no longer repeats on each server and after each restart
+(`VerifiedReaderTest.StoresAMissingListAfterTheFirstRead`).
+
 **Why it is open.** That hash cannot verify a range without all other bytes, and an unverified range
 [can be wrong](corrupt_object_counts_as_saved.md). Writing the lists in advance would download the whole archive.
 

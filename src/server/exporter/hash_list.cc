@@ -35,6 +35,18 @@ Buffer HashListBuilder::encode_list() const {
   return list;
 }
 
+std::optional<Buffer> encode_hash_list(const std::vector<Sha256State>& states,
+                                       const upload::Seal& content) {
+  Buffer list;
+  for (const Sha256State& state : states) {
+    if (state.byte_count % kHashBlockSize == 0) Encoder(list).write(state.words);
+  }
+  const Sha256Digest checksum = compute_list_checksum(list, content.sha256);
+  Encoder(list).write(checksum);
+  if (list.size() != get_hash_list_size(content.size)) return std::nullopt;
+  return list;
+}
+
 std::optional<std::vector<Sha256State>> decode_hash_list(Bytes list, const upload::Seal& content) {
   std::vector<Sha256State> states(count_states(content.size));
   Decoder decoder(list);

@@ -19,6 +19,10 @@ class HashListBuilder {
   Buffer encoded_states_;
 };
 
+// `states` ascend. Empty unless they include those at the ends of all blocks but the last.
+std::optional<Buffer> encode_hash_list(const std::vector<Sha256State>& states,
+                                       const upload::Seal& content);
+
 // Returns the states at the ends of all blocks but the last. Empty if `list` is damaged, or belongs
 // to other bytes than `content`.
 std::optional<std::vector<Sha256State>> decode_hash_list(Bytes list, const upload::Seal& content);

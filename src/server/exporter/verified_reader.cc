@@ -4,6 +4,7 @@
 
 #include "server/exporter/hash_list.h"
 #include "server/exporter/object_inspection.h"
+#include "server/exporter/object_write.h"
 
 namespace haul::exporter {
 namespace {
@@ -69,13 +70,34 @@ void VerifiedReader::compute_hashes(const storage::ExportRecord& object,
                                     const Callback<BlockHashes>& callback) {
   inspect_object(
       context_, {object.key, object.size, object.sha256},
-      [callback](Expected<Inspection> inspection) {
-        callback(inspection.and_then([](Inspection& result) -> Expected<BlockHashes> {
+      [this, object, callback](Expected<Inspection> inspection) {
+        callback(inspection.and_then([&](Inspection& result) -> Expected<BlockHashes> {
           if (!result.is_intact()) return make_error(ErrorCause::kDamaged, "it {}", result.defect);
           result.block_hashes.pop_back();
+          store_hash_list(object, result.block_hashes);
           return std::make_shared<std::vector<Sha256State>>(std::move(result.block_hashes));
         }));
       });
+}
+
+// No read waits for it. After a failure, the next cache miss hashes the object again.
+void VerifiedReader::store_hash_list(const storage::ExportRecord& object,
+                                     const std::vector<Sha256State>& hashes) {
+  const std::optional<std::string> list_key = find_hash_list_key(object.key, object.size);
+  std::optional<Buffer> list = encode_hash_list(hashes, {object.size, *object.sha256});
+  if (!list_key || !list || !context_.layout ||
+      !list_key->starts_with(context_.layout->get_root())) {
+    return;
+  }
+  // A removal may have ended before the write.
+  const auto delete_orphaned_list = [this, key = *list_key](const Expected<ObjectInfo>& info) {
+    if (info || info.error().cause != ErrorCause::kNotFound) return;
+    context_.target->delete_object(key, [](const Expected<>&) {});
+  };
+  store_metadata(context_, *list_key, Payload::create(std::move(*list)),
+                 [this, key = object.key, delete_orphaned_list](const Expected<StoredObject>&) {
+                   context_.target->head_object(key, delete_orphaned_list);
+                 });
 }
 
 void VerifiedReader::evict_entries() {

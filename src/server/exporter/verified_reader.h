@@ -8,7 +8,8 @@
 namespace haul::exporter {
 
 // Compares each block with the states of the object's SHA-256 before and after it. The first read
-// caches those states: from the object's hash list, or without one by hashing the whole object.
+// caches those states: from the object's hash list, or without one by hashing the whole object,
+// after which it stores the list.
 class VerifiedReader {
  public:
   explicit VerifiedReader(Context& context) : context_(context) {}
@@ -30,6 +31,7 @@ class VerifiedReader {
   void find_hashes(const storage::ExportRecord& object, Callback<BlockHashes> callback);
   void read_hash_list(const storage::ExportRecord& object, const Callback<BlockHashes>& callback);
   void compute_hashes(const storage::ExportRecord& object, const Callback<BlockHashes>& callback);
+  void store_hash_list(const storage::ExportRecord& object, const std::vector<Sha256State>& hashes);
   void evict_entries();
   void read_block(const storage::ExportRecord& object, std::uint64_t offset,
                   const Sha256State& start, const upload::Seal& end,

@@ -60,6 +60,18 @@ TEST_F(VerifiedReaderTest, ReadsAnObjectWhoseListIsDamagedOrMissing) {
   EXPECT_TRUE(verify_range(file_.seal.size - 1));
 }
 
+TEST_F(VerifiedReaderTest, StoresAMissingListAfterTheFirstRead) {
+  export_large_file(20 * kMebibyte);
+  bucket_.objects.erase(get_list_key());
+  EXPECT_TRUE(verify_range(0));
+  run_for(1s);
+  restart_server();
+  run_for(1s);
+  data_request_counts_.clear();
+  EXPECT_TRUE(verify_range(file_.seal.size - 1));
+  EXPECT_EQ(data_request_counts_[RequestKind::kGet], 1U);
+}
+
 TEST_F(VerifiedReaderTest, ARemovalDeletesTheList) {
   export_large_file(17 * kMebibyte);
   ASSERT_TRUE(bucket_.objects.contains(get_list_key()));
