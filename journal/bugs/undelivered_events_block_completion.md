@@ -7,7 +7,7 @@
 **Cause.** A version's state keeps each undelivered completion, and has a limit.
 
 **Why it stays open.** X7 promises an event for every completion, and each has its own ordinal and time, so a server must store
-every undelivered one or refuse the next. The refusal is temporary, the content is already saved, and other files continue. Four designs
+every undelivered one or refuse the next. The refusal is temporary, the content is already saved, and other files continue. Five designs
 were examined; none was built.
 
 | Design | Obstacle |
@@ -15,6 +15,7 @@ were examined; none was built.
 | Drop or combine events | Breaks X7 |
 | Keep all undelivered completions in the state | `merge_states` of 0.2.0 keeps the highest 256, so during an upgrade a replica would acknowledge a commit and drop an event. A state must also fit a manifest and a page of 2 MiB, so the limit only moves, and each `send` rewrites all of it |
 | Move old completions to a second record | 0.2.0 takes that record for a version: it lists it, or posts its events under other ids |
+| Answer "saved" without a new completion | Breaks U7: a failed `remove` may have left its tombstone on the third replica alone. It covers every earlier completion, so it later removes the file that `send` reported as saved |
 | `send` continues under a random upload id | Each further `send` transfers, stores and exports the whole file again, and cannot resume. A broken webhook would then cost cellular data |
 
 **Test.** `tests/known_issues/recorded_server/undelivered_events_block_completion.py`.
