@@ -8,6 +8,7 @@ const
   ARCHIVE_OUTAGE: true;         -- the wait after a plain restart may time out
   OLD_HOSTS: false;             -- a backup returns together with its /dev/shm
   MISSED_COMMITS: false;        -- an export reaches only two replicas
+  CHECK_LATEST: true;           -- false: only "absent" must be correct
 
   BLANK_READS_ARCHIVE: true;
   DETECT_BACKUPS: true;         -- a disk is unverified unless /dev/shm has its position
@@ -15,6 +16,7 @@ const
   RECORD_ONLY_VERIFIED: true;   -- an unverified disk records no position
   CHECK_AFTER_RESTART: true;    -- replicas that have all restarted read the recent manifests
   UNVERIFIED_NEVER_TIMES_OUT: true;
+  UNCHECKED_NEVER_DENIES: true; -- after the timeout, an unknown name is unavailable, not absent
   REPORT_STANDING: true;        -- false: any peer counts as a source of history
   KEY_ONLY_WHEN_COMPLETE: true; -- the last manifest key does not advance during a pass
 
@@ -148,9 +150,16 @@ ruleset r: Replica do alias server: servers[r]; disk: hosts[r].disk do
   ==> begin server.has_timed_out := true; end;
 end; end;
 
--- P7, X8. Two current replicas, or a single server, answer a query.
+-- P7, X8. Two current replicas, or a single server, answer "absent".
 invariant "exported_file_is_known"
   is_running() & !is_suspended() -> forall r: Replica do forall s: Replica do forall f: File do
+    (r != s | REPLICA_COUNT = 1) & is_current(r) & is_current(s) & f <= file_count
+    & (UNCHECKED_NEVER_DENIES -> !has_pass(r) & !has_pass(s))
+    -> hosts[r].disk.has_file[f] | hosts[s].disk.has_file[f] end end end;
+
+-- U6. They return a known version as the latest, and grant ordinals, also after the timeout.
+invariant "latest_version_is_known"
+  CHECK_LATEST & is_running() & !is_suspended() -> forall r: Replica do forall s: Replica do forall f: File do
     (r != s | REPLICA_COUNT = 1) & is_current(r) & is_current(s) & f <= file_count
     -> hosts[r].disk.has_file[f] | hosts[s].disk.has_file[f] end end end;
 

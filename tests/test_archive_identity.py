@@ -24,6 +24,11 @@ def wait_for_readiness(tier):
     wait_until(lambda: all(read_status(server)["ready"] for server in tier.servers), "readiness")
 
 
+def wait_for_archive_check(tier):
+    wait_until(lambda: all(run_get(server, "absent").returncode == 3 for server in tier.servers),
+               "the end of the archive check")
+
+
 def start_on_empty_disks(tier):
     tier.kill()
     for server in tier.servers:
@@ -182,8 +187,8 @@ def find_restart_evidence(server):
     return path
 
 
-def test_a_return_to_hosts_that_were_not_rebooted_reads_the_newer_manifests(testbed):
-    tier = IngestTier(testbed, make_config(S3Stub(testbed)), 3)
+def prepare_return_to_old_hosts(testbed, tier):
+    """Leaves the servers stopped. Returns the files that other hosts have exported meanwhile."""
     export_files(tier, {"first": 1000})
     evidence_paths = [find_restart_evidence(server) for server in tier.servers]
     tier.kill()
@@ -197,7 +202,34 @@ def test_a_return_to_hosts_that_were_not_rebooted_reads_the_newer_manifests(test
         shutil.rmtree(server.data_directory)
         backup.rename(server.data_directory)
         path.write_bytes(evidence[path])
+    return files
+
+
+def test_a_return_to_hosts_that_were_not_rebooted_reads_the_newer_manifests(testbed):
+    tier = IngestTier(testbed, make_config(S3Stub(testbed)), 3)
+    files = prepare_return_to_old_hosts(testbed, tier)
     tier.start()
+    check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_old_hosts_deny_no_file_while_the_archive_is_down(testbed, server_count):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    files = prepare_return_to_old_hosts(testbed, tier)
+    [sha256] = files.values()
+    stub.intercept_request = lambda request: make_error(503, "SlowDown")
+    tier.start()
+    new_files = write_files(testbed, {"new": 1000})
+    tier.send_files(new_files)
+    for server in tier.servers:
+        check_downloads(server, new_files)
+        for command, *arguments in (["get", "later"], ["remove", "--sha256", sha256, "later"],
+                                    ["list"], ["erase", "--yes", "--prefix", "later"]):
+            result = server.run_admin(command, "--truck", "truck-1", *arguments)
+            assert result.returncode == 75, result
+    stub.intercept_request = lambda request: None
+    wait_for_archive_check(tier)
     check_downloads(tier.servers[0], files)
 
 
@@ -210,11 +242,28 @@ def test_a_restarted_cluster_accepts_uploads_while_the_archive_is_down(testbed):
     tier.start()
     tier.send_files(write_files(testbed, {"later": 1000}))
     stub.intercept_request = lambda request: None
+    wait_for_archive_check(tier)
     wait_for_eviction(tier)
 
 
-@pytest.mark.parametrize("keeps_new_id", [False, True])
-def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(testbed, keeps_new_id):
+def test_an_unreadable_manifest_stops_no_export_after_a_restart(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), 3)
+    export_files(tier, {"first": 1000})
+    export_files(tier, {"second": 1000})
+    tier.kill()
+    manifest_keys = {key for key in list(stub.objects) if key.startswith(".haul/index/")}
+    stub.intercept_request = lambda request: (
+        make_error(500, "InternalError") if request.key in manifest_keys else None)
+    tier.start()
+    tier.send_files(write_files(testbed, {"later": 1000}))
+    tier.wait_for_metric("stored_bytes", 0)
+
+
+@pytest.mark.parametrize("keeps_new_id, has_wrong_prefix",
+                         [(False, False), (True, False), (False, True)])
+def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(
+        testbed, keeps_new_id, has_wrong_prefix):
     config = make_config(S3Stub(testbed))
     tier = IngestTier(testbed, config, 3)
     files = export_files(tier, {"clip": 1000})
@@ -227,7 +276,7 @@ def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(testb
         start_on_empty_disks(tier)
         wait_for_readiness(tier)
 
-    start_on_new_hosts("")
+    start_on_new_hosts(config + 'prefix = "wrong"\n' if has_wrong_prefix else "")
     tier.kill()
     tier.config_path.write_text(config)
     for server in tier.servers:

@@ -14,8 +14,8 @@ members, and another cluster had any of those members, it suspends the cluster a
 **Rejected.** Adopting the archive's id, as [a single server does](start_without_export_hides_archive.md). No member knows that the others
 are empty, members with different ids drop each other's frames, and etcd has the new id.
 
-**Cost.** A few listings at a member's start until it has read or written a manifest. The operator must decide.
+**Cost.** A few listings at a member's start. The operator must decide.
 
-**What remains.** [While the archive is down](old_hosts_deny_files_during_archive_outage.md), the servers cannot tell.
+**What remains.** [While the archive is down](old_hosts_return_stale_versions.md), the servers cannot tell.
 
 **Test.** `test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file`.

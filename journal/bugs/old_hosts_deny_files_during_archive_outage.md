@@ -1,14 +1,19 @@
-# Old hosts deny newer files while the archive is down (open)
+# Old hosts denied newer files while the archive was down
 
 **Found by.** Review of [the fix for old hosts](old_hosts_deny_saved_files.md), and `rebuild OLD_HOSTS=true` in `models/checks.txt`.
 
-**How it showed.** A cluster returns to hosts that were not rebooted while its archive is down. After 5 s, `get` exits 3 for a file that
-the other hosts exported, until the archive answers.
+**How it showed.** A cluster or a single server returned to hosts that were not rebooted while its archive was down. After 5 s, `get`
+exited 3 for a file that the other hosts had exported.
 
-**Cause.** Only the archive knows that other hosts have run. The same holds for
-[replacement servers that first ran without it](cluster_without_export_hides_archive.md).
+**Cause.** The timeout of the archive check let uploads continue, and also let servers answer "absent".
 
-**Why it stays open.** Disks, memory and peers equal those of a plain restart during an outage, so a server must treat both alike.
-Waiting would stop all uploads after each such restart, for the length of the outage.
+**Fix.** Until its check ends, a replica marks each `ListReply`. Unknown names, `list` and `erase` then exit 75, as after a lost directory.
+Uploads and reads of known files continue.
 
-**Test.** `tests/known_issues/connectors/old_hosts_deny_files_during_archive_outage.py`.
+**Wrong guess.** That no fix exists, since a plain restart looks the same and its uploads must not wait. Only "absent" has to wait.
+
+**Cost.** After a plain restart of all replicas during an outage of the archive, those requests exit 75 until it ends.
+
+**What remains.** [Stale versions of known names](old_hosts_return_stale_versions.md).
+
+**Test.** `test_old_hosts_deny_no_file_while_the_archive_is_down`, `UNCHECKED_NEVER_DENIES` in `models/rebuild.m`.

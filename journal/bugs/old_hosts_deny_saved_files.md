@@ -19,9 +19,10 @@ while its peers export.
 The first version started 60 s before the last key, as after a backup. A restart after 10,000 exports then took 8.7 s.
 
 **Cost.** After a restart of all replicas of a partition, the cluster reads its last seconds of manifests before it answers, or waits
-5 s for an archive that is down. Their exports wait for the end of the pass. One field in `SourceStanding`.
+5 s for an archive that is down. Their exports wait for the pass, [unless it fails](archive_check_stops_exports.md). One field in `SourceStanding`.
+If nothing was exported since an upgrade from 0.2.0, a member may read all manifests once: 2.1 to 2.8 s for 20,000 files.
 
-**What remains.** [The same return during an outage of the archive](old_hosts_deny_files_during_archive_outage.md).
+**What remains.** [The same return during an outage of the archive](old_hosts_return_stale_versions.md).
 
 **Test.** `test_a_return_to_hosts_that_were_not_rebooted_reads_the_newer_manifests`,
 `test_a_restarted_cluster_accepts_uploads_while_the_archive_is_down`, `RebuildTest.AMemberThatExportsNothingSkipsOldManifests`, `models/rebuild.m`.

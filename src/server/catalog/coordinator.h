@@ -78,6 +78,12 @@ class Coordinator {
   // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
   virtual void commit_state(upload::VersionKey key, storage::UploadState state,
                             Callback<> callback) = 0;
+  // Commits the state of a manifest. A member that has its history may skip it, or ignore a
+  // failure, unless its own disk lacks the version's completions or removal.
+  virtual void restore_state(upload::VersionKey key, storage::UploadState state,
+                             Callback<> callback) {
+    commit_state(std::move(key), std::move(state), std::move(callback));
+  }
 
   // From 0. Empty unless this server is a current replica of `truck`.
   [[nodiscard]] virtual std::optional<std::size_t> get_replica_rank(

@@ -143,6 +143,28 @@ TEST(RebuildTest, RefusedUploadsDoNotKeepTheirAdmission) {
   EXPECT_TRUE(server.upload_file(0, make_test_file("file", 10)).is_completed);
 }
 
+TEST(RebuildTest, AMemberWithHistoryNeedsAQuorumOnlyForWhatItLacks) {
+  TestCluster cluster({.server_count = 4});
+  const TestFile file = make_test_file("file", 10);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  cluster.run_for(1s);
+  const std::vector<std::size_t> replicas = cluster.get_replicas(file.key.truck);
+  const std::size_t other_index = 6 - replicas[0] - replicas[1] - replicas[2];
+  UploadState state = cluster.find_record(replicas[0], file).state;
+  const auto restore_state = [&](std::size_t index) {
+    return cluster.wait_for_result<void>(
+        std::bind_front(&Node::restore_state, &cluster.get_node(index), file.key, state));
+  };
+  cluster.isolate_servers({replicas[1], replicas[2]});
+  state.completions.back().is_notified = true;
+  EXPECT_TRUE(restore_state(replicas[0]));
+  state = merge_states(state, state.make_tombstone(false));
+  EXPECT_TRUE(restore_state(other_index));
+  EXPECT_FALSE(restore_state(replicas[0]));
+  cluster.get_node(other_index).set_rebuilding(true);
+  EXPECT_FALSE(restore_state(other_index));
+}
+
 TEST(RebuildTest, SuspendsEveryServerUntilItHasFinished) {
   TestCluster cluster({.server_count = 5});
   const TestFile file = make_test_file("file", 10);

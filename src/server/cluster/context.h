@@ -142,7 +142,8 @@ class Context {
   bool may_lack_history = config.may_be_restored;  // Until IndexRestoration clears it.
   // Since this start, it has neither read the recent manifests nor merged from replicas that have.
   // The cluster may have continued on other hosts.
-  bool needs_archive_check = !config.is_single;
+  bool needs_archive_check = true;
+  bool is_archive_check_pending = false;  // See IndexRestoration::is_check_pending().
   NodeCounters counters;
   TimePoint next_loss_log_time;
 

@@ -1,6 +1,7 @@
 #include "server/cluster/index_restoration.h"
 
 #include "server/cluster/cluster_identity.h"
+#include "server/cluster/sync_operation.h"
 
 namespace haul::cluster {
 namespace {
@@ -9,7 +10,38 @@ constexpr Duration kRestorationRetryInterval = 1s;
 // Without progress. An outage of the archive must not stop servers that have their disks.
 constexpr Duration kArchiveCheckTimeout = 5s;
 
+// A server can repeat what the other fields record, such as an export or the delivery of an event.
+bool includes_history(const UploadState& local, const UploadState& archived) {
+  const auto get_completed_attempt = [](const UploadState& state) {
+    return state.completions.empty()
+               ? state.removed_attempt
+               : std::max(state.removed_attempt, state.completions.back().attempt);
+  };
+  return local.latest_attempt >= archived.latest_attempt &&
+         local.removed_attempt >= archived.removed_attempt &&
+         get_completed_attempt(local) >= get_completed_attempt(archived) &&
+         (local.is_removed() || local.get_known_size() >= archived.get_known_size());
+}
+
 }  // namespace
+
+// The replicas of other trucks read the same manifests.
+void IndexRestoration::check_archived_version(const catalog::Version& version,
+                                              const Callback<>& callback) {
+  if (context_.placement &&
+      !context_.placement->get_replicas(version.key.truck).is_source(context_.self)) {
+    return callback({});
+  }
+  auto compare_record = [this, version, callback](const Expected<storage::UploadRecord>& record) {
+    if (record && includes_state(record->state, version.state)) return callback({});
+    const bool is_known = record && includes_history(record->state, version.state);
+    commit_state(context_, version.key, version.state,
+                 [is_known, callback](const Expected<>& result) {
+                   callback(is_known ? Expected<>() : result);
+                 });
+  };
+  context_.store.find_record(version.key, context_.defer_callback(std::move(compare_record)));
+}
 
 std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
   if (context_.archive == nullptr) return std::nullopt;

@@ -14,10 +14,14 @@ class IndexRestoration {
 
   // Call it after every event that may have ended a catch-up, once the cluster id is known.
   void advance_restoration();
+  // Coordinator::restore_state() for a disk that has its history.
+  void check_archived_version(const catalog::Version& version, const Callback<>& callback);
   // While true, "not found" could be wrong, and an epoch or an ordinal could be issued again.
   [[nodiscard]] bool is_needed() const {
     return find_scope() || (is_check_pending() && !has_check_timed_out_);
   }
+  // While true, "not found" could be wrong. Unlike is_needed(), it has no timeout.
+  [[nodiscard]] bool is_check_pending() const;
   // The directory held data before, and neither replicas nor an archive can refill it.
   [[nodiscard]] bool has_lost_data() const;
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
@@ -25,7 +29,6 @@ class IndexRestoration {
  private:
   [[nodiscard]] std::optional<catalog::RestoreScope> find_scope() const;
   [[nodiscard]] bool lacks_refill() const;
-  [[nodiscard]] bool is_check_pending() const;
   void update_check_timeout();
   void accept_history();
 
@@ -36,7 +39,8 @@ class IndexRestoration {
   std::string failure_;
   std::optional<std::uint64_t> restored_state_count_;  // At `progress_time_`.
   TimePoint progress_time_;
-  bool has_check_timed_out_ = false;
+  // The exporter of a single server suspends it, with its own timeout.
+  bool has_check_timed_out_ = context_.config.is_single;
 };
 
 }  // namespace haul::cluster

@@ -164,11 +164,22 @@ class ListOperation final : public Operation {
     std::vector<std::string> names;
     for (const auto& [id, server] : servers_) {
       if (!server.has_answered || is_stale(id, server.reply) || departing_servers.contains(id) ||
-          context_.has_lost_data(id)) {
+          context_.has_lost_data(id) || server.reply.is_archive_check_pending) {
         names.push_back(context_.get_server_name(id));
       }
     }
     return names;
+  }
+
+  [[nodiscard]] std::optional<Error> find_history_error() const {
+    for (const auto& [id, server] : servers_) {
+      if (!server.reply.is_archive_check_pending) continue;
+      return Error{ErrorCause::kUnavailable,
+                   fmt::format("server {} has not read the export target since its start, so "
+                               "exported files may be unknown; see its status",
+                               context_.get_server_name(id))};
+    }
+    return context_.find_data_loss(request_.truck);
   }
 
   // The keys up to the point that every reply reaches, which becomes `next`.
@@ -222,6 +233,7 @@ class ListOperation final : public Operation {
     finish();
     const auto builder = std::make_shared<PageBuilder>();
     if (scope_ == ListScope::kEveryServer) builder->page.missing_servers = list_missing_servers();
+    builder->page.history_error = find_history_error();
     builder->callback = std::move(callback_);
     builder->page.versions.reserve(request_.limit);
     for (const VersionKey& key : collect_keys(builder->page.next)) {
@@ -264,15 +276,15 @@ class ListOperation final : public Operation {
 };
 
 void collect_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
-                   std::vector<ListedVersion> versions,
-                   Callback<std::vector<ListedVersion>> callback) {
-  auto handle_page = [&context, next_request = request, select_goal, versions = std::move(versions),
+                   VersionPage result, Callback<VersionPage> callback) {
+  auto handle_page = [&context, next_request = request, select_goal, result = std::move(result),
                       callback = std::move(callback)](Expected<VersionPage> page) mutable {
     if (!page) return callback(make_unexpected(page.error()));
-    std::ranges::move(page->versions, std::back_inserter(versions));
-    if (!page->next) return callback(std::move(versions));
+    std::ranges::move(page->versions, std::back_inserter(result.versions));
+    if (page->history_error) result.history_error = page->history_error;
+    if (!page->next) return callback(std::move(result));
     next_request.after = page->next;
-    collect_pages(context, next_request, select_goal, std::move(versions), std::move(callback));
+    collect_pages(context, next_request, select_goal, std::move(result), std::move(callback));
   };
   list_page(context, request, select_goal, std::move(handle_page));
 }
@@ -289,7 +301,7 @@ void list_page(Context& context, ListRequest request, GoalSelector select_goal,
 }
 
 void list_versions(Context& context, std::string truck, std::string name,
-                   const GoalSelector& select_goal, Callback<std::vector<ListedVersion>> callback) {
+                   const GoalSelector& select_goal, Callback<VersionPage> callback) {
   collect_pages(
       context, {.truck = std::move(truck), .name = std::move(name), .limit = storage::kMaxPageSize},
       select_goal, {}, std::move(callback));

@@ -16,6 +16,7 @@ struct VersionPage {
   std::vector<ListedVersion> versions;
   std::optional<VersionKey> next;
   std::vector<std::string> missing_servers;  // Only with ListScope::kEveryServer.
+  std::optional<Error> history_error;        // Set if a version may exist that no replica knows.
 };
 
 // What the caller needs of a version, given the merged states of its replicas. Empty to omit it, so
@@ -32,8 +33,8 @@ enum class ListScope : std::uint8_t {
 void list_page(Context& context, ListRequest request, GoalSelector select_goal,
                Callback<VersionPage> callback, ListScope scope = ListScope::kQuorum);
 
-// Returns every selected version of one name.
+// Returns every selected version of one name, as one page.
 void list_versions(Context& context, std::string truck, std::string name,
-                   const GoalSelector& select_goal, Callback<std::vector<ListedVersion>> callback);
+                   const GoalSelector& select_goal, Callback<VersionPage> callback);
 
 }  // namespace haul::cluster

@@ -251,7 +251,8 @@ struct ListReply {
   std::vector<ListedCopy> copies;
   std::optional<VersionKey> next;
   std::vector<KnownIncarnation> incarnations;
-  HAUL_FIELDS(current_partitions, copies, next, incarnations)
+  bool is_archive_check_pending = false;  // The archive may have versions that no replica knows.
+  HAUL_FIELDS(current_partitions, copies, next, incarnations, is_archive_check_pending)
 };
 
 struct ReadRequest {

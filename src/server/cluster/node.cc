@@ -68,6 +68,17 @@ void Node::commit_state(VersionKey key, UploadState state, Callback<> callback) 
   });
 }
 
+void Node::restore_state(VersionKey key, UploadState state, Callback<> callback) {
+  if (components_->is_rebuild_requested || may_lack_history() || components_->metadata.is_blank()) {
+    return commit_state(std::move(key), std::move(state), std::move(callback));
+  }
+  components_->context.post_event([this,
+                                   version = catalog::Version{std::move(key), std::move(state)},
+                                   callback = std::move(callback)] {
+    components_->restoration.check_archived_version(version, callback);
+  });
+}
+
 std::optional<std::size_t> Node::get_replica_rank(const std::string& truck) const {
   const Context& context = components_->context;
   if (!context.placement) return std::nullopt;

@@ -118,6 +118,7 @@ void Node::Components::update_condition() {
   condition.has_lost_data = restoration.has_lost_data();
   condition.is_congested = writers.get_buffered_bytes() * (condition.is_congested ? 3 : 2) >
                            context.config.max_replica_buffered_bytes;
+  context.is_archive_check_pending = restoration.is_check_pending();
   if (get_flags() == previous_flags) return;
   for (const ServerId peer : context.links.list_peers()) {
     context.links.use_link(peer).send_ping(context.now);

@@ -56,9 +56,9 @@ Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& qu
   return make_unexpected(version->write_back_failure.value_or(Error{}));
 }
 
-Expected<std::vector<catalog::SizedVersion>> extract_states(Versions versions) {
+Expected<std::vector<catalog::SizedVersion>> extract_states(VersionPage page) {
   std::vector<catalog::SizedVersion> states;
-  for (ListedVersion& version : versions) {
+  for (ListedVersion& version : page.versions) {
     if (version.write_back_failure) return make_unexpected(*version.write_back_failure);
     states.push_back(
         {{std::move(version.key), std::move(version.committed.state)}, version.committed.size});
@@ -87,12 +87,11 @@ void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEn
                               query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
     };
     list_versions(context_, query.filter.truck, query.filter.name, select_goal,
-                  [this, query, callback](const Expected<Versions>& versions) {
-                    Expected<CatalogEntry> entry =
-                        versions.and_then(std::bind_front(select_replicated_version, query));
+                  [query, callback](const Expected<VersionPage>& page) {
+                    if (!page) return callback(make_unexpected(page.error()));
+                    Expected<CatalogEntry> entry = select_replicated_version(query, page->versions);
                     if (!entry && entry.error().cause == ErrorCause::kNotFound) {
-                      entry.error() =
-                          context_.find_data_loss(query.filter.truck).value_or(entry.error());
+                      entry.error() = page->history_error.value_or(entry.error());
                     }
                     callback(std::move(entry));
                   });
@@ -137,11 +136,10 @@ void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::Lis
         [includes_hidden](const VersionKey&, const UploadState&) {
           return includes_hidden ? SyncGoal::kState : SyncGoal::kBytes;
         },
-        [this, includes_hidden, truck = query.truck, callback](const Expected<VersionPage>& page) {
+        [this, includes_hidden, callback](const Expected<VersionPage>& page) {
           // A list with hidden versions names those servers instead.
-          if (page && !includes_hidden) {
-            if (const auto loss = context_.find_data_loss(truck))
-              return callback(make_unexpected(*loss));
+          if (page && !includes_hidden && page->history_error) {
+            return callback(make_unexpected(*page->history_error));
           }
           callback(page.map([&](const VersionPage& listed) {
             return catalog::ListPage{
@@ -171,8 +169,8 @@ void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sh
           (sha256 && catalog::make_catalog_entry(other, state, 0).sha256 == sha256));
     };
     list_versions(context_, key.truck, key.name, select_goal,
-                  [callback](Expected<Versions> versions) {
-                    callback(std::move(versions).and_then(extract_states));
+                  [callback](Expected<VersionPage> page) {
+                    callback(std::move(page).and_then(extract_states));
                   });
   });
 }

@@ -31,9 +31,9 @@ class Removal : public std::enable_shared_from_this<Removal> {
   }
 
  private:
-  void handle_versions(Expected<std::vector<ListedVersion>> versions) {
-    if (!versions) return callback_(make_unexpected(versions.error()));
-    versions_ = std::move(*versions);
+  void handle_versions(Expected<VersionPage> page) {
+    if (!page) return callback_(make_unexpected(page.error()));
+    versions_ = std::move(page->versions);
     // A version that is already removed remains if an earlier call failed to delete its objects.
     std::erase_if(versions_, [&](const ListedVersion& version) {
       const UploadState& state = version.committed.state;
@@ -42,9 +42,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
              (query_.keep_exported || !has_deletable_object(state));
     });
     if (versions_.empty()) {
-      if (const std::optional<Error> loss = context_.find_data_loss(query_.filter.truck)) {
-        return callback_(make_unexpected(*loss));
-      }
+      if (page->history_error) return callback_(make_unexpected(*page->history_error));
       return callback_(
           make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query_.filter)));
     }

@@ -72,7 +72,7 @@ void ReplicaService::send_sync_reply(const PendingSync& sync, const Expected<Upl
 }
 
 void ReplicaService::handle_request(const Requester& requester, const ListRequest& request) {
-  ListReply reply;
+  ListReply reply{.is_archive_check_pending = context_.is_archive_check_pending};
   for (const PartitionIndex partition :
        request.truck ? std::vector{context_.placement->get_partition(*request.truck)}
                      : catch_up_state_.get_own_partitions()) {

@@ -1,7 +1,6 @@
 #include "server/exporter/archive_monitor.h"
 
 #include "server/exporter/archive_owner.h"
-#include "server/exporter/manifest_writer.h"
 #include "server/exporter/object_write.h"
 
 namespace haul::exporter {
@@ -52,9 +51,9 @@ void ArchiveMonitor::handle_external_check(const Expected<>& result) {
   check_identity(/*may_create_owner=*/!may_be_unmounted);
 }
 
-// Replacement servers that first ran without the archive have created another id than it has.
+// Replacement servers that first ran with no archive, or another, have created a different id.
 void ArchiveMonitor::check_identity(bool may_create_owner) {
-  if (context_.is_single_server || !context_.store.get_metadata(kLastManifestKey).empty() ||
+  if (context_.is_single_server ||
       context_.config.cluster_id == context_.coordinator.get_cluster_id()) {
     return start_claim(may_create_owner);
   }

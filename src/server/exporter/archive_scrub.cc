@@ -50,7 +50,7 @@ TimePoint ArchiveScrub::get_retry_time() const {
 }
 
 TimePoint ArchiveScrub::get_next_deadline() const {
-  if (!context_.layout || !context_.is_index_complete) return kNever;
+  if (context_.is_export_paused()) return kNever;
   if (has_target_changed()) return running_count_ == 0 ? TimePoint{} : kNever;
   return std::min(get_step_time(), get_retry_time());
 }

@@ -28,6 +28,12 @@ struct Context {
     if (environment.target != nullptr) target.emplace(*environment.target, environment.random);
   }
 
+  // Exports, evictions, purges and the scrub wait while it is true.
+  [[nodiscard]] bool is_export_paused() const {
+    return !layout ||
+           (!is_index_complete && (!has_optional_pass_failed || statistics.is_rebuilding));
+  }
+
   // Also true until the target was first checked.
   [[nodiscard]] bool may_evict() const { return config.evict && external_check; }
 
@@ -59,6 +65,8 @@ struct Context {
   std::optional<KeyLayout> read_layout;
   // False until IndexRebuild has restored the manifests that this disk may lack.
   bool is_index_complete = true;
+  // The pass after a plain restart has failed repeatedly, although the target has answered.
+  bool has_optional_pass_failed = false;
 };
 
 }  // namespace haul::exporter

@@ -38,7 +38,7 @@ class StoreExporter final : public Exporter {
 
   void process(TimePoint now) override {
     context_.jobs.run_callbacks(now);
-    exports_.set_paused(!context_.layout || !context_.is_index_complete);
+    exports_.set_paused(context_.is_export_paused());
     events_.set_paused(context_.statistics.is_rebuilding ||
                        (!context_.is_index_complete && context_.coordinator.may_lack_history()));
     for (Task* task : tasks_) task->process(now);

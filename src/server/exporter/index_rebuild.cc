@@ -45,6 +45,7 @@ void IndexRebuild::request_pass(RestoreScope scope) {
   if (context_.is_index_complete) timer_.time = TimePoint{};
   if (requested_scope_ != RestoreScope::kAll) requested_scope_ = scope;
   context_.is_index_complete = false;
+  context_.has_optional_pass_failed = false;
   // The coordinator suspends itself for recent manifests, and only until it has its history.
   if (scope != RestoreScope::kAll) return;
   is_full_pass_required_ = true;
@@ -199,6 +200,7 @@ void IndexRebuild::finish_pass() {
 
 void IndexRebuild::handle_failure(const Error& error) {
   timer_.record_failure("reading the manifests", error, context_.jobs.get_time());
+  context_.has_optional_pass_failed |= !is_pass_required() && timer_.consecutive_failure_count > 1;
 }
 
 }  // namespace haul::exporter

@@ -95,13 +95,13 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
   void commit_version(catalog::Version version) {
     ++commit_count_;
     if (only_compares_) return compare_version(version);
-    context_.coordinator.commit_state(std::move(version.key), std::move(version.state),
-                                      bind_step([this](const Expected<>& result) {
-                                        --commit_count_;
-                                        if (result) ++context_.statistics.restored_manifest_count;
-                                        if (!result) failure_ = result.error();
-                                        send_requests();
-                                      }));
+    context_.coordinator.restore_state(std::move(version.key), std::move(version.state),
+                                       bind_step([this](const Expected<>& result) {
+                                         --commit_count_;
+                                         if (result) ++context_.statistics.restored_manifest_count;
+                                         if (!result) failure_ = result.error();
+                                         send_requests();
+                                       }));
   }
 
   void compare_version(const catalog::Version& version) {

@@ -105,8 +105,7 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
   }
   // The scrub requeues skipped evictions only if it has run while the target was not external.
   // Until it can, the queue is paused and keeps them.
-  const bool is_undecided =
-      context_.config.evict && (!context_.layout || !context_.is_index_complete);
+  const bool is_undecided = context_.config.evict && context_.is_export_paused();
   if (!has_object || size == 0 || !(context_.may_evict() || is_undecided)) return std::nullopt;
   work = add_replica_delay(work, truck, 0);
   work.delay = {};  // Every replica evicts its own copy.

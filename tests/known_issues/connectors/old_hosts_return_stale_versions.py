@@ -1,10 +1,10 @@
-"""P7, L1: a cluster on its old hosts reports newer exported files as absent while S3 is down.
+"""P7, U6: a cluster on its old hosts returns a replaced version as the latest while S3 is down.
 
 Steps: three servers export to S3 and move to new hosts, with copies of their data directories and
-an empty /dev/shm. They export later.bin, and return to the old directories and the old /dev/shm
-while S3 answers 503.
-Expected: `get` of later.bin returns its content, or exits 75 until the index is complete.
-Actual: the servers are ready, and `get` exits 3.
+an empty /dev/shm. They export a second version of clip.bin, and return to the old directories and
+the old /dev/shm while S3 answers 503.
+Expected: `get` returns the second version, or exits 75 until the index is complete.
+Actual: the servers are ready, and `get` returns the first version.
 Control: the old hosts were rebooted, so their /dev/shm is empty.
 """
 from harness import (
@@ -35,16 +35,18 @@ def main(is_control):
     )
     config, content = Minio().get_config(url=url), make_content("later")
     servers = start_cluster([1, 2, 3], config)
-    servers[0].export_files({"first.bin": make_content("first")})
+    is_archive_down = True  # Keeps the first version on the disks.
+    servers[0].send_files({"clip.bin": make_content("first")})
     for server in servers:
         server.stop()
+    is_archive_down = False
     old_paths = [server.data_directory for server in servers]
     for server, old_path in zip(servers, old_paths):
         server.data_directory = old_path.with_name(f"{server.name}-new-host")
         run_command("cp", "-a", old_path, server.data_directory)
     mount_empty_shared_memory()
     start_servers(servers, config)
-    servers[0].export_files({"later.bin": content})
+    servers[0].export_files({"clip.bin": content})
     for server, old_path in zip(servers, old_paths):
         server.stop()
         server.data_directory = old_path
@@ -54,7 +56,7 @@ def main(is_control):
     is_archive_down = True
     for server in servers:
         server.start(config)
-    return check_restored_file(servers[0], "later.bin", content, "on the old hosts")
+    return check_restored_file(servers[0], "clip.bin", content, "on the old hosts")
 
 
 run_script(main)
