@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import pytest
 
@@ -109,6 +110,24 @@ def test_renewal_replaces_the_certificate_file_or_reports_the_failure(testbed, i
         assert agent.route.start_send(__file__, credentials=credentials).wait() == 0
     else:
         wait_until(lambda: "not installed" in server.run_admin("fleet status").stdout, "the error")
+
+
+def test_certificate_order_is_not_rejected_by_a_truck_with_newer_credentials(testbed):
+    credentials = testbed.make_path("replacement")
+    agent = Agent(open_route(testbed), credentials=credentials)
+    issue_arguments = ["credentials", "issue", "--dir", testbed.authority_directory,
+                       "--role", "truck", "--name", "truck-1", "--output"]
+    testbed.run_haul(*issue_arguments, testbed.make_path("expiring"), "--days", 5)
+    renewal = agent.route.server.run_admin("fleet renew", "--dir", testbed.authority_directory)
+    assert "renewed 1" in renewal.stdout
+    time.sleep(1.1)  # not_before counts in seconds.
+    testbed.run_haul(*issue_arguments, credentials)
+    expected_certificate = (credentials / "certificate.pem").read_text()
+    agent.start()
+    states = wait_until(lambda: {report["state"] for report in agent.run_control()["documents"]}
+                        - {"trial"}, "the result of the order")
+    assert states == {"applied"}
+    assert (credentials / "certificate.pem").read_text() == expected_certificate
 
 
 def test_once_serves_the_open_requests(testbed):

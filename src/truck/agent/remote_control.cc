@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/backoff.h"
+#include "transport/tls/openssl.h"
 #include "truck/agent/report_builder.h"
 
 namespace haul::agent {
@@ -83,6 +84,7 @@ Expected<> RemoteControl::apply_stored_settings(bool is_reload) {
   Expected<> result = apply_documents(!is_reload);
   // A reload has just replaced the credentials.
   if (check_truck_name()) result = apply_documents(true);
+  skip_superseded_certificate();
   update_permissions();
   store_state();
   return result;
@@ -199,6 +201,7 @@ Expected<> RemoteControl::handle_message(const upload::ServerMessage& message) {
     lister_.handle_order(document.id.version);
   } else {
     trial_.add_document(document);
+    skip_superseded_certificate();
   }
   store_state();
   return {};
@@ -219,6 +222,19 @@ void RemoteControl::update_documents() {
   update_permissions();
   install_certificate();
   store_state();
+}
+
+// Servers deliver their last certificate also to a truck that has since got newer credentials.
+void RemoteControl::skip_superseded_certificate() {
+  trial_.skip_superseded_certificate([this](const std::string& pem) {
+    const tls::Identity& identity = context_.config.identity;
+    const Expected<tls::Identity> ordered_identity =
+        tls::parse_certificates(pem, "the order").and_then([](const auto& certificates) {
+          return tls::read_identity(*certificates.front());
+        });
+    return ordered_identity && ordered_identity->not_before < identity.not_before &&
+           ordered_identity->not_after <= identity.not_after;
+  });
 }
 
 void RemoteControl::install_certificate() {

@@ -57,6 +57,7 @@ class RemoteControl final : public Task {
   bool check_truck_name();
   [[nodiscard]] bool has_allowance(const std::string& link);
   void record_reported_quotas(std::int64_t unix_seconds);
+  void skip_superseded_certificate();
   void install_certificate();
   void store_state();
 

@@ -106,6 +106,18 @@ void SettingsTrial::add_document(const upload::TruckDocument& document) {
            .state = State::kPending};
 }
 
+void SettingsTrial::skip_superseded_certificate(
+    const std::function<bool(const std::string&)>& is_superseded) {
+  SettingsSlot& slot = slots_[0];
+  if (slot.state == State::kApplied || slot.state == State::kOnTrial ||
+      !is_superseded(slot.latest.content))
+    return;
+  spdlog::info("skipping the {}: the truck has a newer one", describe_latest(slot));
+  slot.confirmed.version = slot.latest.version;
+  slot.state = State::kApplied;
+  slot.error.clear();
+}
+
 void SettingsTrial::update(TimePoint now, bool is_connected, bool may_start) {
   if (is_connected) {
     for (SettingsSlot* slot : list_slots(State::kOnTrial)) confirm_trial(*slot);

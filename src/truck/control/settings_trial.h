@@ -69,6 +69,8 @@ class SettingsTrial {
   void forget_truck_documents();
   // Ignores other kinds, and a version that is not above the latest.
   void add_document(const upload::TruckDocument& document);
+  // Counts a pending or failed certificate as applied, without using it, if `is_superseded`.
+  void skip_superseded_certificate(const std::function<bool(const std::string&)>& is_superseded);
   // Call it about once a second. A trial starts only if `may_start`.
   void update(TimePoint now, bool is_connected, bool may_start);
 
