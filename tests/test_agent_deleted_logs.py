@@ -77,3 +77,40 @@ def test_deleted_log_has_a_backup_until_it_is_saved(testbed, is_killed, has_sent
     assert [version["name"] for version in agent.list_versions()] == ["engine.log"]
     is_equal = agent.fetch_joined_versions("engine.log") == expected
     assert is_equal
+
+
+def test_backups_keep_the_name_and_order_of_logs_whose_directory_is_deleted(testbed):
+    agent = Agent(open_route(testbed), 'spool.ignore = ["*.log.*"]\n'
+                  'rule = [{pattern = "*.log", follow = true}]\n')
+    path = agent.spool / "trip/engine.log"
+    path.parent.mkdir()
+    agent.start()
+    agent.run_control("pause")
+    contents = ["header" * 400 + str(generation) for generation in range(4)]
+    for content in contents:
+        path.write_text(content)
+        wait_until(lambda: has_open_file(agent, path), "the agent's descriptor")
+        path.unlink()
+    wait_until(lambda: len(list(path.parent.glob(".haul-removing-engine.log.[1-9]*"))) == 4,
+               "the backups")
+    path.parent.rename(testbed.make_path("removed"))
+    assert agent.process.stop() == 0
+    agent.start()
+    agent.run_control("resume")
+    agent.wait_until_empty()
+    assert agent.fetch_joined_versions("trip/engine.log") == "".join(contents)
+
+
+def test_once_waits_for_a_closed_rotated_log(testbed):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
+    path = agent.spool / "engine.log"
+    path.write_text("first")
+    agent.start()
+    wait_until(lambda: agent.fetch_text("engine.log", "--partial"), "the first line")
+    assert agent.process.stop() == 0
+    path.rename(agent.spool / "engine.log.1")
+    agent.add_file("engine.log", 1000, age_s=7200)
+    assert agent.start("--once").wait() == 0
+    assert "no longer wait" not in agent.process.read_stderr()
+    assert [(version["name"], version["complete"]) for version in agent.list_versions()] == [
+        ("engine.log", True)] * 2

@@ -91,7 +91,10 @@ void Dispatcher::supersede_stalled_instances() {
     if (entry == transfers.end())
       return wait_time >= kPredecessorTimeout && !instances.is_claimed(number);
     const Transfer& transfer = **entry;
-    return !transfer.is_finished() || transfer.is_backing_off() || transfer.is_held() ||
+    // A closed log finishes within its settle time, unless a writer keeps opening it.
+    const bool is_written =
+        !transfer.is_finished() && (!transfer.is_closed() || wait_time >= kPredecessorTimeout);
+    return is_written || transfer.is_backing_off() || transfer.is_held() ||
            transfer.get_file().get_class(context_.now) != later.get_file().get_class(context_.now);
   };
   const Duration timeout =

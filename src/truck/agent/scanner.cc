@@ -12,6 +12,19 @@ namespace {
 constexpr std::size_t kMaxActiveDirectoryCount = 4;
 constexpr std::size_t kStatCountPerJob = 256;
 
+// Whether `path` ends like the restored backup of a deleted log, with ".N-N-N.deleted".
+bool has_backup_suffix(std::string_view path) {
+  if (!path.ends_with(kDeletedLogSuffix)) return false;
+  path.remove_suffix(kDeletedLogSuffix.size());
+  for (const char separator : {'-', '-', '.'}) {
+    const std::size_t index = path.find_last_not_of("0123456789");
+    if (index == std::string_view::npos || index + 1 == path.size() || path[index] != separator)
+      return false;
+    path = path.substr(0, index);
+  }
+  return true;
+}
+
 }  // namespace
 
 bool ScanResult::has_covered(const std::string& path) const {
@@ -63,7 +76,8 @@ bool Scanner::has_observed_changes() const {
 
 bool Scanner::is_ignored(const std::string& path, bool is_directory) const {
   return is_quarantine_name(get_base_name(path)) ||
-         context_.config.spool.ignore_list.is_ignored(path, is_directory);
+         (context_.config.spool.ignore_list.is_ignored(path, is_directory) &&
+          (is_directory || !has_backup_suffix(path)));
 }
 
 void Scanner::request_listing(const std::string& directory) {

@@ -78,6 +78,7 @@ class Transfer {
   // It is unsaved, and waits for a request.
   [[nodiscard]] bool is_held() const;
   [[nodiscard]] bool is_backing_off() const { return context_.now < retry_time_; }
+  [[nodiscard]] bool is_closed() const { return monitor_.get_inspection().is_closed; }
   // No further write is expected.
   [[nodiscard]] bool is_finished() const;
   // The start of the inspection that has read get_file().stat.
