@@ -281,9 +281,13 @@ def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(
     tier.config_path.write_text(config)
     for server in tier.servers:
         server.start()
+    deadline = time.monotonic() + 8  # A restarted cluster waits for the archive for 5 s.
+    is_past_deadline = False
+    while not is_past_deadline:
+        is_past_deadline = time.monotonic() > deadline
+        assert [run_get(server, "clip").returncode for server in tier.servers] == [75] * 3
     match = wait_until(lambda: re.search(r'cluster_id = "\w+"', str(read_status(tier.servers[0]))),
                        "the refusal")
-    time.sleep(6)  # A restarted cluster waits for the archive for 5 s.
     assert run_get(tier.servers[0], "clip").returncode == 75
     if keeps_new_id:
         tier.restart_with_config(config.replace("[export]\n", f"[export]\n{match[0]}\n"))
