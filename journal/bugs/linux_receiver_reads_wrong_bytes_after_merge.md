@@ -3,8 +3,33 @@
 **Found by.** An independent test of the transport.
 
 **How it showed.** `pipe --plaintext` sent to a Linux 7.3 socket over two paths with `merge`. `recv` returned the bytes of
-offset 3,416 at offset 2,208, with no error before them. Release 0.2.0 does the same.
+offset 3,416 at offset 2,208, with no error before them. Release 0.2.0 does the same. A haul receiver reads the right bytes.
 
-**Cause.** Probably the kernel, which counts `MPTcpExtDSSCorruptionReset`. A haul receiver reads the right bytes.
+**Cause.** The kernel delivers bytes that no mapping covers. In a capture at the sender, all 331 data segments had the right
+mapping, DSS checksum and payload. One subflow carried offsets 1,000 and 3,416 in consecutive segments of 1,208 bytes, which
+arrived as 2,416 bytes with only the first mapping. `validate_data_csum` (net/mptcp/subflow.c) sums the mapped bytes, which
+are intact. `__mptcp_move_skbs_from_subflow` (protocol.c) then queues the whole segment for the application, and only afterwards
+compares its length with the mapping's, counts `DSSCorruptionReset` and resets the subflow. The source that was read is of
+earlier kernels; the counter and the resets in the capture agree with it.
+
+**Attempts.** Each was built, measured and removed. Wrong bytes were counted behind `merge`, for at most 10 s. The times are
+for 20 MB to Linux without a middlebox, over two paths of 50 Mbit/s and 20 ms.
+
+| Sender | Runs with wrong bytes | Time |
+|---|---|---|
+| Unchanged, which always sends checksums | 8 of 8; 0 of 4 if the merge keeps the last option | 1.75 s |
+| Mappings of 4 segments, repeated in each | 9 of 12 | 1.76 s |
+| Mappings of 48 segments | 9 of 12 | 1.76 s |
+| A pure ACK before each segment that does not continue the subflow's data offsets | 0 of 8 without loss; 14 of 84 with 2% or 5% | 1.78 s |
+| Such a segment waits until the subflow has nothing in flight | 0 of 52 | 2.6 s |
+
+Long mappings still have boundaries. The pure ACK can be lost, and relies on a middlebox that ends a merge for it.
+
+**Why it stays open.** A sender cannot detect merging before the first merged segment, which already does the damage. It is
+safe only if no subflow ever has two adjacent segments with nonadjacent data offsets in flight, on every path to every Linux
+peer. The last attempt does that, and makes several paths slower than one. With a second path of 20 Mbit/s and 60 ms it took
+3.6 s, against 2.5 s before and 3.4 s for the first path alone. Three paths of 20 Mbit/s and 100 ms fell from 47 to 13 Mbit/s.
+Sending on one subflow at a time (not built) would give up aggregation too. No attempt delivered 3 MB within the 10 s behind
+`merge`. The fix belongs in the kernel, which should compare the lengths first.
 
 **Test.** `tests/known_issues/clients/linux_receiver_reads_wrong_bytes_after_merge.py`. It may pass on another kernel.
