@@ -1,10 +1,10 @@
-# add_layer([DEPENDS target...] [TEST_DEPENDS target...])
+# add_layer([DEPENDS target...] [TEST_DEPENDS target...] [TEST_SHARD_COUNT count])
 #
 # NAME is the calling directory's path below src/, with "_" for "/". Builds the static library
 # haul_NAME from its *.cc files, the fixture library haul_NAME_testing from those in testing/, and
-# the GoogleTest program NAME_test from its *_test.cc files.
+# the GoogleTest program NAME_test from its *_test.cc files. CTest runs its shards in parallel.
 function(add_layer)
-  cmake_parse_arguments(PARSE_ARGV 0 layer "" "" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 0 layer "" "TEST_SHARD_COUNT" "DEPENDS;TEST_DEPENDS")
   file(RELATIVE_PATH name ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
   string(REPLACE "/" "_" name ${name})
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
@@ -31,6 +31,15 @@ function(add_layer)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${test_libraries} GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    if(layer_TEST_SHARD_COUNT)
+      math(EXPR last_index "${layer_TEST_SHARD_COUNT} - 1")
+      foreach(index RANGE ${last_index})
+        add_test(NAME ${name}_${index} COMMAND ${name}_test)
+        set_property(TEST ${name}_${index} PROPERTY ENVIRONMENT GTEST_SHARD_INDEX=${index}
+                     GTEST_TOTAL_SHARDS=${layer_TEST_SHARD_COUNT})
+      endforeach()
+    else()
+      add_test(NAME ${name} COMMAND ${name}_test)
+    endif()
   endif()
 endfunction()
