@@ -14,4 +14,5 @@ without bytes still require an external target.
 
 **Cost.** None.
 
-**Test.** `ObjectReadTest.ReadsAMovedObjectFromATargetThatIsNotExternal`.
+**Test.** `ObjectReadTest.ReadsAMovedObjectFromATargetThatIsNotExternal`. The rest:
+`tests/known_issues/connectors/missing_object_of_moved_archive_is_unavailable.py`.
