@@ -110,6 +110,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 - [Long runs](long-runs.md)
 - [Model checking of the version rules](model-checking.md)
 - [Planted bugs](planted-bugs.md)
+- [The cluster's weakened checks, reviewed](restored-cluster-checks.md)
 - [What the seeded simulation checks, and how](simulation-design.md)
 - [Checks that could not fail](verifiers.md)
 - [Checking the version model in the code](version-model-checking.md)
@@ -122,25 +123,33 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 
 - [--once never completed a log behind an open one](bugs/once_never_completes_log_behind_open_log.md)
 - [256 undelivered events block a further completion (open)](bugs/undelivered_events_block_completion.md)
+- [A Linux receiver reads wrong bytes behind a middlebox that merges segments (open)](bugs/linux_receiver_reads_wrong_bytes_after_merge.md)
+- [A NAT timeout under 28 s delays orders on a metered link (open)](bugs/short_nat_timeout_delays_orders.md)
 - [A PUT that arrived after a removal and a restart stayed for a week](bugs/late_put_outlives_removal.md)
+- [A TLS stream pauses for more than 2 s in about 1 schedule of 3,500 (partly fixed)](bugs/tls_stream_pauses.md)
+- [A `get` during a removal reports a lost object](bugs/removal_reads_as_lost_object.md)
 - [A backup from release 0.1 skipped that release's later manifests](bugs/old_backup_skips_old_manifests.md)
 - [A blocked disk made downloads hang](bugs/blocked_disk_hangs_downloads.md)
 - [A brief error closed the only descriptor of a deleted log](bugs/descriptor_shortage_loses_deleted_log.md)
 - [A brief read error lowered the resume offset](bugs/brief_read_error_ends_stream_upload.md)
 - [A change of reset_day reset a quota](bugs/quota_resets_when_reset_day_changes.md)
+- [A clean stop loses a deleted log that is larger than the free space (open)](bugs/clean_stop_loses_log_without_space.md)
 - [A clock step between two runs aged a temporary file](bugs/clock_step_between_runs_uploads_temporary_file.md)
 - [A closed stream discarded bytes that had arrived](bugs/closed_stream_discards_received_bytes.md)
 - [A cluster created a new id in an empty mount point](bugs/unmounted_archive_hides_cluster_files.md)
 - [A cluster on backups ignored the newer manifests](bugs/restored_cluster_denies_saved_files.md)
 - [A cluster that had added a member did not recognize its archive](bugs/changed_cluster_is_not_rebuilt.md)
-- [A cluster that returns to its old hosts denies newer files (open)](bugs/old_hosts_deny_saved_files.md)
+- [A cluster that returned to its old hosts denied newer files](bugs/old_hosts_deny_saved_files.md)
 - [A cluster whose directories were deleted called saved files absent](bugs/deleted_directories_give_not_found.md)
 - [A completion's time changed after its manifest was written](bugs/completion_time_differs.md)
 - [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
+- [A failed `send` changes a saved file's modification time](bugs/failed_send_changes_modification_time.md)
 - [A failed removal ran later and deleted a new upload](bugs/failed_remove_deletes_later_upload.md)
+- [A failing archive check stopped exports after a plain restart](bugs/archive_check_stops_exports.md)
+- [A fast clock of the operator erased new files](bugs/erase_by_age_uses_workstation_clock.md)
 - [A fast clock reopened an exhausted link at each start](bugs/exhausted_link_is_used_with_fast_clock.md)
 - [A fast server clock hid a truck's later reports](bugs/fast_server_clock_freezes_status.md)
 - [A fast server clock hid the reports of that server's trucks](bugs/fast_server_clock_hides_its_trucks_reports.md)
@@ -166,12 +175,15 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [A log that waited for a link blocked an incident](bugs/waiting_log_blocks_incident_log.md)
 - [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
 - [A log's copy kept the deadline of another rule](bugs/log_copy_takes_deadline_of_other_rule.md)
+- [A long read-back failed `send -`](bugs/long_read_back_fails_stream_upload.md)
 - [A lost object blocked the replacement of a dead server](bugs/lost_object_blocks_replacement.md)
+- [A manifest in cold storage kept an intact server unready](bugs/cold_manifest_blocks_upgrade.md)
 - [A merged map made a destroyed server a member again](bugs/merged_map_revives_destroyed_server.md)
 - [A new host denied files while its archive was unmounted](bugs/unmounted_archive_is_not_rebuilt.md)
 - [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
 - [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
 - [A newer backup passed for a restart after an older one had been restored](bugs/second_restore_denies_saved_files.md)
+- [A peer's export records exhausted the reserve before the first eviction](bugs/export_backlog_exhausts_reserve.md)
 - [A piped upload failed when it moved to another server](bugs/stdin_upload_lost_on_server_change.md)
 - [A plaintext close succeeds on a proxy's acknowledgement (open)](bugs/plaintext_close_trusts_proxy.md)
 - [A plaintext listener delivered repeated bytes of a Linux opener](bugs/plaintext_listener_repeats_bytes.md)
@@ -183,8 +195,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [A plaintext stream cannot outlive its path after a fallback (open)](bugs/plaintext_fallback_dies_with_path.md)
 - [A plaintext stream delivers a rewrite that keeps the checksum (open)](bugs/plaintext_delivers_swapped_words.md)
 - [A plaintext stream delivers any rewrite after fallback (open)](bugs/plaintext_delivers_rewrite_after_fallback.md)
-- [A plaintext stream that repeats its first bytes fails behind a DSS stripper (open)](bugs/plaintext_repetition_fails_stream.md)
-- [A policer under jitter is not recognized, and the upload took 23 shares (open)](bugs/policer_under_jitter.md)
+- [A plaintext stream that repeated its first bytes failed behind a DSS stripper](bugs/plaintext_repetition_fails_stream.md)
 - [A power loss at the start of an upload lowered a link's count](bugs/power_loss_lowers_link_count.md)
 - [A power loss dropped an entry of access.log](bugs/power_loss_drops_access_log_entry.md)
 - [A prefix from release 0.1.0 was returned unverified](bugs/unverified_prefix_of_release_0_1_0.md)
@@ -197,6 +208,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [A read-back that timed out counted as a success](bugs/long_read_back_confirms_damage.md)
 - [A read-only file system failed every read](bugs/read_only_file_system_fails_reads.md)
 - [A reader never noticed a dead listener behind a proxy](bugs/stream_reader_hangs_behind_proxy.md)
+- [A rebuild drops an event that release 0.1 had not delivered](bugs/rebuild_drops_migrated_event.md)
 - [A rebuild skipped a damaged manifest](bugs/damaged_manifest_gives_false_absent.md)
 - [A refused log blocked all later logs of its name](bugs/refused_log_blocks_later_logs.md)
 - [A reload discarded the unsent bytes of a deleted log](bugs/reload_loses_rotated_log.md)
@@ -214,6 +226,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [A repeated `cluster remove` failed](bugs/repeated_cluster_remove_fails.md)
 - [A replaced server never received spool listings](bugs/spool_listing_is_not_refilled.md)
 - [A replacement that had started without an archive never restored its index](bugs/start_without_export_hides_archive.md)
+- [A replica that started before its archive mount kept its copies](bugs/late_archive_mount_evicts_nothing.md)
 - [A request answered "no match" for a temporary file](bugs/request_ignores_temporary_file.md)
 - [A request answered "no match" for an unreadable directory](bugs/request_ignores_unreadable_directory.md)
 - [A request succeeded without a log's last lines](bugs/request_misses_last_log_lines.md)
@@ -222,37 +235,44 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [A restart reset a quota that had a remote reset_day](bugs/quota_resets_with_remote_reset_day.md)
 - [A restarted single server exported nothing to a shared archive](bugs/shared_archive_stops_exports_after_restart.md)
 - [A return to an earlier copy of the data directories passed for a restart](bugs/previous_data_directory_denies_saved_files.md)
+- [A reused host that was killed after its refill blocked `list`](bugs/killed_reused_host_blocks_listing.md)
 - [A reused log file ranked below its predecessor](bugs/recycled_log_makes_older_content_latest.md)
 - [A revocation missed a renewal by the previous authority](bugs/revocation_misses_renewal_during_rotation.md)
 - [A revoked key stayed valid under another name](bugs/renewal_certifies_key_revoked_under_other_name.md)
 - [A revoked operator kept downloading](bugs/revoked_operator_keeps_downloading.md)
 - [A revoked truck saved a file through a partitioned server](bugs/revoked_truck_saves_through_partition.md)
-- [A revoked truck saves files on two replicas that are cut off (open)](bugs/revoked_truck_saves_on_two_cut_off_replicas.md)
+- [A revoked truck saved files on two replicas that were cut off](bugs/revoked_truck_saves_on_two_cut_off_replicas.md)
 - [A rolling replacement forgot silent trucks](bugs/replacement_forgets_silent_trucks.md)
 - [A rolling restart ended the uploads of streams](bugs/rolling_restart_ends_stream_uploads.md)
 - [A rotated log was deleted with unsaved bytes](bugs/rotated_log_is_deleted_with_unsaved_bytes.md)
+- [A saved and evicted file reopened at offset 0](bugs/saved_file_reopens_at_zero.md)
 - [A saved on_request file stayed in the spool](bugs/saved_file_stays_after_its_request.md)
 - [A scrub that was disabled during a read stayed off](bugs/reload_stops_scrub.md)
 - [A second agent hid the first one's later files](bugs/second_agent_hides_later_files.md)
 - [A second upgrade applied the records of a trial that was rolled back](bugs/second_upgrade_revives_rolled_back_records.md)
-- [A server can be declared lost wrongly](bugs/lost_declaration_can_be_wrong.md)
+- [A server can be declared lost wrongly (open)](bugs/lost_declaration_can_be_wrong.md)
 - [A server kept the wall clock of its start](bugs/corrected_clock_erases_new_files.md)
 - [A server on a backup denied saved files](bugs/restored_server_denies_saved_files.md)
 - [A server on a backup reused ordinals while the archive was down](bugs/restored_server_loses_new_upload.md)
+- [A server that refused every upload and query was ready](bugs/minority_server_stays_ready.md)
 - [A short outage of the archive ended an idle stream's upload](bugs/archive_outage_ends_idle_stream_upload.md)
 - [A slow disk made a rotated log expendable](bugs/slow_disk_makes_rotated_log_expendable.md)
 - [A slow reader failed a stream](bugs/pipe_fails_with_slow_reader.md)
 - [A slow truck could not replace a damaged extent](bugs/slow_truck_cannot_repair_extent.md)
+- [A stalled truck blocks large exports at a `concurrency` of 2 or 3](bugs/stalled_truck_blocks_low_concurrency.md)
 - [A stalled truck still blocked the others at `concurrency = 2`](bugs/stalled_truck_blocks_exports_at_low_concurrency.md)
 - [A starting server admitted a revoked operator](bugs/starting_server_admits_revoked_operator.md)
 - [A starting server told older commands that there are no trucks](bugs/starting_server_denies_trucks_to_old_client.md)
 - [A step of the clock aged new files](bugs/clock_step_uploads_temporary_file.md)
 - [A step of the clock ended a file's deadline](bugs/clock_step_ends_deadline.md)
-- [A stolen server key can revoke any certificate](bugs/stolen_server_key_revokes_certificates.md)
-- [A stolen truck key can exhaust its truck's version order](bugs/stolen_key_exhausts_version_order.md)
+- [A stolen server key can revoke any certificate (open)](bugs/stolen_server_key_revokes_certificates.md)
+- [A stolen truck key could exhaust its truck's version order](bugs/stolen_key_exhausts_version_order.md)
+- [A stream that reopened during a read-back failed](bugs/reopened_stream_misses_read_back_progress.md)
+- [A stream's listener took one share for each link that strips options](bugs/listener_connections_are_not_coupled.md)
 - [A superseded record closed the only descriptor of a deleted log](bugs/stale_state_loses_deleted_log.md)
 - [A temporary copy with an old date was uploaded before its rename](bugs/part_file_with_old_time_is_uploaded.md)
 - [A torn line of access.log corrupted the next entry](bugs/full_disk_corrupts_next_access_log_entry.md)
+- [A truck with newer credentials reported an old certificate order as rejected](bugs/superseded_certificate_order_stays_rejected.md)
 - [A truck's quota refused repair and handoff copies](bugs/truck_at_quota_blocks_drain.md)
 - [A write stayed blocked after a reset](bugs/plaintext_write_hangs_after_reset.md)
 - [After a power loss, an empty file became the latest version](bugs/power_loss_makes_empty_file_latest.md)
@@ -265,23 +285,29 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [An agent accepted an expired server](bugs/agent_accepts_expired_server.md)
 - [An agent whose clock is far ahead refuses every server (open)](bugs/fast_truck_clock_refuses_servers.md)
 - [An agent's abandoned file replaced a later `send`](bugs/abandoned_file_becomes_latest.md)
+- [An archive copied to the data directory's device cannot be read](bugs/moved_archive_is_unreadable.md)
 - [An archive's second cluster did not recognize it](bugs/second_cluster_is_not_rebuilt.md)
 - [An earlier boot's clock step aged a temporary file](bugs/second_boot_clock_step_uploads_temporary_file.md)
 - [An earlier generation continued a truncated log](bugs/copytruncate_makes_older_log_latest.md)
-- [An early eviction trusts the ETag of an S3 object (open)](bugs/early_eviction_trusts_etag.md)
+- [An early eviction trusted the ETag of an S3 object](bugs/early_eviction_trusts_etag.md)
 - [An empty log used up its deadline](bugs/empty_log_uses_up_deadline.md)
 - [An empty mount point passed for an empty archive](bugs/unmounted_archive_loses_new_upload.md)
 - [An erased truck's file returned with an absent server](bugs/erased_truck_returns_with_absent_server.md)
 - [An erasure by age deleted versions that completed while it ran](bugs/erase_by_age_deletes_new_completion.md)
+- [An erasure stopped before the versions that would have freed space](bugs/full_disk_stops_erasure_before_local_copies.md)
 - [An escaped pattern matched a second file](bugs/request_pattern_matches_escaped_name.md)
 - [An idle stream did not connect over a new link](bugs/idle_stream_misses_new_link.md)
 - [An idle stream failed behind a proxy](bugs/idle_stream_fails_behind_proxy.md)
 - [An object that was corrupted under its ETag counted as a copy](bugs/corrupt_object_counts_as_saved.md)
-- [An observer of the first handshake can join or reset a connection (open)](bugs/handshake_observer_knows_keys.md)
+- [An observer of the first handshake can join or reset a connection (open)](bugs/handshake_observer_joins.md)
 - [An offline truck applied two configurations in reverse](bugs/offline_truck_applies_orders_in_reverse.md)
 - [An old listing replaced one from a fast server clock](bugs/fast_server_clock_restores_old_listing.md)
+- [An old report and listing from a fast clock replaced later ones](bugs/fast_server_clock_restores_old_report.md)
 - [An open or refused log blocked all later logs of its name](bugs/inherited_descriptor_blocks_later_logs.md)
 - [An outage silenced a truck with an exhausted quota](bugs/outage_silences_exhausted_truck.md)
+- [An overtaken upload failed during an outage of less than 60 s](bugs/overtaken_upload_fails_during_outage.md)
+- [An unmount during an erasure left objects](bugs/unmount_during_erasure_leaves_objects.md)
+- [An unmount during an export created a false archive](bugs/unmount_during_export_creates_false_archive.md)
 - [An unwritable state prevented a rollback](bugs/read_only_state_blocks_rollback.md)
 - [An upload reopened below its committed offset](bugs/resume_below_committed_offset.md)
 - [Any cluster replaced a damaged owner object](bugs/damaged_owner_object_changes_owner.md)
@@ -301,45 +327,61 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [No evicted version could be removed after the archive had moved to a plain directory](bugs/remove_fails_after_archive_move.md)
 - [Nothing could be removed from a full archive](bugs/full_archive_blocks_removal.md)
 - [Nothing interrupted a waiting accept()](bugs/listener_accept_cannot_be_interrupted.md)
+- [Old hosts denied newer files while the archive was down](bugs/old_hosts_deny_files_during_archive_outage.md)
+- [Old hosts return stale versions while the archive is down (open)](bugs/old_hosts_return_stale_versions.md)
 - [One agent seed stalled after three of five servers were destroyed](bugs/seed_stalls_with_two_servers_left.md)
-- [One equal byte fails a slow plaintext stream behind a DSS stripper (open)](bugs/plaintext_stream_fails_on_one_equal_byte.md)
+- [One equal byte failed a slow plaintext stream behind a DSS stripper](bugs/plaintext_stream_fails_on_one_equal_byte.md)
 - [One failed write ended a stream's upload](bugs/failed_write_ends_stream_upload.md)
+- [One fast peer clock overrode a correct entry server](bugs/one_fast_peer_clock_postdates_completions.md)
+- [One server's slow clock made new files old enough to erase](bugs/slow_server_clock_erases_new_files.md)
 - [One truck's stalled events delayed the others' retries](bugs/stalled_truck_blocks_other_retries.md)
 - [One truck's stalled events took every slot](bugs/stalled_events_block_other_trucks.md)
 - [One truck's stalled requests stopped every export](bugs/stalled_truck_stops_all_exports.md)
-- [Open: a long read-back fails `send -`](bugs/long_read_back_fails_stream_upload.md)
 - [Packets that the truck's kernel dropped used up a quota](bugs/local_drops_exhaust_quota.md)
 - [Pauses of more than 2 s after a link's rate collapses (partly fixed)](bugs/pause_after_rate_collapse.md)
 - [Periodic writes exhausted the reserve of an idle full disk](bugs/idle_full_disk_exhausts_reserve.md)
 - [Reads between servers expired while their replies were arriving](bugs/slow_peer_link_stops_repair.md)
+- [Records of delivered events exhausted the reserve](bugs/webhook_backlog_exhausts_reserve.md)
 - [Replaced servers blocked readiness](bugs/replaced_servers_block_readiness.md)
-- [Replacement servers that start without \[export\] hide the archive (open)](bugs/cluster_without_export_hides_archive.md)
+- [Replacement servers that started with a wrong prefix hid the archive](bugs/wrong_prefix_hides_archive_from_cluster.md)
+- [Replacement servers that started without [export] hid the archive](bugs/cluster_without_export_hides_archive.md)
 - [Replicas of an unsealed upload returned different bytes](bugs/forked_replicas_return_different_ranges.md)
+- [Servers that do not answer for 30 s make a truck roll back a good configuration (open)](bugs/outage_rolls_back_good_configuration.md)
 - [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
-- [Shares of a cell outside their limits (open)](bugs/shares_outside_their_limits.md)
 - [Slow trucks collapse the throughput of saturated servers (open)](bugs/slow_trucks_collapse_throughput.md)
 - [Ten faults of the console](bugs/console_faults.md)
 - [The archive loses an object between its check and the eviction](bugs/loss_between_check_and_eviction.md)
-- [The durability checker reports the removal of a delayed attempt (open)](bugs/checker_reports_removal_of_delayed_attempt.md)
+- [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
+- [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
+- [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
+- [The durability checker reported the removal of a delayed attempt](bugs/checker_reports_removal_of_delayed_attempt.md)
+- [The first range of a large object of an earlier release waits for all of it (open)](bugs/old_object_delays_first_range.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
 - [The library aborted at the descriptor limit](bugs/library_aborts_at_descriptor_limit.md)
 - [The quota omitted the padding of small commits](bugs/followed_logs_exceed_quota.md)
 - [The scrub compared only the size of an object from release 0.1](bugs/scrub_misses_altered_migrated_object.md)
 - [The scrub exceeded `scrub_rate` after every ETag had changed](bugs/scrub_ignores_rate_after_bucket_copy.md)
 - [The scrub only logged an object that it could not read](bugs/unreadable_object_raises_no_alert.md)
+- [The share of a cell misses its limits on real packets and in six simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
 - [The store that replaced a deleted one was refused at the next start](bugs/second_restart_refuses_new_directory.md)
 - [The udp network ignored denied prefixes behind a NAT](bugs/udp_ignores_denied_prefix.md)
 - [The upgrade from 0.1 marked pending events as delivered](bugs/upgrade_drops_undelivered_events.md)
 - [The upgrade from 0.1 merged another cluster's tombstones](bugs/upgrade_imports_removal_of_other_cluster.md)
+- [Three causes of pauses above 2 s, among them that of seed 1044](bugs/pause_behind_long_records.md)
+- [Three checks of the transport were changed after they had failed](bugs/transport_checks_were_weakened.md)
+- [Three checks that changed before 0.2.0](bugs/review_of_changed_checks.md)
 - [Three kinds of clock steps still gave wrong ages](bugs/reverted_clock_step_postpones_deadline.md)
 - [Tombstones that freed nothing exhausted the reserve](bugs/removals_without_copy_exhaust_reserve.md)
-- [Two names share one object in a case-insensitive archive (open)](bugs/case_insensitive_archive_shares_objects.md)
+- [Two measurements of the fleet benchmark remain unexplained](bugs/unexplained_fleet_measurements.md)
+- [Two names shared one object in a case-insensitive archive](bugs/case_insensitive_archive_shares_objects.md)
 - [Two prefixes filled a disk, and neither upload could finish](bugs/restart_blocks_uploads_permanently.md)
+- [Under jitter, an upload takes most of a cell with a policer or a short queue (partly fixed)](bugs/policer_under_jitter.md)
 - [UploadWriter ignored cancel() during finish()](bugs/writer_ignores_cancel_during_finish.md)
 - [Uploads that were refused during a rebuild blocked their truck for good](bugs/restart_with_archive_blocks_truck_permanently.md)
 - [Uploads were admitted after a failed measurement of the free space](bugs/admission_with_unknown_free_space.md)
 - [Without a quota, one truck could stop all others](bugs/one_truck_fills_a_disk.md)
 - [Wrong clocks and changes of reset_day reset a quota](bugs/quota_resets_with_slow_clock.md)
+- [`add` directly after `drain` was refused for lack of space](bugs/add_after_drain_lacks_space.md)
 - [`ca_file` kept the system's certificates](bugs/ca_file_keeps_system_certificates.md)
 - [`erase`, `remove` and `list` ignored a known loss](bugs/erase_succeeds_on_missing_directory.md)
 - [`fleet configure` accepted an empty list of servers](bugs/configuration_without_servers.md)
@@ -350,16 +392,18 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commit 95
 - [`get --follow --upload-id` missed a newer completion](bugs/follow_by_id_misses_newer_completion.md)
 - [`get --follow` missed a newer completion](bugs/follow_misses_newer_completion.md)
 - [`get --partial` guessed the order of versions from release 0.1](bugs/partial_from_old_release_is_not_newest.md)
-- [`list` can show a size that one disk has, and later less](bugs/listed_size_of_one_disk_falls.md)
-- [agent --once with new state ignores the fleet's configuration (open)](bugs/once_ignores_fleet_configuration.md)
-- [copytruncate without a copy leaves a partial version](bugs/copytruncate_without_copy.md)
+- [`list` showed a size that one disk had, and later less](bugs/listed_size_of_one_disk_falls.md)
+- [agent --once saved closed logs under their rotated names](bugs/once_renames_closed_logs.md)
+- [agent --once with new state ignores the fleet's configuration](bugs/once_ignores_fleet_configuration.md)
+- [copytruncate without a copy leaves a partial version (open)](bugs/copytruncate_without_copy.md)
 - [limits.memory omits connections and open uploads (open)](bugs/resident_memory_exceeds_limit.md)
 - [min_free_space deleted 20 times too many small files](bugs/min_free_space_deletes_too_much.md)
 - [min_free_space deleted files before a new state had its orders](bugs/min_free_space_deletes_before_orders.md)
 - [send hung on an unresponsive mount](bugs/send_hangs_on_blocked_read.md)
 - [send hung with a closed standard input](bugs/send_hangs_with_closed_stdin.md)
+- [send reported a file that was renamed during its upload as absent](bugs/send_reports_renamed_file_as_absent.md)
 - [send saved a file of /proc as empty](bugs/send_saves_proc_file_as_empty.md)
 - [send skipped a file named ++](bugs/send_skips_file_named_plus_plus.md)
-- [send succeeded for a file that changed](bugs/send_succeeds_for_changed_file.md)
 - [send succeeded for a file that changed and was then renamed](bugs/send_succeeds_for_changed_and_renamed_file.md)
+- [send succeeded for a file that changed](bugs/send_succeeds_for_changed_file.md)
 - [send took a name in brackets for a list](bugs/send_splits_bracketed_name.md)

@@ -15,6 +15,7 @@ converge within the upload. The measurements that should limit them are noisy: o
 
 **In the simulation.** Six of 51 cells miss, before and after the [last change](policer_under_jitter.md), but not the same six. One BBR flow (0.56),
 16 CUBIC flows (1.52) and a volatile cell beside BBR (3.13) are in both. Ten seeds are few: one BBR flow leaves 0.67 on 30 others. No
-change was tried for these cells. On the seeds from 7000000, seven cells miss, against five in 0.2.0.
+change was tried for these cells. On the seeds from 7000000, seven cells miss, against five in 0.2.0. The test is close to its limits: a
+change of the record size alone moved one BBR flow between 0.51 and 0.58, and `jitter_20_ms` beside CUBIC between 1.7 and 2.8.
 
 **Tests.** The expected failures `test_stripped_links_take_one_share_on_real_packets` and `test_upload_takes_one_share_of_a_cell`.

@@ -9,6 +9,7 @@ and refuses the same one with a wrong key.
 
 **Why it stays open.** No fix exists for the reset: whoever sees a sequence number can reset any TCP connection. Joins could use keys that
 are exported from TLS, but Linux and 0.2.0 peers would refuse them, and every join would wait for the TLS handshake. That was not built.
-TLS still keeps the observer from reading or altering content, and the pool replaces the connection.
+TLS still keeps the observer from reading or altering content, and the pool replaces the connection. An independent review found
+the argument sound for peers that follow the RFCs.
 
 **Test.** `tests/known_issues/recorded_truck/handshake_observer_joins.py`.
