@@ -101,6 +101,32 @@ def test_backups_keep_the_name_and_order_of_logs_whose_directory_is_deleted(test
     assert agent.fetch_joined_versions("trip/engine.log") == "".join(contents)
 
 
+@pytest.mark.parametrize("name", ["engine.log", "e" * 240 + ".log"], ids=["short", "long"])
+@pytest.mark.parametrize("backup_kind", ["complete", "outdated", "incomplete"])
+def test_restored_backup_has_the_rule_of_its_log(testbed, name, backup_kind):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true},\n'
+                  '        {pattern = "*", on_request = true}]\n')
+    path = agent.spool / name
+    path.write_text("first second")
+    agent.start()
+    wait_until(lambda: agent.fetch_text(name, "--partial"), "the first line")
+    with path.open("a"):
+        path.unlink()
+        assert agent.process.stop() == 0
+    [backup] = agent.spool.glob(".haul-removing-*")
+    expected = "first" if backup_kind == "outdated" else "first second"
+    os.truncate(backup, len(expected))
+    if backup_kind == "incomplete":
+        suffix = "".join(backup.suffixes[-2:])
+        stem = f".haul-removing-incomplete-{name}"[:255 - len(suffix)]
+        backup = backup.rename(agent.spool / (stem + suffix))
+    agent.start()
+    agent.wait_until_empty()
+    if backup_kind != "complete":
+        name = backup.name.removeprefix(".haul-removing-")
+    assert agent.fetch_text(name) == expected
+
+
 def test_once_waits_for_a_closed_rotated_log(testbed):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
     path = agent.spool / "engine.log"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "truck/agent/backup_path.h"
 #include "truck/agent/spool_path.h"
 
 namespace haul::agent {
@@ -20,19 +21,12 @@ bool has_common_prefix(Bytes left, Bytes right) {
   return size > 0 && std::ranges::equal(left.first(size), right.first(size));
 }
 
-// Whether LogBackups has named `path` after `record`.
-bool is_backup_path(const std::string& path, const FileRecord& record) {
-  return path.ends_with(kDeletedLogSuffix) &&
-         get_base_name(path).starts_with(
-             fmt::format("{}.{}-", get_base_name(record.name), record.number));
-}
-
 // Whether a file may continue `record` even without its hashed bytes. Its path must have a suffix
 // like that of "engine.log.1". It was then either copied after a rewrite of the log, or before the
 // last lines; an earlier generation with the same head is neither.
 bool is_evident_copy(const std::string& path, const FileStat& stat, const FileRecord& record) {
   const std::uint64_t hashed_size = record.hashed_state.value_or(Sha256State{}).byte_count;
-  if (is_backup_path(path, record)) return stat.size >= hashed_size;
+  if (is_backup_path(path, record, BackupKind::kComplete)) return stat.size >= hashed_size;
   return path.starts_with(record.name) && get_directory(path) == get_directory(record.name) &&
          (stat.modification_time_ns > record.stat.modification_time_ns || stat.size < hashed_size);
 }
@@ -227,11 +221,14 @@ void FollowedTransfer::identify_file() {
     return;
   }
   file_.is_original = true;
+  const std::optional<std::string> log_name = find_backup_source();
   if (has_record()) {
     erase_provisional_record();
-  } else if (const std::optional<std::string> source_name = find_protected_source();
+  } else if (const auto source_name = log_name ? log_name : find_protected_source();
              source_name || file_.rule->follows || (had_record_ && !is_in_spool())) {
-    context_.store.edit_record(provisional_number_.value()).former_name = source_name.value_or("");
+    FileRecord& record = context_.store.edit_record(provisional_number_.value());
+    record.former_name = source_name.value_or("");
+    record.keeps_former_rule = log_name.has_value();
     context_.instances.release_record(provisional_number_.value());
     context_.store.set_volatile(*provisional_number_, false);
     initialize_record(*std::exchange(provisional_number_, {}));
@@ -240,6 +237,14 @@ void FollowedTransfer::identify_file() {
   }
   had_record_ = true;
   context_.instances.mark_followed(get_record().number);
+}
+
+std::optional<std::string> FollowedTransfer::find_backup_source() const {
+  for (const std::uint64_t number : context_.instances.list_copy_sources(first_path_)) {
+    const FileRecord& record = context_.instances.get_record(number);
+    if (is_backup_path(first_path_, record)) return record.get_rule_name();
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> FollowedTransfer::find_protected_source() const {
@@ -272,7 +277,8 @@ std::vector<std::uint64_t> FollowedTransfer::list_matching_sources() const {
         file_.stat.modification_time_ns < record.first_modification_time_ns) {
       continue;
     }
-    if (is_backup_path(first_path_, record)) return {number};
+    if (is_backup_path(first_path_, record, BackupKind::kIncomplete)) return {};
+    if (is_backup_path(first_path_, record, BackupKind::kComplete)) return {number};
     const std::ptrdiff_t length =
         std::ranges::mismatch(first_path_, record.name).in1 - first_path_.begin();
     if (length > max_length) numbers.clear();

@@ -50,6 +50,8 @@ class FollowedTransfer final : public Transfer {
   void update_rule();
   // Gives the file of a superseded record a new one, under its present path.
   void rename_upload();
+  // The name that selects the rule of the log of which the file is a backup.
+  [[nodiscard]] std::optional<std::string> find_backup_source() const;
   // The name of a log with the file's head, if only that log's rule would keep the file.
   [[nodiscard]] std::optional<std::string> find_protected_source() const;
   void erase_provisional_record();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "truck/agent/backup_path.h"
+
 namespace haul::agent {
 namespace {
 
@@ -45,8 +47,9 @@ bool is_rotated_path(std::string_view path, std::string_view name) {
 
 const Rule& find_log_rule(const RuleSet& rules, const std::string& name, const std::string& path) {
   const Rule& path_rule = rules.find_rule(path);
-  return &path_rule == &rules.default_rule || is_rotated_path(path, name) ? rules.find_rule(name)
-                                                                          : path_rule;
+  return &path_rule == &rules.default_rule || is_rotated_path(path, name) || has_backup_suffix(path)
+             ? rules.find_rule(name)
+             : path_rule;
 }
 
 InstanceTable::InstanceTable(StateStore& store) : store_(store) {
@@ -181,7 +184,8 @@ std::vector<std::uint64_t> InstanceTable::list_unclaimed_predecessors(std::uint6
 std::vector<std::uint64_t> InstanceTable::list_copy_sources(const std::string& path) const {
   std::vector<std::uint64_t> numbers;
   std::ranges::copy_if(followed_numbers_, std::back_inserter(numbers), [&](std::uint64_t number) {
-    return is_rotated_path(path, get_record(number).name);
+    const FileRecord& record = get_record(number);
+    return is_rotated_path(path, record.name) || is_backup_path(path, record);
   });
   return numbers;
 }

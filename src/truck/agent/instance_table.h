@@ -58,7 +58,7 @@ class InstanceTable {
   [[nodiscard]] std::vector<std::uint64_t> list_unclaimed_predecessors(std::uint64_t number) const;
   // A log that was named after `path` was last seen there.
   [[nodiscard]] bool has_log_at_name(const std::string& path) const;
-  // Of the followed files of which `path` could be a rotated copy, oldest first.
+  // Of the followed files of which `path` could be a rotated copy or a backup, oldest first.
   [[nodiscard]] std::vector<std::uint64_t> list_copy_sources(const std::string& path) const;
 
   // Assigns one if the instance has none; the caller syncs it before it is sent. The result is

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "truck/agent/backup_path.h"
 #include "truck/agent/spool_path.h"
 
 namespace haul::agent {
@@ -11,19 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxActiveDirectoryCount = 4;
 constexpr std::size_t kStatCountPerJob = 256;
-
-// Whether `path` ends like the restored backup of a deleted log, with ".N-N-N.deleted".
-bool has_backup_suffix(std::string_view path) {
-  if (!path.ends_with(kDeletedLogSuffix)) return false;
-  path.remove_suffix(kDeletedLogSuffix.size());
-  for (const char separator : {'-', '-', '.'}) {
-    const std::size_t index = path.find_last_not_of("0123456789");
-    if (index == std::string_view::npos || index + 1 == path.size() || path[index] != separator)
-      return false;
-    path = path.substr(0, index);
-  }
-  return true;
-}
 
 }  // namespace
 

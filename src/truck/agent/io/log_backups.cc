@@ -1,10 +1,11 @@
 #include "truck/agent/io/log_backups.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <random>
 
-#include "truck/agent/quarantine.h"
 #include "truck/agent/spool_path.h"
 
 namespace haul::agent {
@@ -19,11 +20,33 @@ bool is_deleted(const OpenLog& log) {
   return !log.file->read_usage().value_or(FileUsage{}).is_linked;
 }
 
+// Also true if that is unknown.
+bool may_be_same_directory(const FileDescriptor& left, const FileDescriptor& right) {
+  struct stat left_stat {};
+  struct stat right_stat {};
+  return ::fstat(left.get(), &left_stat) != 0 || ::fstat(right.get(), &right_stat) != 0 ||
+         (left_stat.st_dev == right_stat.st_dev && left_stat.st_ino == right_stat.st_ino);
+}
+
+bool has_equal_content(SpoolFile& file, SpoolFile& copy, std::uint64_t size) {
+  Buffer expected;
+  Buffer actual;
+  for (std::uint64_t offset = 0; offset < size; offset += expected.size()) {
+    expected.resize(std::min<std::uint64_t>(size - offset, kMebibyte));
+    actual.resize(expected.size());
+    if (file.read(offset, expected) != expected.size() ||
+        copy.read(offset, actual) != actual.size() || actual != expected) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 LogBackups::LogBackups(std::filesystem::path spool_directory)
     : spool_directory_(std::move(spool_directory)),
-      spool_(make_posix_spool({spool_directory_})),
+      spool_(make_posix_spool({.directory = spool_directory_, .close_descriptor = [](auto&&) {}})),
       suffix_(fmt::format("-{}{}", std::random_device()(), kDeletedLogSuffix)) {}
 
 void LogBackups::update_backups(TimePoint now, const std::vector<OpenLog>& logs,
@@ -63,20 +86,35 @@ void LogBackups::finish_backups(const std::vector<OpenLog>& logs) {
     const FileStat stat = log.file->read_stat().value_or(log.stat);
     if (stat.size == 0) continue;
     Backup& backup = backups_[make_backup_path(log)];
-    const bool is_current = !backup.path.empty() && !backup.is_appended &&
-                            stat == backup.copied_stat && spool_->read_stat(backup.path);
-    const Expected<> result = is_current ? Expected<>() : write_backup(log, backup, {});
+    const Expected<> result = finish_backup(log, stat, backup);
     result ? spdlog::info("kept the deleted log {:?} as {:?}", log.name, backup.path)
            : spdlog::error("cannot keep all of the deleted log {:?}: {}", log.name,
                            result.error().message);
   }
 }
 
+// A second copy may not fit, or take too long, so an existing backup is extended first.
+Expected<> LogBackups::finish_backup(const OpenLog& log, const FileStat& stat, Backup& backup) {
+  if (backup.path.empty()) return write_backup(log, backup, {});
+  if (const auto copy = spool_->open_file(backup.path)) {
+    if (!backup.is_appended && stat == backup.copied_stat) return {};
+    // An extension misses a write in the middle of the log.
+    if (extend_copy(spool_directory_, *log.file, backup.path, {}) &&
+        has_equal_content(*log.file, **copy, stat.size)) {
+      return {};
+    }
+  }
+  return write_backup(log, backup, {});
+}
+
+std::string LogBackups::make_backup_name(const OpenLog& log, BackupKind kind) const {
+  return make_hidden_backup_name(
+      log.name, fmt::format(".{}-{}{}", log.record_number.value_or(0), log.stat.inode, suffix_),
+      kind);
+}
+
 std::string LogBackups::make_backup_path(const OpenLog& log) const {
-  return get_directory(log.name) +
-         add_suffix(
-             fmt::format("{}-{}", kQuarantineName, get_base_name(log.name)),
-             fmt::format(".{}-{}{}", log.record_number.value_or(0), log.stat.inode, suffix_));
+  return get_directory(log.name) + make_backup_name(log, BackupKind::kComplete);
 }
 
 // The log's directory may have been deleted with it.
@@ -117,12 +155,14 @@ Expected<> LogBackups::update_backup(const OpenLog& log, Backup& backup,
 
 Expected<> LogBackups::write_backup(const OpenLog& log, Backup& backup,
                                     const std::stop_token& stop_token) {
-  const std::string path = find_existing_directory(log) + get_base_name(make_backup_path(log));
-  // The rest of an interrupted copy must not resemble a rotated log.
-  const std::string temporary_base_name = add_suffix(
-      fmt::format("{}-incomplete-{}", kQuarantineName, get_base_name(log.name)), suffix_);
-  HAUL_TRY(copy_into_spool(spool_directory_, *log.file, path, temporary_base_name, stop_token));
-  if (path != backup.path) remove_backup(backup);
+  const std::string path =
+      find_existing_directory(log) + make_backup_name(log, BackupKind::kComplete);
+  Expected<FileDescriptor> directory =
+      copy_into_spool(spool_directory_, *log.file, path,
+                      make_backup_name(log, BackupKind::kIncomplete), stop_token);
+  HAUL_TRY(directory);
+  if (!may_be_same_directory(*directory, backup.directory)) remove_backup(backup);
+  backup.directory = std::move(*directory);
   backup.path = path;
   backup.is_appended = false;
   return {};
@@ -130,9 +170,10 @@ Expected<> LogBackups::write_backup(const OpenLog& log, Backup& backup,
 
 void LogBackups::remove_backup(Backup& backup) {
   const std::string path = std::exchange(backup.path, {});
+  const FileDescriptor directory = std::exchange(backup.directory, {});
   // After a failure, the next process uploads the backup.
-  if (!path.empty() && spool_->remove_file(path))
-    std::ignore = spool_->sync_directory(get_directory(path));
+  if (!path.empty() && ::unlinkat(directory.get(), get_base_name(path).c_str(), 0) == 0)
+    ::fsync(directory.get());
 }
 
 void LogBackups::remove_obsolete_backups(const std::vector<OpenLog>& logs) {

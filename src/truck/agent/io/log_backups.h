@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "truck/agent/backup_path.h"
 #include "truck/agent/handover.h"
 #include "truck/agent/io/posix_spool.h"
 
@@ -27,7 +28,8 @@ class LogBackups {
 
  private:
   struct Backup {
-    std::string path;  // Empty while there is no copy.
+    std::string path;          // Empty while there is no copy.
+    FileDescriptor directory;  // Of `path`; it may be renamed.
     FileStat copied_stat;
     bool is_appended = false;
     std::uint64_t previous_log_size = 0;
@@ -35,12 +37,14 @@ class LogBackups {
     bool has_warned = false;
   };
 
+  [[nodiscard]] std::string make_backup_name(const OpenLog& log, BackupKind kind) const;
   [[nodiscard]] std::string make_backup_path(const OpenLog& log) const;
   [[nodiscard]] std::string find_existing_directory(const OpenLog& log) const;
   Expected<> update_backup(const OpenLog& log, Backup& backup, std::uint64_t min_free_bytes,
                            const std::stop_token& stop_token);
+  Expected<> finish_backup(const OpenLog& log, const FileStat& stat, Backup& backup);
   Expected<> write_backup(const OpenLog& log, Backup& backup, const std::stop_token& stop_token);
-  void remove_backup(Backup& backup);
+  static void remove_backup(Backup& backup);
   void remove_obsolete_backups(const std::vector<OpenLog>& logs);
 
   std::filesystem::path spool_directory_;

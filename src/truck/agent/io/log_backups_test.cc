@@ -34,7 +34,7 @@ class LogBackupsTest : public testing::Test {
   [[nodiscard]] std::vector<std::string> read_files() const {
     std::vector<std::string> contents;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_)) {
-      if (entry.is_regular_file()) contents.push_back(read_file(entry.path(), kKibibyte).value());
+      if (entry.is_regular_file()) contents.push_back(read_file(entry.path(), kMebibyte).value());
     }
     return contents;
   }
@@ -56,6 +56,37 @@ TEST_F(LogBackupsTest, BackupFollowsTheLogUntilItsTransferEnds) {
   EXPECT_THAT(update_backups(), ElementsAre("first second"));
   writer_.seekp(0) << "a longer replacement";
   EXPECT_THAT(update_backups(), ElementsAre("a longer replacement"));
+  backups_.update_backups(now_, {}, 0);
+  EXPECT_THAT(read_files(), IsEmpty());
+}
+
+TEST_F(LogBackupsTest, FinalBackupExtendsTheExistingCopy) {
+  std::filesystem::remove(directory_ / log_.name);
+  EXPECT_THAT(update_backups(), ElementsAre("first"));
+  std::filesystem::create_hard_link(*std::filesystem::directory_iterator(directory_ / "logs"),
+                                    directory_ / "link");
+  writer_ << " second" << std::flush;
+  backups_.finish_backups({log_});
+  EXPECT_THAT(read_files(), ElementsAre("first second", "first second"));
+}
+
+TEST_F(LogBackupsTest, FinalBackupIncludesAWriteInTheMiddle) {
+  std::filesystem::remove(directory_ / log_.name);
+  const std::string padding(100'000, 'x');
+  writer_ << padding << "old" << padding;
+  EXPECT_EQ(update_backups().size(), 1U);
+  writer_.seekp(100'005) << "new" << padding << "last" << std::flush;
+  backups_.finish_backups({log_});
+  EXPECT_TRUE(read_files() == std::vector{"first" + padding + "new" + padding + "last"});
+}
+
+TEST_F(LogBackupsTest, BackupInARenamedDirectoryIsRemoved) {
+  std::filesystem::remove(directory_ / log_.name);
+  EXPECT_THAT(update_backups(), ElementsAre("first"));
+  std::filesystem::rename(directory_ / "logs", directory_ / "logs.1");
+  std::filesystem::create_directory(directory_ / "logs");
+  EXPECT_THAT(update_backups(), ElementsAre("first"));
+  std::filesystem::rename(directory_ / "logs", directory_ / "logs.2");
   backups_.update_backups(now_, {}, 0);
   EXPECT_THAT(read_files(), IsEmpty());
 }

@@ -253,15 +253,16 @@ std::shared_ptr<SpoolFileSystem> make_posix_spool(PosixSpoolOptions options) {
   return std::make_shared<PosixSpool>(std::move(options));
 }
 
-Expected<> copy_into_spool(const std::filesystem::path& spool_directory, SpoolFile& file,
-                           const std::string& path, const std::string& temporary_base_name,
-                           const std::stop_token& stop_token) {
+Expected<FileDescriptor> copy_into_spool(const std::filesystem::path& spool_directory,
+                                         SpoolFile& file, const std::string& path,
+                                         const std::string& temporary_base_name,
+                                         const std::stop_token& stop_token) {
   const FileDescriptor spool(::open(spool_directory.c_str(), kDirectoryFlags));
   const auto locate_name = [&](const std::string& base_name) {
     return Location{open_beneath(spool.get(), (get_directory(path) + '.').c_str(), kDirectoryFlags),
                     base_name};
   };
-  const Location source = locate_name(temporary_base_name);
+  Location source = locate_name(temporary_base_name);
   const int directory = source.directory.get();
   ::unlinkat(directory, source.base_name.c_str(), 0);
   const FileDescriptor copy(
@@ -272,7 +273,8 @@ Expected<> copy_into_spool(const std::filesystem::path& spool_directory, SpoolFi
     result = make_file_error("create", path);
   if (!result) ::unlinkat(directory, source.base_name.c_str(), 0);
   ::fsync(directory);
-  return result;
+  HAUL_TRY(result);
+  return std::move(source.directory);
 }
 
 Expected<> extend_copy(const std::filesystem::path& spool_directory, SpoolFile& file,

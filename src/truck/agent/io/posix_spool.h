@@ -20,9 +20,11 @@ std::shared_ptr<SpoolFileSystem> make_posix_spool(PosixSpoolOptions options);
 
 // Blocks. Makes a durable copy of `file`, with its modification time, at `path` of the spool.
 // Leaves `path` unchanged if it fails. Until it is complete, the copy has `temporary_base_name`.
-Expected<> copy_into_spool(const std::filesystem::path& spool_directory, SpoolFile& file,
-                           const std::string& path, const std::string& temporary_base_name,
-                           const std::stop_token& stop_token);
+// Returns the open directory of `path`.
+Expected<FileDescriptor> copy_into_spool(const std::filesystem::path& spool_directory,
+                                         SpoolFile& file, const std::string& path,
+                                         const std::string& temporary_base_name,
+                                         const std::stop_token& stop_token);
 // Blocks. Appends the new bytes of `file` to such a copy. Fails if `file` no longer has the first
 // and the last bytes of the copy.
 Expected<> extend_copy(const std::filesystem::path& spool_directory, SpoolFile& file,

@@ -1,0 +1,46 @@
+#include "truck/agent/backup_path.h"
+
+#include "truck/agent/quarantine.h"
+#include "truck/agent/spool_path.h"
+
+namespace haul::agent {
+namespace {
+
+// Empty unless `path` ends with ".N-N-N.deleted".
+std::string_view find_backup_suffix(std::string_view path) {
+  if (!path.ends_with(kDeletedLogSuffix)) return {};
+  std::string_view stem = path.substr(0, path.size() - kDeletedLogSuffix.size());
+  for (const char separator : {'-', '-', '.'}) {
+    const std::size_t index = stem.find_last_not_of("0123456789");
+    if (index == std::string_view::npos || index + 1 == stem.size() || stem[index] != separator)
+      return {};
+    stem = stem.substr(0, index);
+  }
+  return path.substr(stem.size());
+}
+
+}  // namespace
+
+std::string make_hidden_backup_name(std::string_view log_name, std::string_view suffix,
+                                    BackupKind kind) {
+  return add_suffix(
+      fmt::format("{}-{}{}", kQuarantineName, kind == BackupKind::kIncomplete ? "incomplete-" : "",
+                  get_base_name(log_name)),
+      suffix);
+}
+
+bool has_backup_suffix(std::string_view path) { return !find_backup_suffix(path).empty(); }
+
+bool is_backup_path(std::string_view path, const FileRecord& record, BackupKind kind) {
+  const std::string_view suffix = find_backup_suffix(path);
+  return !suffix.empty() && suffix.starts_with(fmt::format(".{}-", record.number)) &&
+         make_hidden_backup_name(record.name, suffix, kind) ==
+             fmt::format("{}-{}", kQuarantineName, get_base_name(path));
+}
+
+bool is_backup_path(std::string_view path, const FileRecord& record) {
+  return is_backup_path(path, record, BackupKind::kComplete) ||
+         is_backup_path(path, record, BackupKind::kIncomplete);
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,20 @@
+// The names of the backups of deleted logs: "engine.log.RECORD-INODE-PROCESS.deleted".
+#pragma once
+
+#include "truck/agent/state.h"
+
+namespace haul::agent {
+
+// An incomplete backup is the remainder of an interrupted copy. It never continues a record.
+enum class BackupKind : std::uint8_t { kComplete, kIncomplete };
+
+// The base name of a backup until a scan restores it. `suffix` is ".N-N-N.deleted".
+std::string make_hidden_backup_name(std::string_view log_name, std::string_view suffix,
+                                    BackupKind kind);
+
+bool has_backup_suffix(std::string_view path);
+// Whether `path` is a restored backup of the log of `record`.
+bool is_backup_path(std::string_view path, const FileRecord& record, BackupKind kind);
+bool is_backup_path(std::string_view path, const FileRecord& record);
+
+}  // namespace haul::agent
