@@ -25,6 +25,10 @@ constexpr Duration kDocumentWaitTime = 1500ms;
 // A new state uploads without its orders if only the control connection fails, since that one
 // tolerates less delay.
 constexpr unsigned kMaxUploadOnlyCount = 120;
+// --once ends after ClientConfig::progress_timeout.
+constexpr unsigned kMaxSingleRunUploadOnlyCount = 40;
+// From this count on, the control connection waits longer for its SYN-ACK.
+constexpr unsigned kLongTimeoutUploadOnlyCount = 10;
 constexpr Duration kInstallationRetryInterval = 1h;
 
 }  // namespace
@@ -155,8 +159,14 @@ void RemoteControl::check_first_subscription() {
 }
 
 void RemoteControl::update_permissions() {
-  const bool is_unknown = channel_ && !context_.store.get_state().truck.has_subscribed &&
-                          upload_only_count_ < kMaxUploadOnlyCount;
+  const bool is_unknown =
+      channel_ && !context_.store.get_state().truck.has_subscribed &&
+      upload_only_count_ <
+          (context_.config.runs_once ? kMaxSingleRunUploadOnlyCount : kMaxUploadOnlyCount);
+  if (channel_) {
+    channel_->set_long_connect_timeout(is_unknown &&
+                                       upload_only_count_ >= kLongTimeoutUploadOnlyCount);
+  }
   const bool is_suspended = trial_.has_suspended_document();
   // A truck that has never been online must still keep its free space.
   context_.may_drop_files =

@@ -8,6 +8,7 @@ namespace haul::control {
 namespace {
 
 constexpr Duration kConnectTimeout = 2500ms;
+constexpr Duration kLongConnectTimeout = 8s;
 constexpr Duration kSynInterval = 1s;
 // Beyond a stall. With the heartbeat interval and two attempts, a lost NAT mapping costs under 45
 // s.
@@ -62,7 +63,7 @@ void Channel::send_message(const upload::ClientMessage& message) {
 
 TimePoint Channel::Session::get_expiry_time() const {
   if (!connection) return kNever;
-  if (connection->is_connecting()) return connection->get_start_time() + kConnectTimeout;
+  if (connection->is_connecting()) return connection->get_start_time() + connect_timeout;
   const TimePoint stall_time = connection->get_stall_time();
   return stall_time == kNever ? kNever : stall_time + kStallTolerance;
 }
@@ -179,7 +180,8 @@ void Channel::start_attempt(TimePoint now) {
   attempt_ = {std::make_unique<upload::Connection>(
                   now, 1, driver_.get_endpoint(), *config_.tls_context, options,
                   driver_.get_random().draw_u64(), static_cast<mptcp::StreamObserver&>(*this)),
-              id, options.server};
+              id, options.server,
+              has_long_connect_timeout_ ? kLongConnectTimeout : kConnectTimeout};
 }
 
 std::vector<SocketAddress> Channel::list_servers(InterfaceId link_id) const {

@@ -31,6 +31,8 @@ class Channel final : public Task, private mptcp::StreamObserver {
   void set_links(const std::map<InterfaceId, LinkCost>& costs);
   // A server is known to be reachable, so no link waits for its backoff.
   void reset_backoff();
+  // Later attempts tolerate a round trip of several seconds, and leave a dead link later.
+  void set_long_connect_timeout(bool is_enabled) { has_long_connect_timeout_ = is_enabled; }
   // Precondition: get_connection() is not null. The message is lost if that connection fails.
   void send_message(const upload::ClientMessage& message);
 
@@ -61,6 +63,7 @@ class Channel final : public Task, private mptcp::StreamObserver {
     std::unique_ptr<upload::Connection> connection;
     InterfaceId link_id = 0;
     SocketAddress server;
+    Duration connect_timeout{};
 
     [[nodiscard]] TimePoint get_expiry_time() const;
   };
@@ -87,6 +90,7 @@ class Channel final : public Task, private mptcp::StreamObserver {
   Session attempt_;
   TimePoint heartbeat_time_;
   TimePoint deadline_;
+  bool has_long_connect_timeout_ = false;
 };
 
 }  // namespace haul::control

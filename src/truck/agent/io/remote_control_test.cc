@@ -278,6 +278,33 @@ TEST_F(RemoteControlTest, NewStateUploadsNothingBeforeItHasItsConfiguration) {
   EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
 }
 
+TEST_F(RemoteControlTest, SingleRunFetchesItsConfigurationDespiteALongRoundTrip) {
+  config_.runs_once = true;
+  start_hosts({upload::make_path(8, 2700ms)});
+  bool has_configuration = false;
+  documents_ = {std::make_shared<upload::TruckDocument>(
+      upload::TruckDocument{{DocumentKind::kFleetConfiguration, 1}, Buffer(100)})};
+  spool_.write_file("other", "content");
+  apply_settings_ = [&](const control::RemoteSettings&, bool) -> Expected<> {
+    has_configuration = true;
+    return {};
+  };
+  start_agent();
+  has_configuration = false;
+  EXPECT_TRUE(run_agent(2min, [this] { return !spool_.has_file("other"); }));
+  EXPECT_TRUE(has_configuration);
+}
+
+TEST_F(RemoteControlTest, SingleRunUploadsIfOnlyTheControlConnectionFails) {
+  config_.runs_once = true;
+  documents_ = {std::make_shared<upload::TruckDocument>(
+      upload::TruckDocument{{DocumentKind::kRequests, 1}, Buffer(100, Buffer::value_type{0xff})})};
+  spool_.write_file("other", "content");
+  start_agent();
+  EXPECT_FALSE(run_agent(30s, [this] { return !spool_.has_file("other"); }));
+  EXPECT_TRUE(run_agent(30s, [this] { return !spool_.has_file("other"); }));
+}
+
 TEST_F(RemoteControlTest, ExhaustedLinkConnectsAgainAfterAnOutageHasUsedItsAllowance) {
   config_.links["link0"].monthly_quota = 1'000'000;
   network_->add_outage(0, {0s, 1min});
