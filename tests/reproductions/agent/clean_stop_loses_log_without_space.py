@@ -1,0 +1,33 @@
+"""A6, docs/agent.md: "A clean stop copies an unsaved deleted log back into the spool".
+
+Steps: the spool has 10 MiB. While the link is down, engine.log grows to 6 MB and is deleted. The
+agent gets SIGTERM and restarts, and the link returns.
+Expected: the whole log is saved. Actual: the copy fails with ENOSPC, and the agent exits 0.
+Control: the spool has 20 MiB.
+"""
+import os
+import time
+
+import harness
+
+CONFIG = 'rule = [{pattern = "*.log", follow = true}]'
+
+harness.run_shell("mount -t tmpfs tmpfs /dev/shm")
+harness.mount_spool(20 if harness.IS_CONTROL else 10)
+harness.add_link()
+harness.start_server()
+agent = harness.start_agent(CONFIG)
+content = harness.append_bytes("spool/engine.log", os.urandom(100_000))
+harness.require_condition(lambda: harness.get_committed_bytes() == 100_000, "the first commit")
+harness.run_shell("ip link set core down")
+content += harness.append_bytes("spool/engine.log", os.urandom(5_900_000))
+os.unlink("spool/engine.log")
+time.sleep(2)
+harness.stop_process(agent)
+harness.run_shell("ip link set core up")
+harness.start_agent(CONFIG)
+later_content = harness.append_bytes("spool/later.bin", os.urandom(1000))
+harness.require_condition(lambda: harness.is_saved(later_content), "the upload of later.bin")
+is_saved = harness.wait_until(lambda: harness.is_saved(content), 20)
+uploads = [(upload["name"], upload["committed_offset"]) for upload in harness.list_uploads()]
+harness.exit_with_result(is_saved, f"{is_saved=}; {agent.returncode=}; {uploads=}")
