@@ -71,6 +71,28 @@ TEST_F(HandoffTest, LostObjectsDoNotBlockTheReplacementOfADeadServer) {
   }
 }
 
+TEST_F(HandoffTest, DamagedOnlyCopyOfUncommittedBytesDoesNotBlockADrain) {
+  const TestFile file = make_test_file("uncommitted", 400'000, 1, "truck-0");
+  const std::vector<std::size_t> replicas = cluster_.get_replicas("truck-0");
+  const ingest::WriterId writer_id = cluster_.open_writer(replicas[0], file);
+  cluster_.run_for(3s);
+  for (const std::size_t rank : {1U, 2U}) cluster_.cut_power(replicas[rank]);
+  cluster_.append_range(writer_id, file, 0, 300'000);
+  cluster_.run_for(1s);
+  cluster_.cut_power(replicas[0]);
+  cluster_.start_server(replicas[0]);
+  ASSERT_EQ(cluster_.find_record(replicas[0], file).copy.get_stored_size(), 300'000U);
+  while (cluster_.read_local_copy(replicas[0], file)) {
+    ASSERT_TRUE(cluster_.get_disk(replicas[0]).flip_bit("data-"));
+  }
+  for (const std::size_t rank : {1U, 2U}) cluster_.start_server(replicas[rank]);
+  cluster_.run_for(10s);
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(replicas[1]).name, false).value());
+  ASSERT_TRUE(cluster_.run_handoff());
+  for (const TestFile& other : files_) EXPECT_TRUE(is_content(cluster_.read_file(0, other), other));
+}
+
 TEST_F(HandoffTest, ReceiverReportsThatItLacksSpace) {
   const TestFile large = make_test_file("large", 20'000'000, 1, "truck-0");
   ASSERT_TRUE(cluster_.upload_file(0, large).is_completed);

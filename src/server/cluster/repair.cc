@@ -179,6 +179,7 @@ void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) 
 void RepairQueue::handle_failure(Position repair, const Error& error) {
   Repair& state = repair->second;
   state.lacks_space = state.attempt->lacks_space();
+  const bool is_forked = state.attempt->is_forked();
   storage::UploadRecord record = std::exchange(state.attempt, nullptr)->get_record();
   if (state.retry_count >= kPersistentErrorRetryCount) state.failure = error.message;
   notify_callbacks(repair, make_unexpected(error));
@@ -200,15 +201,23 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
     repairs_.erase(repair);
   } else if (state.is_from_audit && (is_damaged || error.cause == ErrorCause::kUnavailable) &&
              context_.placement->get_replicas(repair->first.truck).is_gaining(context_.self)) {
-    check_handoff_need(repair, is_damaged);
+    check_handoff_need(repair, is_damaged,
+                       is_conclusive && error.cause == ErrorCause::kDamaged && !is_forked &&
+                           !has_silent_source(repair->first));
   } else {
     retry_repair(repair);
   }
 }
 
+bool RepairQueue::has_silent_source(const VersionKey& key) const {
+  return std::ranges::any_of(context_.placement->get_replicas(key.truck).list_sources(),
+                             [&](ServerId server) { return context_.is_silent(server); });
+}
+
 // The server that is being replaced may have spread the size of bytes that it alone had. Nor does
-// a handoff wait for bytes that are damaged on the replicas that remain.
-void RepairQueue::check_handoff_need(Position repair, bool is_damaged) {
+// a handoff wait for bytes that are damaged on the replicas that remain. With
+// `has_no_intact_source`, no second replica can ever store them, so only the state needs a quorum.
+void RepairQueue::check_handoff_need(Position repair, bool is_damaged, bool has_no_intact_source) {
   auto compare_sizes = [this, key = repair->first](std::uint64_t committed_size) {
     context_.store.find_record(
         key, context_.defer_callback(
@@ -220,7 +229,8 @@ void RepairQueue::check_handoff_need(Position repair, bool is_damaged) {
                    }
                  }));
   };
-  read_version(context_, repair->first, SyncGoal::kBytesWithoutRepair,
+  read_version(context_, repair->first,
+               has_no_intact_source ? SyncGoal::kState : SyncGoal::kBytesWithoutRepair,
                [compare_sizes, is_damaged](const Expected<CommittedVersion, SyncFailure>& version) {
                  if (version) compare_sizes(is_damaged ? 0 : version->size);
                });

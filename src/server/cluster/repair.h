@@ -78,7 +78,8 @@ class RepairQueue {
   void run_step(Position repair);
   void handle_step(Position repair, const RepairAttempt::Step& step);
   void handle_failure(Position repair, const Error& error);
-  void check_handoff_need(Position repair, bool is_damaged);
+  void check_handoff_need(Position repair, bool is_damaged, bool has_no_intact_source);
+  [[nodiscard]] bool has_silent_source(const VersionKey& key) const;
   void notify_callbacks(Position repair, const Expected<>& result);
   void retry_repair(Position repair);
 
