@@ -97,6 +97,8 @@ class Coordinator {
   [[nodiscard]] virtual bool may_replace_cluster(const ArchivedCluster& cluster) const = 0;
   // The disk may be a backup, and neither its peers nor the archive have completed it yet.
   [[nodiscard]] virtual bool may_lack_history() const = 0;
+  // The lower median of this server's wall clock and those of the peers that have sent theirs.
+  [[nodiscard]] virtual std::int64_t estimate_median_unix_seconds() const = 0;
   // While set on any server, no server answers an upload or a query, since "not found" and the
   // order of versions could be wrong.
   virtual void set_rebuilding(bool is_rebuilding) = 0;

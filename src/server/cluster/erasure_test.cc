@@ -33,6 +33,17 @@ class ErasureTest : public ::testing::Test {
   const TestFile file_ = make_test_file("file", 100'000);
 };
 
+TEST(MedianClockTest, OneWrongClockChangesNoEstimate) {
+  for (const std::int64_t offset_seconds : {-90'000, 90'000}) {
+    TestCluster cluster({.first_clock_offset_seconds = offset_seconds});
+    cluster.run_for(1s);
+    const std::int64_t expected = cluster.get_store(1).get_unix_seconds();
+    for (const std::size_t index : {0U, 1U}) {
+      EXPECT_LE(std::abs(cluster.get_node(index).estimate_median_unix_seconds() - expected), 2);
+    }
+  }
+}
+
 TEST(CompletionTimeTest, OneWrongClockDoesNotBackdateACompletion) {
   const auto measure_completion_time = [](std::int64_t offset_seconds, std::size_t entry) {
     TestCluster cluster({.first_clock_offset_seconds = offset_seconds});

@@ -57,6 +57,7 @@ class Node final : public Task, public catalog::Coordinator {
   [[nodiscard]] std::string get_member_tag() const override;
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster& cluster) const override;
   [[nodiscard]] bool may_lack_history() const override;
+  [[nodiscard]] std::int64_t estimate_median_unix_seconds() const override;
   void set_rebuilding(bool is_rebuilding) override;
 
   // Thread-safe. See ingest::RouteFinder.

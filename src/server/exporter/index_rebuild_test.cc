@@ -279,6 +279,15 @@ TEST_F(RebuildTest, AMemberThatExportsNothingSkipsOldManifests) {
   EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
 }
 
+TEST_F(RebuildTest, ManifestSequenceFollowsTheMedianIfTheOwnClockIsSlow) {
+  const auto export_sequence = [&](const std::string& name) {
+    return get_record(export_file(make_test_file(name, 100))).state.manifest.value().sequence;
+  };
+  const std::uint64_t median_seconds = export_sequence("first") / 1000 + 90'000;
+  coordinator_->median_unix_seconds = static_cast<std::int64_t>(median_seconds);
+  EXPECT_EQ(export_sequence("second") / 1000, median_seconds);
+}
+
 TEST_F(RebuildTest, OnlyARequiredManifestIsAwaitedFromColdStorage) {
   export_file(make_test_file("log", 100));
   bucket_.replace_object(kFormat1ManifestDirectory + std::string("000/0"), {1});

@@ -67,9 +67,12 @@ void ManifestWriter::advance_last_key(const storage::UploadRecord& record) {
 void ManifestWriter::advance_sequence() {
   next_advance_time_ = context_.jobs.get_time() + kLastKeyAdvanceInterval;
   const Buffer last_key = context_.store.get_metadata(kLastManifestKey);
+  // Restored replicas skip the manifests far below their last key, so a slow clock must not set it.
+  const std::int64_t unix_seconds = std::max<std::int64_t>(
+      {context_.store.get_unix_seconds(), context_.coordinator.estimate_median_unix_seconds(), 0});
   last_sequence_ = std::max<std::uint64_t>(
       std::max(last_sequence_, get_manifest_sequence(to_string_view(last_key))) + 1,
-      std::max<std::int64_t>(context_.store.get_unix_seconds(), 0) * 1000);
+      static_cast<std::uint64_t>(unix_seconds) * 1000);
 }
 
 // If this is lost, the next start only reads the manifest again.

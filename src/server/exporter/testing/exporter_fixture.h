@@ -35,12 +35,16 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return false;
   }
   [[nodiscard]] bool may_lack_history() const override { return false; }
+  [[nodiscard]] std::int64_t estimate_median_unix_seconds() const override {
+    return median_unix_seconds;
+  }
   void set_rebuilding(bool value) override { is_rebuilding = value; }
 
   std::map<upload::VersionKey, storage::UploadState> peer_states;
   std::uint64_t max_committed_size = UINT64_MAX;
   std::optional<std::size_t> rank = 0;
   catalog::ClusterId id{1};
+  std::int64_t median_unix_seconds = 0;
   bool is_id_known = true;
   bool has_read_quorum = true;
   bool is_rebuilding = false;
