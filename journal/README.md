@@ -134,6 +134,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A brief read error lowered the resume offset](bugs/brief_read_error_ends_stream_upload.md)
 - [A change of reset_day reset a quota](bugs/quota_resets_when_reset_day_changes.md)
 - [A clean stop loses a deleted log that is larger than the free space (open)](bugs/clean_stop_loses_log_without_space.md)
+- [A clean stop truncated a deleted log that had a backup](bugs/clean_stop_truncates_backed_up_log.md)
 - [A clock step between two runs aged a temporary file](bugs/clock_step_between_runs_uploads_temporary_file.md)
 - [A closed stream discarded bytes that had arrived](bugs/closed_stream_discards_received_bytes.md)
 - [A cluster created a new id in an empty mount point](bugs/unmounted_archive_hides_cluster_files.md)
@@ -234,6 +235,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A restart ended running uploads while the server read the manifests](bugs/restart_with_archive_ends_stream_upload.md)
 - [A restart reset a quota that had a remote reset_day](bugs/quota_resets_with_remote_reset_day.md)
 - [A restarted single server exported nothing to a shared archive](bugs/shared_archive_stops_exports_after_restart.md)
+- [A restored backup ignored the rule of its log](bugs/restored_backup_ignores_link_rule.md)
 - [A return to an earlier copy of the data directories passed for a restart](bugs/previous_data_directory_denies_saved_files.md)
 - [A reused host that was killed after its refill blocked `list`](bugs/killed_reused_host_blocks_listing.md)
 - [A reused log file ranked below its predecessor](bugs/recycled_log_makes_older_content_latest.md)
@@ -256,6 +258,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server on a backup reused ordinals while the archive was down](bugs/restored_server_loses_new_upload.md)
 - [A server that refused every upload and query was ready](bugs/minority_server_stays_ready.md)
 - [A short outage of the archive ended an idle stream's upload](bugs/archive_outage_ends_idle_stream_upload.md)
+- [A slow clock hid a server's manifests from restored replicas](bugs/slow_clock_hides_manifest_from_restore.md)
 - [A slow disk made a rotated log expendable](bugs/slow_disk_makes_rotated_log_expendable.md)
 - [A slow reader failed a stream](bugs/pipe_fails_with_slow_reader.md)
 - [A slow truck could not replace a damaged extent](bugs/slow_truck_cannot_repair_extent.md)
@@ -353,6 +356,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The archive loses an object between its check and the eviction](bugs/loss_between_check_and_eviction.md)
 - [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
+- [The damaged only copy of uncommitted bytes blocked a handoff](bugs/damaged_uncommitted_copy_blocks_handoff.md)
 - [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
 - [The durability checker reported the removal of a delayed attempt](bugs/checker_reports_removal_of_delayed_attempt.md)
 - [The first range of a large object of an earlier release waits for all of it (open)](bugs/old_object_delays_first_range.md)
@@ -393,6 +397,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`get --follow` missed a newer completion](bugs/follow_misses_newer_completion.md)
 - [`get --partial` guessed the order of versions from release 0.1](bugs/partial_from_old_release_is_not_newest.md)
 - [`list` showed a size that one disk had, and later less](bugs/listed_size_of_one_disk_falls.md)
+- [agent --once never uploaded if only its control connection failed](bugs/once_never_uploads_without_control_connection.md)
 - [agent --once saved closed logs under their rotated names](bugs/once_renames_closed_logs.md)
 - [agent --once with new state ignores the fleet's configuration](bugs/once_ignores_fleet_configuration.md)
 - [copytruncate without a copy leaves a partial version (open)](bugs/copytruncate_without_copy.md)
