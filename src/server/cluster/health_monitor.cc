@@ -29,7 +29,7 @@ std::string describe_minority(const ClusterMap& map, const HealthMonitor& health
   std::size_t voter_count = 0;
   std::size_t down_count = 0;
   for (const ServerEntry& server : map.servers) {
-    if (server.state == ServerState::kDrained || server.state == ServerState::kLost) continue;
+    if (!server.is_voter()) continue;
     ++voter_count;
     down_count += health.is_down(compute_server_id(server.name)) ? 1 : 0;
   }

@@ -51,6 +51,10 @@ struct ServerEntry {
   [[nodiscard]] bool is_member() const {
     return state == ServerState::kActive || state == ServerState::kJoining;
   }
+  // Counts for a majority of the servers.
+  [[nodiscard]] bool is_voter() const {
+    return state != ServerState::kDrained && state != ServerState::kLost;
+  }
   bool operator==(const ServerEntry&) const = default;
 };
 
