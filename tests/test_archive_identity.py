@@ -260,6 +260,45 @@ def test_an_unreadable_manifest_stops_no_export_after_a_restart(testbed):
     tier.wait_for_metric("stored_bytes", 0)
 
 
+def start_on_new_hosts(testbed, tier, config):
+    tier.kill()
+    for marker_path in testbed.directory.rglob(".data-directory-*"):
+        marker_path.unlink()
+    tier.config_path.write_text(config)
+    start_on_empty_disks(tier)
+    wait_for_readiness(tier)
+
+
+def test_one_server_with_an_outdated_prefix_does_not_suspend_the_cluster(testbed):
+    config = make_config(S3Stub(testbed))
+    trial_config = config + 'prefix = "trial"\n'
+    tier = IngestTier(testbed, trial_config, 3)
+    export_files(tier, {"trial": 1000})
+    start_on_new_hosts(testbed, tier, config + 'prefix = "production"\n')
+    files = export_files(tier, {"clip": 1000})
+    tier.wait_for_metric("exported_uploads", 3)
+    server = tier.servers[2]
+    server.process.kill()
+    tier.config_path.write_text(trial_config)
+    server.start()
+    wait_until(lambda: "names another cluster" in str(read_status(server)), "the ownership warning")
+    check_downloads(tier.servers[0], files)
+
+
+def test_failing_listings_stop_no_export_after_a_restart(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), 3)
+    wait_for_readiness(tier)
+    export_files(tier, {"first": 1000})
+    tier.wait_for_metric("exported_uploads", 3)
+    tier.kill()
+    stub.intercept_request = lambda request: (
+        make_error(503, "SlowDown") if "list-type" in request.query else None)
+    tier.start()
+    tier.send_files(write_files(testbed, {"later": 1000}))
+    tier.wait_for_metric("stored_bytes", 0)
+
+
 @pytest.mark.parametrize("keeps_new_id, has_wrong_prefix",
                          [(False, False), (True, False), (False, True)])
 def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(
@@ -268,15 +307,7 @@ def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(
     tier = IngestTier(testbed, config, 3)
     files = export_files(tier, {"clip": 1000})
 
-    def start_on_new_hosts(config):
-        tier.kill()
-        for marker_path in testbed.directory.rglob(".data-directory-*"):
-            marker_path.unlink()
-        tier.config_path.write_text(config)
-        start_on_empty_disks(tier)
-        wait_for_readiness(tier)
-
-    start_on_new_hosts(config + 'prefix = "wrong"\n' if has_wrong_prefix else "")
+    start_on_new_hosts(testbed, tier, config + 'prefix = "wrong"\n' if has_wrong_prefix else "")
     tier.kill()
     tier.config_path.write_text(config)
     for server in tier.servers:
@@ -293,7 +324,7 @@ def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(
         tier.restart_with_config(config.replace("[export]\n", f"[export]\n{match[0]}\n"))
         files = export_files(tier, {"other": 1000})
     else:
-        start_on_new_hosts(config)
+        start_on_new_hosts(testbed, tier, config)
     check_downloads(tier.servers[0], files)
 
 

@@ -6,8 +6,13 @@
 
 **Cause.** A member no longer compared its cluster id with the archive once it had finished a pass, even over another archive.
 
-**Fix.** It compares at every start.
+**Fix.** It compares at every start until it also has a complete upload.
 
-**Cost.** A few listings at each start of a member.
+**Failed attempt.** Comparing at every start [suspended a cluster](one_wrong_prefix_suspends_cluster.md) and
+[stopped exports](failing_listing_stops_exports.md).
+
+**Cost.** A few listings at each start of a member without uploads.
+
+**What remains.** Replacements that have completed an upload under the wrong prefix continue as a new cluster after its correction.
 
 **Test.** `test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file[False-True]`.

@@ -1,6 +1,7 @@
 #include "server/exporter/archive_monitor.h"
 
 #include "server/exporter/archive_owner.h"
+#include "server/exporter/manifest_writer.h"
 #include "server/exporter/object_write.h"
 
 namespace haul::exporter {
@@ -9,6 +10,13 @@ namespace {
 constexpr Duration kCheckInterval = 2s;
 // Set in the store's metadata once the target has been external.
 constexpr const char* kWasExternalKey = "export_was_external";
+
+// kLastManifestKey alone is no evidence, since a pass over an empty, wrong archive sets it too.
+bool has_archive_history(const Context& context) {
+  const storage::StorageStatistics statistics = context.store.get_statistics();
+  return statistics.complete_upload_count > 0 &&
+         !context.store.get_metadata(kLastManifestKey).empty();
+}
 
 }  // namespace
 
@@ -53,7 +61,7 @@ void ArchiveMonitor::handle_external_check(const Expected<>& result) {
 
 // Replacement servers that first ran with no archive, or another, have created a different id.
 void ArchiveMonitor::check_identity(bool may_create_owner) {
-  if (context_.is_single_server ||
+  if (context_.is_single_server || has_archive_history(context_) ||
       context_.config.cluster_id == context_.coordinator.get_cluster_id()) {
     return start_claim(may_create_owner);
   }
