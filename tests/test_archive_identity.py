@@ -187,9 +187,9 @@ def find_restart_evidence(server):
     return path
 
 
-def prepare_return_to_old_hosts(testbed, tier):
+def prepare_return_to_old_hosts(testbed, tier, removes_files=False):
     """Leaves the servers stopped. Returns the files that other hosts have exported meanwhile."""
-    export_files(tier, {"first": 1000})
+    first_files = export_files(tier, {"first": 1000})
     evidence_paths = [find_restart_evidence(server) for server in tier.servers]
     tier.kill()
     evidence = {path: path.read_bytes() for path in evidence_paths}
@@ -197,6 +197,9 @@ def prepare_return_to_old_hosts(testbed, tier):
                for server in tier.servers]
     tier.start()
     files = export_files(tier, {"later": 1000})
+    if removes_files:
+        for removed_files in (first_files, files):
+            assert remove_file(tier.servers[0], removed_files).returncode == 0
     tier.kill()
     for server, backup, path in zip(tier.servers, backups, evidence_paths):
         shutil.rmtree(server.data_directory)
@@ -231,6 +234,24 @@ def test_old_hosts_deny_no_file_while_the_archive_is_down(testbed, server_count)
     stub.intercept_request = lambda request: None
     wait_for_archive_check(tier)
     check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_old_hosts_keep_a_removed_file_that_was_sent_again(testbed, server_count):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    files = prepare_return_to_old_hosts(testbed, tier, removes_files=True)
+    stub.intercept_request = lambda request: make_error(503, "SlowDown")
+    time.sleep(1)  # Completion times have a resolution of 1 s.
+    tier.start()
+    tier.send_files(files)
+    tier.kill()
+    stub.intercept_request = lambda request: None
+    tier.start()
+    wait_for_archive_check(tier)
+    wait_for_eviction(tier)
+    check_downloads(tier.servers[0], files)
+    assert run_get(tier.servers[0], "first").returncode == 3
 
 
 def test_a_restarted_cluster_accepts_uploads_while_the_archive_is_down(testbed):

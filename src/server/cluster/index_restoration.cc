@@ -23,6 +23,29 @@ bool includes_history(const UploadState& local, const UploadState& archived) {
          (local.is_removed() || local.get_known_size() >= archived.get_known_size());
 }
 
+// True if `local` completed, after every completion in `archived`, with an ordinal that other hosts
+// had used. A merge would apply their tombstone, or their export record, to the later upload.
+bool has_reused_ordinal(const UploadState& local, const UploadState& archived) {
+  if (!local.is_complete()) return false;
+  const storage::Completion& latest = local.completions.back();
+  return latest.attempt.migrated_generation == 0 && latest.attempt <= archived.latest_attempt &&
+         std::ranges::all_of(archived.completions, [&](const storage::Completion& completion) {
+           return completion.unix_seconds < latest.unix_seconds;
+         });
+}
+
+// Reads a quorum first, since this replica may have missed the later upload.
+void commit_unknown_version(Context& context, const catalog::Version& version,
+                            const Callback<>& callback) {
+  auto commit_version = [&context, version,
+                         callback](const Expected<CommittedVersion, SyncFailure>& committed) {
+    if (!committed) return callback(make_unexpected(committed.error().error));
+    if (has_reused_ordinal(committed->state, version.state)) return callback({});
+    commit_state(context, version.key, version.state, callback);
+  };
+  read_version(context, version.key, SyncGoal::kState, std::move(commit_version));
+}
+
 }  // namespace
 
 // The replicas of other trucks read the same manifests.
@@ -34,11 +57,12 @@ void IndexRestoration::check_archived_version(const catalog::Version& version,
   }
   auto compare_record = [this, version, callback](const Expected<storage::UploadRecord>& record) {
     if (record && includes_state(record->state, version.state)) return callback({});
-    const bool is_known = record && includes_history(record->state, version.state);
+    if (record && has_reused_ordinal(record->state, version.state)) return callback({});
+    if (!record || !includes_history(record->state, version.state)) {
+      return commit_unknown_version(context_, version, callback);
+    }
     commit_state(context_, version.key, version.state,
-                 [is_known, callback](const Expected<>& result) {
-                   callback(is_known ? Expected<>() : result);
-                 });
+                 [callback](const Expected<>&) { callback({}); });
   };
   context_.store.find_record(version.key, context_.defer_callback(std::move(compare_record)));
 }

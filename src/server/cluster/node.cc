@@ -69,7 +69,10 @@ void Node::commit_state(VersionKey key, UploadState state, Callback<> callback) 
 }
 
 void Node::restore_state(VersionKey key, UploadState state, Callback<> callback) {
-  if (components_->is_rebuild_requested || may_lack_history() || components_->metadata.is_blank()) {
+  // A single server also requests a rebuild for the archive check after a plain restart.
+  const bool is_cluster_rebuild =
+      components_->is_rebuild_requested && !components_->context.config.is_single;
+  if (is_cluster_rebuild || may_lack_history() || components_->metadata.is_blank()) {
     return commit_state(std::move(key), std::move(state), std::move(callback));
   }
   components_->context.post_event([this,
