@@ -72,8 +72,12 @@ IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
             .only_compares_format1 = true};
   }
   if (context_.is_single_server || !is_pass_required()) return {.last_key = last_key};
-  const std::uint64_t sequence =
-      std::max(get_manifest_sequence(last_key), kMaxClockSkewMilliseconds);
+  std::uint64_t sequence = get_manifest_sequence(last_key);
+  // A server that has not read the manifests of a fast clock writes its own below them.
+  if (const Buffer key = context_.store.get_metadata(kMedianManifestKey); !key.empty()) {
+    sequence = std::min(sequence, get_manifest_sequence(to_string_view(key)));
+  }
+  sequence = std::max(sequence, kMaxClockSkewMilliseconds);
   return {.last_key =
               make_manifest_key(*context_.read_layout, sequence - kMaxClockSkewMilliseconds, {})};
 }
@@ -188,8 +192,7 @@ void IndexRebuild::finish_pass() {
   const std::string last_key =
       std::max(pass.last_format2_key, context_.read_layout->get_manifest_prefix());
   if (pass.damaged_keys.empty() && last_key > get_last_manifest_key()) {
-    context_.store.put_metadata(kLastManifestKey, {last_key.begin(), last_key.end()},
-                                [](const Expected<>&) {});
+    store_last_manifest_key(context_, *context_.read_layout, last_key);
   }
   grace_end_ = kNever;
   is_full_pass_required_ = false;

@@ -288,6 +288,33 @@ TEST_F(RebuildTest, ManifestSequenceFollowsTheMedianIfTheOwnClockIsSlow) {
   EXPECT_EQ(export_sequence("second") / 1000, median_seconds);
 }
 
+TEST_F(RebuildTest, RestoreStartsAtTheMedianTimeIfTheLastKeyWasAhead) {
+  const TestFile first = export_file(make_test_file("first", 100));
+  const std::uint64_t sequence = get_record(first).state.manifest.value().sequence;
+  std::int64_t restore_seconds = static_cast<std::int64_t>(sequence / 1000) + 90'000;
+  const auto count_restored_entries = [&] {
+    restart_server();
+    coordinator_->is_history_unverified = true;
+    // The median at the time of the restore has reached the last key.
+    coordinator_->median_unix_seconds = restore_seconds;
+    restore_index(catalog::RestoreScope::kRecent);
+    coordinator_->is_history_unverified = false;
+    return exporter_->get_statistics().restored_manifest_count;
+  };
+  const auto entries_per_file = count_restored_entries();
+  ASSERT_GT(entries_per_file, 0U);
+
+  coordinator_->median_unix_seconds = static_cast<std::int64_t>(sequence / 1000);
+  run_for(10min);
+  export_file(make_test_file("ahead_of_median", 100));
+  EXPECT_EQ(count_restored_entries(), 2 * entries_per_file);
+
+  restore_seconds += 90'000;
+  coordinator_->median_unix_seconds = restore_seconds;
+  export_file(make_test_file("at_median", 100));
+  EXPECT_EQ(count_restored_entries(), entries_per_file);
+}
+
 TEST_F(RebuildTest, OnlyARequiredManifestIsAwaitedFromColdStorage) {
   export_file(make_test_file("log", 100));
   bucket_.replace_object(kFormat1ManifestDirectory + std::string("000/0"), {1});

@@ -10,8 +10,25 @@ namespace {
 constexpr std::size_t kFullEntryCount = 64;
 constexpr Duration kManifestInterval = 100ms;
 constexpr Duration kLastKeyAdvanceInterval = 10s;
+// Covers the error of the median's estimate.
+constexpr std::uint64_t kMaxSequenceLeadMilliseconds = 5'000;
 
 }  // namespace
+
+void store_last_manifest_key(Context& context, const KeyLayout& layout, const std::string& key) {
+  const auto put_value = [&](const char* name, const std::string& value) {
+    context.store.put_metadata(name, {value.begin(), value.end()}, [](const Expected<>&) {});
+  };
+  put_value(kLastManifestKey, key);
+  const std::int64_t median_seconds =
+      std::max<std::int64_t>(context.coordinator.estimate_median_unix_seconds(), 0);
+  const std::uint64_t median_sequence = static_cast<std::uint64_t>(median_seconds) * 1000;
+  if (get_manifest_sequence(key) > median_sequence + kMaxSequenceLeadMilliseconds) {
+    put_value(kMedianManifestKey, make_manifest_key(layout, median_sequence, {}));
+  } else if (!context.store.get_metadata(kMedianManifestKey).empty()) {
+    put_value(kMedianManifestKey, "");
+  }
+}
 
 void ManifestWriter::write_entry(catalog::Version version, EntryCallback callback) {
   // A webhook that is configured later must not receive the whole archive after a rebuild.
@@ -40,17 +57,17 @@ void ManifestWriter::process(TimePoint now) {
   next_write_time_ = now + kManifestInterval;
   advance_sequence();
   const Payload payload = Payload::create(duplicate_entries(batch.manifest));
-  const std::string key =
-      make_manifest_key({*context_.coordinator.get_cluster_id()}, last_sequence_, payload.sha256);
+  const KeyLayout layout{*context_.coordinator.get_cluster_id()};
+  const std::string key = make_manifest_key(layout, last_sequence_, payload.sha256);
   store_metadata(context_, key, payload,
-                 [this, key, sha256 = payload.sha256,
+                 [this, layout, key, sha256 = payload.sha256,
                   callbacks = std::move(batch.callbacks)](const auto& result) {
                    is_writing_ = false;
                    for (const auto& [revision, callback] : callbacks) {
                      const storage::ManifestReference reference{revision, last_sequence_, sha256};
                      callback(result.map([&](const StoredObject&) { return reference; }));
                    }
-                   if (result) save_last_key(key);
+                   if (result) save_last_key(layout, key);
                  });
 }
 
@@ -61,7 +78,7 @@ void ManifestWriter::advance_last_key(const storage::UploadRecord& record) {
     return;
   }
   advance_sequence();
-  save_last_key(make_manifest_key(*context_.layout, last_sequence_, {}));
+  save_last_key(*context_.layout, make_manifest_key(*context_.layout, last_sequence_, {}));
 }
 
 void ManifestWriter::advance_sequence() {
@@ -75,10 +92,9 @@ void ManifestWriter::advance_sequence() {
       static_cast<std::uint64_t>(unix_seconds) * 1000);
 }
 
-// If this is lost, the next start only reads the manifest again.
-void ManifestWriter::save_last_key(const std::string& key) {
+void ManifestWriter::save_last_key(const KeyLayout& layout, const std::string& key) {
   if (!context_.is_index_complete || context_.coordinator.may_lack_history()) return;
-  context_.store.put_metadata(kLastManifestKey, {key.begin(), key.end()}, [](const Expected<>&) {});
+  store_last_manifest_key(context_, layout, key);
 }
 
 }  // namespace haul::exporter

@@ -7,6 +7,12 @@ namespace haul::exporter {
 
 // The store's metadata holds the key of the last manifest that this disk has written or restored.
 inline constexpr const char* kLastManifestKey = "export_last_manifest";
+// A key with the median clock's time at which kLastManifestKey was stored. It exists only while a
+// fast clock has put kLastManifestKey ahead of that time.
+inline constexpr const char* kMedianManifestKey = "export_median_manifest";
+
+// Updates both atomically. If this is lost, the next start only reads manifests again.
+void store_last_manifest_key(Context& context, const KeyLayout& layout, const std::string& key);
 
 // Writes one manifest at a time, with ascending keys. Callers limit their waiting entries.
 class ManifestWriter final : public Task {
@@ -32,7 +38,7 @@ class ManifestWriter final : public Task {
   };
 
   void advance_sequence();
-  void save_last_key(const std::string& key);
+  void save_last_key(const KeyLayout& layout, const std::string& key);
 
   Context& context_;
   std::deque<Batch> batches_;

@@ -34,7 +34,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster&) const override {
     return false;
   }
-  [[nodiscard]] bool may_lack_history() const override { return false; }
+  [[nodiscard]] bool may_lack_history() const override { return is_history_unverified; }
   [[nodiscard]] std::int64_t estimate_median_unix_seconds() const override {
     return median_unix_seconds;
   }
@@ -45,6 +45,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   std::optional<std::size_t> rank = 0;
   catalog::ClusterId id{1};
   std::int64_t median_unix_seconds = 0;
+  bool is_history_unverified = false;
   bool is_id_known = true;
   bool has_read_quorum = true;
   bool is_rebuilding = false;
