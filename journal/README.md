@@ -143,6 +143,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A cluster that returned to its old hosts denied newer files](bugs/old_hosts_deny_saved_files.md)
 - [A cluster whose directories were deleted called saved files absent](bugs/deleted_directories_give_not_found.md)
 - [A completion's time changed after its manifest was written](bugs/completion_time_differs.md)
+- [A confirmed configuration did not appear in `fleet status` (open)](bugs/confirmed_configuration_is_not_shown.md)
 - [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
@@ -157,6 +158,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A file that release 0.1 had resumed could never be deleted](bugs/erase_keeps_file_resumed_under_old_release.md)
 - [A followed log ignored a new on_request rule](bugs/on_request_ignored_for_followed_log.md)
 - [A forged DATA_ACK went unnoticed on a connection with one path](bugs/forged_data_ack_on_one_path.md)
+- [A formerly fast clock hid a drained server's manifest from restored replicas](bugs/fast_clock_hides_manifest_from_restore.md)
 - [A full archive stopped a server after the upgrade from 0.1](bugs/upgrade_with_full_archive_stops_service.md)
 - [A full disk spent its reserve on refused uploads](bugs/full_disk_refuses_removal.md)
 - [A full replica and a restart ended a stream's upload](bugs/full_replica_ends_stream_upload.md)
@@ -210,6 +212,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A read-only file system failed every read](bugs/read_only_file_system_fails_reads.md)
 - [A reader never noticed a dead listener behind a proxy](bugs/stream_reader_hangs_behind_proxy.md)
 - [A rebuild drops an event that release 0.1 had not delivered](bugs/rebuild_drops_migrated_event.md)
+- [A rebuild loses a file that was sent again to old hosts (open)](bugs/rebuild_loses_file_sent_again_to_old_hosts.md)
 - [A rebuild skipped a damaged manifest](bugs/damaged_manifest_gives_false_absent.md)
 - [A refused log blocked all later logs of its name](bugs/refused_log_blocks_later_logs.md)
 - [A reload discarded the unsent bytes of a deleted log](bugs/reload_loses_rotated_log.md)
@@ -301,6 +304,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An escaped pattern matched a second file](bugs/request_pattern_matches_escaped_name.md)
 - [An idle stream did not connect over a new link](bugs/idle_stream_misses_new_link.md)
 - [An idle stream failed behind a proxy](bugs/idle_stream_fails_behind_proxy.md)
+- [An object remained after a successful removal (open)](bugs/removed_version_keeps_object.md)
 - [An object that was corrupted under its ETag counted as a copy](bugs/corrupt_object_counts_as_saved.md)
 - [An observer of the first handshake can join or reset a connection (open)](bugs/handshake_observer_joins.md)
 - [An offline truck applied two configurations in reverse](bugs/offline_truck_applies_orders_in_reverse.md)
@@ -325,17 +329,20 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Entries were lost after access.log was replaced](bugs/replaced_access_log_loses_entries.md)
 - [Erasure keeps names, sizes and hashes (open)](bugs/erasure_keeps_names.md)
 - [Erasure left the batches of release 0.1's crashes](bugs/erasure_leaves_crashed_batches.md)
+- [Failing listings stopped exports after a restart](bugs/failing_listing_stops_exports.md)
 - [Lists of trucks omitted what only silent servers knew](bugs/truck_list_omits_silent_servers.md)
 - [New content of a truncated log inherited its expired deadline](bugs/copytruncate_keeps_expired_deadline.md)
 - [No evicted version could be removed after the archive had moved to a plain directory](bugs/remove_fails_after_archive_move.md)
 - [Nothing could be removed from a full archive](bugs/full_archive_blocks_removal.md)
 - [Nothing interrupted a waiting accept()](bugs/listener_accept_cannot_be_interrupted.md)
 - [Old hosts denied newer files while the archive was down](bugs/old_hosts_deny_files_during_archive_outage.md)
+- [Old hosts lost a file that was sent again while the archive was down](bugs/old_hosts_lose_file_sent_again.md)
 - [Old hosts return stale versions while the archive is down (open)](bugs/old_hosts_return_stale_versions.md)
 - [One agent seed stalled after three of five servers were destroyed](bugs/seed_stalls_with_two_servers_left.md)
 - [One equal byte failed a slow plaintext stream behind a DSS stripper](bugs/plaintext_stream_fails_on_one_equal_byte.md)
 - [One failed write ended a stream's upload](bugs/failed_write_ends_stream_upload.md)
 - [One fast peer clock overrode a correct entry server](bugs/one_fast_peer_clock_postdates_completions.md)
+- [One server with an outdated prefix suspended the cluster](bugs/one_wrong_prefix_suspends_cluster.md)
 - [One server's slow clock made new files old enough to erase](bugs/slow_server_clock_erases_new_files.md)
 - [One truck's stalled events delayed the others' retries](bugs/stalled_truck_blocks_other_retries.md)
 - [One truck's stalled events took every slot](bugs/stalled_events_block_other_trucks.md)

@@ -1,37 +1,0 @@
-# A clock that was once fast hides manifests from restored replicas (open)
-
-**Found by** a sweep of new seeds, `haul stress cluster --seed 93004390` at 2dd85a2.
-
-**How it showed.** After every disk was restored from a backup, `get` answered "not found" for a version that had been saved, exported and
-evicted since the backup. The agent had deleted its file. The fault is in the product, not in the simulation.
-
-**Cause.** A manifest's sequence is the larger of the time in milliseconds and the successor of the last one that its writer wrote or read.
-A restored replica reads from 60,000 below its own last sequence. Nothing keeps the sequences of different servers within that distance.
-Temporary logging of each write and each pass showed:
-
-| Time | Event |
-|---|---|
-| 12.3 s | The clock of server-2 is 68 days fast. It writes sequence 1905905479001 |
-| 15.9 s | Servers 3, 4 and 5 read the recent manifests, and continue from that range. Server-1 reads none |
-| 34.3 s | Every disk is backed up. The median clock is correct within 5 s |
-| 39.2 s | Server-1 writes the manifests that name the file, 1900000035001 and 1900000035002 |
-| 107.7 s | Every disk is restored |
-| 108.3 s | Servers 2 to 5 start passes with last sequences of 1905905482008 or more, and so skip both. Server-1 starts no pass |
-| 111.1 s | `get` answers "not found" |
-
-The seed passes if the passes after the restore read every manifest, so the archive has the version.
-
-The design relies on each server finding its own later manifests. By the code, `IndexRestoration::advance_restoration` accepts the history
-of peers that have finished their passes, which would explain why server-1 read nothing. That step was not traced.
-
-The fix of [the slow clock](slow_clock_hides_manifest_from_restore.md) worked: server-1, whose clock was 2 days slow, used the median.
-A correct clock would have given it sequences in the same range. The writer was an active member throughout.
-
-**Not established.** Whether one fast clock suffices without the seed's other faults; whether 0.2.0 is affected; whether a later restart
-finds the version. By the code, `export.rebuild_index` recovers it, and removals can be missed in the same way; neither was run.
-
-**Possible fix, not tried.** Store the median time with the last key, and start a required pass 60 s before the lower of the two. With a
-majority of correct clocks, no later manifest is below that time. Each such pass would read all manifests that are dated in the future.
-The median at the time of the restore is no substitute: here it is 69 s after the skipped manifests.
-
-**Test.** Only the seed.
