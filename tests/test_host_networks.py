@@ -133,7 +133,8 @@ def test_server_without_the_bypass_names_the_firewall_rule_that_it_needs(testbed
     add_chain(topology.server, "input", f"{rule}; {REJECT_RULES}")
     listener = start_pipe(testbed, topology.server, "--listen", format_address(SERVER_V4),
                           wrapper=["setpriv", "--bounding-set", "-bpf,-sys_admin,-net_admin"])
-    assert rule in listener.read_stderr()
+    # The log is written asynchronously, so its line may follow the one that announces the port.
+    listener.wait_while_running(lambda: rule in listener.read_stderr(), "the firewall rule")
     transfer_megabyte(topology.start_haul_client(), listener)
 
 
