@@ -148,6 +148,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
+- [A drain waits for an only copy that cannot be read (open)](bugs/unreadable_only_copy_blocks_handoff.md)
 - [A failed `send` changes a saved file's modification time](bugs/failed_send_changes_modification_time.md)
 - [A failed removal ran later and deleted a new upload](bugs/failed_remove_deletes_later_upload.md)
 - [A failing archive check stopped exports after a plain restart](bugs/archive_check_stops_exports.md)
