@@ -1,8 +1,11 @@
 """Map changes through a real etcd, and its loss."""
 
 import json
+import random
 import shutil
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -313,3 +316,55 @@ def test_running_server_that_its_peers_cannot_reach_is_replaced(testbed, etcd):
     wait_until(lambda: read_states(etcd)[isolated["name"]] == "drained", "the replacement")
     assert not cluster.read_status(isolated)["ready"]
     cluster.wait_for_stored_bytes(others, REPLICATED_BYTES)
+
+
+def replace_stored_bytes(server, old_bytes, new_bytes):
+    (path,) = (path for path in Path(server["data_dir"]).glob("data-*")
+               if old_bytes in path.read_bytes())
+    with path.open("r+b") as file:
+        file.seek(file.read().index(old_bytes))
+        file.write(new_bytes)
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["disk_recovers", "declared_lost"])
+def test_remove_is_refused_while_the_server_has_a_skipped_only_copy(testbed, etcd, is_lost):
+    cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
+    cluster.save_files(cluster.servers[0], 1)
+    cluster.wait_for_stored_bytes(cluster.servers, 3 * 50_000)
+    receiver, holder, wiped, stale = sorted(
+        cluster.servers, key=lambda server: cluster.read_metric(server, "stored_bytes"))
+    cluster.kill_server(stale)
+    content = random.Random(1).randbytes(50_000).hex()
+    sender = testbed.start_haul(
+        "send", "-", "--name", "stream", "--json", "--network", "udp", "--server", holder["listen"],
+        "--credentials", testbed.get_credentials("truck", "truck-0"), stdin=subprocess.PIPE)
+    sender.popen.stdin.write(content.encode())
+    sender.popen.stdin.flush()
+    sender.wait_for_event("committed", lambda event: event["committed_offset"] == len(content))
+    sender.kill()
+    for server in (holder, wiped):
+        cluster.kill_server(server)
+    shutil.rmtree(wiped["data_dir"])
+    intact_bytes, damaged_bytes = content[1000:1032].encode(), b"x" * 32
+    replace_stored_bytes(holder, intact_bytes, damaged_bytes)
+    for server in (holder, wiped, stale):
+        server["pid"] = testbed.start_process(server["name"], server["command"]).pid
+    wait_until(lambda: all(cluster.read_status(server).get("ready") for server in cluster.servers),
+               "readiness")
+
+    refusal = change_map(etcd, "remove", holder["name"])
+    assert refusal.returncode == 75 and "lacks bytes" in refusal.stderr, refusal.stderr
+    assert read_states(etcd)[holder["name"]] == "drained"
+    assert "one copy" in cluster.run_admin(receiver, "list").stdout
+    cluster.kill_server(holder)
+    if is_lost:
+        assert change_map(etcd, "remove", holder["name"], "--lost").returncode == 0
+        assert holder["name"] not in read_states(etcd)
+        return
+    assert change_map(etcd, "remove", holder["name"]).returncode == 75
+    replace_stored_bytes(holder, damaged_bytes, intact_bytes)
+    cluster.restart_server(holder)
+    wait_until(lambda: change_map(etcd, "remove", holder["name"]).returncode == 0, "the removal")
+    cluster.kill_server(holder)
+    result = cluster.run_admin(receiver, "get", "--partial", "--truck", "truck-0", "stream")
+    assert result.stdout == content, result.stderr

@@ -1,16 +1,22 @@
-# `cluster remove` accepts the holder of a skipped only copy (open)
+# `cluster remove` accepted the holder of a skipped only copy
 
-**Found by** an independent test; it is what remains of [the case of several copies](handoff_ends_during_resumed_copy.md).
+**Found by** an independent test; it is what remained of [the case of several copies](handoff_ends_during_resumed_copy.md).
 
-**How it shows.** One holder of a committed prefix loses its disk before the third replica has the bytes. The other is removed while its reads fail for
-over a minute. If that disk recovers, `get --partial` keeps failing until the server is added again, and discarding the disk loses the bytes. Release 0.2.0 waited.
+**How it showed.** One holder of a committed prefix lost its disk before the third replica had the bytes. The other was removed while its reads failed for
+over a minute. If that disk recovered, `get --partial` kept failing until the server was added again, and discarding the disk lost the bytes. Release 0.2.0 waited.
 
-**Cause.** The handoff [skips an unreadable only copy](damaged_uncommitted_copy_blocks_handoff.md), and repairs ask only servers in the map.
+**Cause.** The handoff [skips an unreadable only copy](damaged_uncommitted_copy_blocks_handoff.md), and the removal checked only the map. Repairs ask a server
+outside the map only after its offer, and it made none while its quorum read failed.
 
-**Why it stays open.** Waiting lets a single disk fault in uncommitted bytes block a handoff for good; this case needs faults on two disks.
+**Fix.** Each replica's report in etcd names the former holders whose bytes it lacks. Without `--lost`, `cluster remove` exits with 75 while a report names the server,
+or while no replica of some partition has scanned its index since its start. A former holder outside the map offers its copy.
 
-**Not tried.** Refusing the removal of a drained server that still has such a copy, which needs a new field in its report.
+**Rejected.** Waiting in the handoff: a single disk fault in uncommitted bytes would block it for good. A field in the drained server's own report:
+a server with a failing disk is often stopped, and then has no report.
 
-**Cost.** None, since it has no fix.
+**Cost.** Words at the end of the report, which release 0.2.0 ignores, as does its `cluster remove`. A refusal takes 5 s. The replicas do not learn that a former holder's disk
+was replaced, so its removal then needs `--lost`, or the file must be sent again or removed.
 
-**Test.** The expected failure `LastCopyOfTailTest.TailSurvivesTheRemovalOfAHolderWhoseDiskRecovers`.
+**Test.** `test_remove_is_refused_while_the_server_has_a_skipped_only_copy`, and in `LastCopyOfTailTest`: `RemovalIsRefusedUntilTheHolderHasSuppliedTheTail`,
+`SendingTheFileAgainPermitsTheRemovalOfTheHolder`, `RemovingTheFilePermitsTheRemovalOfTheHolder` and `TailSurvivesTheRemovalOfAHolderWhoseDiskRecovers`.
+The first and the last were seen to fail without the fix.

@@ -89,7 +89,7 @@ Expected<> remove_server(const MapOptions& options) {
     return {};
   }
   HAUL_TRY(drain_server(registry, options));
-  return erase_drained_server(registry, options.server.name);
+  return erase_drained_server(registry, options.server.name, options.is_lost);
 }
 
 Expected<> show_map(const MapOptions& options) {

@@ -14,16 +14,38 @@ constexpr Duration kRescanDelay = 30s;
 void Audit::handle_map_change() {
   is_scan_needed_ = true;
   has_scanned_handoff_ = false;
+  std::erase_if(needed_holders_, [&](const auto& entry) { return !is_replica(entry.first); });
   const std::uint64_t epoch = context_.placement->get_map().epoch;
   if (finished_epoch_ != epoch) finished_epoch_ = catch_up_state_.is_gaining() ? 0 : epoch;
 }
 
 // A write or a repair that began under an earlier map may become durable behind the scan.
 void Audit::handle_record(const storage::UploadRecord& record) {
-  if (context_.placement && rescan_time_ == kNever && record.state != UploadState() &&
-      !is_replica(record.key)) {
+  if (!context_.placement) return;
+  note_former_holders(record);
+  if (rescan_time_ == kNever && record.state != UploadState() && !is_replica(record.key)) {
     schedule_rescan();
   }
+}
+
+void Audit::note_former_holders(const storage::UploadRecord& record) {
+  if (record.state.former_holders.empty()) {
+    needed_holders_.erase(record.key);
+    return;
+  }
+  if (!is_replica(record.key)) return;
+  std::set<ServerId>& holders = needed_holders_[record.key] = {};
+  if (!copies_.needs_repair(record)) return;
+  const std::uint64_t intact_size = copies_.describe_copy(record).intact_size;
+  for (const auto& [server, size] : record.state.former_holders) {
+    if (size > intact_size) holders.insert(server);
+  }
+}
+
+std::set<ServerId> Audit::list_needed_holders() const {
+  std::set<ServerId> servers;
+  for (const auto& [key, holders] : needed_holders_) servers.insert(holders.begin(), holders.end());
+  return servers;
 }
 
 bool Audit::is_replica(const VersionKey& key) const {
@@ -51,6 +73,7 @@ void Audit::read_page() {
   const bool is_outdated = scan_->map_version != context_.get_map_version();
   if (scan_->is_at_end || is_outdated) {
     has_scanned_handoff_ |= scan_->covers_handoff && !is_outdated;
+    has_scanned_index_ |= scan_->is_at_end;
     scan_.reset();
   } else if (repairs_.has_room_for_page()) {
     scan_->pending_count = 1;
@@ -71,6 +94,8 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
   const bool has_handoff = context_.placement->get_map().find_handoff_server() != nullptr;
   for (const storage::UploadRecord& record : page->records) {
     if (is_replica(record.key)) {
+      // The observer may have seen a later record than the page has.
+      if (!needed_holders_.contains(record.key)) note_former_holders(record);
       if (copies_.needs_repair(record)) {
         repairs_.request_repair(record.key, RepairQueue::Priority::kAudit);
       }
@@ -88,7 +113,12 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
 void Audit::release_copy(const storage::UploadRecord& record) {
   ++scan_->pending_count;
   auto handle_version = [this, record](const Expected<CommittedVersion, SyncFailure>& version) {
-    if (!version) return postpone_release();
+    if (!version) {
+      // Repairs ask a former holder that is no longer in the map only after its offer.
+      const std::optional<CommittedVersion>& unreplicated = version.error().unreplicated;
+      const bool is_needed = unreplicated && unreplicated->state.has_former_holder(context_.self);
+      return is_needed ? offer_copy(record) : postpone_release();
+    }
     if (version->state.is_covered(record.state.latest_attempt)) return erase_record(record.key);
     const std::uint64_t intact_size = copies_.describe_copy(record).intact_size;
     const std::uint64_t stored_size =

@@ -23,6 +23,8 @@ class Audit {
   }
   // See ServerReport.
   [[nodiscard]] std::uint64_t get_finished_epoch() const { return finished_epoch_; }
+  [[nodiscard]] std::set<ServerId> list_needed_holders() const;
+  [[nodiscard]] bool is_first_scan_running() const { return !has_scanned_index_; }
 
  private:
   struct Scan {
@@ -34,6 +36,7 @@ class Audit {
   };
 
   [[nodiscard]] bool is_replica(const VersionKey& key) const;
+  void note_former_holders(const storage::UploadRecord& record);
   void read_page();
   void handle_page(const Expected<storage::ScanPage>& page);
   void release_copy(const storage::UploadRecord& record);
@@ -51,6 +54,9 @@ class Audit {
   bool is_scan_needed_ = true;
   bool has_failed_ = false;  // The last scan could not read the index.
   bool has_scanned_handoff_ = false;
+  bool has_scanned_index_ = false;
+  // For each replicated version with former holders, those that stored bytes which its copy lacks.
+  std::map<VersionKey, std::set<ServerId>> needed_holders_;
   TimePoint rescan_time_ = kNever;
   std::uint64_t finished_epoch_ = 0;
 };

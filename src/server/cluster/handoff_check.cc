@@ -22,12 +22,16 @@ void commit_former_holders(Context& context, const VersionKey& key, const CopySt
   // The operator may discard a drained disk. The truck may have deleted a complete file, and two
   // copies were probably committed and share a temporary fault.
   if (own_copy.state.is_complete() || holders.size() > 1 || has_outdated_peer(context)) return;
-  commit_state(
-      context, key,
-      {.latest_attempt = own_copy.state.latest_attempt, .former_holders = std::move(holders)},
-      [handle_exemption](const Expected<>& result) {
-        if (result) handle_exemption();
-      });
+  const UploadState state{.latest_attempt = own_copy.state.latest_attempt,
+                          .former_holders = std::move(holders)};
+  // The quorum may exclude this server, whose report of the handoff's end must name the holders.
+  commit_state(context, key, state, [=, &context](const Expected<>& result) {
+    if (!result) return;
+    context.store.merge_state(
+        key, state, context.defer_callback([=](const Expected<storage::UploadRecord>& record) {
+          if (record) handle_exemption();
+        }));
+  });
 }
 
 }  // namespace

@@ -152,7 +152,9 @@ ServerReport Node::get_report() const {
           .finished_epoch = components.audit.get_finished_epoch(),
           .merged_epoch = has_merged ? context.placement->get_map().epoch : 0,
           .space = std::move(space),
-          .lacks_space = components.repairs.does_handoff_lack_space()};
+          .lacks_space = components.repairs.does_handoff_lack_space(),
+          .needed_holders = components.audit.list_needed_holders(),
+          .is_first_scan_running = components.audit.is_first_scan_running()};
 }
 
 NodeStatus Node::get_status(TimePoint now) const {

@@ -92,6 +92,16 @@ class LastCopyOfTailTest : public HandoffTest, public ::testing::WithParamInterf
     cluster_.publish_map(drain_server(cluster_.get_map(), holder_name_, is_lost).value());
   }
 
+  Expected<ClusterMap> plan_holder_removal(bool is_lost = false) {
+    return plan_removal(cluster_.get_map(), cluster_.collect_reports(), holder_name_, is_lost);
+  }
+
+  void expect_refused_removal(std::string_view expected_text) {
+    const Expected<ClusterMap> map = plan_holder_removal();
+    ASSERT_TRUE(has_error(map, ErrorCause::kUnavailable));
+    EXPECT_NE(map.error().message.find(expected_text), std::string::npos) << map.error().message;
+  }
+
   void expect_failing_reads() {
     for (std::size_t index = 0; index < 4; ++index) {
       if (index != replicas_[0]) expect_failing_read(index);
@@ -179,7 +189,46 @@ TEST_P(LastCopyOfTailTest, DrainWaitsWhileAPeerIgnoresFormerHolders) {
   expect_failing_reads();
 }
 
-// An expected failure: journal/bugs/removal_accepts_holder_of_skipped_prefix.md.
+TEST_P(LastCopyOfTailTest, RemovalIsRefusedUntilTheHolderHasSuppliedTheTail) {
+  drain_holder();
+  ASSERT_TRUE(cluster_.run_handoff(80s));
+  expect_refused_removal("lacks bytes");
+  EXPECT_TRUE(plan_holder_removal(/*is_lost=*/true));
+  for (std::size_t index = 0; index < 4; ++index) cluster_.cut_power(index);
+  expect_refused_removal("scanned its index");
+  for (std::size_t index = 0; index < 4; ++index) {
+    if (index != replicas_[0]) cluster_.start_server(index);
+  }
+  expect_refused_removal("scanned its index");
+  cluster_.run_for(60s);
+  expect_refused_removal("lacks bytes");
+  start_intact_holder_();
+  cluster_.run_for(40s);
+  EXPECT_TRUE(plan_holder_removal());
+  cluster_.cut_power(replicas_[0]);
+  EXPECT_EQ(read_size(), 300'000U);
+}
+
+TEST_P(LastCopyOfTailTest, SendingTheFileAgainPermitsTheRemovalOfTheHolder) {
+  drain_holder();
+  ASSERT_TRUE(cluster_.run_handoff(80s));
+  cluster_.cut_power(replicas_[0]);
+  expect_refused_removal("lacks bytes");
+  ASSERT_TRUE(cluster_.upload_file(replicas_[1], file_).is_completed);
+  cluster_.run_for(2s);
+  EXPECT_TRUE(plan_holder_removal());
+}
+
+TEST_P(LastCopyOfTailTest, RemovingTheFilePermitsTheRemovalOfTheHolder) {
+  drain_holder();
+  ASSERT_TRUE(cluster_.run_handoff(80s));
+  cluster_.cut_power(replicas_[0]);
+  expect_refused_removal("lacks bytes");
+  ASSERT_TRUE(cluster_.remove_file(replicas_[1], file_));
+  cluster_.run_for(2s);
+  EXPECT_TRUE(plan_holder_removal());
+}
+
 TEST_P(LastCopyOfTailTest, TailSurvivesTheRemovalOfAHolderWhoseDiskRecovers) {
   drain_holder();
   ASSERT_TRUE(cluster_.run_handoff(80s));
@@ -187,7 +236,7 @@ TEST_P(LastCopyOfTailTest, TailSurvivesTheRemovalOfAHolderWhoseDiskRecovers) {
   cluster_.cut_power(replicas_[0]);
   start_intact_holder_();
   cluster_.run_for(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_size(), 300'000U), "read_size");
+  EXPECT_EQ(read_size(), 300'000U);
 }
 
 // An expected failure: journal/bugs/stale_size_blocks_replacement.md.

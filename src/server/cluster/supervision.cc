@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "server/cluster/map_holders.h"
 
 namespace haul::cluster {
@@ -201,6 +199,32 @@ Expected<ClusterMap> declare_lost(ClusterMap map, std::string_view name) {
   return drain_server(std::move(map), name, /*is_lost=*/true);
 }
 
+Expected<> require_no_needed_copy(const ClusterMap& map, const ServerReports& reports,
+                                  std::string_view name) {
+  std::set<ServerId> scanned_servers;
+  for (const auto& [reporter, report] : reports) {
+    if (!report.is_first_scan_running) scanned_servers.insert(compute_server_id(reporter));
+    if (!report.needed_holders.contains(compute_server_id(name))) continue;
+    return make_error(ErrorCause::kUnavailable,
+                      "server {} stays in the map: {} lacks bytes that the handoff could not read "
+                      "from it. Make its disk readable, or send again or remove the unfinished "
+                      "uploads that `haul list` shows with `one copy`; --lost accepts their loss",
+                      name, reporter);
+  }
+  const Placement placement(map);
+  for (const ReplicaSet& replicas : placement.get_partitions()) {
+    if (std::ranges::any_of(replicas.servers,
+                            [&](ServerId id) { return scanned_servers.contains(id); })) {
+      continue;
+    }
+    return make_error(ErrorCause::kUnavailable,
+                      "server {} stays in the map until {} or another replica of its partitions "
+                      "has started and scanned its index",
+                      name, placement.find_server(replicas.servers.front())->name);
+  }
+  return {};
+}
+
 }  // namespace
 
 bool is_alive(const ServerReports& reports, std::string_view name) {
@@ -259,6 +283,13 @@ Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& repo
                                 std::string_view name, bool is_lost) {
   return check_change_count(map, check_handoff(map, drain_server(map, name, is_lost), reports),
                             reports);
+}
+
+Expected<ClusterMap> plan_removal(const ClusterMap& map, const ServerReports& reports,
+                                  std::string_view name, bool is_lost) {
+  Expected<ClusterMap> next = erase_server(map, name);
+  if (next && !is_lost) HAUL_TRY(require_no_needed_copy(map, reports, name));
+  return next;
 }
 
 std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const ServerReports& reports,

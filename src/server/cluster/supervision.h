@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,9 @@ struct ServerReport {
   std::optional<DiskSpace> space;
   bool lacks_space = false;    // Its disk refuses a copy that the running handoff gives it.
   bool needs_upgrade = false;  // It runs release 0.2.0 or older.
+  // The servers whose copies a handoff has skipped, and whose bytes this replica still lacks.
+  std::set<ServerId> needed_holders;
+  bool is_first_scan_running = false;  // Until it ends, needed_holders may be incomplete.
 };
 
 // By server name. A server without an entry has been missing for the replacement timeout.
@@ -54,6 +58,10 @@ Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& r
                                    const ServerEntry& server, std::string_view lost_name = {});
 Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,
                                 std::string_view name, bool is_lost);
+// As erase_server(). Without `is_lost`, it fails with kUnavailable unless the reports show that no
+// replica needs a copy on that server, since the operator may then discard its disk.
+Expected<ClusterMap> plan_removal(const ClusterMap& map, const ServerReports& reports,
+                                  std::string_view name, bool is_lost);
 
 // Finishes a handoff that nothing waits for, or, with `may_replace`, drains a server that stays
 // missing. Replacement stops while more than one server and more than 10% of all are missing, which

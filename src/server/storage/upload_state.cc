@@ -129,6 +129,10 @@ const Completion* UploadState::find_completion(const Attempt& attempt) const {
   return completion == completions.end() ? nullptr : &*completion;
 }
 
+bool UploadState::has_former_holder(std::uint64_t server_id) const {
+  return std::ranges::count(former_holders, server_id, &FormerHolder::server_id) > 0;
+}
+
 std::uint64_t UploadState::get_known_size() const {
   if (seal && is_complete()) return seal->size;
   std::uint64_t size = synced_prefixes.empty() ? 0 : synced_prefixes.front().size;

@@ -148,6 +148,7 @@ struct UploadState {
     return seal && !completions.empty() && !is_covered(completions.back().attempt);
   }
   [[nodiscard]] const Completion* find_completion(const Attempt& attempt) const;
+  [[nodiscard]] bool has_former_holder(std::uint64_t server_id) const;
   [[nodiscard]] std::int64_t get_saved_modification_time_ns() const {
     return saved_modification_time_ns.value_or(modification_time_ns);
   }

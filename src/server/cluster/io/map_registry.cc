@@ -14,6 +14,9 @@ constexpr const char* kMapKey = "map";
 constexpr std::string_view kServersPrefix = "servers/";
 constexpr std::string_view kAliveSuffix = "/alive";
 constexpr std::string_view kEpochSuffix = "/epoch";
+// Words after a report's numbers, which earlier releases ignore.
+constexpr std::string_view kFirstScanWord = "first_scan";
+constexpr std::string_view kNeededHolderWord = "needs";
 constexpr Duration kAliveLifetime = 5s;
 constexpr int kMaxChangeAttemptCount = 10;
 
@@ -23,6 +26,10 @@ std::string format_report(const cluster::ServerReport& report) {
                                  space.stored_bytes, space.free_bytes, report.lacks_space);
   for (const auto& [partition, byte_count] : space.large_partition_bytes) {
     text += fmt::format(" {} {}", partition, byte_count);
+  }
+  if (report.is_first_scan_running) text += fmt::format(" {}", kFirstScanWord);
+  for (const cluster::ServerId holder : report.needed_holders) {
+    text += fmt::format(" {} {}", kNeededHolderWord, holder);
   }
   return text;
 }
@@ -39,6 +46,13 @@ void parse_report(const std::string& text, cluster::ServerReport& report) {
   cluster::PartitionIndex partition = 0;
   for (std::uint64_t byte_count = 0; report.space && numbers >> partition >> byte_count;) {
     report.space->large_partition_bytes[partition] = byte_count;
+  }
+  numbers.clear();
+  for (std::string word; numbers >> word;) {
+    report.is_first_scan_running |= word == kFirstScanWord;
+    if (cluster::ServerId holder = 0; word == kNeededHolderWord && numbers >> holder) {
+      report.needed_holders.insert(holder);
+    }
   }
 }
 

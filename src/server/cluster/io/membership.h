@@ -15,8 +15,8 @@ Expected<cluster::ClusterMap> start_addition(MapRegistry& registry,
                                              const std::string& lost_name);
 Expected<cluster::ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
                                           bool is_lost);
-// The server must be drained.
-Expected<> erase_drained_server(MapRegistry& registry, const std::string& name);
+// See plan_removal().
+Expected<> erase_drained_server(MapRegistry& registry, const std::string& name, bool is_lost);
 
 // Returns the map once no handoff is running. Passes each new set of servers that it
 // waits for to `report_progress`.
