@@ -1,11 +1,8 @@
-// Followed logs, through each kind of rotation.
-#include <gtest/gtest-spi.h>
-
+// Followed logs, through renames, deletions and changes of their rule.
 #include <fstream>
-#include <ranges>
 
-#include "truck/agent/io/testing/agent_fixture.h"
 #include "truck/agent/io/testing/faulty_spool.h"
+#include "truck/agent/io/testing/follow_fixture.h"
 
 namespace haul::agent {
 namespace {
@@ -13,58 +10,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
-
-class FollowTest : public AgentFixture {
- protected:
-  FollowTest() {
-    config_.spool.rules.rules = {{.pattern = "*.log", .settle_time = 2min, .follows = true}};
-  }
-
-  void append_line(const std::string& line) {
-    spool_.append_to_file("engine.log", line);
-    if (agent_) run_agent(1s);
-  }
-
-  void shift_old_logs() const {
-    for (int index = 5; index > 0; --index) {
-      std::error_code error;
-      rename(get_path(index), get_path(index + 1), error);
-    }
-  }
-
-  void rotate_by_rename() const {
-    shift_old_logs();
-    rename(path_, get_path(1));
-  }
-
-  void rotate_by_copy() const {
-    shift_old_logs();
-    copy_file(path_, get_path(1));
-    resize_file(path_, 0);
-  }
-
-  // Replaces the log with copies, the oldest first.
-  void write_copies(const std::vector<std::string>& contents) const {
-    for (auto time = last_write_time(path_); const std::string& content : contents) {
-      shift_old_logs();
-      spool_.write_file("engine.log.1", content);
-      last_write_time(get_path(1), time += 1ms);
-    }
-    remove(path_);
-  }
-
-  void expect_versions(const std::vector<std::string>& versions) {
-    ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-    EXPECT_EQ(list_complete_versions("engine.log"), versions);
-    EXPECT_THAT(get_ingest().contents, SizeIs(versions.size()));
-  }
-
-  [[nodiscard]] std::filesystem::path get_path(int index) const {
-    return fmt::format("{}.{}", path_.native(), index);
-  }
-
-  std::filesystem::path path_ = spool_.directory / "engine.log";
-};
 
 TEST_F(FollowTest, AppendToAnOpenLogIsCommittedWithinASecond) {
   std::ofstream writer(path_);
@@ -78,53 +23,6 @@ TEST_F(FollowTest, AppendToAnOpenLogIsCommittedWithinASecond) {
   }
 }
 
-TEST_F(FollowTest, OlderOfTwoCopiesWithOneHeaderContinuesTheUpload) {
-  const std::string header(2000, 'h');
-  append_line(header + "first");
-  start_agent();
-  run_until_committed(header.size() + 5);
-  agent_.reset();
-  rotate_by_copy();
-  append_line(header + "second");
-  rotate_by_copy();
-  remove(path_);
-  start_agent();
-  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{header + "first"});
-  EXPECT_TRUE(list_complete_versions("engine.log.1") == std::vector{header + "second"});
-}
-
-TEST_F(FollowTest, CopyWithTheSentBytesContinuesTheUploadBeforeAnOlderOne) {
-  const std::string header(2000, 'h');
-  const std::vector contents{header + "short", header + "longer than the last",
-                             header + "last log"};
-  append_line(header);
-  start_agent();
-  run_until_committed(header.size());
-  agent_.reset();
-  spool_.write_file("engine.log", contents[2]);
-  start_agent();
-  run_until_committed(contents[2].size());
-  agent_.reset();
-  write_copies(contents);
-  start_agent();
-  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{contents[2]});
-  EXPECT_EQ(get_ingest().contents.size(), contents.size());
-}
-
-TEST_F(FollowTest, OldestCopyKeepsTheNameIfNoneHasTheSentBytes) {
-  const std::string header(2000, 'h');
-  append_line(header + "first, uncopied");
-  start_agent();
-  run_until_committed(header.size() + 15);
-  agent_.reset();
-  write_copies({header + "first", header + "the second log is longer"});
-  start_agent();
-  ASSERT_TRUE(run_agent(20s, [&] { return is_empty(spool_.directory); }));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{header + "first"});
-}
-
 TEST_F(FollowTest, OpenLogWithTheHeaderOfAnotherIsSoonCommitted) {
   const std::string header(2000, 'h');
   start_agent();
@@ -132,49 +30,6 @@ TEST_F(FollowTest, OpenLogWithTheHeaderOfAnotherIsSoonCommitted) {
   std::ofstream writer(spool_.directory / "engine-2.log");
   writer << header << "second" << std::flush;
   EXPECT_TRUE(run_agent(3s, [&] { return get_ingest().contents.size() == 2; }));
-}
-
-TEST_F(FollowTest, SlowCopyContinuesTheUpload) {
-  config_.spool.rules.rules[0].pattern = "*";
-  const std::string content = generate_content(5000);
-  start_agent();
-  append_line(content);
-  std::ofstream writer(get_path(1));
-  for (std::size_t offset = 0; offset < content.size(); offset += 500) {
-    writer << content.substr(offset, 500) << std::flush;
-    run_agent(3s);
-  }
-  spool_.write_file("engine.log", "next");
-  run_agent(5s);
-  writer.close();
-  expect_versions({content, "next"});
-}
-
-// The expected failure is journal/bugs/later_copy_takes_upload_of_earlier_log.md.
-TEST_F(FollowTest, TwoQuickTruncationsWithOneHeaderKeepTheBytesButNotBothNames) {
-  const std::string header(2000, 'h');
-  const std::vector contents{header + "first", header + "second log"};
-  append_line(header);
-  start_agent();
-  run_until_committed(header.size());
-  agent_.reset();
-  append_line("first");
-  rotate_by_copy();
-  append_line(contents[1]);
-  start_agent();
-  run_until_committed(contents[1].size());
-  agent_.reset();
-  rotate_by_copy();
-  remove(path_);
-  start_agent();
-  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-  std::vector<std::string> saved_contents;
-  for (const char* name : {"engine.log", "engine.log.1", "engine.log.2"})
-    std::ranges::copy(list_complete_versions(name), std::back_inserter(saved_contents));
-  EXPECT_TRUE(std::ranges::is_permutation(saved_contents, contents));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{contents[1]});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_complete_versions("engine.log") == contents),
-                          "contents");
 }
 
 TEST_F(FollowTest, IdleOpenLogNeitherFailsNorCompletesNorBlocks) {
@@ -287,59 +142,6 @@ TEST_P(RotationTest, VersionsJoinToWhatWasWritten) {
 
 INSTANTIATE_TEST_SUITE_P(All, RotationTest, testing::Range(0, 16));
 
-TEST_F(FollowTest, LogThatOutgrowsItsOldSizeAfterATruncationIsStillFollowed) {
-  std::ofstream writer(path_, std::ios::app);
-  start_agent();
-  append_line("short");
-  rotate_by_copy();
-  spool_.append_to_file("engine.log", "longer than before");
-  run_until_committed(18);
-  EXPECT_LT(get_time(), 4s);
-  writer.close();
-  expect_versions({"short", "longer than before"});
-}
-
-TEST_F(FollowTest, CopyThatIsDeletedAtOnceStillCompletesTheLog) {
-  start_agent();
-  append_line("one");
-  spool_.append_to_file("engine.log", " two");
-  rotate_by_copy();
-  run_agent(20ms);
-  remove(get_path(1));
-  append_line("next");
-  expect_versions({"one two", "next"});
-}
-
-TEST_F(FollowTest, CopyThatLacksSentBytesKeepsTheNameAndTheOrder) {
-  start_agent();
-  append_line("copied");
-  copy_file(path_, get_path(1));
-  append_line(" discarded");
-  resize_file(path_, 0);
-  append_line("next");
-  run_until_removed("engine.log");
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("copied", "next"));
-}
-
-TEST_F(FollowTest, CopyWithoutATruncationIsAFileOfItsOwn) {
-  start_agent();
-  append_line("one");
-  copy_file(path_, get_path(1));
-  run_until_removed("engine.log.1");
-  EXPECT_THAT(list_complete_versions("engine.log.1"), ElementsAre("one"));
-  EXPECT_TRUE(spool_.has_file("engine.log"));
-}
-
-TEST_F(FollowTest, TruncationWithoutACopyBlocksNoLaterVersion) {
-  start_agent();
-  append_line("discarded");
-  resize_file(path_, 0);
-  append_line("next");
-  rotate_by_rename();
-  EXPECT_TRUE(run_agent(5s, [&] { return is_empty(spool_.directory); }));
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
-}
-
 TEST_F(FollowTest, PreallocatedLogWaitsUntilItIsClosed) {
   std::string content(100'000, '\0');
   std::ofstream writer(path_);
@@ -407,24 +209,6 @@ TEST_F(FollowTest, PreallocatedLogThatIsWrittenAndRotatedWhileTheAgentIsStoppedI
   start_agent();
   run_until_removed("engine.log.1");
   EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content});
-}
-
-TEST_F(FollowTest, CopiesOfLogsWithEqualHeadsKeepTheirNames) {
-  const std::string header(2000, 'h');
-  const std::vector<std::string> names{"b/engine.log", "a/engine.log", "a/engine-2.log"};
-  start_agent();
-  for (const std::string& name : names) {
-    spool_.write_file(name, header + name);
-    run_agent(5s);
-  }
-  for (const std::string& name : names | std::views::reverse) {
-    copy_file(spool_.directory / name, spool_.directory / (name + ".1"));
-    resize_file(spool_.directory / name, 0);
-  }
-  for (const std::string& name : names) {
-    run_until_removed(name + ".1");
-    EXPECT_THAT(list_complete_versions(name), ElementsAre(header + name));
-  }
 }
 
 TEST_F(FollowTest, FileInAnotherDirectoryContinuesALogOnlyWithItsBytes) {
@@ -540,47 +324,6 @@ TEST_F(FollowTest, MovedLogTakesTheRuleOfItsNewPath) {
   run_until_removed("incidents/engine.log");
 }
 
-TEST_F(FollowTest, ContentAfterATruncationHasItsOwnDeadline) {
-  config_.links["link0"].is_metered = true;
-  config_.spool.rules.rules[0].upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
-  config_.spool.rules.rules[0].deadline = 20s;
-  start_agent();
-  append_line("one");
-  run_until_committed(3);
-  rotate_by_copy();
-  append_line("next");
-  run_agent(10s);
-  EXPECT_THAT(get_ingest().contents, SizeIs(1));
-}
-
-TEST_F(FollowTest, EarlierGenerationWithTheSameHeadContinuesNoLog) {
-  network_->add_outage(0, {0s, 20s});
-  const std::string header(2000, 'h');
-  spool_.write_file("engine.log.1", header + "old");
-  last_write_time(get_path(1), std::chrono::file_clock::now() - 1h);
-  append_line(header + "newer");
-  start_agent();
-  run_agent(6s);
-  shift_old_logs();
-  run_agent(1s);
-  rotate_by_copy();
-  run_until_removed("engine.log.1");
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre(header + "newer"));
-}
-
-TEST_F(FollowTest, TruncatedLogWithANumberedNameIsNoCopy) {
-  const std::vector<std::string> names{"can.log", "can-2.log"};
-  start_agent();
-  for (const std::string& name : names) spool_.write_file(name, "header," + name);
-  run_agent(5s);
-  for (const std::string& name : names) spool_.write_file(name, "header,");
-  run_agent(1500ms);
-  for (const std::string& name : names) spool_.append_to_file(name, "next " + name);
-  for (const std::string& name : names) run_until_removed(name);
-  for (const std::string& name : names)
-    EXPECT_THAT(list_complete_versions(name), ElementsAre("header,next " + name));
-}
-
 TEST_F(FollowTest, LogThatIsDeletedDuringABackoffIsSaved) {
   const auto file_system = std::make_shared<FaultySpool>(spool_.file_system);
   config_.file_system = file_system;
@@ -610,18 +353,6 @@ TEST_F(FollowTest, GrowingLogReachesItsDeadlineAcrossARestart) {
   last_write_time(path_, std::chrono::file_clock::now() + clock_offset_);
   start_agent();
   run_until_committed(7);
-}
-
-TEST_F(FollowTest, CopyTakesNoDeadlineFromTheRuleOfItsPath) {
-  config_.links["link0"].is_metered = true;
-  config_.spool.rules.rules[0].upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
-  config_.spool.rules.rules.push_back(
-      {.pattern = "*", .upload_class = {0, LinkPolicy::kUnmeteredOnly}, .deadline = 5s});
-  start_agent();
-  append_line("one");
-  rotate_by_copy();
-  run_agent(20s);
-  EXPECT_THAT(get_ingest().contents, IsEmpty());
 }
 
 TEST_F(FollowTest, OvertakenLogThatWasMovedUnnoticedTakesItsPresentPath) {
@@ -688,19 +419,6 @@ TEST_F(FollowTest, SingleRunCompletesALogBehindAnOpenOne) {
   run_agent(10ms);
   ASSERT_TRUE(run_agent(1min, [&] { return agent_->poll_drained(now_); }));
   EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
-}
-
-TEST_F(FollowTest, NumberedLogThatIsReplacedWhileTheAgentIsStoppedIsNoCopy) {
-  spool_.write_file("can.log", "header,");
-  spool_.write_file("can-2.log", "header,first");
-  start_agent();
-  run_agent(6s);
-  stop_agent();
-  remove(spool_.directory / "can.log");
-  spool_.write_file("can-2.log", "header,second");
-  start_agent();
-  run_until_removed("can-2.log");
-  EXPECT_THAT(list_complete_versions("can-2.log"), ElementsAre("header,second"));
 }
 
 TEST_F(FollowTest, HardLinkStaysAFileOfItsOwnThroughAReload) {
