@@ -6,6 +6,8 @@ namespace haul::agent {
 namespace {
 
 constexpr std::size_t kHeadSize = kKibibyte;
+// The last bytes of a log may be padding.
+constexpr std::size_t kNonzeroSearchSize = 64 * kKibibyte;
 
 struct InspectionJob {
   std::shared_ptr<SpoolFileSystem> file_system;
@@ -29,6 +31,7 @@ struct InspectionJob {
     HAUL_TRY(read_version(*file).map([&](FileVersion version) { inspection.version = version; }));
     HAUL_TRY(find_path(inspection));
     inspection.differs_from_sources = differs_from_sources(inspection.version.stat.size);
+    if (options.reads_head) probe_zeros(inspection);
     if (!inspection.path)
       inspection.is_deleted = !file->read_usage().value_or(FileUsage{}).is_linked;
     if (options.checks_removal && inspection.path) {
@@ -65,6 +68,29 @@ struct InspectionJob {
     });
   }
 
+  void probe_zeros(Inspection& inspection) const {
+    const std::uint64_t probe_offset = options.probe_offset;
+    const Bytes head = inspection.head;
+    if (head.empty() ||
+        find_nonzero_end(head.first(std::min<std::uint64_t>(head.size(), probe_offset))) > 0)
+      return;
+    if (probe_offset > 0 && read_nonzero_end(probe_offset, kHeadSize) != 0) return;
+    inspection.zeroed_offset = probe_offset;
+    if (find_nonzero_end(head) > 0) return;
+    inspection.nonzero_end_offset =
+        read_nonzero_end(inspection.version.stat.size, kNonzeroSearchSize).value_or(0);
+  }
+
+  // Of up to `max_size` bytes before `end_offset`: 0 if all are zero, and empty if unreadable.
+  [[nodiscard]] std::optional<std::uint64_t> read_nonzero_end(std::uint64_t end_offset,
+                                                              std::size_t max_size) const {
+    Buffer bytes(std::min<std::uint64_t>(end_offset, max_size));
+    const std::uint64_t offset = end_offset - bytes.size();
+    if (file->read(offset, bytes) != bytes.size()) return std::nullopt;
+    const std::size_t size = find_nonzero_end(bytes);
+    return size == 0 ? 0 : offset + size;
+  }
+
   void probe_writers(Inspection& inspection) const {
     const Expected<bool> is_leased = detects_writers ? file->acquire_lease() : true;
     if (detects_writers && is_leased == true) file->release_lease();
@@ -85,6 +111,12 @@ struct InspectionJob {
 };
 
 }  // namespace
+
+std::size_t find_nonzero_end(Bytes bytes) {
+  std::size_t size = bytes.size();
+  while (size > 0 && bytes[size - 1] == Bytes::value_type{}) --size;
+  return size;
+}
 
 FileMonitor::FileMonitor(SpoolContext& context, upload::BlockingExecutor executor,
                          const std::string& path, const QueuedFile& file)

@@ -12,6 +12,8 @@ struct InspectionOptions {
   bool reads_head = false;
   bool checks_removal = false;
   std::vector<std::shared_ptr<SpoolFile>> source_files;  // The file may be a copy of one.
+  // With `reads_head`: the end of bytes that were not all zero, or 0 if none is known.
+  std::uint64_t probe_offset = 0;
 };
 
 struct Inspection {
@@ -24,9 +26,17 @@ struct Inspection {
   std::optional<Error> lease_error;
   std::optional<Error> removal_error;
   Buffer head;
+  // A writer without O_APPEND keeps its offset through a truncation, so the file regains its size
+  // with zeros. This is `probe_offset` if the head and the KiB before it have become zeros, else 0.
+  std::uint64_t zeroed_offset = 0;
+  // If `head` has only zeros, and `probe_offset` is 0 or zeroed: the end of a nonzero byte, or 0.
+  std::uint64_t nonzero_end_offset = 0;
   bool differs_from_sources = false;  // There are source files, and none has its last bytes.
   bool is_stable = false;             // See FileVersion.
 };
+
+// The end of the last nonzero byte, or 0.
+std::size_t find_nonzero_end(Bytes bytes);
 
 class FileMonitor {
  public:

@@ -21,6 +21,10 @@ bool has_common_prefix(Bytes left, Bytes right) {
   return size > 0 && std::ranges::equal(left.first(size), right.first(size));
 }
 
+std::uint64_t get_probe_offset(const FileRecord& record) {
+  return find_nonzero_end(record.head) > 0 ? record.head.size() : record.nonzero_end_offset;
+}
+
 // Whether a file may continue `record` even without its hashed bytes. Its path must have a suffix
 // like that of "engine.log.1". It was then either copied after a rewrite of the log, or before the
 // last lines; an earlier generation with the same head is neither.
@@ -126,6 +130,11 @@ InspectionOptions FollowedTransfer::select_inspection_options() const {
   options.probes_writers =
       !has_record() || rewrite_ || is_rotated() || context_.now >= get_finish_time();
   options.reads_head = true;
+  if (rewrite_) {
+    options.probe_offset = rewrite_->probe_offset;
+  } else if (const auto number = has_record() ? get_record_number() : find_record()) {
+    options.probe_offset = get_probe_offset(context_.instances.get_record(*number));
+  }
   if (!has_record() && !file_.is_original) options.source_files = list_source_files();
   return options;
 }
@@ -407,8 +416,12 @@ bool FollowedTransfer::check_own_content() {
 
 void FollowedTransfer::update_head() {
   const Buffer& head = monitor_.get_inspection().head;
-  if (rewrite_ || head == get_record().head) return;
+  if (rewrite_) return;
   if (!has_head(get_record())) return handle_rewrite();
+  const std::uint64_t nonzero_end_offset = monitor_.get_inspection().nonzero_end_offset;
+  if (nonzero_end_offset > 0 && get_record().nonzero_end_offset == 0)
+    context_.store.edit_record(get_record().number).nonzero_end_offset = nonzero_end_offset;
+  if (head == get_record().head) return;
   // An empty log shows no truncation, so its first bytes may belong to a later instance.
   const bool was_empty = get_record().head.empty() &&
                          get_record().hashed_state.value_or(Sha256State{}).byte_count == 0;
@@ -423,7 +436,8 @@ void FollowedTransfer::update_head() {
 
 void FollowedTransfer::handle_rewrite() {
   // A change that happened while the agent was stopped tells nothing about the writer.
-  if (has_confirmed_content() && !get_record().seal) rewrite_ = {get_record().number, max_size_};
+  if (has_confirmed_content() && !get_record().seal)
+    rewrite_ = {get_record().number, max_size_, get_probe_offset(get_record())};
   max_size_ = 0;
   if (const auto stat = std::exchange(stat_before_claim_, {}); stat && !has_confirmed_content()) {
     mismatched_numbers_.insert(get_record().number);
@@ -495,7 +509,12 @@ void FollowedTransfer::rename_upload() {
 
 bool FollowedTransfer::has_head(const FileRecord& record) const {
   return std::ranges::mismatch(record.head, monitor_.get_inspection().head).in1 ==
-         record.head.end();
+             record.head.end() &&
+         !is_zeroed(get_probe_offset(record));
+}
+
+bool FollowedTransfer::is_zeroed(std::uint64_t probe_offset) const {
+  return probe_offset > 0 && monitor_.get_inspection().zeroed_offset == probe_offset;
 }
 
 void FollowedTransfer::leave_record_to_copy(std::uint64_t number) {
@@ -507,7 +526,8 @@ bool FollowedTransfer::has_rewrite_ended(const Rewrite& rewrite) const {
   const auto& records = context_.store.get_state().records;
   const bool has_copy = !is_rotated() && records.contains(rewrite.record_number) &&
                         !records.at(rewrite.record_number).is_truncated;
-  return has_copy || file_.stat.size < rewrite.size || is_closed_for(kDefaultSettleTime);
+  return has_copy || file_.stat.size < rewrite.size || is_zeroed(rewrite.probe_offset) ||
+         is_closed_for(kDefaultSettleTime);
 }
 
 bool FollowedTransfer::is_closed_for(Duration duration) const {

@@ -31,6 +31,7 @@ class FollowedTransfer final : public Transfer {
   struct Rewrite {
     std::uint64_t record_number = 0;
     std::uint64_t size = 0;
+    std::uint64_t probe_offset = 0;  // Of that record; see InspectionOptions.
   };
 
   // The copies that fit a record claim it in the order of their age, until one has its hashed
@@ -74,7 +75,9 @@ class FollowedTransfer final : public Transfer {
   [[nodiscard]] bool may_have_hashed_bytes(const FileRecord& record) const;
   [[nodiscard]] CopyRank compare_with_other_copies(const FileRecord& record) const;
   void update_head();
+  // The file starts as the log of `record` did, and shows no truncation since then.
   [[nodiscard]] bool has_head(const FileRecord& record) const;
+  [[nodiscard]] bool is_zeroed(std::uint64_t probe_offset) const;
   void leave_record_to_copy(std::uint64_t number);
   [[nodiscard]] bool has_rewrite_ended(const Rewrite& rewrite) const;
   [[nodiscard]] bool is_closed_for(Duration duration) const;

@@ -45,6 +45,8 @@ struct FileRecord {
   bool keeps_former_rule = false;  // The file certainly is that log.
   std::string path_before_backup;  // If the file is a restored backup, the last path of its log.
   std::string moved_path;          // Absolute; the last one of a log that has left the spool.
+  // If `head` has only zeros, the end of a nonzero byte of the log, or 0. See Inspection.
+  std::uint64_t nonzero_end_offset = 0;
 
   [[nodiscard]] const std::string& get_rule_name() const {
     return keeps_former_rule ? former_name : name;
@@ -64,7 +66,7 @@ struct FileRecord {
   HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
               resume_state, seal, is_complete, is_followed, head, is_truncated, is_superseded,
               highest_name_ordinal, first_modification_time_ns, former_name, keeps_former_rule,
-              path_before_backup, moved_path)
+              path_before_backup, moved_path, nonzero_end_offset)
   bool operator==(const FileRecord&) const = default;
 };
 

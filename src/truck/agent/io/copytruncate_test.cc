@@ -240,5 +240,69 @@ TEST_F(FollowTest, NumberedLogThatIsReplacedWhileTheAgentIsStoppedIsNoCopy) {
   EXPECT_THAT(list_complete_versions("can-2.log"), ElementsAre("header,second"));
 }
 
+// The writer lacks O_APPEND, so the log regains its size with a hole before the next poll.
+class SparseLogTest : public FollowTest, public testing::WithParamInterface<int> {
+ protected:
+  // Returns the content of the log.
+  std::string write_generation(const std::string& text) {
+    const std::string hole(static_cast<std::size_t>(writer_.tellp()), '\0');
+    writer_ << text << std::flush;
+    return hole + text;
+  }
+  [[nodiscard]] bool is_committed(const std::string& expected) const {
+    return std::ranges::any_of(get_ingest().contents, [&](const auto& entry) {
+      return entry.second.committed_offset == expected.size() &&
+             to_string_view(entry.second.bytes) == expected;
+    });
+  }
+
+  std::ofstream writer_{path_};
+  const std::string text_ = generate_content(GetParam()) + "end";
+};
+
+TEST_P(SparseLogTest, EachGenerationIsCommittedWhileTheLogIsOpen) {
+  start_agent();
+  for (int index = 0; index < 4; ++index) {
+    resize_file(path_, 0);
+    const std::string content = write_generation(text_ + std::string(index * 2000UL, '\0'));
+    run_agent(3s);
+    EXPECT_TRUE(is_committed(content)) << index;
+  }
+}
+
+TEST_P(SparseLogTest, EachCopyCompletesItsGeneration) {
+  std::vector versions{write_generation(text_)};
+  start_agent();
+  for (int index = 0; index < 4; ++index) {
+    run_agent(5s);
+    if (index == 2) stop_agent();
+    rotate_by_copy();
+    versions.push_back(write_generation(text_));
+    if (index == 2) start_agent();
+  }
+  writer_.close();
+  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
+  EXPECT_TRUE(list_complete_versions("engine.log") == versions);
+}
+
+TEST_P(SparseLogTest, EachTruncationEndsARecordDuringAnOutage) {
+  network_->add_outage(0, {0s, 1h});
+  write_generation(text_);
+  start_agent();
+  for (int index = 0; index < 4; ++index) {
+    run_agent(5s);
+    const std::uint64_t number = agent_->get_state().records.begin()->first;
+    if (index == 2) stop_agent();
+    resize_file(path_, 0);
+    write_generation(text_);
+    if (index == 2) start_agent();
+    run_agent(3s);
+    ASSERT_THAT(agent_->get_state().records, SizeIs(1));
+    EXPECT_GT(agent_->get_state().records.begin()->first, number) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, SparseLogTest, testing::Values(100, 300'000));
+
 }  // namespace
 }  // namespace haul::agent

@@ -35,6 +35,12 @@ bool has_copied_bytes(SpoolFile& log, const FileDescriptor& copy, std::uint64_t 
          log.read(end_offset - size, actual) == size && actual == expected;
 }
 
+// A truncation leaves such a hole if the writer lacks O_APPEND.
+std::uint64_t read_leading_hole_size(const SpoolFile& log) {
+  return static_cast<std::uint64_t>(
+      std::max<off_t>(::lseek(log.get_descriptor(), 0, SEEK_DATA), 0));
+}
+
 }  // namespace
 
 LogSnapshot make_log_snapshot(const std::map<std::uint64_t, FileRecord>& records,
@@ -135,6 +141,8 @@ void UnsentBackups::update_backup(TimePoint now, const OpenLog& log, std::uint64
     backup.due_time = now + kCommitTimeout;
   }
   if (backup.path.empty() && now < backup.due_time) return;
+  if (backup.path.empty())
+    backup.committed_offset = std::max(backup.committed_offset, read_leading_hole_size(*log.file));
   const bool has_budget = !truncated_names_.contains(log.name);
   const std::uint64_t offset = std::max(backup.end_offset, backup.committed_offset);
   const std::uint64_t size = std::min({log.stat.size - std::min(log.stat.size, offset),

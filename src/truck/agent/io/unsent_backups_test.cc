@@ -79,6 +79,15 @@ TEST_F(UnsentBackupsTest, SpoolGetsOnlyTheUncommittedBytesFromBeforeTheTruncatio
   EXPECT_THAT(update_backups(), IsEmpty());
 }
 
+TEST_F(UnsentBackupsTest, BackupOmitsTheHoleOfAnEarlierTruncation) {
+  resize_file(spool_.directory / "engine.log", 0);
+  resize_file(spool_.directory / "engine.log", 16 * kMebibyte);
+  spool_.append_to_file("engine.log", "unsent");
+  update_backups();
+  spool_.write_file("engine.log", "");
+  EXPECT_TRUE(lose_first_record() == std::vector<std::string>{"unsent"});
+}
+
 TEST_F(UnsentBackupsTest, PublicationKeepsTheMinimumOfFreeSpace) {
   update_backups();
   spool_.write_file("engine.log", "");
