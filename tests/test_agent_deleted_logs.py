@@ -83,6 +83,12 @@ def has_state_bytes(agent, expected):
     return False
 
 
+def has_unsent_backup(agent, expected):
+    with suppress(FileNotFoundError):
+        return expected in map(Path.read_bytes, agent.state_directory.glob("unsent_bytes/*"))
+    return False
+
+
 def make_hiding_wrapper(directory):
     """A command prefix that makes `directory` empty, as ProtectHome= does."""
     return ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs "$0" && exec "$@"',
@@ -469,7 +475,8 @@ def test_open_deleted_log_is_followed_across_restarts(testbed, signal_number, ha
     assert [version["name"] for version in agent.list_versions()] == ["engine.log"]
 
 
-@pytest.mark.parametrize("rotation", ["truncation", "truncation_after_kill", "copy_in_spool"])
+@pytest.mark.parametrize("rotation", ["truncation", "truncation_after_kill", "copy_in_spool",
+                                      "deletion_after_kill"])
 def test_unsent_bytes_survive_a_truncation(testbed, rotation):
     agent = Agent(open_route(testbed), 'spool.ignore = ["*.log.0*"]\n'
                   'rule = [{pattern = "engine.log", follow = true},\n'
@@ -489,13 +496,17 @@ def test_unsent_bytes_survive_a_truncation(testbed, rotation):
         writer.write(b" unsent")
         wait_until(lambda: read_backups() == [b" unsent"], "the backup")
         content = path.read_text()
-        if rotation == "truncation_after_kill":
+        if rotation.endswith("after_kill"):
             agent.process.popen.kill()
             agent.process.wait()
         if rotation == "copy_in_spool":
             (agent.spool / "engine.log.1").write_text(content)
         writer.truncate(0)
-        if rotation == "truncation_after_kill":
+        if rotation == "deletion_after_kill":
+            writer.close()
+            path.unlink()
+            path.touch()
+        if rotation.endswith("after_kill"):
             agent.start()
         agent.run_control("resume")
         agent.wait_for_log('saved "')
@@ -507,6 +518,28 @@ def test_unsent_bytes_survive_a_truncation(testbed, rotation):
     else:
         assert Path(name).match("incomplete-engine.log.0-4-*.truncated")
         assert "sent" + agent.fetch_text(name) == content
+
+
+def test_unsent_bytes_survive_a_kill_just_after_a_truncation(testbed):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+    agent.start()
+    agent.run_control("pause")
+    contents = [os.urandom(1000) for _ in range(3)]
+    with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
+        for index, content in enumerate(contents):
+            writer.write(content)
+            wait_until(partial(has_unsent_backup, agent, content), "the backup")
+            writer.truncate(0)
+            # Each kill has another phase against the agent's timers.
+            time.sleep(0.55 + 0.15 * index)
+            agent.run_control("pause")  # Syncs the state.
+            agent.process.popen.kill()
+            agent.process.wait()
+            agent.start()
+            agent.wait_for_log("scanned the spool")
+        agent.run_control("resume")
+        expected = {hashlib.sha256(content).hexdigest() for content in contents}
+        wait_until(lambda: set(agent.list_complete_hashes()) >= expected, "the saved backups")
 
 
 def test_backups_keep_the_name_and_order_of_logs_whose_directory_is_deleted(testbed):

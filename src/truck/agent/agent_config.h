@@ -38,9 +38,9 @@ struct AgentConfig {
   std::function<Expected<>(const std::string& certificate)> install_certificate;
   // Blocks. Makes the bytes of a deleted log durable before they are recorded. May be null.
   std::function<void(OpenLog log)> extend_backup;
-  // Gets the record of a truncated log that no copy has continued, before it is erased. May be
-  // null.
-  std::function<void(const FileRecord& record)> handle_lost_log;
+  // Gets the record of an unsaved log that no file continues. The record stays in the state until
+  // the call of `completion`, which must not outlive the agent. May be null.
+  std::function<void(const FileRecord& record, std::function<void()> completion)> handle_lost_log;
   // For --once: a failed file is not tried again, and only an on_request rule causes a control
   // connection.
   bool runs_once = false;

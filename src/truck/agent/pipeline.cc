@@ -296,6 +296,7 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
 
 void Pipeline::forget_vanished_files(const ScanResult& scan) {
   needs_record_cleanup_ = false;
+  const bool is_first_cleanup = !std::exchange(has_cleaned_up_records_, true);
   std::set<std::string> transfer_paths;
   std::set<std::optional<std::uint64_t>> awaited_records;
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
@@ -314,9 +315,13 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
     const bool may_be_in_quarantine =
         record.is_complete && !record.is_truncated && !scan.has_covered(record.path);
     if (is_present || may_be_in_quarantine) continue;
-    if (record.is_truncated && !record.is_complete && context_.config.handle_lost_log)
-      context_.config.handle_lost_log(record);
-    context_.remover.retire_record(number);
+    // A log that vanished while the agent was stopped has no descriptor and no backup in the spool.
+    const bool is_lost_log = record.is_truncated || (record.is_followed && is_first_cleanup);
+    if (is_lost_log && !record.is_complete && context_.config.handle_lost_log) {
+      context_.config.handle_lost_log(record, context_.remover.defer_retirement(number));
+    } else {
+      context_.remover.retire_record(number);
+    }
   }
   for (auto entry = state.first_observations.begin(); entry != state.first_observations.end();) {
     const std::string path = (entry++)->first;

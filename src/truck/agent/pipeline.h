@@ -96,6 +96,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   std::optional<ScanResult> last_scan_;
   std::vector<std::uint64_t> unclaimed_records_;  // At the start of the latest scan.
   bool needs_record_cleanup_ = false;
+  bool has_cleaned_up_records_ = false;
   std::optional<std::int64_t> format1_change_time_ns_;  // The highest in the running scan.
   bool has_skipped_file_ = false;  // In the running scan, because of the file limit.
   bool is_full_ = false;           // The same for the last scan.

@@ -25,6 +25,8 @@ class Remover {
   [[nodiscard]] Request restore_quarantine(const std::string& directory, Handler handler);
   // Erases an unclaimed record whose file is gone, once a power loss cannot bring the file back.
   void retire_record(std::uint64_t number);
+  // Claims the record, and returns a function that retires it.
+  [[nodiscard]] std::function<void()> defer_retirement(std::uint64_t number);
   // Makes the entries durable that `directory` has at `now`.
   void request_sync(const std::string& directory, std::uint64_t device, TimePoint now);
   // Returns null if the syncs that were requested until `time` have ended.
@@ -36,7 +38,7 @@ class Remover {
   [[nodiscard]] bool is_unrestored(const std::string& path) const {
     return unrestored_paths_.contains(path);
   }
-  [[nodiscard]] bool is_idle() const { return batches_.empty(); }
+  [[nodiscard]] bool is_idle() const { return batches_.empty() && deferred_record_count_ == 0; }
 
  private:
   struct Batch {
@@ -62,6 +64,7 @@ class Remover {
   std::shared_ptr<SpoolFileSystem> file_system_;
   bool detects_writers_ = true;
   std::uint64_t restoration_count_ = 0;
+  std::size_t deferred_record_count_ = 0;
   std::set<std::string> unrestored_paths_;
   std::map<std::string, Batches> batches_;  // Of each directory in which a batch is running.
 };

@@ -240,6 +240,29 @@ TEST_F(FollowTest, NumberedLogThatIsReplacedWhileTheAgentIsStoppedIsNoCopy) {
   EXPECT_THAT(list_complete_versions("can-2.log"), ElementsAre("header,second"));
 }
 
+TEST_F(FollowTest, RecordOfALostLogSurvivesRestartsUntilItsHandlerCompletes) {
+  std::vector<std::function<void()>> completions;
+  config_.handle_lost_log = [&](const FileRecord& record, const std::function<void()>& completion) {
+    EXPECT_EQ(to_string_view(record.head), "lost");
+    completions.push_back(completion);
+  };
+  start_agent();
+  append_line("lost");
+  resize_file(path_, 0);
+  append_line("next");
+  rotate_by_rename();
+  run_agent(10s);
+  EXPECT_THAT(completions, SizeIs(1));
+  start_agent();
+  run_agent(5s);
+  agent_->set_config(now_, config_);
+  run_agent(5s);
+  ASSERT_THAT(completions, SizeIs(2));
+  completions.back()();
+  EXPECT_TRUE(run_agent(5s, [&] { return is_empty(spool_.directory); }));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+}
+
 // The writer lacks O_APPEND, so the log regains its size with a hole before the next poll.
 class SparseLogTest : public FollowTest, public testing::WithParamInterface<int> {
  protected:

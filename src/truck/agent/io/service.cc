@@ -157,12 +157,8 @@ class Service final : private Task {
     agent_->save_state([&](const Expected<>&) { is_saved = true; });
     driver_registration_.reset();
     loop_.run_until([&] { return is_saved; }, runtime::read_clock() + kFinalSaveTimeout);
-    loop_.run_until(
-        [this] {
-          if (!lost_records_.empty()) update_unsent_backups(loop_.get_time());
-          return !is_updating_unsent_backups_;
-        },
-        runtime::read_clock() + kFinalUnsentBackupTimeout);
+    loop_.run_until([this] { return lost_records_.empty() && !is_updating_unsent_backups_; },
+                    runtime::read_clock() + kFinalUnsentBackupTimeout);
   }
 
   [[nodiscard]] Handover make_handover() const { return agent_->make_handover(); }
@@ -300,14 +296,24 @@ class Service final : private Task {
     LogSnapshot snapshot = make_log_snapshot(agent_->get_state().records, agent_->list_open_logs(),
                                              std::exchange(lost_records_, {}));
     const bool has_logs = !snapshot.committed_offsets.empty();
-    if (!std::exchange(may_have_unsent_backups_, has_logs) && !has_logs) return;
+    if (!std::exchange(may_have_unsent_backups_, has_logs) && !has_logs &&
+        snapshot.lost_records.empty())
+      return;
     is_updating_unsent_backups_ = true;
     executor_.submit(
         [backups = unsent_backups_, now, snapshot = std::move(snapshot),
          min_free_bytes = configuration_.settings.spool.min_free_bytes]() mutable {
           backups->update_backups(now, std::move(snapshot), min_free_bytes);
         },
-        [this] { is_updating_unsent_backups_ = false; });
+        [this, completions = std::exchange(lost_log_completions_, {})] {
+          is_updating_unsent_backups_ = false;
+          for (const auto& completion : completions) completion();
+        });
+  }
+
+  void handle_lost_log(const FileRecord& record, std::function<void()> completion) {
+    lost_records_.push_back(record);
+    lost_log_completions_.push_back(std::move(completion));
   }
 
   void update_backups(TimePoint now) {
@@ -402,7 +408,7 @@ class Service final : private Task {
         .identity = configuration_.credentials->get_identity(),
         .install_certificate = std::bind_front(install_certificate, settings.credentials_directory),
         .extend_backup = std::bind_front(&LogBackups::extend_backup, backups_),
-        .handle_lost_log = [this](const FileRecord& record) { lost_records_.push_back(record); },
+        .handle_lost_log = std::bind_front(&Service::handle_lost_log, this),
         .runs_once = runs_once_,
         .has_udp_headers = settings.startup.network == runtime::NetworkKind::kUdp};
   }
@@ -468,13 +474,17 @@ class Service final : private Task {
 
   // Packets and the agent's reports cause turns, so the meters need no timer of their own.
   void process(TimePoint now) override {
+    // The next log of the name cannot complete before the lost record is erased.
+    if (!lost_records_.empty()) update_unsent_backups(now);
     if (now < next_meter_time_) return;
     next_meter_time_ = now + kMeterInterval;
     read_meters();
     drop_meter_.update(now);
   }
 
-  [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return lost_records_.empty() || is_updating_unsent_backups_ ? kNever : TimePoint{};
+  }
 
   void read_meters() {
     for (const auto& [name, counts] : host_->get_wire_byte_counts()) {
@@ -511,6 +521,7 @@ class Service final : private Task {
   bool may_have_backups_ = true;
   std::shared_ptr<UnsentBackups> unsent_backups_;
   std::vector<FileRecord> lost_records_;  // For the next LogSnapshot.
+  std::vector<std::function<void()>> lost_log_completions_;
   bool is_updating_unsent_backups_ = false;
   bool may_have_unsent_backups_ = true;
   bool is_stopping_ = false;

@@ -77,12 +77,12 @@ void UnsentBackups::update_backups(TimePoint now, LogSnapshot snapshot,
                                    std::uint64_t min_free_bytes) {
   if (!std::exchange(is_loaded_, true)) load_backups();
   for (const FileRecord& record : snapshot.lost_records) {
-    if (const Expected<> result =
-            publish_backup(record.name, backups_[record.number], min_free_bytes);
+    if (const Expected<> result = publish_backup(record, backups_[record.number], min_free_bytes);
         !result) {
       spdlog::error("cannot keep the unsent bytes of the truncated log {:?}: {}", record.name,
                     result.error().message);
     }
+    remove_backup(backups_[record.number]);
   }
   for (const auto& [number, offset] : snapshot.committed_offsets)
     backups_[number].committed_offset = std::max(backups_[number].committed_offset, offset);
@@ -179,16 +179,18 @@ Expected<> UnsentBackups::extend_backup(SpoolFile& log, Backup& backup, std::uin
   return {};
 }
 
-Expected<> UnsentBackups::publish_backup(const std::string& log_name, const Backup& backup,
+Expected<> UnsentBackups::publish_backup(const FileRecord& record, const Backup& backup,
                                          std::uint64_t min_free_bytes) {
   if (backup.committed_offset >= backup.end_offset) return {};
+  const std::string& log_name = record.name;
   FileDescriptor descriptor(::open(backup.path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.is_valid()) return upload::make_file_error("open", backup.path);
   // A writer that updates a header also starts a new record, but that one sends the bytes.
   if (const auto log = make_unwatched_spool(spool_directory_)->open_file(log_name);
       log && has_copied_bytes(**log, descriptor, backup.start_offset, backup.end_offset))
     return {};
-  if (truncated_names_.size() < kMaxTruncatedNameCount) truncated_names_.insert(log_name);
+  if (record.is_truncated && truncated_names_.size() < kMaxTruncatedNameCount)
+    truncated_names_.insert(log_name);
   const std::shared_ptr<SpoolFile> copy = make_posix_spool_file(
       std::move(descriptor), backup.path, std::make_shared<WriteCloseCounter>(), [](auto&&) {});
   const auto make_name = [&](std::uint64_t offset, const std::string& suffix) {

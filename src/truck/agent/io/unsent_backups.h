@@ -12,7 +12,8 @@ struct LogSnapshot {
   std::vector<OpenLog> logs;  // Those with a record that are at their name.
   // An offset at or below the committed one, by record number. Other records need no backup.
   std::map<std::uint64_t, std::uint64_t> committed_offsets;
-  // The logs that were truncated since the previous snapshot, and that no copy has continued.
+  // The logs that have lost their file since the previous snapshot. Their records must stay in the
+  // state until the update ends, since a start removes each backup that has no record.
   std::vector<FileRecord> lost_records;
 };
 
@@ -53,7 +54,7 @@ class UnsentBackups {
   [[nodiscard]] std::optional<std::uint64_t> read_usable_bytes(std::uint64_t min_free_bytes) const;
   void update_backup(TimePoint now, const OpenLog& log, std::uint64_t& usable_bytes);
   static Expected<> extend_backup(SpoolFile& log, Backup& backup, std::uint64_t end_offset);
-  Expected<> publish_backup(const std::string& log_name, const Backup& backup,
+  Expected<> publish_backup(const FileRecord& record, const Backup& backup,
                             std::uint64_t min_free_bytes);
   static void remove_backup(Backup& backup);
 

@@ -39,8 +39,9 @@ class UnsentBackupsTest : public testing::Test {
   // Returns the contents of the files that it adds to the spool.
   std::vector<std::string> lose_first_record(std::uint64_t min_free_bytes = 0) {
     snapshot_ = {};
-    backups_.update_backups(now_, {.lost_records = {{.number = 1, .name = "engine.log"}}},
-                            min_free_bytes);
+    backups_.update_backups(
+        now_, {.lost_records = {{.number = 1, .name = "engine.log", .is_truncated = true}}},
+        min_free_bytes);
     return read_files(spool_.directory);
   }
 
