@@ -8,6 +8,7 @@ namespace {
 // For kCheckBlockSize bytes. A server waits three times as long for a check that is queued behind
 // the blocks of others.
 constexpr Duration kSlowCheckInterval = 5s;
+constexpr Duration kMaxTimeSlice = 5s;
 
 // Otherwise a restored agent state can have sent other bytes under the same id.
 bool is_content_addressed(const Upload& upload) {
@@ -105,13 +106,17 @@ bool Opening::is_server_check_slow(TimePoint now) const {
          std::max(*check_interval_, now - *check_time_) > kSlowCheckInterval;
 }
 
+bool Opening::has_used_time_slice(TimePoint now) const {
+  return now >= time_slice_end_time_ || opened_.committed_offset >= time_slice_end_offset_;
+}
+
 // Another writer can extend the prefix beyond what this client has read. Without a Seal, only the
 // hash state of a new Opened shows whether those bytes are the source's.
 bool Opening::is_own_prefix(std::uint64_t size, const Upload& upload) const {
   return upload.seal || size <= std::max(upload.sent_offset, opened_.resume_offset);
 }
 
-Expected<std::optional<Opened>> Opening::check_opening(Upload& upload) {
+Expected<std::optional<Opened>> Opening::check_opening(TimePoint now, Upload& upload) {
   if (state_ == State::kRequested) return std::nullopt;
   const std::optional<Seal>& stored_seal = opened_.seal;
   if (stored_seal &&
@@ -129,6 +134,8 @@ Expected<std::optional<Opened>> Opening::check_opening(Upload& upload) {
   upload.is_attempt_committed |=
       opened_.committed_offset > 0 || (upload.seal && upload.seal->size == 0);
   if (state_ == State::kOpen) return std::nullopt;
+  // The source's check has a time slice of its own, and continues without a handle.
+  time_slice_end_time_ = std::min(time_slice_end_time_, now + kMaxTimeSlice);
   if (opened_.resume_state) {
     const Expected<bool> is_checked = upload.source->check_prefix(*opened_.resume_state);
     HAUL_TRY(is_checked);
@@ -138,6 +145,8 @@ Expected<std::optional<Opened>> Opening::check_opening(Upload& upload) {
     return std::nullopt;
   }
   state_ = State::kOpen;
+  time_slice_end_time_ = now + kMaxTimeSlice;
+  time_slice_end_offset_ = upload.available_size;
   if (upload.needs_order_check()) {
     // A stored Seal under a random id is this file's own, whose completion may precede the others.
     const bool is_saved = stored_seal && !is_content_addressed_;

@@ -31,7 +31,7 @@ class Opening {
   [[nodiscard]] bool handle_window(const Window& window, Upload& upload);
   [[nodiscard]] bool handle_commit(std::uint64_t offset, const Upload& upload);
   // Returns the server's answer once, when the source has accepted it.
-  Expected<std::optional<Opened>> check_opening(Upload& upload);
+  Expected<std::optional<Opened>> check_opening(TimePoint now, Upload& upload);
   // Lets the scheduler assign what may be sent in this state.
   void update_sendable_size(const Upload& upload, std::uint64_t speculative_size);
 
@@ -45,6 +45,8 @@ class Opening {
   }
   // Another long check could then delay this one until the server gives it up.
   [[nodiscard]] bool is_server_check_slow(TimePoint now) const;
+  // The server has committed what was available at kOpen, or has had time for that.
+  [[nodiscard]] bool has_used_time_slice(TimePoint now) const;
   void record_activity(TimePoint now) { activity_time_ = now; }
   // Of the last range, request or reply.
   [[nodiscard]] TimePoint get_activity_time() const { return activity_time_; }
@@ -72,6 +74,8 @@ class Opening {
   Opened opened_;  // After kRequested.
   std::uint64_t sendable_size_ = 0;
   TimePoint activity_time_;
+  TimePoint time_slice_end_time_ = kNever;
+  std::uint64_t time_slice_end_offset_ = UINT64_MAX;
   std::uint64_t checked_size_ = 0;  // At check_time_, which advances once per block.
   std::optional<TimePoint> check_time_;
   std::optional<Duration> check_interval_;

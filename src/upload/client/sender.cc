@@ -133,7 +133,7 @@ void Sender::delay_reopening(TimePoint now, Upload& upload, std::string cause) {
 }
 
 bool Sender::check_opening(TimePoint now, Opening& opening, Upload& upload) {
-  const Expected<std::optional<Opened>> opened = opening.check_opening(upload);
+  const Expected<std::optional<Opened>> opened = opening.check_opening(now, upload);
   if (!opened) {
     queue_.fail_upload(upload, pool_.get_server(), opened.error());
   } else if (*opened) {
@@ -166,17 +166,21 @@ void Sender::send_uploads(TimePoint now, std::span<const ConnectionState> states
 }
 
 void Sender::update_openings(TimePoint now) {
+  growing_upload_scheduler_.defer_uploads(now, queue_, openings_, open_credit_);
+  const UploadId first_id = queue_.find_first_admitted_id();
   for (auto entry = openings_.begin(); entry != openings_.end();) {
     auto& [handle, opening] = *entry++;
     Upload* upload = queue_.find_upload(opening.get_upload_id());
-    if (upload == nullptr || !update_opening(now, opening, *upload)) close_handle(handle);
+    if (upload == nullptr || upload->is_deferred ||
+        !update_opening(now, opening, *upload, upload->id == first_id))
+      close_handle(handle);
   }
   open_uploads(now);
   queue_change_count_ = queue_.get_change_count();
   update_time_ = now + ConnectionPool::kTickInterval / 2;
 }
 
-bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload) {
+bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload, bool is_first) {
   if (!check_opening(now, opening, upload)) return false;
   opening.update_connections(now, pool_, upload);
   opening.update_sendable_size(upload, get_speculative_size(upload));
@@ -195,7 +199,7 @@ bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload) {
   if (!is_reachable) {
     opening.attach_connection(*pool_.find_connection(scheduler_.find_fastest_connection()), upload);
   }
-  if (wait_duration >= kReplyTimeout && &upload == queue_.get_pending_uploads().begin()->second) {
+  if (wait_duration >= kReplyTimeout && is_first) {
     for (Connection* connection : pool_.get_connections())
       opening.attach_connection(*connection, upload);
   }
@@ -231,6 +235,7 @@ void Sender::open_uploads(TimePoint now) {
   std::uint64_t upcoming_bytes = 0;
   bool has_slow_check = false;
   for (const auto& [rank, upload] : queue_.get_pending_uploads()) {
+    if (upload->is_deferred) continue;
     if (unsent_bytes >= max_unsent_bytes || unsent_count >= kMaxOpenAheadCount) {
       if (upload->handle == 0)
         upcoming_bytes +=
@@ -289,9 +294,9 @@ bool Sender::acquire_open_credit(const Upload& upload) {
 }
 
 bool Sender::is_waiting_locally(TimePoint now) const {
-  const auto& pending = queue_.get_pending_uploads();
-  if (pending.empty() || !pool_.is_working(now)) return false;
-  const auto first = openings_.find(pending.begin()->second->handle);
+  const Upload* upload = queue_.find_upload(queue_.find_first_admitted_id());
+  if (upload == nullptr || !pool_.is_working(now)) return false;
+  const auto first = openings_.find(upload->handle);
   if (first != openings_.end() && first->second.is_checking()) return true;
   bool is_yielding = false;
   for (const Connection* connection : pool_.get_connections()) {

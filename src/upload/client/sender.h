@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "upload/client/growing_upload_scheduler.h"
 #include "upload/client/opening.h"
 #include "upload/compression/cpu_budget.h"
 
@@ -51,7 +52,7 @@ class Sender final : private RangeWriter {
 
   void update_openings(TimePoint now);
   // Returns false if the handle must be closed.
-  bool update_opening(TimePoint now, Opening& opening, Upload& upload);
+  bool update_opening(TimePoint now, Opening& opening, Upload& upload, bool is_first);
   [[nodiscard]] std::uint64_t get_speculative_size(const Upload& upload) const;
   void open_uploads(TimePoint now);
   // Closes the handle of a less urgent upload if the credit is used up.
@@ -65,6 +66,7 @@ class Sender final : private RangeWriter {
   UploadQueue& queue_;
   ConnectionPool& pool_;
   RangeScheduler scheduler_;
+  GrowingUploadScheduler growing_upload_scheduler_;
   std::map<Handle, Opening> openings_;
   std::vector<Handle> closed_handles_;  // Their Close messages await a connection.
   PoolId pool_id_ = 0;                  // To which the handles and the credit belong.

@@ -38,7 +38,7 @@ UploadId UploadQueue::add_upload(std::shared_ptr<Source> source, Priority priori
 void UploadQueue::set_priority(UploadId id, Priority priority) {
   Upload* upload = find_upload(id);
   if (upload == nullptr) return;
-  pending_.erase(upload->rank);
+  erase_pending(*upload);
   upload->rank.priority = priority;
   update_pending(*upload);
 }
@@ -74,11 +74,26 @@ Expected<> UploadQueue::poll_source(Upload& upload) {
 
 void UploadQueue::update_pending(Upload& upload) {
   ++change_count_;
-  if (upload.is_pending()) {
-    pending_.try_emplace(upload.rank, &upload);
+  const bool is_growing = upload.is_pending() && upload.is_growing();
+  upload.is_deferred &= is_growing;
+  if (!upload.is_pending()) return erase_pending(upload);
+  pending_.try_emplace(upload.rank, &upload);
+  if (is_growing) {
+    growing_.try_emplace(upload.rank, &upload);
   } else {
-    pending_.erase(upload.rank);
+    growing_.erase(upload.rank);
   }
+}
+
+void UploadQueue::erase_pending(const Upload& upload) {
+  pending_.erase(upload.rank);
+  growing_.erase(upload.rank);
+}
+
+UploadId UploadQueue::find_first_admitted_id() const {
+  const auto first =
+      std::ranges::find_if(pending_, [](const auto& entry) { return !entry.second->is_deferred; });
+  return first == pending_.end() ? 0 : first->second->id;
 }
 
 Upload* UploadQueue::find_upload(UploadId id) {
@@ -237,7 +252,7 @@ void UploadQueue::remove_upload(Upload& upload) {
   ++change_count_;
   upload.source->set_ready_handler(nullptr);
   upload.source->release_buffers();
-  pending_.erase(upload.rank);
+  erase_pending(upload);
   if (pending_.empty()) queue_deadline_ = kNever;
   const UploadId id = upload.id;
   if (id == first_id_) first_deadline_ = kNever;

@@ -36,6 +36,9 @@ struct Upload {
   std::uint32_t reopen_count = 0;
   TimePoint reopen_time;
   Handle handle = 0;  // 0 while it is not open.
+  // See GrowingUploadScheduler.
+  std::uint64_t admission_sequence = 0;
+  bool is_deferred = false;
   // See SourceDescription::checks_order.
   bool is_order_checked = false;
   bool is_attempt_committed = false;
@@ -59,6 +62,12 @@ struct Upload {
            ((generation == 0 || confirmed_offset < available_size) &&
             source->get_description().opens_at_once);
   }
+  // A followed log, or a stream whose version is already ordered.
+  [[nodiscard]] bool is_growing() const {
+    const SourceDescription& description = source->get_description();
+    return !seal && (description.rank == Rank::kLive ||
+                     (description.is_single_pass && ordinal.is_assigned()));
+  }
 };
 
 class UploadQueue {
@@ -79,6 +88,12 @@ class UploadQueue {
   [[nodiscard]] const std::map<StreamRank, Upload*>& get_pending_uploads() const {
     return pending_;
   }
+  // A subset of the pending uploads.
+  [[nodiscard]] const std::map<StreamRank, Upload*>& get_growing_uploads() const {
+    return growing_;
+  }
+  // The first pending upload that is not deferred, or 0.
+  [[nodiscard]] UploadId find_first_admitted_id() const;
   [[nodiscard]] bool is_empty() const { return uploads_.empty(); }
   // Rises whenever an upload is added, removed or changed by its source or its priority.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -115,6 +130,7 @@ class UploadQueue {
  private:
   Expected<> poll_source(Upload& upload);
   void update_pending(Upload& upload);
+  void erase_pending(const Upload& upload);
   // Returns true if the offset rose.
   bool raise_committed_offset(TimePoint now, Upload& upload, std::uint64_t offset);
   void restart_deadline(TimePoint now, Upload& upload);
@@ -126,6 +142,7 @@ class UploadQueue {
   std::function<void()> change_handler_;
   std::map<UploadId, Upload> uploads_;
   std::map<StreamRank, Upload*> pending_;
+  std::map<StreamRank, Upload*> growing_;
   std::vector<UploadId> changed_ids_;
   UploadId next_id_ = 1;
   std::uint64_t change_count_ = 0;
