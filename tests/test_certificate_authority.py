@@ -156,6 +156,49 @@ def test_restored_authority_revokes_the_renewals_that_it_lacks(testbed):
     assert server.send_file().wait() == 1
 
 
+@pytest.mark.parametrize("name", ["truck-1", "absent-from-backup"])
+def test_restored_authority_revokes_the_key_that_a_truck_presented(testbed, name):
+    server = MonitoredServer(testbed)
+    truck = testbed.get_credentials("truck")
+    backup = shutil.copytree(testbed.authority_directory, testbed.make_path("backup"))
+    shutil.rmtree(truck)
+    assert write_truck_certificate(testbed, "issue", truck, name=name).returncode == 0
+    assert server.send_file().wait() == 0
+    result = server.run_admin("credentials revoke", "--dir", backup, "--name", name)
+    assert result.returncode == 0, result.stderr
+    assert read_certificate_field(truck, "-serial") in result.stdout
+    shutil.copy(backup / "crl.pem", testbed.get_credentials("server"))
+    assert server.reload()
+    assert server.send_file().wait() == 1
+    assert write_truck_certificate(testbed, "renew", truck, name=name).returncode == 0
+    assert server.send_file().wait() == 1
+
+    request_path = testbed.make_path("request.csr")
+    request_path.write_text(
+        testbed.run_haul("enrol", "--credentials", truck, "--name", name).stdout)
+    result = write_truck_certificate(testbed, "sign", truck, request_path, name=name,
+                                     directory=backup)
+    assert result.returncode == 1 and "is revoked" in result.stderr
+    assert write_truck_certificate(testbed, "issue", truck, name=name,
+                                   directory=backup).returncode == 0
+    assert server.send_file().wait() == 0
+
+
+def test_revocation_states_what_it_may_omit(testbed):
+    server = MonitoredServer(testbed)
+    testbed.get_credentials("truck")
+    arguments = ("credentials revoke", "--dir", testbed.authority_directory, "--name")
+    assert server.run_admin(*arguments, "other").returncode == 3
+    assert server.run_admin(*arguments, "truck-1", "--serial", "41").returncode == 2
+    assert run_credentials(testbed, "revoke", "--name", "truck-1", "--admin",
+                           "127.0.0.1:1").returncode == 2
+    assert not (testbed.authority_directory / "crl.pem").exists()
+    result = server.run_admin(*arguments, "truck-1")
+    assert result.returncode == 0 and "no server remembers" in result.stdout
+    for output in (result.stdout, run_credentials(testbed, "revoke", "--name", "truck-1").stdout):
+        assert "may stay valid" in output
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue")
 def test_restored_authority_revokes_a_key_that_it_lacks(testbed):
     server = MonitoredServer(testbed)

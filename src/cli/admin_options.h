@@ -8,6 +8,8 @@ namespace haul::cli {
 
 // Adds --admin and --credentials, and makes `action` the command's action.
 void set_admin_action(Command& command, std::function<Expected<>(admin::Client&)> action);
+// The same, but the two options may both be omitted, and `action` then gets null.
+void set_optional_admin_action(Command& command, std::function<Expected<>(admin::Client*)> action);
 
 // Writes to stdout and flushes it.
 Expected<> write_output(std::string_view text);

@@ -1,7 +1,8 @@
 // haul credentials init|issue|sign|renew|list|revoke|retire
 #include <memory>
 
-#include "cli/command.h"
+#include "admin/client/fleet_status.h"
+#include "cli/admin_options.h"
 #include "transport/tls/authority/authority_directory.h"
 
 namespace haul::cli {
@@ -80,14 +81,40 @@ Expected<> run_retire(const Arguments& arguments) {
   return {};
 }
 
-Expected<> run_revoke(const Arguments& arguments) {
+// Returns an empty string if no server remembers the truck.
+Expected<std::string> fetch_presented_serial(admin::Client& client, const Arguments& arguments) {
+  if (!arguments.serial.empty()) {
+    return make_error(ErrorCause::kInvalidArgument, "--admin needs --name without --serial");
+  }
+  HAUL_TRY(tls::validate_name(arguments.name));
+  auto serials = admin::fetch_presented_serials(client, arguments.name);
+  HAUL_TRY(serials);
+  return (*serials)[arguments.name];
+}
+
+Expected<> run_revoke(admin::Client* client, const Arguments& arguments) {
   if (arguments.name.empty() && arguments.serial.empty()) {
     return make_error(ErrorCause::kInvalidArgument, "credentials revoke needs --name or --serial");
   }
-  const auto revoked =
-      tls::revoke_certificates(arguments.directory, arguments.name, arguments.serial);
+  const Expected<std::string> presented_serial =
+      client == nullptr ? std::string() : fetch_presented_serial(*client, arguments);
+  HAUL_TRY(presented_serial);
+  const auto revoked = tls::revoke_certificates(arguments.directory, arguments.name,
+                                                arguments.serial, *presented_serial);
   HAUL_TRY(revoked);
   for (const auto& identity : *revoked) fmt::print("revoked {}\n", describe_certificate(identity));
+  if (!presented_serial->empty()) {
+    fmt::print("revoked the certificate that truck '{}' last presented (serial {})\n",
+               arguments.name, *presented_serial);
+  } else if (client != nullptr) {
+    fmt::print("no server remembers a certificate of a truck '{}'\n", arguments.name);
+  }
+  fmt::print(
+      "if {} was restored from a backup, other certificates issued after that backup may stay "
+      "valid{}\n",
+      arguments.directory,
+      client == nullptr ? "; --name with --admin also revokes the one that a truck last presented"
+                        : "");
   fmt::print("copy {}/crl.pem to the credentials directory of one server, then send it SIGHUP\n",
              arguments.directory);
   return {};
@@ -104,7 +131,7 @@ void add_commands(Command& root) {
     command.add_option("--dir", &arguments->directory, "The CA directory")
         .set_value_name("CA_DIR")
         .require();
-    command.set_action([arguments, run] { return run(*arguments); });
+    if (run != nullptr) command.set_action([arguments, run] { return run(*arguments); });
     return command;
   };
 
@@ -143,9 +170,11 @@ void add_commands(Command& root) {
   add_action("list", "List the issued certificates", "", run_list);
 
   Command revoke = add_action("revoke", "Add issued certificates to the revocation list",
-                              " --name truck-17", run_revoke);
+                              " --name truck-17", nullptr);
   revoke.add_option("--name", &arguments->name, "Revoke the certificates with this name");
   revoke.add_option("--serial", &arguments->serial, "Revoke the certificate with this serial");
+  set_optional_admin_action(
+      revoke, [arguments](admin::Client* client) { return run_revoke(client, *arguments); });
 
   add_action("retire", "End a rotation: stop trusting the previous authorities", "", run_retire);
 }

@@ -125,21 +125,10 @@ Expected<std::size_t> deliver_certificates(Client& client,
 
 Expected<> run_renew(Client& client, const Arguments& arguments) {
   if (arguments.truck) HAUL_TRY(tls::validate_name(*arguments.truck));
-  tls::FleetRenewal renewal{
-      arguments.truck.value_or(""), {}, arguments.expiry_day_count, arguments.day_count};
-  HAUL_TRY(
-      admin::visit_trucks(client, {.truck = arguments.truck}, [&](const Json& page) -> Expected<> {
-        if (!admin::is_page_complete(page)) {
-          return make_error(ErrorCause::kUnavailable,
-                            "too few servers answer to know which certificates the trucks use");
-        }
-        for (const Json& truck : page.at("trucks")) {
-          const Json& certificate = truck.at("certificate");
-          if (!certificate.is_null())
-            renewal.presented_serials[truck.at("name")] = certificate.at("serial");
-        }
-        return {};
-      }));
+  auto presented_serials = admin::fetch_presented_serials(client, arguments.truck);
+  HAUL_TRY(presented_serials);
+  const tls::FleetRenewal renewal{arguments.truck.value_or(""), std::move(*presented_serials),
+                                  arguments.expiry_day_count, arguments.day_count};
   auto result = tls::renew_truck_certificates(arguments.authority_directory, renewal);
   HAUL_TRY(result);
   const auto delivered_count =

@@ -91,4 +91,21 @@ Expected<> write_fleet_status(Client& client, const std::optional<std::string>& 
                     "too few servers answer, so trucks may be missing or outdated");
 }
 
+Expected<std::map<std::string, std::string>> fetch_presented_serials(
+    Client& client, const std::optional<std::string>& truck) {
+  std::map<std::string, std::string> serials;
+  HAUL_TRY(visit_trucks(client, {.truck = truck}, [&](const Json& page) -> Expected<> {
+    if (!is_page_complete(page)) {
+      return make_error(ErrorCause::kUnavailable,
+                        "too few servers answer to know which certificates the trucks use");
+    }
+    for (const Json& entry : page.at("trucks")) {
+      const Json& certificate = entry.at("certificate");
+      if (!certificate.is_null()) serials[entry.at("name")] = certificate.at("serial");
+    }
+    return {};
+  }));
+  return serials;
+}
+
 }  // namespace haul::admin

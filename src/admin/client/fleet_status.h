@@ -1,6 +1,8 @@
 // The output of `haul fleet status`.
 #pragma once
 
+#include <map>
+
 #include "admin/client/report.h"
 
 namespace haul::admin {
@@ -9,5 +11,9 @@ namespace haul::admin {
 // problems.
 Expected<> write_fleet_status(Client& client, const std::optional<std::string>& truck, bool is_json,
                               const OutputWriter& write);
+
+// The serial number of the last certificate that each truck, or only `truck`, has presented.
+Expected<std::map<std::string, std::string>> fetch_presented_serials(
+    Client& client, const std::optional<std::string>& truck);
 
 }  // namespace haul::admin

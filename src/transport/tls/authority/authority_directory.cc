@@ -183,13 +183,16 @@ Expected<> check_key(const fs::path& directory, const LoadedAuthority& loaded,
   const auto revoked_keys = find_revoked_keys(directory, loaded);
   HAUL_TRY(revoked_keys);
   const auto revocation = revoked_keys->find(certificate->public_key);
-  if (revocation == revoked_keys->end()) return {};
+  // The directory may have no certificate of a revoked key.
+  const std::string serial = revocation == revoked_keys->end()
+                                 ? compute_key_prefix(certificate->public_key)
+                                 : revocation->second;
+  if (!is_serial_revoked(loaded.revoked_serials, serial)) return {};
   return make_error(
       ErrorCause::kFailed,
       "the key of {} '{}' is revoked (serial={}); `haul credentials issue` creates a new "
       "key, and so does `haul enrol` after {} is deleted",
-      to_string(certificate->identity.role), certificate->identity.name, revocation->second,
-      kKeyFileName);
+      to_string(certificate->identity.role), certificate->identity.name, serial, kKeyFileName);
 }
 
 // Returns the certificate that `output_directory` holds. Fails if it has another holder.
@@ -501,7 +504,15 @@ Expected<std::vector<IssuedCertificate>> list_certificates(const fs::path& direc
 
 Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
                                                     const std::string& name,
-                                                    const std::string& serial) {
+                                                    const std::string& serial,
+                                                    const std::string& presented_serial) {
+  const auto is_digit = [](char digit) {
+    return std::string_view("0123456789ABCDEF").find(digit) != std::string_view::npos;
+  };
+  if (!std::ranges::all_of(presented_serial, is_digit)) {
+    return make_error(ErrorCause::kFailed, "the presented serial={:?} is not hexadecimal",
+                      presented_serial);
+  }
   const FileDescriptor lock = wait_for_directory_lock(directory);
   auto loaded = load_active_authority(directory);
   HAUL_TRY(loaded);
@@ -515,7 +526,9 @@ Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
       revoked_keys.insert(certificate.public_key);
     }
   }
-  if (revoked_keys.empty()) {
+  if (!presented_serial.empty()) {
+    loaded->revoked_serials.insert({presented_serial, get_key_prefix(presented_serial)});
+  } else if (revoked_keys.empty()) {
     return make_error(ErrorCause::kNotFound, "{} issued no certificate with name='{}' serial='{}'",
                       directory.string(), name, serial);
   }
