@@ -3,10 +3,10 @@
 -- It assumes that a current receiver knows each committed state, which handoff.m checks.
 const
   CHANGE_COUNT: 3;
-  RESTORE_HOLDER: false;  -- a former holder that is a replica again may be the restored disk
   AWAIT_SILENT: true;     -- false: a receiver concludes that a silent departing server lacks the tail
   RECORD_HOLDERS: true;   -- before it skips an unreadable copy, it commits each departing holder's name
   RECORD_ALWAYS: true;    -- false: not if a replica stores the tail too
+  RECORD_ON_RETURN: true; -- so does a receiver that is a former holder, unless two replicas store the tail
   CHECK_MAP: true;        -- a decision to skip counts only under the map that it was made for
   ASK_HOLDERS_FIRST: true;  -- a query uses a former holder's answer only with later answers of the replicas
 
@@ -34,6 +34,15 @@ begin
   return forall s: Server do is_source(s) -> !servers[s].has_tail & (servers[s].is_replica -> servers[s].is_current) end;
 end;
 
+function is_replicated(): boolean;
+begin
+  return exists t: Server do exists u: Server do
+    t < u & servers[t].is_replica & servers[t].has_tail & servers[u].is_replica & servers[u].has_tail end end;
+end;
+
+function are_holders_recorded(): boolean;
+begin return forall t: Server do servers[t].is_departing & servers[t].has_tail -> servers[t].is_former_holder end; end;
+
 function can_query_omit_tail(): boolean;
 begin
   return exists s: Server do exists t: Server do s < t & denies_commit(s) & denies_commit(t) end end
@@ -55,7 +64,7 @@ ruleset s: Server do alias server: servers[s] do
   rule "restart" server.is_unacknowledged ==> begin server.is_unacknowledged := false; end;
   rule "begin or end read errors" server.has_tail ==> begin server.is_unreadable := !server.is_unreadable; end;
 
-  rule "restore a backup and catch up" !has_restored & server.is_current & (server.is_former_holder -> RESTORE_HOLDER) ==> begin
+  rule "restore a backup and catch up" !has_restored & server.is_current ==> begin
     has_restored := true; server.has_tail := false; server.is_unreadable := false; server.is_unacknowledged := false;
     server.may_skip := false;
     server.knows_size := exists t: Server do t != s & is_source(t) & servers[t].knows_size end;
@@ -89,22 +98,23 @@ ruleset s: Server do alias server: servers[s] do
 
   rule "find that the tail is uncommitted" server.is_receiver & can_query_omit_tail() ==> begin server.may_skip := true; end;
 
-  rule "commit a former holder" RECORD_HOLDERS & server.is_departing & server.is_unreadable
+  rule "commit a former holder" RECORD_HOLDERS & server.is_departing & server.has_tail
+    & (server.is_unreadable | exists t: Server do servers[t].is_receiver & servers[t].is_former_holder end)
   ==> begin server.is_former_holder := true; end;
 
   rule "skip an unreadable copy"
     server.is_receiver & exists t: Server do servers[t].is_unreadable end
     & (!RECORD_HOLDERS | !RECORD_ALWAYS & exists t: Server do servers[t].is_replica & servers[t].has_tail end
-       | forall t: Server do servers[t].is_departing & servers[t].has_tail -> servers[t].is_former_holder end)
+       | are_holders_recorded())
   ==> begin server.may_skip := true; end;
 
   rule "report the end of the handoff"
     server.is_receiver & server.is_current & (server.has_tail | !server.knows_size | server.may_skip)
+    & (RECORD_ON_RETURN & server.is_former_holder & server.has_tail -> is_replicated() | are_holders_recorded())
   ==> begin server.is_finished := true; end;
 
   rule "release the copy"
-    !server.is_replica & !is_in_handoff() & exists t: Server do exists u: Server do
-      t < u & servers[t].is_replica & servers[t].has_tail & servers[u].is_replica & servers[u].has_tail end end
+    !server.is_replica & !is_in_handoff() & is_replicated()
   ==> begin server.has_tail := false; server.is_unreadable := false; end;
 end; end;
 

@@ -26,10 +26,9 @@ rejected because replacing the damaged disk would no longer make the committed p
 
 **What remains.** A handoff still waits, on purpose, for a complete version whose only copy is on a leaving server: its truck may have deleted the file, and
 a finished `cluster remove` invites discarding that disk. It also waits for a leaving server's prefix while a server runs 0.2.0, whose queries ignore the field.
-The model's `limit` line needs three disk faults: both copies are unreadable, and the former holder replaces the other holder and is then restored.
 
 **Cost.** One field in the state, absent unless a copy was skipped. If a former holder never answers again, `get --partial` of that version fails until it is
-sent again or removed; `--lost` does not apply to a drained server.
+sent again or removed, even after `remove --lost`.
 
 **Test.** `HandoffTest.DamagedOnlyCopyOfUncommittedBytesDoesNotBlockADrain`, `LastCopyOfTailTest`.
 The remaining wait is the expected failure `UnreadableOnlyCopyTest.UncommittedCompleteVersionDoesNotBlockTheDrainOfItsServer`.

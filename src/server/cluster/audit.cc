@@ -14,6 +14,7 @@ constexpr Duration kRescanDelay = 30s;
 void Audit::handle_map_change() {
   is_scan_needed_ = true;
   has_scanned_handoff_ = false;
+  returning_copies_.clear();
   std::erase_if(needed_holders_, [&](const auto& entry) { return !is_replica(entry.first); });
   const std::uint64_t epoch = context_.placement->get_map().epoch;
   if (finished_epoch_ != epoch) finished_epoch_ = catch_up_state_.is_gaining() ? 0 : epoch;
@@ -56,7 +57,8 @@ void Audit::advance_scan() {
   if (!context_.placement) return;
   const bool is_handoff_merged =
       finished_epoch_ == 0 && !catch_up_state_.has_stale_gained_partition();
-  if (is_handoff_merged && has_scanned_handoff_ && !repairs_.has_pending_handoff_repair()) {
+  if (is_handoff_merged && has_scanned_handoff_ && returning_copies_.empty() &&
+      !repairs_.has_pending_handoff_repair()) {
     finished_epoch_ = context_.placement->get_map().epoch;
   }
   is_scan_needed_ |= repairs_.has_overflowed() || context_.now >= rescan_time_;
@@ -99,6 +101,11 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
       if (copies_.needs_repair(record)) {
         repairs_.request_repair(record.key, RepairQueue::Priority::kAudit);
       }
+      if (scan_->covers_handoff && record.state.has_former_holder(context_.self) &&
+          context_.placement->get_replicas(record.key.truck).is_gaining(context_.self) &&
+          returning_copies_.try_emplace(record.key).second) {
+        check_returning_copy(record.key, record.state.latest_attempt);
+      }
     } else if (!has_handoff) {
       release_copy(record);
     }
@@ -106,6 +113,25 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
   scan_->after = page->next;
   scan_->is_at_end = !page->next;
   finish_page_item();
+}
+
+void Audit::check_returning_copy(const VersionKey& key, const storage::Attempt& latest_attempt) {
+  record_departing_copies(context_, key, latest_attempt,
+                          [this, key, latest_attempt,
+                           map_version = context_.get_map_version()](const Expected<>& result) {
+                            if (map_version != context_.get_map_version()) return;
+                            if (result) return static_cast<void>(returning_copies_.erase(key));
+                            returning_copies_[key] = result.error().message;
+                            check_returning_copy(key, latest_attempt);
+                          });
+}
+
+std::string Audit::describe_failure() const {
+  for (const auto& [key, failure] : returning_copies_) {
+    if (failure.empty()) continue;
+    return fmt::format("the handoff waits: {}: {}", storage::describe_upload(key), failure);
+  }
+  return "";
 }
 
 // The map alone is no evidence that the replicas have the version: this server may have been

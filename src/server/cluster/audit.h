@@ -25,6 +25,8 @@ class Audit {
   [[nodiscard]] std::uint64_t get_finished_epoch() const { return finished_epoch_; }
   [[nodiscard]] std::set<ServerId> list_needed_holders() const;
   [[nodiscard]] bool is_first_scan_running() const { return !has_scanned_index_; }
+  // Why the handoff waits for a version of which this server is a former holder; empty otherwise.
+  [[nodiscard]] std::string describe_failure() const;
 
  private:
   struct Scan {
@@ -39,6 +41,7 @@ class Audit {
   void note_former_holders(const storage::UploadRecord& record);
   void read_page();
   void handle_page(const Expected<storage::ScanPage>& page);
+  void check_returning_copy(const VersionKey& key, const storage::Attempt& latest_attempt);
   void release_copy(const storage::UploadRecord& record);
   void offer_copy(const storage::UploadRecord& record);
   void erase_record(const VersionKey& key);
@@ -57,6 +60,8 @@ class Audit {
   bool has_scanned_index_ = false;
   // For each replicated version with former holders, those that stored bytes which its copy lacks.
   std::map<VersionKey, std::set<ServerId>> needed_holders_;
+  // The gained versions that await record_departing_copies(), each with its last failure.
+  std::map<VersionKey, std::string> returning_copies_;
   TimePoint rescan_time_ = kNever;
   std::uint64_t finished_epoch_ = 0;
 };

@@ -13,6 +13,18 @@ bool has_outdated_peer(const Context& context) {
   });
 }
 
+// The quorum may exclude this server, whose report of the handoff's end must name the holders.
+void commit_on_quorum_and_locally(Context& context, const VersionKey& key, const UploadState& state,
+                                  const Callback<>& callback) {
+  commit_state(context, key, state, [=, &context](const Expected<>& result) {
+    if (!result) return callback(result);
+    context.store.merge_state(
+        key, state, context.defer_callback([=](const Expected<storage::UploadRecord>& record) {
+          callback(record.map([](const storage::UploadRecord&) {}));
+        }));
+  });
+}
+
 // Queries drop a size that no source stores, so the departing copies must keep counting.
 void commit_former_holders(Context& context, const VersionKey& key, const CopyStatus& own_copy,
                            std::vector<storage::FormerHolder> holders,
@@ -22,16 +34,12 @@ void commit_former_holders(Context& context, const VersionKey& key, const CopySt
   // The operator may discard a drained disk. The truck may have deleted a complete file, and two
   // copies were probably committed and share a temporary fault.
   if (own_copy.state.is_complete() || holders.size() > 1 || has_outdated_peer(context)) return;
-  const UploadState state{.latest_attempt = own_copy.state.latest_attempt,
-                          .former_holders = std::move(holders)};
-  // The quorum may exclude this server, whose report of the handoff's end must name the holders.
-  commit_state(context, key, state, [=, &context](const Expected<>& result) {
-    if (!result) return;
-    context.store.merge_state(
-        key, state, context.defer_callback([=](const Expected<storage::UploadRecord>& record) {
-          if (record) handle_exemption();
-        }));
-  });
+  commit_on_quorum_and_locally(
+      context, key,
+      {.latest_attempt = own_copy.state.latest_attempt, .former_holders = std::move(holders)},
+      [handle_exemption](const Expected<>& result) {
+        if (result) handle_exemption();
+      });
 }
 
 }  // namespace
@@ -59,6 +67,20 @@ void try_exempt_from_handoff(Context& context, const LocalCopies& copies, const 
                  context.store.find_record(
                      key, context.defer_callback(std::bind_front(compare_copy, version)));
                });
+}
+
+void record_departing_copies(Context& context, const VersionKey& key,
+                             const storage::Attempt& latest_attempt, const Callback<>& callback) {
+  auto handle_version = [=, &context](const Expected<CommittedVersion, SyncFailure>& version) {
+    if (version) return callback({});
+    const SyncFailure& failure = version.error();
+    if (!failure.departing_copies) return callback(make_unexpected(failure.error));
+    UploadState state{.latest_attempt = latest_attempt,
+                      .former_holders = *failure.departing_copies};
+    std::erase_if(state.former_holders, [](const auto& holder) { return holder.size == 0; });
+    commit_on_quorum_and_locally(context, key, state, callback);
+  };
+  read_version(context, key, SyncGoal::kBytes, std::move(handle_version));
 }
 
 }  // namespace haul::cluster

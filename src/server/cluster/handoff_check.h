@@ -17,4 +17,10 @@ enum class SourceFault : std::uint8_t {
 void try_exempt_from_handoff(Context& context, const LocalCopies& copies, const VersionKey& key,
                              SourceFault fault, const std::function<void()>& handle_exemption);
 
+// For a receiver that is a former holder of the version: its copy may still be unreadable, so it
+// replaces no departing one. Succeeds once two replicas store the bytes, or each departing server
+// that stores any is a former holder too.
+void record_departing_copies(Context& context, const VersionKey& key,
+                             const storage::Attempt& latest_attempt, const Callback<>& callback);
+
 }  // namespace haul::cluster

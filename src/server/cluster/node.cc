@@ -170,6 +170,9 @@ NodeStatus Node::get_status(TimePoint now) const {
       .unready_cause = components.find_unready_cause(),
       .repair_failure = components.repairs.describe_failure(),
       .counters = components.context.counters};
+  if (std::string failure = components.audit.describe_failure(); !failure.empty()) {
+    status.repair_failure = std::move(failure);
+  }
   components.health.describe_health(status);
   status.is_blank = components.metadata.is_blank();
   status.has_lost_data = components.restoration.has_lost_data();

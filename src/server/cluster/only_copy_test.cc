@@ -277,6 +277,112 @@ TEST_P(LastCopyOfTailTest, DeclarationOfTheLossEndsTheWaitForASilentHolder) {
   EXPECT_GE(read_size(), 1000U);
 }
 
+// Two replicas commit a tail that neither can read, and the spare replaces the first. The first
+// one's disk recovers, and it replaces the second before another replica has fetched the tail.
+class ReturningHolderTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    const ClusterMap enlarged_map = add_server(cluster_.get_map(), cluster_.make_entry(3)).value();
+    const Placement placement(enlarged_map);
+    const ServerId second_id = compute_server_id(cluster_.make_entry(kSecond).name);
+    for (int index = 0; placement.get_replicas(file_.key.truck).contains(second_id); ++index) {
+      file_.key.truck = fmt::format("truck-{}", index);
+    }
+    cluster_.upload_prefix(kFirst, file_, 1000);
+    cluster_.run_for(3s);
+    restore_first_holder_ = take_backup(kFirst);
+    cluster_.cut_power(kThird);
+    ASSERT_EQ(cluster_.upload_prefix(kFirst, file_, 300'000).committed_offset, 300'000U);
+    const std::function<void()> recover_first_disk = fail_sectors(kFirst);
+    recover_second_disk_ = fail_sectors(kSecond);
+    cluster_.start_server(kThird);
+    cluster_.run_for(10s);
+    cluster_.publish_map(
+        drain_server(enlarged_map, cluster_.make_entry(kFirst).name, false).value());
+    ASSERT_TRUE(cluster_.run_handoff(80s));
+    cluster_.set_filter([this](std::size_t from, std::size_t, const PeerMessage& message) {
+      if (std::holds_alternative<SyncReply>(message.body)) return from != silent_index_;
+      const auto* reply = std::get_if<ReadReply>(&message.body);
+      return reply == nullptr || reply->data.size() == 0;
+    });
+    recover_first_disk();
+    cluster_.run_for(5s);
+    cluster_.publish_map(add_server(cluster_.get_map(), cluster_.make_entry(kFirst)).value());
+  }
+
+  // Returns the function that restarts the server from the backup.
+  std::function<void()> take_backup(std::size_t index) {
+    return [this, index, snapshot = cluster_.get_disk(index).take_snapshot()] {
+      cluster_.cut_power(index);
+      cluster_.get_disk(index).restore_snapshot(*snapshot);
+      cluster_.start_server(index);
+    };
+  }
+
+  // Returns the function that ends the fault.
+  std::function<void()> fail_sectors(std::size_t index) {
+    cluster_.cut_power(index);
+    cluster_.start_server(index);
+    std::function<void()> recover_disk = take_backup(index);
+    // Both copies must fail at the same offset.
+    for (int count = 0; count < 3000; ++count) cluster_.get_disk(index).fail_sector("data-");
+    return recover_disk;
+  }
+
+  // It stores the map, which the receiver's merge needs, but reports no copy.
+  void stop_second_holder() {
+    silent_index_ = kSecond;
+    cluster_.run_for(2s);
+    cluster_.cut_power(kSecond);
+  }
+
+  static constexpr std::size_t kFirst = 0;
+  static constexpr std::size_t kSecond = 1;
+  static constexpr std::size_t kThird = 2;
+  TestCluster cluster_{{.server_count = 3, .spare_count = 1}};
+  TestFile file_ = make_test_file("stream", 400'000);
+  std::function<void()> restore_first_holder_;
+  std::function<void()> recover_second_disk_;
+  std::optional<std::size_t> silent_index_;
+};
+
+TEST_F(ReturningHolderTest, RestoreOfItsDiskDoesNotShortenThePrefix) {
+  ASSERT_TRUE(cluster_.run_handoff(80s));
+  restore_first_holder_();
+  cluster_.set_filter(nullptr);
+  cluster_.run_for(20s);
+  const Expected<Buffer> content = cluster_.read_file(kThird, file_);
+  ASSERT_FALSE(content) << "returned " << content->size() << " bytes";
+  recover_second_disk_();
+  cluster_.run_for(40s);
+  EXPECT_EQ(cluster_.read_file(kThird, file_).value_or(Buffer{}).size(), 300'000U);
+}
+
+TEST_F(ReturningHolderTest, HandoffWaitsForTheSilentHolderUntilASecondReplicaHasTheTail) {
+  stop_second_holder();
+  ASSERT_FALSE(cluster_.run_handoff(80s));
+  const std::string failure = cluster_.get_node(kFirst).get_status().repair_failure;
+  EXPECT_TRUE(failure.starts_with("the handoff waits: " + storage::describe_upload(file_.key)))
+      << failure;
+  cluster_.set_filter(nullptr);
+  EXPECT_TRUE(cluster_.run_handoff());
+}
+
+TEST_F(ReturningHolderTest, RemovalOfTheFileEndsTheWaitForTheSilentHolder) {
+  stop_second_holder();
+  ASSERT_FALSE(cluster_.run_handoff(40s));
+  ASSERT_TRUE(cluster_.remove_file(kThird, file_));
+  EXPECT_TRUE(cluster_.run_handoff(20s));
+}
+
+TEST_F(ReturningHolderTest, DeclarationOfTheLossEndsTheWaitForTheSilentHolder) {
+  stop_second_holder();
+  ASSERT_FALSE(cluster_.run_handoff(40s));
+  cluster_.publish_map(
+      drain_server(cluster_.get_map(), cluster_.make_entry(kSecond).name, true).value());
+  EXPECT_TRUE(cluster_.run_handoff(80s));
+}
+
 // Only the first replica has the bytes, and after the restarts none can tell if they were
 // committed.
 class UnreadableOnlyCopyTest : public HandoffTest {
