@@ -179,8 +179,11 @@ bool FollowedTransfer::admit_file() {
     return false;
   }
   if (rewrite_ && !has_rewrite_ended(*rewrite_)) return false;
+  if (rewrite_ && is_truncated(*rewrite_))
+    observer_.handle_truncation(rewrite_->record_number, file_.stat, intact_time_);
   rewrite_.reset();
   update_head();
+  if (has_record()) intact_time_ = get_inspection_time();
   max_size_ = std::max(max_size_, file_.stat.size);
   return has_record() && (file_.stat.size == 0 || !get_record().head.empty());
 }
@@ -518,16 +521,22 @@ bool FollowedTransfer::is_zeroed(std::uint64_t probe_offset) const {
 }
 
 void FollowedTransfer::leave_record_to_copy(std::uint64_t number) {
-  context_.store.edit_record(number).is_truncated = true;
+  FileRecord& record = context_.store.edit_record(number);
+  record.is_truncated = true;
+  if (is_truncated({number, record.stat.size, get_probe_offset(record)}))
+    observer_.handle_truncation(number, file_.stat, intact_time_);
   observer_.request_scan();
 }
 
-bool FollowedTransfer::has_rewrite_ended(const Rewrite& rewrite) const {
+bool FollowedTransfer::is_truncated(const Rewrite& rewrite) const {
   const auto& records = context_.store.get_state().records;
   const bool has_copy = !is_rotated() && records.contains(rewrite.record_number) &&
                         !records.at(rewrite.record_number).is_truncated;
-  return has_copy || file_.stat.size < rewrite.size || is_zeroed(rewrite.probe_offset) ||
-         is_closed_for(kDefaultSettleTime);
+  return has_copy || file_.stat.size < rewrite.size || is_zeroed(rewrite.probe_offset);
+}
+
+bool FollowedTransfer::has_rewrite_ended(const Rewrite& rewrite) const {
+  return is_truncated(rewrite) || is_closed_for(kDefaultSettleTime);
 }
 
 bool FollowedTransfer::is_closed_for(Duration duration) const {

@@ -79,6 +79,7 @@ class FollowedTransfer final : public Transfer {
   [[nodiscard]] bool has_head(const FileRecord& record) const;
   [[nodiscard]] bool is_zeroed(std::uint64_t probe_offset) const;
   void leave_record_to_copy(std::uint64_t number);
+  [[nodiscard]] bool is_truncated(const Rewrite& rewrite) const;
   [[nodiscard]] bool has_rewrite_ended(const Rewrite& rewrite) const;
   [[nodiscard]] bool is_closed_for(Duration duration) const;
 
@@ -93,6 +94,7 @@ class FollowedTransfer final : public Transfer {
   bool is_matched_by_stat_ = false;  // To a record that an earlier transfer left.
   std::uint64_t max_size_ = 0;       // Under the present record.
   std::optional<Rewrite> rewrite_;
+  TimePoint intact_time_;    // The start of the last inspection that admitted the file.
   bool had_record_ = false;  // Once it is deleted, the file is then followed under any rule.
   bool is_resumed_ = false;  // Until the first inspection after resume_log().
   // Its path and date do not prove it a copy of the record's log, so it must have the hashed bytes.

@@ -67,6 +67,10 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
     next_update_time_ = std::min(next_update_time_, earliest_update_time_);
   }
   void handle_saved_file(const Transfer& transfer, const upload::Seal& seal) override;
+  void handle_truncation(std::uint64_t number, const FileStat& stat,
+                         TimePoint intact_time) override {
+    inventory_.handle_truncation(number, stat, intact_time);
+  }
   void record_error(const Error& error) override;
   void apply_age(const std::string& path, QueuedFile& file) override;
 

@@ -89,6 +89,12 @@ void SpoolInventory::handle_saved_file(const Transfer& transfer) {
   context_.store.set_requests(context_.requests.get_state());
 }
 
+void SpoolInventory::handle_truncation(std::uint64_t number, const FileStat& stat,
+                                       TimePoint intact_time) {
+  context_.requests.record_truncation(number, {stat.inode, stat.birth_time_ns},
+                                      intact_time > request_time_);
+}
+
 void SpoolInventory::update(TimePoint scan_start_time,
                             const std::vector<std::string>& unread_directories) {
   if (context_.now < next_update_time_) return;
@@ -97,13 +103,14 @@ void SpoolInventory::update(TimePoint scan_start_time,
   summary_ = control::summarize_spool(walker);
   if (!context_.requests.has_open_request()) return;
   const control::Clocks clocks = read_clocks();
-  // A copy turns out to continue a requested log only after its observation.
-  bool has_new_copy = false;
+  // A copy turns out to continue a requested log only after its observation, and a truncation
+  // starts a log that is not requested.
+  bool has_changed_log = false;
   visit_files([&](const SpoolFileView& file) {
-    has_new_copy |=
-        file.log_number && !file.is_requested && context_.requests.is_requested(file, clocks);
+    has_changed_log |=
+        file.log_number && file.is_requested != context_.requests.is_requested(file, clocks);
   });
-  if (has_new_copy) apply_requests();
+  if (has_changed_log) apply_requests();
   std::set<std::uint64_t> truncated_logs;
   for (const auto& [number, record] : context_.store.get_state().records) {
     if (record.is_truncated) truncated_logs.insert(number);

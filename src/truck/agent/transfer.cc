@@ -114,6 +114,8 @@ void Transfer::handle_observation(const std::string& path, const std::optional<F
 void Transfer::set_requested(bool is_requested) {
   if (std::exchange(file_.is_requested, is_requested) == is_requested || outcome_) return;
   if (is_held() && is_in_spool()) return finish({FileState::kHeld, kNever});
+  // It shows what the log had at the request, which a truncation may soon replace.
+  if (is_requested && is_followed()) schedule_inspection(context_.now + 1ms);
   stop_upload();
   request_update();
 }

@@ -18,6 +18,9 @@ class TransferObserver {
   // The end of a scan erases the records that no file has claimed.
   virtual void request_scan() = 0;
   virtual void handle_saved_file(const Transfer& transfer, const upload::Seal& seal) = 0;
+  // The file has lost the bytes of the record `number`, which it still had at `intact_time`.
+  virtual void handle_truncation(std::uint64_t number, const FileStat& stat,
+                                 TimePoint intact_time) = 0;
   virtual void record_error(const Error& error) = 0;
   // Moves the times that depend on the file's age forward, if the clocks now show a greater age.
   virtual void apply_age(const std::string& path, QueuedFile& file) = 0;

@@ -79,6 +79,7 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
   if (file.log_number &&
       std::ranges::binary_search(record.logs, *file.log_number, {}, &SelectedLog::number))
     return true;
+  if (std::ranges::count(record.truncated_files, get_identity(file)) > 0) return false;
   const std::string& pattern = record.request.pattern;
   return (has_matching_dates(record, file, clocks) || has_open_file(record, file)) &&
          (matches_request(pattern, file.path) ||
@@ -127,7 +128,8 @@ void count_missing_logs(RequestRecord& record, const std::set<std::uint64_t>& tr
       files.has_waiting_file = true;
       return false;
     }
-    if (log.is_truncated && !log.has_reached_target) ++record.lost_log_count;
+    if (log.is_truncated)
+      ++(log.has_reached_target ? record.saved_file_count : record.lost_log_count);
     return true;
   });
 }
@@ -185,6 +187,19 @@ bool RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& cl
   return is_counted;
 }
 
+void RequestTable::record_truncation(std::uint64_t log_number, const FileIdentity& file,
+                                     bool is_after_list) {
+  for (RequestRecord& record : state_.records) {
+    const auto log = std::ranges::find(record.logs, log_number, &SelectedLog::number);
+    if (log == record.logs.end() || log->first_file != file) continue;
+    log->is_truncated = true;
+    // Otherwise the later log may have existed at the arrival.
+    if ((is_after_list || log->is_target_fixed) &&
+        std::ranges::count(record.truncated_files, file) == 0)
+      record.truncated_files.push_back(file);
+  }
+}
+
 bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
                                    const Clocks& clocks,
                                    const std::vector<std::string>& unread_directories,
@@ -211,6 +226,7 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     if (!is_complete || files.has_waiting_file) continue;
     record.logs.clear();
     record.open_files.clear();
+    record.truncated_files.clear();
     has_ended = record.is_done = true;
     record.saved_file_count += files.caught_up_count;
     if (std::ranges::any_of(unread_directories,

@@ -30,7 +30,7 @@ struct SelectedLog {
   std::uint64_t target_size = 0;
   bool is_target_fixed = false;  // By the first size that was read after the request.
   bool has_reached_target = false;
-  bool is_truncated = false;  // `first_file` has been shorter than `target_size`.
+  bool is_truncated = false;  // `first_file` has lost the bytes of this log.
 
   HAUL_FIELDS(number, first_file, target_size, is_target_fixed, has_reached_target, is_truncated)
   bool operator==(const SelectedLog&) const = default;
@@ -54,12 +54,14 @@ struct RequestRecord {
   std::vector<FileIdentity> open_files;
   // Logs that were truncated before they reached their target, and that no copy continues.
   std::uint64_t lost_log_count = 0;
+  // These were truncated after the arrival, so only those of their logs match that are in `logs`.
+  std::vector<FileIdentity> truncated_files;
 
   [[nodiscard]] bool is_open() const { return is_listed && !is_done; }
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
               saved_file_count, saved_bytes, matched_file_count, matched_bytes, arrival_bound_ns,
-              logs, open_files, lost_log_count)
+              logs, open_files, lost_log_count, truncated_files)
   bool operator==(const RequestRecord&) const = default;
 };
 
@@ -83,6 +85,9 @@ class RequestTable {
   [[nodiscard]] bool is_requested(const SpoolFileView& file, const Clocks& clocks) const;
   // Returns true if a request counts the file. An unlisted one does too, since it may return.
   bool record_saved_file(const SpoolFileView& file, const Clocks& clocks);
+  // `file` has lost the bytes of the log `log_number`, and holds a later log. If `is_after_list`,
+  // it still had them after the last set_requests().
+  void record_truncation(std::uint64_t log_number, const FileIdentity& file, bool is_after_list);
   // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
   // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
   // If it could match below one of `unread_directories`, it then has one more unsaved file.

@@ -431,11 +431,41 @@ TEST_F(RequestedLogTest, RequestContinuesInTheCopyOfATruncatedLog) {
   EXPECT_EQ(report_.requests.at(0).saved_file_count, report_.requests.at(0).matched_file_count);
 }
 
-// An expected failure: journal/bugs/request_matches_logs_after_copytruncate.md.
 TEST_F(RequestedLogTest, RequestOmitsTheLogThatStartsAfterATruncation) {
   start_log(LinkPolicy::kUnmeteredOnly);
   truncate_requested_log(/*makes_copy=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report_.requests.at(0).matched_file_count, 1U), "matched");
+  EXPECT_EQ(report_.requests.at(0).matched_file_count, 1U);
+  EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
+}
+
+TEST_F(RequestedLogTest, LogAfterATruncationMatchesOnlyALaterRequestAcrossARestart) {
+  start_log(LinkPolicy::kUnmeteredOnly);
+  send_requests({{1, "engine.log"}});
+  run_until_committed(2'000'000);
+  spool_.write_file("engine.log.1", content_);
+  spool_.write_file("engine.log", "line");
+  run_agent(2s);
+  start_agent();
+  ASSERT_TRUE(wait_until_done(2min));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, content_.size(), 1, true}));
+  send_requests({{2, "engine.log"}});
+  ASSERT_TRUE(run_agent(10min, [&] { return report_.requests.at(0).id == 2; }));
+  ASSERT_TRUE(wait_until_done(1min));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{2, 1, 4, 1, true}));
+}
+
+TEST_F(RequestedLogTest, LogThatIsTruncatedAfterItsCommitCountsAsSaved) {
+  std::ofstream recorder(spool_.directory / "engine.mp4");
+  recorder << "video" << std::flush;
+  start_log(LinkPolicy::kUnmeteredOnly);
+  send_requests({{1, "engine.*"}});
+  run_agent(30s);
+  spool_.write_file("engine.log", "line");
+  run_agent(5s);
+  recorder.close();
+  ASSERT_TRUE(wait_until_done(2min));
+  EXPECT_EQ(report_.requests.at(0).matched_file_count, 2U);
+  EXPECT_EQ(report_.requests.at(0).saved_file_count, 2U);
 }
 
 TEST_F(RequestedLogTest, LogThatIsTruncatedWithoutACopyCountsAsUnsaved) {
