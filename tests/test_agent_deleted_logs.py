@@ -590,7 +590,6 @@ def test_restored_backup_has_the_rule_of_its_log(testbed, name, backup_kind):
     assert agent.fetch_text(name) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
 def test_file_with_the_prefix_of_a_backup_keeps_its_name(testbed):
     agent = Agent(open_route(testbed))
     agent.add_file(".haul-removing-clip", 1000)

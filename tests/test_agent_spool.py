@@ -216,6 +216,18 @@ def test_recovers_a_file_whose_removal_was_interrupted(testbed):
     assert agent.fetch_stored_hashes() == agent.hashes
 
 
+def test_scan_restores_only_prefixed_names_with_a_valid_checksum(testbed):
+    agent = Agent(open_route(testbed))
+    checksum = hashlib.sha256(b"clip").hexdigest()[:8]
+    for name in (".haul-removing", f".haul-removing-clip.{checksum}",
+                 f".haul-removing-other.{checksum}", ".haul-removing-trip/clip"):
+        agent.add_file(name, 1000)
+    agent.hashes["clip"] = agent.hashes.pop(f".haul-removing-clip.{checksum}")
+    assert agent.start("--once").wait() == 0
+    assert agent.fetch_stored_hashes() == agent.hashes
+    assert not agent.list_files()
+
+
 def test_file_with_the_quarantine_name_is_uploaded_and_blocks_no_removal(testbed):
     agent = Agent(open_route(testbed), SHORT_SETTLE_TIME)
     for name in ("file/.haul-removing", "file/clip", "link/clip"):

@@ -7,7 +7,7 @@ A symbolic link of that name also stopped deletions.
 
 **Cause.** The scanner ignored the name whatever the entry's type, and the quarantine took `EEXIST` from `mkdir` for an existing directory.
 
-**Fix.** Only a directory of that name is the quarantine. If another entry has the name, files are renamed to `.haul-removing-NAME`, as on a full disk.
+**Fix.** Only a directory of that name is the quarantine. If another entry has the name, files are renamed to `.haul-removing-NAME.CHECKSUM`, as on a full disk.
 
 **Cost.** In such a directory, a file whose name is too long for the prefix is checked and deleted under its own name.
 

@@ -1,9 +1,27 @@
 #include "truck/agent/quarantine.h"
 
+#include "base/sha256.h"
+#include "truck/agent/backup_path.h"
 #include "truck/agent/spool_path.h"
 
 namespace haul::agent {
 namespace {
+
+std::string make_removal_name(std::string_view base_name) {
+  return fmt::format("{}-{}.{:.8}", kQuarantineName, base_name,
+                     to_hex(compute_sha256(to_bytes(base_name))));
+}
+
+// Empty unless `base_name` is a result of make_removal_name() or make_hidden_backup_name().
+std::string find_original_name(std::string_view base_name) {
+  if (!base_name.starts_with(kQuarantineName) ||
+      !base_name.substr(kQuarantineName.size()).starts_with('-'))
+    return {};
+  std::string name = get_restored_name(std::string(base_name));
+  if (has_backup_suffix(name)) return name;
+  name = name.substr(0, name.rfind('.'));
+  return make_removal_name(name) == base_name ? name : "";
+}
 
 class Quarantine {
  public:
@@ -21,8 +39,8 @@ class Quarantine {
     }
     if (!searches_directory) return;
     for (const auto& [base_name, is_directory] : list_directory(directory_)) {
-      if (!is_quarantine_name(base_name) || base_name == kQuarantineName) continue;
-      restore_file(directory_ + base_name, base_name.substr(kQuarantineName.size() + 1));
+      const std::string original_name = find_original_name(base_name);
+      if (!original_name.empty()) restore_file(directory_ + base_name, original_name);
     }
   }
 
@@ -32,8 +50,7 @@ class Quarantine {
       return make_unexpected(result.error());
     }
     // An existing entry of that name can be a user's file.
-    const bool has_subdirectory = result && (*result || file_system_.list_directory(subdirectory_));
-    prefix_ = has_subdirectory ? subdirectory_ : fmt::format("{}{}-", directory_, kQuarantineName);
+    has_subdirectory_ = result && (*result || file_system_.list_directory(subdirectory_));
     return {};
   }
 
@@ -80,15 +97,17 @@ class Quarantine {
         (removal.file && removal.file->count_write_closes() != removal.version.write_close_count)) {
       return false;
     }
-    const std::string target = prefix_ + get_base_name(path);
-    if (prefix_ != subdirectory_ && file_system_.read_stat(target)) {
+    const std::string target = has_subdirectory_
+                                   ? subdirectory_ + get_base_name(path)
+                                   : directory_ + make_removal_name(get_base_name(path));
+    if (!has_subdirectory_ && file_system_.read_stat(target)) {
       restore_file(target, get_base_name(path));
       return false;
     }
     const Expected<bool> result = file_system_.rename_file(path, target, /*may_replace=*/true);
     if (!result) {
       // If not even a name fits on the disk, only a removal in place can free space.
-      const bool is_full = result.error().cause == ErrorCause::kNoSpace || prefix_ != subdirectory_;
+      const bool is_full = result.error().cause == ErrorCause::kNoSpace || !has_subdirectory_;
       return is_full ? file_system_.read_stat(path) == removal.version.stat : result;
     }
     path = target;
@@ -114,7 +133,7 @@ class Quarantine {
   SpoolFileSystem& file_system_;
   std::string directory_;
   std::string subdirectory_;
-  std::string prefix_;
+  bool has_subdirectory_ = false;
   bool detects_writers_;
   RemovalReport& report_;
 };
@@ -122,9 +141,7 @@ class Quarantine {
 }  // namespace
 
 bool is_quarantine_name(std::string_view base_name) {
-  if (!base_name.starts_with(kQuarantineName)) return false;
-  base_name.remove_prefix(kQuarantineName.size());
-  return base_name.empty() || (base_name.size() > 1 && base_name.front() == '-');
+  return base_name == kQuarantineName || !find_original_name(base_name).empty();
 }
 
 RemovalReport remove_files(SpoolFileSystem& file_system, const std::string& directory,

@@ -10,9 +10,11 @@ namespace haul::agent {
 
 // A file is renamed into a subdirectory of this name for the final check, so that no program can
 // open or replace it between that check and its removal. On a full disk, which has no block for a
-// directory, or if a file has this name, the name and a hyphen are prepended to the file's name.
+// directory, or if a file has this name, the file becomes ".haul-removing-NAME.CHECKSUM".
 inline constexpr std::string_view kQuarantineName = ".haul-removing";
 
+// True for kQuarantineName, and for the names that the agent derives from it for a removal or a
+// backup. Any other name with that prefix belongs to a user's file.
 bool is_quarantine_name(std::string_view base_name);
 
 struct Removal {
