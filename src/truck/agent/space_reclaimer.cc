@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "truck/agent/backup_path.h"
 #include "truck/agent/spool_path.h"
 
 namespace haul::agent {
@@ -75,8 +76,11 @@ auto SpaceReclaimer::list_oldest_files() const -> std::map<CandidateKey, Candida
             ? transfer->get_record_number()
             : context_.instances.find_record(path, file.stat);
     const FileRecord* record = number ? &context_.instances.get_record(*number) : nullptr;
-    const std::string& rule_path = record != nullptr ? record->get_rule_path(path) : path;
-    if (!is_expendable(record != nullptr ? record->get_rule_name() : path, rule_path) ||
+    // Unlike a deleted log, a truncated one was at its name when it got its backup.
+    const std::string log_path =
+        path.ends_with(kTruncatedLogSuffix) ? remove_backup_affixes(path) : path;
+    const std::string& rule_path = record != nullptr ? record->get_rule_path(log_path) : log_path;
+    if (!is_expendable(record != nullptr ? record->get_rule_name() : log_path, rule_path) ||
         (record != nullptr && !record->former_name.empty() &&
          !is_expendable(record->former_name, rule_path))) {
       return;

@@ -79,6 +79,22 @@ TEST_F(SpaceTest, DeletedExpendableLogIsReleased) {
   EXPECT_EQ(agent_->get_status().backlog_file_count, 1U);
 }
 
+TEST_F(SpaceTest, BackupOfATruncatedLogIsExpendableOnlyIfItsLogIs) {
+  config_.spool.rules.rules = {{.pattern = "debug.log", .follows = true, .is_expendable = true},
+                               {.pattern = "engine.log", .follows = true},
+                               {.pattern = "*.mp4", .is_expendable = true}};
+  for (Duration age = 4h; const char* name : {"incomplete-engine.log.0-4-7.truncated",
+                                              "incomplete-debug.log.0-4-7.truncated", "clip.mp4"}) {
+    spool_.write_file(name, "content");
+    last_write_time(spool_.directory / name, std::chrono::file_clock::now() - (age -= 1h));
+  }
+  start_agent();
+  EXPECT_EQ(count_drops(4096), 1U);
+  EXPECT_TRUE(spool_.has_file("clip.mp4"));
+  EXPECT_EQ(count_drops(kMebibyte), 2U);
+  EXPECT_TRUE(spool_.has_file("incomplete-engine.log.0-4-7.truncated"));
+}
+
 TEST_F(SpaceTest, NewStateWaitsForItsOrders) {
   config_.spool.rules.rules = {{.pattern = "*", .is_expendable = true}};
   spool_.write_file("clip", "content");
