@@ -16,7 +16,7 @@ using upload::DocumentKind;
 
 class RemoteControlTest : public AgentFixture {
  protected:
-  RemoteControlTest() {
+  explicit RemoteControlTest(Duration rtt = 50ms) : AgentFixture(rtt) {
     server_hooks_.handle_truck_report = [this](const auto&, const upload::TruckReport& report) {
       report_ = report;
     };
@@ -382,6 +382,8 @@ TEST_F(RemoteControlTest, OpenRecordingStaysRequestedAfterTheTimeRange) {
 
 class RequestedLogTest : public RemoteControlTest {
  protected:
+  explicit RequestedLogTest(Duration rtt = 50ms) : RemoteControlTest(rtt) {}
+
   void start_log(LinkPolicy link_policy) {
     config_.spool.rules.rules = {{.pattern = "engine.log*",
                                   .upload_class = {0, link_policy},
@@ -483,6 +485,25 @@ TEST_F(RequestedLogTest, RequestIgnoresACommitFromBeforeARestore) {
   ASSERT_TRUE(run_agent(10min, [&] { return report_.requests.at(0).id == 2; }));
   ASSERT_TRUE(wait_until_done(1min));
   EXPECT_EQ(get_stored_size(), content_.size());
+}
+
+// The reply to an Open arrives after the agent has updated the progress of a new request.
+class LongRttRequestedLogTest : public RequestedLogTest {
+ protected:
+  LongRttRequestedLogTest() : RequestedLogTest(700ms) {}
+};
+
+TEST_F(LongRttRequestedLogTest, RequestIgnoresACommitFromBeforeAnErasure) {
+  start_log(LinkPolicy::kUnmeteredOnly);
+  for (std::uint64_t id = 1; id <= 5; ++id) {
+    send_requests({{id, "engine.log"}});
+    ASSERT_TRUE(
+        run_agent(1min, [&] { return !report_.requests.empty() && report_.requests[0].id == id; }));
+    ASSERT_TRUE(wait_until_done(5min));
+    ASSERT_EQ(get_stored_size(), content_.size()) << id;
+    run_agent(1min + id * 200ms);
+    get_ingest().contents.clear();
+  }
 }
 
 // An expected failure: journal/bugs/restored_server_lacks_idle_log.md.
