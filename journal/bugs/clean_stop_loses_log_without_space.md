@@ -15,22 +15,25 @@ Code review then named two more fixes, for a log that another program keeps open
   yet, a later start does, and the log is saved under the backup's name.
 - The descriptor stays in systemd's store, and after `systemctl restart` the upload [continues from it](restart_completes_open_deleted_log.md).
   A log that still has a writer after 2 s is no longer moved into memory, which gave up the descriptor and freed nothing.
+  If a reader holds the blocks, the copy in memory goes to the store instead.
+
+Without systemd, a start [reopens the log through `/proc`](restart_completes_open_deleted_log.md) while its writer has it open.
 
 **Rejected.** [A hard link](killed_agent_loses_deleted_log.md) needs no space, but stops logrotate. Punching holes into the log during
 the copy needs write permission, which the packaged agent may lack, and gives zeros to any other program that still reads the file.
 
-**Cost.** Such a stop takes up to half of the available memory. A log that has both a copy in `state_dir` and a stored descriptor
-is saved again, under the copy's name, after a later start.
+**Cost.** Such a stop takes up to half of the available memory.
 
-**Why the rest stays open.** If `state_dir` has no space either, as when it shares the spool's disk, these cases still lose the log:
+**Why the rest stays open.** The bytes need a place that outlives the process. There is none if all of these hold:
 
-- A writer keeps it open, and the service stops fully, at which systemd drops its descriptors, or runs without systemd.
-- It exceeds half of the available memory at such a stop.
-- A reader keeps it open. No lease shows a reader, so the agent gives up the descriptor for the copy in memory. Storing that copy in
-  systemd was not built.
+- Neither the spool nor `state_dir` has space, as when they share a disk.
+- The log's own blocks cannot be reused, since a program keeps it open or it exceeds half of the available memory.
+- No descriptor lasts until the next start: the machine reboots, or systemd keeps none (it is absent, or older than 254 at a
+  `systemctl stop`) and the writer has closed the log or cannot be reached through `/proc`.
 
 A full stop also loses what it cannot copy within 20 s.
 
-**Test.** `test_deleted_log_survives_a_clean_stop_without_space_for_a_copy` and
-`test_open_deleted_log_survives_a_clean_stop_without_space_for_a_copy`, whose descriptor store is a mock. The rest:
+**Test.** `test_deleted_log_survives_a_clean_stop_without_space_for_a_copy`,
+`test_open_deleted_log_survives_a_clean_stop_without_space_for_a_copy` and `test_service_manager_keeps_a_log_whose_blocks_a_reader_holds`,
+whose descriptor store is a mock. The rest:
 `tests/known_issues/agent/clean_stop_loses_log_without_space.py`.
