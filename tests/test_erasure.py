@@ -1,11 +1,13 @@
 """`haul erase`: what it selects, and that no byte of it stays on a disk or in the archive."""
 
+import functools
 import hashlib
 import json
 import os
 import shutil
 import subprocess
 import time
+from datetime import datetime
 
 import pytest
 
@@ -199,6 +201,48 @@ def test_a_forward_step_of_the_clocks_adds_no_age(testbed, monkeypatch, server_c
     wait_until(lambda: run_erase(server, "--older-than", "1d", "--yes")[1]["backdated_count"]
                == backdated_count, "the peers' new clocks")
     assert bool(call_api(server, "/v1/clock")["steps"]) == bool(backdated_count)
+
+
+@pytest.mark.privileged
+@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_a_forward_step_adds_no_age_to_an_earlier_boot(testbed, monkeypatch, server_count):
+    tier = IngestTier(testbed, "", server_count)
+    tier.send_files(write_files(testbed, {"clip": 10}))
+    offset_path, boot_id_path = testbed.make_path("clock-offset"), testbed.make_path("boot_id")
+    monkeypatch.setattr(testbed, "start_haul", functools.partial(testbed.start_haul, wrapper=[
+        "unshare", "--mount", "sh", "-c",
+        'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', boot_id_path,
+        "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME_TIMESTAMP_FILE={offset_path}",
+        "FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]))
+
+    def set_clock_offset(offset):
+        offset_path.with_suffix(".new").write_text(f"{offset}\n")
+        offset_path.with_suffix(".new").replace(offset_path)
+
+    def erase_by_age():
+        return all(server.run_admin("erase", "--older-than", "1d", "--yes").returncode == 0
+                   for server in tier.servers)
+
+    def reboot_servers(offset):
+        assert [server.process.stop() for server in tier.servers] == [0] * server_count
+        set_clock_offset(offset)
+        boot_id_path.write_text(offset)
+        tier.start()
+        wait_until(erase_by_age, "the answers of all peers")
+
+    def has_clock_offset(hour_count):
+        return all(datetime.fromisoformat(call_api(server, "/v1/clock")["time"]).timestamp()
+                   > time.time() + 3600 * hour_count - 60 for server in tier.servers)
+
+    for boot_offset, hour_count in (("+1h", 26), ("+27h", 52)):
+        reboot_servers(boot_offset)
+        set_clock_offset(f"+{hour_count}h")
+        wait_until(functools.partial(has_clock_offset, hour_count), "the peers' new clocks")
+        wait_until(erase_by_age, "a complete erasure")
+        assert list_names(tier.servers[0]) == [("truck-1", "clip")]
+    reboot_servers("+76h")  # The three downtimes add up to 26 hours.
+    assert list_names(tier.servers[0]) == []
 
 
 @pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")

@@ -17,7 +17,7 @@ step to the whole boot, would also postpone the files from before the clock beca
 **Remaining.** A correction is invisible if all servers reboot with it, or if it is slewed, which takes many times the error. The `erase` command
 of release 0.2.0, and any that asks such a server, applies no step.
 
-**Cost.** `erase` by age exits with 75 until a majority has fetched the documents. The files of a boot are kept longer by each pause of a virtual machine
+**Cost.** `erase` by age exits with 75 until a majority has fetched the documents. Earlier files are kept longer by each pause of a virtual machine
 of 30 s or more, and by a wrong forward step that only a reboot corrects. The summary counts them, and `erase` without a time removes them.
 
 **Test.** `test_a_forward_step_of_the_clocks_adds_no_age` and `ClockHistoryTest`. `test_age_needs_both_clocks` simulated two days by such a step, and now also deletes the record of the boot.

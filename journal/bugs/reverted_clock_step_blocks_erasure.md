@@ -10,6 +10,7 @@
 a clock that was ten days slow was set an hour ahead and then rebooted, and `erase --older-than 7d` removed a file that was 30 s old.
 An independent test found this. The change was reverted, since this bug only keeps files too long.
 
-**Not tried.** Reducing the step by the backward difference that the next boot's first date proves.
+**Rejected.** Reducing the step by the backward difference that the next boot's first date shows. That boot may be the wrong one: after a slow boot
+that was corrected, a second slow boot would cancel the correction, and a third, correct boot would erase a new file.
 
 **Test.** `ClockHistoryTest.IgnoresAStepThatARebootHasReverted`, an expected failure.

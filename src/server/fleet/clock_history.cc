@@ -18,7 +18,9 @@ struct BootRecord {
   std::int64_t boot_date_ns = 0;
   std::int64_t first_date_ns = 0;
   std::vector<ClockStep> steps;
-  HAUL_FIELDS(boot_date_ns, first_date_ns, steps)
+  // The number of records that the server knew before this one, which orders its boots.
+  std::uint64_t boot_index = 0;
+  HAUL_FIELDS(boot_date_ns, first_date_ns, steps, boot_index)
 };
 
 void append_step(std::vector<ClockStep>& steps, const ClockStep& step) {
@@ -29,6 +31,29 @@ void append_step(std::vector<ClockStep>& steps, const ClockStep& step) {
               std::max(steps[0].end_ns, steps[1].end_ns),
               std::max(steps[0].size_ns, steps[1].size_ns)};
   steps.erase(steps.begin());
+}
+
+// The clock may have kept its setting across reboots, so each date of an earlier boot belongs to
+// the first step that ends after it.
+void extend_to_earlier_boots(std::vector<ClockStep>& steps) {
+  std::int64_t covered_end_ns = 0;
+  for (ClockStep& step : steps) {
+    step.start_ns = std::min(step.start_ns, covered_end_ns);
+    covered_end_ns = std::max(covered_end_ns, step.end_ns);
+  }
+}
+
+// The correction that `later_steps` apply to the last setting of the clock in `record`.
+std::int64_t find_later_correction_ns(const BootRecord& record,
+                                      std::span<const ClockStep> later_steps) {
+  const Duration date = Duration(record.first_date_ns) + kDateTolerance;
+  std::int64_t correction_ns = 0;
+  for (const ClockStep& step : later_steps) {
+    // With the tolerance, a peer's record of the same step could match.
+    if (date >= Duration(step.start_ns) && date <= Duration(step.end_ns) - kDateTolerance)
+      correction_ns = std::max(correction_ns, step.size_ns);
+  }
+  return correction_ns;
 }
 
 }  // namespace
@@ -56,17 +81,26 @@ std::optional<Document> ClockHistory::record_reading(const DocumentTable& table,
     if (!step) return std::nullopt;
     append_step(record.steps, {stored->first_date_ns, step->end_ns, step->size_ns});
   }
+  record.boot_index =
+      stored ? stored->boot_index : table.list_documents(kClockHistoryPrefix).size();
   return Document{key_, document ? document->version + 1 : 1, encode_tagged(record)};
 }
 
 std::vector<ClockStep> list_clock_steps(const DocumentTable& table) {
-  std::vector<ClockStep> steps;
+  std::vector<BootRecord> records;
   for (const DocumentPtr& document : table.list_documents(kClockHistoryPrefix)) {
-    const auto record = decode_tagged<BootRecord>(Bytes(document->content));
-    if (!record) continue;
-    std::ranges::copy_if(record->steps, std::back_inserter(steps), [](const ClockStep& step) {
-      return Duration(step.size_ns) >= kMinClockStepSize;
-    });
+    auto record = decode_tagged<BootRecord>(Bytes(document->content));
+    if (record && !record->steps.empty()) records.push_back(std::move(*record));
+  }
+  std::ranges::stable_sort(records, std::greater(), &BootRecord::boot_index);
+  std::vector<ClockStep> steps;
+  for (BootRecord& record : records) {
+    const std::int64_t later_correction_ns = find_later_correction_ns(record, steps);
+    extend_to_earlier_boots(record.steps);
+    for (ClockStep& step : record.steps) {
+      step.size_ns += later_correction_ns;
+      if (Duration(step.size_ns) >= kMinClockStepSize) steps.push_back(step);
+    }
   }
   return steps;
 }

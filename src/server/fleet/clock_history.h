@@ -26,7 +26,7 @@ class ClockHistory {
   Duration previous_uptime_;
 };
 
-// Of all servers and boots. Each size is positive, and includes the later steps of its boot.
+// Of all servers and boots. Each size is positive, and includes the later steps.
 std::vector<ClockStep> list_clock_steps(const DocumentTable& table);
 
 }  // namespace haul::fleet

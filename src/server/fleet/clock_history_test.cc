@@ -57,6 +57,47 @@ TEST_F(ClockHistoryTest, RebootsKeepTheStepsAndAddNone) {
   }
 }
 
+TEST_F(ClockHistoryTest, CorrectsTheDatesOfEarlierBoots) {
+  const Duration first_date = run_with_offset(0h);
+  reboot_host("second");
+  const Duration second_date = run_with_offset(0h);
+  run_with_offset(25h);
+  reboot_host("third");
+  const Duration third_date = run_with_offset(25h);
+  run_with_offset(15h);
+  reboot_host("fourth");
+  run_with_offset(15h);
+  const Duration last_date = run_with_offset(45h);
+  EXPECT_EQ(get_correction(first_date), 45h);
+  EXPECT_EQ(get_correction(second_date), 45h);
+  EXPECT_GE(get_correction(third_date), 20h);
+  EXPECT_EQ(get_correction(last_date), 0h);
+}
+
+TEST_F(ClockHistoryTest, SettingTheClockAtEachBootCorrectsNoLaterDate) {
+  const Duration date = run_with_offset(0h);
+  for (const std::string boot_id : {"second", "third"}) {
+    reboot_host(boot_id);
+    run_with_offset(-400'000h);
+    run_with_offset(0h);
+    EXPECT_EQ(get_correction(date), 0h);
+  }
+  run_with_offset(25h);
+  EXPECT_EQ(get_correction(date), 25h);
+}
+
+TEST_F(ClockHistoryTest, CountsOnceAStepThatSeveralServersRecord) {
+  const Duration date = run_with_offset(0h);
+  ClockHistory peer_history("server-2", "first", uptime_);
+  for (const Duration offset : {0min, 1min}) {
+    for (ClockHistory* history : {&peer_history, &history_}) {
+      if (const auto document = history->record_reading(table_, time_ + offset, uptime_))
+        table_.merge_document(std::make_shared<Document>(*document));
+    }
+  }
+  EXPECT_EQ(get_correction(date), 1min);
+}
+
 // An expected failure: journal/bugs/reverted_clock_step_blocks_erasure.md.
 TEST_F(ClockHistoryTest, IgnoresAStepThatARebootHasReverted) {
   const Duration date = run_with_offset(0h);
