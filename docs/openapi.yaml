@@ -466,7 +466,7 @@ components:
             type: object
             required: [version, state, applied_version, error]
             properties:
-              version: {type: integer, description: The latest one.}
+              version: {type: integer, description: "The latest one, or 0 if only the truck has a configuration."}
               state: {type: string, description: "Of that version: pending, trial, applied, rejected or rolled_back."}
               applied_version: {type: integer, description: "The one in effect, or 0."}
               error: {type: [string, "null"]}

@@ -22,7 +22,6 @@ INTERMITTENT_NAMES = ("agent/kill_after_truncation_discards_backup",
                       "agent/truncation_without_append_stops_uploads",
                       "clients/linux_receiver_reads_wrong_bytes_after_merge",
                       "core/damaged_uncommitted_tail_blocks_partial_get",
-                      "fleet/refresh_returns_stale_listing_after_restore",
                       "overload/slow_trucks_collapse_throughput")
 
 

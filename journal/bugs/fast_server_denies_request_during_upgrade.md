@@ -6,6 +6,11 @@
 
 **Cause.** By the code, the 0.2.0 peer gives no time sample, so the server's own clock breaks the tie. Requests are hidden by that time, not by `read_lower_median_ms()`.
 
-**Open.** No fix was tried.
+**Fix.** In a tie, the earlier clock expires requests. The later one dates them: a request through a slow server had expired when it was confirmed.
 
-**Test.** `tests/known_issues/fleet/fast_server_denies_request_during_upgrade.py`, an expected failure.
+**Cost.** While two known clocks are tied, a request stays open longer by their difference, and one that has expired can open again.
+
+**Open.** If both peers run 0.2.0, the server knows only its own clock, like a single server, and reads the same times as a correct one whose
+requests have expired. Answering "unavailable" would block `fleet requests` in each upgrade with correct clocks and an expired request.
+
+**Test.** `test_fast_server_keeps_requests_during_an_upgrade` and `test_request_through_a_slow_server_stays_open_during_an_upgrade` failed without the fix. The case with two old peers is an expected failure.

@@ -1,4 +1,4 @@
-# After a restore, only a replica can configure a truck with a postdated configuration (open)
+# After a restore, only a replica could configure a truck with a postdated configuration
 
 **Found by** an independent test of [the fix for configurations after a restore](restored_server_cannot_configure_truck.md).
 
@@ -6,6 +6,9 @@
 
 **Cause.** The new version exceeds only the reports in the local `TruckRegistry`, and only the truck's three replicas have its report.
 
-**Open.** No fix was tried.
+**Fix.** The server first asks all peers for the truck's report, as `fleet status` does. For the fleet's configuration, which had the same fault
+in a small fleet, it reads their first page of trucks.
 
-**Test.** `tests/known_issues/fleet/non_replica_cannot_configure_truck.py`, an expected failure.
+**Cost.** `fleet configure` takes 2 s longer while a server does not answer.
+
+**Test.** `test_non_replica_outranks_a_postdated_configuration` failed without the fix.

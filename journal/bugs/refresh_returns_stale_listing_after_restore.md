@@ -1,4 +1,4 @@
-# After a restore, a refresh returns a stale listing (open)
+# After a restore, a refresh returned a stale listing
 
 **Found by** an independent test of [the fix for configurations after a restore](restored_server_cannot_configure_truck.md).
 
@@ -6,6 +6,10 @@
 
 **Cause.** The new order's version does not exceed the truck's `order_version`, so the truck ignores it, and the client accepts the old listing.
 
-**Open.** No fix was tried.
+**Fix.** An order's version also exceeds the `order_version` of the truck's latest listing, up to ten years ahead. A listing that is already stored therefore cannot satisfy the client.
 
-**Test.** `tests/known_issues/fleet/refresh_returns_stale_listing_after_restore.py`, an expected failure.
+**Remaining.** A refresh [times out](refresh_times_out_after_restore.md) until the servers have a listing with the lost version. The first such listing satisfies a waiting refresh, even if it was in transit when that began.
+
+**Cost.** A refresh reads the listing once more, which takes 2 s while a replica does not answer.
+
+**Test.** `test_refresh_outranks_a_postdated_order` failed without the fix.

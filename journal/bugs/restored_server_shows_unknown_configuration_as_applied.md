@@ -1,4 +1,4 @@
-# A restored server shows an unknown configuration as applied (open)
+# A restored server showed an unknown configuration as applied
 
 **Found by** an independent test of [the fix for configurations after a restore](restored_server_cannot_configure_truck.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** The status compares only the kinds that are in `latest_documents`.
 
-**Open.** No fix was tried.
+**Fix.** An absent configuration counts as version 0, so the truck is `pending`, with the error that asks to set it again.
 
-**Test.** `tests/known_issues/fleet/restored_server_shows_unknown_configuration_as_applied.py`, an expected failure.
+**Cost.** None.
+
+**Test.** `test_configuration_that_the_servers_lack_is_pending` failed without the fix.

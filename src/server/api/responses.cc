@@ -91,18 +91,20 @@ void add_document(JsonWriter& json, std::string_view key, const TruckStatus& tru
   for (const upload::DocumentReport& candidate : truck.report.documents) {
     if (candidate.document.kind == kind) report = candidate;
   }
-  for (const upload::DocumentVersion& latest : truck.latest_documents) {
-    if (latest.kind == kind && latest.version > report.document.version) {
-      report = {latest, "pending", report.applied_version};
-    } else if (latest.kind == kind && latest.version < report.document.version &&
-               kind != upload::DocumentKind::kCertificate) {
-      report = {latest, "pending", report.applied_version,
-                fmt::format("the truck has version {}, which this server lacks; after a restore, "
-                            "set the configuration again",
-                            report.document.version)};
-    }
+  upload::DocumentVersion latest{kind};
+  for (const upload::DocumentVersion& candidate : truck.latest_documents) {
+    if (candidate.kind == kind) latest = candidate;
   }
-  if (report.document.version == 0) return;
+  if (latest.version == 0 && report.document.version == 0) return;
+  if (latest.version > report.document.version) {
+    report = {latest, "pending", report.applied_version};
+  } else if (latest.version < report.document.version &&
+             kind != upload::DocumentKind::kCertificate) {
+    report = {latest, "pending", report.applied_version,
+              fmt::format("the truck has version {}, which this server lacks; after a restore, "
+                          "set the configuration again",
+                          report.document.version)};
+  }
   json.add_object(key, [&] {
     json.add_number("version", report.document.version);
     json.add_text("state", report.state);

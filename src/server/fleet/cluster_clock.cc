@@ -44,6 +44,12 @@ std::int64_t ClusterClock::read_lower_median_ms() const {
   return times[(times.size() - 1) / 2];
 }
 
+std::int64_t ClusterClock::read_upper_median_ms() const {
+  std::vector<std::int64_t> times = list_times_ms();
+  std::ranges::sort(times);
+  return times[times.size() / 2];
+}
+
 std::int64_t ClusterClock::read_time_ms() const {
   std::vector<std::int64_t> times = list_times_ms();
   const std::int64_t system_ms = times.front();

@@ -28,8 +28,10 @@ class ClusterClock {
   void retain_peers(const std::vector<std::string>& peers);
   // Since 1970.
   [[nodiscard]] std::int64_t read_time_ms() const;
-  // The earlier one in a tie. It decides deletions.
+  // The earlier one in a tie. It decides expiries and deletions.
   [[nodiscard]] std::int64_t read_lower_median_ms() const;
+  // The later one in a tie. It dates what expires.
+  [[nodiscard]] std::int64_t read_upper_median_ms() const;
 
  private:
   // The first is this server's.

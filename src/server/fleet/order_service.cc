@@ -32,7 +32,7 @@ ResultCallback bind_value(Callback<Value> callback, Value value) {
 }  // namespace
 
 void OrderService::create_request(RequestRecord record, Callback<RequestRecord> callback) {
-  const absl::Time now = read_clock_();
+  const absl::Time now = read_clock_().upper_median;
   record.creation_unix_seconds = absl::ToUnixSeconds(now);
   record.expiry_unix_seconds = record.creation_unix_seconds + kRequestLifetimeSeconds;
   record.request.id =
@@ -41,7 +41,7 @@ void OrderService::create_request(RequestRecord record, Callback<RequestRecord> 
   const std::size_t open_count = std::ranges::count_if(
       table_.list_documents(make_request_prefix(record.truck)), [&](const DocumentPtr& document) {
         const std::optional<RequestRecord> other = parse_request_document(*document);
-        return other && other->is_open(record.creation_unix_seconds);
+        return other && other->is_open(read_unix_seconds());
       });
   if (open_count >= upload::kMaxOpenRequestCount) {
     return callback(make_error(ErrorCause::kLimitExceeded,
@@ -122,7 +122,7 @@ void OrderService::set_configuration(const std::string& truck, const std::string
   find_configuration(truck, [this, truck, text, reported_version, callback = std::move(callback)](
                                 const Expected<admin::Configuration>& previous) {
     if (!previous) return callback(previous);
-    Document document = make_order(make_configuration_key(truck), text, read_clock_());
+    Document document = make_order(make_configuration_key(truck), text, read_clock_().time);
     // A truck would keep the first of two concurrent writes with one version, and servers either.
     document.version =
         replicator_.select_unique_version(std::max(document.version, reported_version + 1));
@@ -165,12 +165,15 @@ void OrderService::deliver_certificates(const std::vector<tls::VerifiedCertifica
                bind_value(std::move(callback), admin::CertificateDelivery{certificates.size()}));
 }
 
-void OrderService::order_listing(const std::string& truck, Callback<admin::ListingOrder> callback) {
+void OrderService::order_listing(const std::string& truck, std::uint64_t reported_version,
+                                 Callback<admin::ListingOrder> callback) {
   const OrderKey key{DocumentKind::kListingOrder, truck};
   replicator_.read_documents(
-      format_order_key(key), [this, key, callback = std::move(callback)](const Expected<>& result) {
+      format_order_key(key),
+      [this, key, reported_version, callback = std::move(callback)](const Expected<>& result) {
         if (!result) return callback(make_unexpected(result.error()));
-        const Document document = make_order(key, "", read_clock_());
+        Document document = make_order(key, "", read_clock_().time);
+        document.version = std::max(document.version, reported_version + 1);
         write_orders({document}, bind_value(callback, admin::ListingOrder{document.version}));
       });
 }

@@ -16,7 +16,13 @@ using catalog::Callback;
 // callback may run inside the call.
 class OrderService {
  public:
-  using WallClock = std::function<absl::Time()>;
+  // They differ while the known clocks are tied, so that a wrong one ends no request early.
+  struct ClockReading {
+    absl::Time time;
+    absl::Time lower_median;
+    absl::Time upper_median;
+  };
+  using WallClock = std::function<ClockReading()>;
 
   // The arguments must outlive the service.
   OrderService(const DocumentTable& table, DocumentReplicator& replicator, RandomSource& random,
@@ -42,11 +48,14 @@ class OrderService {
   // Precondition: each is valid, and for another truck.
   void deliver_certificates(const std::vector<tls::VerifiedCertificate>& certificates,
                             Callback<admin::CertificateDelivery> callback);
-  void order_listing(const std::string& truck, Callback<admin::ListingOrder> callback);
+  // The version exceeds `reported_version`, as in set_configuration().
+  void order_listing(const std::string& truck, std::uint64_t reported_version,
+                     Callback<admin::ListingOrder> callback);
 
  private:
+  // Decides whether a request has expired.
   [[nodiscard]] std::int64_t read_unix_seconds() const {
-    return absl::ToUnixSeconds(read_clock_());
+    return absl::ToUnixSeconds(read_clock_().lower_median);
   }
   // Its state is kExpired if its time has passed. Empty if `document` is null or no longer listed.
   [[nodiscard]] std::optional<admin::RequestRecord> read_request(const DocumentPtr& document) const;

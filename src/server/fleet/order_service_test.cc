@@ -17,8 +17,9 @@ class OrderServiceTest : public DocumentCluster {
 
   OrderService& make_service(const std::string& server) {
     Process& process = get_process(server);
-    return services_.emplace_back(process.store->get_table(), *process.replicator, random_,
-                                  [this] { return wall_time_; });
+    return services_.emplace_back(process.store->get_table(), *process.replicator, random_, [this] {
+      return OrderService::ClockReading{wall_time_, wall_time_, wall_time_};
+    });
   }
 
   template <typename Value, typename Method, typename... Arguments>

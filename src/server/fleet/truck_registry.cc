@@ -25,8 +25,7 @@ std::int64_t rank_report(const admin::TruckStatus& truck) {
 std::uint64_t find_reported_version(const upload::TruckReport& report, upload::DocumentKind kind,
                                     tls::UnixTime now) {
   for (const upload::DocumentReport& entry : report.documents) {
-    if (entry.document.kind == kind &&
-        std::cmp_less(entry.document.version / 1000, now + kMaxVersionLeadSeconds))
+    if (entry.document.kind == kind && is_plausible_version(entry.document.version, now))
       return entry.document.version;
   }
   return 0;
@@ -43,6 +42,10 @@ bool is_sequence_rewound(const upload::TruckReport& report, const upload::TruckR
 
 bool is_far_ahead(tls::UnixTime time, tls::UnixTime now) {
   return time > now + kMaxClockSkewSeconds;
+}
+
+bool is_plausible_version(std::uint64_t version, tls::UnixTime now) {
+  return std::cmp_less(version / 1000, now + kMaxVersionLeadSeconds);
 }
 
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now) {
@@ -188,14 +191,16 @@ std::size_t TruckRegistry::get_truck_count() const {
   return entries_.size();
 }
 
-std::uint64_t TruckRegistry::find_configuration_version(const std::string& truck) const {
+std::uint64_t TruckRegistry::find_configuration_version(const std::string& truck,
+                                                        const admin::TruckPage& page) const {
+  const auto kind = truck.empty() ? upload::DocumentKind::kFleetConfiguration
+                                  : upload::DocumentKind::kTruckConfiguration;
+  const tls::UnixTime now = clock_.read_time_ms() / 1000;
   const std::lock_guard lock(mutex_);
-  if (truck.empty()) return fleet_configuration_version_;
-  const auto entry = entries_.find(truck);
-  if (entry == entries_.end()) return 0;
-  return find_reported_version(decode_entry(entry->second).report,
-                               upload::DocumentKind::kTruckConfiguration,
-                               clock_.read_time_ms() / 1000);
+  std::uint64_t version = truck.empty() ? fleet_configuration_version_ : 0;
+  for (const admin::TruckStatus& status : page.trucks)
+    version = std::max(version, find_reported_version(status.report, kind, now));
+  return version;
 }
 
 Expected<> TruckRegistry::load_snapshot(const std::filesystem::path& path, tls::UnixTime now) {

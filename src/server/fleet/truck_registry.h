@@ -17,6 +17,9 @@ namespace haul::server {
 // True if a clock that was wrong must have given `time`.
 bool is_far_ahead(tls::UnixTime time, tls::UnixTime now);
 
+// False for a version from a truck that is so far ahead of `now` that no order may exceed it.
+bool is_plausible_version(std::uint64_t version, tls::UnixTime now);
+
 // Combines two servers' knowledge of one truck, in any order. Adds their connections. A contact far
 // ahead of `now` would hide every later one, and the truck's silence, so any other replaces it.
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now);
@@ -49,7 +52,9 @@ class TruckRegistry {
   std::vector<admin::TruckStatus> take_changed_trucks();
   [[nodiscard]] std::size_t get_truck_count() const;
   // The highest that `truck` has reported; if it is empty, that any has reported for the fleet.
-  [[nodiscard]] std::uint64_t find_configuration_version(const std::string& truck) const;
+  // `page` has the reports of all servers: that of `truck`, or those of any trucks.
+  [[nodiscard]] std::uint64_t find_configuration_version(const std::string& truck,
+                                                         const admin::TruckPage& page) const;
 
   // Each blocks. A snapshot keeps a silent truck visible across restarts. An absent file is an
   // empty snapshot. Nothing is saved unless something has changed.

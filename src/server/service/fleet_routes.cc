@@ -14,6 +14,13 @@ Expected<admin::SpoolReport> filter_listing(const admin::ListRequest& request,
   return report;
 }
 
+// Returns 0 without a readable listing, since a refresh must be able to replace that.
+std::uint64_t read_order_version(const Expected<fleet::StoredListing>& listing) {
+  const Expected<admin::SpoolReport> report = listing.and_then(fleet::decode_listing);
+  const std::uint64_t version = report ? report->listing.order_version : 0;
+  return is_plausible_version(version, tls::read_system_clock().seconds) ? version : 0;
+}
+
 Expected<std::vector<tls::VerifiedCertificate>> verify_truck_certificates(
     const tls::Credentials& credentials, const std::string& pem) {
   auto certificates = credentials.verify_certificates(pem, "the request body");
@@ -32,14 +39,14 @@ Expected<std::vector<tls::VerifiedCertificate>> verify_truck_certificates(
 }  // namespace
 
 FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders, ListingService& listings,
-                         ClockHistoryService& clock_history, const TruckRegistry& trucks,
+                         ClockHistoryService& clock_history, const FleetView& view,
                          const tls::CredentialsPtr& credentials,
                          AgentConfigCheck check_agent_config)
     : admin_(admin),
       orders_(orders),
       listings_(listings),
       clock_history_(clock_history),
-      trucks_(trucks),
+      view_(view),
       credentials_(credentials),
       check_agent_config_(std::move(check_agent_config)) {
   const auto add_route = [this](std::string_view method, std::string_view path, auto handle) {
@@ -81,7 +88,15 @@ Expected<> FleetRoutes::get_spool(const Exchange& exchange) {
 Expected<> FleetRoutes::refresh_spool(const Exchange& exchange) {
   const auto truck = admin::parse_truck_parameter(exchange.parameters, /*is_required=*/true);
   HAUL_TRY(truck);
-  orders_.order_listing(*truck, admin_.make_json_responder<admin::ListingOrder>(exchange.respond));
+  listings_.find_listing(*truck, [this, truck = *truck, respond = exchange.respond](
+                                     Expected<fleet::StoredListing> listing) {
+    admin_.run_on_worker([this, truck, respond, listing = std::move(listing)] {
+      admin_.post_callback([this, truck, respond, version = read_order_version(listing)] {
+        orders_.order_listing(truck, version,
+                              admin_.make_json_responder<admin::ListingOrder>(respond));
+      });
+    });
+  });
   return {};
 }
 
@@ -132,8 +147,11 @@ Expected<> FleetRoutes::set_configuration(const Exchange& exchange) {
                       text.size(), upload::kMaxConfigurationSize);
   }
   HAUL_TRY(check_agent_config_(text, "the request body"));
-  orders_.set_configuration(*truck, text, trucks_.find_configuration_version(*truck),
-                            admin_.make_json_responder<admin::Configuration>(exchange.respond));
+  view_.find_configuration_version(
+      *truck, [this, truck = *truck, text, respond = exchange.respond](std::uint64_t version) {
+        orders_.set_configuration(truck, text, version,
+                                  admin_.make_json_responder<admin::Configuration>(respond));
+      });
   return {};
 }
 

@@ -14,7 +14,7 @@ class FleetRoutes {
  public:
   // Adds its routes to `admin`.
   FleetRoutes(AdminService& admin, fleet::OrderService& orders, ListingService& listings,
-              ClockHistoryService& clock_history, const TruckRegistry& trucks,
+              ClockHistoryService& clock_history, const FleetView& view,
               const tls::CredentialsPtr& credentials, AgentConfigCheck check_agent_config);
 
  private:
@@ -35,7 +35,7 @@ class FleetRoutes {
   fleet::OrderService& orders_;
   ListingService& listings_;
   ClockHistoryService& clock_history_;
-  const TruckRegistry& trucks_;
+  const FleetView& view_;
   const tls::CredentialsPtr& credentials_;  // A reload replaces the pointer.
   AgentConfigCheck check_agent_config_;
 };

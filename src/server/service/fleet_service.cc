@@ -11,6 +11,12 @@ constexpr Duration kClockCheckInterval = 1s;
 // only hides them, unless its table is larger than this.
 constexpr std::size_t kMaxRetainedTableSize = fleet::kMaxDocumentTableSize / 4;
 
+fleet::OrderService::ClockReading read_order_clock(const ClusterClock& clock) {
+  return {.time = absl::FromUnixMillis(clock.read_time_ms()),
+          .lower_median = absl::FromUnixMillis(clock.read_lower_median_ms()),
+          .upper_median = absl::FromUnixMillis(clock.read_upper_median_ms())};
+}
+
 }  // namespace
 
 FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
@@ -30,7 +36,7 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       access_(server_name_, documents_.get_store(), documents_.get_replicator(),
               hooks_.handle_access_change),
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_,
-              [this] { return absl::FromUnixMillis(trucks_.get_clock().read_time_ms()); }),
+              [this] { return read_order_clock(trucks_.get_clock()); }),
       clock_service_(loop, peers_, trucks_.get_clock()),
       clock_history_(loop, backend_, documents_, server_name_),
       listings_(loop, data_directory / "listings", peers_, trucks_.get_clock()),
@@ -41,7 +47,7 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       access_task_(loop.add_task(access_)),
       order_gate_task_(loop.add_task(order_gate_)),
       expiry_timer_(loop.add_timer(kClockCheckInterval, [this](TimePoint) { expire_orders(); })) {
-  const tls::UnixTime now = read_cluster_time();
+  const tls::UnixTime now = read_expiry_time();
   expire_orders();
   for (const fleet::DocumentPtr& document : documents_.get_store().get_table().list_documents("")) {
     order_index_.update_document(*document, now);
@@ -52,6 +58,10 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
 
 tls::UnixTime FleetService::read_cluster_time() {
   return trucks_.get_clock().read_time_ms() / 1000;
+}
+
+tls::UnixTime FleetService::read_expiry_time() {
+  return trucks_.get_clock().read_lower_median_ms() / 1000;
 }
 
 void FleetService::process(TimePoint /*now*/) {
@@ -132,14 +142,14 @@ void FleetService::handle_document_change(const fleet::Document& document) {
 }
 
 void FleetService::publish_document(const fleet::Document& document) {
-  if (const auto truck = order_index_.update_document(document, read_cluster_time())) {
+  if (const auto truck = order_index_.update_document(document, read_expiry_time())) {
     hooks_.handle_order_change(*truck);
   }
 }
 
 // Once a minute, and after a step of the cluster's clock.
 void FleetService::expire_orders() {
-  const tls::UnixTime now = read_cluster_time();
+  const tls::UnixTime now = read_expiry_time();
   if (std::abs(now - last_expiry_time_) < kExpiryInterval / 1s) return;
   last_expiry_time_ = now;
   fleet::DocumentStore& store = documents_.get_store();
@@ -147,7 +157,7 @@ void FleetService::expire_orders() {
   const bool is_retained = backend_.is_single()
                                ? store.get_table().get_size() <= kMaxRetainedTableSize
                                : runtime::read_clock() - start_time_ < kExpiryInterval / 2;
-  store.expire_documents(is_retained ? 0 : trucks_.get_clock().read_lower_median_ms() / 1000);
+  store.expire_documents(is_retained ? 0 : now);
   for (const std::string& truck : order_index_.expire_requests(store.get_table(), now))
     hooks_.handle_order_change(truck);
 }

@@ -52,6 +52,8 @@ class FleetService final : private Task {
   [[nodiscard]] std::set<std::string> list_drained_servers() const;
   [[nodiscard]] bool has_replica_majority(const std::set<std::string>& servers) const;
   tls::UnixTime read_cluster_time();
+  // Decides whether a request has expired.
+  tls::UnixTime read_expiry_time();
   void update_peers();
   void answer_query(Bytes request, QueryResponder respond);
   void handle_document_change(const fleet::Document& document);

@@ -135,6 +135,15 @@ void FleetView::list_trucks(const admin::TrucksRequest& request,
   peers_.send_query(servers, encode_tagged(PeerQuery(query)), std::move(handle_answers));
 }
 
+// The first page suffices for the fleet: if there are more, this server has many reports itself.
+void FleetView::find_configuration_version(const std::string& truck,
+                                           std::function<void(std::uint64_t)> callback) const {
+  list_trucks({.truck = truck.empty() ? std::nullopt : std::optional(truck)},
+              [this, truck, callback = std::move(callback)](const admin::FleetPage& result) {
+                callback(trucks_.find_configuration_version(truck, result.page));
+              });
+}
+
 admin::TruckPage FleetView::annotate_page(admin::TruckPage page) const {
   for (admin::TruckStatus& truck : page.trucks) {
     truck.is_revoked = trucks_.is_revoked(truck);

@@ -30,6 +30,10 @@ class FleetView {
   void collect_status(StatusCallback callback) const;
   void list_trucks(const admin::TrucksRequest& request,
                    std::function<void(admin::FleetPage)> callback) const;
+  // The highest version that `truck`, or any truck for the fleet if it is empty, has reported to
+  // the servers that answer.
+  void find_configuration_version(const std::string& truck,
+                                  std::function<void(std::uint64_t)> callback) const;
   void answer_query(const PeerQuery& query, QueryResponder respond) const;
 
  private:

@@ -122,7 +122,7 @@ class Service {
         },
         settings.startup.data_directory / "access.log");
     fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(),
-                          fleet_->get_clock_history(), fleet_->get_trucks(),
+                          fleet_->get_clock_history(), fleet_->get_view(),
                           configuration_.credentials, std::move(check_agent_config));
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
