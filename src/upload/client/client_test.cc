@@ -116,6 +116,25 @@ TEST_F(ClientTest, RestartsAtZeroAfterARemovalButNotForever) {
   EXPECT_THAT(run_to_failure().error.message, HasSubstr("removed 6 times"));
 }
 
+TEST_F(ClientTest, ARemovalAfterACommitEndsASinglePassSource) {
+  start_two_paths();
+  const auto source = std::make_shared<GrowingSource>("stream");
+  source->description.supplies_ordinal = false;
+  source->description.is_single_pass = true;
+  source->append_bytes(1000);
+  enqueue_source(source);
+  run_until(1s);
+  ASSERT_FALSE(find_events(EventKind::kCommitted).empty());
+  source->first_offset = 1000;
+  servers_[0].ingest->remove_versions();
+  source->append_bytes(1);
+  run_until(3s);
+  const std::vector<TimedEvent> failures = find_events(EventKind::kFailed);
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].error.cause, ErrorCause::kRemoved);
+  EXPECT_EQ(failures[0].open_count, 1U);
+}
+
 TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
   start_two_paths();
   const UploadId id = enqueue_file("large", 5'000'000);
