@@ -210,6 +210,21 @@ def test_restored_authority_revokes_a_key_that_it_lacks(testbed):
         pytest.fail("the revoked truck saved a file")
 
 
+@pytest.mark.parametrize("has_revoked_key", [False, True])
+def test_renewal_names_a_truck_that_was_enrolled_after_the_backup(testbed, has_revoked_key):
+    server = MonitoredServer(testbed)
+    if has_revoked_key:
+        assert write_truck_certificate(testbed, "issue", testbed.make_path("old")).returncode == 0
+        revoke_truck(testbed, server, testbed.authority_directory)
+    backup = shutil.copytree(testbed.authority_directory, testbed.make_path("backup"))
+    server.save_file()
+    result = server.run_admin("fleet renew", "--dir", backup)
+    assert result.returncode == 1 and "'truck-1': it uses a certificate that" in result.stdout
+    assert server.run_admin("credentials revoke", "--dir", backup, "--name",
+                            "truck-1").returncode == 0
+    assert server.run_admin("fleet renew", "--dir", backup).returncode == 0
+
+
 def test_renewal_names_an_authority_that_expires(testbed):
     assert run_credentials(testbed, "init", "--days", 60).returncode == 0
     server = MonitoredServer(testbed)

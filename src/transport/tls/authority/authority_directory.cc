@@ -24,6 +24,8 @@ constexpr UnixTime kSecondsPerDay = 86'400;
 constexpr std::string_view kIssuedDirectoryName = "issued";
 // Holds the path of the CA directory that `init --previous` has made from this one.
 constexpr std::string_view kSuccessorFileName = "successor";
+constexpr std::string_view kUnknownCertificateCause =
+    "it uses a certificate that this CA directory lacks, which may be an old copy";
 constexpr mode_t kPrivateMode = 0600;
 constexpr mode_t kPublicMode = 0644;
 
@@ -265,8 +267,7 @@ Expected<> renew_truck(const fs::path& directory, const LoadedAuthority& loaded,
                : *std::ranges::find(history, newest.public_key, &IssuedCertificate::public_key);
   const UnixTime due_time = compute_validity(renewal.expiry_day_count).not_after;
   if (has_presented && !is_known) {
-    result.skipped_trucks[name] =
-        "it uses a certificate that this CA directory lacks, which may be an old copy";
+    result.skipped_trucks[name] = kUnknownCertificateCause;
   } else if (revoked_keys.contains(newest.public_key)) {
     result.skipped_trucks[name] = "its key was revoked";
   } else if (installed.public_key != newest.public_key) {
@@ -464,8 +465,10 @@ Expected<FleetRenewalResult> renew_truck_certificates(const fs::path& directory,
   HAUL_TRY(loaded);
   auto certificates = find_certificates(directory, *loaded, renewal.truck);
   HAUL_TRY(certificates);
+  std::set<std::string> issued_serials;
   std::vector<std::vector<IssuedCertificate>> histories;
   for (IssuedCertificate& certificate : *certificates) {
+    issued_serials.insert(certificate.identity.serial);
     if (certificate.identity.role != Role::kTruck) continue;
     const auto presented = renewal.presented_serials.find(certificate.identity.name);
     if (histories.empty() || histories.back().back().identity.name != certificate.identity.name) {
@@ -492,6 +495,11 @@ Expected<FleetRenewalResult> renew_truck_certificates(const fs::path& directory,
     std::ranges::move(part.undelivered, std::back_inserter(result.undelivered));
     result.renewed_count += part.renewed_count;
     result.skipped_trucks.merge(part.skipped_trucks);
+  }
+  // The directory may have no valid certificate of such a truck at all.
+  for (const auto& [name, serial] : renewal.presented_serials) {
+    if (!issued_serials.contains(serial) && !is_serial_revoked(loaded->revoked_serials, serial))
+      result.skipped_trucks.try_emplace(name, kUnknownCertificateCause);
   }
   return result;
 }
