@@ -81,6 +81,44 @@ def test_a_request_is_listed_and_cancelled(server):
     assert server.run_admin("list", "--on-truck", "--truck", "truck-1").returncode == 3
 
 
+def test_a_single_server_denies_no_order_of_a_damaged_file(testbed):
+    server = MonitoredServer(testbed)
+    text = 'spool.settle_time = "4s"'
+    assert server.run_admin("fleet configure", write_text(testbed, text)).returncode == 0
+    [request] = read_objects(server, "request", "--truck", "truck-1", "*.mp4")
+    assert server.process.stop() == 0
+    contents = {path: path.read_bytes() for path in (server.data_directory / "documents").iterdir()}
+    for path, content in contents.items():
+        path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
+    for _ in range(2):  # A write must not hide the damage from the next start.
+        server.start()
+        for arguments in (("fleet configuration",), ("fleet requests",),
+                          ("fleet cancel", "--truck", "truck-1", request["id"]),
+                          ("fleet configure", write_text(testbed, ""))):
+            assert server.run_admin(*arguments).returncode == 75, arguments
+        status = server.fetch_status()
+        assert status["ready"] and "fails its checksum" in str(status["warnings"])
+        server.save_file()
+        assert server.process.stop() == 0
+
+    for path, content in contents.items():
+        path.write_bytes(content)
+    server.start()
+    assert server.run_admin("fleet configuration").stdout == text
+    assert server.process.stop() == 0
+    next(iter(contents)).write_bytes(b"damaged")
+    server.start()
+    testbed.get_credentials("truck")
+    assert testbed.run_haul("credentials", "revoke", "--dir", testbed.authority_directory,
+                            "--name", "truck-1").returncode == 0
+    shutil.copy(testbed.authority_directory / "crl.pem", testbed.get_credentials("server"))
+    assert server.reload() and server.send_file().wait() == 1
+    assert server.process.stop() == 0
+    next(iter(contents)).unlink()
+    server.start()
+    assert server.run_admin("fleet configure", write_text(testbed, text)).returncode == 0
+
+
 def test_invalid_orders_are_refused_and_not_stored(testbed, server):
     for arguments in (["../state/*"], ["/etc/passwd"], ["a/../../b"], [""], ["x" * 1025],
                       ["./a"], ["camera/"], ["*", "--since", "14:02"],

@@ -133,6 +133,14 @@ def test_a_blocked_start_does_not_prevent_a_stop(testbed):
     assert server.process.stop() == 0
 
 
+def test_a_blocked_configuration_read_does_not_prevent_a_stop(testbed):
+    path = testbed.make_path("server.toml")
+    os.mkfifo(path)
+    process = testbed.start_haul("serve", "--config", path)
+    with path.open("w"):  # Returns once the server has opened the FIFO.
+        assert process.stop() == 0
+
+
 def start_server_with_blocked_reads(testbed):
     tier, server, blocked_reads_path = restart_server_with_shim(testbed)
     wait_until(lambda: server.run_admin("list").returncode == 0, "the server to answer")

@@ -38,6 +38,8 @@ Expected<> load_bucket_file(const std::filesystem::path& path, DocumentTable& ta
 std::vector<Error> load_document_files(const std::filesystem::path& directory,
                                        DocumentTable& table) {
   std::vector<Error> errors;
+  // Like an absent directory, a regular file in its place has no bucket files.
+  if (std::error_code ignored; std::filesystem::is_regular_file(directory, ignored)) return errors;
   for (std::size_t index = 0; index < kBucketCount; ++index) {
     const Expected<> result = load_bucket_file(get_bucket_path(directory, index), table);
     if (!result) errors.push_back(result.error());

@@ -64,6 +64,12 @@ void DocumentReplicator::set_peers(std::vector<std::string> peers,
   if (peers == peers_ && drained_servers == drained_servers_) return;
   peers_ = std::move(peers);
   drained_servers_ = std::move(drained_servers);
+  if (auto error = std::exchange(load_error_, {}); error && peers_->empty()) {
+    loss_error_ = {ErrorCause::kUnavailable,
+                   fmt::format("orders to trucks may be missing: {}; restore or delete the file, "
+                               "restart the server, and repeat any lost order or revocation",
+                               error->message)};
+  }
   update_progress();
   announce_changes();
 }
@@ -121,6 +127,7 @@ void DocumentReplicator::read_documents(const std::string& key_prefix, ResultCal
   if (!peers_) {
     return callback(make_error(ErrorCause::kUnavailable, "the cluster map is not known yet"));
   }
+  if (loss_error_) return callback(make_unexpected(*loss_error_));
   const auto progress = std::make_shared<Majority>(count_voters(*peers_), std::move(callback));
   for (const std::string& peer : *peers_) {
     if (!is_voter(peer)) continue;

@@ -27,6 +27,10 @@ class DocumentReplicator final : public Task {
   // The other servers of the map; empty on a single server. Until the first call, writes fail.
   // `drained_servers`, which may include this one, receive documents but count for no majority.
   void set_peers(std::vector<std::string> peers, std::set<std::string> drained_servers = {});
+  // Call it before set_peers() if the store may lack documents that this server had saved.
+  void set_load_error(Error error) { load_error_ = std::move(error); }
+  // Set if no peer can supply those documents. Every read then fails with it.
+  [[nodiscard]] const std::optional<Error>& get_loss_error() const { return loss_error_; }
   // `respond` may be dropped, or called later.
   void handle_request(DocumentRequest request, std::function<void(const DocumentReply&)> respond);
 
@@ -107,6 +111,8 @@ class DocumentReplicator final : public Task {
   std::set<std::string> deferred_servers_;  // Their tables differed during that fetch.
   std::set<std::string> fetched_peers_;
   std::set<std::string> access_peers_;  // Also those of which only other documents did not fit.
+  std::optional<Error> load_error_;     // Until the first set_peers().
+  std::optional<Error> loss_error_;
   bool is_caught_up_ = false;
   bool is_current_ = false;
   std::size_t copy_count_ = 0;

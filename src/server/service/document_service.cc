@@ -7,11 +7,14 @@
 namespace haul::server {
 namespace {
 
-fleet::DocumentTable load_table(const std::filesystem::path& directory) {
+fleet::DocumentTable load_table(const std::filesystem::path& directory,
+                                std::optional<Error>& load_error) {
   fleet::DocumentTable table;
   for (const Error& error : fleet::load_document_files(directory, table)) {
-    spdlog::error("revocations may be missing until crl.pem or another server supplies them: {}",
-                  error.message);
+    spdlog::error(
+        "orders and revocations may be missing until another server or crl.pem supplies them: {}",
+        error.message);
+    if (error.cause != ErrorCause::kLimitExceeded) load_error = error;
   }
   return table;
 }
@@ -24,10 +27,12 @@ DocumentService::DocumentService(runtime::EventLoop& loop, const std::filesystem
     : loop_(loop),
       directory_(directory),
       peers_(std::move(peers)),
-      store_(load_table(directory), std::bind_front(&DocumentService::save_buckets, this),
-             std::move(observer)),
+      store_(load_table(directory, load_error_),
+             std::bind_front(&DocumentService::save_buckets, this), std::move(observer)),
       replicator_(std::move(server_name), store_, random_,
-                  std::bind_front(&DocumentService::send_request, this)) {}
+                  std::bind_front(&DocumentService::send_request, this)) {
+  if (load_error_) replicator_.set_load_error(*load_error_);
+}
 
 void DocumentService::answer_query(DocumentQuery query, QueryResponder respond) {
   replicator_.handle_request(std::move(query.request),
@@ -39,7 +44,10 @@ void DocumentService::answer_query(DocumentQuery query, QueryResponder respond) 
 void DocumentService::save_buckets(fleet::BucketSnapshots buckets, fleet::ResultCallback callback) {
   file_pool_.submit(
       loop_,
-      [this, buckets = std::move(buckets)] {
+      [this, buckets = std::move(buckets),
+       loss_error = replicator_.get_loss_error()]() -> Expected<> {
+        // A save would replace a file that the next start may read, or else must report again.
+        if (loss_error) return make_unexpected(*loss_error);
         return fleet::save_document_files(directory_, buckets);
       },
       [this, callback = std::move(callback)](const Expected<>& result) {

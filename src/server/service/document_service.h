@@ -18,6 +18,13 @@ class DocumentService {
 
   [[nodiscard]] fleet::DocumentStore& get_store() { return store_; }
   [[nodiscard]] fleet::DocumentReplicator& get_replicator() { return replicator_; }
+  // Why documents are missing or cannot be saved.
+  [[nodiscard]] const std::optional<Error>& get_error() const {
+    return replicator_.get_loss_error() ? replicator_.get_loss_error() : store_.get_save_error();
+  }
+  [[nodiscard]] bool has_pending_save() const {
+    return !store_.is_saved() && !replicator_.get_loss_error();
+  }
   void answer_query(DocumentQuery query, QueryResponder respond);
 
  private:
@@ -29,6 +36,7 @@ class DocumentService {
   std::filesystem::path directory_;
   Peers peers_;
   SecureRandom random_;
+  std::optional<Error> load_error_;
   fleet::DocumentStore store_;
   fleet::DocumentReplicator replicator_;
   runtime::EventLoop::Registration store_task_ = loop_.add_task(store_);

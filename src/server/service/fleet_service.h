@@ -28,7 +28,10 @@ class FleetService final : private Task {
                const std::filesystem::path& data_directory, std::string server_name, Hooks hooks);
 
   [[nodiscard]] fleet::AccessControl& get_access() { return access_; }
-  [[nodiscard]] const fleet::DocumentStore& get_document_store() { return documents_.get_store(); }
+  [[nodiscard]] bool has_pending_document_save() const { return documents_.has_pending_save(); }
+  [[nodiscard]] const std::optional<Error>& get_document_error() const {
+    return documents_.get_error();
+  }
   [[nodiscard]] bool has_all_orders() { return documents_.get_replicator().is_current(); }
   [[nodiscard]] bool is_refilling() const { return refill_.count_pending_peers() > 0; }
   [[nodiscard]] fleet::OrderService& get_orders() { return orders_; }

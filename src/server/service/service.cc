@@ -168,7 +168,7 @@ class Service {
     const bool is_drained = loop_.run_until(
         [&] {
           return *are_sessions_closed && backend_->is_idle() &&
-                 fleet_->get_document_store().is_saved();
+                 !fleet_->has_pending_document_save();
         },
         runtime::read_clock() + kStopTimeout);
     start_exit_timer();
@@ -277,7 +277,7 @@ class Service {
     if (tls::is_serial_revoked(access.revoked_serials, get_identity().serial)) {
       status.unready_cause = "the certificate is revoked";
     }
-    if (const auto& error = fleet_->get_document_store().get_save_error()) {
+    if (const auto& error = fleet_->get_document_error()) {
       status.warnings.push_back("documents: " + error->message);
     }
     metrics.add("revoked_certificates", "Certificates that any server has revoked.",
@@ -371,11 +371,12 @@ class Service {
 
 Expected<> run_service(const SettingsSource& source, AgentConfigCheck check_agent_config) {
   runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGXFSZ});
+  // It allocates nothing before a signal, so it may precede configure_server_heap().
+  std::jthread signal_watcher(watch_pending_signals);
   auto configuration = load_configuration(source);
   HAUL_TRY(configuration);
   config::apply_log_config(configuration->settings.log);
   runtime::configure_server_heap(configuration->settings.startup.memory_limit);
-  std::jthread signal_watcher(watch_pending_signals);
   Service service(source, std::move(*configuration));
   HAUL_TRY(service.start(std::move(check_agent_config)));
   signal_watcher.request_stop();
