@@ -31,7 +31,10 @@ struct InspectionJob {
     HAUL_TRY(read_version(*file).map([&](FileVersion version) { inspection.version = version; }));
     HAUL_TRY(find_path(inspection));
     inspection.differs_from_sources = differs_from_sources(inspection.version.stat.size);
-    if (options.reads_head) probe_zeros(inspection);
+    if (options.reads_head) {
+      probe_zeros(inspection);
+      inspection.sample = read_sample(inspection.version.stat.size);
+    }
     if (!inspection.path)
       inspection.is_deleted = !file->read_usage().value_or(FileUsage{}).is_linked;
     if (options.checks_removal && inspection.path) {
@@ -66,6 +69,13 @@ struct InspectionJob {
       const Expected<std::size_t> count = source->read(offset, source_bytes);
       return count && (*count < tail.size() || source_bytes != tail);
     });
+  }
+
+  [[nodiscard]] FileSample read_sample(std::uint64_t size) const {
+    FileSample sample{options.sample_offset.value_or(size > kHeadSize ? size / 2 : 0),
+                      Buffer(kHeadSize)};
+    sample.bytes.resize(file->read(sample.offset, sample.bytes).value_or(0));
+    return sample;
   }
 
   void probe_zeros(Inspection& inspection) const {

@@ -6,6 +6,12 @@
 
 namespace haul::agent {
 
+// Up to a KiB of a file.
+struct FileSample {
+  std::uint64_t offset = 0;
+  Buffer bytes;
+};
+
 struct InspectionOptions {
   // A lease briefly refuses a writer that opens the file with O_NONBLOCK, so it is taken on demand.
   bool probes_writers = true;
@@ -14,6 +20,8 @@ struct InspectionOptions {
   std::vector<std::shared_ptr<SpoolFile>> source_files;  // The file may be a copy of one.
   // With `reads_head`: the end of bytes that were not all zero, or 0 if none is known.
   std::uint64_t probe_offset = 0;
+  // With `reads_head`. By default the middle of the file, or 0 if the head has all its bytes.
+  std::optional<std::uint64_t> sample_offset;
 };
 
 struct Inspection {
@@ -26,6 +34,7 @@ struct Inspection {
   std::optional<Error> lease_error;
   std::optional<Error> removal_error;
   Buffer head;
+  FileSample sample;  // Without bytes if they are unreadable.
   // A writer without O_APPEND keeps its offset through a truncation, so the file regains its size
   // with zeros. This is `probe_offset` if the head and the KiB before it have become zeros, else 0.
   std::uint64_t zeroed_offset = 0;

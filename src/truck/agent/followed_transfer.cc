@@ -21,6 +21,10 @@ bool has_common_prefix(Bytes left, Bytes right) {
   return size > 0 && std::ranges::equal(left.first(size), right.first(size));
 }
 
+bool has_different_byte(Bytes left, Bytes right) {
+  return !left.empty() && !right.empty() && !has_common_prefix(left, right);
+}
+
 std::uint64_t get_probe_offset(const FileRecord& record) {
   return find_nonzero_end(record.head) > 0 ? record.head.size() : record.nonzero_end_offset;
 }
@@ -132,6 +136,7 @@ InspectionOptions FollowedTransfer::select_inspection_options() const {
   options.reads_head = true;
   if (rewrite_) {
     options.probe_offset = rewrite_->probe_offset;
+    options.sample_offset = rewrite_->sample.offset;
   } else if (const auto number = has_record() ? get_record_number() : find_record()) {
     options.probe_offset = get_probe_offset(context_.instances.get_record(*number));
   }
@@ -183,7 +188,10 @@ bool FollowedTransfer::admit_file() {
     observer_.handle_truncation(rewrite_->record_number, file_.stat, intact_time_);
   rewrite_.reset();
   update_head();
-  if (has_record()) intact_time_ = get_inspection_time();
+  if (has_record()) {
+    intact_time_ = get_inspection_time();
+    sample_ = monitor_.get_inspection().sample;
+  }
   max_size_ = std::max(max_size_, file_.stat.size);
   return has_record() && (file_.stat.size == 0 || !get_record().head.empty());
 }
@@ -440,7 +448,8 @@ void FollowedTransfer::update_head() {
 void FollowedTransfer::handle_rewrite() {
   // A change that happened while the agent was stopped tells nothing about the writer.
   if (has_confirmed_content() && !get_record().seal)
-    rewrite_ = {get_record().number, max_size_, get_probe_offset(get_record())};
+    rewrite_ = {get_record().number, max_size_, get_probe_offset(get_record()), get_record().head,
+                sample_};
   max_size_ = 0;
   if (const auto stat = std::exchange(stat_before_claim_, {}); stat && !has_confirmed_content()) {
     mismatched_numbers_.insert(get_record().number);
@@ -528,11 +537,21 @@ void FollowedTransfer::leave_record_to_copy(std::uint64_t number) {
   observer_.request_scan();
 }
 
+// A log can pass its old size between its truncation and the next poll. A writer that updates a
+// header leaves the middle unchanged, and one that fills a preallocated file does not extend it.
+bool FollowedTransfer::has_regrown(const Rewrite& rewrite) const {
+  const Inspection& inspection = monitor_.get_inspection();
+  return file_.stat.size > rewrite.size && has_different_byte(rewrite.head, inspection.head) &&
+         inspection.sample.offset == rewrite.sample.offset &&
+         has_different_byte(rewrite.sample.bytes, inspection.sample.bytes);
+}
+
 bool FollowedTransfer::is_truncated(const Rewrite& rewrite) const {
   const auto& records = context_.store.get_state().records;
   const bool has_copy = !is_rotated() && records.contains(rewrite.record_number) &&
                         !records.at(rewrite.record_number).is_truncated;
-  return has_copy || file_.stat.size < rewrite.size || is_zeroed(rewrite.probe_offset);
+  return has_copy || file_.stat.size < rewrite.size || is_zeroed(rewrite.probe_offset) ||
+         has_regrown(rewrite);
 }
 
 bool FollowedTransfer::has_rewrite_ended(const Rewrite& rewrite) const {

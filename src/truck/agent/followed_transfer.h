@@ -32,6 +32,9 @@ class FollowedTransfer final : public Transfer {
     std::uint64_t record_number = 0;
     std::uint64_t size = 0;
     std::uint64_t probe_offset = 0;  // Of that record; see InspectionOptions.
+    // From before the change.
+    Buffer head;
+    FileSample sample;
   };
 
   // The copies that fit a record claim it in the order of their age, until one has its hashed
@@ -79,6 +82,7 @@ class FollowedTransfer final : public Transfer {
   [[nodiscard]] bool has_head(const FileRecord& record) const;
   [[nodiscard]] bool is_zeroed(std::uint64_t probe_offset) const;
   void leave_record_to_copy(std::uint64_t number);
+  [[nodiscard]] bool has_regrown(const Rewrite& rewrite) const;
   [[nodiscard]] bool is_truncated(const Rewrite& rewrite) const;
   [[nodiscard]] bool has_rewrite_ended(const Rewrite& rewrite) const;
   [[nodiscard]] bool is_closed_for(Duration duration) const;
@@ -94,7 +98,9 @@ class FollowedTransfer final : public Transfer {
   bool is_matched_by_stat_ = false;  // To a record that an earlier transfer left.
   std::uint64_t max_size_ = 0;       // Under the present record.
   std::optional<Rewrite> rewrite_;
-  TimePoint intact_time_;    // The start of the last inspection that admitted the file.
+  // Both are of the last inspection that admitted the file.
+  TimePoint intact_time_;
+  FileSample sample_;
   bool had_record_ = false;  // Once it is deleted, the file is then followed under any rule.
   bool is_resumed_ = false;  // Until the first inspection after resume_log().
   // Its path and date do not prove it a copy of the record's log, so it must have the hashed bytes.

@@ -240,6 +240,31 @@ TEST_F(FollowTest, NumberedLogThatIsReplacedWhileTheAgentIsStoppedIsNoCopy) {
   EXPECT_THAT(list_complete_versions("can-2.log"), ElementsAre("header,second"));
 }
 
+TEST_F(FollowTest, LogThatRegrowsWithinOnePollIsFollowedWithoutACopy) {
+  const std::ofstream writer(path_, std::ios::app);
+  start_agent();
+  // Each append adds 4 bytes, so every second generation starts with the size of the last one.
+  for (const std::size_t size : {20, 24, 500, 504, 50'000, 50'004}) {
+    const std::size_t version_count = get_ingest().contents.size();
+    spool_.write_file("engine.log", generate_content(size, size));
+    run_agent(1s);
+    append_line("line");
+    run_agent(1s);
+    EXPECT_EQ(get_ingest().contents.size(), version_count + 1) << size;
+  }
+}
+
+TEST_F(FollowTest, GrowingLogWithUpdatedHeaderIsNotTakenForATruncatedOne) {
+  const std::ofstream writer(path_, std::ios::app);
+  append_line(generate_content(5000));
+  start_agent();
+  for (std::uint64_t count = 0; count < 20; ++count) {
+    append_line(generate_content(1000, count));
+    spool_.overwrite_start("engine.log", fmt::format("count={}", count));
+  }
+  EXPECT_EQ(get_ingest().contents.size(), 1U);
+}
+
 TEST_F(FollowTest, RecordOfALostLogSurvivesRestartsUntilItsHandlerCompletes) {
   std::vector<std::function<void()>> completions;
   config_.handle_lost_log = [&](const FileRecord& record, const std::function<void()>& completion) {
