@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <numeric>
 #include <random>
 
 #include "base/file.h"
@@ -47,19 +48,24 @@ LogSnapshot make_log_snapshot(const std::map<std::uint64_t, FileRecord>& records
                               const std::vector<OpenLog>& open_logs,
                               std::vector<FileRecord> lost_records) {
   LogSnapshot snapshot{.lost_records = std::move(lost_records)};
+  const auto is_at_name = [](const FileRecord& record) {
+    return record.path == record.name && !record.keeps_former_rule;
+  };
   for (const auto& [number, record] : records) {
-    if (record.is_followed && !record.is_complete && record.path == record.name &&
-        !record.keeps_former_rule)
-      snapshot.committed_offsets[number] = record.resume_state.value_or(Sha256State{}).byte_count;
+    if (!record.is_followed || record.is_complete) continue;
+    // The offset of a rotated log may be that of other content.
+    snapshot.committed_offsets[number] =
+        is_at_name(record) ? record.resume_state.value_or(Sha256State{}).byte_count : 0;
   }
   for (const OpenLog& log : open_logs) {
     const auto entry = snapshot.committed_offsets.find(log.record_number.value_or(0));
     if (entry == snapshot.committed_offsets.end()) continue;
-    if (log.is_in_spool) {
+    if (log.is_in_spool && is_at_name(records.at(entry->first))) {
       entry->second = std::max(entry->second, log.committed_bytes);
       snapshot.logs.push_back(log);
     } else {
       snapshot.committed_offsets.erase(entry);
+      snapshot.rotated_logs.push_back(log);
     }
   }
   return snapshot;
@@ -76,13 +82,15 @@ UnsentBackups::UnsentBackups(std::filesystem::path spool_directory,
 void UnsentBackups::update_backups(TimePoint now, LogSnapshot snapshot,
                                    std::uint64_t min_free_bytes) {
   if (!std::exchange(is_loaded_, true)) load_backups();
-  for (const FileRecord& record : snapshot.lost_records) {
-    if (const Expected<> result = publish_backup(record, backups_[record.number], min_free_bytes);
-        !result) {
-      spdlog::error("cannot keep the unsent bytes of the truncated log {:?}: {}", record.name,
-                    result.error().message);
+  for (const FileRecord& record : snapshot.lost_records)
+    retire_backup(record.name, record.is_truncated, backups_[record.number], min_free_bytes);
+  // A truncated log keeps its record if it is also rotated, or was waiting after a rewrite.
+  for (const bool is_rotated : {false, true}) {
+    for (const OpenLog& log : is_rotated ? snapshot.rotated_logs : snapshot.logs) {
+      Backup& backup = backups_[log.record_number.value()];
+      if (has_lost_bytes(log, backup, /*compares_bytes=*/is_rotated))
+        retire_backup(log.name, /*is_truncated=*/true, backup, min_free_bytes);
     }
-    remove_backup(backups_[record.number]);
   }
   for (const auto& [number, offset] : snapshot.committed_offsets)
     backups_[number].committed_offset = std::max(backups_[number].committed_offset, offset);
@@ -179,17 +187,43 @@ Expected<> UnsentBackups::extend_backup(SpoolFile& log, Backup& backup, std::uin
   return {};
 }
 
-Expected<> UnsentBackups::publish_backup(const FileRecord& record, const Backup& backup,
-                                         std::uint64_t min_free_bytes) {
+bool UnsentBackups::has_lost_bytes(const OpenLog& log, const Backup& backup, bool compares_bytes) {
+  if (backup.committed_offset >= backup.end_offset) return false;
+  if (log.stat.size < backup.end_offset) return true;
+  if (!compares_bytes) return false;
+  // A writer may update a header or a trailer, and fill preallocated zeros.
+  const std::uint64_t offset = std::midpoint(backup.committed_offset, backup.end_offset - 1);
+  const FileDescriptor copy(::open(backup.path.c_str(), O_RDONLY | O_CLOEXEC));
+  Buffer expected(std::min(backup.end_offset - offset, kKibibyte));
+  Buffer actual(expected.size());
+  return upload::read_at(copy, offset - backup.start_offset, expected, "") == expected.size() &&
+         (log.file->read(offset, actual) != actual.size() ||
+          !std::ranges::equal(expected, actual, [](auto copied, auto present) {
+            return copied == 0 || copied == present;
+          }));
+}
+
+void UnsentBackups::retire_backup(const std::string& log_name, bool is_truncated, Backup& backup,
+                                  std::uint64_t min_free_bytes) {
+  if (const Expected<> result = publish_backup(log_name, is_truncated, backup, min_free_bytes);
+      !result) {
+    spdlog::error("cannot keep the unsent bytes of the truncated log {:?}: {}", log_name,
+                  result.error().message);
+  }
+  remove_backup(backup);
+  backup = {};
+}
+
+Expected<> UnsentBackups::publish_backup(const std::string& log_name, bool is_truncated,
+                                         const Backup& backup, std::uint64_t min_free_bytes) {
   if (backup.committed_offset >= backup.end_offset) return {};
-  const std::string& log_name = record.name;
   FileDescriptor descriptor(::open(backup.path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.is_valid()) return upload::make_file_error("open", backup.path);
   // A writer that updates a header also starts a new record, but that one sends the bytes.
   if (const auto log = make_unwatched_spool(spool_directory_)->open_file(log_name);
       log && has_copied_bytes(**log, descriptor, backup.start_offset, backup.end_offset))
     return {};
-  if (record.is_truncated && truncated_names_.size() < kMaxTruncatedNameCount)
+  if (is_truncated && truncated_names_.size() < kMaxTruncatedNameCount)
     truncated_names_.insert(log_name);
   const std::shared_ptr<SpoolFile> copy = make_posix_spool_file(
       std::move(descriptor), backup.path, std::make_shared<WriteCloseCounter>(), [](auto&&) {});

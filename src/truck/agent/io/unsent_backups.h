@@ -9,7 +9,8 @@ namespace haul::agent {
 
 // The agent's followed logs at one time.
 struct LogSnapshot {
-  std::vector<OpenLog> logs;  // Those with a record that are at their name.
+  std::vector<OpenLog> logs;          // Those with a record that are at their name.
+  std::vector<OpenLog> rotated_logs;  // The others with a record.
   // An offset at or below the committed one, by record number. Other records need no backup.
   std::map<std::uint64_t, std::uint64_t> committed_offsets;
   // The logs that have lost their file since the previous snapshot. Their records must stay in the
@@ -54,7 +55,12 @@ class UnsentBackups {
   [[nodiscard]] std::optional<std::uint64_t> read_usable_bytes(std::uint64_t min_free_bytes) const;
   void update_backup(TimePoint now, const OpenLog& log, std::uint64_t& usable_bytes);
   static Expected<> extend_backup(SpoolFile& log, Backup& backup, std::uint64_t end_offset);
-  Expected<> publish_backup(const FileRecord& record, const Backup& backup,
+  // The log is shorter than its backup, or, if `compares_bytes`, has other bytes in its middle.
+  static bool has_lost_bytes(const OpenLog& log, const Backup& backup, bool compares_bytes);
+  // Publishes the backup, and resets it.
+  void retire_backup(const std::string& log_name, bool is_truncated, Backup& backup,
+                     std::uint64_t min_free_bytes);
+  Expected<> publish_backup(const std::string& log_name, bool is_truncated, const Backup& backup,
                             std::uint64_t min_free_bytes);
   static void remove_backup(Backup& backup);
 

@@ -45,6 +45,21 @@ class UnsentBackupsTest : public testing::Test {
     return read_files(spool_.directory);
   }
 
+  // Renames the first log, which gets `content`. Returns the other contents of the spool.
+  std::vector<std::string> rotate_first_log(const std::string& content) {
+    spool_.write_file("engine.log", content);
+    rename(spool_.directory / "engine.log", spool_.directory / "old.log");
+    const std::map<std::uint64_t, FileRecord> records{
+        {1, {.number = 1, .name = "engine.log", .path = "old.log", .is_followed = true}}};
+    OpenLog log = snapshot_.logs.at(0);
+    log.stat = log.file->read_stat().value();
+    // After a start, the first update precedes the opening of the log.
+    for (const std::vector<OpenLog>& logs : {std::vector<OpenLog>{}, {log}})
+      backups_.update_backups(now_, make_log_snapshot(records, logs, {}), 0);
+    EXPECT_THAT(read_files(state_.directory), IsEmpty());
+    return read_files(spool_.directory);
+  }
+
   static std::vector<std::string> read_files(const std::filesystem::path& directory) {
     std::vector<std::string> contents;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
@@ -87,6 +102,29 @@ TEST_F(UnsentBackupsTest, BackupOmitsTheHoleOfAnEarlierTruncation) {
   update_backups();
   spool_.write_file("engine.log", "");
   EXPECT_TRUE(lose_first_record() == std::vector<std::string>{"unsent"});
+}
+
+TEST_F(UnsentBackupsTest, LogThatIsTruncatedAndRotatedPublishesItsBackup) {
+  update_backups();
+  EXPECT_THAT(rotate_first_log(""), ElementsAre(" unsent"));
+}
+
+TEST_F(UnsentBackupsTest, LogThatRegrowsAndIsRotatedPublishesItsBackup) {
+  update_backups();
+  EXPECT_THAT(rotate_first_log("the next log is longer"), ElementsAre(" unsent"));
+}
+
+TEST_F(UnsentBackupsTest, RotationOfAnIntactPreallocatedLogAddsNoFile) {
+  spool_.append_to_file("engine.log", std::string(5, '\0'));
+  update_backups();
+  EXPECT_THAT(rotate_first_log("head unsent more"), IsEmpty());
+}
+
+TEST_F(UnsentBackupsTest, LogThatShrinksUnderItsRecordPublishesItsBackup) {
+  update_backups();
+  spool_.write_file("engine.log", "next");
+  update_backups();
+  EXPECT_THAT(read_files(spool_.directory), ElementsAre(" unsent"));
 }
 
 TEST_F(UnsentBackupsTest, PublicationKeepsTheMinimumOfFreeSpace) {
