@@ -14,7 +14,7 @@ import pytest
 
 from harness import open_route, wait_until
 from harness.agents import Agent
-from harness.mounts import mount_ext4
+from harness.mounts import mount_ext4, mount_file_system
 
 
 class ServiceManager:
@@ -540,6 +540,27 @@ def test_unsent_bytes_survive_a_kill_just_after_a_truncation(testbed):
         agent.run_control("resume")
         expected = {hashlib.sha256(content).hexdigest() for content in contents}
         wait_until(lambda: set(agent.list_complete_hashes()) >= expected, "the saved backups")
+
+
+@pytest.mark.privileged
+def test_backup_that_fits_nowhere_twice_waits_until_uploads_keep_up(testbed):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+    for directory, size_mib in ((agent.spool, 190), (agent.state_directory, 250)):
+        mount_file_system(testbed, directory, "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs")
+    agent.start()
+    agent.run_control("pause")
+    content = os.urandom(100 << 20)
+    with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
+        writer.write(content)
+        wait_until(lambda: [path.stat().st_size for path in
+                            agent.state_directory.glob("unsent_bytes/*")] == [len(content)],
+                   "the backup")
+        writer.truncate(0)
+        agent.wait_for_log("wait in state_dir")
+        agent.run_control("resume")
+        agent.wait_for_log('saved "incomplete-engine.log.0-0-')
+    assert agent.list_complete_hashes() == [hashlib.sha256(content).hexdigest()]
+    assert not list(agent.state_directory.rglob("*.truncated"))
 
 
 def test_backups_keep_the_name_and_order_of_logs_whose_directory_is_deleted(testbed):

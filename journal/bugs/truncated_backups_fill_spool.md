@@ -10,7 +10,7 @@ had freed enough space. The log grows again, and a sparse log frees less than it
 
 **Fix:** A backup enters the spool, at the truncation or at a start, only if the margin above `min_free_space` remains after the log's growth.
 
-**Cost:** Without that space, the backup waits in `state_dir` until a start finds enough; on a shared file system it is discarded with an error.
+**Cost:** Without that space, the backup waits in `state_dir` [until there is enough](overflow_copy_discards_backup.md); on a shared file system it is discarded with an error.
 A published backup is an ordinary file of the spool, and [expendable only if its log is](truncated_backup_displaces_expendable_file.md).
 
 **Test:** `PublicationKeepsTheMinimumOfFreeSpace` and `StartRestoresABackupOnlyAboveTheMinimumOfFreeSpace` of `UnsentBackupsTest`.

@@ -7,6 +7,7 @@
 #include "truck/agent/backup_path.h"
 #include "truck/agent/io/log_backups.h"
 #include "truck/agent/spool_path.h"
+#include "truck/source/posix_file.h"
 
 namespace haul::agent {
 namespace {
@@ -14,6 +15,27 @@ namespace {
 void sync_directory(const std::filesystem::path& path) {
   const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (directory.is_valid()) ::fsync(directory.get());
+}
+
+void sync_parent_directories(const std::filesystem::path& root, const std::string& path) {
+  for (std::string directory = get_directory(path); !directory.empty();) {
+    directory = get_parent_directory(directory);
+    sync_directory(root / directory);
+  }
+}
+
+// Relative to `directory`.
+std::vector<std::string> list_backups(const std::filesystem::path& directory,
+                                      const std::string& hidden_suffix) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (has_backup_suffix(entry->path().native()) &&
+        !entry->path().native().ends_with(hidden_suffix))
+      paths.push_back(entry->path().lexically_relative(directory));
+  }
+  return paths;
 }
 
 Expected<> write_file(const std::filesystem::path& root, SpoolFile& file, const std::string& path,
@@ -28,16 +50,14 @@ Expected<> write_file(const std::filesystem::path& root, SpoolFile& file, const 
                       space.available, stat->size + reserved_bytes);
   }
   HAUL_TRY(copy_into_spool(root, file, path, temporary_base_name, {}));
-  for (std::string directory = get_directory(path); !directory.empty();) {
-    directory = get_parent_directory(directory);
-    sync_directory(root / directory);
-  }
+  sync_parent_directories(root, path);
   return {};
 }
 
 Expected<> restore_backup(const std::filesystem::path& overflow_directory,
                           const std::filesystem::path& spool_directory, const std::string& path,
-                          std::uint64_t min_free_bytes) {
+                          const std::string& temporary_base_name, std::uint64_t min_free_bytes,
+                          bool allows_for_growth) {
   const auto file = make_unwatched_spool(overflow_directory)->open_file(path);
   HAUL_TRY(file);
   const Expected<FileStat> stat = (*file)->read_stat();
@@ -51,8 +71,9 @@ Expected<> restore_backup(const std::filesystem::path& overflow_directory,
   }
   // A truncated log will grow again by at least the size of its backup.
   if (path.ends_with(kTruncatedLogSuffix))
-    HAUL_TRY(check_backup_space(spool_directory, 2 * stat->size, min_free_bytes));
-  return write_file(spool_directory, **file, path, make_incomplete_backup_name(path), 0);
+    HAUL_TRY(check_backup_space(spool_directory, (allows_for_growth ? 2 : 1) * stat->size,
+                                min_free_bytes));
+  return write_file(spool_directory, **file, path, temporary_base_name, 0);
 }
 
 }  // namespace
@@ -74,6 +95,19 @@ Expected<> write_overflow_backup(const std::filesystem::path& state_directory, S
                     temporary_base_name, kReservedStateBytes);
 }
 
+Expected<> move_to_overflow(const std::filesystem::path& state_directory,
+                            const std::filesystem::path& source_path, const std::string& path) {
+  const std::string new_path = std::string(kOverflowDirectoryName) + path;
+  const std::filesystem::path directory = state_directory / get_directory(new_path);
+  std::error_code error;  // The rename reports it.
+  std::filesystem::create_directories(directory, error);
+  if (::rename(source_path.c_str(), (state_directory / new_path).c_str()) != 0)
+    return upload::make_file_error("move", source_path);
+  sync_directory(directory);
+  sync_parent_directories(state_directory, new_path);
+  return {};
+}
+
 std::filesystem::path rename_overflow_backup(const std::filesystem::path& state_directory,
                                              const std::string& path,
                                              const std::string& new_base_name) {
@@ -86,27 +120,41 @@ void restore_overflow_backups(const std::filesystem::path& state_directory,
                               const std::filesystem::path& spool_directory,
                               const std::string& hidden_suffix, std::uint64_t min_free_bytes) {
   const std::filesystem::path directory = state_directory / kOverflowDirectoryName;
-  std::vector<std::string> paths;
   std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(directory, error), end;
-       !error && entry != end; entry.increment(error)) {
-    if (has_backup_suffix(entry->path().native()) &&
-        !entry->path().native().ends_with(hidden_suffix))
-      paths.push_back(entry->path().lexically_relative(directory));
-  }
-  for (const std::string& path : paths) {
+  for (const std::string& path : list_backups(directory, hidden_suffix)) {
     if (const Expected<> result =
-            restore_backup(directory, spool_directory, path, min_free_bytes)) {
+            restore_backup(directory, spool_directory, path, make_incomplete_backup_name(path),
+                           min_free_bytes, /*allows_for_growth=*/true)) {
       std::filesystem::remove(directory / path, error);
     } else {
       // By the next start, the number may belong to another record.
       const std::filesystem::path new_path = directory / clear_record_number(path);
       std::filesystem::rename(directory / path, new_path, error);
-      spdlog::error("the backup {:?} stays outside the spool until the next start: {}",
-                    new_path.string(), result.error().message);
+      spdlog::error("the backup {:?} stays outside the spool for now: {}", new_path.string(),
+                    result.error().message);
     }
     sync_directory(directory / get_directory(path));
   }
+}
+
+bool restore_truncated_backup(const std::filesystem::path& state_directory,
+                              const std::filesystem::path& spool_directory,
+                              const std::string& hidden_suffix, std::uint64_t min_free_bytes) {
+  const std::filesystem::path directory = state_directory / kOverflowDirectoryName;
+  for (const std::string& path : list_backups(directory, hidden_suffix)) {
+    if (!path.ends_with(kTruncatedLogSuffix)) continue;
+    // A running scan must not restore the unfinished copy.
+    const std::string temporary_name =
+        make_hidden_backup_name(remove_backup_affixes(get_restored_name(get_base_name(path))),
+                                ".0-0" + hidden_suffix, BackupKind::kIncomplete);
+    if (!restore_backup(directory, spool_directory, path, temporary_name, min_free_bytes,
+                        /*allows_for_growth=*/false))
+      continue;
+    ::unlink((directory / path).c_str());
+    sync_directory(directory / get_directory(path));
+    return true;
+  }
+  return false;
 }
 
 }  // namespace haul::agent

@@ -36,6 +36,9 @@ constexpr Duration kControlRetryInterval = 5s;
 constexpr Duration kResolveInterval = 10s;
 constexpr Duration kIdleResolveInterval = 15min;
 constexpr Duration kBackupInterval = 1s;
+constexpr Duration kRestoreInterval = 5s;
+// A growing log always has some uncommitted bytes.
+constexpr std::uint64_t kMaxDrainedBacklogBytes = kMebibyte;
 constexpr Duration kFinalSaveTimeout = 20s;
 constexpr Duration kFinalUnsentBackupTimeout = 3s;
 
@@ -57,6 +60,16 @@ void raise_descriptor_limit() {
 // Since the boot.
 Duration read_suspended_time() {
   return runtime::read_uptime() - runtime::read_clock().time_since_epoch();
+}
+
+bool do_uploads_keep_up(const AgentStatus& status) {
+  std::uint64_t committed_bytes = 0;
+  for (const ClassStatus& entry : status.classes) committed_bytes += entry.committed_bytes;
+  const bool is_drained = status.backlog_bytes <= committed_bytes + kMaxDrainedBacklogBytes;
+  return !status.is_paused && !status.control_server.empty() &&
+         std::ranges::all_of(status.classes, [&](const ClassStatus& entry) {
+           return entry.file_count == 0 || (is_drained && entry.state == "sending");
+         });
 }
 
 // `job` may block, and continues in the background after `timeout`; the result is then false.
@@ -151,6 +164,7 @@ class Service final : private Task {
 
   void stop() {
     backup_timer_.reset();
+    restore_timer_.reset();
     read_meters();
     agent_->prepare_stop();
     bool is_saved = false;
@@ -280,6 +294,8 @@ class Service final : private Task {
         loop_.add_timer(kResolveInterval, [this](TimePoint) { refresh_server_addresses(); }));
     backup_timer_ =
         loop_.add_timer(kBackupInterval, std::bind_front(&Service::update_backups, this));
+    restore_timer_ =
+        loop_.add_timer(kRestoreInterval, [this](TimePoint) { restore_waiting_backup(); });
     if (watcher_->get_descriptor() < 0) return;
     registrations_.push_back(
         loop_.watch_descriptor(watcher_->get_descriptor(), EPOLLIN, [this](std::uint32_t) {
@@ -314,6 +330,23 @@ class Service final : private Task {
   void handle_lost_log(const FileRecord& record, std::function<void()> completion) {
     lost_records_.push_back(record);
     lost_log_completions_.push_back(std::move(completion));
+  }
+
+  // While uploads keep up, a backup leaves the spool before its log needs the space.
+  void restore_waiting_backup() {
+    if (is_restoring_backup_ || !do_uploads_keep_up(agent_->get_status())) return;
+    is_restoring_backup_ = true;
+    const auto is_restored = std::make_shared<bool>();
+    executor_.submit(
+        [is_restored, startup = configuration_.settings.startup, suffix = backups_->get_suffix(),
+         min_free_bytes = configuration_.settings.spool.min_free_bytes] {
+          *is_restored = restore_truncated_backup(startup.state_directory, startup.spool_directory,
+                                                  suffix, min_free_bytes);
+        },
+        [this, is_restored] {
+          is_restoring_backup_ = false;
+          if (*is_restored) agent_->request_scan();
+        });
   }
 
   void update_backups(TimePoint now) {
@@ -524,6 +557,7 @@ class Service final : private Task {
   std::vector<std::function<void()>> lost_log_completions_;
   bool is_updating_unsent_backups_ = false;
   bool may_have_unsent_backups_ = true;
+  bool is_restoring_backup_ = false;
   bool is_stopping_ = false;
   std::map<std::string, runtime::WireByteCounts> metered_bytes_;
   TimePoint next_meter_time_;
@@ -546,6 +580,7 @@ class Service final : private Task {
   std::optional<runtime::TurnThrottle> throttle_;
   runtime::EventLoop::Registration control_timer_;
   runtime::EventLoop::Registration backup_timer_;
+  runtime::EventLoop::Registration restore_timer_;
   runtime::EventLoop::Registration driver_registration_;
   std::vector<runtime::EventLoop::Registration> registrations_;
 };

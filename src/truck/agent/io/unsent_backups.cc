@@ -243,7 +243,7 @@ Expected<> UnsentBackups::publish_backup(const std::string& log_name, bool is_tr
       spool_directory_,
       backup.end_offset - backup.committed_offset + (is_same_device ? 0 : backup.end_offset),
       min_free_bytes);
-  if (!result && is_same_device) return result;  // An overflow backup takes the same space.
+  if (!result && is_same_device) return result;  // It would keep the spool short of space.
   if (result) {
     const auto copied = copy_into_spool(spool_directory_, *copy, path, temporary_name, {},
                                         backup.committed_offset - backup.start_offset);
@@ -253,11 +253,11 @@ Expected<> UnsentBackups::publish_backup(const std::string& log_name, bool is_tr
     spdlog::warn("kept the unsent bytes of the truncated log {:?} as {:?}", log_name, path);
     return {};
   }
-  HAUL_TRY(write_overflow_backup(state_directory_, *copy,
-                                 get_directory(log_name) + make_name(backup.start_offset, suffix),
-                                 temporary_name));
-  spdlog::warn("the unsent bytes of the truncated log {:?} wait in state_dir for a start: {}",
-               log_name, result.error().message);
+  std::ignore = copy->sync();  // Unsynced bytes are still better than none.
+  HAUL_TRY(move_to_overflow(state_directory_, backup.path,
+                            get_directory(log_name) + make_name(backup.start_offset, suffix)));
+  spdlog::warn("the unsent bytes of the truncated log {:?} wait in state_dir: {}", log_name,
+               result.error().message);
   return {};
 }
 
