@@ -14,6 +14,6 @@ object, or two never acknowledged it. `models/only_copy.m` fails with `AWAIT_SIL
 **Failed attempt.** Treating the silence as any other unavailability made lost objects block the replacement again.
 
 **Cost.** If a dead server had spread the size of uncommitted bytes, and the others have restarted since, the handoff waits for `remove --lost`,
-the truck, or the removal of the file. So does the replacement of any later dead replica of that file.
+the truck, or the removal of the file. A [later replacement](stale_size_blocks_replacement.md) does not wait again.
 
 **Test.** `LastCopyOfTailTest.DrainWaitsForASilentHolderAndNamesTheFile`, `LastCopyOfTailTest.DeclarationOfTheLossEndsTheWaitForASilentHolder`.

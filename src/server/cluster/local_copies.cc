@@ -1,5 +1,7 @@
 #include "server/cluster/local_copies.h"
 
+#include "server/cluster/sync_operation.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -7,6 +9,7 @@ using storage::UploadRecord;
 
 // Beyond this, reads wait for the repair of bytes that this disk never acknowledged.
 constexpr std::size_t kMaxUnacknowledgedCount = 65536;
+constexpr std::size_t kMaxRunningCheckCount = 64;
 
 std::uint64_t get_copy_or_object_size(const UploadRecord& record) {
   const UploadState& state = record.state;
@@ -51,10 +54,8 @@ void LocalCopies::merge_state(const VersionKey& key, UploadState state,
     if (!record) return callback(make_unexpected(record.error()));
     if (includes_state(record->state, state)) return callback(MergeResult{std::move(*record)});
     note_merged_size(*record, merge_states(record->state, state).get_known_size());
-    const auto merge =
-        catch_up_state_.is_current(context_.placement->get_partition(record->key.truck))
-            ? &storage::RecordStore::merge_state
-            : &storage::RecordStore::merge_missed_state;
+    const auto merge = is_current(record->key) ? &storage::RecordStore::merge_state
+                                               : &storage::RecordStore::merge_missed_state;
     std::invoke(
         merge, context_.store, record->key, std::move(state),
         context_.defer_callback([callback = std::move(callback)](Expected<UploadRecord> merged) {
@@ -66,7 +67,7 @@ void LocalCopies::merge_state(const VersionKey& key, UploadState state,
 }
 
 void LocalCopies::note_merged_size(const UploadRecord& record, std::uint64_t known_size) {
-  if (!catch_up_state_.is_current(context_.placement->get_partition(record.key.truck))) return;
+  if (!is_current(record.key)) return;
   const std::uint64_t stored_size = get_stored_size(record);
   if (const auto noted = unacknowledged_sizes_.find(record.key);
       noted != unacknowledged_sizes_.end()) {
@@ -78,17 +79,73 @@ void LocalCopies::note_merged_size(const UploadRecord& record, std::uint64_t kno
 }
 
 void LocalCopies::handle_record(const UploadRecord& record) {
-  const auto noted = unacknowledged_sizes_.find(record.key);
-  if (noted != unacknowledged_sizes_.end() &&
-      (record.copy.is_mismatched() || record.state.is_removed() ||
-       get_stored_size(record) >= noted->second)) {
-    unacknowledged_sizes_.erase(noted);
+  for (auto* sizes : {&unacknowledged_sizes_, &dropped_sizes_}) {
+    const auto noted = sizes->find(record.key);
+    if (noted != sizes->end() && (record.copy.is_mismatched() || record.state.is_removed() ||
+                                  get_stored_size(record) >= noted->second)) {
+      sizes->erase(noted);
+    }
   }
 }
 
 void LocalCopies::forget_stale_partitions() {
-  std::erase_if(unacknowledged_sizes_, [&](const auto& entry) {
-    return !catch_up_state_.is_current(context_.placement->get_partition(entry.first.truck));
+  for (auto* sizes : {&unacknowledged_sizes_, &dropped_sizes_}) {
+    std::erase_if(*sizes, [&](const auto& entry) { return !is_current(entry.first); });
+  }
+}
+
+bool LocalCopies::is_current(const VersionKey& key) const {
+  return catch_up_state_.is_current(context_.placement->get_partition(key.truck));
+}
+
+void LocalCopies::request_size_check(const VersionKey& key) {
+  if (pending_size_checks_.size() < kMaxUnacknowledgedCount) pending_size_checks_.insert(key);
+}
+
+void LocalCopies::start_size_checks() {
+  std::erase_if(pending_size_checks_, [&](const VersionKey& key) {
+    if (running_check_count_ >= kMaxRunningCheckCount) return false;
+    const ReplicaSet& replicas = context_.placement->get_replicas(key.truck);
+    if (!replicas.contains(context_.self)) return true;
+    const auto is_silent = [&](ServerId server) { return context_.is_silent(server); };
+    if (!is_current(key) || std::ranges::any_of(replicas.servers, is_silent)) return false;
+    check_size(key);
+    return true;
+  });
+}
+
+// The read includes every earlier commit, and this replica stores whatever it acknowledges later.
+void LocalCopies::check_size(const VersionKey& key) {
+  const auto note_size = [this, map_version = context_.get_map_version()](
+                             std::uint64_t committed_size, const Expected<UploadRecord>& record) {
+    if (!record) return;
+    if (map_version != context_.get_map_version()) return request_size_check(record->key);
+    const std::uint64_t stored_size = get_stored_size(*record);
+    const std::uint64_t known_size = record->state.get_known_size();
+    if (stored_size >= committed_size && stored_size < known_size && is_current(record->key) &&
+        dropped_sizes_.size() < kMaxUnacknowledgedCount) {
+      dropped_sizes_[record->key] = known_size;
+    }
+  };
+  auto handle_version = [=, this](const Expected<CommittedVersion, SyncFailure>& version) {
+    --running_check_count_;
+    if (version) {
+      context_.store.find_record(
+          key, context_.defer_callback(std::bind_front(note_size, version->size)));
+    } else if (!version.error().departing_copies) {
+      request_size_check(key);
+    }
+  };
+  ++running_check_count_;
+  read_version(context_, key, SyncGoal::kBytesWithoutRepair, std::move(handle_version));
+}
+
+void LocalCopies::handle_peer_restart(ServerId peer) {
+  std::erase_if(dropped_sizes_, [&](const auto& entry) {
+    const ReplicaSet& replicas = context_.placement->get_replicas(entry.first.truck);
+    if (!replicas.contains(peer) && !replicas.is_departing(peer)) return false;
+    request_size_check(entry.first);
+    return true;
   });
 }
 
@@ -98,7 +155,8 @@ CopyStatus LocalCopies::describe_copy(const UploadRecord& record) const {
       .state = record.state,
       .stored_size = get_stored_size(record),
       .required_size = get_required_size(record),
-      .intact_size = std::max(get_usable_size(record.copy), object != nullptr ? object->size : 0)};
+      .intact_size = std::max(get_usable_size(record.copy), object != nullptr ? object->size : 0),
+      .is_size_dropped = dropped_sizes_.contains(record.key)};
   if (const std::uint64_t size = get_copy_or_object_size(record); size > status.intact_size) {
     status.damaged_copy_size = size;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "server/cluster/catch_up_state.h"
 #include "server/cluster/context.h"
@@ -35,6 +36,12 @@ class LocalCopies {
   void handle_record(const storage::UploadRecord& record);
   // Call it after a change of the map.
   void forget_stale_partitions();
+  // Call it once no source has the bytes of a known size. See CopyStatus::is_size_dropped.
+  void request_size_check(const VersionKey& key);
+  // Call it a few times a second.
+  void start_size_checks();
+  // It may have started on another disk, which has the bytes of dropped sizes.
+  void handle_peer_restart(ServerId peer);
 
   [[nodiscard]] CopyStatus describe_copy(const storage::UploadRecord& record) const;
   [[nodiscard]] std::uint64_t get_required_size(const storage::UploadRecord& record) const;
@@ -47,6 +54,8 @@ class LocalCopies {
   [[nodiscard]] bool needs_repair(const storage::UploadRecord& record) const;
 
  private:
+  [[nodiscard]] bool is_current(const VersionKey& key) const;
+  void check_size(const VersionKey& key);
   void note_merged_size(const storage::UploadRecord& record, std::uint64_t known_size);
 
   Context& context_;
@@ -55,6 +64,11 @@ class LocalCopies {
   // that size. It never acknowledged those bytes, so two such replicas prove that they were not
   // committed, even while the server that has them is down.
   std::map<VersionKey, std::uint64_t> unacknowledged_sizes_;
+  // The known sizes that no source stored. Without them, a later handoff would wait for a dead
+  // replica that has already answered that it lacks the bytes.
+  std::map<VersionKey, std::uint64_t> dropped_sizes_;
+  std::set<VersionKey> pending_size_checks_;
+  std::size_t running_check_count_ = 0;
 };
 
 }  // namespace haul::cluster

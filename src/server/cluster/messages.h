@@ -149,7 +149,10 @@ struct CopyStatus {
   // With a committed completion, stored_size is the whole size even without the bytes. This is what
   // it would otherwise be, if that exceeds intact_size.
   std::uint64_t damaged_copy_size = 0;
-  HAUL_FIELDS(state, stored_size, required_size, intact_size, damaged_copy_size)
+  // As a current replica, it has seen a quorum read require no more than it stores. Only a handoff
+  // uses this instead of required_size.
+  bool is_size_dropped = false;
+  HAUL_FIELDS(state, stored_size, required_size, intact_size, damaged_copy_size, is_size_dropped)
 };
 
 // Answered once `state` is durable, and the repair has ended or has run for a while.

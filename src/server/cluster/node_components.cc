@@ -199,7 +199,9 @@ void Node::Components::handle_frame(ServerId sender, PeerFrame& frame) {
     return;
   }
   PeerLink& link = context.links.use_link(sender);
+  const auto previous_incarnation = link.get_incarnation();
   const PeerLink::Reception reception = link.receive_frame(context.now, frame);
+  if (link.get_incarnation() != previous_incarnation) copies.handle_peer_restart(sender);
   if (reception.has_lost_requests) {
     has_new_clock_ = true;
     writers.end_subscriptions(sender);
@@ -281,6 +283,7 @@ void Node::Components::run_periodic_work() {
   metadata.write_changes();
   catch_up.start_due_merges();
   audit.advance_scan();
+  copies.start_size_checks();
   replica.report_repair_progress();
   health.check_health();
   std::erase_if(context.rebuilding_peers, [this](ServerId peer) {

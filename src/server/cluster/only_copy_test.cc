@@ -92,6 +92,12 @@ class LastCopyOfTailTest : public HandoffTest, public ::testing::WithParamInterf
     cluster_.publish_map(drain_server(cluster_.get_map(), holder_name_, is_lost).value());
   }
 
+  void drain_dead_replica(std::size_t rank) {
+    cluster_.cut_power(replicas_[rank]);
+    const std::string name = cluster_.make_entry(replicas_[rank]).name;
+    cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
+  }
+
   Expected<ClusterMap> plan_holder_removal(bool is_lost = false) {
     return plan_removal(cluster_.get_map(), cluster_.collect_reports(), holder_name_, is_lost);
   }
@@ -239,17 +245,62 @@ TEST_P(LastCopyOfTailTest, TailSurvivesTheRemovalOfAHolderWhoseDiskRecovers) {
   EXPECT_EQ(read_size(), 300'000U);
 }
 
-// An expected failure: journal/bugs/stale_size_blocks_replacement.md.
 TEST_P(LastCopyOfTailTest, SizeFromAReplacedDiskDoesNotBlockALaterReplacement) {
   cluster_.wipe_server(replicas_[0]);
   cluster_.run_for(20s);
   ASSERT_GE(read_size(), 1000U);
-  cluster_.cut_power(replicas_[2]);
-  const std::string name = cluster_.make_entry(replicas_[2]).name;
-  cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.run_handoff(120s)), "run_handoff");
-  cluster_.publish_map(drain_server(cluster_.get_map(), name, true).value());
-  EXPECT_TRUE(cluster_.run_handoff(20s));
+  drain_dead_replica(2);
+  EXPECT_TRUE(cluster_.run_handoff(120s));
+  EXPECT_GE(read_size(), 1000U);
+}
+
+TEST_P(LastCopyOfTailTest, SizeFromAReplacedDiskIsDroppedAgainAfterARollingRestart) {
+  cluster_.wipe_server(replicas_[0]);
+  cluster_.run_for(20s);
+  for (const std::size_t index : replicas_) {
+    cluster_.cut_power(index);
+    cluster_.run_for(3s);
+    cluster_.start_server(index);
+    cluster_.run_for(10s);
+  }
+  drain_dead_replica(2);
+  EXPECT_TRUE(cluster_.run_handoff(120s));
+}
+
+TEST_P(LastCopyOfTailTest, DroppedSizeCountsAgainOnceTheReplacedDiskReturns) {
+  cluster_.wipe_server(replicas_[0]);
+  cluster_.run_for(20s);
+  cluster_.cut_power(replicas_[0]);
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ReadReply>(message.body);
+  });
+  start_intact_holder_();
+  cluster_.run_for(10s);
+  drain_dead_replica(0);
+  cluster_.set_filter(nullptr);
+  ASSERT_FALSE(cluster_.run_handoff(120s));
+  cluster_.start_server(replicas_[0]);
+  ASSERT_TRUE(cluster_.run_handoff());
+  EXPECT_EQ(read_size(), 300'000U);
+}
+
+TEST_P(LastCopyOfTailTest, DroppedSizeCountsAgainOnceTheTailIsCommittedAgain) {
+  cluster_.wipe_server(replicas_[0]);
+  cluster_.run_for(20s);
+  const auto snapshot = cluster_.get_disk(replicas_[1]).take_snapshot();
+  cluster_.set_filter([&](std::size_t, std::size_t to, const PeerMessage& message) {
+    return !std::holds_alternative<ReadReply>(message.body) &&
+           (to != replicas_[2] || !std::holds_alternative<WriteRequest>(message.body));
+  });
+  ASSERT_EQ(cluster_.upload_prefix(replicas_[0], file_, 300'000).committed_offset, 300'000U);
+  cluster_.cut_power(replicas_[1]);
+  cluster_.get_disk(replicas_[1]).restore_snapshot(*snapshot);
+  cluster_.start_server(replicas_[1]);
+  cluster_.run_for(20s);
+  drain_dead_replica(0);
+  cluster_.set_filter(nullptr);
+  EXPECT_FALSE(cluster_.run_handoff(120s));
+  expect_failing_reads();
 }
 
 TEST_P(LastCopyOfTailTest, DrainWaitsForASilentHolderAndNamesTheFile) {

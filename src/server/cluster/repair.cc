@@ -207,6 +207,7 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
     if (concluded_records_.size() < kMaxPendingCount) {
       concluded_records_[repair->first] = std::move(record);
     }
+    copies_.request_size_check(repair->first);
     repairs_.erase(repair);
   } else if ((is_missing || error.cause == ErrorCause::kUnavailable) &&
              blocks_handoff(repair->first, state)) {

@@ -18,7 +18,7 @@ class RepairQueue {
   };
 
   // `is_being_written` tells whether an entry server is sending this replica a version's bytes.
-  RepairQueue(Context& context, const LocalCopies& copies,
+  RepairQueue(Context& context, LocalCopies& copies,
               std::function<bool(const VersionKey&)> is_being_written)
       : context_(context), copies_(copies), is_being_written_(std::move(is_being_written)) {}
 
@@ -86,7 +86,7 @@ class RepairQueue {
   void retry_repair(Position repair);
 
   Context& context_;
-  const LocalCopies& copies_;
+  LocalCopies& copies_;
   std::function<bool(const VersionKey&)> is_being_written_;
   Repairs repairs_;
   // Those whose bytes no source had. The store also reports writes that leave a record unchanged,

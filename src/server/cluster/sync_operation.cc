@@ -48,6 +48,9 @@ class SyncOperation final : public Operation {
     source->is_awaited = false;
     source->failure = std::move(reply->failure);
     if (!reply->copy) return;
+    if (goal_ == SyncGoal::kBytesWithoutRepair && reply->copy->is_size_dropped) {
+      reply->copy->required_size = reply->copy->stored_size;
+    }
     if (goal_ == SyncGoal::kBytesWithoutRepair && has_committed_completion(reply->copy->state)) {
       reply->copy->stored_size = std::max(reply->copy->intact_size, reply->copy->damaged_copy_size);
     }
