@@ -4,6 +4,7 @@
 
 **How it showed.** One holder of a committed prefix lost its disk before the third replica had the bytes. The other was removed while its reads failed for
 over a minute. If that disk recovered, `get --partial` kept failing until the server was added again, and discarding the disk lost the bytes. Release 0.2.0 waited.
+A second independent test replaced three servers with read errors one at a time; every command succeeded, and no member had the prefix.
 
 **Cause.** The handoff [skips an unreadable only copy](damaged_uncommitted_copy_blocks_handoff.md), and the removal checked only the map. Repairs ask a server
 outside the map only after its offer, and it made none while its quorum read failed.
@@ -19,4 +20,4 @@ was replaced, so its removal then needs `--lost`, or the file must be sent again
 
 **Test.** `test_remove_is_refused_while_the_server_has_a_skipped_only_copy`, and in `LastCopyOfTailTest`: `RemovalIsRefusedUntilTheHolderHasSuppliedTheTail`,
 `SendingTheFileAgainPermitsTheRemovalOfTheHolder`, `RemovingTheFilePermitsTheRemovalOfTheHolder` and `TailSurvivesTheRemovalOfAHolderWhoseDiskRecovers`.
-The first and the last were seen to fail without the fix.
+The first and the last were seen to fail without the fix. `SequentialRemovalTest` covers the second case.

@@ -84,6 +84,40 @@ TEST(CompletionTimeTest, LaterOfTwoClocksAppliesUnlessAMajorityHasOutvotedIt) {
   }
 }
 
+TEST(CompletionTimeTest, DrainedAndRemovedServersOutvoteNoMember) {
+  for (const std::int64_t offset_seconds : {-90'000, 90'000}) {
+    TestCluster cluster({.server_count = 4,
+                         .spare_count = 3,
+                         .first_clock_offset_seconds = offset_seconds,
+                         .offset_clock_count = 4});
+    const auto expect_correct_date = [&](const std::string& name) {
+      cluster.run_for(2s);
+      const TestFile file = make_test_file(name, 1000);
+      ASSERT_TRUE(cluster.upload_file(4, file).is_completed);
+      const std::int64_t expected = cluster.get_store(4).get_unix_seconds();
+      EXPECT_NEAR(cluster.find_record(4, file).state.completions.at(0).unix_seconds - expected, 0,
+                  5)
+          << name;
+      EXPECT_NEAR(cluster.get_node(4).estimate_median_unix_seconds() - expected, 0, 5) << name;
+    };
+    for (const std::size_t index : {4U, 5U, 6U}) {
+      cluster.publish_map(add_server(cluster.get_map(), cluster.make_entry(index)).value());
+      ASSERT_TRUE(cluster.run_handoff());
+    }
+    for (std::size_t index = 0; index < 4; ++index) {
+      const std::string name = cluster.make_entry(index).name;
+      cluster.publish_map(drain_server(cluster.get_map(), name, false).value());
+      ASSERT_TRUE(cluster.run_handoff());
+    }
+    expect_correct_date("after the drains");
+    for (std::size_t index = 0; index < 4; ++index) {
+      cluster.publish_map(erase_server(cluster.get_map(), cluster.make_entry(index).name).value());
+      cluster.cut_power(index);
+    }
+    expect_correct_date("after the removals");
+  }
+}
+
 TEST(AppendTimeTest, FastReplicaDoesNotPostdateAPrefix) {
   TestCluster cluster({.first_clock_offset_seconds = 90'000});
   const TestFile file = make_test_file("file", 3000);

@@ -1,5 +1,6 @@
 #include "server/cluster/handoff_check.h"
 
+#include "server/cluster/read_operation.h"
 #include "server/cluster/sync_operation.h"
 
 namespace haul::cluster {
@@ -9,6 +10,11 @@ namespace {
 bool has_outdated_peer(const Context& context) {
   return std::ranges::any_of(context.links.list_peers(), [&](ServerId peer) {
     const PeerLink& link = *context.links.find_link(peer);
+    // A removed server answers queries, and pings the members, until it stops.
+    if (context.placement->find_server(peer) == nullptr &&
+        context.now - link.get_condition_time() >= kDepartedSilence) {
+      return false;
+    }
     return link.get_incarnation() != 0 && link.get_condition().unix_seconds == 0;
   });
 }

@@ -61,6 +61,31 @@ TEST_F(HandoffTest, WaitsForAPrefixThatTwoLeavingServersCannotRead) {
   EXPECT_EQ(cluster_.read_file(replicas[2], file).value_or(Buffer{}).size(), 300'000U);
 }
 
+TEST(SequentialRemovalTest, LeavesTwoHoldersOfAnUnreadablePrefixInTheMap) {
+  TestCluster cluster({.server_count = 3, .spare_count = 3});
+  const TestFile file = make_test_file("stream", 400'000);
+  ASSERT_EQ(cluster.upload_prefix(0, file, 300'000).committed_offset, 300'000U);
+  cluster.run_for(3s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.cut_power(index);
+    cluster.start_server(index);
+    for (int count = 0; count < 3000; ++count) cluster.get_disk(index).fail_sector("data-");
+  }
+  cluster.run_for(10s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    const std::string name = cluster.make_entry(index).name;
+    cluster.publish_map(add_server(cluster.get_map(), cluster.make_entry(index + 3)).value());
+    ASSERT_TRUE(cluster.run_handoff(120s));
+    cluster.publish_map(drain_server(cluster.get_map(), name, false).value());
+    ASSERT_TRUE(cluster.run_handoff(120s));
+  }
+  const auto is_refused = [&](std::size_t index) {
+    const std::string name = cluster.make_entry(index).name;
+    return !plan_removal(cluster.get_map(), cluster.collect_reports(), name, false);
+  };
+  EXPECT_GE(std::ranges::count_if(std::array{0U, 1U, 2U}, is_refused), 2);
+}
+
 // Two replicas commit a tail. One is restored from a backup, and the other cannot read the tail.
 class LastCopyOfTailTest : public HandoffTest, public ::testing::WithParamInterface<bool> {
  protected:
@@ -193,6 +218,19 @@ TEST_P(LastCopyOfTailTest, DrainWaitsWhileAPeerIgnoresFormerHolders) {
   cluster_.start_server(replicas_[2]);
   EXPECT_TRUE(cluster_.run_handoff(120s));
   expect_failing_reads();
+}
+
+TEST_P(LastCopyOfTailTest, RemovedPeerThatIgnoresFormerHoldersDelaysTheDrainOnlyWhileItRuns) {
+  cluster_.set_clock_omission(4, true);
+  cluster_.publish_map(add_spare());
+  const std::string name = cluster_.make_entry(4).name;
+  cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
+  ASSERT_TRUE(cluster_.run_handoff(120s));
+  cluster_.publish_map(erase_server(cluster_.get_map(), name).value());
+  drain_holder();
+  ASSERT_FALSE(cluster_.run_handoff(80s));
+  cluster_.cut_power(4);
+  EXPECT_TRUE(cluster_.run_handoff(80s));
 }
 
 TEST_P(LastCopyOfTailTest, RemovalIsRefusedUntilTheHolderHasSuppliedTheTail) {

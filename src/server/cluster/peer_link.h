@@ -58,6 +58,7 @@ class PeerLink {
     return is_rechecking_ ? 0 : incarnation_;
   }
   [[nodiscard]] const ServerCondition& get_condition() const { return session_.condition; }
+  [[nodiscard]] TimePoint get_condition_time() const { return session_.condition_time; }
   // The peer's wall clock at `now`, if it has reported it.
   [[nodiscard]] std::optional<std::int64_t> estimate_unix_seconds(TimePoint now) const {
     if (session_.condition.unix_seconds <= 0 || session_.condition.unix_seconds > INT64_MAX / 2)

@@ -5,11 +5,19 @@ namespace {
 
 constexpr std::int64_t kMaxClockLagSeconds = 60;
 
+// A link keeps its last reading for good, also of a server that has left the cluster and stopped.
+bool is_voter(const Context& context, ServerId peer) {
+  if (!context.placement) return true;
+  const ServerEntry* server = context.placement->find_server(peer);
+  return server != nullptr && server->is_voter();
+}
+
 // In ascending order. A peer may know the clock of a server that this one has never reached, and
 // `subtracts_leads` applies that knowledge.
 std::vector<std::int64_t> list_clock_times(const Context& context, bool subtracts_leads) {
   std::vector<std::int64_t> times{context.store.get_unix_seconds()};
   for (const ServerId peer : context.links.list_peers()) {
+    if (!is_voter(context, peer)) continue;
     const PeerLink& link = *context.links.find_link(peer);
     if (const auto seconds = link.estimate_unix_seconds(context.now)) {
       const std::int64_t lead_seconds =

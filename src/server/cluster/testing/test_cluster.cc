@@ -61,10 +61,11 @@ ServerEntry TestCluster::make_entry(std::size_t index) const {
 
 void TestCluster::start_server(std::size_t index, bool knows_map) {
   Server& server = servers_[index];
-  server.store =
-      storage::Store::open(config_.store, *server.disk, random_, now_,
-                           kUnixSeconds + (index == 0 ? config_.first_clock_offset_seconds : 0))
-          .value();
+  server.store = storage::Store::open(config_.store, *server.disk, random_, now_,
+                                      kUnixSeconds + (index < config_.offset_clock_count
+                                                          ? config_.first_clock_offset_seconds
+                                                          : 0))
+                     .value();
   NodeConfig node_config = config_.node;
   node_config.name = make_entry(index).name;
   node_config.is_single = config_.server_count == 1;

@@ -39,7 +39,8 @@ struct TestClusterConfig {
   NodeConfig node;
   storage::StoreConfig store;
   std::uint64_t seed = 1;
-  std::int64_t first_clock_offset_seconds = 0;  // Of server 0.
+  std::int64_t first_clock_offset_seconds = 0;  // Of the first offset_clock_count servers.
+  std::size_t offset_clock_count = 1;
   std::shared_ptr<TestArchiveContent> archive;  // Shared by all servers; null for none.
 };
 
