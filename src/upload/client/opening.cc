@@ -90,7 +90,10 @@ bool Opening::handle_window(const Window& window, Upload& upload) {
 
 bool Opening::handle_commit(std::uint64_t offset, const Upload& upload) {
   opened_.committed_offset = std::max(opened_.committed_offset, offset);
-  return is_own_prefix(offset, upload);
+  if (!is_own_prefix(offset, upload)) return false;
+  // The Receipt for these bytes may arrive later, but the source may discard them now.
+  return state_ == State::kRequested ||
+         ranges_.set_window({handle_, opened_.reassembler_id, offset});
 }
 
 bool Opening::record_check(TimePoint now, std::uint64_t checked_size) {

@@ -215,6 +215,27 @@ TEST_F(SourceTest, AClientYieldsOneSubflowAndContinuesOnAnother) {
   EXPECT_LT(live_time, 22s);
 }
 
+// A stalled connection delivers Committed without the Receipt for the same bytes.
+TEST_F(SourceTest, CommittedBytesAreNotReadAgainWhileTheirReceiptIsMissing) {
+  start_hosts({make_path(60, 200ms), make_path(20, 30ms, {{emulator::StripOptionsConfig{}}})});
+  for (Duration time = 2s; time < 26s; time += 4s) {
+    network_->add_outage(1, {time, time + 1500ms, emulator::Directions::kUplink});
+    const Duration start_time = time + time / 25;
+    network_->add_outage(0, {start_time, start_time + 1500ms, emulator::Directions::kDownlink});
+  }
+  const auto source = enqueue_growing("stream", 100'000'000);
+  std::size_t event_index = 0;
+  run_until(100s, [&] {
+    for (; event_index < events_.size(); ++event_index) {
+      const TimedEvent& event = events_[event_index];
+      if (event.kind == EventKind::kCompleted || event.kind == EventKind::kFailed) return true;
+      source->first_offset = event.committed_offset;
+    }
+    return false;
+  });
+  expect_all_saved();
+}
+
 TEST_F(SourceTest, AClientDoesNotClaimItsUnusedBackupLink) {
   start_hosts({make_path(1, 50ms), make_path(10, 50ms)});
   ClientConfig config = client_config_;

@@ -41,6 +41,8 @@ class GrowingSource final : public Source {
     return Seal{content_.size(), compute_sha256(content_)};
   }
   Expected<Bytes> read(std::uint64_t offset) override {
+    if (offset < first_offset)
+      return make_error(ErrorCause::kFailed, "offset={} is discarded", offset);
     if (is_blocked_) return Bytes{};
     const Bytes block =
         Bytes(content_).subspan(offset, std::min(content_.size() - offset, 64 * kKibibyte));
