@@ -15,7 +15,6 @@ from harness.export_checks import (check_downloads, export_files, make_config, w
 from harness.export_targets import BUCKET, DirectoryTarget
 from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.namespaces import run_checked
-from harness.releases import get_released_binary
 from harness.s3_stub import S3Stub, make_error
 from test_archive import remove_file, run_get
 from test_export import make_disk_image, mount_disk_image
@@ -506,98 +505,6 @@ def test_uploads_continue_after_a_corrected_target_and_a_reboot(
     check_downloads(tier.servers[0], later_files)
     assert run_get(tier.servers[0], "clip").returncode == 75
     assert run_get(tier.servers[0], "new").returncode == (75 if has_wrong_prefix else 0)
-
-
-@pytest.mark.parametrize("change", [None, "cluster_id", "upgrade", "empty_disk"])
-def test_a_member_with_a_mistyped_prefix_confirms_no_removal(testbed, change):
-    stub, new_binary = S3Stub(testbed), testbed.binary
-    if change == "upgrade":
-        testbed.binary = get_released_binary("0.2.0")
-    tier = IngestTier(testbed, make_config(stub, export_delay="1s"), 3)
-    files = export_files(tier, {"clip": 1000})
-    tier.wait_for_metric("exported_uploads", 3)
-    server = tier.servers[2]
-    server.process.kill()
-    testbed.binary = new_binary
-    if change == "empty_disk":
-        shutil.rmtree(server.data_directory)
-    cluster_id = stub.objects[".haul/cluster-id"].content.decode().strip()
-    settings = f'cluster_id = "{cluster_id}"' if change == "cluster_id" else ""
-    tier.config_path.write_text(make_config(stub, settings) + 'prefix = "wrong"\n')
-    server.start()
-    wait_for_readiness(tier)
-    assert run_get(server, "clip").returncode == 75
-    assert tier.sum_metric("archive_lost_uploads") == 0
-    assert remove_file(server, files).returncode == 75
-    wait_until(lambda: not stub.list_keys(), "the purge by another replica")
-    tier.wait_for_warning("export target has changed")
-    assert not [key for key in list(stub.objects) if key.startswith("wrong")]
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True,
-                   reason="journal/bugs/remove_on_wrong_prefix_leaves_object.md")
-def test_a_prefix_that_was_mistyped_before_the_first_export_confirms_no_removal(testbed):
-    stub = S3Stub(testbed)
-    config = make_config(stub, "evict = false")
-    tier = IngestTier(testbed, config, 3)
-    tier.servers[2].process.kill()
-    tier.config_path.write_text(config + 'prefix = "wrong"\n')
-    tier.servers[2].start()
-    wait_until(lambda: all("target answers" in server.process.read_stderr()
-                           for server in tier.servers), "every server to claim its prefix")
-    files = write_files(testbed, {"clip": 1000})
-    tier.send_files(files)
-    tier.wait_for_metric("exported_uploads", 3)
-    [key] = [key for key in list(stub.objects) if "clip@" in key]
-    stub.intercept_request = lambda request: (
-        make_error(503, "SlowDown") if request.key == key else None)
-    assert remove_file(tier.servers[0 if key.startswith("wrong") else 2], files).returncode == 75
-
-
-@pytest.mark.parametrize("has_empty_disk", [False, True])
-def test_a_member_without_exported_files_refuses_a_mistyped_prefix(testbed, has_empty_disk):
-    stub = S3Stub(testbed)
-    tier = IngestTier(testbed, make_config(stub), 4)
-    wait_until(lambda: all("target answers" in server.process.read_stderr()
-                           for server in tier.servers), "every server to claim the archive")
-    export_files(tier, {"clip": 1000})
-    tier.wait_for_metric("exported_uploads", 3)
-    [server] = [server for server in tier.servers
-                if read_status(server)["metrics"]["exported_uploads"] == 0]
-    server.process.kill()
-    if has_empty_disk:
-        shutil.rmtree(server.data_directory)
-    tier.config_path.write_text(make_config(stub) + 'prefix = "wrong"\n')
-    server.start()
-    tier.wait_for_warning("export target has changed")
-    assert not [key for key in list(stub.objects) if key.startswith("wrong")]
-
-
-@pytest.mark.parametrize("server_count, accepts_loss", [(1, False), (1, True), (4, False)])
-def test_an_incomplete_copy_of_the_archive_confirms_no_removal(testbed, server_count, accepts_loss):
-    def copy_archive():
-        stub.objects.update({f"copy/{key}": value for key, value in list(stub.objects.items())})
-
-    stub = S3Stub(testbed)
-    tier = IngestTier(testbed, make_config(stub), server_count)
-    wait_until(lambda: all("target answers" in server.process.read_stderr()
-                           for server in tier.servers), "every server to claim the archive")
-    export_files(tier, {"first": 1000})
-    copy_archive()
-    removed_files, files = [export_files(tier, {name: 1000}) for name in ("removed", "clip")]
-    tier.restart_with_config(make_config(stub) + 'prefix = "copy"\n')
-    wait_until(lambda: all("lacks the manifest" in str(read_status(server))
-                           for server in tier.servers), "every server's refusal")
-    assert remove_file(tier.servers[0], removed_files).returncode == 75
-    if accepts_loss:
-        cluster_id = stub.objects[".haul/cluster-id"].content.decode().strip()
-        tier.restart_with_config(
-            make_config(stub, f'cluster_id = "{cluster_id}"') + 'prefix = "copy"\n')
-        files = export_files(tier, {"later": 1000})
-    else:
-        copy_archive()
-    wait_for_archive_check(tier)
-    check_downloads(tier.servers[0], files)
 
 
 def test_a_restart_during_a_pending_archive_check_suspends_no_peer(testbed):

@@ -3,18 +3,17 @@
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 
 from harness import wait_until
 from harness.export_checks import check_downloads, export_files, make_config, write_files
 from harness.ingest_tier import IngestTier, read_status
-from harness.s3_stub import S3Stub
-from test_archive_identity import wait_for_archive_check
-
-
-class WrongCopyCheckError(Exception):
-    pass
+from harness.releases import get_released_binary
+from harness.s3_stub import S3Stub, make_error
+from test_archive import remove_file, run_get
+from test_archive_identity import wait_for_archive_check, wait_for_readiness
 
 
 def make_prefix_config(stub, prefix, settings=""):
@@ -79,8 +78,6 @@ def test_an_unresponsive_former_directory_does_not_block_a_move(testbed):
     check_downloads(tier.servers[0], files)
 
 
-@pytest.mark.xfail(raises=WrongCopyCheckError, strict=False,
-                   reason="journal/bugs/rolling_move_accepts_outdated_copy.md")
 def test_a_rolling_move_refuses_an_outdated_copy(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_prefix_config(stub, "old"), 4)
@@ -95,12 +92,61 @@ def test_a_rolling_move_refuses_an_outdated_copy(testbed):
         export_clip(tier, truck_index)
         if any(key.startswith(f"new/truck-{truck_index}/") for key in list(stub.objects)):
             break
-    if any(move_to_copy(tier, stub, server) for server in later_servers):
-        raise WrongCopyCheckError("prefix=new was accepted without truck-1/clip")
+    assert not any(move_to_copy(tier, stub, server) for server in later_servers)
+    copy_archive(stub)
+    wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
 
 
-@pytest.mark.xfail(raises=WrongCopyCheckError, strict=True,
-                   reason="journal/bugs/complete_copy_refused_after_accepted_loss.md")
+@pytest.mark.parametrize("server_count", [3, 4])
+def test_a_moved_member_denies_no_file_of_the_former_target(testbed, server_count):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_prefix_config(stub, "old"), server_count)
+    wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
+    export_files(tier, {"first": 1000})
+    tier.wait_for_metric("exported_uploads", 3)
+    if server_count == 4:  # The server that is no replica has no record of the file.
+        server = min(tier.servers,
+                     key=lambda server: read_status(server)["metrics"]["exported_uploads"])
+    else:
+        server = min(tier.servers,
+                     key=lambda server: read_status(server)["metrics"]["exported_objects_total"])
+    copy_archive(stub)
+    assert move_to_copy(tier, stub, server)
+    wait_for_readiness(tier)
+    files = write_files(testbed, {"clip": 1000})
+    tier.send_files(files)
+    tier.wait_for_metric("exported_uploads", 6)
+    [key] = [key for key in list(stub.objects) if "clip@" in key]
+    if server_count == 4:
+        tier.wait_for_metric("stored_bytes", 0)
+        assert run_get(server, "clip").returncode == 75
+    else:  # Its check before the eviction.
+        tier.wait_for_warning("may use another target")
+    assert tier.sum_metric("archive_lost_uploads") == 0
+    stub.intercept_request = lambda request: (
+        make_error(503, "SlowDown") if request.key == key else None)
+    assert remove_file(server, files).returncode == 75
+    stub.intercept_request = lambda request: None
+    wait_until(lambda: key not in stub.objects, "the purge by another replica")
+
+
+@pytest.mark.parametrize("keeps_owner", [False, True])
+def test_a_cluster_reports_an_object_that_was_lost_with_its_manifest(testbed, keeps_owner):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), 3)
+    files = export_files(tier, {"clip": 1000})
+    for key in list(stub.objects):
+        if not (keeps_owner and key == ".haul/cluster-id"):
+            del stub.objects[key]
+    if keeps_owner:
+        assert run_get(tier.servers[0], "clip").returncode == 75
+        time.sleep(1)  # The start time has a resolution of 1 s.
+        tier.restart_with_config(make_config(stub))
+        wait_for_archive_check(tier)
+    assert run_get(tier.servers[0], "clip").returncode == 1
+    assert remove_file(tier.servers[0], files).returncode == 0
+
+
 def test_a_complete_copy_is_accepted_after_an_accepted_loss(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_prefix_config(stub, "lost"))
@@ -111,5 +157,80 @@ def test_a_complete_copy_is_accepted_after_an_accepted_loss(testbed):
     tier.restart_with_config(make_prefix_config(stub, "old", f'cluster_id = "{cluster_id}"'))
     wait_for_archive_check(tier)
     copy_archive(stub)
-    if not move_to_copy(tier, stub, tier.servers[0]):
-        raise WrongCopyCheckError("prefix=new was refused, although it has all of prefix=old")
+    assert move_to_copy(tier, stub, tier.servers[0])
+
+
+def test_an_empty_disk_accepts_the_archive_after_an_accepted_loss(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_prefix_config(stub, "lost"), 3)
+    files = export_files(tier, {"first": 1000})
+    tier.restart_with_config(make_prefix_config(stub, "new"))
+    wait_until(lambda: all("target has changed" in server.process.read_stderr()
+                           for server in tier.servers), "every server's refusal")
+    cluster_id = stub.objects["lost/.haul/cluster-id"].content.decode().strip()
+    tier.restart_with_config(make_prefix_config(stub, "new", f'cluster_id = "{cluster_id}"'))
+    wait_for_archive_check(tier)
+    server = tier.servers[0]
+    server.process.kill()
+    shutil.rmtree(server.data_directory)
+    assert move_to_copy(tier, stub, server)
+    wait_for_readiness(tier)
+    assert remove_file(server, files).returncode == 0
+
+
+@pytest.mark.parametrize("change", ["empty_disk", "upgrade"])
+@pytest.mark.parametrize("is_outdated", [True, False])
+def test_a_disk_without_a_stored_location_checks_the_copy(testbed, change, is_outdated):
+    stub, new_binary = S3Stub(testbed), testbed.binary
+    if change == "upgrade":
+        testbed.binary = get_released_binary("0.2.0")
+    tier = IngestTier(testbed, make_prefix_config(stub, "old"), 3)
+    export_files(tier, {"first": 1000})
+    copy_archive(stub)
+    files = export_files(tier, {"clip": 1000})
+    tier.wait_for_metric("exported_uploads", 6)
+    if not is_outdated:  # A missing manifest alone is no reason for a refusal.
+        copy_archive(stub)
+        del stub.objects[max(key for key in stub.objects if key.startswith("new/.haul/index/"))]
+    server = tier.servers[0]
+    server.process.kill()
+    testbed.binary = new_binary
+    if change == "empty_disk":
+        shutil.rmtree(server.data_directory)
+    assert move_to_copy(tier, stub, server) != is_outdated
+    wait_for_readiness(tier)
+    if is_outdated:
+        assert run_get(server, "clip").returncode == 75
+        assert tier.sum_metric("archive_lost_uploads") == 0
+        assert remove_file(server, files).returncode == 75
+        copy_archive(stub)
+        wait_until(lambda: has_accepted_target(server), "the claim of the complete copy")
+    else:
+        check_downloads(server, files)
+
+
+@pytest.mark.parametrize("server_count, accepts_loss", [(1, False), (1, True), (4, False)])
+def test_an_incomplete_copy_of_the_archive_confirms_no_removal(testbed, server_count, accepts_loss):
+    def copy_archive():
+        stub.objects.update({f"copy/{key}": value for key, value in list(stub.objects.items())})
+
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    wait_until(lambda: all("target answers" in server.process.read_stderr()
+                           for server in tier.servers), "every server to claim the archive")
+    export_files(tier, {"first": 1000})
+    copy_archive()
+    removed_files, files = [export_files(tier, {name: 1000}) for name in ("removed", "clip")]
+    tier.restart_with_config(make_config(stub) + 'prefix = "copy"\n')
+    wait_until(lambda: all("lacks the manifest" in str(read_status(server))
+                           for server in tier.servers), "every server's refusal")
+    assert remove_file(tier.servers[0], removed_files).returncode == 75
+    if accepts_loss:
+        cluster_id = stub.objects[".haul/cluster-id"].content.decode().strip()
+        tier.restart_with_config(
+            make_config(stub, f'cluster_id = "{cluster_id}"') + 'prefix = "copy"\n')
+        files = export_files(tier, {"later": 1000})
+    else:
+        copy_archive()
+    wait_for_archive_check(tier)
+    check_downloads(tier.servers[0], files)

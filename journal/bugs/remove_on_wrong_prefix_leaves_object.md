@@ -1,4 +1,4 @@
-# A member with a mistyped prefix confirmed a removal that deleted nothing (open)
+# A member with a mistyped prefix confirmed a removal that deleted nothing
 
 **Found by.** Independent test of the operator's tools.
 
@@ -21,7 +21,12 @@ Code review found three ways around the refusal, and an independent test of the 
 
 **Failed attempt.** In the first version, the refusal suspended the whole cluster if that member had not yet stored a manifest key.
 
-**What remains.** A typo on one member before the cluster's first export, which looks like a deliberate change of the target. Each prefix then has
-the cluster's id and some manifests, so no server can tell which is right. Comparing the settings between peers was not built: endpoints and mount
-points may differ, and a rolling move changes the prefix. `test_a_prefix_that_was_mistyped_before_the_first_export_confirms_no_removal` is the
-expected failure.
+**Second fix.** A typo on one member before the cluster's first export looked like a deliberate change, and each prefix then had the cluster's id
+and some manifests. A member now uses an external target only once it has a manifest of the cluster, or the tag of another member. Until then its
+removals exit 75, it reports no loss, and the other replicas export. An owner without any tag counts too, since release 0.2.0 writes no tags.
+
+**Rejected.** Comparing the settings between peers: endpoints and mount points may differ, and a rolling move changes the prefix.
+
+**Cost.** A new cluster exports only after two members have reached the archive. Two members with the same typo still pass this check.
+
+**Test.** `test_a_prefix_that_was_mistyped_before_the_first_export_confirms_no_removal`, which failed without the second fix.

@@ -105,6 +105,10 @@ class Coordinator {
   [[nodiscard]] virtual std::optional<ClusterId> get_cluster_id() const = 0;
   // Identifies this server among a cluster's members, in a key. Empty while it is none of them.
   [[nodiscard]] virtual std::string get_member_tag() const = 0;
+  // False only if the map is known, and has no second server that stores uploads.
+  [[nodiscard]] virtual bool has_peers() const = 0;
+  // False only if the map is known, and gives this server no partition to catch up on.
+  [[nodiscard]] virtual bool may_be_replica() const = 0;
   // The present members have created this cluster's id, and would not have if they had seen
   // `cluster` in the archive. Requires a cluster id.
   [[nodiscard]] virtual bool may_replace_cluster(const ArchivedCluster& cluster) const = 0;

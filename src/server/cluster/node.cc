@@ -101,6 +101,16 @@ std::optional<ClusterId> Node::get_cluster_id() const {
 
 std::string Node::get_member_tag() const { return components_->identity.get_member_tag(); }
 
+bool Node::has_peers() const {
+  const auto& placement = components_->context.placement;
+  return !placement || placement->get_partitions().front().servers.size() > 1;
+}
+
+bool Node::may_be_replica() const {
+  return !components_->context.placement ||
+         !components_->catch_up_state.get_own_partitions().empty();
+}
+
 bool Node::may_replace_cluster(const catalog::ArchivedCluster& cluster) const {
   return components_->identity.may_replace_cluster(cluster);
 }

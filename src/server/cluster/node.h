@@ -56,6 +56,8 @@ class Node final : public Task, public catalog::Coordinator {
       const std::string& truck) const override;
   [[nodiscard]] std::optional<ClusterId> get_cluster_id() const override;
   [[nodiscard]] std::string get_member_tag() const override;
+  [[nodiscard]] bool has_peers() const override;
+  [[nodiscard]] bool may_be_replica() const override;
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster& cluster) const override;
   [[nodiscard]] bool may_lack_history() const override;
   [[nodiscard]] std::int64_t estimate_median_unix_seconds() const override;

@@ -3,13 +3,16 @@
 #include "server/exporter/archive_owner.h"
 #include "server/exporter/manifest_writer.h"
 #include "server/exporter/mount_token.h"
-#include "server/exporter/newest_manifest.h"
 #include "server/exporter/object_write.h"
+#include "server/exporter/operation.h"
 
 namespace haul::exporter {
 namespace {
 
 constexpr Duration kCheckInterval = 2s;
+// The members of a new cluster claim the target at about the same time.
+constexpr Duration kMemberPollInterval = 200ms;
+constexpr Duration kSecondMemberTimeout = 10s;
 // Set in the store's metadata once the target has been external.
 constexpr const char* kWasExternalKey = "export_was_external";
 // Holds encode_location() of the last target that has confirmed the cluster id.
@@ -183,26 +186,43 @@ void ArchiveMonitor::compare_clusters(const std::vector<catalog::ArchivedCluster
 
 // A copy that was made while the servers ran lacks their later exports.
 void ArchiveMonitor::check_archive_copy() {
-  if (!has_stored_location(context_) || is_current_location(context_, kVerifiedLocationKey) ||
-      is_loss_accepted(context_) || newest_manifest_key_ == "") {
-    return start_claim();
+  if (is_current_location(context_, kVerifiedLocationKey)) return start_claim();
+  if (is_loss_accepted(context_)) return accept_loss();
+  const bool has_moved = has_stored_location(context_);
+  if (!has_moved) {
+    // A target that is not external may be this server's alone.
+    if (!context_.external_check) return start_claim();
+    needs_history_ = !has_archive_history(context_) && is_history_expected() &&
+                     context_.coordinator.may_be_replica();
+    if (needs_history_) return schedule_check();
   }
-  if (!newest_manifest_key_) {
-    const auto handle_key = [this](const Expected<std::string>& key) {
-      if (!key) return handle_claim(make_unexpected(key.error()));
-      newest_manifest_key_ = *key;
+  if (!newest_manifests_) {
+    const auto handle_manifests = [this](const Expected<NewestManifests>& manifests) {
+      if (!manifests) return handle_claim(make_unexpected(manifests.error()));
+      newest_manifests_ = *manifests;
       check_archive_copy();
     };
-    return find_newest_manifest(context_, context_.defer_callback(handle_key));
+    // An empty disk, or one of release 0.2.0, usually has the right target. A missing manifest
+    // alone, which the scrub replaces, must then not stop it.
+    return find_newest_manifests(context_, has_moved ? RecordScope::kAll : RecordScope::kWithObject,
+                                 context_.defer_callback(handle_manifests));
   }
-  const auto handle_object = [this](const Expected<ObjectInfo>& object) {
-    if (object) return start_claim();
-    if (object.error().cause != ErrorCause::kNotFound) {
-      return handle_claim(make_unexpected(object.error()));
-    }
-    refuse_target(describe_changed_target(context_, "the manifest " + *newest_manifest_key_));
+  const auto handle_key = [this](const Expected<std::string>& key) {
+    if (!key) return handle_claim(make_unexpected(key.error()));
+    if (key->empty()) return start_claim();
+    refuse_target(describe_changed_target(context_, "the manifest " + *key));
   };
-  context_.target->head_object(*newest_manifest_key_, context_.defer_callback(handle_object));
+  find_missing_manifest(context_, *newest_manifests_, context_.defer_callback(handle_key));
+}
+
+// An error must not stop the claim: without the marker, only a later check needs `cluster_id` too.
+void ArchiveMonitor::accept_loss() {
+  const auto handle_manifests = [this](const Expected<NewestManifests>& manifests) {
+    if (!manifests) return start_claim();
+    write_loss_marker(context_, *manifests,
+                      context_.defer_callback([this](const Expected<>&) { start_claim(); }));
+  };
+  find_newest_manifests(context_, RecordScope::kAll, context_.defer_callback(handle_manifests));
 }
 
 // Uploads continue during the conflict, but after a reboot only once the manifests were read.
@@ -238,10 +258,8 @@ void ArchiveMonitor::check_unused_target() {
   has_exported_ |= !context_.is_single_server && context_.coordinator.merge_restore_sequence(0) > 0;
   needs_history_ = !has_exported_ && is_history_expected();
   if (needs_history_) return schedule_check();  // A peer may claim the target meanwhile.
-  if (!has_exported_ || is_loss_accepted(context_) ||
-      is_current_location(context_, kVerifiedLocationKey)) {
-    return start_claim();
-  }
+  if (!has_exported_ || is_current_location(context_, kVerifiedLocationKey)) return start_claim();
+  if (is_loss_accepted(context_)) return accept_loss();
   const std::string message = describe_changed_target(context_, "this cluster's manifests");
   if (has_stored_location(context_)) return refuse_target(message);
   // Release 0.1 stored no location on the disk, and no cluster id in the archive.
@@ -267,16 +285,61 @@ void ArchiveMonitor::refuse_target(const std::string& message) {
 }
 
 void ArchiveMonitor::start_claim() {
-  is_identity_verified_ = context_.is_location_confirmed = true;
-  claim_archive(
-      *context_.target, *context_.coordinator.get_cluster_id(), may_create_owner_,
-      [this] { context_.read_layout = KeyLayout{*context_.coordinator.get_cluster_id()}; },
-      context_.defer_callback(
-          [this](const Expected<KeyLayout>& layout) { check_location(layout); }));
+  is_identity_verified_ = true;
+  context_.is_location_confirmed |= !needs_second_member();
+  const auto handle_missing_owner = [this] {
+    has_written_owner_ = true;
+    context_.read_layout = KeyLayout{*context_.coordinator.get_cluster_id()};
+  };
+  claim_archive(*context_.target, *context_.coordinator.get_cluster_id(), may_create_owner_,
+                handle_missing_owner,
+                context_.defer_callback([this](const Expected<KeyLayout>& layout) {
+                  if (!layout) return handle_claim(layout);
+                  context_.is_location_confirmed ? check_location(layout) : check_members(*layout);
+                }));
+}
+
+bool ArchiveMonitor::needs_second_member() const {
+  return !context_.is_single_server && context_.coordinator.has_peers() &&
+         context_.external_check && !is_loss_accepted(context_);
+}
+
+// Before the first export, a mistyped target on one member would split the archive.
+void ArchiveMonitor::check_members(const KeyLayout& layout) {
+  context_.read_layout = layout;
+  const auto handle_use = [this, layout](const Expected<ArchiveUse>& use) {
+    if (!use) return handle_claim(make_unexpected(use.error()));
+    // Release 0.2.0 writes the owner, and records no member.
+    const bool is_claimed_by_peer =
+        *use == ArchiveUse::kNoMember && layout.is_owner && !has_written_owner_;
+    if (*use == ArchiveUse::kShared || is_claimed_by_peer) {
+      context_.is_location_confirmed = true;
+      return check_location(layout);
+    }
+    if (*use == ArchiveUse::kOwnMember || context_.coordinator.get_member_tag().empty()) {
+      return wait_for_second_member();
+    }
+    write_member_tag(layout, [this](const Expected<>& result) {
+      result ? wait_for_second_member() : handle_claim(make_unexpected(result.error()));
+    });
+  };
+  find_archive_use(*context_.target, layout, context_.coordinator.get_member_tag(),
+                   context_.defer_callback(handle_use));
+}
+
+void ArchiveMonitor::wait_for_second_member() {
+  const TimePoint now = context_.jobs.get_time();
+  member_wait_start_ = std::min(member_wait_start_, now);
+  if (now - member_wait_start_ < kSecondMemberTimeout) {
+    timer_.time = now + kMemberPollInterval;
+    return;
+  }
+  handle_claim(make_error(ErrorCause::kUnavailable,
+                          "no other member of the cluster has reached this export target; give "
+                          "all servers the same [export] table"));
 }
 
 void ArchiveMonitor::check_location(const Expected<KeyLayout>& layout) {
-  if (!layout) return handle_claim(layout);
   if (!is_current_location(context_, kVerifiedLocationKey)) {
     context_.store.put_metadata(kVerifiedLocationKey, encode_location(context_.config),
                                 [](const Expected<>&) {});
@@ -319,15 +382,21 @@ void ArchiveMonitor::handle_claim(const Expected<KeyLayout>& layout) {
 void ArchiveMonitor::record_membership() {
   const std::string tag = context_.coordinator.get_member_tag();
   if (tag.empty() || tag == recorded_member_tag_) return schedule_check();
-  store_metadata(context_, context_.layout->get_member_prefix() + tag, Payload::create({'\n'}),
-                 context_.defer_callback([this, tag](const Expected<StoredObject>& result) {
-                   if (!result) {
-                     return timer_.record_failure("the export target", result.error(),
-                                                  context_.jobs.get_time());
-                   }
-                   recorded_member_tag_ = tag;
-                   timer_.record_success();
-                   schedule_check();
+  write_member_tag(*context_.layout, [this, tag](const Expected<>& result) {
+    if (!result) {
+      return timer_.record_failure("the export target", result.error(), context_.jobs.get_time());
+    }
+    recorded_member_tag_ = tag;
+    timer_.record_success();
+    schedule_check();
+  });
+}
+
+void ArchiveMonitor::write_member_tag(const KeyLayout& layout, const Callback<>& callback) {
+  store_metadata(context_, layout.get_member_prefix() + context_.coordinator.get_member_tag(),
+                 Payload::create({'\n'}),
+                 context_.defer_callback([callback](const Expected<StoredObject>& result) {
+                   callback(get_outcome(result));
                  }));
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/exporter/context.h"
+#include "server/exporter/newest_manifest.h"
 #include "server/exporter/retry_timer.h"
 
 namespace haul::exporter {
@@ -27,21 +28,28 @@ class ArchiveMonitor final : public Task {
   void check_identity();
   void compare_clusters(const std::vector<catalog::ArchivedCluster>& clusters);
   void check_archive_copy();
+  void accept_loss();
   void find_own_manifests();
   void find_former_exports();
   void check_unused_target();
   void refuse_target(const std::string& message);
   void start_claim();
+  [[nodiscard]] bool needs_second_member() const;
+  void check_members(const KeyLayout& layout);
+  void wait_for_second_member();
   void check_location(const Expected<KeyLayout>& layout);
   void handle_claim(const Expected<KeyLayout>& layout);
   void record_membership();
+  void write_member_tag(const KeyLayout& layout, const Callback<>& callback);
   void schedule_check();
 
   Context& context_;
   RetryTimer timer_;
   std::string recorded_member_tag_;
-  std::optional<std::string> newest_manifest_key_;  // The result of find_newest_manifest().
+  std::optional<NewestManifests> newest_manifests_;
+  TimePoint member_wait_start_ = kNever;
   bool may_create_owner_ = true;
+  bool has_written_owner_ = false;
   bool needs_history_ =
       false;  // Only the history shows whether the cluster has exported elsewhere.
   bool has_suspended_ = false;

@@ -197,7 +197,7 @@ void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::Ex
         !current && current.error().cause == ErrorCause::kFailed && object.tag.empty();
     callback(is_cold ? Expected<>() : get_outcome(current));
   };
-  check_recorded_object(context_, key, object, CheckDepth::kTag,
+  check_recorded_object(context_, key, object, CheckDepth::kScrub,
                         context_.defer_callback(handle_result));
 }
 

@@ -63,6 +63,7 @@ struct Context {
   std::optional<RetryingTarget> former_target;
   EventSender* event_sender;
   bool is_single_server;
+  std::int64_t start_unix_seconds = store.get_unix_seconds();
   storage::JobQueue jobs;
   MemoryBudget memory;
   ExportStatistics statistics;

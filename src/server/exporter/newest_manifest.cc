@@ -1,58 +1,148 @@
 #include "server/exporter/newest_manifest.h"
 
 #include "server/exporter/manifest.h"
+#include "server/exporter/object_write.h"
 #include "server/exporter/operation.h"
 
 namespace haul::exporter {
 namespace {
 
-class NewestManifestSearch final : public Operation<std::string> {
+constexpr std::uint64_t kFirstRangeMilliseconds = 120'000;
+constexpr std::uint64_t kRangeGrowthFactor = 8;
+
+KeyLayout get_layout(const Context& context) { return {*context.coordinator.get_cluster_id()}; }
+
+std::string make_loss_marker_key(const KeyLayout& layout, std::uint64_t sequence) {
+  return fmt::format("{}{:020}", layout.get_loss_marker_prefix(), sequence);
+}
+
+class NewestManifestSearch final : public Operation<NewestManifests> {
  public:
-  NewestManifestSearch(Context& context, ResultCallback callback)
+  NewestManifestSearch(Context& context, RecordScope scope, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
-        layout_{*context.coordinator.get_cluster_id()} {}
+        scope_(scope),
+        layout_(get_layout(context)) {}
 
   void start() { scan_records(std::nullopt); }
 
  private:
   void scan_records(const std::optional<upload::VersionKey>& after) {
-    context_.store.scan_records(
-        {.after = after}, bind_success_step([this](const storage::ScanPage& page) {
-          for (const storage::UploadRecord& record : page.records) {
-            if (const auto& manifest = record.state.manifest) {
-              merge_key(make_manifest_key(layout_, manifest->sequence, manifest->sha256));
-            }
-          }
-          page.next ? scan_records(page.next) : list_former_target(newest_key_);
-        }));
+    context_.store.scan_records({.after = after},
+                                bind_success_step([this](const storage::ScanPage& page) {
+                                  for (const storage::UploadRecord& record : page.records)
+                                    merge_state(record.state);
+                                  if (page.next) return scan_records(page.next);
+                                  if (!context_.former_target) return finish(manifests_);
+                                  start_sequence_ = get_manifest_sequence(manifests_.recorded_key);
+                                  list_earlier_range();
+                                }));
+  }
+
+  void merge_state(const storage::UploadState& state) {
+    if (!state.manifest || state.manifest->sequence == 0) return;
+    const storage::ExportRecord* object = state.find_object();
+    if (scope_ == RecordScope::kWithObject && object == nullptr) return;
+    std::string key = make_manifest_key(layout_, state.manifest->sequence, state.manifest->sha256);
+    if (key <= manifests_.recorded_key) return;
+    manifests_.recorded_key = std::move(key);
+    if (scope_ == RecordScope::kWithObject) manifests_.object_key = object->key;
+  }
+
+  // A listing only ascends, so it starts further back until it finds a manifest.
+  void list_earlier_range() {
+    start_sequence_ -= std::min(start_sequence_, range_width_);
+    range_width_ = std::min(range_width_, UINT64_MAX / kRangeGrowthFactor) * kRangeGrowthFactor;
+    list_former_target(make_manifest_key(layout_, start_sequence_, {}));
   }
 
   // An error must not stop a move from a lost target.
   void list_former_target(const std::string& after) {
-    if (!context_.former_target) return finish(newest_key_);
     const auto handle_page = [this](const Expected<KeyPage>& page) {
-      if (!page) return finish(newest_key_);
-      for (const std::string& key : page->keys) merge_key(key);
-      page->is_truncated ? list_former_target(page->keys.back()) : finish(newest_key_);
+      if (!page) return finish(manifests_);
+      for (const std::string& key : page->keys) {
+        if (get_manifest_sequence(key) != 0) manifests_.former_key = key;
+      }
+      if (page->is_truncated) return list_former_target(page->keys.back());
+      if (manifests_.former_key.empty() && start_sequence_ > 0) return list_earlier_range();
+      finish(manifests_);
     };
     context_.former_target->list_objects(layout_.get_manifest_prefix(), after,
                                          bind_step(handle_page));
   }
 
-  void merge_key(const std::string& key) {
-    if (get_manifest_sequence(key) != 0) newest_key_ = std::max(newest_key_, key);
+  Context& context_;
+  RecordScope scope_;
+  KeyLayout layout_;
+  NewestManifests manifests_;
+  std::uint64_t start_sequence_ = 0;
+  std::uint64_t range_width_ = kFirstRangeMilliseconds;
+};
+
+class MissingManifestSearch final : public Operation<std::string> {
+ public:
+  MissingManifestSearch(Context& context, NewestManifests manifests, ResultCallback callback)
+      : Operation(std::move(callback)), context_(context), manifests_(std::move(manifests)) {}
+
+  void start() {
+    if (manifests_.former_key.empty()) return check_recorded_key();
+    check_key(manifests_.former_key, [this](bool exists) {
+      exists ? check_recorded_key() : finish(manifests_.former_key);
+    });
+  }
+
+ private:
+  void check_recorded_key() {
+    if (manifests_.recorded_key.empty()) return finish("");
+    check_key(manifests_.recorded_key,
+              [this](bool exists) { exists ? finish("") : check_object_key(); });
+  }
+
+  void check_object_key() {
+    if (manifests_.object_key.empty()) return list_loss_markers();
+    check_key(manifests_.object_key,
+              [this](bool exists) { exists ? finish("") : list_loss_markers(); });
+  }
+
+  void list_loss_markers() {
+    const KeyLayout layout = get_layout(context_);
+    context_.target->list_objects(
+        layout.get_loss_marker_prefix(),
+        make_loss_marker_key(layout, get_manifest_sequence(manifests_.recorded_key) - 1),
+        bind_success_step([this](const KeyPage& page) {
+          finish(page.keys.empty() ? manifests_.recorded_key : "");
+        }));
+  }
+
+  template <typename Step>
+  void check_key(const std::string& key, Step step) {
+    check_existence(*context_.target, key, bind_success_step(std::move(step)));
   }
 
   Context& context_;
-  KeyLayout layout_;
-  std::string newest_key_;
+  NewestManifests manifests_;
 };
 
 }  // namespace
 
-void find_newest_manifest(Context& context, Callback<std::string> callback) {
-  start_operation<NewestManifestSearch>(context, std::move(callback));
+void find_newest_manifests(Context& context, RecordScope scope,
+                           Callback<NewestManifests> callback) {
+  start_operation<NewestManifestSearch>(context, scope, std::move(callback));
+}
+
+void find_missing_manifest(Context& context, NewestManifests manifests,
+                           Callback<std::string> callback) {
+  start_operation<MissingManifestSearch>(context, std::move(manifests), std::move(callback));
+}
+
+void write_loss_marker(Context& context, const NewestManifests& manifests, Callback<> callback) {
+  const std::uint64_t sequence = std::max(get_manifest_sequence(manifests.recorded_key),
+                                          get_manifest_sequence(manifests.former_key));
+  store_metadata(context, make_loss_marker_key(get_layout(context), sequence),
+                 Payload::create({'\n'}),
+                 [callback = std::move(callback)](const Expected<StoredObject>& result) {
+                   callback(get_outcome(result));
+                 });
 }
 
 }  // namespace haul::exporter

@@ -1,12 +1,31 @@
-// Finds the manifest that an outdated copy of the archive lacks.
+// Detects an outdated copy of the archive by the manifests that it lacks.
 #pragma once
 
 #include "server/exporter/context.h"
 
 namespace haul::exporter {
 
-// The highest manifest key that a local record names or that Context::former_target lists. Empty if
-// there is none. It reads every local record.
-void find_newest_manifest(Context& context, Callback<std::string> callback);
+// A key is empty if there is none.
+struct NewestManifests {
+  std::string recorded_key;  // The highest one that a local record names.
+  std::string object_key;    // With RecordScope::kWithObject, the object of that record.
+  // The highest one in Context::former_target. During a rolling move, `recorded_key` may be higher,
+  // and may have been written to the new target.
+  std::string former_key;
+};
+
+enum class RecordScope : std::uint8_t { kAll, kWithObject };
+
+// Reads every local record.
+void find_newest_manifests(Context& context, RecordScope scope, Callback<NewestManifests> callback);
+
+// The key of one of `manifests` that the target lacks; empty if there is none. `recorded_key` is
+// not required if the target has `object_key`, or a marker that covers it.
+void find_missing_manifest(Context& context, NewestManifests manifests,
+                           Callback<std::string> callback);
+
+// Writes a marker: the operator has accepted that the target lacks manifests up to those of
+// `manifests`. Later copies of the archive inherit it, and new disks find it.
+void write_loss_marker(Context& context, const NewestManifests& manifests, Callback<> callback);
 
 }  // namespace haul::exporter

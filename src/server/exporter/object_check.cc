@@ -3,6 +3,8 @@
 #include "server/exporter/checksum_list.h"
 #include "server/exporter/object_inspection.h"
 #include "server/exporter/operation.h"
+#include "server/exporter/split_archive.h"
+#include "server/exporter/version_rules.h"
 
 namespace haul::exporter {
 namespace {
@@ -57,12 +59,38 @@ class ObjectCheck final : public Operation<ExportRecord> {
   }
 
   void handle_inspection(const Inspection& inspection) {
-    if (!inspection.is_intact()) return commit_loss("it " + inspection.defect);
+    if (!inspection.is_intact()) {
+      const std::string defect = "it " + inspection.defect;
+      return inspection.tag.empty() ? confirm_absence(defect) : commit_loss(defect);
+    }
     tag_ = inspection.tag;
     if (!inspection.block_hashes.empty()) sha256_ = inspection.block_hashes.back().compute_digest();
     if (!find_checksum_list_key(object_.key)) return commit_changes();
     // A prefix is unreadable without its list, and a migrated one has no other checksum.
     check_blocks(object_.sha256 ? object_.size - 1 : 0);
+  }
+
+  void confirm_absence(const std::string& defect) {
+    if (depth_ == CheckDepth::kScrub || object_.status != ObjectStatus::kVerified ||
+        !context_.is_location_confirmed || !may_have_split_archive(context_)) {
+      return commit_loss(defect);
+    }
+    const auto check_location = [this, defect](const storage::UploadState& state) {
+      check_export_location(context_, state, object_.key,
+                            bind_success_step([this, defect] { commit_loss(defect); }));
+    };
+    context_.store.find_record(
+        key_, bind_step([this, check_location](const Expected<storage::UploadRecord>& record) {
+          // A replica reads no committed state, which may need a repair that awaits this check.
+          if (record && find_export_record(record->state, object_.key) != nullptr) {
+            return check_location(record->state);
+          }
+          read_committed_version(context_.coordinator, key_, {},
+                                 context_.defer_callback(bind_success_step(
+                                     [check_location](const CommittedVersion& committed) {
+                                       check_location(committed.version.state);
+                                     })));
+        }));
   }
 
   void check_blocks(std::uint64_t offset) {

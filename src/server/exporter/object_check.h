@@ -7,7 +7,8 @@
 namespace haul::exporter {
 
 enum class CheckDepth : std::uint8_t {
-  kTag,        // An unchanged tag suffices, if the target's tags are reliable.
+  kTag,    // An unchanged tag suffices, if the target's tags are reliable.
+  kScrub,  // As kTag, but a missing object is lost even without its manifest; see split_archive.h.
   kAfterRead,  // It always suffices, since a read with that tag has just ended.
   kContent,    // The object is read.
 };

@@ -7,4 +7,13 @@ Payload Payload::create(Buffer content) {
   return {.chunks = {bytes}, .size = bytes.size(), .sha256 = compute_sha256(bytes.view)};
 }
 
+void check_existence(Target& target, std::string key, Callback<bool> callback) {
+  target.head_object(std::move(key),
+                     [callback = std::move(callback)](const Expected<ObjectInfo>& info) {
+                       if (info || info.error().cause == ErrorCause::kNotFound)
+                         return callback(info.has_value());
+                       callback(make_unexpected(info.error()));
+                     });
+}
+
 }  // namespace haul::exporter

@@ -111,4 +111,7 @@ class Target {
   [[nodiscard]] virtual bool has_reliable_tags() const = 0;
 };
 
+// As Target::head_object(), but a missing object is no error.
+void check_existence(Target& target, std::string key, Callback<bool> callback);
+
 }  // namespace haul::exporter

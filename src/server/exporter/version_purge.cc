@@ -4,6 +4,7 @@
 
 #include "server/exporter/archive_owner.h"
 #include "server/exporter/operation.h"
+#include "server/exporter/split_archive.h"
 #include "server/exporter/version_rules.h"
 
 namespace haul::exporter {
@@ -24,7 +25,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
           bind_step([this, error = context_.layout.error()] { finish(make_unexpected(error)); }));
     }
     layout_ = *context_.layout;
-    read_state(&VersionPurge::inspect_archive);
+    read_state(&VersionPurge::check_location);
   }
 
  private:
@@ -36,6 +37,16 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
                              committed_ = std::move(committed);
                              (this->*next_step)();
                            }));
+  }
+
+  // Deleting a missing key succeeds, also in a target that never had the object.
+  void check_location() {
+    const auto object = std::ranges::find_if(get_state().exports, [this](const auto& candidate) {
+      return is_undeleted(get_state(), candidate);
+    });
+    if (!get_state().is_removed() || object == get_state().exports.end()) return inspect_archive();
+    check_export_location(context_, get_state(), object->key,
+                          bind_success_step([this] { inspect_archive(); }));
   }
 
   void inspect_archive() {

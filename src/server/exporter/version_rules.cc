@@ -23,10 +23,6 @@ bool has_prefix(const ExportRecord& object, const storage::Copy& copy) {
 
 bool is_migrated(const storage::Attempt& attempt) { return attempt.migrated_generation != 0; }
 
-bool is_undeleted(const UploadState& state, const ExportRecord& object) {
-  return object.status != ObjectStatus::kDeleted && object.attempt > state.kept_attempt;
-}
-
 bool needs_manifest_entry(const UploadState& state) {
   return !state.completions.empty() && state.archived_attempt < state.completions.back().attempt;
 }
@@ -104,6 +100,10 @@ bool needs_object(const UploadState& state, const storage::Copy& copy) {
 
 bool needs_manifest(const UploadState& state) {
   return state.is_complete() && needs_manifest_entry(state);
+}
+
+bool is_undeleted(const UploadState& state, const ExportRecord& object) {
+  return object.status != ObjectStatus::kDeleted && object.attempt > state.kept_attempt;
 }
 
 bool needs_purge(const UploadState& state) {

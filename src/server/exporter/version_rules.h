@@ -35,6 +35,8 @@ const storage::ExportRecord* find_covering_object(const storage::UploadState& st
 bool needs_object(const storage::UploadState& state, const storage::Copy& copy);
 // The latest completion is in no manifest yet.
 bool needs_manifest(const storage::UploadState& state);
+// `object` is neither deleted nor kept by a tombstone.
+bool is_undeleted(const storage::UploadState& state, const storage::ExportRecord& object);
 // The tombstone is in no manifest yet, or an object of a removed version remains.
 bool needs_purge(const storage::UploadState& state);
 // The version was removed before its export had finished, so a write may still arrive.

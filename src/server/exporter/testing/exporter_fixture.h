@@ -31,6 +31,8 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return is_id_known ? std::optional(id) : std::nullopt;
   }
   [[nodiscard]] std::string get_member_tag() const override { return "member"; }
+  [[nodiscard]] bool has_peers() const override { return false; }
+  [[nodiscard]] bool may_be_replica() const override { return true; }
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster&) const override {
     return false;
   }
