@@ -16,6 +16,10 @@ from test_archive import remove_file, run_get
 from test_archive_identity import wait_for_archive_check, wait_for_readiness
 
 
+class FalseLossError(Exception):
+    pass
+
+
 def make_prefix_config(stub, prefix, settings=""):
     return make_config(stub, settings) + f'prefix = "{prefix}"\n'
 
@@ -97,25 +101,40 @@ def test_a_rolling_move_refuses_an_outdated_copy(testbed):
     wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
 
 
-@pytest.mark.parametrize("server_count", [3, 4])
-def test_a_moved_member_denies_no_file_of_the_former_target(testbed, server_count):
-    stub = S3Stub(testbed)
+def export_after_first_move(testbed, stub, server_count):
+    """Moves a server that does not export "clip". With server_count=4, it is no replica."""
     tier = IngestTier(testbed, make_prefix_config(stub, "old"), server_count)
     wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
     export_files(tier, {"first": 1000})
     tier.wait_for_metric("exported_uploads", 3)
-    if server_count == 4:  # The server that is no replica has no record of the file.
-        server = min(tier.servers,
-                     key=lambda server: read_status(server)["metrics"]["exported_uploads"])
-    else:
-        server = min(tier.servers,
-                     key=lambda server: read_status(server)["metrics"]["exported_objects_total"])
+    metric = "exported_uploads" if server_count == 4 else "exported_objects_total"
+    server = min(tier.servers, key=lambda server: read_status(server)["metrics"][metric])
     copy_archive(stub)
     assert move_to_copy(tier, stub, server)
     wait_for_readiness(tier)
     files = write_files(testbed, {"clip": 1000})
     tier.send_files(files)
     tier.wait_for_metric("exported_uploads", 6)
+    return tier, server, files
+
+
+@pytest.mark.xfail(raises=FalseLossError, strict=True,
+                   reason="journal/bugs/restart_during_move_reports_loss.md")
+def test_a_moved_member_denies_no_file_after_a_second_restart(testbed):
+    stub = S3Stub(testbed)
+    tier, server, _ = export_after_first_move(testbed, stub, 4)
+    tier.wait_for_metric("stored_bytes", 0)
+    time.sleep(1)  # The start time has a resolution of 1 s.
+    move_to_copy(tier, stub, server)
+    wait_for_readiness(tier)
+    if run_get(server, "clip").returncode == 1:
+        raise FalseLossError("prefix=old has the object that get reports as lost")
+
+
+@pytest.mark.parametrize("server_count", [3, 4])
+def test_a_moved_member_denies_no_file_of_the_former_target(testbed, server_count):
+    stub = S3Stub(testbed)
+    tier, server, files = export_after_first_move(testbed, stub, server_count)
     [key] = [key for key in list(stub.objects) if "clip@" in key]
     if server_count == 4:
         tier.wait_for_metric("stored_bytes", 0)

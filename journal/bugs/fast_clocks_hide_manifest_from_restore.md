@@ -25,9 +25,14 @@ It costs one GET for each manifest and start, at `scrub_objects_per_second`.
 **Failed design.** Sweeping only after a server's own archive check, with a stored position: `models/rebuild.m` showed that a second fault can
 then leave no replica with a pending sweep (`SWEEP_AT_EVERY_START=false`).
 
-**What remains.** The answer is wrong until the sweep reaches that manifest. Waiting for the whole sweep would stop all queries after every power
-failure of a cluster, for a time that grows with the archive. `RebuildTest.RestoreReadsTheManifestOfAWriterThatNeverReceivedItsSequence` is the
+**What remains.** The answer is wrong until the sweep reaches that manifest. `RebuildTest.RestoreReadsTheManifestOfAWriterThatNeverReceivedItsSequence` is the
 expected failure.
+
+**Rejected: waiting for the sweep before answering "absent".** A reboot of all hosts, and an upgrade of all, look like that restore. At the
+default of 40 manifests a second, 100,000 manifests take 42 minutes and a million 7 hours, and a busy server writes 10 a second. For that long, `list`,
+`erase` and `get` of an unknown name would exit 75 after every power failure. It would not even suffice: the hidden manifest may hold a removal or a
+later version, so every answer would have to wait. Waiting only while the restore sequence is ahead of the clocks misses each restore after real
+time has passed it, and would suspend a cluster whose clocks a reboot has corrected.
 
 **Test.** `DrainedWriterScheduleTest.BackupsFromFastClocksRestoreALaterRemoval`, `RebuildTest.ManifestSequenceStaysWithinTheRestoreRangeOfEveryServer`,
 `RebuildTest.AMemberRestoresManifestsOfAnyAgeAlthoughOneIsUnreadable`.
