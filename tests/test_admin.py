@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import re
+import subprocess
 import time
 from datetime import datetime
 
@@ -61,6 +62,27 @@ def test_committed_prefix_needs_partial(server):
     [entry] = list_uploads(server)
     assert not entry["complete"] and reported_offset <= entry["committed_offset"] < entry["size"]
     assert " partial " in server.run_admin("list").stdout
+
+
+def test_get_is_unavailable_if_its_version_is_removed_and_sent_again(server):
+    path = server.testbed.make_path("clip")
+    path.write_bytes(os.urandom(96 << 20))
+    sha256 = server.start_send(path).wait_for_event("completed")["sha256"]
+    [entry] = list_uploads(server)
+    arguments = ["--truck", "truck-1", "--sha256", sha256, entry["name"]]
+    reader = server.testbed.start_haul("get", *server.get_admin_arguments(), "--truck", "truck-1",
+                                       entry["name"], stdout=subprocess.PIPE)
+    with reader.popen.stdout as output:
+        output.read(1)  # The full pipe then delays the requests for the last ranges.
+        assert server.run_admin("remove", *arguments).returncode == 0
+        emulator = server.testbed.start_udp_emulator(
+            {"paths": [{"name": "path", "rate_mbit": 4, "rtt_ms": 10}]}, [server.address])
+        client = server.start_send(path, "--interface", emulator.get_udp_interfaces(),
+                                   address=emulator.servers[0])
+        client.wait_for_event("committed", lambda event: event["committed_offset"] > 0)
+        client.kill()
+        output.read()
+    assert reader.wait() in (3, 75), reader.read_stderr()
 
 
 def test_names_stay_text(server):

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of [the fix for clock steps](clock_step_ages_new_files.md).
 
-**How it showed.** After a reboot with correct clocks, the servers' and the operator's clocks stepped 25 h ahead. `erase --older-than 1d` removed a file from before the reboot that was 140 s old. 0.2.0 also removes the later files.
+**How it showed.** After a reboot with correct clocks, the servers' and the operator's clocks stepped 25 h ahead. `erase --older-than 1d` removed a file from before the reboot that was 140 s old. 0.2.0 also removes the later files. Files that 0.2.0 had saved before an upgrade got no correction either.
 
 **Cause.** A step's range started two minutes before the first reading of its boot, so earlier dates got no correction.
 

@@ -21,10 +21,16 @@ constexpr Duration kFollowRetryTimeout = 60s;
 // then returns the cause.
 Expected<std::string> fetch_range(Client& client, const upload::VersionKey& key,
                                   server::ByteRange range, bool is_seal_compared) {
-  Expected<std::string> bytes = client.read_range(key, range, is_seal_compared);
+  const auto read_range = [&](std::uint64_t begin) {
+    Expected<std::string> result = client.read_range(key, {begin, range.end}, is_seal_compared);
+    // The range was committed, but the version may have been removed and started again since.
+    if (!result && result.error().cause == ErrorCause::kInvalidArgument)
+      result.error().cause = ErrorCause::kUnavailable;
+    return result;
+  };
+  Expected<std::string> bytes = read_range(range.begin);
   while (bytes && range.begin + bytes->size() < range.end) {
-    const auto remainder =
-        client.read_range(key, {range.begin + bytes->size(), range.end}, is_seal_compared);
+    const auto remainder = read_range(range.begin + bytes->size());
     HAUL_TRY(remainder);
     *bytes += *remainder;
   }

@@ -14,7 +14,7 @@ constexpr std::int64_t kAgentReportPrecedenceMs = 86'400'000;
 constexpr tls::UnixTime kMaxClockSkewSeconds = 3600;
 // A version is a time in milliseconds, and no truck may exhaust their range.
 constexpr tls::UnixTime kMaxVersionLeadSeconds = 10 * 366 * 86'400;
-constexpr std::uint64_t kMaxReportDelayMs = 300'000;
+constexpr std::uint64_t kMaxReportDelaySeconds = 300;
 // A page ends with the truck that reaches this size, so that it fits a message between servers.
 constexpr std::size_t kMaxPageBytes = kMebibyte;
 
@@ -31,13 +31,6 @@ std::uint64_t find_reported_version(const upload::TruckReport& report, upload::D
   return 0;
 }
 
-// As when a virtual machine returns to a snapshot. Its reports would otherwise be ignored.
-bool is_sequence_rewound(const upload::TruckReport& report, const upload::TruckReport& known) {
-  return report.sequence && known.sequence &&
-         report.sequence->boot_hash == known.sequence->boot_hash &&
-         report.sequence->monotonic_ms + kMaxReportDelayMs < known.sequence->monotonic_ms;
-}
-
 }  // namespace
 
 bool is_far_ahead(tls::UnixTime time, tls::UnixTime now) {
@@ -46,6 +39,15 @@ bool is_far_ahead(tls::UnixTime time, tls::UnixTime now) {
 
 bool is_plausible_version(std::uint64_t version, tls::UnixTime now) {
   return std::cmp_less(version / 1000, now + kMaxVersionLeadSeconds);
+}
+
+bool is_sequence_delayed(const std::optional<upload::ReportSequence>& sequence,
+                         const std::optional<upload::ReportSequence>& known) {
+  if (!sequence || !known || !is_later_sequence(known, sequence).value_or(false)) return false;
+  if (sequence->boot_hash == known->boot_hash)
+    return known->monotonic_ms - sequence->monotonic_ms <= kMaxReportDelaySeconds * 1000;
+  return sequence->boot_unix_seconds != 0 && known->boot_unix_seconds != 0 &&
+         known->get_unix_seconds() - sequence->get_unix_seconds() <= kMaxReportDelaySeconds;
 }
 
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now) {
@@ -78,7 +80,7 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
                find_reported_version(truck.report, upload::DocumentKind::kFleetConfiguration, now));
   if (is_own_contact) {
     if (is_far_ahead(merged.last_contact_time, now)) merged = {};
-    if (is_sequence_rewound(truck.report, merged.report)) truck.report.sequence.reset();
+    discard_rewound_sequence(entry, truck.report, merged.report);
     // What happens now follows all that is known, although another server's clock may be ahead.
     for (const auto time :
          {&admin::TruckStatus::report_time_ms, &admin::TruckStatus::handshake_time_ms}) {
@@ -90,6 +92,17 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
   merged.connection_count = 0;
   if (std::exchange(entry.encoded_status, encode_tagged(merged)) != entry.encoded_status)
     is_saved_ = false;
+}
+
+// After a virtual machine has returned to a snapshot, its reports would otherwise be ignored, also
+// by a replica that has missed the first of them.
+void TruckRegistry::discard_rewound_sequence(Entry& entry, upload::TruckReport& report,
+                                             const upload::TruckReport& known) {
+  if (!report.sequence) return;
+  if (is_later_sequence(known.sequence, report.sequence).value_or(false) &&
+      !is_sequence_delayed(report.sequence, known.sequence))
+    entry.rewound_boot_hash = report.sequence->boot_hash;
+  if (entry.rewound_boot_hash == report.sequence->boot_hash) report.sequence.reset();
 }
 
 admin::TruckStatus TruckRegistry::decode_entry(const Entry& entry) {

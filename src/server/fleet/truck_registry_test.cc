@@ -40,5 +40,27 @@ TEST(TruckRegistryTest, IgnoresADelayedReportButNotARewoundSequence) {
   EXPECT_EQ(record_report(2000), 2000U);
 }
 
+TEST(TruckRegistryTest, DatesDecideIfTheTruckClockContradictsTheSequences) {
+  const ReportSequence rewound{2, 1, 1000, 9000};
+  for (const ReportSequence old_sequence : {ReportSequence{2, 1, 900'000, 100}, {3, 2, 1000, 5000}})
+    EXPECT_EQ(merge_reports(rewound, old_sequence), rewound);
+  const ReportSequence later{3, 2, 1000, 9100};
+  EXPECT_EQ(merge_reports(rewound, later), later);
+}
+
+TEST(TruckRegistryTest, AcceptsTheReportsOfASnapshotWhoseSystemClockIsRewoundToo) {
+  for (const ReportSequence old_sequence :
+       {ReportSequence{2, 1, 900'000, 100}, {3, 2, 1000, 5000}}) {
+    TruckRegistry trucks;
+    trucks.record_report("truck", {.sequence = old_sequence});
+    admin::TruckStatus replica_status = trucks.find_truck("truck").trucks.at(0);
+    for (const std::uint64_t time_ms : {1000, 2000})
+      trucks.record_report("truck", {.backlog_bytes = time_ms, .sequence = {{2, 1, time_ms, 100}}});
+    merge_truck_status(replica_status, trucks.find_truck("truck").trucks.at(0),
+                       replica_status.last_contact_time);
+    EXPECT_EQ(replica_status.report.backlog_bytes, 2000U);
+  }
+}
+
 }  // namespace
 }  // namespace haul::server

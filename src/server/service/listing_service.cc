@@ -67,7 +67,8 @@ bool ListingService::start_save(fleet::StoredListing listing) {
   const std::size_t size = listing.frame.size() + kListingOverheadSize;
   unsaved_bytes_ += size;
   file_pool_.submit([this, size, entry, listing = std::move(listing)] {
-    save_listing(listing);
+    if (!is_sequence_delayed(listing.sequence, load_header(listing.truck).sequence))
+      save_listing(listing);
     const std::lock_guard worker_lock(mutex_);
     unsaved_bytes_ -= size;
     unsaved_trucks_.erase(entry);

@@ -231,12 +231,18 @@ class SpoolAgent final : public Agent {
     return truck.boot_id == environment_.boot_id ? truck.previous_boot_id : truck.boot_id;
   }
 
-  [[nodiscard]] std::optional<upload::ReportSequence> make_report_sequence() const {
+  [[nodiscard]] std::optional<upload::ReportSequence> make_report_sequence() {
     if (environment_.boot_id.empty()) return std::nullopt;
+    // Each change causes a report, so it follows only steps and suspensions.
+    const Duration boot_date = environment_.read_system_time() - context_.now.time_since_epoch();
+    if (std::chrono::abs(boot_date - reported_boot_date_) >= kMinClockStepSize)
+      reported_boot_date_ = boot_date;
     const auto compute_hash = [](const std::string& boot_id) {
       return load_big_endian<std::uint32_t>(compute_sha256(to_bytes(boot_id)).data());
     };
-    return {{compute_hash(environment_.boot_id), compute_hash(get_previous_boot_id())}};
+    return {{.boot_hash = compute_hash(environment_.boot_id),
+             .previous_boot_hash = compute_hash(get_previous_boot_id()),
+             .boot_unix_seconds = reported_boot_date_ / 1s}};
   }
 
   ClockReading read_clocks() {
@@ -387,6 +393,7 @@ class SpoolAgent final : public Agent {
   LinkLog link_log_;
   LinkStatistics link_statistics_;
   TimePoint run_time_origin_;
+  Duration reported_boot_date_{};
   TimePoint next_report_time_;
   TimePoint last_save_time_;
   std::map<std::string, std::uint64_t> sent_bytes_;  // By link, in this run.

@@ -12,12 +12,18 @@ struct ReportSequence {
   std::uint32_t boot_hash = 0;           // Of the boot id.
   std::uint32_t previous_boot_hash = 0;  // Of the last earlier boot that the agent's state knows.
   std::uint64_t monotonic_ms = 0;
+  std::int64_t boot_unix_seconds = 0;  // The system time minus the monotonic time; 0 if unknown.
 
-  HAUL_FIELDS(boot_hash, previous_boot_hash, monotonic_ms)
+  [[nodiscard]] double get_unix_seconds() const {
+    return static_cast<double>(boot_unix_seconds) + static_cast<double>(monotonic_ms) / 1000;
+  }
+
+  HAUL_FIELDS(boot_hash, previous_boot_hash, monotonic_ms, boot_unix_seconds)
   bool operator==(const ReportSequence&) const = default;
 };
 
-// Has no value unless the sequences prove an order.
+// Has no value unless the sequences prove an order. A return to a snapshot rewinds the boots and
+// the monotonic time, so they prove nothing if the truck's system clock contradicts them.
 inline std::optional<bool> is_later_sequence(const std::optional<ReportSequence>& left,
                                              const std::optional<ReportSequence>& right) {
   const auto is_successor = [](const ReportSequence& later, const ReportSequence& earlier) {
@@ -26,7 +32,11 @@ inline std::optional<bool> is_later_sequence(const std::optional<ReportSequence>
   };
   if (!left || !right || is_successor(*left, *right) == is_successor(*right, *left))
     return std::nullopt;
-  return is_successor(*left, *right);
+  const bool is_later = is_successor(*left, *right);
+  if (left->boot_unix_seconds != 0 && right->boot_unix_seconds != 0 &&
+      (left->get_unix_seconds() > right->get_unix_seconds()) != is_later)
+    return std::nullopt;
+  return is_later;
 }
 
 }  // namespace haul::upload

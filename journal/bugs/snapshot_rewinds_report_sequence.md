@@ -1,0 +1,17 @@
+# After a truck returned to a snapshot, old reports outranked new ones
+
+**Found by** an independent test of [the order of reports](fast_server_clock_restores_old_report.md), whose second fix caused it.
+
+**How it showed.** After a snapshot from before the last reboot, every report was ignored, so `request --wait` hung. After one of the same boot,
+a replica that had been stopped brought back the old report and listing.
+
+**Cause.** A snapshot rewinds the boot id and the monotonic time. The rule for that covered only one report, of the same boot, on the receiving server.
+
+**Fix.** A sequence also has the boot's date by the truck's system clock, and proves no order that this clock contradicts. If that clock is
+rewound too, a server that sees a sequence go back by over five minutes orders all further reports of that boot by their dates.
+
+**Remaining.** A truck whose system clock stays rewound sends what a delayed message would hold. Its listings then lose against an older one that a returning replica has, and so do reports to a server that never saw the older one.
+
+**Cost.** About 6 bytes in each report and listing, and one report after a step of the truck's clock. The servers' dates decide across a backward step.
+
+**Test.** The snapshot tests of `tests/test_fleet_report_order.py` failed without the fix; also `TruckRegistryTest`.

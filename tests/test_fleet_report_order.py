@@ -1,0 +1,111 @@
+"""The order of a truck's reports and listings after a delay, or a return to a snapshot."""
+
+import json
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness import wait_until
+from harness.agents import Agent
+from harness.monitoring import MonitoredServer, start_monitored_cluster
+from harness.uploads import Route
+from test_fleet_control import wait_for_truck
+
+
+def create_agent(testbed, server):
+    return Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]),
+                 'rule = [{pattern = "*.mp4", on_request = true}]\n')
+
+
+def list_spool_names(server):
+    result = server.run_admin("list", "--json", "--truck", "truck-1", "--on-truck")
+    return [json.loads(line)["name"] for line in result.stdout.splitlines()]
+
+
+def wait_for_listing(server, names):
+    wait_until(lambda: list_spool_names(server) == names, f"a listing of {names}")
+
+
+def apply_configuration(server):
+    path = server.testbed.make_path("fleet.toml")
+    path.write_text("")
+    assert server.run_admin("fleet configure", "--truck", "truck-1", path).returncode == 0
+    wait_until(lambda: is_configuration_applied(server), "the report of the configuration")
+
+
+def is_configuration_applied(server):
+    truck = wait_for_truck(server, bool)
+    return truck["documents"]["truck_configuration"]["state"] == "applied"
+
+
+@pytest.mark.parametrize("wrapper", [[], pytest.param(
+    ["unshare", "--time", "--monotonic", 600], marks=[pytest.mark.privileged, pytest.mark.xfail(
+        raises=AssertionError, strict=False, reason="a delay of 600 s equals a snapshot")])])
+def test_delayed_listing_does_not_replace_a_later_one(testbed, wrapper):
+    servers = paused_server, peer, _ = start_monitored_cluster(testbed, is_routable=False)
+    agent = create_agent(testbed, paused_server)
+    agent.start()
+    wait_until((peer.data_directory / "listings" / b"truck-1".hex()).exists, "the first listing")
+    time.sleep(8)  # The interval between listings.
+    paused_server.process.send_signal(signal.SIGSTOP)
+    agent.add_file("old.mp4", 10)
+    time.sleep(8)
+    agent.process.kill()
+    agent = create_agent(testbed, peer)
+    agent.add_file("new.mp4", 10)
+    agent.start(wrapper=wrapper)
+    wait_for_listing(peer, ["new.mp4"])
+    time.sleep(3)  # The query that forwards the listing times out after 2 s.
+    paused_server.process.send_signal(signal.SIGCONT)
+    time.sleep(5)
+    assert [list_spool_names(server) for server in servers] == [["new.mp4"]] * 3
+
+
+@pytest.mark.privileged
+def test_reports_continue_after_a_snapshot_of_an_earlier_boot(testbed):
+    server = MonitoredServer(testbed)
+    agent = create_agent(testbed, server)
+    boot_id_path, snapshot_path = testbed.make_path("boot_id"), testbed.make_path("snapshot")
+    names = []
+
+    def start_in_boot(boot_id):
+        names.append(f"{len(names)}.mp4")
+        agent.add_file(names[-1], 10)
+        boot_id_path.write_text(boot_id)
+        agent.start(wrapper=[
+            "unshare", "--mount", "sh", "-c",
+            'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', boot_id_path])
+        wait_for_listing(server, names)
+
+    start_in_boot("first")
+    assert agent.process.stop() == 0
+    shutil.copytree(agent.state_directory, snapshot_path, ignore=shutil.ignore_patterns("*.sock"))
+    start_in_boot("second")
+    assert agent.process.stop() == 0
+    agent.state_directory = snapshot_path
+    time.sleep(2)  # A sequence has the truck's date to about a second.
+    start_in_boot("first")
+    apply_configuration(server)
+
+
+@pytest.mark.privileged
+def test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot(testbed):
+    servers = server, _, stopped_server = start_monitored_cluster(testbed, is_routable=False)
+    agent = create_agent(testbed, server)
+    agent.add_file("a.mp4", 10)
+    agent.start(wrapper=["unshare", "--time", "--monotonic", 3600])
+    wait_until((stopped_server.data_directory / "listings" / b"truck-1".hex()).exists,
+               "the copy of the first listing")
+    time.sleep(2)  # The report is forwarded, and the truck's date advances.
+    assert (agent.process.stop(), stopped_server.process.stop()) == (0, 0)
+    agent.add_file("b.mp4", 10)
+    agent.start()
+    wait_for_listing(server, ["a.mp4", "b.mp4"])
+    apply_configuration(server)
+    stopped_server.start()
+    stopped_server.wait_for_metric("ready")
+    for member in servers:
+        assert list_spool_names(member) == ["a.mp4", "b.mp4"]
+        assert is_configuration_applied(member)
