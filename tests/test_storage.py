@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -363,15 +364,21 @@ def test_slow_connections_that_fill_the_receive_memory_do_not_stop_another_truck
         "--ca-dir", testbed.authority_directory, "--connections", 2000, "--busy-connections", 2000,
         "--truck-mbit", 0.05, "--loss", 0.05, "--rtt-ms", 100, "--file-size", "5MB",
         "--duration", 300)
+    end_time = time.monotonic() + 240
 
-    def count_events(name):
-        return int(re.search(name + r'"} (\d+)', fetch_url(f"http://{address}/metrics")[1])[1])
+    def count_dropped_segments():
+        metrics = fetch_url(f"http://{address}/metrics")[1]
+        return int(re.search(r'segments_dropped_for_memory"} (\d+)', metrics)[1])
 
-    try:
-        wait_until(lambda: count_events("connections_reset_for_memory") >= 100, "resets", 240)
-    except TimeoutError:  # Some runs exhaust the memory below the threshold of resets.
-        assert count_events("segments_dropped_for_memory") >= 100_000
-    assert tier.start_send([write_file(testbed, "clip", 5_000_000)[0]]).wait(15) == 0
+    # Out-of-order data fills its half of the budget. ReceiveMemoryTest covers the resets.
+    wait_until(lambda: count_dropped_segments() >= 100_000, "exhausted memory", 240)
+    # The use peaks shortly after the first drops.
+    for index, start_time in enumerate((time.monotonic() + 20, end_time)):
+        time.sleep(max(0, start_time - time.monotonic()))
+        dropped_count = count_dropped_segments()
+        path, _ = write_file(testbed, f"clip-{index}", 5_000_000)
+        assert tier.start_send([path]).wait(15) == 0
+        wait_until(lambda: count_dropped_segments() > dropped_count, "further drops", 10)
 
 
 def test_commits_that_a_wiped_disk_lost_are_logged_and_counted(testbed):

@@ -44,6 +44,40 @@ TEST(ReceiveMemoryTest, IncompleteRecordsOfManySlowConnectionsFitTheBudget) {
   EXPECT_EQ(budget.used, 0U);
 }
 
+TEST(ReceiveMemoryTest, IncompleteRecordsThatFillTheBudgetAreResetForAnotherConnection) {
+  constexpr std::uint32_t kRecordSize = 16'000;
+  testing::Transfer transfer(R"([{"name": "a"}])", 0, 1, {.memory_limit = kMebibyte});
+  transfer.closes_stream = transfer.is_reading = false;
+  transfer.run_until_time(1s);
+  const StreamPtr idle_stream = std::move(transfer.server_stream);
+  std::vector<StreamPtr> senders;
+  std::vector<StreamPtr> receivers;
+  const auto send_on_new_connection = [&](std::size_t size) {
+    senders.push_back(transfer.client.connect(transfer.get_time(), transfer.connect_options));
+    senders.back()->write(Buffer(size));
+    transfer.run_until([&] { return transfer.server_stream != nullptr; });
+    receivers.push_back(std::move(transfer.server_stream));
+    receivers.back()->set_read_threshold(kRecordSize);
+    const auto has_received_all = [&] {
+      for (StreamPtr& receiver : receivers) {
+        if (receiver && receiver->get_state() == StreamState::kFailed) receiver = nullptr;
+      }
+      return receivers.back() && receivers.back()->get_readable_size() == size;
+    };
+    return transfer.run_until(has_received_all, transfer.get_elapsed_time() + 2s);
+  };
+
+  ASSERT_TRUE(send_on_new_connection(kRecordSize));
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(send_on_new_connection(kRecordSize - 1)) << index;
+  EXPECT_TRUE(send_on_new_connection(kRecordSize));
+  EXPECT_GT(transfer.get_server_count(Counter::kConnectionsResetForMemory), 30U);
+  // Neither a complete record nor the newest incomplete one is discarded.
+  EXPECT_NE(receivers[0], nullptr);
+  EXPECT_EQ(receivers[1], nullptr);
+  EXPECT_NE(receivers[100], nullptr);
+}
+
 std::size_t get_allocated_size() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 // A count just above a power of two leaves the tables emptiest.

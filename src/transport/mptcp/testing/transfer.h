@@ -27,6 +27,7 @@ class Transfer final : emulator::PacketReceiver {
 
   void inject_to_server(std::size_t path_index, const wire::Segment& segment);
   void inject_to_client(std::size_t path_index, const wire::Segment& segment);
+  [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Duration get_elapsed_time() const { return now_ - start_time_; }
   [[nodiscard]] PathStatus get_path(std::size_t path_index) const;
   [[nodiscard]] std::uint64_t get_client_count(Counter counter) const {
