@@ -9,7 +9,9 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Agent
-from harness.monitoring import start_monitored_cluster
+from harness.fault_cluster import FAKETIME_LIBRARY
+from harness.monitoring import MonitoredServer, start_monitored_cluster
+from harness.ports import reserve_port
 from harness.releases import get_released_binary
 from harness.uploads import Route
 from test_fleet_clocks import restart_server
@@ -96,6 +98,30 @@ def test_request_is_dated_by_the_cluster_clock(testbed, monkeypatch):
     request = json.loads(servers[1].run_admin("fleet requests", "--json").stdout)
     creation_time_ms = int(request["id"], 16) >> 20
     assert creation_time_ms / 1000 > start_time - 2
+
+
+def test_drained_servers_outvote_no_member(testbed, monkeypatch):
+    entries = [{"name": f"server-{index}", "listen": f"127.0.0.1:{reserve_port()}",
+                "peer": f"127.0.0.1:{reserve_port()}",
+                "state": "active" if index < 3 else "drained"} for index in range(7)]
+    map_path = testbed.make_path("map.json")
+    map_path.write_text(json.dumps({"servers": entries}))
+    servers = [MonitoredServer(testbed, "", "--cluster-map", map_path, name=entry["name"])
+               for entry in entries[:3]]
+    with monkeypatch.context() as environment:
+        for entry in entries[3:]:
+            testbed.get_credentials("server", entry["name"])
+        environment.setenv("LD_PRELOAD", str(FAKETIME_LIBRARY))
+        environment.setenv("FAKETIME", "+10m")
+        environment.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        environment.setenv("FAKETIME_FORCE_MONOTONIC_FIX", "0")
+        for entry in entries[3:]:
+            MonitoredServer(testbed, "", "--cluster-map", map_path, name=entry["name"])
+    servers[0].wait_for_metric("ready")
+    time.sleep(5)  # Exceeds the timeout and the interval of the queries for the peers' clocks.
+    assert servers[0].run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
+    request = json.loads(servers[0].run_admin("fleet requests", "--json").stdout)
+    assert (int(request["id"], 16) >> 20) / 1000 < time.time() + 2
 
 
 def test_fast_server_keeps_and_delivers_requests(testbed, monkeypatch):

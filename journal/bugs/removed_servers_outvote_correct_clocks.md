@@ -12,6 +12,8 @@ were removed and stopped. After a reboot, `erase --older-than 1d` deleted it.
 The same mistake made a removed server of release 0.2.0 prevent [skipping an unreadable copy](damaged_uncommitted_copy_blocks_handoff.md) until the receiver restarted.
 It now counts only until 30 s after its last frame.
 
+Code review found that drained servers also voted in the clock of reports and requests. They no longer do (`test_drained_servers_outvote_no_member`, seen to fail without that).
+
 **Failed attempt.** Using the link's silence for that: nobody pings a removed server, so it never becomes silent.
 
 **Cost.** A running drained server or spare no longer breaks a tie between the members' clocks; the later clock then applies.

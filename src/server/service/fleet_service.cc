@@ -110,8 +110,11 @@ bool FleetService::has_replica_majority(const std::set<std::string>& servers) co
 void FleetService::update_peers() {
   placement_ = backend_.get_placement();
   if (const auto names = list_peers()) {
-    clock_service_.update_peers(*names);
-    documents_.get_replicator().set_peers(*names, list_drained_servers());
+    const std::set<std::string> drained_servers = list_drained_servers();
+    std::vector<std::string> voters = *names;
+    std::erase_if(voters, [&](const std::string& name) { return drained_servers.contains(name); });
+    clock_service_.update_peers(voters);
+    documents_.get_replicator().set_peers(*names, drained_servers);
     access_.set_peers(*names);
     refill_.start_passes();
   }
