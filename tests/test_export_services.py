@@ -14,7 +14,10 @@ from harness.export_checks import (check_downloads, check_target, export_files, 
 from harness.export_targets import (ACCESS_KEY_ID, BUCKET, PREFIX, SECRET_ACCESS_KEY,
                                     WebhookReceiver)
 from harness.ingest_tier import IngestTier, list_uploads
+from harness.releases import get_released_binary
 from harness.s3_stub import WEBHOOK_PATH, Response, S3Stub, make_error
+from test_archive import remove_file
+from test_archive_identity import wait_for_archive_check
 
 SIZES = {"log.txt": 1000, "front.mp4": 11_000_000}
 
@@ -191,3 +194,18 @@ def test_an_event_counts_as_delivered_even_if_the_response_never_ends(testbed, s
     tier = IngestTier(testbed, stub.get_webhook_config() + 'timeout = "2s"')
     tier.send_files(write_files(testbed, {"log": 1000}))
     tier.wait_for_metric("webhook_events_total", 1)
+
+
+def test_the_removal_of_a_migrated_version_lists_no_whole_page_of_manifests(testbed, stub):
+    new_binary, testbed.binary = testbed.binary, get_released_binary("0.1.1")
+    tier = IngestTier(testbed, make_config(stub))
+    files = export_files(tier, {"clip": 1000})
+    testbed.binary = new_binary
+    tier.restart_with_config(make_config(stub))
+    wait_for_archive_check(tier)
+    queries = []
+    stub.intercept_request = lambda request: queries.append(request.query)
+    assert remove_file(tier.servers[0], files).returncode == 0
+    assert not stub.list_keys()
+    assert {query.get("max-keys") for query in queries if query.get("prefix") == ".haul/index/"
+            and "continuation-token" not in query} == {"1"}

@@ -157,7 +157,7 @@ class OtherClusterSearch final : public Operation<bool> {
 
  private:
   void list_directory(std::string_view directory, const std::string& after) {
-    target_.list_objects(
+    target_.list_first_object(
         std::string(directory), after,
         bind_success_step([=, this](const KeyPage& page) { handle_page(directory, page); }));
   }

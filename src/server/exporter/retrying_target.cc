@@ -97,6 +97,13 @@ void RetryingTarget::list_objects(std::string prefix, std::string after,
       std::move(callback), kTryCount);
 }
 
+void RetryingTarget::list_first_object(std::string prefix, std::string after,
+                                       Callback<KeyPage> callback) {
+  send_request<KeyPage>(
+      std::bind_front(&Target::list_first_object, &target_, std::move(prefix), std::move(after)),
+      std::move(callback), kTryCount);
+}
+
 void RetryingTarget::process(TimePoint now) {
   for (auto& [delay, retry] : new_retries_) retries_.emplace(now + delay, std::move(retry));
   new_retries_.clear();

@@ -27,6 +27,8 @@ class RetryingTarget final : public Target, public Task {
                            Callback<ObjectRange> callback) override;
   void delete_object(std::string key, Callback<> callback) override;
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override;
+  void list_first_object(std::string prefix, std::string after,
+                         Callback<KeyPage> callback) override;
   // Not repeated: its error is its answer.
   void check_external(Callback<> callback) override { target_.check_external(std::move(callback)); }
   [[nodiscard]] bool has_reliable_tags() const override { return target_.has_reliable_tags(); }

@@ -101,6 +101,11 @@ class Target {
   virtual void delete_object(std::string key, Callback<> callback) = 0;
   // The keys that start with `prefix` and are greater than `after`.
   virtual void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) = 0;
+  // As list_objects(), for a caller that needs one key. A whole page can take S3 seconds.
+  virtual void list_first_object(std::string prefix, std::string after,
+                                 Callback<KeyPage> callback) {
+    list_objects(std::move(prefix), std::move(after), std::move(callback));
+  }
 
   // Succeeds if the objects survive a restart of this machine and the loss of its data disk. After
   // one success, every other request fails with ErrorCause::kUnavailable while this one would. So

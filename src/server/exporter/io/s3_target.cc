@@ -237,7 +237,12 @@ class S3Target final : public Target {
   }
 
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override {
-    list_page(prefix, after, "", callback);
+    list_page(prefix, after, "", /*is_single_key=*/false, callback);
+  }
+
+  void list_first_object(std::string prefix, std::string after,
+                         Callback<KeyPage> callback) override {
+    list_page(prefix, after, "", /*is_single_key=*/true, callback);
   }
 
   void check_external(Callback<> callback) override {
@@ -259,10 +264,11 @@ class S3Target final : public Target {
 
   // S3 may send a truncated page without keys, when it has passed many delete markers.
   void list_page(const std::string& prefix, const std::string& after, const std::string& token,
-                 const Callback<KeyPage>& callback) {
+                 bool is_single_key, const Callback<KeyPage>& callback) {
     S3Request request{.query = {{"list-type", "2"}, {"prefix", client_.get_prefix() + prefix}},
                       .http = {.method = "GET"}};
     if (!after.empty()) request.query["start-after"] = client_.get_prefix() + after;
+    if (is_single_key) request.query["max-keys"] = "1";
     if (!token.empty()) request.query["continuation-token"] = token;
     client_.send_request(std::move(request), [=, this](const Expected<HttpResponse>& response) {
       if (!response) return callback(make_unexpected(response.error()));
@@ -272,7 +278,7 @@ class S3Target final : public Target {
       if (next_token.empty() || next_token == token) {
         return callback(make_response_error(prefix, "NextContinuationToken"));
       }
-      list_page(prefix, after, next_token, callback);
+      list_page(prefix, after, next_token, /*is_single_key=*/false, callback);
     });
   }
 
