@@ -33,6 +33,28 @@ class ErasureTest : public ::testing::Test {
   const TestFile file_ = make_test_file("file", 100'000);
 };
 
+TEST_F(ErasureTest, AWriterIsToldOfAFenceOnlyIfNoQuorumHasATombstone) {
+  const upload::Ordinal ordinal = cluster_.take_ordinal();
+  ASSERT_EQ(cluster_.upload_prefix(0, file_, kPrefixSize, ordinal).committed_offset, kPrefixSize);
+  const UploadState fence{.latest_attempt = {ordinal}, .fenced_attempt = {ordinal}};
+  const auto expect_failure = [&](bool should_reopen) {
+    const WriterLog log = cluster_.upload_file(0, file_, ordinal);
+    ASSERT_TRUE(log.failure);
+    EXPECT_EQ(log.failure->error.cause, ErrorCause::kRemoved);
+    EXPECT_EQ(log.failure->should_reopen, should_reopen);
+  };
+  for (const std::size_t index : {0U, 1U, 2U})
+    ASSERT_TRUE(cluster_.merge_state(index, file_.key, fence));
+  expect_failure(/*should_reopen=*/true);
+  // The entry server answers first, and has missed the tombstone.
+  cluster_.set_filter([](std::size_t, std::size_t to, const PeerMessage& message) {
+    return to != 0 || std::holds_alternative<WriteStatus>(message.body);
+  });
+  for (const std::size_t index : {1U, 2U})
+    ASSERT_TRUE(cluster_.merge_state(index, file_.key, fence.make_tombstone(false)));
+  expect_failure(/*should_reopen=*/false);
+}
+
 TEST(MedianClockTest, OneWrongClockChangesNoEstimate) {
   for (const std::int64_t offset_seconds : {-90'000, 90'000}) {
     TestCluster cluster({.first_clock_offset_seconds = offset_seconds});

@@ -15,14 +15,9 @@ class FullClusterTest : public ::testing::Test {
     cluster_.run_for(20s);
   }
 
-  Expected<storage::UploadRecord> merge_state(std::size_t index, const VersionKey& key,
-                                              const UploadState& state) {
-    return cluster_.wait_for_result<storage::UploadRecord>(
-        [&](auto callback) { cluster_.get_store(index).merge_state(key, state, callback); });
-  }
   Expected<storage::UploadRecord> grant_ordinal(std::size_t index, const std::string& name) {
-    return merge_state(index, storage::make_reservation_key(file_.key.truck, name),
-                       {.reserved_ordinal = cluster_.take_ordinal()});
+    return cluster_.merge_state(index, storage::make_reservation_key(file_.key.truck, name),
+                                {.reserved_ordinal = cluster_.take_ordinal()});
   }
   // Also uses the part of the reserve that uploads may use.
   void fill_disk(std::size_t index) {
@@ -74,11 +69,11 @@ TEST_F(FullClusterTest, FencesAndTombstonesWithoutACopyLeaveTheReserveForARemova
   const Attempt attempt{cluster_.take_ordinal()};
   const UploadState fence{.latest_attempt = attempt, .fenced_attempt = attempt};
   const auto make_key = [](int number) { return make_test_file(std::to_string(number), 1).key; };
-  EXPECT_TRUE(merge_state(2, make_key(0), fence));
-  EXPECT_TRUE(merge_state(2, make_key(0), fence.make_tombstone(false)));
+  EXPECT_TRUE(cluster_.merge_state(2, make_key(0), fence));
+  EXPECT_TRUE(cluster_.merge_state(2, make_key(0), fence.make_tombstone(false)));
   for (int number = 1; number < 200; ++number) {
-    merge_state(2, make_key(number), fence);
-    merge_state(2, make_key(number), fence.make_tombstone(false));
+    cluster_.merge_state(2, make_key(number), fence);
+    cluster_.merge_state(2, make_key(number), fence.make_tombstone(false));
   }
   ASSERT_TRUE(cluster_.remove_file(0, file_));
   cluster_.run_for(3s);
@@ -97,13 +92,13 @@ TEST_F(FullClusterTest, EventsExportsAndProcessedMarksLeaveTheReserveForARemoval
   for (const TestFile& file : files) {
     UploadState state = cluster_.find_record(2, file).state;
     state.completions.at(0).is_notified = true;
-    merge_state(2, file.key, state);
+    cluster_.merge_state(2, file.key, state);
   }
   std::size_t export_count = 0;
   for (const TestFile& file : files) {
     UploadState state = cluster_.find_record(2, file).state;
     state.exports.push_back({.key = file.key.name, .is_copy = true, .size = 10});
-    export_count += merge_state(2, file.key, state) ? 1 : 0;
+    export_count += cluster_.merge_state(2, file.key, state) ? 1 : 0;
     ASSERT_TRUE(cluster_.wait_for_result<void>([&](auto callback) {
       cluster_.get_store(2).mark_processed(cluster_.find_record(2, file), callback);
     }));

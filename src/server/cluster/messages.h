@@ -124,10 +124,11 @@ struct WriteStatus {
   std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
   bool is_unrepairable = false;  // Its latest repair has shown that no source can extend its copy.
   std::uint64_t outranking_epoch = 0;  // For `checks_order`.
-  bool awaits_quorum = false;  // Its object check waits for other replicas, not for the archive.
+  bool awaits_quorum = false;   // Its object check waits for other replicas, not for the archive.
+  bool is_only_fenced = false;  // In kRemoved: no tombstone covers the attempt.
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
               required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
-              appended_state, is_unrepairable, outranking_epoch, awaits_quorum)
+              appended_state, is_unrepairable, outranking_epoch, awaits_quorum, is_only_fenced)
 };
 
 // The replica has read back this much of its copy. Until it has read all, it completes no attempt

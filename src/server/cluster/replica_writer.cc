@@ -397,8 +397,10 @@ bool ReplicaWriter::send_status() {
   status_.appended_state.reset();
   if (is_loaded_) status.standing = services_.copies.get_standing(partition_);
   if (sealing_ == Step::kSucceeded) status.phase = AttemptPhase::kCompleted;
-  if (record_.state.is_stopped(attempt_state_.latest_attempt))
+  if (record_.state.is_stopped(attempt_state_.latest_attempt)) {
     status.phase = AttemptPhase::kRemoved;
+    status.is_only_fenced = !record_.state.is_covered(attempt_state_.latest_attempt);
+  }
   if (status.phase != AttemptPhase::kOpen) {
     status.refusal.reset();
     status.appended_state.reset();

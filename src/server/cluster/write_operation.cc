@@ -169,12 +169,19 @@ void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
 
 void WriteOperation::apply_statuses() {
   if (phase_ == Phase::kDraining) return;
-  const auto fail_version = [&](ErrorCause cause, std::string_view text) {
+  const auto fail_version = [&](ErrorCause cause, std::string_view text,
+                                bool should_reopen = false) {
     fail_writer({cause, fmt::format("{} {}", storage::describe_upload(stream_.opening.key), text)},
-                /*should_reopen=*/false);
+                should_reopen);
   };
   if (quorum_.get_highest(&WriteStatus::phase) == AttemptPhase::kRemoved) {
-    return fail_version(ErrorCause::kRemoved, "was removed");
+    const auto has_tombstone = [](const WriteStatus& status) {
+      return status.phase == AttemptPhase::kRemoved && !status.is_only_fenced;
+    };
+    if (quorum_.count_statuses(has_tombstone) > 0)
+      return fail_version(ErrorCause::kRemoved, "was removed");
+    if (!quorum_.has_quorum()) return;
+    return fail_version(ErrorCause::kRemoved, "was fenced for a removal", /*should_reopen=*/true);
   }
   if (quorum_.is_forked()) {
     return fail_version(ErrorCause::kContentMismatch, "has different bytes on two replicas");

@@ -35,6 +35,11 @@ class WriteQuorum {
   // The status whose held_size is the committed offset; null if no two count together.
   [[nodiscard]] const WriteStatus* find_commit() const;
   [[nodiscard]] bool is_completed() const;
+  // Enough replicas have answered to include one that has any committed tombstone.
+  [[nodiscard]] bool has_quorum() const {
+    return count_statuses([](const WriteStatus&) { return true; }) >=
+           get_quorum_size(replica_count_);
+  }
   // One replica holds bytes beyond the commit that an earlier writer may have committed, and
   // another may yet fetch them. One that refuses writes would not take them from the truck either.
   [[nodiscard]] bool can_restore_commit() const;

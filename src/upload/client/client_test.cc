@@ -135,6 +135,23 @@ TEST_F(ClientTest, ARemovalAfterACommitEndsASinglePassSource) {
   EXPECT_EQ(failures[0].open_count, 1U);
 }
 
+TEST_F(ClientTest, ASinglePassSourceContinuesAfterAFence) {
+  start_two_paths();
+  const auto source = std::make_shared<GrowingSource>("stream");
+  source->description.supplies_ordinal = false;
+  source->description.is_single_pass = true;
+  source->append_bytes(1000);
+  enqueue_source(source);
+  run_until(1s);
+  ASSERT_FALSE(find_events(EventKind::kCommitted).empty());
+  source->first_offset = 1000;
+  servers_[0].ingest->stop_attempts(/*is_only_fenced=*/true);
+  source->append_bytes(1);
+  source->finish_content();
+  expect_all_saved();
+  EXPECT_EQ(events_.back().open_count, 2U);
+}
+
 TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
   start_two_paths();
   const UploadId id = enqueue_file("large", 5'000'000);

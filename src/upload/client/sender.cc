@@ -118,8 +118,15 @@ void Sender::handle_completion(TimePoint now, Upload& upload, const Seal& seal) 
 void Sender::handle_failure(TimePoint now, Upload& upload, const Failed& failed) {
   const SocketAddress server = pool_.get_server();
   const Error error{failed.cause, fmt::format("server {}: {}", server.to_string(), failed.message)};
-  if (error.cause == ErrorCause::kRemoved) return queue_.record_removal(upload, server, error);
-  const bool must_wait = error.is_temporary() && upload.source->get_description().is_single_pass;
+  const bool is_single_pass = upload.source->get_description().is_single_pass;
+  if (error.cause == ErrorCause::kRemoved) {
+    // A single-pass source discards committed bytes. After a tombstone, a new attempt could only
+    // take them from a replica that has missed it.
+    if (is_single_pass && upload.committed_offset > 0 && !failed.should_reopen)
+      return queue_.fail_upload(upload, server, error);
+    return queue_.record_removal(upload, server, error);
+  }
+  const bool must_wait = error.is_temporary() && is_single_pass;
   if (!failed.should_reopen && !must_wait) return queue_.fail_upload(upload, server, error);
   delay_reopening(now, upload, error.message);
 }

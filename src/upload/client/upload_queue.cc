@@ -148,11 +148,7 @@ void UploadQueue::record_check(TimePoint now, Upload& upload, std::uint64_t chec
 }
 
 void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, const Error& error) {
-  const SourceDescription& description = upload.source->get_description();
-  // A single-pass source discards committed bytes. A new attempt could only take them from a
-  // replica that has missed the tombstone.
-  if (description.supplies_ordinal || (description.is_single_pass && upload.committed_offset > 0))
-    return fail_upload(upload, server, error);
+  if (upload.source->get_description().supplies_ordinal) return fail_upload(upload, server, error);
   if (++upload.removal_count > kMaxRemovalCount) {
     return fail_upload(
         upload, server,

@@ -110,7 +110,7 @@ class UploadQueue {
   void clear_overtaking(const Upload& upload);
   // An outage delays every upload, so it must not fail the overtaken one before the others.
   void record_outage() { first_deadline_ = kNever; }
-  // Starts a new attempt if the client reserves the ordinals, and the source can repeat its bytes.
+  // Starts a new attempt if the client reserves the ordinals.
   void record_removal(Upload& upload, const SocketAddress& server, const Error& error);
   void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server);
   void fail_upload(Upload& upload, const SocketAddress& server, Error error);

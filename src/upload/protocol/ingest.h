@@ -109,7 +109,8 @@ struct CompletedReply {
 
 // Ends the writer, and may replace OpenedReply. By error.cause, the truck continues with:
 //
-//   kRemoved           a new attempt: a higher ordinal, from offset 0
+//   kRemoved           a new attempt: a higher ordinal, from offset 0; `should_reopen` marks a
+//                      fence, which leaves the bytes
 //   kContentMismatch   a new upload id, since the stored bytes or their Seal are not the file's
 //   a temporary one    the same attempt; at once if `should_reopen`, preferably on another server
 //   any other          nothing: kInvalidArgument, kLimitExceeded

@@ -136,6 +136,12 @@ class TestCluster {
   Expected<std::vector<catalog::CatalogEntry>> list_uploads(std::size_t entry,
                                                             catalog::ListQuery query = {});
   Expected<> remove_file(std::size_t entry, const TestFile& file);
+  // Into that server's own store alone.
+  Expected<storage::UploadRecord> merge_state(std::size_t index, const VersionKey& key,
+                                              const UploadState& state) {
+    return wait_for_result<storage::UploadRecord>(
+        [&](auto callback) { get_store(index).merge_state(key, state, callback); });
+  }
   // From that server's own store.
   storage::UploadRecord find_record(std::size_t index, const TestFile& file);
   Expected<Buffer> read_local_copy(std::size_t index, const TestFile& file);

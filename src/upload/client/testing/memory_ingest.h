@@ -72,8 +72,12 @@ class MemoryIngest {
 
   void remove_versions() {
     for (auto& [key, content] : contents) content = {.generation = content.generation + 1};
+    stop_attempts(/*is_only_fenced=*/false);
+  }
+
+  void stop_attempts(bool is_only_fenced) {
     for (const auto& [id, writer] : std::exchange(writers_, {})) {
-      reply_sink_({id, ingest::FailedReply{{ErrorCause::kRemoved, "removed"}}});
+      reply_sink_({id, ingest::FailedReply{{ErrorCause::kRemoved, "removed"}, is_only_fenced}});
     }
   }
 
